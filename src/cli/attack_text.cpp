@@ -41,7 +41,7 @@ std::string describe_actions(const Json& attack) {
 std::string doubt_in(const Json& answer) {
   return answer.value("fresh", true)
              ? ""
-             : "! This may be out of date: it is from an actor that is cut off from the rest of the cluster.\n";
+             : "! This may be out of date: it is from an actor that is cut off from the witnesses.\n";
 }
 
 }  // namespace
@@ -80,16 +80,31 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
                     routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", ")),
                     time_or(ban, "started", "unknown"), time_or(ban, "ends", "when unbanned")});
   }
-  return (rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows)) + doubt_in(answer);
+  std::string text = rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows);
+  for (const Json& ban : answer.at("suspended")) {
+    text += fmt::format("The ban of {} is suspended, as {}.\n", ban.at("prefix").get<std::string>(),
+                        ban.at("cause") == "restore" ? "only a restored backup has it" : "the rules forbid it");
+  }
+  for (const Json& it : answer.at("exemptions")) {
+    text += fmt::format("{} is exempt until {}{}.\n", it.at("prefix").get<std::string>(),
+                        it.at("ends").get<std::string>(), it.at("over_limit") == true ? ", and is over its limit" : "");
+  }
+  return text + doubt_in(answer);
 }
 
 std::string render_order(const Json& answer, const Cluster& /*cluster*/) {
+  if (answer.contains("suspended")) {
+    return "The bans that a restore had suspended are in force.\n";
+  }
+  const std::string end = time_or(answer, "exempt_until", "");
   if (answer.contains("all")) {
-    return "Every ban is lifted.\n";
+    return "Every ban is lifted.\n" +
+           (end.empty() ? "" : fmt::format("What was banned is exempt from automatic bans until {}.\n", end));
   }
   return fmt::format("{} is {}{}.\n", answer.at("prefix").get<std::string>(),
                      answer.at("banned") == true ? "banned" : "no longer banned",
-                     answer.contains("warning") ? ", but " + answer.at("warning").get<std::string>() : "");
+                     answer.contains("warning") ? ", but " + answer.at("warning").get<std::string>() : "") +
+         (end.empty() ? "" : fmt::format("It is exempt from automatic bans until {}.\n", end));
 }
 
 }  // namespace tallycast::cli

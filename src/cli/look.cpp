@@ -290,9 +290,13 @@ int bans(const LookOptions& options) {
   return viewer.show(viewer.ask({.path = "/v1/bans", .timeout = kAlertsLimit}), render_bans);
 }
 
-int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix) {
+int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix,
+          std::optional<double> exempt_s) {
   const Viewer viewer(options);
-  Json body = prefix ? Json{{"prefix", *prefix}} : Json{{"all", true}};
+  Json body = prefix ? Json{{"prefix", *prefix}} : Json{{verb == "ban" ? "suspended" : "all", true}};
+  if (exempt_s) {
+    body["for_ms"] = std::llround(*exempt_s * 1000);
+  }
   body["request"] = service::new_request_id();
   const Call call{
       .path = "/v1/" + verb, .method = service::Method::kPost, .body = service::to_text(body), .timeout = kActorsLimit};

@@ -27,8 +27,9 @@ int get(const LookOptions& options, const std::vector<std::string>& prefixes, bo
 int alerts(const LookOptions& options);
 int attacks(const LookOptions& options, unsigned count);
 int bans(const LookOptions& options);
-/// `verb` is "ban" or "unban". With no prefix, an unban lifts every ban.
-int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix);
+/// `verb` is "ban" or "unban". With no prefix, a ban resumes the suspended ones, and an unban lifts every ban.
+int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix,
+          std::optional<double> exempt_s = {});
 int limits(const LookOptions& options, const LimitsOptions& asked);
 /// Redraws every second on a terminal, unless `once` is set.
 int top(const LookOptions& options, unsigned count, bool once);

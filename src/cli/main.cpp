@@ -17,6 +17,7 @@
 #include "cli/look.hpp"
 #include "cli/renumber.hpp"
 #include "cli/reshard.hpp"
+#include "detector/act/command.hpp"
 #include "detector/act/exabgp_bridge.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/detection.hpp"
@@ -237,12 +238,20 @@ class CommandLine {
         .add_option("--count", attack_count_, "How many of the latest [100]")
         ->check(between(1, service::kAttacksKept));
     add_look("bans", "List the bans that are in force", [this] { return bans(look_); });
-    add_look("ban", "Ban an address until it is unbanned", [this] { return order(look_, "ban", banned_); })
-        .add_option("address", banned_, "An address or a prefix")
-        ->required();
-    CLI::App& lifted = *add_look("unban", "Lift a ban at once", [this] {
-                          return order(look_, "unban", banned_);
-                        }).add_option_group("What to lift");
+    CLI::App& banned = *add_look("ban", "Ban an address until it is unbanned", [this] {
+                          return order(look_, "ban", banned_);
+                        }).add_option_group("What to ban");
+    banned.add_option("address", banned_, "An address or a prefix");
+    banned.add_flag("--suspended")->description("All that a restore has left suspended");
+    banned.require_option(1);
+    CLI::App& unban =
+        add_look("unban", "Lift a ban at once", [this] { return order(look_, "unban", banned_, exempt_s_); });
+    const std::map<std::string, double> seconds_in{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+    unban.add_option("--for", exempt_s_, "How long no flood gets it banned, such as 0, 30s or 2h [10m]")
+        ->transform(CLI::AsNumberWithUnit(seconds_in).description(""))
+        ->check(between(0, std::chrono::duration<double>(act::kLongestExemption).count()))
+        ->type_name("TIME");
+    CLI::App& lifted = *unban.add_option_group("What to lift");
     lifted.add_option("address", banned_, "An address or a prefix");
     lifted.add_flag("--all")->description("Every ban");
     lifted.require_option(1);
@@ -335,6 +344,7 @@ class CommandLine {
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
   std::optional<std::string> banned_;
+  std::optional<double> exempt_s_;
   LimitsOptions limits_;
   std::filesystem::path pipe_;
   unsigned attack_count_ = service::kDefaultAttackCount;

@@ -105,13 +105,16 @@ class Node:
     def connect(self):
         return http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=PATIENCE_S)
 
-    def headers(self, path, body=None):
-        """The token, or for a call between nodes a signature with the cluster key."""
+    def headers(self, path, body=None, run=None):
+        """The token, or for a call between nodes a signature with the cluster key, which serves once."""
         if not path.startswith("/v1/peer/"):
             return {"Authorization": f"Bearer {self.token}"}
+        if run is None:
+            run = self.call("/v1/peer/", headers=self.headers("/v1/peer/", run=0))[1]["run"]
         key = bytes.fromhex(Path(self.argv[self.argv.index("--cluster") + 1]).with_name("cluster.key").read_text())
         url, method = urlsplit(path), "GET" if body is None else "POST"
-        start = f"0 {hashlib.sha256(body if isinstance(body, bytes) else (body or '').encode()).hexdigest()}"
+        digest = hashlib.sha256(body if isinstance(body, bytes) else (body or "").encode()).hexdigest()
+        start = f"{run}.{time.monotonic_ns()}.1 {digest}"
         parts = [url.path, *(part for pair in sorted(parse_qsl(url.query)) for part in pair)]
         text = f"call {start} {self.role} {self.id} {method} " + " ".join(f"{len(part)}:{part}" for part in parts)
         return {"Authorization": f"Tallycast {start} {hmac.new(key, text.encode(), 'sha256').hexdigest()}"}

@@ -43,15 +43,32 @@ Json findings_json(const Findings& findings) {
   return json;
 }
 
-Json ban_json(const Ban& ban) {
-  Json filters = Json::array();
-  std::ranges::transform(ban.filters, std::back_inserter(filters), kind_json);
-  return {{"prefix", ban.prefix.to_string()},
-          {"by_hand", ban.by_hand},
-          {"blackholed", ban.blackholed},
-          {"filters", std::move(filters)},
-          {"started", ban.started ? Json(wall_time(*ban.started)) : Json()},
-          {"ends", ban.ends ? Json(wall_time(*ban.ends)) : Json()}};
+Json bans_json(const BanList& list) {
+  const auto time_json = [](std::optional<Time> time) { return time ? Json(wall_time(*time)) : Json(); };
+  Json json{
+      {"bans", Json::array()}, {"exemptions", Json::array()}, {"suspended", Json::array()}, {"fresh", list.is_fresh}};
+  for (const Ban& ban : list.bans) {
+    Json filters = Json::array();
+    std::ranges::transform(ban.filters, std::back_inserter(filters), kind_json);
+    json["bans"].push_back({{"prefix", ban.prefix.to_string()},
+                            {"by_hand", ban.by_hand},
+                            {"blackholed", ban.blackholed},
+                            {"filters", std::move(filters)},
+                            {"started", time_json(ban.started)},
+                            {"ends", time_json(ban.ends)}});
+  }
+  for (const auto& [prefix, started, ends, is_over_limit] : list.exemptions) {
+    json["exemptions"].push_back({{"prefix", prefix.to_string()},
+                                  {"started", wall_time(started)},
+                                  {"ends", wall_time(ends)},
+                                  {"over_limit", is_over_limit}});
+  }
+  for (const auto& [prefix, started, is_restored] : list.suspended) {
+    json["suspended"].push_back({{"prefix", prefix.to_string()},
+                                 {"started", time_json(started)},
+                                 {"cause", is_restored ? "restore" : "rules"}});
+  }
+  return json;
 }
 
 Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {

@@ -18,7 +18,7 @@ nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::Pref
 /// The fields "victims" and "kinds", which alert_json() leaves empty.
 nlohmann::ordered_json findings_json(const Findings& findings);
 nlohmann::ordered_json kind_json(const TrafficKind& kind);
-nlohmann::ordered_json ban_json(const Ban& ban);
+nlohmann::ordered_json bans_json(const BanList& list);
 
 /// In UTC, as "2027-01-05T00:07:05.123Z".
 std::string wall_time(Time time);

@@ -14,6 +14,7 @@ namespace tallycast::service {
 namespace {
 
 using std::chrono::microseconds;
+using std::chrono::milliseconds;
 
 /// An actor that has only just stopped must not hold a list of alerts up for long.
 constexpr Duration kFindingsTimeout = std::chrono::milliseconds(250);
@@ -34,43 +35,57 @@ ingest::Prefix parse_prefix(std::string_view text) {
   throw HttpError(http_status::kMalformed, cause);
 }
 
-/// From a body such as {"prefix": "192.0.2.7"} or, for an unban, {"all": true}. It may also have a "request".
-act::Order order_in(const Request& request, bool ban) {
+/// The field that stands in place of a prefix.
+const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
+
+/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request", and an unban "for_ms".
+act::Command command_in(const Request& request, bool ban) {
   request.allow_only({});
   Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
-  act::Order order{.ban = ban, .request = new_request_id()};
-  if (body.is_object() && body.contains("request") && body["request"].is_string()) {
-    order.request = body["request"];
+  act::Command command{.ban = ban, .request = new_request_id()};
+  if (body.contains("request") && body["request"].is_string()) {
+    command.request = body["request"];
     body.erase("request");
   }
-  if (order.request.empty() || order.request.size() > kLongestRequest) {
+  if (command.request.empty() || command.request.size() > kLongestRequest) {
     throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
   }
-  if (body.is_object() && body.size() == 1 && body.contains("prefix") && body["prefix"].is_string()) {
-    order.prefix = parse_prefix(body["prefix"].get<std::string>());
-  } else if (ban || body != Json{{"all", true}}) {
-    throw HttpError(http_status::kMalformed, fmt::format(R"(the body must be like {{"prefix": "192.0.2.7"}}{})",
-                                                         ban ? "" : R"( or {"all": true})"));
+  if (!ban && body.contains("for_ms")) {
+    constexpr std::uint64_t kMostMs = act::kLongestExemption / milliseconds(1);
+    if (!body["for_ms"].is_number_unsigned() || body["for_ms"].get<std::uint64_t>() > kMostMs) {
+      throw HttpError(http_status::kMalformed, fmt::format("for_ms must be a whole number from 0 to {}", kMostMs));
+    }
+    command.exempt_for = milliseconds(body["for_ms"].get<std::int64_t>());
+    body.erase("for_ms");
   }
-  return order;
+  if (body.size() == 1 && body.contains("prefix") && body["prefix"].is_string()) {
+    command.prefix = parse_prefix(body["prefix"].get<std::string>());
+  } else if (body != Json{{all_of(ban), true}}) {
+    throw HttpError(http_status::kMalformed,
+                    fmt::format(R"(the body must be like {{"prefix": "192.0.2.7"}} or {{"{}": true}})", all_of(ban)));
+  }
+  return command;
 }
 
-Json subject_of(const act::Order& order) {
-  return order.prefix ? Json{{"prefix", order.prefix->to_string()}} : Json{{"all", true}};
+Json subject_of(const act::Command& command) {
+  return command.prefix ? Json{{"prefix", command.prefix->to_string()}} : Json{{all_of(command.ban), true}};
 }
 
-Response carry_out(act::Actions& actions, const act::Order& order) {
-  // In the order of OrderResult::Outcome.
+Response carry_out(act::Actions& actions, const act::Command& command) {
+  // In the order of CommandResult::Outcome.
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
-  const auto [outcome, cause] = actions.order(order);
-  Json answer = subject_of(order);
-  answer["banned"] = order.ban;
+  const auto [outcome, cause, exempt_until] = actions.carry_out(command);
+  Json answer = subject_of(command);
+  answer["banned"] = command.ban;
+  if (!command.ban) {
+    answer["exempt_until"] = exempt_until ? Json(act::wall_time(*exempt_until)) : Json();
+  }
   if (!cause.empty()) {
     answer["warning"] = cause;
   }
-  return outcome == act::OrderResult::Outcome::kSaved ? Response::json(answer)
-                                                      : Response::error(kStatuses.at(raw(outcome)), cause);
+  return outcome == act::CommandResult::Outcome::kDone ? Response::json(answer)
+                                                       : Response::error(kStatuses.at(raw(outcome)), cause);
 }
 
 Response exchange(const Actor& at, const Request& request) try {
@@ -83,13 +98,11 @@ Response exchange(const Actor& at, const Request& request) try {
 }
 
 Response list_bans(const act::Actions& actions) {
-  const auto bans = actions.bans();
+  const auto bans = actions.list();
   if (!bans) {
     throw HttpError(http_status::kUnavailable, "it is no actor, or has yet to hear from the others");
   }
-  Json list = Json::array();
-  std::ranges::transform(*bans, std::back_inserter(list), act::ban_json);
-  return Response::json({{"bans", std::move(list)}, {"fresh", actions.is_in_touch()}});
+  return Response::json(act::bans_json(*bans));
 }
 
 Response list_findings(const AttackTracker& tracker, const Request& request) try {
@@ -236,14 +249,17 @@ void AttacksApi::add_to(Routes& routes) const {
   routes["/v1/sample"].handle = [this](const Request& request) { return sample(request); };
   routes["/v1/bans"].handle = [this](const Request& request) {
     request.allow_only({});
-    return relay(ask_actors({.path = "/v1/peer/bans"}));
+    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout}));
   };
   for (const std::string verb : {"ban", "unban"}) {
     routes["/v1/" + verb] = {
         Method::kPost, [this, verb](const Request& request) {
-          const act::Order order = order_in(request, verb == "ban");
-          Json body = subject_of(order);
-          body["request"] = order.request;
+          const act::Command command = command_in(request, verb == "ban");
+          Json body = subject_of(command);
+          body["request"] = command.request;
+          if (command.exempt_for) {
+            body["for_ms"] = *command.exempt_for / milliseconds(1);
+          }
           return relay(ask_actors(
               {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
         }};
@@ -255,9 +271,9 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
     routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
   };
   add("ban", Method::kPost,
-      [](const Actor& at, const Request& request) { return carry_out(*at.actions, order_in(request, true)); });
+      [](const Actor& at, const Request& request) { return carry_out(*at.actions, command_in(request, true)); });
   add("unban", Method::kPost,
-      [](const Actor& at, const Request& request) { return carry_out(*at.actions, order_in(request, false)); });
+      [](const Actor& at, const Request& request) { return carry_out(*at.actions, command_in(request, false)); });
   add("board", Method::kPost, exchange);
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
   add("findings", Method::kPost,
