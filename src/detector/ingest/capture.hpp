@@ -14,9 +14,11 @@
 namespace tallycast::ingest {
 
 struct Frame {
-  /// The recorded time, since 1970.
+  /// The recorded time, since 1970. It wraps in 2106.
   Duration timestamp{};
   Packet packet;
+  /// The host may have no protocol for it, and then counts it among the port's drops.
+  bool is_unwanted = false;
 };
 
 class Capture {
@@ -31,7 +33,7 @@ class Capture {
   std::optional<Frame> next();
   /// Why reading has stopped for good, or empty.
   [[nodiscard]] const std::string& error() const { return error_; }
-  /// Frames that the kernel or the interface lost since the last call.
+  /// Frames that found the ring full since the last call.
   std::uint32_t new_drops();
   /// An interface's packet socket.
   [[nodiscard]] int socket() const { return pcap_fileno(handle_.get()); }

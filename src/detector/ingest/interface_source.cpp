@@ -13,6 +13,7 @@
 
 #include "detector/ingest/capture.hpp"
 #include "detector/ingest/links.hpp"
+#include "detector/ingest/port_drops.hpp"
 #include "detector/ingest/source.hpp"
 
 namespace tallycast::ingest {
@@ -47,11 +48,8 @@ class InterfaceSource final : public Source {
   [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
   void tend() override {
     renamed_ = renamed_ || if_nametoindex(interface_.c_str()) != index_;
-    if (const std::optional<ifreq> state = ask_kernel(interface_, SIOCGIFFLAGS);
-        state && (state->ifr_flags & IFF_RUNNING) == 0) {
-      had_no_carrier_ = true;
-    }
     std::vector<std::string> merge = devices();
+    port_drops_.look(index_, merge);
     std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
     const bool has_lapsed = watch_.has_lapsed();
     const std::scoped_lock lock(mutex_);
@@ -114,6 +112,9 @@ class InterfaceSource final : public Source {
 
   void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
+    // Asking is too dear for every pull.
+    const bool counts_drops = is_backlog || now >= next_drops_;
+    const std::optional<PortDrops::Growth> growth = counts_drops ? port_drops_.take() : std::nullopt;
     std::uint32_t largest = 0;
     Stamps stamps;
     for (unsigned taken = 0; taken < kMaxFramesPerPull && !renamed_; ++taken) {
@@ -121,8 +122,8 @@ class InterfaceSource final : public Source {
       if (!frame) {
         break;
       }
-      if (const Time last = std::exchange(last_frame_, now); taken == 0 && had_no_carrier_.exchange(false)) {
-        tally.sampler().note_outage(last, now);
+      if (frame->is_unwanted) {
+        port_drops_.note_unwanted();
       }
       if (is_backlog) {
         ++tally.counters().skipped;
@@ -132,10 +133,13 @@ class InterfaceSource final : public Source {
         largest = std::max(largest, frame->packet.ip_bytes);
       }
     }
-    // Asking reads a file of all interfaces, which is too dear for every pull.
-    if (is_backlog || now >= next_drops_) {
+    if (counts_drops) {
       next_drops_ = now + kDropsInterval;
       (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
+    }
+    if (const std::uint64_t lost = growth ? port_drops_.settle(*growth) : 0; lost != 0 && !is_backlog) {
+      tally.counters().dropped += lost;
+      port_dropped_.note(now);
     }
     const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(interface_, SIOCGIFMTU) : std::nullopt;
     if (mtu && std::cmp_greater(largest, mtu->ifr_mtu + kMtuSlackBytes)) {
@@ -145,6 +149,13 @@ class InterfaceSource final : public Source {
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     add_if_unreadable(troubles);
+    if (port_dropped_.at(now)) {
+      troubles.push_back(
+          {"input_drops",
+           fmt::format("The interface {0} drops frames before they can be captured. Raise its MTU to the largest frame "
+                       "that is mirrored, and see `ip -s -s link show {0}` for other causes.",
+                       interface_)});
+    }
     const std::scoped_lock lock(mutex_);
     if (merged_.at(now) || !merging_.empty()) {
       troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates read too "
@@ -180,11 +191,10 @@ class InterfaceSource final : public Source {
   unsigned index_;
   Capture capture_;
   LinkWatch watch_;
+  PortDrops port_drops_;
+  Lately port_dropped_;
   bool started_ = false;
   Time next_drops_;
-  Time last_frame_ = Clock::now();
-  /// Since that frame.
-  std::atomic<bool> had_no_carrier_ = false;
   std::atomic<bool> renamed_ = false;
   /// For what tend() has found.
   mutable std::mutex mutex_;

@@ -51,8 +51,9 @@ class Interface : public testing::Test {
     }
     const sockaddr_ll to{.sll_family = AF_PACKET, .sll_ifindex = static_cast<int>(if_nametoindex(name))};
     for (std::uint64_t i = 0; i < count; ++i) {
-      ASSERT_GT(::sendto(socket.fd(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
-                0);
+      const auto* const address = reinterpret_cast<const sockaddr*>(&to);
+      // The sender hears of it when the other end of a veth drops the frame.
+      ASSERT_TRUE(::sendto(socket.fd(), frame.data(), frame.size(), 0, address, sizeof to) > 0 || errno == ENOBUFS);
     }
   }
 
@@ -83,6 +84,39 @@ TEST_F(Interface, CountsWhatTheRingDrops) {
   EXPECT_GT(meter.counters().dropped, 0U);
   EXPECT_EQ(meter.counters().matched + meter.counters().dropped, kSent) << "one pull empties the ring";
   EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::StartsWith("input_drops")));
+}
+
+TEST_F(Interface, CountsWhatThePortDropsButNotWhatOnlyTheHostHasNoUseFor) {
+  ASSERT_TRUE(ip({"set", "far", "mtu", "9000"}));
+  Time now = Clock::now();
+  source->pull(now, meter.tally());
+  const auto run = [&](std::uint64_t too_large) {
+    const std::uint64_t matched = meter.counters().matched + 200;
+    send("far", ipv4_frame("192.0.2.1", 4000), too_large);
+    send("far", ethernet(0x8100, join({halves({10, 0x8847, 1, 0x0140}), ip_header("192.0.2.1", 20)})), 100);
+    send("far", ethernet(0x88A8, join({halves({10, 0x8100, 11, 0x0800}), ip_header("192.0.2.1", 20)})), 100);
+    source->tend();
+    EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().matched == matched; }));
+    source->tend();
+    source->pull(now += std::chrono::seconds(1), meter.tally());
+    return meter.counters().dropped;
+  };
+  EXPECT_EQ(run(0), 0U);
+  EXPECT_EQ(run(3), 3U);
+  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::ContainsRegex("^input_drops.*MTU")));
+}
+
+TEST_F(Interface, CountsWhatAPortBelowItDrops) {
+  if (!ip({"add", "top", "type", "bridge", "mcast_snooping", "0"})) {
+    GTEST_SKIP() << "the kernel has no bridge";
+  }
+  ASSERT_TRUE(ip({"set", "top", "addrgenmode", "none"}) && ip({"set", "top", "up"}));
+  ASSERT_TRUE(ip({"set", "near", "master", "top"}) && ip({"set", "far", "mtu", "9000"}));
+  source = open_interface("top");
+  source->pull(Clock::now(), meter.tally());
+  send("far", ipv4_frame("192.0.2.1", 4000), 50);
+  source->tend();
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.counters().dropped == 50; }));
 }
 
 TEST_F(Interface, ResumesAfterTheLinkWasDown) {

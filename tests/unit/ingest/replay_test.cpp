@@ -49,6 +49,12 @@ TEST_F(Replay, PlaysOnceAtTheRecordedPace) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{500, 5}));
 }
 
+TEST_F(Replay, KeepsItsPaceThroughAndAfter2038) {
+  const Duration turn = std::chrono::seconds(INT32_MAX) + 1s - kRecorded;
+  record({turn - 10ms, turn, turn + 10ms, turn + 1s, turn + 2s});
+  EXPECT_THAT(pull_at({0ms, 10ms, 20ms, 1009ms, 1010ms, 2010ms}), ElementsAre(1, 1, 1, 0, 1, 1));
+}
+
 TEST_F(Replay, ALatePullDatesEachFrameByItsSchedule) {
   record({0ms, 4ms, 35ms});
   pull_at({0ms, 500ms});
