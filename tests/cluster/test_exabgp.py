@@ -133,11 +133,10 @@ def test_only_what_the_router_can_have_is_listed_as_blackholed(router, exabgp, s
     router.start()
     exabgp.kill()
     exabgp.environment["exabgp_api_ack"] = acknowledges
-    if acknowledges == "true":
-        # This router has IPv6, but the process is not among its own.
-        other = started(Router(tmp_path / "other", "127.0.0.3"))
-        neighbour = exabgp.neighbour(other).replace("api { processes [ tallycast ]; }", "")
-        exabgp.conf.write_text(exabgp.conf.read_text() + neighbour)
+    # This router has IPv6, but the process is not among its own.
+    other = started(Router(tmp_path / "other", "127.0.0.3"))
+    neighbour = exabgp.neighbour(other).replace("api { processes [ tallycast ]; }", "")
+    exabgp.conf.write_text(exabgp.conf.read_text() + neighbour)
     exabgp.start()
     cluster = up(prefixes=[WIDE, V6], rules=announcing(exabgp.pipe, "max_announcements = 2"))
     actor = cluster.replicas[0]

@@ -27,7 +27,6 @@ constexpr Duration kQuickList = std::chrono::milliseconds(30);
 constexpr int kRestPerList = 100;
 /// The routes of an earlier bridge may have had most of their lease already.
 constexpr Duration kInheritedLease = 2 * kRenewal + std::chrono::seconds(1);
-constexpr Duration kAnswerLimit = std::chrono::seconds(5);
 /// An ExaBGP that has woken and then says nothing for this long has answered all that it will.
 constexpr Duration kDrained = std::chrono::seconds(1);
 /// A listed route starts with its neighbour's name, from "neighbor ADDRESS" to "family-allowed FAMILIES".
@@ -47,6 +46,16 @@ std::string withdrawals_of(const std::set<std::string>& replaced, const std::str
     text += selector + withdraw_command(earlier) + "\n";
   }
   return text + selector + withdraw_command(command) + "\n";
+}
+
+/// Empty for a neighbour that is one address.
+std::optional<ingest::Prefix> range_of(std::string_view neighbour) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(std::string(neighbour), '/');
+  std::string cause;
+  const auto host = ingest::Prefix::try_parse(parts.first, cause);
+  unsigned length = 0;
+  const bool is_range = host && absl::SimpleAtoi(parts.second, &length) && length < host->length();
+  return is_range ? std::optional(ingest::Prefix(host->address(), length)) : std::nullopt;
 }
 
 }  // namespace
@@ -176,6 +185,11 @@ std::string Speaker::next_step(Round& round, Time now) {
     text = text.empty() ? probe(round) : text;
     if (!text.empty()) {
       commands_ += round.routes.size();
+      round.is_checked_by_list = !acknowledges_;
+      if (round.is_checked_by_list) {
+        round.listed.emplace();
+        text += kRoutesQuestion;
+      }
       return text;
     }
   }
@@ -381,6 +395,7 @@ std::string Speaker::probe(Round& round) const {
 
 void Speaker::hear(std::string_view line) {
   const std::vector<std::string> words = absl::StrSplit(std::string(line), ' ', absl::SkipEmpty());
+  acknowledges_ = acknowledges_ || line == "done" || line == "error";
   if (backlog_.ends != 0 && !words.empty()) {
     backlog_.has_new_lines = true;
     backlog_.has_answered = backlog_.has_answered || words[0] == "Peer";
@@ -407,12 +422,14 @@ void Speaker::hear(std::string_view line) {
 
 void Speaker::hear_of_session(const std::vector<std::string>& words, Round& round) {
   if (words[0] == "Neighbor") {
-    round.neighbour = words[1];
+    round.described = round.neighbour = words[1];
     round.sessions->try_emplace(round.neighbour);
   } else if (words[0] == "state" && words[1] != "ESTABLISHED") {
     round.neighbour.clear();
   } else if (words[0] == "route-refresh:" && words[1] == "enabled") {
     round.refreshers.try_emplace(round.neighbour);
+  } else if (words[0] == "graceful-restart:" && words[1] == "enabled") {
+    round.graceful.insert(round.described);
   } else if (words[0] == "refresh:" && !round.neighbour.empty() && round.refreshers.contains(round.neighbour)) {
     round.refreshers[round.neighbour] = words.back() != "0";
   } else if (std::uint64_t sent = 0;
@@ -426,6 +443,9 @@ void Speaker::hear_of_session(const std::vector<std::string>& words, Round& roun
 
 void Speaker::end_round() {
   Round round = *std::exchange(round_, std::nullopt);
+  if (round.is_checked_by_list) {
+    round.has_error = shows_refusal(std::exchange(round.listed, std::nullopt).value_or(Routes{}), round);
+  }
   for (const std::uint64_t id : round.routes) {
     settle(id, round);
   }
@@ -437,11 +457,54 @@ void Speaker::end_round() {
     has_new_list_ = true;
   }
   if (round.sessions) {
+    resolve_ranges(*round.sessions);
     set_sessions(std::move(*round.sessions));
+    graceful_ = std::move(round.graceful);
     refreshers_ = std::move(round.refreshers);
     new_updates_ = std::move(round.updates);
     std::erase_if(round.flushed, [this](const std::string& neighbour) { return has_session(neighbour); });
     unsettled_.merge(round.flushed);
+  }
+}
+
+bool Speaker::shows_refusal(const Routes& list, const Round& round) const {
+  // A refresh holds back commands that were taken, which the later lists find out and cure.
+  if (std::ranges::any_of(std::views::values(refreshers_), std::identity{})) {
+    return false;
+  }
+  const auto is_held = [&](const Lease& lease) {
+    const auto found = list.find(lease.listing.key);
+    return found != list.end() && std::ranges::any_of(found->second, [&](const Held& held) {
+             return held.effect == lease.listing.effect &&
+                    (round.probed.empty() ? may_take_routes(held.neighbour) : held.neighbour == round.probed);
+           });
+  };
+  if (!round.probed.empty()) {
+    return std::ranges::none_of(std::views::values(leases_), is_held);
+  }
+  return std::ranges::any_of(round.routes,
+                             [&](std::uint64_t id) { return is_held(leases_.at(id)) == leases_.at(id).withdrawn; });
+}
+
+// ExaBGP lists a range as a neighbour that never has a session, and a router from it only while that is connected.
+void Speaker::resolve_ranges(Sessions& sessions) {
+  auto before = std::exchange(ranges_, {});
+  std::string cause;
+  for (const std::string& name : std::views::keys(sessions)) {
+    if (const std::optional<ingest::Prefix> range = range_of(name)) {
+      std::set<std::string>& routers = ranges_[name] = std::move(before[name]);
+      std::ranges::copy_if(std::views::keys(sessions), std::inserter(routers, routers.end()),
+                           [&](const std::string& other) {
+                             const auto router = ingest::Prefix::try_parse(other, cause);
+                             return !range_of(other) && router && range->contains(*router);
+                           });
+    }
+  }
+  for (const auto& [name, routers] : ranges_) {
+    for (const std::string& router : routers) {
+      sessions.erase(name);
+      sessions.try_emplace(router);
+    }
   }
 }
 
@@ -480,84 +543,6 @@ void Speaker::set_sessions(Sessions sessions) {
       lease.due = lease.withdrawn || !lease.inherited;
     }
   }
-}
-
-std::string Speaker::announcements() const {
-  std::string text;
-  for (const auto& [id, lease] : leases_) {
-    for (const std::string& earlier : lease.replaced) {
-      text += earlier + "\n";
-    }
-    text += lease.given.empty() ? "" : lease.command + "\n";
-  }
-  return text;
-}
-
-std::string Speaker::note(Time now) const {
-  std::vector<std::string> notes;
-  std::set<std::string> wanted;
-  for (const auto& [id, lease] : leases_) {
-    if (!lease.withdrawn && lease.taken && notes.empty()) {
-      notes.push_back(fmt::format("ExaBGP has a route of yours for {}, which no ban replaces", lease.listing.key));
-    } else if (!lease.withdrawn) {
-      wanted.insert(family_of(lease.command));
-    }
-  }
-  const auto all = std::views::values(leases_);
-  const auto is_late = [&](const Lease& it) {
-    return it.ended && now - *it.ended > kAnswerLimit && !it.given.empty() && (!it.seems_gone || !it.misses.empty());
-  };
-  if (const auto late = std::ranges::find_if(all, is_late); late != all.end()) {
-    notes.push_back(fmt::format("ExaBGP has yet to withdraw the route for {}", (*late).listing.key));
-  }
-  for (const auto& [neighbour, families] : sessions_) {
-    if (std::ranges::any_of(all, [&, &name = neighbour](const Lease& it) { return is_held_back(it, name); })) {
-      notes.push_back(
-          fmt::format("ExaBGP holds routes back from the router {}, as it does after a route refresh. "
-                      "Take route-refresh out of its file, and restart it",
-                      neighbour));
-    } else if (unsettled_.contains(neighbour) && refreshers_.contains(neighbour) && has_session(neighbour)) {
-      notes.push_back(
-          fmt::format("the router {} may hold a ban's old route in place of the one that ExaBGP lists. "
-                      "Take route-refresh out of ExaBGP's file, and restart it",
-                      neighbour));
-    }
-    const auto lacking =
-        std::ranges::find_if(wanted, [&, &has = families](const auto& it) { return !has.contains(it); });
-    if (may_take_routes(neighbour) && (families.empty() || lacking != wanted.end())) {
-      notes.push_back(fmt::format("the router {} gets no {}routes from this actor, as it has no BGP session{}",
-                                  neighbour, families.empty() ? "" : *lacking + " ",
-                                  families.empty() ? "" : " for them"));
-    }
-  }
-  return absl::StrJoin(notes, "; ");
-}
-
-std::map<std::uint64_t, Receipt> Speaker::receipts() const {
-  std::set<std::string> families;
-  for (const auto& [neighbour, common] : sessions_) {
-    if (may_take_routes(neighbour)) {
-      families.insert(common.begin(), common.end());
-    }
-  }
-  std::map<std::uint64_t, Receipt> receipts{{kSpeakerId, families.empty() ? Receipt::kNoSession : Receipt::kAccepted}};
-  for (const auto& [id, lease] : leases_) {
-    if (lease.answer == Receipt::kNone) {
-      continue;
-    }
-    if (!lease.withdrawn) {
-      const bool reaches_none =
-          !lease.misses.empty() && std::ranges::all_of(sessions_, [&, &it = lease](const auto& to) {
-            return is_held_back(it, to.first) || !to.second.contains(family_of(it.command)) ||
-                   !may_take_routes(to.first);
-          });
-      const Receipt answer = reaches_none ? Receipt::kRefused : lease.answer;
-      receipts[id] = families.contains(family_of(lease.command)) ? answer : Receipt::kNoSession;
-    } else if (!families.empty()) {
-      receipts[kSpeakerId] = Receipt::kRefused;
-    }
-  }
-  return receipts;
 }
 
 }  // namespace tallycast::act

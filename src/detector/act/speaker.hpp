@@ -15,7 +15,8 @@
 namespace tallycast::act {
 
 /// Commands go in rounds, one round at a time. Each ends with a question whose answer marks the end, because ExaBGP's
-/// acknowledgments may be turned off, and do not say which command they are for. Commands rest on a list of
+/// acknowledgments may be turned off, and do not say which command they are for. Where they are off, a list
+/// after the commands shows whether they were taken. Commands rest on a list of
 /// ExaBGP's routes, so that none of the operator's is replaced or withdrawn, and one that has gone is announced again.
 /// A long list holds up all commands, so it is kept for as long as the routers are sent no updates but this process's.
 class Speaker {
@@ -38,6 +39,8 @@ class Speaker {
   [[nodiscard]] std::string note(Time now) const;
 
  private:
+  static constexpr Duration kAnswerLimit = std::chrono::seconds(5);
+
   struct Lease {
     std::string command;
     Listing listing;
@@ -86,11 +89,16 @@ class Speaker {
     /// Those of `unsettled_` that the round flushes. One that then shows no session may have missed it.
     std::set<std::string> flushed;
     bool has_error = false;
+    /// Its list follows its commands, in the place of their acknowledgments.
+    bool is_checked_by_list = false;
     /// If the round asks for them.
     std::optional<Sessions> sessions;
     std::optional<Routes> listed;
     std::map<std::string, std::uint64_t> updates;
     std::map<std::string, bool> refreshers;
+    std::set<std::string> graceful;
+    /// The neighbour that the lines are about. The second is empty once that has shown no session.
+    std::string described;
     std::string neighbour;
   };
   /// ExaBGP may yet answer the rounds that were given up, and those answers must not be taken for a later round's.
@@ -113,6 +121,7 @@ class Speaker {
   [[nodiscard]] bool is_taken(const Lease& lease) const;
   /// It has said `done` for the route, and has not changed that neighbour's table.
   [[nodiscard]] static bool is_held_back(const Lease& lease, const std::string& neighbour);
+  void add_router_notes(const std::set<std::string>& wanted, std::vector<std::string>& notes) const;
   void give_up_round(Time now);
   /// What to send while the backlog lasts, or nothing once it is over.
   std::optional<std::string> drain(Time now);
@@ -131,6 +140,8 @@ class Speaker {
   std::string probe(Round& round) const;
   static void hear_of_session(const std::vector<std::string>& words, Round& round);
   void end_round();
+  [[nodiscard]] bool shows_refusal(const Routes& list, const Round& round) const;
+  void resolve_ranges(Sessions& sessions);
   void settle(std::uint64_t id, const Round& round);
   void set_sessions(Sessions sessions);
 
@@ -140,6 +151,11 @@ class Speaker {
   Sessions sessions_;
   /// The neighbours that may ask for a route refresh, and whether each has in its present session.
   std::map<std::string, bool> refreshers_;
+  /// The neighbours that are offered graceful restart, and so may keep their routes when a session ends.
+  std::set<std::string> graceful_;
+  /// For each neighbour that is a range of addresses, the routers that have ever connected from it.
+  std::map<std::string, std::set<std::string>> ranges_;
+  bool acknowledges_ = false;
   /// The neighbours that may be sent an older route after the one that is listed.
   std::set<std::string> unsettled_;
   Routes listed_;

@@ -31,6 +31,7 @@ class Speaking : public testing::Test {
     }
   }
   void tell_sessions() {
+    speaker.hear(range.empty() ? "" : "Neighbor " + range);
     for (unsigned router = 0; router < routers; ++router) {
       speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
       for (const char* text :
@@ -40,7 +41,9 @@ class Speaking : public testing::Test {
       }
       speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
       speaker.hear(has_refreshed ? "   refresh: 0 1" : "   refresh: 0 0");
+      speaker.hear(is_graceful ? "   graceful-restart: enabled n/a" : "   graceful-restart: disabled enabled");
     }
+    speaker.hear(acknowledges ? "done" : "");
   }
   void answer(const std::string& line) {
     const std::vector<std::string> words = absl::StrSplit(line, ' ');
@@ -61,7 +64,7 @@ class Speaking : public testing::Test {
                                     "family-allowed in-open ipv4 unicast " +
                                         listed);
     } else if (!refused.empty() && line.starts_with(refused)) {
-      speaker.hear("error");
+      speaker.hear(acknowledges ? "error" : "");
     } else if (words[2] == "teardown") {
       ++resets;
       has_refreshed = false;
@@ -82,6 +85,9 @@ class Speaking : public testing::Test {
   std::string listed;
   std::vector<std::string> commands;
   unsigned routers = 1;
+  std::string range;
+  bool acknowledges = true;
+  bool is_graceful = false;
   bool is_up = true;
   bool dies_at_flush = false;
   bool refreshes = false;
@@ -287,6 +293,51 @@ TEST_F(Speaking, ARouteIsWithdrawnUnderAllAttributesThatItHadEvenByALaterBridge)
   EXPECT_EQ(commands, withdrawals);
 }
 
+TEST_F(Speaking, WithoutAcknowledgmentsOnlyTheListShowsThatACommandWasTaken) {
+  acknowledges = false;
+  announce("10.0.0.1");
+  for (int look = 0; look < 20; ++look) {
+    run(50ms);
+    ASSERT_NE(receipt("10.0.0.1"), Receipt::kAccepted);
+  }
+  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kRefused);
+  EXPECT_LE(commands.size(), 2U);
+  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp";
+  announce("10.0.0.1");
+  run(3s);
+  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
+  run(kLease);
+  EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kRefused) << "the route outlasts its withdrawal";
+  listed.clear();
+  run(3s);
+  EXPECT_EQ(speaker.announcements(), "");
+}
+
+TEST_F(Speaking, ARouterWithNoSessionMayKeepItsRoutesOnlyIfItWasOfferedGracefulRestart) {
+  is_up = false;
+  run(1s);
+  EXPECT_THAT(speaker.note(now), testing::EndsWith("has no BGP session"));
+  is_graceful = true;
+  run(1s);
+  EXPECT_THAT(speaker.note(now), HasSubstr("with graceful restart it may still hold"));
+  is_up = true;
+  run(1s);
+  EXPECT_EQ(speaker.note(now), "");
+}
+
+TEST_F(Speaking, ARangeStandsForTheRoutersThatHaveConnectedFromIt) {
+  range = "192.0.2.8/29";
+  const auto note_with = [this](unsigned connected) {
+    routers = connected;
+    run(1s);
+    return speaker.note(now);
+  };
+  EXPECT_THAT(note_with(0), HasSubstr("192.0.2.8/29 gets no routes"));
+  EXPECT_EQ(note_with(1), "");
+  EXPECT_THAT(note_with(2), HasSubstr("only one of the routers in 192.0.2.8/29"));
+  EXPECT_THAT(note_with(1), testing::ContainsRegex("only one of.*; the router 192.0.2.10 gets no routes"));
+}
+
 TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
   const auto expect = [](const char* prefix, std::optional<TrafficKind> filter, const char* line) {
     const Listing sent = listing_of(announce_command({ingest::Prefix::parse(prefix), filter}, {}));
@@ -341,7 +392,8 @@ TEST(Announcer, APipeThatIsUnreadStuckOrNoPipeIsReportedAndHoldsNothingUp) {
   EXPECT_THAT(announcer.keep({routes}, {.pipe = folder.script("file", "")}, now).trouble,
               HasSubstr("not a named pipe"));
   const ExabgpConfig config{.pipe = folder.pipe("pipe")};
-  EXPECT_THAT(announcer.keep({routes}, config, now).trouble, HasSubstr("nothing is reading"));
+  EXPECT_THAT(announcer.keep({routes}, config, now).trouble,
+              testing::AllOf(HasSubstr("nothing is reading"), HasSubstr("graceful restart may still hold")));
 
   const Descriptor bridge(::open(config.pipe.c_str(), O_RDWR | O_CLOEXEC));
   give_receipt(bridge, kSpeakerId, Receipt::kAccepted);
