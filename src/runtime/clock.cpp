@@ -1,7 +1,6 @@
-#include <sys/timex.h>
-
 #include <atomic>
 #include <ctime>
+#include <utility>
 
 #include "runtime/host_clock.hpp"
 #include "runtime/test_hooks.hpp"
@@ -10,6 +9,11 @@ namespace tallycast {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// What the kernel adds to `maxerror` in each second.
+constexpr Duration kKernelGrowth = 500us;
+/// Between polls a disciplined clock drifts by one part in this many, as chrony assumes too.
+constexpr int kDriftParts = 1'000'000;
 
 Duration read(clockid_t clock) {
   timespec now{};
@@ -52,17 +56,42 @@ Time Clock::now() noexcept {
   return Time(raw + suspended.load());
 }
 
+HostClock ClockEvidence::look(int verdict, const timex& state, Time now) {
+  const Duration estimate = std::chrono::microseconds(state.esterror);
+  const Duration max_error = std::chrono::microseconds(state.maxerror);
+  const std::optional<Report> before = std::exchange(last_look_, Report{now, max_error});
+  // systemd-timesyncd writes zero for both, however wrong the clock is.
+  const bool states_no_error = estimate == 0s && max_error % kKernelGrowth == 0s;
+  if (verdict < 0 || verdict == TIME_ERROR || states_no_error) {
+    last_poll_.reset();
+    return {};
+  }
+  if (before) {
+    const Duration growth = max_error - before->max_error;
+    if (growth <= 0s || growth % kKernelGrowth != 0s || growth / kKernelGrowth > ((now - before->at) / 1s) + 2) {
+      last_poll_ = {now, max_error - kKernelGrowth};
+    }
+  }
+  // The kernel has yet to slew this much away.
+  const Duration pending = std::chrono::abs(state.offset * ((state.status & STA_NANO) != 0 ? 1ns : Duration(1us)));
+  if (!last_poll_) {
+    return {.synchronised = true, .error = estimate + pending, .worst_error = max_error + pending};
+  }
+  return {.synchronised = true,
+          .error = std::max(estimate, last_poll_->max_error) + pending + ((now - last_poll_->at) / kDriftParts)};
+}
+
 HostClock HostClockReader::operator()() {
   const auto own = [] { return Clock::now().time_since_epoch(); };
   if (const Duration forced = forced_offset(); forced != Duration::max()) {
     return {true, lead_of(CLOCK_REALTIME, own) + forced, {}};
   }
   if (const Time now = Clock::now(); now >= next_look_) {
-    next_look_ = now + 1s;
+    next_look_ = now + ClockEvidence::kLookEvery;
     // With no modes it only reads, and needs no privilege.
     timex state{};
     const int verdict = adjtimex(&state);
-    last_ = {verdict >= 0 && verdict != TIME_ERROR, {}, std::chrono::microseconds(state.esterror)};
+    last_ = evidence_.look(verdict, state, now);
   }
   last_.offset = last_.synchronised ? lead_of(CLOCK_REALTIME, own) : Duration{};
   return last_;

@@ -480,6 +480,17 @@ TEST_P(ClockRules, AHostsClockThatTheRoundTripRulesOutIsIgnored) {
   }
 }
 
+TEST_P(ClockRules, AHostsMereEstimateOverrulesNoRoundTripInSilence) {
+  synchronise(true);
+  host_clocks.of(kFar) = {.synchronised = true, .ahead = 20ms, .error = 50us, .worst_error = 40ms};
+  delay = [](NodeId from, NodeId to) { return from == kFar || to == kFar ? 30ms : 0ms; };
+  start();
+  EXPECT_GT(common(kFar).error, 19ms);
+  host_clocks.of(kFar) = {.synchronised = true, .ahead = 20ms, .error = 21ms};
+  run_for(200ms);
+  require_common(1s, 700us);
+}
+
 TEST_P(ClockRules, ALopsidedNodeMisleadsNoOther) {
   synchronise(false);
   // Its round trips are the steadiest, so it claims the least error.

@@ -22,6 +22,8 @@ struct HostClock {
   /// It reads this much more than the node's own Clock.
   Duration offset{};
   Duration error{};
+  /// Set while `error` is only the daemon's estimate: the most that it can be.
+  Duration worst_error{};
 };
 
 /// Writes or reads times, durations and real numbers as their 64 bits.

@@ -56,7 +56,7 @@ struct FastWelcome {
   static void fields(auto& io, auto& m) {
     wide_fields(io, m.run, m.asked);
     io(m.epoch, m.time, m.host.synchronised);
-    wide_fields(io, m.host.offset, m.host.error, m.held);
+    wide_fields(io, m.host.offset, m.host.error, m.host.worst_error, m.held);
     io(m.greet_again);
   }
 };

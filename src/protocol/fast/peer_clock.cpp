@@ -45,10 +45,11 @@ void PeerClock::sample(const FastWelcome& welcome, const HostClock& own, Time no
   by_hosts_.reset();
   const auto is_usable = [](const HostClock& host) {
     return host.synchronised && host.offset > -kLongestEpoch && host.offset < kLongestEpoch && host.error >= 0s &&
-           host.error < 1s;
+           host.error < 1s && ClockLine::is_sane_span(host.worst_error);
   };
   if (is_usable(own) && is_usable(welcome.host) && ClockLine::is_sane_span(own.offset - welcome.host.offset)) {
     by_hosts_ = {now, own.offset - welcome.host.offset, own.error + welcome.host.error, {}, rate_, doubt_};
+    hosts_worst_error_ = own.worst_error + welcome.host.worst_error;
   }
 }
 
@@ -84,6 +85,8 @@ ClockLine PeerClock::line(Time now) const {
   // Where the path's delay is all in one direction, the truth is at the bound, and a good clock may be just past it.
   const bool is_allowed = apart <= bound + std::min(bound, kAssumed + told.error);
   const bool is_needed = told.error <= std::min(bound, kAssumed / 2) || apart > told.error + kAssumed;
+  // Where a mere estimate overrules the round trip, either may be the one that is wrong.
+  told.error = std::max(told.error, std::min(apart, hosts_worst_error_));
   told.offset = std::clamp(told.offset, measured.offset - bound, measured.offset + bound);
   return is_allowed && is_needed ? told : measured;
 }

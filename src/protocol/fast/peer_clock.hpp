@@ -46,6 +46,7 @@ class PeerClock {
   double doubt_ = kMostDrift;
   /// By the hosts' clocks, at the last sample.
   std::optional<ClockLine> by_hosts_;
+  Duration hosts_worst_error_{};
 };
 
 }  // namespace tallycast

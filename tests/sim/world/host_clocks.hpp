@@ -18,6 +18,7 @@ class HostClocks {
     /// What the kernel says.
     Duration error{};
     Duration stepped_every{};
+    Duration worst_error{};
   };
 
   explicit HostClocks(std::uint64_t seed) : seed_(seed) {}
@@ -39,7 +40,7 @@ class HostClocks {
     const Setting& setting = of(node);
     const bool is_stepped = setting.stepped_every > 0s && real.time_since_epoch() / setting.stepped_every % 2 == 1;
     const Time wall = real + std::chrono::years(57) + setting.ahead + (is_stepped ? 1h : 0h);
-    return {setting.synchronised, wall - local, setting.error};
+    return {setting.synchronised, wall - local, setting.error, setting.worst_error};
   }
 
  private:
