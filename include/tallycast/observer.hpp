@@ -77,7 +77,8 @@ struct PublishedUpdate {
 
 /// A rollup that a replica which takes sums has just adopted, or updates that it has fetched while saving has stopped.
 struct AppliedRollup {
-  /// Whether the sum of all keys has changed, those that the replica does not take included.
+  /// Whether the sum of all keys has changed, those that the replica does not take included. It is also set
+  /// when the replica has just caught up in a shard, whose keys could not be read before.
   bool changed = false;
 };
 
@@ -114,7 +115,9 @@ class Observer {
   virtual void on_saved(const Ack& /*ack*/, Time /*now*/) {}
   /// Called for each update of a subscribed topic, heartbeats too, in each publisher's order, once caught up.
   virtual void on_applied(const AppliedUpdate& /*update*/, Time /*now*/) {}
-  /// The totals jumped ahead by a snapshot. The updates inside it are not reported one by one.
+  /// The totals jumped ahead by updates that are not reported one by one, so read them again. It is called when the
+  /// replica has caught up in a shard, before any on_applied of that shard, and after each later snapshot. Keys of a
+  /// shard that has yet to catch up cannot be read, and get a call of their own.
   virtual void on_snapshot(Time /*now*/) {}
   /// At a replica that takes sums, in place of on_applied and on_snapshot.
   virtual void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {}

@@ -162,7 +162,11 @@ void Subscriber::on_vector(NodeId from, const PeerVector& vector, Target target,
   }
 }
 
-void Subscriber::on_snapshot(Time now) { observer_->on_snapshot(now); }
+void Subscriber::on_snapshot(Time now) {
+  if (caught_up_) {
+    observer_->on_snapshot(now);
+  }
+}
 
 WitnessState Subscriber::describe_self(NodeId /*to*/, const VectorRequest& /*request*/) { return {}; }
 
@@ -177,6 +181,8 @@ Time Subscriber::poll(Time now) {
   if (!caught_up_) {
     caught_up_ =
         std::ranges::count_if(goals_, [](std::optional<Goal>& goal) { return goal && goal->target.covered(); }) >= 2;
+    // To an observer, all that has come so far is one jump.
+    on_snapshot(now);
   }
   return std::min(follower_.poll(now), compare_vectors(now));
 }

@@ -366,6 +366,10 @@ Time SumsTaker::poll(const std::optional<Extent>& published, Time now) {
       }
     }
     next = intake_->poll(link_->timeout(), is_starved(now), now);
+    // The proof that makes the totals readable may come after the last rollup that changed them.
+    if (caught_up_ && !std::exchange(has_told_catch_up_, true)) {
+      observer_->on_rollup({.changed = true}, now);
+    }
     const Time tail = poll_tail(now);
     is_fetching_ = next != kNever || tail_intake_->is_fetching();
     next = std::min(next, tail);

@@ -145,6 +145,7 @@ class SumsTaker {
   Time adopted_at_;
   Counts sum_;
   bool caught_up_ = false;
+  bool has_told_catch_up_ = false;
   bool is_fetching_ = false;
   /// Since when it has needed a whole rollup.
   std::optional<Time> stuck_since_;
