@@ -40,3 +40,10 @@ for output in first second; do
   expect "1000 < $admitted && $admitted < 3000"
 done
 expect "$(run rate_limiter 1 0 | number_after gateways) == 8000"
+
+# By default one gateway of three gives stale answers. It must open again all the same when the other's second is over.
+sed --in-place /^max_silent_share/d cluster.toml
+run rate_limiter 2 1000 >second &
+admitted=$(run rate_limiter 1 4000 | number_after here)
+wait $!
+expect "$admitted > 2600"
