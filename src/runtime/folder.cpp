@@ -35,6 +35,7 @@ Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
   make_folder(path_);
   descriptor_ = opened(::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
                        "cannot open the data folder " + path_.string());
+  descriptor_.close_on_fork();
   checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());
   place_ = place_of(descriptor_);
 }

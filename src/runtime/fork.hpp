@@ -19,6 +19,8 @@ class OnFork {
 
   /// Calls `instead`. Every child either finds that done, or calls `in_child`.
   void cancel(const std::function<void()>& instead);
+  /// It has been neither cancelled nor called.
+  [[nodiscard]] bool is_pending() const { return *in_child_ != nullptr; }
 
  private:
   std::list<std::function<void()>>::iterator in_child_;

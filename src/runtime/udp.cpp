@@ -40,6 +40,7 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 
 Descriptor open_for_sending() {
   Descriptor made(checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a UDP socket"));
+  made.close_on_fork();
   set_option(made, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   // Routers may fragment, so that a narrow path whose ICMP is filtered does not swallow every full datagram.
   set_option(made, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);

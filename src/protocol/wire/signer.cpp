@@ -2,8 +2,6 @@
 
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
-#include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -25,28 +23,10 @@ Digest derive_key(const ClusterKey& key, const Digest& layout) {
   return derived;
 }
 
-/// Added to every nonce. The child of a fork() draws its own, since it has a copy of each signer's count.
-std::uint64_t& fork_offset() {
-  static std::uint64_t offset = 0;
-  return offset;
-}
-
-void draw_fork_offset() {
-  // A sandbox may forbid the call, and the child may be about to run another program, so it must not fail.
-  if (getentropy(&fork_offset(), sizeof(std::uint64_t)) != 0) {
-    fork_offset() += static_cast<std::uint64_t>(getpid()) << 40U;
-  }
-}
-
 }  // namespace
 
 Signer::Signer(const ClusterKey& key, const Digest& layout, Nonce first)
-    : gmac_(derive_key(key, layout)), next_(first) {
-  static const int refused = pthread_atfork(nullptr, nullptr, draw_fork_offset);
-  if (refused != 0) {
-    throw Error("there is no memory to watch for a fork()");
-  }
-}
+    : gmac_(derive_key(key, layout)), next_(first) {}
 
 Gmac::Tag Signer::tag_of(Bytes frame) {
   Gmac::Tag tag{};
@@ -57,7 +37,7 @@ Gmac::Tag Signer::tag_of(Bytes frame) {
 
 void Signer::sign(std::span<std::uint8_t> frame) {
   std::uint8_t* nonce = frame.last(kSignatureBytes).data();
-  store<8>(nonce, fork_offset() + next_.low++);
+  store<8>(nonce, next_.low++);
   store<4>(nonce + 8, next_.high);
   std::ranges::copy(tag_of(frame), frame.last(Gmac::kTagBytes).begin());
 }

@@ -4,8 +4,6 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include <set>
 
@@ -72,26 +70,6 @@ TEST(Signer, NeverRepeatsANonceWithinOrBetweenRuns) {
       ASSERT_TRUE(nonces.insert(nonce_of(sent.bytes)).second);
     }
   }
-}
-
-TEST(Signer, TheChildOfAForkSignsWithOtherNonces) {
-  Signer signer(make_cluster_key(), {}, {});
-  Buffer frame(kHeaderBytes + kSignatureBytes);
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  const pid_t child = fork();
-  ASSERT_GE(child, 0);
-  signer.sign(frame);
-  if (child == 0) {
-    _exit(write(ends[1], frame.data(), frame.size()) < 0 ? 1 : 0);
-  }
-  close(ends[1]);
-  Buffer of_child(frame.size());
-  EXPECT_EQ(read(ends[0], of_child.data(), of_child.size()), std::ssize(frame));
-  close(ends[0]);
-  waitpid(child, nullptr, 0);
-  EXPECT_TRUE(signer.verify(of_child));
-  EXPECT_NE(nonce_of(of_child), nonce_of(frame));
 }
 
 TEST(Admission, AnyFlippedBitOutsideTheStampIsRefusedAndCounted) {
