@@ -25,7 +25,8 @@ class Aggregator final : public Node {
 
   /// The variable's position in Cluster::variables. Both throw Error for an unknown name.
   [[nodiscard]] std::uint32_t index_of(std::string_view variable) const;
-  [[nodiscard]] Watch& watch(std::string_view variable) const;
+  [[nodiscard]] Watch& watch(std::string_view variable) const&;
+  void watch(std::string_view variable) const&& = delete;
 
   /// Call before start(). The observer must live until stop() has returned.
   void observe(Observer& observer);
@@ -46,7 +47,7 @@ class Aggregator final : public Node {
   void exclusively(const std::function<void()>& work) const;
 
  private:
-  AggregatorDriver* self_;
+  ProcessBound<AggregatorDriver*> self_;
 };
 
 }  // namespace tallycast

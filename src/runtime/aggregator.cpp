@@ -57,13 +57,17 @@ class AggregatorDriver final : public Driver, private Observer {
 Aggregator::Aggregator(const Cluster& cluster, std::uint16_t id)
     : Node(std::make_unique<AggregatorDriver>(cluster, id)), self_(&dynamic_cast<AggregatorDriver&>(driver())) {}
 
-Aggregator::~Aggregator() { stop(); }
+Aggregator::~Aggregator() {
+  if (!self_.is_inherited()) {
+    stop();
+  }
+}
 
 std::uint32_t Aggregator::index_of(std::string_view variable) const {
   return std::as_const(*self_).context().layout.variable_named(variable);
 }
 
-Watch& Aggregator::watch(std::string_view variable) const { return *self_->view.watch(index_of(variable)); }
+Watch& Aggregator::watch(std::string_view variable) const& { return *self_->view.watch(index_of(variable)); }
 
 void Aggregator::observe(Observer& observer) {
   const auto held = self_->lock();

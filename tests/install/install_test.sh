@@ -46,6 +46,8 @@ case $1 in
     python3 "$here/load_library.py" "$(find "$work/prefix" -name libtallycast.so.0)" examples/cluster.toml
     ;;
   fetch_content)
+    # The library alone, as a project by itself. Its sources are those that are built below.
+    CXX=g++ cmake -S "$here/../.." -B alone -G Ninja -DTALLYCAST_PROGRAM=OFF
     cmake -S "$here/embedded" -B out -G Ninja
     nice -n 19 cmake --build out --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-2}"
     "$here/run_examples.sh" out/examples
