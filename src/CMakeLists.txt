@@ -34,7 +34,7 @@ if(TALLYCAST_PROGRAM)
   endforeach()
 endif()
 
-if(TALLYCAST_WHOLE_PROGRAM)
+if(TALLYCAST_PROGRAM AND TALLYCAST_WHOLE_PROGRAM)
   foreach(target tallycast_library tallycast_detect)
     target_compile_options(${target} PRIVATE -flto -ffat-lto-objects --param=max-inline-insns-auto=120
                                              --param=max-inline-insns-single=400 --param=inline-unit-growth=150)

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "tallycast/cluster.hpp"
+#include "tallycast/process_bound.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -61,7 +62,7 @@ struct NodeStatus {
 class Driver;
 
 /// Owns a node's socket, folder and threads. Every method may be called from any thread.
-/// A node must not be used in the child of a fork(): both copies would sign with the same nonces.
+/// Its threads take no signals. In the child of a fork(), every method throws Error, and the destructor does nothing.
 class Node {
  public:
   /// Starts a switch, leaf or witness. For a replica, see Replica.
@@ -91,7 +92,7 @@ class Node {
   friend struct TestHooks;
   friend Driver& driver_of(const Node& node) { return node.driver(); }
 
-  std::unique_ptr<Driver> driver_;
+  ProcessBound<std::unique_ptr<Driver>> driver_;
 };
 
 }  // namespace tallycast

@@ -20,19 +20,25 @@
 
 namespace tallycast {
 
-/// Totals together with their freshness. Stale ones can be had only by asking for them by name.
+/// Totals together with their freshness. Stale ones can be had only by asking for them by name. A temporary gives
+/// values where a named one gives references, so nothing that it gives can dangle.
 class Reading {
  public:
   Reading(Freshness freshness, std::vector<Counts> totals, Time at = Clock::now())
       : freshness_(std::move(freshness)), totals_(std::move(totals)), at_(at) {}
 
-  [[nodiscard]] const Freshness& freshness() const { return freshness_; }
+  [[nodiscard]] const Freshness& freshness() const& { return freshness_; }
+  [[nodiscard]] Freshness freshness() const&& { return freshness_; }
   /// The moment at which freshness() held. Whoever passes the totals on later should add the time since to their age.
   [[nodiscard]] Time at() const { return at_; }
   /// One total for each key asked for, or null if they are stale.
-  [[nodiscard]] const std::vector<Counts>* if_fresh() const { return freshness_.fresh ? &totals_ : nullptr; }
+  [[nodiscard]] const std::vector<Counts>* if_fresh() const& { return freshness_.fresh ? &totals_ : nullptr; }
+  [[nodiscard]] std::unique_ptr<std::vector<Counts>> if_fresh() const&& {
+    return freshness_.fresh ? std::make_unique<std::vector<Counts>>(totals_) : nullptr;
+  }
   /// Stale totals are a lower bound.
-  [[nodiscard]] const std::vector<Counts>& even_if_stale() const { return totals_; }
+  [[nodiscard]] const std::vector<Counts>& even_if_stale() const& { return totals_; }
+  [[nodiscard]] std::vector<Counts> even_if_stale() const&& { return totals_; }
 
  private:
   Freshness freshness_;
@@ -40,11 +46,37 @@ class Reading {
   Time at_;
 };
 
+/// A std::optional whose `->` keeps a temporary a temporary. With the standard's, `read(keys)->even_if_stale()` would
+/// refer into a Reading that has gone.
+class OptionalReading : public std::optional<Reading> {
+ public:
+  class Temporary {
+   public:
+    explicit Temporary(const Reading& reading) : reading_(&reading) {}
+
+    const Temporary* operator->() const { return this; }
+    [[nodiscard]] Freshness freshness() const { return reading_->freshness(); }
+    [[nodiscard]] Time at() const { return reading_->at(); }
+    [[nodiscard]] auto if_fresh() const { return static_cast<const Reading&&>(*reading_).if_fresh(); }
+    [[nodiscard]] std::vector<Counts> even_if_stale() const { return reading_->even_if_stale(); }
+
+   private:
+    const Reading* reading_;
+  };
+
+  using optional::optional;
+  explicit OptionalReading(optional reading) : optional(std::move(reading)) {}
+
+  const Reading* operator->() const& { return &value(); }
+  Temporary operator->() const&& { return Temporary(value()); }
+};
+
 enum class Outcome : std::uint8_t {
   kSaved,
   /// Never applied anywhere.
   kRefused,
-  /// The replica stopped first. Each of the publish's updates ends up at every subscriber or at none.
+  /// The replica stopped first, or this is the child of a fork(). Each of the publish's updates ends up at every
+  /// subscriber or at none.
   kUnknown,
 };
 
@@ -59,7 +91,8 @@ inline constexpr std::size_t kMaxReadKeys = 16'384;
 
 class ReplicaDriver;
 
-/// A handle on a named array of counters. Cheap to copy, and valid while its replica lives.
+/// A handle on a named array of counters. Cheap to copy, and valid while its replica lives. In the child of a fork(),
+/// every method but index() throws Error.
 class Variable {
  public:
   [[nodiscard]] std::uint32_t index() const { return index_; }
@@ -106,11 +139,11 @@ class Variable {
   /// A replica that takes sums asks an aggregator, for at most kMaxReadKeys, and waits for the answer. If none comes in
   /// time it gives its own totals with their true age, or nothing if those might lack what an earlier answer had.
   /// Inside an observer or Replica::exclusively it never waits.
-  [[nodiscard]] std::optional<Reading> read(std::span<const Key> keys) const;
+  [[nodiscard]] OptionalReading read(std::span<const Key> keys) const;
   /// Like read(), but always from the replica's own memory, so it never waits for another node. With sums these totals
   /// are up to about 0.7 s old, or 2 s under the heaviest load. It gives nothing while they are behind what read() has
   /// given for any of these keys.
-  [[nodiscard]] std::optional<Reading> read_local(std::span<const Key> keys) const;
+  [[nodiscard]] OptionalReading read_local(std::span<const Key> keys) const;
 
   [[nodiscard]] Watch& watch() const;
 
@@ -118,7 +151,7 @@ class Variable {
   friend class Replica;
   Variable(ReplicaDriver& driver, std::uint32_t index) : driver_(&driver), index_(index) {}
 
-  ReplicaDriver* driver_;
+  ProcessBound<ReplicaDriver*> driver_;
   std::uint32_t index_;
 };
 
@@ -141,7 +174,8 @@ class Replica final : public Node {
   ~Replica() override;
 
   /// Throws Error for an unknown name.
-  [[nodiscard]] Variable variable(std::string_view name) const;
+  [[nodiscard]] Variable variable(std::string_view name) const&;
+  void variable(std::string_view name) const&& = delete;
 
   /// Call before start(). The observer must live until stop() has returned. Pass it as its own type, or it is taken to
   /// override on_tick.
@@ -183,7 +217,7 @@ class Replica final : public Node {
  private:
   void add_observer(Observer& observer, Overrides overrides);
 
-  ReplicaDriver* self_;
+  ProcessBound<ReplicaDriver*> self_;
 };
 
 }  // namespace tallycast

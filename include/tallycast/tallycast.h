@@ -2,6 +2,9 @@
 //
 // Every function may be called from any thread, except that each adder belongs to one. A function that gives NULL or
 // TALLYCAST_ERROR leaves the cause in tallycast_last_error().
+//
+// The library's threads take no signals. In the child of a fork(), every call on the parent's replicas, variables and
+// adders fails.
 #ifndef TALLYCAST_TALLYCAST_H
 #define TALLYCAST_TALLYCAST_H
 
@@ -90,7 +93,8 @@ tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_p
 tallycast_adder* tallycast_make_adder(tallycast_variable* variable);
 /// For a packet thread that ends. What it has added is still published. A NULL adder is ignored.
 tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder);
-/// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range.
+/// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range,
+/// or in the child of a fork().
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets);
 /// Says that the counts that are added from now on passed this long before the call. Call it for each batch of packets,
 /// or the replica must wake twice more in each tick to date them, and takes a backlog for a flood.

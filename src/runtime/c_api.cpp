@@ -111,6 +111,15 @@ tallycast_result read_with(decltype(&Variable::read) read, const tallycast_varia
   });
 }
 
+/// That the replica cannot be asked is a problem too.
+std::string problems_of(const Replica& replica) {
+  try {
+    return fmt::to_string(fmt::join(replica.status().problems, "\n"));
+  } catch (const Error& error) {
+    return last().error = error.what();
+  }
+}
+
 /// Two of the longest can be taken off the clock.
 Duration from_ns(uint64_t nanoseconds) { return Duration(std::min<uint64_t>(nanoseconds, INT64_MAX / 4)); }
 
@@ -182,7 +191,7 @@ bool tallycast_ready(const tallycast_replica* replica) {
 
 size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t size) {
   return guarded<size_t>(0, [&] {
-    const std::string lines = fmt::to_string(fmt::join(given(replica, "replica")->replica.status().problems, "\n"));
+    const std::string lines = tallycast::problems_of(given(replica, "replica")->replica);
     if (const std::span out = given(text, size, "text"); !out.empty()) {
       out[lines.copy(out.data(), out.size() - 1)] = '\0';
     }

@@ -122,11 +122,12 @@ void Driver::exclusively(const std::function<void()>& work) {
 
 void Driver::add_meter(RateMeter& meter) {
   const std::function<void()> remove = fast().add_meter(meter);
-  meter.attachment_ = {nullptr, [remove, self = std::weak_ptr(self_)](void* /*nothing*/) {
-                         if (const std::shared_ptr<Driver*> driver = self.lock()) {
-                           (*driver)->exclusively(remove);
-                         }
-                       }};
+  meter.attachment_ = {
+      nullptr, [remove, self = ProcessBound(std::weak_ptr(self_))](void* /*nothing*/) {
+        if (const std::shared_ptr<Driver*> driver = self.is_inherited() ? nullptr : self.get().lock()) {
+          (*driver)->exclusively(remove);
+        }
+      }};
 }
 
 NodeStatus Driver::status() {

@@ -67,12 +67,16 @@ Node::Node(const Cluster& cluster, Role role, std::uint16_t id) : driver_(make_d
 
 Node::Node(std::unique_ptr<Driver> driver) : driver_(std::move(driver)) {}
 
-Node::~Node() { driver_->halt(); }
+Node::~Node() {
+  if (!driver_.abandon_if_inherited()) {
+    driver_->halt();
+  }
+}
 
 NodeStatus Node::status() const { return driver_->status(); }
 
 bool Node::accept_loss() {
-  auto* const witness = dynamic_cast<WitnessDriver*>(driver_.get());
+  auto* const witness = dynamic_cast<WitnessDriver*>(&driver());
   return witness != nullptr && witness->accept_loss();
 }
 

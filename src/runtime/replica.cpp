@@ -70,7 +70,7 @@ std::future<PublishResult> Variable::publish(std::span<const Entry> entries, Tim
   return driver_->publish(index_, in_range(*this, entries), Period{from, to});
 }
 
-std::optional<Reading> Variable::read(std::span<const Key> keys) const {
+OptionalReading Variable::read(std::span<const Key> keys) const {
   if (!driver_->machine().takes_sums()) {
     return read_local(keys);
   }
@@ -88,9 +88,9 @@ std::optional<Reading> Variable::read(std::span<const Key> keys) const {
   return Reading(answer->freshness(std::as_const(*driver_).context().cluster, now), std::move(answer->totals), now);
 }
 
-std::optional<Reading> Variable::read_local(std::span<const Key> keys) const {
+OptionalReading Variable::read_local(std::span<const Key> keys) const {
   require_subscribed(*this, keys);
-  return driver_->read_own(index_, keys);
+  return OptionalReading(driver_->read_own(index_, keys));
 }
 
 Watch& Variable::watch() const {
@@ -109,12 +109,12 @@ Replica::Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions&
 
 Replica::~Replica() {
   // Whoever has called stop() knows the outcome.
-  if (!self_->is_stopping() && !stop(std::chrono::seconds(2))) {
+  if (!self_.is_inherited() && !self_->is_stopping() && !stop(std::chrono::seconds(2))) {
     std::fputs("tallycast: a replica was destroyed before all of its counts were saved\n", stderr);
   }
 }
 
-Variable Replica::variable(std::string_view name) const { return {*self_, layout_of(*self_).variable_named(name)}; }
+Variable Replica::variable(std::string_view name) const& { return {*self_, layout_of(*self_).variable_named(name)}; }
 
 void Replica::add_observer(Observer& observer, Overrides overrides) { self_->observe(observer, overrides); }
 

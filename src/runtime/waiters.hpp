@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "runtime/fork.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast {
@@ -27,6 +28,8 @@ class PublishCall {
   std::optional<Outcome> outcome_;
   std::vector<Ack> acks_;
   std::promise<PublishResult> promise_;
+  /// Only the parent will learn the outcome.
+  OnFork on_fork_{[this] { promise_.set_value({Outcome::kUnknown}); }};
 };
 
 /// For one shard.

@@ -355,7 +355,10 @@ TEST_F(Library, AReplicaSaysThatMostOthersAreSilent) {
 
 TEST_F(Unstarted, ADestructorThatLosesCountsSaysSo) {
   testing::internal::CaptureStderr();
-  Replica(cluster, 0).variable("traffic").make_adder().add(Key{1}, {10, 1});
+  {
+    const Replica replica(cluster, 0);
+    replica.variable("traffic").make_adder().add(Key{1}, {10, 1});
+  }
   EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("before all of its counts were saved"));
 }
 
