@@ -47,7 +47,11 @@ void ClusterDocument::set_variable(const VariableSpec& variable) {
 }
 
 void ClusterDocument::set_service_file(std::string_view key, std::string_view name) {
-  root_["service"].as_table()->insert_or_assign(key, name);
+  toml::table& service = *root_["service"].as_table();
+  service.erase(key);
+  if (!name.empty()) {
+    service.insert(key, name);
+  }
 }
 
 void ClusterDocument::rename_witness_folders(std::string_view suffix) {

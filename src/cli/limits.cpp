@@ -8,6 +8,7 @@
 #include "cli/text_output.hpp"
 #include "detector/detect/advice.hpp"
 #include "detector/service/configuration.hpp"
+#include "detector/service/prefix_api.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -78,7 +79,7 @@ std::string render_flagged(const Json& flagged) {
 
 Json advise_limits(service::Settings settings, const LimitsOptions& options, const Json& recorded) {
   settings.rules_file = options.rules.empty() ? settings.rules_file : options.rules;
-  service::Configuration files = service::Configuration::load(settings);
+  service::Configuration files = service::Configuration::load(settings, service::known_prefixes(settings));
   const detect::RuleTable rules(std::move(files.compiled), files.rules.window);
   std::vector<detect::RecordedPeak> peaks;
   std::map<Subject, Json> shown;

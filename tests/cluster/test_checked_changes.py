@@ -39,7 +39,7 @@ def test_a_change_of_prefixes_that_would_void_a_rule_is_not_recorded(up):
     ):
         said = cluster.run("prefixes", verb, prefix, status=1).stderr
         assert "nothing was changed" in said and f"rule '{rule}'" in said
-    assert not (cluster.dir / "prefix-changes.txt").exists()
+    assert cluster.replicas[0].get("/v1/status")["prefix_changes"] == 0
     cluster.run("prefixes", "retire", "198.51.100.1/32")
 
 

@@ -1,8 +1,9 @@
-"""What a key means: spare keys, renumbering, and the keys that release 0.3.0 reused."""
+"""What a key means: added prefixes, renumbering, and the change files of earlier releases."""
 
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -16,6 +17,11 @@ NEW = [f"203.0.113.{16 * index}/28" for index in range(8)]
 # key of NEW[0], and NEW[4] has that of NEW[2], which had that of A. The key of B was taken back, and is unused.
 REUSED = ["cluster-0.3.0-reused", "cluster-0.3.0-reused-shards"]
 REUSED_TOTALS = {V6: (3000, 30), NEW[1]: (500, 5), NEW[3]: (71, 8), NEW[4]: (8, 1)}
+
+# Release 0.6.1 wrote this with two shards. A was retired and added again, and B and NEW[2] are retired. Its file
+# diverged-changes.txt has the first two changes, and then gives NEW[3] and NEW[1] the keys of NEW[1] and NEW[2].
+LAST = "cluster-0.6.1"
+LAST_TOTALS = {A: (1001, 11), B: (2000, 20), V6: (3000, 30), NEW[0]: (400, 4), NEW[1]: (500, 5), NEW[2]: (600, 6)}
 
 
 def old_cluster(name, tmp_path):
@@ -58,14 +64,11 @@ def paused(nodes):
 def test_counts_that_were_held_back_never_go_to_another_prefix(up, resume):
     cluster = up("--spare-keys", 1)
     cluster.run("prefixes", "add", NEW[0])
-    changes = cluster.dir / "prefix-changes.txt"
     for switch in cluster.switches:
         switch.stop()
     assert cluster.replicas[2].publish({NEW[0]: (700, 7)})[0] == 504
     cluster.run("prefixes", "retire", NEW[0])
-    before = changes.read_text()
     assert "prefixes renumber" in cluster.run("prefixes", "add", NEW[1], status=1).stderr
-    assert changes.read_text() == before
     cluster.switches[0].start()
     cluster.await_totals({NEW[0]: (700, 7)})
     assert "another process is using" in renumber(cluster.dir, status=1).stderr
@@ -108,74 +111,24 @@ def test_counting_resumes_after_a_loss_in_a_renumbered_cluster(up, resume):
     cluster.run("prefixes", "add", NEW[1])
     accept_damage(cluster)
     cluster = resume(cluster.dir)
+    cluster.run("prefixes", "add", NEW[1])
     cluster.replicas[0].save({NEW[0]: (1, 1), NEW[1]: (2, 1)})
     cluster.await_totals({NEW[0]: (1, 1), NEW[1]: (2, 1)})
 
 
-def test_renumbering_refuses_a_change_file_or_rules_that_do_not_fit(up, resume):
+def test_renumbering_refuses_rules_that_would_not_fit(up, resume):
     cluster = up(replicas=1)
-    changes = cluster.dir / "prefix-changes.txt"
     cluster.replicas[0].save({A: (3, 1)})
     cluster.run("prefixes", "retire", A)
-    earlier = changes.read_text()
     cluster.run("prefixes", "add", NEW[0])
     cluster.replicas[0].save({NEW[0]: (5, 1)})
     cluster.stop()
-    right, before = changes.read_text(), cluster.file.read_text()
-    changes.write_text(earlier)
-    assert "file of prefix changes here lacks" in renumber(cluster.dir, status=1).stderr
-    cluster.run("prefixes", "add", NEW[1], status=1)
-    assert "for a different prefix" in renumber(cluster.dir, status=1).stderr
-    assert f"{NEW[1]} starts from zero" in renumber(cluster.dir, "--trust-change-file").stderr
-    trusted = resume(cluster.dir)
-    trusted.await_totals({NEW[1]: (0, 0)})
-    trusted.stop()
-    cluster.file.write_text(before)
-    changes.write_text(right)
+    before = cluster.file.read_text()
     (cluster.dir / "rules.toml").write_text(f'version = 1\n[[group]]\nname = "g"\nprefixes = ["{A}"]\npps = 1\n')
     assert "holds no tracked prefix" in renumber(cluster.dir, status=1).stderr
     assert cluster.file.read_text() == before
     renumber(cluster.dir, A)
     resume(cluster.dir).await_totals({A: (3, 1), NEW[0]: (5, 1)})
-
-
-@pytest.mark.parametrize("spare_keys", [1, 4096])
-def test_renumbering_refuses_a_change_file_that_lacks_the_return_of_a_prefix(up, resume, spare_keys):
-    cluster = up("--spare-keys", spare_keys, replicas=2)
-    changes = cluster.dir / "prefix-changes.txt"
-    cluster.replicas[0].save({B: (1, 1)})
-    cluster.run("prefixes", "retire", A, B)
-    earlier = changes.read_text()
-    cluster.run("prefixes", "add", A)
-    cluster.replicas[0].save({A: (3, 1)})
-    cluster.stop()
-    right = changes.read_text()
-    changes.write_text(earlier)
-    assert "was added again" in renumber(cluster.dir, status=1).stderr
-    changes.write_text(right)
-    assert ("1 stay retired" in renumber(cluster.dir).stdout) == (spare_keys == 1)
-    cluster = resume(cluster.dir)
-    cluster.run("prefixes", "add", B)
-    cluster.await_totals({A: (3, 1), B: (1, 1) if spare_keys == 1 else (0, 0)})
-
-
-def test_renumbering_with_no_spare_keys_keeps_the_total_of_a_prefix_whose_return_the_file_lacks(up, resume):
-    cluster = up("--spare-keys", 0, replicas=1)
-    changes = cluster.dir / "prefix-changes.txt"
-    cluster.run("prefixes", "retire", A)
-    earlier = changes.read_text()
-    cluster.run("prefixes", "add", A)
-    cluster.replicas[0].save({A: (3, 1)})
-    cluster.stop()
-    changes.write_text(earlier)
-    assert "1 stay retired" in renumber(cluster.dir).stdout
-    cluster = resume(cluster.dir)
-    assert cluster.replicas[0].publish({A: (1, 1)})[0] == 404
-    cluster.run("prefixes", "add", A)
-    cluster.await_totals({A: (3, 1)})
-    cluster.run("prefixes", "retire", A)
-    cluster.stop()
-    assert "stay retired" not in renumber(cluster.dir, "--trust-change-file").stdout
 
 
 def test_a_retired_prefix_returns_without_a_spare_key(up):
@@ -187,34 +140,42 @@ def test_a_retired_prefix_returns_without_a_spare_key(up):
     cluster.await_totals({A: (6, 2)})
 
 
-def test_an_old_copy_of_the_change_file_takes_no_change(up, tmp_path):
-    cluster = up(replicas=1)
-    old = shutil.copytree(cluster.dir, tmp_path / "old", ignore=shutil.ignore_patterns("witness-*", "replica-*"))
-    cluster.run("prefixes", "add", NEW[0])
-    refusal = run("prefixes", "add", NEW[1], "--cluster", old / "cluster.toml", status=1).stderr
-    assert "replica 0 has loaded prefix changes that" in refusal and not (old / "prefix-changes.txt").exists()
+def test_changes_through_different_replicas_at_once_get_a_key_each(up):
+    cluster = up("--shards", 2, "--spare-keys", 8)
+    with ThreadPoolExecutor(6) as pool:
+        changes = [f"add {NEW[6]}\nadd {prefix}\n" for prefix in NEW[:6]]
+        answers = list(pool.map(lambda node, body: node.call("/v1/peer/prefixes", body), cluster.replicas * 2, changes))
+    assert [status for status, _ in answers] == [200] * 6 and min(body["room"] for _, body in answers) == 1
+    totals = {prefix: (index + 1, 1) for index, prefix in enumerate(NEW[:7])}
+    eventually(cluster.replicas[0].save, totals)
+    cluster.await_totals(totals)
+    for body, cause in ((f"add {NEW[7]}\nadd 1.2.3.4/8", "line 2"), ("{}", "add PREFIX")):
+        status, answer = cluster.replicas[0].call("/v1/peer/prefixes", body)
+        assert status == 400 and cause in answer["error"]
+    assert cluster.replicas[0].read([NEW[7]])[0] == 404
 
 
-def test_a_new_numbering_has_a_change_file_for_a_backup_to_hold(up, tmp_path):
-    cluster = up(replicas=1)
-    cluster.stop()
-    renumber(cluster.dir)
-    run("init", "--dir", tmp_path / "site", "--prefixes", cluster.dir / "prefixes.packed", "--hosts", "127.0.0.1")
-    assert (cluster.dir / "prefix-changes-1.txt").exists() and (tmp_path / "site/prefix-changes.txt").exists()
+def test_a_change_that_exits_with_1_was_not_made_and_a_dead_node_fails_none(up):
+    cluster = up(replicas=2)
+    cluster.replicas[0].stop()
+    assert "1 of 2 replicas" in cluster.run("prefixes", "add", NEW[0]).stdout
+    with paused(cluster.witnesses[:2]):
+        assert "nothing was changed" in cluster.run("prefixes", "add", NEW[1], status=1).stderr
+    cluster.replicas[0].start()
+    cluster.await_totals({NEW[0]: (0, 0)})
+    assert cluster.replicas[0].read([NEW[1]])[0] == 404
 
 
-def test_as_many_changes_are_not_the_same_changes(up, tmp_path):
-    cluster = up()
-    odd = cluster.replicas[2]
-    odd.stop()
-    own = shutil.copytree(cluster.dir, tmp_path / "own")
-    run("prefixes", "retire", B, "--cluster", own / "cluster.toml", status=1)
-    cluster.run("prefixes", "retire", A, status=1)
-    odd.argv[odd.argv.index(str(cluster.file))] = str(own / "cluster.toml")
-    odd.start()
-    eventually(odd.ready)
-    assert "replica 2: its files differ" in cluster.run("reload", status=1).stderr
-    assert "replica 2: Other nodes have loaded other prefix changes" in cluster.run("status").stdout
+def test_a_node_starts_with_a_rule_for_a_prefix_that_is_not_tracked_and_says_so(up, tmp_path):
+    cluster = up(replicas=1, rules=rules())
+    (tmp_path / "rules.toml").write_text(rules(f'[[group]]\nname = "g"\nprefixes = {NEW[:2]}\npps = 1\n'))
+    cluster.run("check", status=1)
+    cluster.replicas[0].restart()
+    for prefix in NEW[:2]:
+        assert f"{prefix} holds no tracked prefix" in problems(cluster.replicas[0])
+        cluster.run("prefixes", "add", prefix)
+    assert "holds no tracked prefix" not in problems(cluster.replicas[0])
+    cluster.run("check")
 
 
 @pytest.mark.parametrize("aggregators", [0, 1])
@@ -230,20 +191,55 @@ def test_added_prefixes_need_no_shard_but_their_own(up, aggregators):
         replica.start()
         eventually(replica.save, {NEW[1]: (2, 1)})
         cluster.await_totals({NEW[1]: (4, 2)})
-        assert replica.read([NEW[0]])[0] == 503 and "some added prefixes" in problems(replica)
+        assert replica.read([NEW[0]])[0] == 503
     eventually(replica.ready)
     cluster.await_totals({NEW[0]: (1, 1), NEW[1]: (4, 2)})
 
 
-def test_more_added_prefixes_than_one_read_from_an_aggregator_holds(up, tmp_path):
-    many = [f"10.{index >> 8}.{index & 255}.0/24" for index in range(17_000)]
+def test_a_change_may_be_longer_than_other_requests(up, tmp_path):
+    many = [f"2001:db8:{index >> 8:x}:{index & 255:x}::/64" for index in range(50_000)]
     (tmp_path / "many").write_text("\n".join(many))
-    cluster = up("--spare-keys", len(many), "--aggregators", 1, replicas=1)
-    # A slow machine may need more than one reload to confirm so many.
-    subprocess.run([PROGRAM, "prefixes", "add", "--file", tmp_path / "many", "--cluster", cluster.file])
-    eventually(cluster.run, "reload")
+    cluster = up("--spare-keys", len(many), "--aggregators", 1, "--shards", 2, replicas=1)
+    assert "Changes recorded: 50,000" in cluster.run("prefixes", "add", "--file", tmp_path / "many").stdout
     cluster.replicas[0].save({many[-1]: (1, 1)})
     cluster.await_totals({many[-1]: (1, 1)})
+    for aggregator in cluster.aggregators:
+        eventually(lambda: aggregator.get("/v1/status")["prefix_changes"] == len(many))
+
+
+def assert_upgraded(cluster):
+    cluster.await_totals(LAST_TOTALS)
+    for replica in cluster.replicas:
+        eventually(lambda: [it for it in LAST_TOTALS if replica.publish({it: (0, 0)})[0] != 200] == [B, NEW[2]])
+        assert replica.read([NEW[3]])[0] == 404 and "prefix" not in problems(replica)
+
+
+def test_an_upgraded_cluster_needs_its_change_file_only_once(tmp_path, resume):
+    cluster = resume(old_cluster(LAST, tmp_path))
+    assert_upgraded(cluster)
+    cluster.run("prefixes", "add", B)
+    cluster.replicas[0].restart()
+    cluster.replicas[0].save({B: (0, 0)})
+    cluster.run("prefixes", "retire", B)
+    cluster.stop()
+    (cluster.dir / "prefix-changes.txt").unlink()
+    assert_upgraded(resume(cluster.dir))
+
+
+@pytest.mark.parametrize("lines", [0, 2, 5])
+def test_an_upgrade_is_whole_though_the_first_host_has_an_old_or_diverged_change_file(tmp_path, resume, lines):
+    folder = old_cluster(LAST, tmp_path)
+    changes = folder / "prefix-changes.txt"
+    right = changes.read_text()
+    changes.write_text("".join((folder / "diverged-changes.txt").read_text().splitlines(keepends=True)[: 2 + lines]))
+    assert "--trust-change-file" in renumber(folder, status=1).stderr
+    cluster = resume(folder)
+    assert cluster.replicas[0].read([NEW[1]])[0] == 404 and "the latest file" in problems(cluster.replicas[0])
+    cluster.run("prefixes", "add", NEW[4])
+    changes.write_text(right)
+    cluster.replicas[1].restart()
+    assert_upgraded(cluster)
+    cluster.await_totals({NEW[4]: (0, 0)})
 
 
 @pytest.mark.parametrize("name", REUSED)
@@ -263,69 +259,13 @@ def test_keys_that_0_3_0_reused_keep_their_totals_and_are_not_reused_again(tmp_p
 
 
 @pytest.mark.parametrize("name", REUSED)
-def test_renumbering_refuses_to_forget_a_total_where_reused_keys_leave_no_record_of_returns(tmp_path, resume, name):
-    cluster = resume(old_cluster(name, tmp_path))
-    changes = cluster.dir / "prefix-changes.txt"
-    cluster.await_totals(REUSED_TOTALS)
-    cluster.run("prefixes", "retire", NEW[1])
-    earlier = changes.read_text()
-    cluster.run("prefixes", "add", NEW[1])
-    cluster.stop()
-    right, before = changes.read_text(), cluster.file.read_text()
-    changes.write_text(earlier)
-    refusal = renumber(cluster.dir, status=1).stderr
-    assert f"such as {NEW[1]} would be forgotten" in refusal and "has no record" in refusal
-    assert cluster.file.read_text() == before
-    changes.write_text(right)
-    renumber(cluster.dir)
-    resume(cluster.dir).await_totals(REUSED_TOTALS)
-
-
-@pytest.mark.parametrize("name", REUSED)
-@pytest.mark.parametrize("lines", [0, 4, 10])
-def test_a_replica_whose_change_file_lacks_a_reuse_is_refused(tmp_path, resume, name, lines):
-    cluster = resume(old_cluster(name, tmp_path))
-    stale, changes = cluster.replicas[1], cluster.dir / "prefix-changes.txt"
+def test_renumbering_refuses_a_change_file_that_lacks_a_reuse(tmp_path, resume, name):
+    folder = old_cluster(name, tmp_path)
+    changes = folder / "prefix-changes.txt"
     right = changes.read_text()
-    changes.write_text("".join(right.splitlines(keepends=True)[: 2 + lines]))
-    stale.stop()
-    stale.start()
-    eventually(lambda: "copy the file" in problems(stale))
-    assert not stale.ready() and stale.publish({V6: (1, 1)})[0] == 503
+    for lines in (0, 4, 10, 12):
+        changes.write_text("".join(right.splitlines(keepends=True)[: 2 + lines]))
+        assert "lacks that" in renumber(folder, "--trust-change-file", status=1).stderr
     changes.write_text(right)
-    cluster.run("reload")
-    cluster.await_totals(REUSED_TOTALS)
-
-
-@pytest.mark.parametrize("how", ["damage", "wipe"])
-def test_a_key_that_0_3_0_reused_counts_from_zero_after_a_loss(tmp_path, resume, how):
-    folder = old_cluster(REUSED[0], tmp_path)
-    if how == "damage":
-        accept_damage(resume(folder))
-    else:
-        for data in [*folder.glob("witness-*"), *folder.glob("replica-*")]:
-            shutil.rmtree(data)
-    # Both below and above what the keys had counted before.
-    for saves, counts in enumerate([(1, 1), (10_000, 100), (1, 1)]):
-        cluster = resume(folder)
-        cluster.replicas[0].save({NEW[3]: counts, NEW[4]: counts})
-        total = [(1, 1), (10_001, 101), (10_002, 102)][saves]
-        cluster.await_totals({NEW[3]: total, NEW[4]: total})
-        cluster.stop()
     renumber(folder)
-    resume(folder).await_totals({NEW[3]: total, NEW[4]: total})
-
-
-def test_reused_keys_of_a_later_shard_that_lost_its_totals_wait_for_renumbering(tmp_path, resume):
-    folder = old_cluster(REUSED[1], tmp_path)
-    for index in (3, 4, 5):
-        shutil.rmtree(folder / f"witness-{index}")
-    cluster = resume(folder)
-    cluster.await_totals({NEW[4]: (8, 1), NEW[1]: (0, 0)})
-    assert cluster.replicas[0].publish({NEW[3]: (1, 1)})[0] == 503
-    assert "prefixes renumber" in problems(cluster.replicas[0])
-    cluster.stop()
-    renumber(folder)
-    cluster = resume(folder)
-    cluster.replicas[0].save({NEW[3]: (1, 1)})
-    cluster.await_totals({NEW[4]: (8, 1), NEW[3]: (1, 1)})
+    resume(folder).await_totals(REUSED_TOTALS)

@@ -10,7 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from harness import A, B, PROGRAM, ROOT, eventually, need, run
+from harness import A, PROGRAM, ROOT, eventually, need, run
 
 
 def replace_in(file, old, new):
@@ -52,8 +52,7 @@ def test_new_rules_apply_even_if_another_change_needs_a_restart(up):
 
 BAD_FILES = {
     "prefixes.packed": f"{A}\n",
-    "prefix-changes.txt": "nonsense\n",
-    "rules.toml": 'version = 1\n[[group]]\nname = "g"\nprefixes = ["10.0.0.0/8"]\npps = 1\n',
+    "rules.toml": 'version = 1\n[[group]]\nname = "g"\nprefixes = ["10.0.0.0/8"]\n',
 }
 
 
@@ -89,23 +88,6 @@ def test_a_replica_that_keeps_failing_waits_and_a_clean_stop_forgives_it(up, tmp
     replica.start(*option)
     eventually(replica.ready)
     assert replica.log.read_text().count("waiting") == 2
-
-
-def test_a_replica_whose_change_file_diverged_says_so_and_recovers_with_a_reload(up, tmp_path):
-    cluster = up(prefixes=[A])
-    odd = cluster.replicas[2]
-    odd.stop()
-    own = shutil.copytree(cluster.dir, tmp_path / "own")
-    run("prefixes", "add", "203.0.113.0/24", "--cluster", own / "cluster.toml", status=1)
-    cluster.run("prefixes", "add", B, status=1)
-    odd.argv[odd.argv.index(str(cluster.file))] = str(own / "cluster.toml")
-    odd.start()
-    eventually(lambda: "files of prefix changes differ" in cluster.run("status", status=1).stdout)
-    assert odd.read([A])[0] == 503 and "UDP" not in cluster.run("status", status=1).stdout
-    cluster.replicas[0].save({B: (5, 1)})
-    shutil.copy(cluster.dir / "prefix-changes.txt", own)
-    cluster.run("reload")
-    cluster.await_totals({B: (5, 1)})
 
 
 def test_the_units_weigh_against_other_services_and_the_drop_in_lifts_the_sandbox(tmp_path):

@@ -196,11 +196,11 @@ def test_prefixes_are_added_and_retired_under_traffic_and_no_packet_is_lost(up, 
     cluster.await_totals(totals)
 
 
-def test_a_replica_that_missed_a_change_is_named_and_loads_it_when_it_starts(up):
+def test_a_replica_that_missed_a_change_loads_it_when_it_starts(up):
     cluster = up()
     late = cluster.replicas[2]
     late.stop()
-    assert "replica 2" in cluster.run("prefixes", "add", NEW, status=1).stderr
+    assert "2 of 3" in cluster.run("prefixes", "add", NEW).stdout
     cluster.replicas[0].save({NEW: (7, 1)})
     late.start()
     cluster.await_totals({NEW: (7, 1), A: (0, 0)})

@@ -41,6 +41,7 @@ detect::Rules defaults_of(const Policy& policy) {
   rules.fallback.limit = policy.limit;
   rules.fallback.hold = policy.hold;
   rules.min_samples = policy.min_samples;
+  rules.within = policy.detect_within;
   return rules;
 }
 
@@ -71,22 +72,30 @@ void validate_group(const Policy& policy, const Group& group) {
   rule_for_sum(policy, group).validate();
 }
 
-std::vector<Key> members(const ingest::PrefixTable& table, const Prefix& prefix, std::string_view rule) {
+void note(Misfits* misfits, std::string misfit) {
+  if (misfits == nullptr) {
+    throw Error(misfit);
+  }
+  misfits->push_back(std::move(misfit));
+}
+
+std::vector<Key> members(const ingest::PrefixTable& table, const Prefix& prefix, std::string_view rule,
+                         Misfits* misfits) {
   std::vector<Key> keys = table.keys_within(prefix);
   if (keys.empty()) {
     const std::optional<Key> wider = table.longest_match(prefix.address());
-    throw Error(fmt::format("rule '{}': {} holds no tracked prefix{}. Track it, or take it out of the rule", rule,
-                            prefix.to_string(),
-                            wider ? ", so its traffic counts for " + table.prefix_of(*wider)->to_string() : ""));
+    note(misfits, fmt::format("rule '{}': {} holds no tracked prefix{}. Track it, or take it out of the rule", rule,
+                              prefix.to_string(),
+                              wider ? ", so its traffic counts for " + table.prefix_of(*wider)->to_string() : ""));
   }
   return keys;
 }
 
-/// Throws unless a group's limits would apply to every address in the prefix that could be banned.
-void require_whole(const ingest::PrefixTable& table, const Prefix& prefix, std::string_view rule) {
+/// A group's limits must apply to every address in the prefix that could be banned.
+void require_whole(const ingest::PrefixTable& table, const Prefix& prefix, std::string_view rule, Misfits* misfits) {
   if (const auto wider = tracked_around(prefix, table); wider && wider->length() > 0 && !is_filled(prefix, table)) {
-    throw Error(fmt::format("rule '{}': part of {} counts for {}, and would have that prefix's limit. Track {} too",
-                            rule, prefix.to_string(), wider->to_string(), prefix.to_string()));
+    note(misfits, fmt::format("rule '{}': part of {} counts for {}, and would have that prefix's limit. Track {} too",
+                              rule, prefix.to_string(), wider->to_string(), prefix.to_string()));
   }
 }
 
@@ -102,11 +111,11 @@ std::optional<Prefix> wider_outside(const std::set<Prefix>& rule, const Prefix& 
 
 /// For each key, the position of the group that decides the setting, or kNoGroup.
 std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::PrefixTable& table,
-                                           Group::Setting setting) {
+                                           Group::Setting setting, Misfits* misfits) {
   std::vector<std::uint32_t> deciding(table.keys(), kNoGroup);
   // In canonical order a prefix comes before those inside it, so the longest match is written last.
   for (const auto& [prefix, position] : policy.groups.index(setting)) {
-    for (const Key key : members(table, prefix, policy.groups[position].name)) {
+    for (const Key key : members(table, prefix, policy.groups[position].name, misfits)) {
       deciding[raw(key)] = position;
     }
   }
@@ -115,10 +124,10 @@ std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::P
 
 /// One for each set of the groups that decide a key's limits, window and hold.
 std::vector<detect::GroupRule> rules_for_each(const Policy& policy, const ingest::PrefixTable& table,
-                                              std::span<const std::uint32_t> limits) {
+                                              std::span<const std::uint32_t> limits, Misfits* misfits) {
   using Deciders = std::array<std::uint32_t, 3>;
-  const std::vector<std::uint32_t> windows = deciding_groups(policy, table, kWindow);
-  const std::vector<std::uint32_t> holds = deciding_groups(policy, table, kHold);
+  const std::vector<std::uint32_t> windows = deciding_groups(policy, table, kWindow, misfits);
+  const std::vector<std::uint32_t> holds = deciding_groups(policy, table, kHold, misfits);
   std::map<Deciders, std::vector<Key>> keys;
   for (std::uint32_t key = 0; key < limits.size(); ++key) {
     if (limits[key] == kAllowed) {
@@ -210,7 +219,7 @@ void Policy::validate() const {
   }
 }
 
-detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
+detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Misfits* misfits) {
   policy.validate();
   detect::Rules rules = defaults_of(policy);
   if (policy.groups.size() == 0 && policy.allow.empty()) {
@@ -218,18 +227,18 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
   }
   // A ban is about one address, so a part of a tracked prefix can be spared.
   const auto spared = [&](const Prefix& prefix, std::string_view rule) {
-    return tracked_around(prefix, table) ? table.keys_within(prefix) : members(table, prefix, rule);
+    return tracked_around(prefix, table) ? table.keys_within(prefix) : members(table, prefix, rule, misfits);
   };
-  std::vector<std::uint32_t> deciding = deciding_groups(policy, table, kLimits);
+  std::vector<std::uint32_t> deciding = deciding_groups(policy, table, kLimits, misfits);
   for (const Prefix& prefix : policy.allow) {
     std::ranges::for_each(spared(prefix, kAllowName), [&](Key key) { deciding[raw(key)] = kAllowed; });
   }
-  rules.each = rules_for_each(policy, table, deciding);
+  rules.each = rules_for_each(policy, table, deciding, misfits);
   for (const Group& group : policy.groups) {
     for (const Prefix& prefix : group.prefixes) {
-      group.ban_prefixes ? members(table, prefix, group.name) : spared(prefix, group.name);
+      group.ban_prefixes ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
       if (group.sets(kWindow)) {
-        require_whole(table, prefix, group.name);
+        require_whole(table, prefix, group.name, misfits);
       }
     }
     if (group.limits_sum()) {
@@ -237,11 +246,12 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
       sum.rule = rule_for_sum(policy, group);
       const std::set<Prefix> all(group.prefixes.begin(), group.prefixes.end());
       for (const Prefix& prefix : all) {
-        std::ranges::copy_if(members(table, prefix, group.name), std::back_inserter(sum.keys),
+        std::ranges::copy_if(members(table, prefix, group.name, misfits), std::back_inserter(sum.keys),
                              [&](Key key) { return deciding[raw(key)] != kAllowed; });
         if (const std::optional<Prefix> wider = wider_outside(all, prefix, table)) {
-          throw Error(fmt::format("rule '{}': part of {} counts for {}, and would be left out of the sum. Track {} too",
-                                  group.name, prefix.to_string(), wider->to_string(), prefix.to_string()));
+          note(misfits,
+               fmt::format("rule '{}': part of {} counts for {}, and would be left out of the sum. Track {} too",
+                           group.name, prefix.to_string(), wider->to_string(), prefix.to_string()));
         }
       }
     }
@@ -251,9 +261,9 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table) {
 
 void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after) {
   std::set<Prefix> retired;
-  for (const ingest::PrefixChange& change : std::span(after.changes()).subspan(before.changes().size())) {
-    if (change.kind == ingest::PrefixChange::Kind::kRetire) {
-      retired.insert(change.prefix);
+  for (const ingest::KeyRecord& record : after.records()) {
+    if (record.state == ingest::KeyRecord::State::kRetired && !before.retired(record.key)) {
+      retired.insert(record.prefix);
     }
   }
   const auto require_kept = [&](const std::set<Prefix>& rule, std::string_view name) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "detector/act/groups.hpp"
 #include "detector/detect/rules.hpp"
@@ -17,6 +18,7 @@ struct Policy {
   detect::Rate limit;
   Duration hold = detect::kDefaultHold;
   unsigned min_samples = 1;
+  Duration detect_within = detect::kDefaultWithin;
   Groups groups;
   /// No ban covers any of these, and the tracked prefixes inside them raise no alert and count toward no sum.
   std::set<ingest::Prefix> allow;
@@ -39,9 +41,12 @@ std::optional<ingest::Prefix> tracked_around(const ingest::Prefix& prefix, const
 /// Whether tracked prefixes of this length or longer hold all of the prefix's addresses.
 bool is_filled(const ingest::Prefix& prefix, const ingest::PrefixTable& table);
 
+/// A sentence for each prefix in a policy whose rule cannot apply to all of its traffic.
+using Misfits = std::vector<std::string>;
+
 /// Validates the policy and states it in keys. Do it again when the table changes, and not on the replica's thread.
-/// Throws Error also for a prefix in the policy whose rule could not apply to all of its traffic.
-detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table);
+/// Unless `misfits` takes them, it throws Error for the first of those too.
+detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Misfits* misfits = nullptr);
 /// Throws Error, naming the rule, if going from one table to the other retires a prefix whose traffic would then count
 /// for a wider one, to which that rule does not apply.
 void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after);

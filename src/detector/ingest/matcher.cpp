@@ -162,7 +162,7 @@ Matcher::Matcher(const PrefixTable& table, const std::set<Prefix>& allowed) {
       if (!table.retired(key)) {
         const Prefix tracked = *table.prefix_of(key);
         spare_while([&tracked](const Prefix& prefix) { return prefix < tracked; });
-        ranges.add(tracked, table.withheld().contains(key) ? kNoKey : key);
+        ranges.add(tracked, key);
       }
     }
     spare_while([](const Prefix&) { return true; });

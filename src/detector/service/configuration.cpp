@@ -1,16 +1,40 @@
 #include "detector/service/configuration.hpp"
 
-#include "detector/ingest/change_file.hpp"
+#include <fmt/format.h>
+
+#include "runtime/cluster_file_section.hpp"
 
 namespace tallycast::service {
 
-Configuration Configuration::load(const Settings& settings) { return load(settings, settings.load_base_prefixes()); }
+Configuration Configuration::of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules) {
+  Configuration made{std::move(table), std::move(rules)};
+  act::Misfits misfits;
+  made.compiled = made.rules.compile(*made.table, &misfits);
+  made.compiled.names = made.table->names();
+  made.misfit = misfits.empty() ? "" : fmt::format("{}: {}", made.rules.file.string(), misfits.front());
+  return made;
+}
 
-Configuration Configuration::load(const Settings& settings, const ingest::PrefixTable& known) {
-  Configuration read{std::make_shared<const ingest::PrefixTable>(load_changes(known, settings.changes_file)),
-                     RulesFile::load(settings)};
-  read.compiled = read.rules.compile(*read.table);
-  return read;
+Configuration Configuration::load(const Settings& settings, std::shared_ptr<const ingest::PrefixTable> table) {
+  Configuration read = of(std::move(table), RulesFile::load(settings));
+  return read.misfit.empty() ? std::move(read) : throw Error(read.misfit);
+}
+
+void Configuration::require_fit(const ingest::PrefixTable& now, const ingest::PrefixTable& next) const try {
+  naming_file(rules.file, [&] { act::require_rules_kept(rules.policy, now, next); });
+  // Rules may name prefixes that a restore has taken away, and those can be added again one at a time.
+  act::Misfits before;
+  act::Misfits after;
+  std::ignore = rules.compile(now, &before);
+  std::ignore = rules.compile(next, &after);
+  std::ranges::sort(before);
+  for (const std::string& cause : after) {
+    if (!std::ranges::binary_search(before, cause)) {
+      throw Error(fmt::format("{}: {}", rules.file.string(), cause));
+    }
+  }
+} catch (const Error& error) {
+  throw Error(fmt::format("the rules would not fit: {}", error.what()));
 }
 
 }  // namespace tallycast::service

@@ -1,4 +1,4 @@
-// Prefixes and rules that have been read and checked together.
+// Prefixes, and the rules in terms of their keys.
 #pragma once
 
 #include <memory>
@@ -11,11 +11,16 @@ struct Configuration {
   std::shared_ptr<const ingest::PrefixTable> table;
   RulesFile rules;
   detect::Rules compiled;
+  /// Why some rule cannot apply to all of the traffic that it names. Empty if all can.
+  std::string misfit;
 
-  /// Throws Error, naming the file.
-  static Configuration load(const Settings& settings);
-  /// The same, but the change file must begin with the changes that `known` has.
-  static Configuration load(const Settings& settings, const ingest::PrefixTable& known);
+  /// A node must follow the witnesses' prefixes whatever its rules say, so this applies as much of them as fits.
+  static Configuration of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules);
+  /// Reads the rules. Throws Error, naming the file, unless they all fit.
+  static Configuration load(const Settings& settings, std::shared_ptr<const ingest::PrefixTable> table);
+
+  /// Throws Error if going from one table to the other would take some traffic out of a rule.
+  void require_fit(const ingest::PrefixTable& now, const ingest::PrefixTable& next) const;
 };
 
 }  // namespace tallycast::service

@@ -7,7 +7,7 @@
 namespace tallycast::service {
 
 void FloodBoard::note(const detect::Alert& alert) {
-  const Flood flood{alert.peak, share_of(alert.peak, alert.limit), alert.ended};
+  const Flood flood{alert.peak, share_of(alert.peak, alert.limit), alert.ended, alert.name};
   const std::pair subject(alert.key, alert.rule);
   // A reload may have moved the prefix's alert to another rule.
   for (auto next = floods_.lower_bound({alert.key, ""});
@@ -33,7 +33,10 @@ void FloodBoard::note(const detect::Alert& alert) {
 }
 
 std::vector<FloodSeries> FloodBoard::list(const ingest::PrefixTable& table, Time now) {
-  std::erase_if(floods_, [&](const auto& one) { return now - one.second.ended.value_or(now) > kFloodSeriesLinger; });
+  std::erase_if(floods_, [&](const auto& one) {
+    const std::optional<Key> key = one.first.first;
+    return now - one.second.ended.value_or(now) > kFloodSeriesLinger || (key && table.name_of(*key) != one.second.name);
+  });
   std::vector<FloodSeries> series;
   for (const auto& [subject, flood] : floods_) {
     const auto& [key, rule] = subject;

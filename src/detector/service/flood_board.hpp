@@ -33,6 +33,8 @@ class FloodBoard {
     /// The peak over the limit.
     double size = 0;
     std::optional<Time> ended;
+    /// As in the alert.
+    std::uint32_t name = 0;
 
     [[nodiscard]] std::pair<bool, double> rank() const { return {!ended, size}; }
   };

@@ -24,8 +24,7 @@ void Reloader::reload() {
     node_->reload();
   } catch (const Error& error) {
     problems.push_back(
-        fmt::format("The last reload failed, so the earlier rules and prefixes still apply. Fix this and reload: {}",
-                    error.what()));
+        fmt::format("The last reload failed, so the earlier rules still apply. Fix this and reload: {}", error.what()));
   }
   const std::scoped_lock lock(mutex_);
   problems_ = problems;

@@ -1,12 +1,16 @@
 #include "detector/service/traffic_aggregator.hpp"
 
+#include "detector/service/log.hpp"
+#include "runtime/control_register.hpp"
+
 namespace tallycast::service {
 
 TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id)
     : settings_(&settings),
       roster_(&roster),
       aggregator_(settings.cluster, id),
-      detection_(Configuration::load(settings), roster,
+      prefixes_(settings, starting_prefixes(settings.cluster, {Role::kAggregator, id})),
+      detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
                  {.freshness = [this] { return aggregator_.freshness(); },
                   .serving = [this] { return aggregator_.caught_up(); },
                   .peers = {.roster = &roster,
@@ -14,6 +18,26 @@ TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& ros
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
   aggregator_.watch(kTrafficVariable).set_step(kNoEntries);
   detection_.detector().attach(aggregator_);
+  for (std::uint8_t shard = 0; shard < settings.cluster.shards; ++shard) {
+    relays_.emplace_back(roster, shard);
+  }
+  const NodeName self{Role::kAggregator, id};
+  const auto reach = [this, own = self.shard_in(settings.cluster).value_or(0)](std::uint8_t shard) -> ControlRegister& {
+    return shard == own ? register_of(aggregator_, shard) : relays_[shard];
+  };
+  prefixes_.connect(
+      {.register_of = reach, .use = std::bind_front(&TrafficAggregator::use, this), .log = std::bind_front(log, self)},
+      self.in(settings.cluster).data_dir);
+}
+
+TrafficAggregator::~TrafficAggregator() {
+  aggregator_.stop();
+  prefixes_.stop();
+}
+
+void TrafficAggregator::start() {
+  aggregator_.start();
+  prefixes_.start();
 }
 
 std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::DetectorOptions options) {
@@ -25,16 +49,25 @@ std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::Detec
 Routes TrafficAggregator::routes() {
   Routes routes;
   detection_.add_to(routes);
+  add_prefix_routes(routes, prefixes_, aggregator_);
   return routes;
 }
 
 NodeReport TrafficAggregator::report() const {
   NodeReport report{.status = aggregator_.status()};
+  std::ranges::copy(prefixes_.problems(), std::back_inserter(report.status.problems));
   detection_.add_to(report);
   return report;
 }
 
-// An aggregator counts nothing and acts on nothing, so it may take any change file.
-void TrafficAggregator::reload() { detection_.apply(Configuration::load(settings_->with(roster_->get()->cluster))); }
+void TrafficAggregator::use(const PrefixMap::Table& table) {
+  const std::scoped_lock lock(changing_);
+  detection_.apply(Configuration::of(table, detection_.configuration()->rules));
+}
+
+void TrafficAggregator::reload() {
+  const std::scoped_lock lock(changing_);
+  detection_.apply(Configuration::load(settings_->with(roster_->get()->cluster), detection_.configuration()->table));
+}
 
 }  // namespace tallycast::service

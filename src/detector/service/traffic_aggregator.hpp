@@ -1,8 +1,12 @@
 // The program's aggregator: it measures the rates of the traffic for the replicas.
 #pragma once
 
+#include <deque>
+#include <mutex>
+
 #include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
+#include "detector/service/prefix_api.hpp"
 #include "tallycast/aggregator.hpp"
 
 namespace tallycast::service {
@@ -15,21 +19,27 @@ class TrafficAggregator final : public NodeService {
   TrafficAggregator& operator=(const TrafficAggregator&) = delete;
   TrafficAggregator(TrafficAggregator&&) = delete;
   TrafficAggregator& operator=(TrafficAggregator&&) = delete;
-  ~TrafficAggregator() override { aggregator_.stop(); }
+  ~TrafficAggregator() override;
 
   Routes routes() override;
   Node& node() override { return aggregator_; }
-  void start() override { aggregator_.start(); }
+  void start() override;
   [[nodiscard]] NodeReport report() const override;
   void reload() override;
 
  private:
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+  void use(const PrefixMap::Table& table);
 
   const Settings* settings_;
   const Roster* roster_;
   Aggregator aggregator_;
+  /// By shard.
+  std::deque<RelayedRegister> relays_;
+  PrefixMap prefixes_;
   Detection detection_;
+  /// Held throughout a change of configuration.
+  std::mutex changing_;
 };
 
 }  // namespace tallycast::service

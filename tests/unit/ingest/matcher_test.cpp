@@ -22,7 +22,7 @@ Address edgy_address(std::mt19937_64& random, Family family) {
 
 Key by_scanning(const PrefixTable& table, const Address& target) {
   Key best = kNoKey;
-  for (std::uint32_t key = 0; key < table.used_keys(); ++key) {
+  for (std::uint32_t key = 0; key < table.keys() - table.room(); ++key) {
     const Prefix prefix = *table.prefix_of(Key{key});
     if (!table.retired(Key{key}) && prefix.contains(target) &&
         (best == kNoKey || prefix.length() > table.prefix_of(best)->length())) {

@@ -1,0 +1,147 @@
+#include "detector/service/prefix_map.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "../control/memory_register.hpp"
+#include "runtime/cluster_file.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using ingest::Prefix;
+using Changes = std::vector<ingest::PrefixChange>;
+using enum PrefixMap::Outcome::Kind;
+using Link = MemoryRegister::Link;
+
+constexpr Duration kLimit = std::chrono::seconds(1);
+
+Prefix nth(std::uint32_t number) { return {ingest::Address::ipv4(number << 8U), 24}; }
+
+Changes adding(std::uint32_t first, std::uint32_t count = 1) {
+  Changes changes(count);
+  std::ranges::generate(changes, [&] { return ingest::PrefixChange{.prefix = nth(first++)}; });
+  return changes;
+}
+
+PrefixMap::Outcome::Kind change(
+    PrefixMap& map, const Changes& changes, const PrefixMap::Check& check = [](const auto&, const auto&) {}) {
+  return map.change(changes, check, kLimit).kind;
+}
+
+bool follow(PrefixMap& map) {
+  const bool first = map.follow(0, kLimit);
+  return map.follow(1, kLimit) && first;
+}
+
+/// Two shards. The first has the one listed prefix, and at first one of the three spare keys.
+class PrefixMaps : public testing::Test {
+ protected:
+  void TearDown() override { remove_all(folder); }
+
+  std::unique_ptr<PrefixMap> node(std::string_view cache = "") {
+    const ingest::PrefixTable base(ingest::PrefixList(std::vector{Prefix::parse("::/0")}), spare_keys);
+    settings.cluster.shards = 2;
+    settings.cluster.variables = {{"traffic", base.keys(), 2, base.schema()}};
+    auto map = std::make_unique<PrefixMap>(settings, base, cache);
+    map->connect({[this](std::uint8_t shard) -> ControlRegister& { return registers.at(shard); }}, folder);
+    return map;
+  }
+
+  std::uint32_t spare_keys = 3;
+  Settings settings;
+  std::array<MemoryRegister, 2> registers;
+  std::filesystem::path folder = testing::TempDir() + "prefix-map-" + std::to_string(::getpid());
+};
+
+TEST_F(PrefixMaps, RivalsForOneKeyGetAKeyEach) {
+  const auto one = node();
+  const auto other = node();
+  const auto get_in_between = [&](const auto&, const auto&) { EXPECT_EQ(change(*other, adding(2)), kDone); };
+  EXPECT_EQ(change(*one, adding(1, 2), get_in_between), kDone);
+  ASSERT_TRUE(follow(*other));
+  EXPECT_EQ(other->table()->find(nth(2)), Key{1});
+  EXPECT_EQ(other->table()->find(nth(1)), Key{2});
+  EXPECT_EQ(one->table()->records(), other->table()->records());
+  EXPECT_THAT(one->free_keys(1), testing::ElementsAre(Key{3}));
+}
+
+TEST_F(PrefixMaps, ARefusalChangesNothing) {
+  const auto map = node();
+  EXPECT_EQ(change(*map, adding(1, 4)), kRefused);
+  EXPECT_EQ(change(*map, adding(1), [](const auto&, const auto&) { throw Error("no"); }), kRefused);
+  registers[1].set_link(Link::kDown);
+  EXPECT_EQ(change(*map, adding(1, 2)), kUnavailable);
+  registers[1].set_link(Link::kUp);
+  ASSERT_TRUE(follow(*map));
+  EXPECT_EQ(map->table()->changes(), 0U);
+}
+
+TEST_F(PrefixMaps, AChangeWhoseAnswerIsLostIsMadeOnce) {
+  const auto map = node();
+  registers[0].set_link(Link::kLosesAnswersToSwaps);
+  EXPECT_EQ(change(*map, adding(1, 2)), kDone);
+  EXPECT_EQ(map->table()->changes(), 2U);
+}
+
+TEST_F(PrefixMaps, AChangeThatStopsHalfWaySaysSoAndCanBeRepeated) {
+  const auto map = node();
+  EXPECT_EQ(change(*map, adding(1, 2), [&](const auto&, const auto&) { registers[1].set_link(Link::kDown); }),
+            kUnknown);
+  registers[1].set_link(Link::kUp);
+  EXPECT_EQ(change(*map, adding(1, 2)), kDone);
+  EXPECT_EQ(map->table()->changes(), 2U);
+  registers[0].set_link(Link::kDown);
+  EXPECT_EQ(change(*map, adding(3)), kDone) << "a shard that is full is not needed";
+}
+
+TEST_F(PrefixMaps, TheCacheHoldsForEachShardUntilItsWitnessesAnswer) {
+  const MemoryRegister::Cells backup = registers[0].back_up();
+  ASSERT_EQ(change(*node(), adding(1, 2)), kDone);
+  const std::string cache = cached_prefixes(folder);
+  registers[0].restore(backup);
+  ASSERT_EQ(change(*node(), adding(7)), kDone);
+
+  const auto late = node(cache);
+  EXPECT_EQ(late->table()->prefix_of(Key{1}), nth(1));
+  EXPECT_FALSE(late->table()->is_confirmed(Key{1}));
+  registers[1].set_link(Link::kDown);
+  EXPECT_FALSE(follow(*late));
+  EXPECT_EQ(late->table()->prefix_of(Key{1}), nth(7));
+  EXPECT_TRUE(late->table()->is_confirmed(Key{1}));
+  EXPECT_EQ(late->table()->prefix_of(Key{2}), nth(2));
+  EXPECT_FALSE(late->table()->is_confirmed(Key{2}));
+  EXPECT_THROW(std::ignore = late->cells(1), Error);
+  EXPECT_EQ(read_text_file(folder / "lost-prefixes.txt"), "0.0.1.0/24\n");
+  EXPECT_EQ(node(cached_prefixes(folder))->table()->records(), late->table()->records());
+}
+
+TEST_F(PrefixMaps, ADamagedCacheIsPassedOver) {
+  ASSERT_EQ(change(*node(), adding(1)), kDone);
+  std::string cache = cached_prefixes(folder);
+  EXPECT_EQ(node(cache.substr(0, 9))->table()->changes(), 0U);
+  ++cache[cache.size() / 2];
+  EXPECT_EQ(node(cache)->table()->changes(), 0U);
+}
+
+TEST_F(PrefixMaps, AfterALargeChangeASmallOneFetchesOnlyTheHead) {
+  spare_keys = 100'000;
+  const auto one = node();
+  const auto other = node();
+  ASSERT_EQ(change(*one, adding(1, 90'000)), kDone);
+  ASSERT_TRUE(follow(*other));
+  const CellLog::Cells cells = other->cells(1);
+  EXPECT_EQ(MemoryRegister::Cells(cells.begin(), cells.end()), registers[1].back_up());
+  EXPECT_LT(cells.back().second.value.size(), 10'000U);
+
+  registers[1].restore({cells.back()});
+  ASSERT_EQ(change(*one, adding(0)), kDone);
+  ASSERT_TRUE(follow(*other));
+  EXPECT_EQ(other->table()->find(nth(90'000)), Key{90'000});
+  EXPECT_EQ(other->table()->find(nth(0)), Key{90'001});
+  EXPECT_THROW(follow(*node()), Error) << "its pieces are gone";
+}
+
+}  // namespace
+}  // namespace tallycast::service
