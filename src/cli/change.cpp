@@ -5,22 +5,22 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "cli/clashes.hpp"
 #include "cli/own_folders.hpp"
 #include "cli/text_output.hpp"
-#include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/configuration.hpp"
 #include "detector/service/first_start.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/node_report.hpp"
+#include "detector/service/prefix_api.hpp"
 #include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
 #include "detector/service/start_files.hpp"
 #include "protocol/fast/view.hpp"
-#include "runtime/cluster_file_section.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -28,6 +28,10 @@ namespace {
 using service::Settings;
 
 constexpr auto kReloadLimit = std::chrono::seconds(30);
+constexpr auto kChangeLimit = std::chrono::seconds(60);
+constexpr auto kFollowLimit = std::chrono::seconds(10);
+/// The exit status when a change may or may not have been made.
+constexpr int kOutcomeUnknown = 3;
 
 /// Why a node does not run by these files. Empty if it does.
 std::string objection(const Settings& settings, const service::Json& expected, const service::Answer& answer) {
@@ -35,10 +39,8 @@ std::string objection(const Settings& settings, const service::Json& expected, c
     return answer.error();
   }
   std::set<std::string> files;
-  for (const auto& [field, file] : {std::pair{"variables", settings.file},
-                                    {"nodes", settings.file},
-                                    {"prefix_digest", settings.changes_file},
-                                    {"rules", settings.rules_file}}) {
+  for (const auto& [field, file] :
+       {std::pair{"variables", settings.file}, {"nodes", settings.file}, {"rules", settings.rules_file}}) {
     if (answer.body.value(field, expected.at(field)) != expected.at(field)) {
       files.insert(file);
     }
@@ -53,11 +55,7 @@ std::string objection(const Settings& settings, const service::Json& expected, c
              : fmt::format("it has other {} than {}. Copy that there, then restart it", others, settings.file.string());
 }
 
-service::Loaded loaded_from(const Settings& settings, const ingest::PrefixTable& table) {
-  return {table.changes().size(), table.changes_digest(), service::RulesFile::load(settings).digest};
-}
-
-int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused = {}) {
+int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused) {
   const service::ClusterDigests digests = service::ClusterDigests::of(settings.cluster);
   const std::vector<std::string> inputs = service::input_digests(settings);
   const service::Client client = service::operator_client(settings);
@@ -110,36 +108,57 @@ bool runs_here(const NodeSpec& node) {
   return node.address.starts_with("127.") || exists(node.data_dir, absent);
 }
 
-ingest::PrefixTable current_table(const Settings& settings) {
-  return ingest::load_changes(settings.load_base_prefixes(), settings.changes_file);
-}
-
-/// A change that the rules do not fit would be refused by every node, which could then not start either.
-void require_rules_fit(const Settings& settings, const ingest::PrefixTable& now, const ingest::PrefixTable& next) try {
-  const service::RulesFile rules = service::RulesFile::load(settings);
-  naming_file(rules.file, [&] { act::require_rules_kept(rules.policy, now, next); });
-  std::ignore = rules.compile(next);
-} catch (const Error& error) {
-  throw Error(fmt::format("nothing was changed, because the rules would not fit: {}", error.what()));
-}
-
-/// A change to an old copy of the file would take a key that is in use, and copying it out would then destroy the only
-/// files that the cluster accepts.
-void require_latest(const Settings& settings, const ingest::PrefixTable& table) {
+/// Those that answer, and run this numbering of the cluster. The ones that are ready come first.
+std::vector<service::NodeName> running_followers(const Settings& settings) {
   const std::string variables = service::ClusterDigests::of(settings.cluster).variables;
-  const std::vector<service::NodeName> replicas = service::names_of(settings.cluster, Role::kReplica);
-  const auto answers = service::operator_client(settings).ask_all(replicas, {.path = "/v1/status"});
-  const std::string digest = table.changes_digest();
-  for (std::size_t i = 0; i < replicas.size(); ++i) {
-    const service::Json& status = answers[i].body;
-    if (status.value("ready", false) && status.value("variables", "") == variables &&
-        status.value("prefix_changes", std::size_t{0}) >= table.changes().size() &&
-        status.value("prefix_digest", digest) != digest) {
-      throw Error(fmt::format(
-          "nothing was changed, because {} has loaded prefix changes that {} lacks. Copy that file from its host",
-          replicas[i].in_full(settings.cluster), settings.changes_file.string()));
+  const std::vector<service::NodeName> nodes = service::followers_of(settings.cluster);
+  const auto answers = service::operator_client(settings).ask_all(nodes, {.path = "/v1/status"});
+  std::vector<service::NodeName> running;
+  for (const bool ready : {true, false}) {
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (answers[i].body.value("variables", "") == variables && answers[i].body.value("ready", false) == ready) {
+        running.push_back(nodes[i]);
+      }
     }
   }
+  return running;
+}
+
+/// A change is safe to repeat, so a replica that is cut off from the witnesses gives way to the next.
+service::Answer send_changes(const Settings& settings, std::span<const service::NodeName> running, std::string body) {
+  constexpr std::size_t kMostTries = 3;
+  const service::Call call{service::kPrefixesPath, {}, service::Method::kPost, std::move(body), kChangeLimit};
+  service::Answer answer{.body = {{"error", "no replica of this cluster is running; see `tallycast status`"}}};
+  bool may_have_changed = false;
+  std::size_t tries = 0;
+  for (const service::NodeName node : running) {
+    if (node.role == Role::kReplica && tries++ < kMostTries) {
+      answer = service::Client(settings.cluster).ask(node, call);
+      if (answer.status != 0 && answer.status < service::http_status::kInternal) {
+        break;
+      }
+      may_have_changed = may_have_changed || answer.is_lost ||
+                         (answer.status != 0 && answer.status != service::http_status::kUnavailable);
+    }
+  }
+  answer.is_lost = may_have_changed;
+  return answer;
+}
+
+/// Returns those that still lack some of so many changes when the time is up.
+std::vector<service::NodeName> await_followers(const Settings& settings, std::vector<service::NodeName> behind,
+                                               std::size_t changes) {
+  for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    const auto answers = service::operator_client(settings).ask_all(behind, {.path = "/v1/status"});
+    const std::vector<service::NodeName> asked = std::exchange(behind, {});
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (answers[i].body.value("prefix_changes", std::size_t{0}) < changes) {
+        behind.push_back(asked[i]);
+      }
+    }
+  }
+  return behind;
 }
 
 }  // namespace
@@ -155,7 +174,7 @@ int check(const std::filesystem::path& cluster) {
   if (const auto advice = advice_on_meters(settings.cluster)) {
     fmt::print(stderr, "Warning: {}\n", *advice);
   }
-  const service::Configuration files = service::Configuration::load(settings);
+  const service::Configuration files = service::Configuration::load(settings, service::known_prefixes(settings));
   const ingest::PrefixTable& table = *files.table;
   const service::RulesFile& rules = files.rules;
   const Cluster& nodes = settings.cluster;
@@ -175,7 +194,7 @@ int check(const std::filesystem::path& cluster) {
                                {"aggregators", grouped(nodes.aggregators.size())},
                                {"replicas", grouped(service::names_of(nodes, Role::kReplica).size())},
                                {"inputs", grouped(settings.inputs.size())},
-                               {"prefixes", grouped(table.used_keys() - table.retired_keys())},
+                               {"prefixes", grouped(table.tracked_keys())},
                                {"retired", grouped(table.retired_keys())},
                                {"room for more", grouped(table.room())},
                                {"default limit", limit.empty() ? "none" : limit},
@@ -187,7 +206,7 @@ int reload(const std::filesystem::path& cluster, std::optional<service::NodeName
   const Settings settings = Settings::load(cluster);
   // The nodes would only ask for a restart.
   require_own_folders(settings.cluster);
-  return reload_nodes(settings, settings.detects() ? loaded_from(settings, current_table(settings)) : service::Loaded{},
+  return reload_nodes(settings, {.rules = settings.detects() ? service::RulesFile::load(settings).digest : ""},
                       excused);
 }
 
@@ -231,27 +250,35 @@ ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, cons
 
 int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
                     const ingest::PrefixList& prefixes) {
-  std::vector<ingest::PrefixChange> changes;
-  changes.reserve(prefixes.size());
-  for (std::size_t i = 0; i < prefixes.size(); ++i) {
-    changes.push_back({kind, prefixes[i]});
-  }
-  if (changes.empty()) {
+  if (prefixes.size() == 0) {
     throw Error("name some prefixes, or a list of them with --file");
   }
-  const Settings settings = Settings::load(cluster);
-  const ingest::PrefixTable before = current_table(settings);
-  const ingest::PrefixTable after =
-      ingest::append_changes(before, settings.changes_file, changes, [&](const auto& now, const auto& next) {
-        require_rules_fit(settings, now, next);
-        require_latest(settings, now);
-      });
-  if (Settings::load(cluster).traffic().schema != after.schema()) {
-    throw Error("the prefixes were renumbered meanwhile; run this again");
+  std::string body;
+  for (std::size_t i = 0; i < prefixes.size(); ++i) {
+    body +=
+        fmt::format("{} {}\n", kind == ingest::PrefixChange::Kind::kAdd ? "add" : "retire", prefixes[i].to_string());
   }
-  fmt::print("Changes recorded in {}: {}\nRoom for more prefixes: {}\n", settings.changes_file.string(),
-             after.changes().size() - before.changes().size(), grouped(after.room()));
-  return reload_nodes(settings, loaded_from(settings, after));
+  const Settings settings = Settings::load(cluster);
+  settings.require_detector();
+  const std::vector<service::NodeName> running = running_followers(settings);
+  const service::Answer answer = send_changes(settings, running, std::move(body));
+  if (!answer.ok() && !answer.is_lost) {
+    throw Error(fmt::format("nothing was changed, because {}", answer.error()));
+  }
+  if (!answer.ok()) {
+    fmt::print(stderr, "tallycast: some or all of the changes may have been made, so run this again: {}\n",
+               answer.error());
+    return kOutcomeUnknown;
+  }
+  fmt::print("Changes recorded: {}\nRoom for more prefixes: {}\n", grouped(answer.body.value("changed", 0U)),
+             grouped(answer.body.value("room", 0U)));
+  const std::size_t all = service::followers_of(settings.cluster).size();
+  const std::size_t done =
+      running.size() - await_followers(settings, running, answer.body.value("prefix_changes", 0U)).size();
+  fmt::print("{} of {} replicas{} use them.{}\n", done, all,
+             settings.cluster.aggregators.empty() ? "" : " and aggregators",
+             done == all ? "" : " The others will when they reach the witnesses.");
+  return 0;
 }
 
 }  // namespace tallycast::cli

@@ -23,7 +23,7 @@ int accept_loss(const std::filesystem::path& cluster);
 /// Those on the command line, and those in the prefix file `list` if there is one.
 ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);
 
-/// Appends to the change file, then reloads.
+/// Has a replica record the changes with the witnesses, and waits a little for the running nodes to follow.
 int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::Kind kind,
                     const ingest::PrefixList& prefixes);
 

@@ -22,6 +22,7 @@ class ClusterDocument {
   void set_variable(const VariableSpec& variable);
   void set_founded() { root_.insert_or_assign("founded", true); }
   void set_name(std::string_view name) { root_.insert_or_assign("name", name); }
+  /// An empty name removes the key.
   void set_service_file(std::string_view key, std::string_view name);
   /// Gives each witness a folder beside its present one, named like "witness-0-of-3" and then `suffix`.
   void rename_witness_folders(std::string_view suffix);

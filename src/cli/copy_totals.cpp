@@ -109,9 +109,11 @@ class Workshop {
 
 }  // namespace
 
-std::uint64_t copy_totals(const Cluster& from, const Cluster& to, const MovePlan& plan) {
+std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::function<Cluster()>& make_target,
+                          const Fill& fill) {
   const Workshop source(from);
   const Move move = plan(source.replica());
+  const Cluster to = make_target();
   const auto for_each_moved_run = [&](const auto& visit) {
     source.for_each_run([&](const VariableSpec& variable, std::span<const Entry> entries) {
       std::vector<Entry> moved;
@@ -127,6 +129,7 @@ std::uint64_t copy_totals(const Cluster& from, const Cluster& to, const MovePlan
   };
   {
     const Workshop target(to);
+    fill(target.replica());
     for_each_moved_run(
         [&](const VariableSpec& variable, std::span<const Entry> moved) { target.save(variable, moved); });
   }

@@ -17,10 +17,13 @@ inline constexpr Duration kCopyPatience = std::chrono::seconds(120);
 using Move = std::function<std::optional<Entry>(const VariableSpec&, Entry)>;
 /// Gets a replica that has the old totals.
 using MovePlan = std::function<Move(const Replica&)>;
+/// Gets a replica of the new cluster, to write its registers.
+using Fill = std::function<void(const Replica&)>;
 
-/// Of the two clusters' nodes, only the witnesses' data_dir are used, and those of `to` must be empty. The new folders
-/// are read back from disk and compared. Returns how many totals were moved.
-/// Throws Error with the witnesses' own words if the old folders do not open.
-std::uint64_t copy_totals(const Cluster& from, const Cluster& to, const MovePlan& plan);
+/// Of the two clusters' nodes, only the witnesses' data_dir are used, and those of the target must be empty. The new
+/// folders are read back from disk and compared. Returns how many totals were moved. Throws Error with the witnesses'
+/// own words if the old folders do not open.
+std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::function<Cluster()>& make_target,
+                          const Fill& fill);
 
 }  // namespace tallycast::cli

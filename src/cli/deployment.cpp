@@ -7,9 +7,8 @@
 #include <algorithm>
 
 #include "detector/act/config.hpp"
-#include "detector/ingest/change_file.hpp"
-#include "detector/ingest/claim_records.hpp"
 #include "detector/ingest/prefix_file.hpp"
+#include "detector/service/prefix_api.hpp"
 #include "detector/service/rules_file.hpp"
 #include "protocol/fast/view.hpp"
 #include "runtime/cluster_file.hpp"
@@ -44,7 +43,8 @@ std::string rules_text(const DeploymentOptions& options) {
 }
 
 /// Judges the rules that `settings` names, or else those that the options would write in their place.
-void require_rules(service::Settings settings, const ingest::PrefixTable& table, const DeploymentOptions& options) {
+void require_rules(service::Settings settings, const ingest::PrefixTable& table, const DeploymentOptions& options,
+                   act::Misfits* misfits = nullptr) {
   const std::filesystem::path draft = options.dir / "rules-of-options.toml";
   const absl::Cleanup remove_draft = [&] {
     std::error_code ignored;
@@ -53,7 +53,7 @@ void require_rules(service::Settings settings, const ingest::PrefixTable& table,
   if (options.sets_rules() && options.rules.empty()) {
     replace_file(settings.rules_file = draft, rules_text(options));
   }
-  std::ignore = service::RulesFile::load(settings).compile(table);
+  std::ignore = service::RulesFile::load(settings).compile(table, misfits);
 }
 
 void write_rules(const DeploymentOptions& options) {
@@ -81,8 +81,9 @@ struct ServiceFiles {
   std::filesystem::path rules;
 
   [[nodiscard]] std::string section() const {
-    return fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\nchanges_file = {}\nrules_file = {}\n",
-                       toml_string(token.string()), toml_string(prefixes.string()), toml_string(changes.string()),
+    return fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\n{}rules_file = {}\n", toml_string(token.string()),
+                       toml_string(prefixes.string()),
+                       changes.empty() ? "" : fmt::format("changes_file = {}\n", toml_string(changes.string())),
                        toml_string(rules.string()));
   }
 };
@@ -102,7 +103,6 @@ void warn_of_meters(const Cluster& cluster) {
 }  // namespace
 
 std::string prefix_file_name(unsigned numbering) { return numbered("prefixes", numbering, ".packed"); }
-std::string changes_file_name(unsigned numbering) { return numbered("prefix-changes", numbering, ".txt"); }
 
 Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions& options) {
   const auto shards = static_cast<std::uint8_t>(options.shards.value_or(1));
@@ -115,9 +115,6 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
       {std::string(service::kTrafficVariable), table.keys(),
        std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards), table.schema()},
       act::claims_variable()};
-  if (table.keys() > table.base_keys()) {
-    cluster.variables.push_back(ingest::key_claims_variable(table.spare_keys(), shards));
-  }
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
 }
@@ -152,7 +149,7 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
   if (!exists(options.dir / kTokenFileName)) {
     replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
   }
-  const ServiceFiles files{kTokenFileName, prefix_file_name(numbering), changes_file_name(numbering), rules};
+  const ServiceFiles files{kTokenFileName, prefix_file_name(numbering), {}, rules};
   save_cluster(cluster, options.dir / kClusterFileName, files.section().append(inputs));
   warn_of_meters(cluster);
 }
@@ -174,7 +171,11 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
       fmt::format("{}\n{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
                   files.section(), inputs);
   replace_cluster_file(old.file, text, [&](const service::Settings& next) {
-    require_rules(next, load_changes(next.table_of(prefixes, next.prefix_file), next.changes_file), options);
+    const std::string cache = service::local_prefixes(old.cluster);
+    // With no cache, only the witnesses know whether a prefix that the rules name has been added.
+    act::Misfits tolerated;
+    require_rules(next, *service::PrefixMap(next, next.table_of(prefixes, next.prefix_file), cache).table(), options,
+                  cache.empty() ? &tolerated : nullptr);
     if (options.sets_rules()) {
       write_rules(options);
     }

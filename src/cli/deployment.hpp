@@ -24,7 +24,6 @@ inline constexpr std::string_view kRulesFileName = "rules.toml";
 
 /// Each numbering of the prefixes has files of its own, so that renumbering replaces only the cluster file.
 std::string prefix_file_name(unsigned numbering);
-std::string changes_file_name(unsigned numbering);
 
 /// The choices that `init` and `up` share.
 struct DeploymentOptions {

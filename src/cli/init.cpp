@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "detector/ingest/change_file.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/first_start.hpp"
@@ -139,9 +138,7 @@ int init(const InitOptions& options) {
     deployment.rules.clear();
   }
   write_deployment(cluster, prefixes, deployment);
-  // A backup that lacked the file would leave a later one in force on the hosts.
   const auto settings = service::Settings::load(dir / kClusterFileName);
-  ingest::append_changes(settings.load_base_prefixes(), settings.changes_file, {});
   service::FirstStart(settings).issue_tickets();
   print_next_steps(cluster, dir);
   return 0;

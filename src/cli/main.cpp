@@ -306,7 +306,7 @@ class CommandLine {
         ->check(between(0, kMaxKeys));
     add_rebuild_options(anew, renumber_);
     anew.add_flag("--trust-change-file", renumber_.trust_change_file,
-                  "Take the change file as right, whatever the cluster has recorded");
+                  "After an upgrade, forget whatever only another host's old change file may name");
   }
 
   void add_ingress_changes() {

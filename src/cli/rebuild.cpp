@@ -135,7 +135,7 @@ void Rebuild::write_draft() {
   }
 }
 
-std::uint64_t Rebuild::build(const MovePlan& plan) {
+std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
   // A command that was killed may have left a draft half written.
   for (const fs::directory_entry& entry : fs::directory_iterator(home_.path())) {
     if (entry.path().filename().string().starts_with(draft().filename().string())) {
@@ -147,18 +147,21 @@ std::uint64_t Rebuild::build(const MovePlan& plan) {
   document_.set_founded();
   // Another host may still have folders of these names, from a command that was undone.
   document_.set_name(make_cluster_name());
-  write_draft();
   // Opening a folder writes to it, so the work is done on copies.
   Cluster from = old_;
   for (std::size_t id = 0; id < from.witnesses.size(); ++id) {
     from.witnesses[id].data_dir = make_scratch(witnesses_[id].path());
     fs::copy(witnesses_[id].path(), from.witnesses[id].data_dir, fs::copy_options::recursive);
   }
-  Cluster to = next_;
-  for (NodeSpec& witness : to.witnesses) {
-    witness.data_dir = make_scratch(folder_of(witness));
-  }
-  return copy_totals(from, to, plan);
+  const auto make_target = [this] {
+    write_draft();
+    Cluster to = next_;
+    for (NodeSpec& witness : to.witnesses) {
+      witness.data_dir = make_scratch(folder_of(witness));
+    }
+    return to;
+  };
+  return copy_totals(from, plan, make_target, fill);
 }
 
 void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files) {

@@ -34,13 +34,13 @@ class Rebuild {
   ~Rebuild();
 
   [[nodiscard]] const Cluster& old() const { return old_; }
-  /// The new cluster file. Edit it before build().
+  /// The new cluster file. Edit it before build(), or in its plan.
   [[nodiscard]] ClusterDocument& document() { return document_; }
-  /// The new cluster, from the start of build().
+  /// The new cluster, once the plan of build() has returned.
   [[nodiscard]] const Cluster& next() const { return next_; }
 
   /// Fills the new folders, and returns how many keys had a total.
-  std::uint64_t build(const MovePlan& plan);
+  std::uint64_t build(const MovePlan& plan, const Fill& fill);
   /// Replaces the cluster file, and keeps the old one under its name, `kept_suffix` and a number if that is taken.
   /// Prints `summary`, and what is to be copied to other hosts, which includes `new_files` if there are any.
   void commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files = {});

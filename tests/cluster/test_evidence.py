@@ -2,11 +2,9 @@
 
 import json
 import random
-import shutil
 import signal
 import socket
 import struct
-import subprocess
 import threading
 import time
 from contextlib import contextmanager
@@ -14,8 +12,9 @@ from ipaddress import ip_address
 
 import pytest
 from bgp import Speaker
-from harness import PROGRAM, eventually, sflow_datagram
+from harness import eventually, sflow_datagram
 from packets import ACK, SYN, Agent, ethernet, ip_packet, stream, tcp, udp, write_pcap
+from test_keys import paused
 
 NET, VICTIM, NEIGHBOUR = "198.18.7.0/24", "198.18.7.7", "198.18.7.8"
 # A flood here ends each test. Once it is banned, whatever came before it has been judged.
@@ -328,21 +327,21 @@ def test_each_of_two_floods_on_one_victim_gets_a_filter(up, tmp_path, log):
     speaker.close()
 
 
-def test_an_address_with_a_higher_limit_is_not_banned_for_an_ingress_that_has_yet_to_reload(exporting, tmp_path, log):
+def test_an_address_with_a_higher_limit_is_not_banned_for_an_ingress_that_lacks_its_prefix(exporting, tmp_path, log):
     cluster, exporter = exporting(log.rules("pps = 10000"))
     ingress = cluster.replicas[3]
-    # It keeps the files that it has, while the actors get a prefix of the neighbour's own.
-    frozen = shutil.copytree(cluster.dir, tmp_path / "frozen", ignore=shutil.ignore_patterns("witness-*", "replica-*"))
-    ingress.argv = [word.replace(str(cluster.file), str(frozen / "cluster.toml")) for word in ingress.argv]
-    ingress.restart()
-    subprocess.run([PROGRAM, "prefixes", "add", NEIGHBOUR, "--cluster", cluster.file], capture_output=True)
+    # It keeps the prefixes that it has, while the actors get one of the neighbour's own.
+    ingress.stop(signal.SIGTERM)
+    cluster.run("prefixes", "add", NEIGHBOUR)
     group = f'[[group]]\nname = "large"\nprefixes = ["{NEIGHBOUR}"]\npps = 1000000\n'
     (tmp_path / "rules.toml").write_text(log.rules("pps = 10000", more=group))
     for actor in cluster.replicas[:3]:
         actor.restart()
     flows = {to(NEIGHBOUR): 100_000}
-    with exporter.running(flows, 256):
-        eventually(lambda: NET in flagged(cluster))
+    eventually(lambda: cluster.replicas[0].get("/v1/bans")["fresh"])
+    with paused(cluster.witnesses), exporter.running(flows, 256):
+        ingress.start()
+        eventually(lambda: NET in [alert["prefix"] for alert in cluster.replicas[0].alerts()])
         time.sleep(1)
         flows[to(LAST)] = 100_000
         assert log.banned_before_last() == []

@@ -42,7 +42,6 @@ def test_up_goes_on_using_folders_and_files_that_were_moved(stopped, resume, tmp
     for name in ("cluster.key", "prefixes.packed", "rules.toml"):
         shutil.move(stopped.dir / name, tmp_path / "disk")
         edit(stopped.file, f'"{name}"', f'"../disk/{name}"')
-    edit(stopped.file, "prefix-changes.txt", "changes.txt")
     before = tomllib.loads(stopped.file.read_text())
     resume(stopped.dir).await_totals(SAVED)
     after = tomllib.loads(stopped.file.read_text())
@@ -77,11 +76,11 @@ def test_commands_that_root_runs_leave_the_files_to_the_nodes(stopped):
     for file in (stopped.dir, *stopped.dir.rglob("*")):
         os.chown(file, -1, 65534)
         file.chmod(0o750 if file.is_dir() else 0o640)
-    commands = ["ingress add ams1 127.0.0.1 --no-reload", "prefixes add 203.0.113.0/24", "prefixes renumber"]
+    commands = ["ingress add ams1 127.0.0.1 --no-reload", "prefixes renumber 203.0.113.0/24"]
     for command in commands:
         subprocess.run([PROGRAM, *command.split(), "--cluster", stopped.file], umask=0o077)
     files = {file.name: file.stat() for file in stopped.dir.rglob("*") if file.suffix != ".lock"}
-    assert {"prefix-changes.txt", "prefixes-1.packed", "witness-0-of-3-1"} <= set(files)
+    assert {"prefixes-1.packed", "witness-0-of-3-1"} <= set(files)
     assert [name for name, file in files.items() if (file.st_gid, file.st_mode & 0o067) != (65534, 0o040)] == []
 
 

@@ -19,6 +19,12 @@ constexpr double kLargestFlood = 1e12;
 /// Past this, a view that is held misses the reports, and says that rates are being lost.
 constexpr std::size_t kMostUnshown = 1024;
 constexpr Duration kSurveyKept = std::chrono::seconds(3);
+constexpr Duration kMisnamingShown = std::chrono::milliseconds(1500);
+
+/// Whether the key has since passed to another prefix, as it may when a node starts after a restore.
+bool is_misnamed(const Alert& alert, const RuleTable& table) {
+  return alert.key && table.names().of(*alert.key) != alert.name;
+}
 
 }  // namespace
 
@@ -85,7 +91,9 @@ void Detector::catch_up() {
     if (on_shown_) {
       on_shown_(alert);
     }
-    view_.alerts.note(std::move(alert));
+    if (!is_misnamed(alert, *view_.table)) {
+      view_.alerts.note(std::move(alert));
+    }
   }
   book_.changes().clear();
   view_.started = book_.started();
@@ -96,8 +104,12 @@ void Detector::show(const RateReport& report, Time now, const Judgment& judgment
   if (judgment.started_alert && table_->is_metered_by(report.limit, report.digest)) {
     view_.outlook.note_new_alert(report, now);
   }
-  if (report.coverage) {
-    std::ranges::for_each(report.peaks, [this](const RatePeak& peak) { view_.peaks.record(peak); });
+  for (const RatePeak& peak : report.peaks) {
+    if (view_.table->name_of(peak.subject) != peak.name) {
+      view_.misnamed_until = now + kMisnamingShown;
+    } else if (report.coverage) {
+      view_.peaks.record(peak);
+    }
   }
   view_.outlook.note(report, judgment, *table_, now);
   // On a starved host, no other thread may get to look before a weakness has passed.
@@ -109,6 +121,8 @@ void Detector::show(const RateReport& report, Time now, const Judgment& judgment
   // A meter that hears no signals would show a network with no traffic.
   if (report.survey && view_.outlook.hears_signals(report.source)) {
     view_.survey = *report.survey;
+    std::erase_if(view_.survey.busiest,
+                  [&](const KeyRate& one) { return view_.table->names().of(one.key) != one.name; });
     view_.survey_expires = now + kSurveyKept;
   }
 }
@@ -116,11 +130,17 @@ void Detector::show(const RateReport& report, Time now, const Judgment& judgment
 void Detector::set_rules(Rules rules, std::optional<Duration> window) {
   const auto table = std::make_shared<const RuleTable>(std::move(rules), window.value_or(this->rules()->window({})));
   const std::scoped_lock held(mutex_);
-  next_table_.offer(view_.table = table);
+  const auto before = std::exchange(view_.table, table);
+  next_table_.offer(table);
   if (meter_) {
     meter_->set_plan(table->plan());
   }
-  view_.peaks.forget([&](Subject subject) { return !key_of(subject) && !table->plan().group_of(subject); });
+  view_.peaks.forget([&](Subject subject) {
+    return key_of(subject) ? table->name_of(subject) != before->name_of(subject) : !table->plan().group_of(subject);
+  });
+  std::erase_if(view_.alerts.active, [&](const auto& entry) { return is_misnamed(entry.second, *table); });
+  std::erase_if(view_.alerts.ended, [&](const Alert& alert) { return is_misnamed(alert, *table); });
+  std::erase_if(view_.survey.busiest, [&](const KeyRate& one) { return table->names().of(one.key) != one.name; });
 }
 
 std::vector<Alert> Detector::active_alerts(std::size_t most) const {
@@ -207,6 +227,11 @@ void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& na
         static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
   view_.outlook.add_weaknesses(status, *view_.table, name, now);
   add_if_sparse(status, *view_.table, sampling);
+  if (now < view_.misnamed_until) {
+    status.weaken("prefix_changes",
+                  "A meter has other prefixes than this node for some busy keys, so those are not flagged here. This "
+                  "ends once both have read the witnesses' list; restart any that the witnesses refuse.");
+  }
   if (view_.bar > 1) {
     status.weaken("too_many_alerts",
                   "There are as many alerts as can be kept, so only the larger floods get one. Raise the limits if "

@@ -128,6 +128,8 @@ class Detector final {
     PeakBook peaks;
     RateSurvey survey;
     Time survey_expires = Time::min();
+    /// Until then it says that a meter has another name for some key.
+    Time misnamed_until = Time::min();
     std::uint64_t started = 0;
     double bar = 1;
   };

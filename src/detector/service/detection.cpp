@@ -67,7 +67,11 @@ void Detection::add_to(NodeReport& report) const {
     report.lapses = detector_->lapses(report.status, Clock::now());
     report.floods = floods_.list(*current->table, Clock::now());
   });
-  report.loaded = {current->table->changes().size(), current->table->changes_digest(), current->rules.digest};
+  report.loaded = {current->table->changes(), current->table->changes_digest(), current->rules.digest};
+  // Until the keys are confirmed, the rules may name prefixes that this node has yet to read.
+  if (!current->misfit.empty() && current->table->is_confirmed()) {
+    report.status.weaken("prefix_changes", fmt::format("A rule does not apply in full: {}.", current->misfit));
+  }
   report.freshness = host_.freshness();
   assess(report, limit);
 }

@@ -159,13 +159,12 @@ class Findings {
       for (const auto& [digest, nodes] : by_digest) {
         if (count < most) {
           problems.push_back(
-              fmt::format("{}: {} of {} prefix changes loaded. Copy the change file there and run tallycast reload.",
+              fmt::format("{}: {} of {} prefix changes loaded. If that lasts, check the way to the witnesses.",
                           list(nodes, *cluster_), count, most));
         } else if (by_digest.size() > 1) {
-          problems.push_back(fmt::format(
-              "{}: Other nodes have loaded other prefix changes. Give all one change file, and restart those that "
-              "had another.",
-              list(nodes, *cluster_)));
+          problems.push_back(
+              fmt::format("{}: Other nodes have loaded other prefix changes. Restart any that the witnesses refuse.",
+                          list(nodes, *cluster_)));
         }
       }
     }

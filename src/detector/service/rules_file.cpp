@@ -137,9 +137,9 @@ std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
       kVersion, window_ms, pps, mbps);
 }
 
-detect::Rules RulesFile::compile(const ingest::PrefixTable& table) const {
+detect::Rules RulesFile::compile(const ingest::PrefixTable& table, act::Misfits* misfits) const {
   return naming_file(file, [&] {
-    detect::Rules compiled = act::compile(policy, table);
+    detect::Rules compiled = act::compile(policy, table, misfits);
     // Some limits are on the file as a whole, and only the detector's table knows them.
     std::ignore = detect::RuleTable(compiled, window);
     return compiled;

@@ -25,8 +25,8 @@ struct RulesFile {
   /// A file with default limits and nothing else. Zero means no limit.
   static std::string text_for(double pps, double mbps, double window_ms);
 
-  /// Throws Error, naming the file, for a rule that fits no tracked prefix. No node can refuse what it returns.
-  [[nodiscard]] detect::Rules compile(const ingest::PrefixTable& table) const;
+  /// As act::compile, with the file's name in an Error. No node can refuse what it returns.
+  [[nodiscard]] detect::Rules compile(const ingest::PrefixTable& table, act::Misfits* misfits = nullptr) const;
 };
 
 }  // namespace tallycast::service

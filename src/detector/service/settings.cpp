@@ -140,7 +140,7 @@ Settings Settings::load(const std::filesystem::path& file) {
   if (detects) {
     service.require("token_file", token_file);
     service.require("prefix_file", settings.prefix_file);
-    service.require("changes_file", settings.changes_file);
+    service.read("changes_file", settings.changes_file);
     service.require("rules_file", settings.rules_file);
   }
   service.finish();

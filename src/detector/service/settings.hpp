@@ -33,6 +33,7 @@ struct Settings {
   Cluster cluster;
   std::string token;
   std::filesystem::path prefix_file;
+  /// Only in a cluster that a release before 0.7.0 made.
   std::filesystem::path changes_file;
   std::filesystem::path rules_file;
   std::vector<InputSpec> inputs;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "detector/service/log.hpp"
 #include "detector/service/page.hpp"
 #include "detector/service/start_files.hpp"
 
@@ -12,7 +13,6 @@ namespace {
 
 constexpr auto kStopLimit = std::chrono::seconds(10);
 constexpr auto kRefusalShown = std::chrono::seconds(3);
-constexpr auto kClaimLimit = std::chrono::seconds(2);
 
 /// A partial subscriber still needs the small variables in which replicas record claims.
 ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, ReplicaOptions options) {
@@ -26,6 +26,7 @@ ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, Rep
     }
     topic += variable.topics;
   }
+  options.holds_counts = true;
   return options;
 }
 
@@ -46,13 +47,20 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_, has_no_past_),
-      detection_(Configuration::load(settings), roster,
+      prefixes_(settings, starting_prefixes(settings.cluster, {Role::kReplica, id})),
+      detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
                  {.freshness = [this] { return freshness(); },
-                  .serving = [this] { return usable_table() && replica_.caught_up_in_any_shard(); },
+                  .serving = [this] { return replica_.caught_up_in_any_shard(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
-      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
-      claims_(replica_, settings.cluster, settings.cluster.replicas[id].data_dir) {
+      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }) {
+  PrefixMap::Host host = PrefixMap::Host::of(replica_);
+  host.log = std::bind_front(log, NodeName{Role::kReplica, id});
+  host.use = [this](const PrefixMap::Table& table) {
+    const std::scoped_lock lock(changing_);
+    use(Configuration::of(table, detection_.configuration()->rules));
+  };
+  prefixes_.connect(std::move(host), settings.cluster.replicas[id].data_dir);
   detection_.detector().attach(replica_);
   if (settings.cluster.replicas[id].takes == Takes::kUpdates) {
     traffic_.watch().set_step(kNoEntries);
@@ -62,6 +70,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
 TrafficReplica::~TrafficReplica() {
   inputs_.stop();
   replica_.stop(Duration::zero());
+  prefixes_.stop();
 }
 
 std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
@@ -88,75 +97,56 @@ void TrafficReplica::start() {
   // Whatever cannot be kept there says so, and the replica counts all the same.
   std::error_code ignored;
   create_directories(settings_->cluster.replicas[id_].data_dir, ignored);
-  const auto table = detection_.configuration()->table;
   // Others call this replica heard from its first signal, so it must count even while no witness answers.
-  const ingest::PrefixTable first = claims_.usable_at_start(*table);
-  starts_without_some_ = !first.withheld().empty();
-  inputs_.use(first, detection_.configuration()->rules.policy.allow);
-  if (table->spare_keys() == 0) {
-    confirm_keys();
-  }
+  inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
   replica_.start();
+  prefixes_.start();
 }
 
 void TrafficReplica::poll() {
   inputs_.poll();
   twins_.poll(inputs_, id_, peers(), detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster));
-  if (!keys_confirmed_ && replica_.caught_up_in_any_shard()) {
-    const std::scoped_lock lock(changing_);
-    confirm_keys();
-  }
-}
-
-void TrafficReplica::confirm_keys() {
-  const auto table = detection_.configuration()->table;
-  try {
-    const bool all = claims_.confirm(*table, kClaimLimit);
-    // Only the keys that a shard has not confirmed wait for it.
-    if (all || (settings_->cluster.shards > 1 && refusal_.empty())) {
-      use(*table);
+  if (!active_ && replica_.caught_up_in_any_shard()) {
+    const std::scoped_lock alone(changing_);
+    try {
+      activate();
+    } catch (const Error& error) {
+      // This does not end the replica, because it could then not say why, and each restart would take a new life.
+      const std::scoped_lock lock(mutex_);
+      refusal_ = error.what();
     }
-    keys_confirmed_ = all;
-  } catch (const Error& error) {
-    // A refusal does not end the replica, because it could then not say why, and each restart would take a new life.
-    inputs_.use(ingest::PrefixTable({}), {});
-    const std::scoped_lock lock(mutex_);
-    usable_ = nullptr;
-    refusal_ = error.what();
   }
 }
 
-void TrafficReplica::use(const ingest::PrefixTable& table) {
-  const auto before = usable_table();
-  const auto files = detection_.configuration();
-  if (before && before->changes() == table.changes() && before->withheld() == claims_.unconfirmed(table)) {
-    inputs_.use(*before, files->rules.policy.allow);
-    return;
+void TrafficReplica::use(Configuration next) {
+  const auto before = detection_.configuration()->table;
+  const auto table = next.table;
+  if (active_) {
+    actions_->reconfigure(action_settings(next));
   }
-  auto usable = std::make_shared<const ingest::PrefixTable>(claims_.usable(table));
-  inputs_.use(*usable, files->rules.policy.allow);
-  if (!active_) {
-    activate();
+  const Limits limits = next.compiled.limits();
+  const bool moves_keys = !table->keeps_keys_of(*before);
+  if (!moves_keys) {
+    traffic_.set_limits(limits);
   }
-  {
-    const std::scoped_lock lock(mutex_);
-    usable_ = std::move(usable);
-    refusal_.clear();
+  detection_.apply(std::move(next));
+  inputs_.use(*table, detection_.configuration()->rules.policy.allow, [&] {
+    if (moves_keys) {
+      const auto move = [&](Key key) { return table->heir_of(key, *before); };
+      traffic_.move_held(move);
+      // That has ended the tick, so no count of the old keys is signalled under the new names.
+      traffic_.set_limits(limits);
+    }
+  });
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    if (prefixes_.is_confirmed(shard, *table)) {
+      replica_.release(shard);
+    }
   }
-  claims_.note_confirmed(table);
-}
-
-std::shared_ptr<const ingest::PrefixTable> TrafficReplica::usable_table() const {
-  const std::scoped_lock lock(mutex_);
-  return usable_;
 }
 
 std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() const {
-  auto table = usable_table();
-  if (!table || !replica_.caught_up_in_any_shard()) {
-    throw not_caught_up();
-  }
-  return table;
+  return replica_.caught_up_in_any_shard() ? prefixes_.table() : throw not_caught_up();
 }
 
 Peers TrafficReplica::peers() const {
@@ -210,25 +200,10 @@ void TrafficReplica::follow_actors() {
 
 void TrafficReplica::reload() {
   const std::scoped_lock lock(changing_);
-  const auto in_use = usable_table();
-  const Settings settings = settings_->with(roster_->get()->cluster);
-  // A replica that is starting or was refused has used no change that the cluster lacks, so its file may be replaced.
-  Configuration next =
-      in_use ? Configuration::load(settings, *detection_.configuration()->table) : Configuration::load(settings);
-  const bool adds =
-      !in_use || next.table->claims() != in_use->claims() || count_returns(*next.table) != count_returns(*in_use);
-  if (adds && !claims_.confirm(*next.table, kClaimLimit)) {
-    throw Error("the cluster did not confirm the added prefixes in time");
-  }
-  if (active_) {
-    actions_->reconfigure(action_settings(next));
-  }
-  traffic_.set_limits(next.compiled.limits());
-  detection_.apply(std::move(next));
+  use(Configuration::load(settings_->with(roster_->get()->cluster), detection_.configuration()->table));
   if (active_) {
     follow_actors();
   }
-  use(*detection_.configuration()->table);
 }
 
 bool TrafficReplica::stop() {
@@ -258,16 +233,15 @@ Response TrafficReplica::publish(const Request& request) {
 }
 
 void TrafficReplica::report_keys(NodeStatus& status) const {
+  std::ranges::copy(prefixes_.problems(), std::back_inserter(status.problems));
+  const bool is_confirmed = prefixes_.table()->is_confirmed();
+  if (status.ready && !is_confirmed) {
+    status.problems.emplace_back("Still reading the prefix changes from the witnesses, and holding counts back.");
+  }
+  status.ready = status.ready && is_confirmed && active_;
   const std::scoped_lock lock(mutex_);
-  status.ready = status.ready && usable_ && keys_confirmed_;
-  if (!refusal_.empty()) {
-    status.weaken("prefix_changes", fmt::format("Not counting or answering, because {}, then reload.", refusal_));
-  } else if (usable_ ? !usable_->withheld().empty() : starts_without_some_) {
-    status.weaken("prefix_changes",
-                  keys_confirmed_
-                      ? "Not counting for prefixes on reused keys, since their shard has lost totals. Stop the cluster "
-                        "and run tallycast prefixes renumber."
-                      : "Not counting for some added prefixes, until the shard that records their keys answers.");
+  if (!active_ && !refusal_.empty()) {
+    status.problems.push_back(fmt::format("Not acting, because {}.", refusal_));
   }
 }
 
@@ -287,6 +261,8 @@ NodeReport TrafficReplica::report() const {
     status.weaken("publishes_refused", "Publishes are being refused, so a flood that only they report is not flagged.");
   }
   detection_.add_to(report);
+  // The detector has a change before the inputs do, and commands wait for this number.
+  report.loaded->prefix_changes = prefixes_.table()->changes();
   report.loaded->inputs = input_digest_;
   return report;
 }
@@ -294,6 +270,9 @@ NodeReport TrafficReplica::report() const {
 Routes TrafficReplica::routes() {
   Routes routes = page_routes();
   detection_.add_to(routes);
+  add_prefix_routes(routes, prefixes_, replica_);
+  routes[kPrefixesPath] = prefix_change_route(
+      prefixes_, [this](const auto& now, const auto& next) { detection_.configuration()->require_fit(now, next); });
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); },
                            [this] { note_refusal(); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };

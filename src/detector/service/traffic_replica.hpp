@@ -7,11 +7,11 @@
 #include <string>
 
 #include "detector/act/actions.hpp"
-#include "detector/ingest/key_claims.hpp"
 #include "detector/service/counts_api.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/inputs.hpp"
 #include "detector/service/node_service.hpp"
+#include "detector/service/prefix_api.hpp"
 #include "detector/service/twins.hpp"
 
 namespace tallycast::service {
@@ -39,12 +39,8 @@ class TrafficReplica final : public NodeService {
   void on_alert(const detect::Alert& alert);
   /// Of an answer given now. With sums, this asks an aggregator.
   [[nodiscard]] Freshness freshness() const;
-  /// Asks the cluster what it has not yet confirmed of the keys, and uses them, or records its refusal.
-  void confirm_keys();
-  /// Counts and answers by as much of the table as is confirmed.
-  void use(const ingest::PrefixTable& table);
-  /// Null while the replica starts, or is refused.
-  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> usable_table() const;
+  /// Counts, flags and acts by it from now on, and publishes in the shards whose keys it has confirmed.
+  void use(Configuration next);
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
   Response publish(const Request& request);
   void note_refusal();
@@ -67,12 +63,9 @@ class TrafficReplica final : public NodeService {
   Variable traffic_;
   Inputs inputs_;
   Twins twins_;
+  PrefixMap prefixes_;
   Detection detection_;
   CountsApi counts_;
-  /// Guarded by `changing_`.
-  ingest::KeyClaims claims_;
-  std::atomic<bool> keys_confirmed_ = false;
-  bool starts_without_some_ = false;
   /// Set before `active_`.
   std::unique_ptr<act::Actions> actions_;
   /// Set before `is_actor_` first is, and then kept.
@@ -84,8 +77,7 @@ class TrafficReplica final : public NodeService {
   /// Held throughout a change of configuration.
   std::mutex changing_;
   mutable std::mutex mutex_;
-  /// Guarded by `mutex_`, as is why the cluster refuses this replica's prefix changes.
-  std::shared_ptr<const ingest::PrefixTable> usable_;
+  /// Guarded by `mutex_`: why the replica could not begin to act.
   std::string refusal_;
 };
 
