@@ -1,5 +1,8 @@
 """Routers whose sFlow comes late, comes twice, or goes to a replica that cannot save."""
 
+import re
+import shutil
+import signal
 import socket
 import struct
 import threading
@@ -17,8 +20,9 @@ LIMIT, SAMPLING, EVERY_MS = 1_000_000, 256, 2
 class Router:
     """Numbers its datagrams and samples, and stamps them with its uptime. With no grain it has no clock."""
 
-    def __init__(self, agent, collectors, grain_ms=1):
+    def __init__(self, agent, collectors, grain_ms=1, sender="127.0.0.1", older_ms=86_400_000):
         self.agent, self.collectors, self.grain_ms = agent, collectors, grain_ms
+        self.sender, self.older_ms = sender, older_ms
         self.datagrams = self.samples = 0
 
     def datagram(self, ms, host, count):
@@ -30,13 +34,14 @@ class Router:
             head = struct.pack("!10I", self.samples, 1, SAMPLING, self.samples * SAMPLING, 0, 1, 2, 1, 1, len(record))
             body += struct.pack("!2I", 1, len(head) + len(record)) + head + record
         self.datagrams += 1
-        stamps = (self.datagrams, 86_400_000 + ms - ms % self.grain_ms) if self.grain_ms else (0, 0)
+        stamps = (self.datagrams, self.older_ms + ms - ms % self.grain_ms) if self.grain_ms else (0, 0)
         return struct.pack("!7I", 5, 1, self.agent, 0, *stamps, count) + body
 
     def play(self, host, share, length_ms, path=lambda ms: ms, stop=None):
         """Traffic at `share` of the limit. `path` gives the time of arrival for each time of sending."""
         start, per_ms = time.monotonic(), share * LIMIT / SAMPLING / 1000
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+            out.bind((self.sender, 0))
             for ms in range(EVERY_MS, length_ms, EVERY_MS):
                 datagram = self.datagram(int(start * 1000) + ms, host, int(ms * per_ms) - int((ms - EVERY_MS) * per_ms))
                 time.sleep(max(0, start + path(ms) / 1000 - time.monotonic()))
@@ -59,14 +64,14 @@ class Router:
 
 @pytest.fixture
 def collecting(up, tmp_path):
-    """Starts three replicas that take sFlow and ban, and gives their collectors' addresses."""
+    """Starts three replicas that take sFlow and ban, and gives their collectors' addresses. The first states no hold."""
     rules = f'version = 1\n[detect]\npps = {LIMIT}\n[actions]\njson_lines = "{tmp_path}/actions"\n'
     cluster = up(replicas=3, prefixes=[NET, LAST_NET], rules=rules)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as holder:
         holder.bind(("127.0.0.1", 0))
         collectors = [(f"127.0.0.{2 + id}", holder.getsockname()[1]) for id in range(3)]
         for id, (host, port) in enumerate(collectors):
-            source = f'[[input]]\nreplicas = [{id}]\nsflow = "{host}:{port}"\nexporter_hold_ms = 0\n'
+            source = f'[[input]]\nreplicas = [{id}]\nsflow = "{host}:{port}"\n' + "exporter_hold_ms = 0\n" * (id > 0)
             cluster.file.write_text(cluster.file.read_text() + source)
         for replica in cluster.replicas:
             replica.restart()
@@ -113,38 +118,96 @@ def test_a_backlog_is_counted_and_neither_flagged_nor_banned(collecting, share, 
 
 
 @pytest.mark.parametrize("grain_ms", [None, 2**31], ids=["no uptime", "a stuck uptime"])
-def test_a_long_backlog_from_a_sender_with_no_clock_bans_nobody_and_its_flood_does(collecting, grain_ms):
+def test_a_sender_with_no_clock_enters_only_the_totals_unless_its_input_states_a_hold(collecting, grain_ms):
     cluster, collectors = collecting
-    router = Router(1, collectors[2:], grain_ms)
-    router.play(HOST, 0.7, 17_500, lambda ms: ms if ms < 6000 else max(ms, 14_000 + (ms - 6000) / 4))
+    router = Router(1, collectors[:1], grain_ms)
+    with router.playing(HOST, 3):
+        eventually(lambda: "sflow_no_uptime" in status(cluster, 0)["detection"]["causes"])
+        time.sleep(1)
+    assert banned_before_a_real_flood(cluster, Router(2, collectors[2:], grain_ms)) == set()
+    assert flagged(cluster.replicas[0]) == {LAST_NET}
+    assert cluster.replicas[0].metric("traffic_dropped") > 0 or counted(cluster) == router.samples
+
+
+def test_by_default_a_batch_of_a_second_is_no_flood_and_a_flood_is_banned(collecting):
+    cluster, collectors = collecting
+    router = Router(1, collectors[:1])
+    stamped_when_taken = router.datagram
+    router.datagram = lambda _, *rest: stamped_when_taken(int(time.monotonic() * 1000), *rest)
+    router.play(HOST, 0.5, 3600, lambda ms: ms - ms % 900 + 900 + ms % 900 / 10)
     assert banned_before_a_real_flood(cluster, router) == set()
+    assert flagged(cluster.replicas[0]) == {LAST_NET}
 
 
-def test_a_router_that_sends_to_two_replicas_is_counted_by_one_and_then_by_the_other(collecting):
+def status(cluster, id):
+    return cluster.replicas[id].get("/v1/status")
+
+
+def counted(cluster):
+    return cluster.replicas[0].totals([NET])[NET][1] // SAMPLING
+
+
+def await_owner(cluster, owner, at):
+    for id in at:
+        eventually(lambda: [exporter["owner"] for exporter in status(cluster, id).get("exporters", [])] == [owner])
+
+
+def test_a_router_that_sends_to_two_replicas_has_one_owner_whatever_becomes_of_that(collecting):
     cluster, collectors = collecting
-    router, reader = Router(1, collectors[1:]), cluster.replicas[0]
-
-    def counts_once():
-        before = reader.totals([NET])[NET][1], router.samples
-        time.sleep(2)
-        return 0.8 < (reader.totals([NET])[NET][1] - before[0]) / (router.samples - before[1]) / SAMPLING < 1.2
-
-    with router.playing(HOST, 0.9):
-        eventually(
-            lambda: "sends the same samples to replica 1" in " ".join(cluster.replicas[2].get("/v1/status")["problems"])
+    router, (_, first, second) = Router(1, collectors[1:2]), cluster.replicas
+    with router.playing(HOST, 0.7):
+        await_owner(cluster, 1, at=[1])
+        router.collectors = collectors[1:]
+        await_owner(cluster, 1, at=[2])
+        assert re.search(
+            r"0\.0\.0\.1 +127\.0\.0\.1 +replica 2 +replica 1", cluster.run("status", "--replica", 2).stdout
         )
-        eventually(counts_once)
-        cluster.replicas[1].stop()
-        eventually(counts_once)
-        cluster.replicas[1].start()
-        eventually(counts_once)
+
+        assert "is now counted by replica 2" in cluster.run("exporters", "move", "0.0.0.1", 2).stdout
+        await_owner(cluster, 2, at=[1, 2])
+        second.stop(signal.SIGTERM)
+        await_owner(cluster, 1, at=[1])
+        shutil.rmtree(second.data_dir)
+        second.start()
+        eventually(second.ready)
+        await_owner(cluster, 1, at=[2])
+
+        first.pause()
+        eventually(lambda: "exporters move 0.0.0.1 2 --force" in " ".join(status(cluster, 2)["problems"]))
+        cluster.run("exporters", "move", "0.0.0.1", 2, "--force")
+        time.sleep(1)
+        first.send(signal.SIGCONT)
+        await_owner(cluster, 2, at=[1, 2])
+    assert counted(cluster) <= router.samples
     assert banned_before_a_real_flood(cluster, router) == set()
+    assert flagged(cluster.replicas[0]) == {LAST_NET}
+    assert "gets no sFlow from 0.0.0.1" in cluster.run("exporters", "move", "0.0.0.1", 0, status=1).stderr
+
+
+def test_a_new_router_waits_for_the_witnesses_and_then_counts_once_from_its_start(collecting):
+    cluster, collectors = collecting
+    for witness in cluster.witnesses[1:]:
+        witness.stop()
+    router = Router(1, collectors[1:])
+    router.play(HOST, 0.7, 500)
+    for id in (1, 2):
+        eventually(lambda: "sflow_shared" in status(cluster, id)["detection"]["causes"])
+    eventually(lambda: {1, 2} <= set(status(cluster, 0)["holding_publishers"]))
+    for replica in cluster.replicas[1:]:
+        replica.send(signal.SIGTERM)
+    for witness in cluster.witnesses[1:]:
+        witness.start()
+    for replica in cluster.replicas[1:]:
+        eventually(replica.gone)
+        assert replica.process.returncode == 0
+        replica.start()
+    eventually(lambda: counted(cluster) == router.samples)
+    assert flagged(cluster.replicas[0]) == set()
 
 
 def test_routers_with_one_agent_address_at_two_replicas_add_up(collecting):
     cluster, collectors = collecting
-    first, second = Router(1, collectors[1:2]), Router(1, collectors[2:])
-    second.samples = 1_000_000
+    first, second = Router(1, collectors[1:2]), Router(1, collectors[2:], sender="127.0.0.9", older_ms=60_000)
     with first.playing(HOST, 0.8), second.playing(HOST, 0.8):
         eventually(lambda: cluster.replicas[0].get("/v1/bans")["bans"])
     assert cluster.replicas[2].metric("sflow_duplicates") == 0
@@ -152,12 +215,14 @@ def test_routers_with_one_agent_address_at_two_replicas_add_up(collecting):
 
 def test_a_replica_that_restarts_with_no_witness_still_counts_old_and_added_prefixes(collecting):
     cluster, collectors = collecting
+    router = Router(1, collectors[2:])
+    with router.playing(LAST, 0.3):
+        eventually((cluster.replicas[2].data_dir / "owned-exporters").exists)
     cluster.run("prefixes", "add", "198.18.8.0/24")
     for witness in cluster.witnesses:
         witness.stop()
     cluster.replicas[2].stop()
     cluster.replicas[2].start()
-    router = Router(1, collectors[2:])
     for host, net in ((HOST, NET), ("198.18.8.1", "198.18.8.0/24")):
         with router.playing(host, 3):
             eventually(lambda: net in flagged(cluster.replicas[0]))

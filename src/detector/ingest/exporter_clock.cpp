@@ -1,112 +1,128 @@
 #include "detector/ingest/exporter_clock.hpp"
 
 #include <algorithm>
-#include <chrono>
+#include <numeric>
 #include <utility>
+
+#include "detector/ingest/sflow.hpp"
+#include "protocol/state/invariant.hpp"
 
 namespace tallycast::ingest {
 namespace {
 
 using std::chrono::milliseconds;
-using std::chrono::seconds;
 
-/// An uptime that moves in larger steps only bounds the time, and the arrival places a datagram within the step.
-constexpr Duration kFineGrain = milliseconds(100);
-/// How long a queue may hold datagrams unnoticed while the uptime has never moved.
-constexpr Duration kUnseenQueue = seconds(2);
-constexpr Duration kJitter = milliseconds(50);
+constexpr Duration kFinestStep = milliseconds(1);
 constexpr Duration kLate = milliseconds(250);
-/// A delay that lasts this long is the path's new length.
-constexpr Duration kLongestDelay = seconds(5);
-/// The exporter's clock may be slow by one part in this many. Taking that back must not count as squeezing.
+/// A delay that lasts this long is the path's new length, or if it has grown meanwhile, a clock that is slow.
+constexpr Duration kLongSpell = std::chrono::seconds(5);
+/// The two clocks may differ in pace by one part in this many.
 constexpr int kDrift = 128;
-constexpr double kWholeShare = 0.97;
-/// The datagrams of a batch follow each other more closely.
-constexpr Duration kRush = std::chrono::microseconds(500);
-constexpr Duration kLongestBurst = milliseconds(250);
+/// Jitter may shorten a span by one part in this many, or by the finest step.
+constexpr int kLeeway = 32;
 
 }  // namespace
 
-ExporterClock::Verdict ExporterClock::date(std::optional<std::uint32_t> uptime_ms, Time arrival, std::size_t samples) {
-  const Duration silence = arrival - std::exchange(arrived_, arrival);
-  const bool is_paced = silence >= kRush;
-  // Where the arrival has to do, it is taken in steps like those of the finest uptime.
-  const Time heard = std::chrono::floor<milliseconds>(arrival);
-  const auto with_no_clock = [&](Duration blur) {
-    Verdict verdict = place(heard, heard - blur, blur, samples, is_paced);
-    verdict.arrears = arrears_.add(arrival, samples);
-    return verdict;
-  };
-  if (!uptime_ms) {
-    return with_no_clock({});
+ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms,
+                                           Time arrival) {
+  if (!highest_ms_) {
+    highest_ms_ = uptime_ms;
+    highest_ = milliseconds(uptime_ms);
+    advanced_ = arrived_ = spell_began_ = arrival;
+    boot_ = arrival - highest_;
+    dated_boot_ = boot_ - least_step_;
+    uptime_ = uptime_ms == 0 ? Uptime::kUnusable : Uptime::kUntried;
   }
-  const Duration step = milliseconds(static_cast<std::int32_t>(*uptime_ms - uptime_ms_.value_or(*uptime_ms)));
-  const bool has_restarted = step < -kFineGrain && arrival - advanced_ > kLate;
-  if (!uptime_ms_ || has_restarted) {
-    uptime_ms_ = uptime_ms;
-    uptime_at_ = advanced_ = last_on_time_ = arrival;
-    grain_.reset();
-    share_ = 1;
-  } else if (step > Duration::zero()) {
-    uptime_ms_ = uptime_ms;
-    advance(step, arrival, silence);
-  } else if (step < Duration::zero()) {
-    // Either it was overtaken, or the clock was set back and this span has been counted once already.
-    const Time sent = uptime_at_ + step;
-    const Time from = sent - grain_.value_or(kUnseenQueue);
-    return {{from, sent, from}, step < -kFineGrain ? 0 : share_, arrival - sent > kLate + (sent - from)};
-  } else if (grain_ && arrival - advanced_ > *grain_ + kLongestDelay) {
-    grain_.reset();
+  arrival = std::max(arrival, arrived_);
+  const Time previous_arrival = std::exchange(arrived_, arrival);
+  dated_boot_ -= (arrival - previous_arrival) / kDrift;
+
+  const Duration step = uptime_between(*highest_ms_, uptime_ms);
+  const Duration uptime = highest_ + step;
+  if (step > Duration::zero()) {
+    highest_ms_ = uptime_ms;
+    advance(step, arrival);
   }
-  if (!grain_) {
-    return with_no_clock(kUnseenQueue);
+  longest_stand_ = std::max(longest_stand_, arrival - advanced_);
+  const Time apparent_boot = arrival - uptime;
+  silence_before_quickest_ = apparent_boot < boot_ ? arrival - previous_arrival : silence_before_quickest_;
+  const bool is_late = follow_delay(apparent_boot, arrival);
+
+  const bool is_usable = uptime_ == Uptime::kUsable;
+  Verdict verdict{.sent = is_usable ? boot_ + uptime : arrival, .is_late = is_late && is_usable};
+  if (previous_ms && uptime_ != Uptime::kUntried && !dates_nothing()) {
+    const Duration gap = std::max(uptime_between(*previous_ms, uptime_ms), Duration::zero());
+    const Time previous = std::min(verdict.sent - gap - blur(), previous_arrival);
+    const Dating dating = Dating::between(previous - hold(), arrival);
+    if (admit(dating, verdict.sent - uptime - boot_doubt(), apparent_boot)) {
+      verdict.dating = dating;
+    }
   }
-  const bool is_fine = *grain_ <= kFineGrain;
-  const bool late = arrival - uptime_at_ > *grain_ + (is_fine ? kLate : kJitter);
-  last_on_time_ = late ? last_on_time_ : arrival;
-  // A queue that is draining delivers the present step's datagrams in a heap too, and those look punctual.
-  in_doubt_until_ = late && !is_fine ? arrival + std::min<Duration>(*grain_, seconds(1)) : in_doubt_until_;
-  const Verdict placed = is_fine ? place(uptime_at_, uptime_at_, {}, samples, is_paced)
-                                 : place(heard, uptime_at_, *grain_ + kFineGrain, samples, is_paced);
-  return {placed.dating, !is_fine && arrival < in_doubt_until_ ? 0 : share_ * placed.share, late};
+  return verdict;
 }
 
-void ExporterClock::advance(Duration step, Time arrival, Duration silence) {
-  const Time expected = uptime_at_ + step + (arrival - std::exchange(advanced_, arrival)) / kDrift;
-  const bool has_moved = arrival - last_on_time_ > kLongestDelay;
-  const Time before = std::exchange(uptime_at_, has_moved ? arrival : std::min(expected, arrival));
-  const bool is_first = !grain_;
-  grain_ = std::min(step, grain_.value_or(step));
-  // A datagram that is quicker than all before it shows that those were a backlog, and were dated too late. The first
-  // of a coarse clock's steps says nothing, since the first datagram may have come at any time within it.
-  const bool is_fine = *grain_ <= kFineGrain;
-  const double share = (uptime_at_ - (is_fine ? sent_ : before - unheard_)) / std::chrono::duration<double>(step);
-  unheard_ = !has_moved && arrival - uptime_at_ < *grain_ ? std::min(silence, *grain_) : Duration{};
-  // A batch is spread over its pause, so only the step across that can squeeze it.
-  if (!batches_.is_batch() || step > kShortestPause) {
-    share_ = share >= kWholeShare || (is_first && !is_fine) ? 1 : std::max(share, 0.0);
-  }
+void ExporterClock::advance(Duration step, Time arrival) {
+  uptime_ = common_step_ == Duration::zero() ? Uptime::kUsable : uptime_;
+  highest_ += step;
+  least_step_ = std::min(least_step_, step);
+  common_step_ = Duration(std::gcd(common_step_.count(), step.count()));
+  boot_ += (arrival - std::exchange(advanced_, arrival)) / kDrift;
 }
 
-// `blur` is the longest hold on the way that the uptime would not show.
-ExporterClock::Verdict ExporterClock::place(Time sent, Time earliest, Duration blur, std::size_t samples,
-                                            bool is_paced) {
-  const Time previous = std::exchange(earliest_, earliest);
-  const Duration gap = std::clamp(sent - sent_, Duration::zero(), kLongestPause);
-  const Duration burst = std::clamp(gap / kPausePerBurst, kShortestPause, kLongestBurst);
-  if (sent > sent_) {
-    since_ = sent <= burst_ends_ ? since_ : std::min(std::max(previous, sent - kLongestPause), sent - gap);
-    burst_ends_ = gap > kShortestPause ? std::max(burst_ends_, sent + burst) : burst_ends_;
-    sent_ = sent;
+bool ExporterClock::follow_delay(Time apparent_boot, Time arrival) {
+  boot_ = std::min(boot_, apparent_boot);
+  delay_ = apparent_boot - boot_;
+  const bool is_late = delay_ > least_step_ + kLate;
+  if (std::exchange(is_late_, is_late) != is_late) {
+    spell_began_ = arrival;
+    spell_delay_ = delay_;
   }
-  const Duration grain = blur == Duration::zero() ? grain_.value_or(blur) : Duration::zero();
-  const Reach::Place reached =
-      reach_.place(sent, samples, {grain, gap <= blur ? burst : kShortestBurst, is_paced && blur == Duration::zero()});
-  const std::optional<Time> held_since = batches_.add(sent, samples, is_paced);
-  // Each step of a coarser uptime looks like a batch.
-  const bool is_batch = held_since && blur == Duration::zero() && grain <= kShortestPause;
-  const auto [from, to, share] = is_batch ? Reach::Place{*held_since, sent} : reached;
-  return {{std::min(from, sent), std::min(to, sent), std::min({since_, from, earliest})}, share};
+  if (is_late && uptime_ == Uptime::kUntried) {
+    uptime_ = Uptime::kUnusable;
+  } else if (arrival - spell_began_ >= kLongSpell) {
+    uptime_ = delay_ - spell_delay_ > least_step_ + kLate ? Uptime::kUnusable : Uptime::kUsable;
+    if (is_late) {
+      boot_ = apparent_boot;
+      spell_began_ = arrival;
+      spell_delay_ = {};
+    }
+  }
+  return is_late;
+}
+
+bool ExporterClock::admit(const Dating& dating, Time boot, Time apparent_boot) {
+  TALLYCAST_ASSERT(dating.from <= dating.to);
+  const Duration leeway = std::max(kFinestStep, (dating.to - dating.from) / kLeeway);
+  overlaps_ = overlaps_ || dated_boot_ - apparent_boot > leeway;
+  if (!overlaps_) {
+    dated_boot_ = std::max(dated_boot_, boot);
+  } else if (dating.from >= dated_until_ + leeway) {
+    dated_boot_ = boot;
+    overlaps_ = false;
+  } else {
+    return false;
+  }
+  dated_until_ = dating.to;
+  return true;
+}
+
+Duration ExporterClock::rounding() const {
+  return common_step_ == Duration::zero() ? Duration{} : least_step_ - kFinestStep;
+}
+
+Duration ExporterClock::boot_doubt() const {
+  return uptime_ == Uptime::kUsable ? std::min(rounding(), silence_before_quickest_) : rounding();
+}
+
+// A quiet exporter's steps are all long, however fine its uptime is, so the least of them would overstate this.
+Duration ExporterClock::shortest_interval() const {
+  const Duration shown = std::min(rounding(), std::max({common_step_, longest_stand_, kFinestStep}) - kFinestStep);
+  return hold() + (2 * shown) + std::min(boot_doubt(), shown);
+}
+
+std::optional<Time> ExporterClock::settled_boot() const {
+  const bool is_settled = uptime_ == Uptime::kUsable && !is_late_ && arrived_ - spell_began_ >= kLongSpell;
+  return is_settled && dated_until_ >= arrived_ ? std::optional(boot_) : std::nullopt;
 }
 
 }  // namespace tallycast::ingest

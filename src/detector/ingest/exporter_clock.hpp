@@ -1,65 +1,92 @@
-// Dating an sFlow exporter's samples by its uptime, so that no delay on the way can make them look like a flood.
+// The interval in which an sFlow datagram's samples passed, on this host's clock.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 
-#include "detector/ingest/exporter_pace.hpp"
 #include "detector/ingest/tally.hpp"
 
 namespace tallycast::ingest {
 
-/// Lays the exporter's uptime on this host's clock, by the quickest datagram so far. It never squeezes a span of uptime
-/// into a shorter one without leaving out as much of its traffic. It has no I/O and no clock.
+/// The longest that the standard lets an exporter keep a sample.
+inline constexpr Duration kStandardHold = std::chrono::seconds(1);
+
+/// An interval begins one hold before the previous datagram left, by its uptime, and ends when this one arrives. So a
+/// delay on the way lengthens it, and cannot make traffic look denser.
+///
+/// The uptime is laid on this host's clock by the quickest datagram so far. A quicker one shows that earlier intervals
+/// began too late, and nothing is dated again until it lies clear of them. It has no I/O and no clock.
 class ExporterClock {
  public:
-  struct Verdict {
-    Dating dating;
-    /// The part of the samples to which that applies. The time of the rest is in doubt.
-    double share = 1;
-    /// The datagram took too long for a flood in it to be flagged in time.
-    bool late = false;
-    /// Set if there is no clock. Traffic that it sent before it fell behind may have waited this long.
-    std::optional<Arrears::Wait> arrears;
+  enum class Uptime : std::uint8_t {
+    /// It has not moved yet.
+    kUntried,
+    kUsable,
+    /// It is zero, stands still or falls ever further behind. Arrivals take its place if a hold is declared.
+    kUnusable,
   };
 
-  /// For each datagram that has flow samples, in the order of arrival. A sender that gives neither an uptime nor a
-  /// sequence number has only its arrival to go by.
-  Verdict date(std::optional<std::uint32_t> uptime_ms, Time arrival, std::size_t samples);
-  /// The part of the samples that its uptime lets it date at present.
-  [[nodiscard]] double share() const { return grain_ ? share_ : 1; }
-  /// The latest samples were dated as they came, though the exporter may have held them.
-  [[nodiscard]] bool may_be_catching_up() const {
-    return !batches_.is_batch() && (reach_.may_be_catching_up() || batches_.is_in_doubt());
-  }
-  /// If it is taken to batch: over how long a flood that begins now may be spread.
-  [[nodiscard]] Duration hold(Time now) const { return batches_.hold(now); }
+  struct Verdict {
+    Dating dating;
+    /// When the datagram left, as far as that is known.
+    Time sent;
+    /// It took too long for a flood in it to be flagged in time.
+    bool is_late = false;
+  };
+
+  explicit ExporterClock(std::optional<Duration> declared_hold) : declared_hold_(declared_hold) {}
+
+  /// For each datagram of one run that has flow samples, in the order of arrival. `previous_ms` is the uptime of the
+  /// last such datagram that is known to have left before it. With none, its samples have no time.
+  Verdict date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms, Time arrival);
+
+  [[nodiscard]] Duration hold() const { return declared_hold_.value_or(kStandardHold); }
+  [[nodiscard]] bool is_untried() const { return uptime_ == Uptime::kUntried; }
+  [[nodiscard]] bool dates_nothing() const { return uptime_ == Uptime::kUnusable && !declared_hold_; }
+  /// How much earlier an interval begins, because the uptime may be coarse.
+  [[nodiscard]] Duration blur() const { return rounding() + boot_doubt(); }
+  /// How long the intervals of a flood are, however often it fills a datagram.
+  [[nodiscard]] Duration shortest_interval() const;
+  /// Of the latest datagram, beyond that of the quickest.
+  [[nodiscard]] Duration delay() const { return delay_; }
+  /// When the uptime was zero. Empty until it has kept time for a while.
+  [[nodiscard]] std::optional<Time> settled_boot() const;
 
  private:
-  void advance(Duration step, Time arrival, Duration silence);
-  [[nodiscard]] Verdict place(Time sent, Time earliest, Duration blur, std::size_t samples, bool is_paced);
+  /// How far an uptime may be behind the moment at which its datagram left.
+  [[nodiscard]] Duration rounding() const;
+  /// How far that of the quickest datagram may have been.
+  [[nodiscard]] Duration boot_doubt() const;
+  void advance(Duration step, Time arrival);
+  /// True if the datagram is late.
+  bool follow_delay(Time apparent_boot, Time arrival);
+  /// True if the interval presses no span of uptime into a shorter one. `boot` is the time on which it rests.
+  bool admit(const Dating& dating, Time boot, Time apparent_boot);
 
-  std::optional<std::uint32_t> uptime_ms_;
-  /// The latest uptime on this host's clock, and when it first came.
-  Time uptime_at_;
+  std::optional<Duration> declared_hold_;
+  Uptime uptime_ = Uptime::kUntried;
+  /// The highest uptime, as it was written and without wrapping, and when it first came.
+  std::optional<std::uint32_t> highest_ms_;
+  Duration highest_{};
   Time advanced_;
-  /// The smallest step of the uptime so far. Many exporters count whole seconds.
-  std::optional<Duration> grain_;
-  double share_ = 1;
-  /// The latest step may have come this long before its first datagram, as nothing was sent meanwhile.
-  Duration unheard_{};
-  Time last_on_time_;
-  Time in_doubt_until_;
-  /// The last datagram was sent no earlier than the first, and is taken to have been sent at the second.
-  Time earliest_;
-  Time sent_;
   Time arrived_;
-  /// For a ban, samples that follow a pause may have been held all through it, and come until the second of these.
-  Time since_;
-  Time burst_ends_;
-  Reach reach_;
-  Batches batches_;
-  Arrears arrears_;
+  Time boot_;
+  Duration silence_before_quickest_ = Duration::max();
+  /// The uptime ticks at least as often as the first, and seems to tick as seldom as the longer of the others.
+  Duration least_step_ = std::chrono::seconds(1);
+  Duration common_step_{};
+  Duration longest_stand_{};
+  Duration delay_{};
+  /// Since when all datagrams have been late, or all in time, and the delay then.
+  bool is_late_ = false;
+  Time spell_began_;
+  Duration spell_delay_{};
+  /// The latest boot on which recent intervals rest, and their end.
+  Time dated_boot_;
+  Time dated_until_;
+  /// That boot has proved too late, and no interval has lain clear of them yet.
+  bool overlaps_ = false;
 };
 
 }  // namespace tallycast::ingest

@@ -16,7 +16,6 @@ constexpr std::size_t kKept = 32'768;
 constexpr Duration kStrideLasts = std::chrono::milliseconds(10);
 constexpr std::size_t kSamplesPerStride = 512;
 constexpr std::size_t kMostStaged = 8192;
-constexpr Duration kShortestOutage = std::chrono::seconds(1);
 
 /// An exporter that parses packets itself sends no header, so this one is made of the fields that it does send.
 void write_bare_header(const Packet& packet, Sample& sample) {
@@ -53,7 +52,7 @@ void write_bare_header(const Packet& packet, Sample& sample) {
 // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the seed is not fixed.
 Sampler::Sampler() : random_(std::random_device()()) { staged_.reserve(kMostStaged); }
 
-Sample* Sampler::take(const Packet& packet, std::uint32_t rate, Print print) {
+Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
   const std::uint64_t stride = stride_;
   offered_ += stride;
   stride_ *= ++taken_ % kSamplesPerStride == 0 ? 2 : 1;
@@ -65,8 +64,7 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate, Print print) {
                                                .packets = stride * rate,
                                                .stride = static_cast<std::uint32_t>(stride),
                                                .ip_bytes = packet.ip_bytes - packet.claimed_bytes,
-                                               .has_claimed_bytes = packet.claimed_bytes != 0,
-                                               .print = print});
+                                               .has_claimed_bytes = packet.claimed_bytes != 0});
   sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
   std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());
   if (sample.size == 0) {
@@ -78,12 +76,6 @@ Sample* Sampler::take(const Packet& packet, std::uint32_t rate, Print print) {
 // Gaps with no memory, so that neither a pattern in the traffic nor a new draw at a tick's end biases the sample.
 void Sampler::draw_skip() {
   skip_ = stride_ == 1 ? 1 : 1 + std::geometric_distribution<std::uint64_t>(1 / static_cast<double>(stride_))(random_);
-}
-
-void Sampler::note_outage(Time from, Time to) {
-  if (to - from >= kShortestOutage) {
-    outage_ = {outage_ && outage_->second >= from ? std::min(outage_->first, from) : from, to};
-  }
 }
 
 void Sampler::end_tick(Time began, Time ended) {
@@ -106,7 +98,6 @@ void Sampler::end_tick(Time began, Time ended) {
     kept_.insert(kept_.end(), staged_.begin(), staged_.end());
     staged_.clear();
     range_.until = ended;
-    range_.outage = outage_;
     for (; kept_.size() > kKept; kept_.pop_front()) {
       range_.after = kept_.front().time;
     }
@@ -115,7 +106,7 @@ void Sampler::end_tick(Time began, Time ended) {
 
 Sampler::Range Sampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
-  const Range range{range_.after, range_.until, behind_, range_.outage};
+  const Range range{range_.after, range_.until, behind_};
   for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > after; ++sample) {
     visitor(*sample);
   }

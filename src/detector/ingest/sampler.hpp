@@ -8,9 +8,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <optional>
 #include <random>
-#include <utility>
 #include <vector>
 
 #include "detector/ingest/packet.hpp"
@@ -18,14 +16,11 @@
 
 namespace tallycast::ingest {
 
-/// A hash that tells an sFlow sample from all others, at any replica. Zero if there is none.
-using Print = std::uint64_t;
-
 struct Sample {
   /// The packet passed between these two times. If that is in doubt, the first is zero.
   Time since;
   Time time;
-  /// How many packets it stands for. With none it may repeat another sample, and is kept only for its print.
+  /// How many packets it stands for. With none it may repeat another sample, and proves nothing.
   std::uint64_t packets = 0;
   /// The sampler was taking one in so many of the packets and sFlow samples that it was offered.
   std::uint32_t stride = 1;
@@ -36,7 +31,6 @@ struct Sample {
   std::array<std::uint8_t, 79> bytes{};
   /// The totals have more of it than `ip_bytes`, on its sender's word.
   bool has_claimed_bytes = false;
-  Print print = 0;
 
   /// From the IP header on. It is never shorter than that header's fixed part.
   [[nodiscard]] Bytes captured() const { return Bytes(bytes).first(size); }
@@ -50,15 +44,11 @@ class Sampler {
   Sampler();
 
   /// The sample, if this packet is taken. It lasts until end_tick(), and the caller sets its key.
-  Sample* offer(const Packet& packet, std::uint32_t rate, Print print = 0) {
-    return --skip_ == 0 ? take(packet, rate, print) : nullptr;
-  }
+  Sample* offer(const Packet& packet, std::uint32_t rate) { return --skip_ == 0 ? take(packet, rate) : nullptr; }
   /// This tick's last sample, or null.
   [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
   /// The packets that are offered from now on may have passed as early as `since`.
   void backdate(Time since) { backdated_ = since; }
-  /// An input that has just come back lost its traffic between these times.
-  void note_outage(Time from, Time to);
   /// A tick is one turn of reading the sources, here from `began` to `ended`.
   void end_tick(Time began, Time ended);
 
@@ -69,14 +59,12 @@ class Sampler {
     Time until;
     /// A later tick has ended, but found a reader in its way.
     bool behind = false;
-    /// The latest, joined with those that it overlaps.
-    std::optional<std::pair<Time, Time>> outage;
   };
   /// Visits the samples of the ticks that ended after `after`, newest first. Any thread may call it.
   Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
 
  private:
-  Sample* take(const Packet& packet, std::uint32_t rate, Print print);
+  Sample* take(const Packet& packet, std::uint32_t rate);
   void draw_skip();
 
   /// One packet in `stride_` is taken, and the next is `skip_` packets away.
@@ -87,7 +75,6 @@ class Sampler {
   std::minstd_rand random_;
   Time stride_chosen_;
   Time backdated_ = Time::max();
-  std::optional<std::pair<Time, Time>> outage_;
   /// Its capacity is fixed, so that the packet path allocates nothing.
   std::vector<Sample> staged_;
 

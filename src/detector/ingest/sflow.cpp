@@ -1,6 +1,7 @@
 #include "detector/ingest/sflow.hpp"
 
 #include <algorithm>
+#include <string_view>
 
 namespace tallycast::ingest {
 namespace {
@@ -18,6 +19,9 @@ constexpr std::uint32_t kIpv4Record = 3;
 constexpr std::uint32_t kIpv6Record = 4;
 
 constexpr std::size_t kChecksumBytes = 4;
+/// The device itself. Linux agents write it for the port that they cannot see. Higher values stand for a discard, or for
+/// several ports.
+constexpr std::uint64_t kInternalPort = 0x3FFF'FFFF;
 
 /// Reads XDR. Past the end it gives zeros and empty spans, and stays failed.
 class Reader {
@@ -134,19 +138,27 @@ FlowSample read_flow_sample(Bytes bytes, bool expanded) {
     const std::uint64_t kind = expanded ? reader.word() : 0;
     return kind << 32U | reader.word();
   };
+  const auto single_port = [&] {
+    const std::uint64_t value = port();
+    return value == kInternalPort || value >= (expanded ? UINT32_MAX : kInternalPort) ? 0 : value;
+  };
   FlowSample sample{.bytes = bytes};
   sample.sequence = reader.word();
   sample.source = port();
   sample.rate = reader.word();
   sample.pool = reader.word();
   sample.drops = reader.word();
-  sample.input = port();
-  sample.output = port();
+  sample.input = single_port();
+  sample.output = single_port();
   read_records(reader, sample);
   return reader.ok() && sample.rate != 0 ? sample : FlowSample{};
 }
 
 }  // namespace
+
+std::uint64_t hash_of(Bytes bytes) {
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
 
 std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
   Reader reader(bytes);

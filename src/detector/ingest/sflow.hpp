@@ -1,6 +1,7 @@
 // The sFlow version 5 datagram.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -27,7 +28,7 @@ struct FlowSample {
   std::uint32_t sequence = 0;
   std::uint32_t pool = 0;
   std::uint32_t drops = 0;
-  /// The ports by which the packet came and left, numbered as `source` is.
+  /// The ports by which the packet came and left, numbered as `source` is. Zero unless it names one.
   std::uint64_t input = 0;
   std::uint64_t output = 0;
   /// All of the sample.
@@ -46,6 +47,14 @@ struct SflowDatagram {
   /// If it was cut short, it has only the samples before the damage, and lacks this many of those that it announced.
   std::uint32_t lacking = 0;
 };
+
+/// Negative if `to_ms` is the earlier. An uptime wraps after 49 days.
+inline std::chrono::nanoseconds uptime_between(std::uint32_t from_ms, std::uint32_t to_ms) {
+  return std::chrono::milliseconds(static_cast<std::int32_t>(to_ms - from_ms));
+}
+
+/// For telling a datagram or a sample from others.
+std::uint64_t hash_of(Bytes bytes);
 
 /// Empty if the bytes do not begin as sFlow version 5.
 std::optional<SflowDatagram> parse_sflow(Bytes bytes);

@@ -3,106 +3,208 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <string_view>
 #include <utility>
 
 namespace tallycast::ingest {
 namespace {
 
-constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
-/// A round in which a pool is compared with its samples.
-constexpr Duration kShortestRound = std::chrono::milliseconds(500);
-constexpr double kLeastDated = 0.5;
-/// A larger step in the sequence is a restart.
-constexpr std::uint32_t kLargestGap = 1U << 20U;
-/// So is a step back that is larger than the first of these with no change of the uptime, or longer than the second.
-constexpr std::uint32_t kLargestReordering = 256;
-constexpr std::uint32_t kLongestDetourMs = 5000;
+using std::chrono::milliseconds;
+using Fit = SflowSequence::Fit;
+
+constexpr Duration kReorderingLasts = milliseconds(500);
+/// If what seemed to be a change of socket was a second sender, the first has been heard again by then.
+constexpr Duration kMoveInDoubt = milliseconds(1500);
+/// Runs that overlap by less may be a restart, and its last datagrams on their way.
+constexpr Duration kSideBySide = std::chrono::seconds(1);
+/// A copy of an agent's very first datagram comes sooner than this.
+constexpr Duration kShortestRun = std::chrono::seconds(2);
+constexpr std::size_t kMostRuns = 64;
 constexpr std::size_t kMostPorts = 4096;
+/// Undated time is reported once it could hide a short flood. One datagram stands for no more than the second of
+/// these, and the sum fades by one part in the third of the time that passes.
+constexpr Duration kLongUndated = milliseconds(25);
+constexpr Duration kLongestDatagram = milliseconds(10);
+constexpr int kUndatedFading = 16;
 /// The usual size of a sampled header.
 constexpr std::uint32_t kUsualHeaderBytes = 128;
+constexpr std::uint32_t kUsualMtu = 1500;
+constexpr std::uint32_t kJumboMtu = 9216;
+/// Tags, labels and a link's own tunnel may add this much to a frame.
+constexpr std::uint32_t kWrappingBytes = 128;
 
-/// The same in every process of one release.
-std::uint64_t hash_of(Bytes bytes) {
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+/// True if the same sample has come by another way, and not again because its agent or port has restarted its numbers.
+bool is_copy(std::uint64_t hash, const SampleStamp& stamp, std::optional<Time> restarted, Tally& tally) {
+  const std::optional<SampleStamp> first = tally.recent_samples().exchange(hash, stamp);
+  if (!first || first->arrived < restarted) {
+    return false;
+  }
+  // Each way fills its own datagrams, for up to a second. Copies within one sequence leave together.
+  return std::chrono::abs(uptime_between(first->uptime_ms, stamp.uptime_ms)) <
+             milliseconds(first->run == stamp.run ? 100 : 2000) &&
+         stamp.arrived - first->arrived < milliseconds(first->run == stamp.run ? 100 : 10'000);
 }
 
 }  // namespace
 
-void SflowExporter::count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper,
-                          Tally& tally) {
-  // An exporter that leaves both at zero does not number its datagrams, and may well send two alike.
-  const bool is_numbered = datagram.sequence != 0 || datagram.uptime_ms != 0;
-  std::uint64_t hash = is_numbered ? hash_of(bytes) : 0;
-  if (is_numbered && !tally.recent_datagrams().insert(hash ^ reinterpret_cast<std::uintptr_t>(this))) {
-    ++tally.counters().duplicates;
-    return;
+bool SflowExporter::is_continued_by(const SflowArrival& arrival) const {
+  return arrival.datagram.sequence != 0 &&
+         std::ranges::any_of(runs_, [&](const Run& run) { return run.fit(arrival) != Fit::kNone; });
+}
+
+bool SflowExporter::has_sent_anew(const SflowArrival& arrival, Time now) const {
+  const Run& last = runs_.front();
+  return arrival.datagram.sequence == 1
+             ? now - last.began > kShortestRun && last.sequence.may_be_followed_by(arrival.datagram, arrival.time)
+             : last.restarted && last.fit(arrival) == Fit::kNext;
+}
+
+void SflowExporter::note_copy(Time now) {
+  datagrams_.beat(now);
+  // A way that lags behind another passes for a second sender until it reaches what that one has brought.
+  most_runs_ = 0;
+  if (samples_.beaten() && !samples_.overdue(now)) {
+    samples_.beat(now);
   }
-  follow_sequence(datagram, now, tally);
+}
+
+bool SflowExporter::find_run(const SflowArrival& arrival, Time now) {
+  const auto best = std::ranges::max_element(runs_, {}, [&](const Run& run) {
+    const Fit fit = run.fit(arrival);
+    return std::pair(fit != Fit::kNone && run.sender == arrival.sender, fit);
+  });
+  if (best != runs_.end() && best->fit(arrival) != Fit::kNone) {
+    runs_.splice(runs_.begin(), runs_, best);
+    if (best->sender != arrival.sender) {
+      best->sender = arrival.sender;
+      best->moved = now;
+    }
+    return false;
+  }
+  const bool follows = !runs_.empty() && runs_.front().sequence.may_be_followed_by(arrival.datagram, arrival.time);
+  runs_.push_front(
+      {arrival.sender, now, follows ? std::optional(arrival.time) : std::nullopt, ExporterClock(options_->hold)});
+  if (runs_.size() > kMostRuns) {
+    runs_.pop_back();
+  }
+  return true;
+}
+
+void SflowExporter::doubt_moves(Time now) {
+  for (Run& run : runs_) {
+    if (run.moved && now - *std::exchange(run.moved, std::nullopt) < kMoveInDoubt) {
+      run.sequence.forget_past();
+      run.clock = ExporterClock(options_->hold);
+      run.ports.clear();
+    }
+  }
+}
+
+bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate& gate, Unwrapper& unwrapper, Tally& tally) {
+  SflowDatagram& datagram = arrival.datagram;
+  const bool begins_run = find_run(arrival, now);
+  Run& run = runs_.front();
+  const SflowSequence::Place place =
+      run.sequence.add(datagram, arrival.time, now + (run.moved == now ? kMoveInDoubt : kReorderingLasts));
   datagrams_.beat(now);
   samples_.begin(now);
-  Legibility::Frames kinds{.malformed = datagram.lacking};
   const ExporterClock::Verdict verdict =
-      datagram.samples.empty() ? ExporterClock::Verdict{}
-                               : clock_.date(is_numbered ? std::optional(datagram.uptime_ms) : std::nullopt, arrival,
-                                             datagram.samples.size());
-  if (verdict.late) {
-    late_.note(now);
-  }
-  if (!datagram.samples.empty() && clock_.may_be_catching_up()) {
-    caught_up_.note(now);
-  }
-  follow_dating(clock_.share(), datagram.samples.size(), now);
+      datagram.samples.empty() ? ExporterClock::Verdict{} : date(run, arrival, place.previous_ms, now);
+  gate.hear(datagram, arrival.time, run.clock.settled_boot());
+
+  const std::uint64_t agent = datagram.agent.address.hash();
+  Legibility::Frames kinds{.malformed = datagram.lacking};
+  const SampleStamp stamp{&run, arrival.time, datagram.uptime_ms};
+  std::uint64_t place_hash = arrival.hash;
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
-    // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
-    const bool is_unique = sample.rate != 0 && follow_sample(port_of(sample), sample, now, tally);
-    Print print = 0;
-    if (is_numbered) {
-      print = is_unique ? hash_of(sample.bytes) ^ datagram.agent.address.hash() : ++hash;
-    }
-    const Sharing::Turn turn = sharing_.take(sample.source, print, arrival, now);
+    const bool is_unique = sample.rate != 0 && follow_sample(run, sample, place.is_overtaken, now, tally);
     sample.packet = unwrapper.unwrap(sample.packet, tally);
     kinds.add(sample.packet.kind);
-    if (turn == Sharing::Turn::kOthers || (print != 0 && !tally.recent().insert(print))) {
+    // An exporter may pack its samples in another way for each collector, so their own bytes go before the datagram's.
+    if ((arrival.hash != 0 || (is_unique && datagram.uptime_ms != 0)) &&
+        is_copy(is_unique ? hash_of(sample.bytes) ^ agent : ++place_hash, stamp, run.restarted, tally)) {
       repeats = true;
       continue;
     }
-    const Worth worth = worth_of(sample, now, tally);
+    const Worth worth = worth_of(agent + (2 * arrival.sender.address.hash()), sample, now, tally);
     repeats = repeats || !worth.counts;
-    tally.date(turn == Sharing::Turn::kOwn ? dating_of(sample, verdict, tally) : Dating{});
-    tally.count(sample.packet, sample.rate, print, worth);
+    if (gate.state() == ExporterGate::State::kOpen) {
+      tally.date(verdict.dating);
+      tally.count(sample.packet, sample.rate, worth);
+    } else if (worth.counts) {
+      tally.set_aside(sample.packet, sample.rate, gate);
+    }
   }
   tally.counters().duplicates += repeats ? 1 : 0;
   legibility_.note(kinds, now);
+  return begins_run;
 }
 
-Dating SflowExporter::dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally) {
-  Dating dating = verdict.dating;
-  if (verdict.arrears) {
-    // Only traffic that was there before the exporter fell behind is known to be missing.
-    const std::uint64_t way = sample.packet.destination.hash() ^ reinterpret_cast<std::uintptr_t>(this);
-    const auto was_there = [&](std::uint64_t mark, bool is_now) {
-      const bool is_known = is_now || tally.recent().contains(mark);
-      if (is_known) {
-        tally.recent().insert(mark);
-      }
-      return is_known;
-    };
-    const auto [by_pace, since_start, is_starting] = *verdict.arrears;
-    dating.since -= std::max(was_there(way, by_pace <= Arrears::kEven) ? by_pace : Duration{},
-                             was_there(~way, is_starting) ? since_start : Duration{});
+ExporterClock::Verdict SflowExporter::date(Run& run, const SflowArrival& arrival,
+                                           std::optional<std::uint32_t> previous_ms, Time now) {
+  const ExporterClock::Verdict verdict = run.clock.date(arrival.datagram.uptime_ms, previous_ms, arrival.time);
+  run.datagrams.beat(now);
+  ++run.datagram_count;
+  if (verdict.is_late) {
+    late_.note(now);
   }
-  return verdict.share == 1 || std::bernoulli_distribution(verdict.share)(random_) ? dating : Dating{};
+  const Duration silence = samples_.quiet_for(now);
+  if (verdict.dating != Dating{} || run.clock.is_untried() || run.clock.dates_nothing()) {
+    undated_for_ -= std::min(undated_for_, silence / kUndatedFading);
+  } else if (undated_for_ += std::min(silence, kLongestDatagram); undated_for_ > kLongUndated) {
+    undated_for_ = kLongUndated;
+    undated_.note(now);
+  }
+  const Duration allowed = run.clock.hold() + run.clock.blur();
+  if (const auto needed = run.hold_check.add(verdict.sent, arrival.datagram.samples.size(), allowed)) {
+    needed_hold_ = std::max(*needed, held_longer_.at(now) ? needed_hold_ : Duration{});
+    held_longer_.note(now);
+  }
+  return verdict;
 }
 
-Worth SflowExporter::worth_of(const FlowSample& sample, Time now, Tally& tally) {
+bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally) {
+  samples_.beat(now);
+  if (sample.rate >= sampling_ || sparsest_.overdue(now)) {
+    sampling_ = sample.rate;
+    sparsest_.beat(now);
+  }
+  follow_length(sample, now);
+  if (run.ports.size() == kMostPorts) {
+    run.ports.clear();
+  }
+  const SflowPort::News news =
+      run.ports.try_emplace(sample.source, sample).first->second.add(sample, is_overtaken, now);
+  if (news.drops != 0) {
+    tally.counters().exporter_drops += news.drops;
+    dropped_.note(now);
+  }
+  return news.is_numbered;
+}
+
+void SflowExporter::follow_length(FlowSample& sample, Time now) {
+  // Some exporters give the length of the sampled header as that of every frame. Only the IP header is left to go by,
+  // until the exporter shows that it knows better.
+  gives_true_lengths_ = gives_true_lengths_ || (!sample.frame_is_header && !sample.packet.captured.empty());
+  if (!gives_true_lengths_ && sample.frame_bytes >= kUsualHeaderBytes) {
+    sample.packet.assume_stated_length();
+  }
+  // Only the exporter's own word counts here, since anyone can write a length into an IP header.
+  const std::uint32_t bytes = sample.frame_bytes != 0 ? sample.frame_bytes : sample.packet.stated_bytes;
+  if (bytes > options_->mtu.value_or(kJumboMtu) + kWrappingBytes) {
+    merged_.note(now);
+  } else if (!options_->mtu && bytes > kUsualMtu + kWrappingBytes) {
+    jumbo_.note(now);
+  }
+}
+
+Worth SflowExporter::worth_of(std::uint64_t router, const FlowSample& sample, Time now, Tally& tally) {
   if (sample.packet.kind != Packet::Kind::kIp) {
     return {};
   }
   const BothWays::Verdict verdict =
-      tally.both_ways().weigh(router_, sample, tally.key_of(sample.packet.destination), now);
+      tally.both_ways().weigh(router, sample, tally.key_of(sample.packet.destination), now);
   if (verdict.may_count_twice) {
     counted_twice_.note(now);
   }
@@ -112,129 +214,45 @@ Worth SflowExporter::worth_of(const FlowSample& sample, Time now, Tally& tally) 
   return verdict.worth;
 }
 
-void SflowExporter::add_prints(Time now, Shown& shown) const {
-  if (!samples_.overdue(now)) {
-    sharing_.add_prints(now, shown);
-  }
-}
-
-void SflowExporter::yield_to(const Standing& standing, Time asked) {
-  if (!samples_.overdue(asked)) {
-    sharing_.hear(standing, asked);
-  }
-}
-
 void SflowExporter::sweep(Time now, Tally& tally) {
-  if (awaited_ != 0 && now - awaited_since_ >= kReorderingLasts) {
-    tally.counters().missed += std::exchange(awaited_, 0);
-    skipped_.note(now);
-  }
-}
-
-void SflowExporter::follow_sequence(const SflowDatagram& datagram, Time now, Tally& tally) {
-  const std::uint32_t ahead = datagram.sequence - highest_sequence_.value_or(datagram.sequence);
-  const std::uint32_t behind = -ahead;
-  const std::uint32_t older_ms = uptime_ms_ - datagram.uptime_ms;
-  if (behind != 0 && behind <= (older_ms == 0 ? kLargestReordering : kLargestGap) && older_ms <= kLongestDetourMs) {
-    awaited_ -= std::min(awaited_, 1U);
-    return;
-  }
-  if (ahead > kLargestGap && datagram.uptime_ms < uptime_ms_) {
-    std::ranges::for_each(ports_, [](auto& port) { port.second.drops_stated = {}; });
-  }
-  // One datagram cannot have held seconds of a flood.
-  if (ahead > 2) {
-    tally.sampler().note_outage(now - datagrams_.quiet_for(now), now);
-  }
-  if (ahead > 1 && ahead <= kLargestGap) {
-    awaited_since_ = awaited_ == 0 ? now : awaited_since_;
-    awaited_ += ahead - 1;
-  }
-  highest_sequence_ = datagram.sequence;
-  uptime_ms_ = datagram.uptime_ms;
-}
-
-SflowExporter::Port& SflowExporter::port_of(const FlowSample& sample) {
-  if (ports_.size() == kMostPorts) {
-    ports_.clear();
-  }
-  // Drops from before a port's first sample here may be months old.
-  return ports_.try_emplace(sample.source, Port{.sequence = sample.sequence, .drops = sample.drops}).first->second;
-}
-
-bool SflowExporter::follow_sample(Port& port, FlowSample& sample, Time now, Tally& tally) {
-  samples_.beat(now);
-  follow_rate(sample.rate, now);
-  correct_length(sample);
-  // A second sampler with the same id has a count of its own, and numbers of its own.
-  const bool follows = sample.pool == 0 || sample.sequence - port.sequence - 1 < kLargestGap;
-  if (sample.drops > port.drops && follows) {
-    tally.counters().exporter_drops += sample.drops - port.drops;
-    dropped_.note(now);
-  }
-  // A lower count is out of order, or that sampler's, unless it lasts.
-  if (sample.drops >= port.drops || !port.drops_stated.at(now)) {
-    port.drops = sample.drops;
-    port.drops_stated.note(now);
-  }
-  follow_pool(port, sample, now);
-  return std::exchange(port.sequence, sample.sequence) != sample.sequence;
-}
-
-// The pool counts the packets that the port could have sampled. Some exporters update it only now and then, so a round
-// ends at a change.
-void SflowExporter::follow_pool(Port& port, const FlowSample& sample, Time now) {
-  port.round_packets += sample.rate;
-  const auto grown = static_cast<std::int32_t>(sample.pool - port.round_pool);
-  const double expected = grown / static_cast<double>(sample.rate);
-  const bool starts = port.round_began == Time{} || grown < 0 || sample.sequence < port.sequence / 2;
-  const bool ends = std::exchange(port.pool, sample.pool) != sample.pool && expected >= 100 &&
-                    now - port.round_began >= kShortestRound;
-  if (!starts && ends &&
-      static_cast<double>(port.round_packets) / sample.rate < 0.9 * expected - 5 * std::sqrt(expected)) {
-    capped_.note(now);
-  }
-  if (starts || ends) {
-    port.round_pool = sample.pool;
-    port.round_began = now;
-    port.round_packets = 0;
-  }
-}
-
-// A backlog is left out of the rates on purpose. That must not go on in silence, as it does if the uptime runs fast.
-void SflowExporter::follow_dating(double share, std::size_t samples, Time now) {
-  if (now >= dating_round_ends_) {
-    const bool is_poor = std::exchange(dated_lead_, 0) < 0;
-    if (std::exchange(dated_poorly_, is_poor) && is_poor) {
-      undated_.note(now);
+  Time youngest;
+  const auto is_steady = [now](const Run& run) { return run.samples(now) && run.datagram_count >= kEnoughToJudge; };
+  for (Run& run : runs_) {
+    if (const std::uint32_t missed = run.sequence.take_missed(now); missed != 0) {
+      tally.counters().missed += missed;
+      skipped_.note(now);
     }
-    dating_round_ends_ = now + kShortestRound;
+    youngest = is_steady(run) ? std::max(youngest, run.began) : youngest;
   }
-  dated_lead_ += (share - kLeastDated) * static_cast<double>(samples);
+  const std::ptrdiff_t side_by_side = std::ranges::count_if(runs_, [&](const Run& run) {
+    return is_steady(run) && now - run.datagrams.quiet_for(now) > youngest + kSideBySide;
+  });
+  if (side_by_side >= most_runs_ || now - had_most_runs_ > kExporterRemembered) {
+    most_runs_ = side_by_side;
+    had_most_runs_ = now;
+  }
 }
 
-void SflowExporter::follow_rate(std::uint32_t rate, Time now) {
-  if (rate >= sampling_ || sparsest_.overdue(now)) {
-    sampling_ = rate;
-    sparsest_.beat(now);
+Duration SflowExporter::shortest_interval(Time now) const {
+  Duration longest{};
+  for (const Run& run : runs_) {
+    longest = run.samples(now) ? std::max(longest, run.clock.shortest_interval()) : longest;
   }
-}
-
-// Some exporters give the length of the sampled header as that of every frame. Only the IP header is left to go by,
-// until the exporter shows that it knows better.
-void SflowExporter::correct_length(FlowSample& sample) {
-  gives_true_lengths_ = gives_true_lengths_ || (!sample.frame_is_header && !sample.packet.captured.empty());
-  if (!gives_true_lengths_ && sample.frame_bytes >= kUsualHeaderBytes) {
-    sample.packet.assume_stated_length();
-  }
+  return longest;
 }
 
 void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
+  add_losses(name, now, troubles);
+  add_doubts(name, now, troubles);
+}
+
+void SflowExporter::add_losses(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
   const auto add = [&](std::string_view cause, std::string_view what) {
     troubles.push_back({cause, fmt::format("{} {}", name, what)});
   };
   // Counter samples may be half a minute apart, so any that came after the last flow sample count as a sign of life.
   const bool has_sent_counters = datagrams_.quiet_for(now) < samples_.quiet_for(now) || !samples_.beaten();
+  const std::ptrdiff_t sampling = std::ranges::count_if(runs_, [now](const Run& run) { return run.samples(now); });
   if (legibility_.poor(now) && !datagrams_.overdue(now)) {
     add("sflow_unreadable",
         "sends samples that cannot be read as IP packets, and are not counted. Have it send the first 128 bytes of "
@@ -243,27 +261,60 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
     add("sflow_no_samples", "sends only counter samples. Turn packet sampling on for its ports.");
   } else if (samples_.overdue(now)) {
     add("sflow_silent", "has stopped sending. Check it, and the path from it.");
+  } else if (most_runs_ > 1 && sampling < most_runs_) {
+    add("sflow_silent", fmt::format("had {} senders with one sub-agent, and now has {}. Check them, and give each a "
+                                    "sub-agent of its own.",
+                                    most_runs_, sampling));
+  } else if (std::cmp_equal(sampling, kMostRuns)) {
+    add("sflow_unreadable",
+        "sends numbers and uptimes that do not follow each other, so its samples may raise no alert. Give each of its "
+        "senders a sub-agent of its own.");
   }
+  const auto is_capped = [now](const Run& run) {
+    return std::ranges::any_of(run.ports, [now](const auto& port) { return port.second.is_capped(now); });
+  };
   if (dropped_.at(now)) {
     add("sflow_drops", "reports drops, so rates read too low. Make it sample less often.");
-  } else if (capped_.at(now) && !skipped_.at(now)) {
+  } else if (!skipped_.at(now) && std::ranges::any_of(runs_, is_capped)) {
     add("sflow_drops",
         "sends fewer samples than its sample pool calls for, so rates read too low. Make it sample less often, or "
         "raise its cap on samples.");
   }
-  if (late_.at(now)) {
+  if (skipped_.at(now)) {
+    add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.");
+  }
+  if (merged_.at(now)) {
+    add("input_offload",
+        "samples packets that are longer than its links carry, so receive offload has merged them, and several count "
+        "as one. Turn that off at its ports, as with ethtool -K PORT gro off lro off.");
+  } else if (jumbo_.at(now)) {
+    add("",
+        "samples packets of over 1,500 bytes. If its links carry those, set exporter_mtu in its [[input]]. If not, "
+        "receive offload merges packets there, and several count as one.");
+  }
+}
+
+void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
+  const auto add = [&](std::string_view cause, std::string_view what) {
+    troubles.push_back({cause, fmt::format("{} {}", name, what)});
+  };
+  if (std::ranges::any_of(runs_, [now](const Run& run) { return run.samples(now) && run.clock.dates_nothing(); })) {
+    add("sflow_no_uptime",
+        "gives no uptime that counts milliseconds, so its samples enter only the totals, and raise no alert. Correct "
+        "its clock, or set exporter_hold_ms in its [[input]] to the longest that a sample can take to get here.");
+  } else if (late_.at(now)) {
     add("sflow_late",
-        "is heard late, by its own uptime, so floods are flagged late or not at all. Check the path from it.");
+        "is heard late, by its own uptime, so floods are flagged late or not at all. Check the path from it, and that "
+        "its uptime counts milliseconds.");
   } else if (undated_.at(now)) {
     add("sflow_late",
-        "sends samples that cannot be dated by its uptime, so they raise no alert. Check its clock, and the path from "
-        "it.");
+        "has an uptime that gains on its datagrams' arrivals, so some samples raise no alert. Check its clock, and the "
+        "path from it.");
   }
-  if (caught_up_.at(now)) {
-    add(kSlowBatch,
-        "has paused and then sent faster than before, or sends in short spells. If it had held those samples, an alert "
-        "from them is false. Have "
-        "it send samples without delay.");
+  if (held_longer_.at(now)) {
+    add(kLongerHold, fmt::format("keeps pausing and then sending in a rush. If it holds those samples, an alert from "
+                                 "them is false: set exporter_hold_ms in its [[input]] to at least {}.",
+                                 std::chrono::ceil<milliseconds>(needed_hold_).count()));
   }
   if (counted_half_.at(now)) {
     add("sflow_both_ways",
@@ -274,10 +325,6 @@ void SflowExporter::add_troubles(const std::string& name, Time now, std::vector<
         "samples some traffic at several ports, and does not show in which direction. All of it counts, but a flood "
         "there may need twice the limit for a ban. Have it sample only arrivals, and name the sampled port as the "
         "input.");
-  }
-  sharing_.add_troubles(name, now, troubles);
-  if (skipped_.at(now)) {
-    add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.");
   }
 }
 

@@ -1,82 +1,106 @@
-// Counts one sFlow exporter's datagrams, and follows what they show about it.
+// Counts one sFlow sub-agent's datagrams, and follows what they show about it.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <optional>
-#include <random>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "detector/ingest/exporter_clock.hpp"
+#include "detector/ingest/exporter_gate.hpp"
+#include "detector/ingest/exporter_hold.hpp"
 #include "detector/ingest/pulse.hpp"
-#include "detector/ingest/sflow.hpp"
-#include "detector/ingest/sharing.hpp"
+#include "detector/ingest/sflow_port.hpp"
+#include "detector/ingest/sflow_sequence.hpp"
 #include "detector/ingest/source.hpp"
 
 namespace tallycast::ingest {
 
+/// A datagram as it came.
+struct SflowArrival {
+  struct Socket {
+    Address address;
+    std::uint16_t port = 0;
+    friend bool operator==(const Socket&, const Socket&) = default;
+  };
+
+  SflowDatagram datagram;
+  Socket sender;
+  /// Of all its bytes. Zero for a datagram with no number, of which an exporter may well send two alike.
+  std::uint64_t hash = 0;
+  Time time;
+};
+
+/// In all its calls, `now` is the time of the pull.
 class SflowExporter {
  public:
-  /// All sub-agents of one router have the same `router`.
-  SflowExporter(std::uint64_t router, Sharing sharing) : router_(router), sharing_(std::move(sharing)) {}
+  /// `options` must outlive it.
+  explicit SflowExporter(const SflowOptions& options) : options_(&options) {}
 
-  /// Counts the samples that have not come before, by this way or another. `now` is the time of the pull.
-  void count(SflowDatagram& datagram, Bytes bytes, Time arrival, Time now, Unwrapper& unwrapper, Tally& tally);
+  /// Whether the datagram goes on from one of this exporter's, wherever it comes from.
+  [[nodiscard]] bool is_continued_by(const SflowArrival& arrival) const;
+  /// For a datagram whose bytes have come before. True if it is new all the same, because the agent has restarted.
+  [[nodiscard]] bool has_sent_anew(const SflowArrival& arrival, Time now) const;
+  /// For one that is not.
+  void note_copy(Time now);
+  /// Counts the samples that have not come by another way. True if the datagram begins a run.
+  bool count(SflowArrival& arrival, Time now, ExporterGate& gate, Unwrapper& unwrapper, Tally& tally);
+  /// A run of this sub-agent has begun, so one that has just seemed to change its socket may be two senders'.
+  void doubt_moves(Time now);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, Tally& tally);
-
-  void add_prints(Time now, Shown& shown) const;
-  void yield_to(const Standing& standing, Time asked);
-  [[nodiscard]] bool is_shared() const { return sharing_.is_shared(); }
 
   /// `name` begins each sentence.
   void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
   [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
-  /// One that has stopped sending is reported for that.
-  [[nodiscard]] Duration hold(Time now) const { return samples_.overdue(now) ? Duration{} : clock_.hold(now); }
+  /// As ExporterClock's, for the runs that still send.
+  [[nodiscard]] Duration shortest_interval(Time now) const;
   [[nodiscard]] bool has_sampled() const { return samples_.beaten(); }
-  /// It has been silent for so long that it must have been retired.
-  [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > std::chrono::hours(24); }
+  [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > kExporterRemembered; }
 
  private:
-  /// What the samples of one data source have said.
-  struct Port {
-    std::uint32_t sequence = 0;
-    /// The highest count of drops, and when a sample last had it.
-    std::uint32_t drops = 0;
-    Lately drops_stated;
-    /// The pool when the present round began, and what the samples since stand for.
-    std::uint32_t round_pool = 0;
-    std::uint32_t pool = 0;
-    Time round_began;
-    std::uint64_t round_packets = 0;
+  /// What one process sends from its start to its end. Several may run at once under one name.
+  struct Run {
+    SflowArrival::Socket sender;
+    Time began;
+    /// Its first arrival, if the uptime then showed that the run before it had ended.
+    std::optional<Time> restarted;
+    ExporterClock clock;
+    std::optional<Time> moved;
+    SflowSequence sequence;
+    HoldCheck hold_check;
+    std::map<std::uint64_t, SflowPort> ports;
+    /// Of those that have flow samples.
+    Pulse datagrams;
+    std::uint64_t datagram_count = 0;
+
+    [[nodiscard]] SflowSequence::Fit fit(const SflowArrival& arrival) const {
+      return sequence.fit(arrival.datagram, arrival.time, clock.delay(), sender == arrival.sender);
+    }
+    [[nodiscard]] bool samples(Time now) const { return datagrams.beaten() && !datagrams.overdue(now); }
   };
 
-  void follow_sequence(const SflowDatagram& datagram, Time now, Tally& tally);
-  Port& port_of(const FlowSample& sample);
-  /// True if the port numbers its samples, so that this one's bytes are like no other's.
-  bool follow_sample(Port& port, FlowSample& sample, Time now, Tally& tally);
-  void follow_pool(Port& port, const FlowSample& sample, Time now);
-  void follow_dating(double share, std::size_t samples, Time now);
-  void follow_rate(std::uint32_t rate, Time now);
-  void correct_length(FlowSample& sample);
-  Dating dating_of(const FlowSample& sample, const ExporterClock::Verdict& verdict, Tally& tally);
-  Worth worth_of(const FlowSample& sample, Time now, Tally& tally);
+  /// Puts the datagram's run first. True if it is a new one.
+  bool find_run(const SflowArrival& arrival, Time now);
+  ExporterClock::Verdict date(Run& run, const SflowArrival& arrival, std::optional<std::uint32_t> previous_ms,
+                              Time now);
+  /// True if the sample's bytes are like no other's.
+  bool follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally);
+  void follow_length(FlowSample& sample, Time now);
+  Worth worth_of(std::uint64_t router, const FlowSample& sample, Time now, Tally& tally);
+  void add_losses(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
+  void add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
 
-  std::uint64_t router_;
-  std::optional<std::uint32_t> highest_sequence_;
-  std::uint32_t uptime_ms_ = 0;
-  /// Skipped numbers that may yet come out of order, and since when.
-  std::uint32_t awaited_ = 0;
-  Time awaited_since_;
-  std::map<std::uint64_t, Port> ports_;
+  const SflowOptions* options_;
+  /// The one that was heard last comes first.
+  std::list<Run> runs_;
+  /// The most that have sampled side by side, and when there last were as many.
+  std::ptrdiff_t most_runs_ = 0;
+  Time had_most_runs_;
   bool gives_true_lengths_ = false;
-  ExporterClock clock_;
-  std::minstd_rand random_{std::random_device()()};
-  Sharing sharing_;
   Legibility legibility_;
   /// The largest rate in use, and the samples that have it.
   std::uint32_t sampling_ = 1;
@@ -85,16 +109,16 @@ class SflowExporter {
   Pulse samples_;
   Lately skipped_;
   Lately dropped_;
-  Lately capped_;
   Lately late_;
-  Lately caught_up_;
+  /// A fading sum of the time whose samples got no interval.
+  Duration undated_for_{};
+  Lately undated_;
+  Duration needed_hold_{};
+  Lately held_longer_;
+  Lately merged_;
+  Lately jumbo_;
   Lately counted_twice_;
   Lately counted_half_;
-  /// By how many samples more than half were dated in the present round, and whether the last round fell short.
-  double dated_lead_ = 0;
-  Time dating_round_ends_;
-  bool dated_poorly_ = false;
-  Lately undated_;
 };
 
 }  // namespace tallycast::ingest

@@ -9,6 +9,7 @@
 #include <array>
 #include <cstring>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -25,11 +26,11 @@ namespace {
 constexpr int kSocketBufferBytes = 4 << 20;
 /// More than the socket's buffer holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxDatagramsPerPull = 16'384;
-/// Past this many, an exporter's samples still count, but it shares its record with the others past it.
-constexpr std::size_t kMostExporters = 4096;
+/// Sub-agents at one input, and pairs of an agent and a sender at one replica.
+constexpr std::size_t kMostExporters = 16'384;
+constexpr std::size_t kMostGates = 16'384;
 constexpr std::size_t kMostTroubles = 10;
-/// An exporter that was sending before the start has been heard by then.
-constexpr Duration kFirstBatches = std::chrono::milliseconds(1250);
+constexpr Duration kPause = std::chrono::seconds(1);
 constexpr Duration kSweepInterval = std::chrono::milliseconds(100);
 
 using AddressInfo = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
@@ -58,14 +59,17 @@ Address address_of(const sockaddr_in6& sender) {
   return IN6_IS_ADDR_V4MAPPED(&sender.sin6_addr) ? ipv4_at(bytes, 12) : ipv6_at(bytes, 0);
 }
 
+bool covers(std::span<const Prefix> prefixes, const Address& address) {
+  return std::ranges::any_of(prefixes, [&](const Prefix& prefix) { return prefix.contains(address); });
+}
+
 class SflowSource final : public Source {
  public:
   SflowSource(const SflowOptions& options, const addrinfo& local)
       : Source("sFlow on " + options.listen, options.inside),
         socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
-        allowed_(options.exporters),
-        shared_before_(options.shared),
-        may_all_be_shared_(options.may_all_be_shared) {
+        options_(options),
+        allowed_(options.accepted()) {
     const int on = 1;
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
@@ -73,70 +77,44 @@ class SflowSource final : public Source {
         ::bind(socket_.fd(), local.ai_addr, local.ai_addrlen) != 0) {
       throw Error(fmt::format("cannot listen for sFlow on {}: {}", options.listen, last_system_error()));
     }
-    for (const Prefix& exporter : allowed_) {
+    for (const Prefix& exporter : options.exporters) {
       if (exporter.length() == exporter.address().width()) {
         unheard_.insert(exporter.address());
       }
-    }
-    if (allowed_.empty()) {
-      allowed_ = {Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")};
     }
   }
 
   [[nodiscard]] std::uint32_t sampling() const override {
     std::uint32_t most = 1;
     for (const auto& [origin, exporter] : exporters_) {
-      most = std::max(most, exporter.sampling());
+      most = is_left(origin) ? most : std::max(most, exporter.sampling());
     }
     return most;
   }
 
-  [[nodiscard]] Duration hold(Time now) const override {
-    Duration longest{};
+  [[nodiscard]] Duration interval(Time now) const override {
+    Duration longest = options_.hold.value_or(kStandardHold);
     for (const auto& [origin, exporter] : exporters_) {
-      longest = std::max(longest, exporter.hold(now));
+      longest = is_left(origin) ? longest : std::max(longest, exporter.shortest_interval(now));
     }
     return longest;
   }
 
   [[nodiscard]] int descriptor() const override { return socket_.fd(); }
 
-  void add_prints(Time now, Shown& shown) const override {
-    for (const auto& [origin, exporter] : exporters_) {
-      exporter.add_prints(now, shown);
-    }
-  }
-
-  void yield_to(const Standing& standing, Time asked) override {
-    for (auto& [origin, exporter] : exporters_) {
-      exporter.yield_to(standing, asked);
-    }
-  }
-
-  void add_shared(std::set<Print>& names) const override {
-    std::set<Print> unheard = shared_before_;
-    for (const auto& [origin, exporter] : exporters_) {
-      unheard.erase(origin.name());
-      if (exporter.is_shared()) {
-        names.insert(origin.name());
-      }
-    }
-    names.merge(unheard);
-  }
-
  private:
   /// Routers that were configured from one template may all write the same agent address.
   struct Origin {
-    Address sender;
     SflowAgent agent;
-    /// An exporter may use another sender or sub-agent for each replica.
-    [[nodiscard]] Print name() const { return agent.address.hash(); }
+    Address sender;
     friend auto operator<=>(const Origin&, const Origin&) = default;
   };
+  using Exporters = std::map<Origin, SflowExporter>;
 
   void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
     since_start_.begin(now);
+    notice_pause(now, tally.gates());
     Stamps stamps;
     for (unsigned taken = 0; taken < kMaxDatagramsPerPull; ++taken) {
       sockaddr_in6 sender{};
@@ -152,26 +130,42 @@ class SflowSource final : public Source {
       } else {
         const auto stamp = load<timespec>(control, CMSG_LEN(0));
         const Duration stamped = std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec);
-        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), address_of(sender),
+        take(Bytes(buffer_).first(static_cast<std::size_t>(size)), {address_of(sender), sender.sin6_port},
              stamps.time_of(stamped).value_or(now), now, tally);
       }
     }
     (is_backlog ? tally.counters().skipped : tally.counters().dropped) += new_drops();
     if (now >= next_sweep_) {
       next_sweep_ = now + kSweepInterval;
-      for (auto& [origin, exporter] : exporters_) {
-        exporter.sweep(now, tally);
-        if (exporter.forgotten(now) &&
-            std::ranges::count(allowed_, Prefix(origin.sender, origin.sender.width())) != 0) {
-          unheard_.insert(origin.sender);
-        }
-      }
-      std::erase_if(exporters_, [&](const auto& exporter) { return exporter.second.forgotten(now); });
+      sweep(now, tally);
     }
   }
 
-  void take(Bytes bytes, const Address& sender, Time arrival, Time now, Tally& tally) {
-    if (std::ranges::none_of(allowed_, [&](const Prefix& exporter) { return exporter.contains(sender); })) {
+  void sweep(Time now, Tally& tally) {
+    ExporterGates& gates = tally.gates();
+    left_.clear();
+    for (auto& [origin, exporter] : exporters_) {
+      exporter.sweep(now, tally);
+      const auto gate = gates.find({origin.agent.address, origin.sender});
+      if (gate != gates.end() && gate->second.state() == ExporterGate::State::kShut) {
+        left_.insert(origin);
+      }
+      if (exporter.forgotten(now) && std::ranges::count(allowed_, Prefix(origin.sender, origin.sender.width())) != 0) {
+        unheard_.insert(origin.sender);
+      }
+    }
+    std::erase_if(exporters_, [now](const auto& exporter) { return exporter.second.forgotten(now); });
+    std::erase_if(gates, [now](const auto& gate) {
+      return now - gate.second.heard().last.value_or(now) > kExporterRemembered && !gate.second.holds_counts();
+    });
+  }
+
+  void take(Bytes bytes, const SflowArrival::Socket& socket, Time arrival, Time now, Tally& tally) {
+    if (arrival - now > kPause) {
+      notice_pause(arrival, tally.gates());
+    }
+    const Address& sender = socket.address;
+    if (!covers(allowed_, sender)) {
       ++tally.counters().refused;
       last_refused_ = sender;
       return;
@@ -191,22 +185,76 @@ class SflowSource final : public Source {
     if (datagram->agent.address.high == 0 && datagram->agent.address.low == 0) {
       datagram->agent.address = sender;
     }
-    // A twin can be found only by the prints of a sender that numbers its datagrams.
-    if (may_all_be_shared_ && since_start_.quiet_for(now) < kFirstBatches && datagram->sequence != 0 &&
-        shared_before_.size() < kMostExporters) {
-      shared_before_.insert(Origin{sender, datagram->agent}.name());
-    }
-    exporter_of({sender, datagram->agent}).count(*datagram, bytes, arrival, now, unwrapper(), tally);
+    const std::uint64_t hash = datagram->sequence != 0 ? hash_of(bytes) : 0;
+    count({std::move(*datagram), socket, hash, arrival}, now, tally);
   }
 
-  SflowExporter& exporter_of(Origin origin) {
-    if (const auto found = exporters_.find(origin); found != exporters_.end()) {
-      return found->second;
+  void count(SflowArrival arrival, Time now, Tally& tally) {
+    const Origin origin{arrival.datagram.agent, arrival.sender.address};
+    auto exporter = exporters_.find(origin);
+    const bool is_known = exporter != exporters_.end();
+    // Each input follows the numbers of what it gets. What two of them get is told apart by its samples.
+    if (arrival.hash != 0 &&
+        tally.recent_datagrams().exchange(arrival.hash ^ reinterpret_cast<std::uintptr_t>(this), {}) &&
+        !(is_known && exporter->second.has_sent_anew(arrival, now))) {
+      ++tally.counters().duplicates;
+      if (is_known) {
+        exporter->second.note_copy(now);
+      }
+      return;
     }
-    origin = exporters_.size() < kMostExporters ? origin : Origin{};
-    const Sharing sharing(origin.name(), shared_before_.contains(origin.name()));
-    return exporters_.try_emplace(origin, origin.name() + (2 * origin.sender.hash()), sharing).first->second;
+    ExporterGate* const gate = gate_of({origin.agent.address, origin.sender}, now, tally.gates());
+    exporter = is_known || gate == nullptr ? exporter : place(origin, arrival);
+    if (gate == nullptr || exporter == exporters_.end()) {
+      ++tally.counters().refused;
+      crowded_.note(now);
+    } else if (exporter->second.count(arrival, now, *gate, unwrapper(), tally)) {
+      std::ranges::for_each(namesakes(origin.agent), [now](auto& other) { other.second.doubt_moves(now); });
+    }
   }
+
+  std::ranges::subrange<Exporters::iterator> namesakes(const SflowAgent& agent) {
+    return {exporters_.lower_bound({agent, {}}),
+            exporters_.upper_bound({agent, Address::ipv6(UINT64_MAX, UINT64_MAX)})};
+  }
+
+  /// After a change of route, an exporter may send from another of its addresses. Gives the end if there is no room.
+  Exporters::iterator place(const Origin& origin, const SflowArrival& arrival) {
+    const auto others = namesakes(origin.agent);
+    const auto moved = std::ranges::find_if(others, [&](auto& other) { return other.second.is_continued_by(arrival); });
+    if (moved == others.end()) {
+      return exporters_.size() < kMostExporters ? exporters_.try_emplace(origin, options_).first : exporters_.end();
+    }
+    auto node = exporters_.extract(moved);
+    node.key() = origin;
+    return exporters_.insert(std::move(node)).position;
+  }
+
+  /// Null if there is no room.
+  ExporterGate* gate_of(const ExporterName& name, Time now, ExporterGates& gates) const {
+    if (const auto found = gates.find(name); found != gates.end()) {
+      return &found->second;
+    }
+    using enum ExporterGate::State;
+    const ExporterGate::State state = covers(options_.contested, name.sender) ? kWaiting : kOpen;
+    gates.has_question = true;
+    return gates.size() < kMostGates ? &gates.try_emplace(name, state, now).first->second : nullptr;
+  }
+
+  /// An operator may have taken exporters from a replica that stood still. `time` is one at which it runs again.
+  void notice_pause(Time time, ExporterGates& gates) {
+    if (time - std::exchange(ran_, std::max(ran_.value_or(time), time)).value_or(time) > kPause) {
+      for (auto& [name, gate] : gates) {
+        if (covers(options_.contested, name.sender)) {
+          gate.doubt(time);
+          gates.has_question = true;
+        }
+      }
+    }
+  }
+
+  /// Its owner reports on it.
+  [[nodiscard]] bool is_left(const Origin& origin) const { return left_.contains(origin); }
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     // Anyone can send to the port, so strangers are a problem only while an exporter is missing.
@@ -226,9 +274,15 @@ class SflowSource final : public Source {
            fmt::format("Nothing has come from {} for {}. Check the exporter's collector address, and the firewall.",
                        unheard_.empty() ? "any exporter" : unheard_.begin()->to_string(), name())});
     }
+    if (crowded_.at(now)) {
+      troubles.push_back(
+          {"sflow_refused",
+           fmt::format("Over {} exporters send {}, and the rest are refused. Share them among more replicas.",
+                       kMostExporters, name())});
+    }
     for (const auto& [origin, exporter] : exporters_) {
       const std::size_t before = troubles.size();
-      if (before < kMostTroubles && (exporter.has_sampled() || !has_sampling_part(origin))) {
+      if (before < kMostTroubles && !is_left(origin) && (exporter.has_sampled() || !has_sampling_part(origin))) {
         exporter.add_troubles("The sFlow exporter " + origin.agent.address.to_string(), now, troubles);
       }
       for (std::size_t i = before; i < troubles.size() && origin.sender != origin.agent.address; ++i) {
@@ -239,9 +293,10 @@ class SflowSource final : public Source {
 
   /// An agent may divide its work among sub-agents, of which some send only counters.
   [[nodiscard]] bool has_sampling_part(const Origin& origin) const {
-    return std::any_of(exporters_.lower_bound({origin.sender, {origin.agent.address, 0}}),
-                       exporters_.upper_bound({origin.sender, {origin.agent.address, UINT32_MAX}}),
-                       [](const auto& part) { return part.second.has_sampled(); });
+    return std::any_of(
+        exporters_.lower_bound({{origin.agent.address, 0}, origin.sender}),
+        exporters_.upper_bound({{origin.agent.address, UINT32_MAX}, origin.sender}),
+        [&](const auto& part) { return part.first.sender == origin.sender && part.second.has_sampled(); });
   }
 
   std::uint32_t new_drops() {
@@ -254,10 +309,13 @@ class SflowSource final : public Source {
   }
 
   Descriptor socket_;
+  SflowOptions options_;
   std::vector<Prefix> allowed_;
-  std::set<Print> shared_before_;
-  bool may_all_be_shared_;
-  std::map<Origin, SflowExporter> exporters_;
+  Exporters exporters_;
+  /// Those that another replica owned at the last sweep.
+  std::set<Origin> left_;
+  Lately crowded_;
+  std::optional<Time> ran_;
   /// Those of `allowed_` that are single addresses, and have sent nothing yet, or for a day.
   std::set<Address> unheard_;
   Pulse since_start_;

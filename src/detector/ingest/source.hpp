@@ -4,10 +4,8 @@
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -31,29 +29,7 @@ struct Trouble {
 };
 
 /// The one cause that hides no flood. It may only show one that never was.
-inline constexpr std::string_view kSlowBatch = "sflow_slow_batch";
-
-/// For some prints of this replica's samples, the id of another replica that counts them.
-using Holders = std::map<Print, std::uint16_t>;
-
-/// A holder that has not shown a print for this long has missed two calls, and is taken for dead.
-inline constexpr Duration kHoldLasts = std::chrono::milliseconds(1500);
-
-/// What a replica shows an actor.
-struct Shown {
-  std::vector<Print> prints;
-  /// Those of them whose exporters it leaves to another replica.
-  std::set<Print> left;
-};
-
-/// What an actor says of the prints that a replica has shown it.
-struct Standing {
-  Holders held;
-  /// Another replica has said that it leaves these to this one.
-  std::set<Print> followed;
-  /// Set if no actor has answered: the replicas that have fallen silent.
-  std::optional<std::vector<std::uint16_t>> silent;
-};
+inline constexpr std::string_view kLongerHold = "sflow_hold";
 
 /// Turns the kernel's timestamps, which are of the wall clock, into Clock's time. Make one for each pull.
 class Stamps {
@@ -86,20 +62,14 @@ class Source {
   [[nodiscard]] virtual Time due() const { return Time::max(); }
   /// Checks settings that take long to ask for. Another thread may pull meanwhile.
   virtual void tend() {}
-  /// Adds a few prints of each exporter's latest samples.
-  virtual void add_prints(Time /*now*/, Shown& /*shown*/) const {}
-  /// For a while, leaves the exporters of these prints to their holders.
-  virtual void yield_to(const Standing& /*standing*/, Time /*asked*/) {}
-  /// Adds the names of the exporters that also send to another replica, for SflowOptions::shared.
-  virtual void add_shared(std::set<Print>& /*names*/) const {}
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
   /// True once an interface has been deleted or renamed. Only a new source can read one that takes its name.
   [[nodiscard]] virtual bool lost() const { return false; }
   /// The most packets that one sample stands for. It holds between samples, however rare they are.
   [[nodiscard]] virtual std::uint32_t sampling() const { return 1; }
-  /// Over how long a flood that begins now may be spread, because an exporter is taken to send in batches.
-  [[nodiscard]] virtual Duration hold(Time /*now*/) const { return {}; }
+  /// How long the intervals of a flood that begins now would be.
+  [[nodiscard]] virtual Duration interval(Time /*now*/) const { return {}; }
 
  protected:
   /// `name` is as in "the interface mirror0".
@@ -171,10 +141,15 @@ struct SflowOptions {
   /// standard's second.
   std::optional<Duration> hold;
   Mirror inside;
-  /// As the replica's last run had them. Another replica may have taken these over since.
-  std::set<Print> shared;
-  /// The replica has no record of a last run, so that may be true of any exporter that is already sending.
-  bool may_all_be_shared = false;
+  /// The largest packet that the sampled links carry, if the operator has said.
+  std::optional<std::uint16_t> mtu;
+  /// The addresses that other replicas accept too. Their samples wait at their gates until someone opens those.
+  std::vector<Prefix> contested;
+
+  /// `exporters`, or what stands in for an empty list.
+  [[nodiscard]] std::vector<Prefix> accepted() const {
+    return exporters.empty() ? std::vector{Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")} : exporters;
+  }
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "detector/ingest/exporter_pace.hpp"
-
 namespace tallycast::ingest {
 
 std::vector<Metric> TrafficCounters::metrics() const {
@@ -23,17 +21,10 @@ std::vector<Metric> TrafficCounters::metrics() const {
       {"traffic_refused", "sFlow datagrams from an address that is not a listed exporter.", true, refused},
       {"traffic_overstated", "Packets whose IP header states more bytes than their frame had.", true, overstated},
       {"sflow_duplicates", "sFlow datagrams with samples that had been counted already.", true, duplicates},
+      {"sflow_left_to_owner", "sFlow samples of exporters that another replica owned.", true, left_to_owner},
       {"sflow_missed", "sFlow datagrams whose sequence numbers were skipped.", true, missed},
       {"sflow_exporter_drops", "Samples that sFlow exporters say they dropped.", true, exporter_drops},
   };
-}
-
-bool RecentHashes::insert(std::uint64_t hash) {
-  if (newer_.size() == 100'000) {
-    newer_.swap(older_);
-    newer_.erase(newer_.begin(), newer_.end());  // Unlike clear(), it keeps the memory.
-  }
-  return newer_.insert(hash).second && !older_.contains(hash);
 }
 
 Tally::Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t)> note_sampled)
@@ -51,10 +42,10 @@ void Tally::redate(const Dating& dating) {
   flush();
   dating_ = dating;
   traffic_->mark(dating.from, dating.to);
-  sampler_.backdate(dating.since);
+  sampler_.backdate(dating.from);
 }
 
-void Tally::count(const Packet& packet, std::uint32_t rate, Print print, Worth worth) {
+void Tally::count(const Packet& packet, std::uint32_t rate, Worth worth) {
   if (packet.kind != Packet::Kind::kIp) [[unlikely]] {
     ++(packet.kind == Packet::Kind::kNotIp ? counters_.not_ip : counters_.malformed);
     return;
@@ -62,7 +53,7 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Print print, Worth w
   Batch& batch = batches_[raw(packet.destination.family)];
   batch.addresses[batch.size] = packet.destination;
   batch.counts[batch.size] = worth.counts ? Counts{std::uint64_t{packet.ip_bytes} * rate, rate} : Counts{};
-  Sample* const sample = batch.samples[batch.size] = sampler_.offer(packet, worth.proves ? rate : 0, print);
+  Sample* const sample = batch.samples[batch.size] = sampler_.offer(packet, worth.proves ? rate : 0);
   // The totals then have more than the evidence, which must not pass for counts that came with no packets.
   if (sample != nullptr && worth.counts && !worth.proves) {
     sample->since = {};
@@ -72,6 +63,29 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Print print, Worth w
   counters_.hearsay += packet.is_hearsay ? 1 : 0;
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
+  }
+}
+
+void Tally::set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate) {
+  const Key key = packet.kind == Packet::Kind::kIp ? key_of(packet.destination) : kNoKey;
+  const Counts counts{std::uint64_t{packet.ip_bytes} * rate, rate};
+  if (key != kNoKey) {
+    gate.set_aside(key, counts);
+  }
+  if (gate.state() == ExporterGate::State::kShut) {
+    ++counters_.left_to_owner;
+  } else if (key == kNoKey) {
+    count(packet, rate);
+  } else {
+    ++counters_.matched;
+    counters_.matched_sum += counts;
+  }
+}
+
+void Tally::add_untimed(const ExporterGate::Aside& counts) {
+  for (const auto& [key, some] : counts) {
+    date({});
+    traffic_->add(key, some);
   }
 }
 
@@ -94,9 +108,7 @@ void Tally::flush(Batch& batch) {
     if (batch.counts[i].packets == 0) {
       continue;
     }
-    // The times of a batch are estimates, even if it holds every packet.
-    const std::uint64_t rate =
-        std::max<std::uint64_t>(batch.counts[i].packets, dating_.to - dating_.from > kShortestPause ? 2 : 1);
+    const std::uint64_t rate = batch.counts[i].packets;
     if (rate > 1 && keys[i] != kNoKey && !is_spared && note_sampled_) {
       note_sampled_(static_cast<std::uint32_t>(rate));
     }

@@ -1,15 +1,19 @@
 // The packet path: from a parsed packet to a key's counters.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <utility>
+#include <variant>
 #include <vector>
 
 #include "detector/ingest/both_ways.hpp"
+#include "detector/ingest/exporter_gate.hpp"
 #include "detector/ingest/matcher.hpp"
 #include "detector/ingest/packet.hpp"
 #include "detector/ingest/sampler.hpp"
@@ -43,6 +47,8 @@ struct TrafficCounters {
   /// sFlow datagrams with samples that were counted already, and those that never came.
   std::uint64_t duplicates = 0;
   std::uint64_t missed = 0;
+  /// Samples of the sFlow exporters that another replica owned.
+  std::uint64_t left_to_owner = 0;
   /// Samples that an sFlow exporter says it could not take.
   std::uint64_t exporter_drops = 0;
 
@@ -50,33 +56,52 @@ struct TrafficCounters {
   [[nodiscard]] std::vector<Metric> metrics() const;
 };
 
-/// When some packets passed. With all three times at zero that is in doubt: the packets are added to the totals, but to
-/// no rate, and prove nothing.
+/// Some packets passed at unknown moments between these two times. With both at zero they have no time: they are added
+/// to the totals, but to no rate, and prove nothing.
 struct Dating {
-  /// For rates, they passed evenly between these two.
   Time from;
   Time to;
-  /// A ban may rest on their having passed no earlier than this.
-  Time since;
   friend bool operator==(const Dating&, const Dating&) = default;
 
-  /// For a packet whose time is known. Those that are close together share a mark in the adder.
-  static Dating at(Time time) {
-    const Time start = time - time.time_since_epoch() % std::chrono::microseconds(250);
-    return {start, start, start};
+  /// For a packet whose time is known.
+  static Dating at(Time time) { return {std::chrono::floor<Grain>(time), std::chrono::floor<Grain>(time)}; }
+  /// Clock starts with the host, and an interval that began before then has no time.
+  static Dating between(Time from, Time to) {
+    return from < Time{Grain{1}} ? Dating{} : Dating{std::chrono::floor<Grain>(from), std::chrono::ceil<Grain>(to)};
   }
-};
-
-/// Remembers at least the last hundred thousand hashes.
-class RecentHashes {
- public:
-  [[nodiscard]] bool contains(std::uint64_t hash) const { return newer_.contains(hash) || older_.contains(hash); }
-  /// False if it was there.
-  bool insert(std::uint64_t hash);
 
  private:
-  absl::flat_hash_set<std::uint64_t> newer_;
-  absl::flat_hash_set<std::uint64_t> older_;
+  /// Packets that are this close together share a mark in the adder.
+  using Grain = std::chrono::duration<std::int64_t, std::ratio<1, 4000>>;
+};
+
+/// Remembers at least the last hundred thousand hashes, with a value for each.
+template <typename Value>
+class RecentHashes {
+ public:
+  /// Gives the value that it had.
+  std::optional<Value> exchange(std::uint64_t hash, const Value& value) {
+    if (newer_.size() == 100'000) {
+      newer_.swap(older_);
+      newer_.erase(newer_.begin(), newer_.end());  // Unlike clear(), it keeps the memory.
+    }
+    if (const auto [found, is_new] = newer_.try_emplace(hash, value); !is_new) {
+      return std::exchange(found->second, value);
+    }
+    const auto found = older_.find(hash);
+    return found == older_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+ private:
+  absl::flat_hash_map<std::uint64_t, Value> newer_;
+  absl::flat_hash_map<std::uint64_t, Value> older_;
+};
+
+/// In which sequence of datagrams an sFlow sample came, when, and with what uptime.
+struct SampleStamp {
+  const void* run = nullptr;
+  Time arrived;
+  std::uint32_t uptime_ms = 0;
 };
 
 /// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
@@ -96,7 +121,11 @@ class Tally {
     }
   }
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
-  void count(const Packet& packet, std::uint32_t rate = 1, Print print = 0, Worth worth = {});
+  void count(const Packet& packet, std::uint32_t rate = 1, Worth worth = {});
+  /// The same for a gate that is not open, which keeps the counts.
+  void set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate);
+  /// Adds what a gate has kept to the totals.
+  void add_untimed(const ExporterGate::Aside& counts);
   void flush();
   [[nodiscard]] Key key_of(const Address& address) const { return matcher_.match(address); }
   [[nodiscard]] bool tracks(const Address& address) const { return key_of(address) != kNoKey; }
@@ -104,9 +133,10 @@ class Tally {
   Matcher replace(Matcher matcher);
 
   /// What all sources have seen lately, so that none counts it again.
-  [[nodiscard]] RecentHashes& recent() { return recent_; }
+  [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
   /// Whole sFlow datagrams are fewer than their samples, and so are remembered for longer.
-  [[nodiscard]] RecentHashes& recent_datagrams() { return recent_datagrams_; }
+  [[nodiscard]] RecentHashes<std::monostate>& recent_datagrams() { return recent_datagrams_; }
+  [[nodiscard]] ExporterGates& gates() { return gates_; }
   [[nodiscard]] BothWays& both_ways() { return both_ways_; }
   /// Other threads may use its const methods.
   [[nodiscard]] Sampler& sampler() { return sampler_; }
@@ -132,9 +162,10 @@ class Tally {
   std::array<Batch, 2> batches_;
   TrafficCounters counters_;
   std::function<void(std::uint32_t)> note_sampled_;
-  Dating dating_{.since = Time::max()};
-  RecentHashes recent_;
-  RecentHashes recent_datagrams_;
+  std::optional<Dating> dating_;
+  RecentHashes<SampleStamp> recent_samples_;
+  RecentHashes<std::monostate> recent_datagrams_;
+  ExporterGates gates_;
   BothWays both_ways_;
   Sampler sampler_;
 };

@@ -1,12 +1,10 @@
 #include "detector/service/inputs.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <iterator>
 #include <ranges>
 
@@ -30,19 +28,17 @@ constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
-bool others_take_sflow(const Settings& settings, std::uint16_t id) {
-  return std::ranges::any_of(settings.inputs, [id](const InputSpec& input) {
-    return input.sflow && std::ranges::any_of(input.replicas, [id](std::uint32_t other) { return other != id; });
-  });
-}
-
-std::filesystem::path shared_file_in(const std::filesystem::path& data_dir) {
-  return data_dir.empty() ? data_dir : data_dir / "shared-exporters";
-}
-
-std::set<ingest::Print> read_shared(const std::filesystem::path& file) {
-  std::ifstream in(file);
-  return {std::istream_iterator<ingest::Print>(in), std::istream_iterator<ingest::Print>()};
+std::vector<ingest::Prefix> accepted_by_others(const Settings& settings, std::uint16_t id) {
+  const auto is_other = [&](std::uint32_t reader) {
+    return reader != id && !settings.cluster.replicas[reader].retired;
+  };
+  std::vector<ingest::Prefix> accepted;
+  for (const InputSpec& input : settings.inputs) {
+    if (input.sflow && std::ranges::any_of(input.replicas, is_other)) {
+      std::ranges::copy(input.sflow->accepted(), std::back_inserter(accepted));
+    }
+  }
+  return accepted;
 }
 
 }  // namespace
@@ -51,12 +47,10 @@ void write_start_file(const std::filesystem::path& file, Time start) {
   replace_file(file, fmt::format("{}\n", start.time_since_epoch().count()));
 }
 
-Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica, bool has_no_past)
+Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica)
     : id_(id),
       traffic_(replica.variable(kTrafficVariable)),
       host_interfaces_(settings.interfaces_beside(id)),
-      shared_file_(shared_file_in(settings.cluster.replicas[id].data_dir)),
-      shared_(read_shared(shared_file_)),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
   for (const InputSpec& input : settings.inputs) {
     if (std::ranges::count(input.replicas, id) == 0) {
@@ -64,8 +58,7 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
     }
     if (input.sflow) {
       ingest::SflowOptions options = *input.sflow;
-      options.shared = shared_;
-      options.may_all_be_shared = has_no_past && others_take_sflow(settings, id);
+      options.contested = accepted_by_others(settings, id);
       sources_.push_back(ingest::open_sflow(options));
     } else if (input.pcap.empty()) {
       interfaces_.emplace(sources_.size(), input);
@@ -92,7 +85,7 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
 
 void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
                  const std::function<void()>& between) {
-  const std::tuple identity{table.keys(), table.changes_digest(), table.withheld(), allowed};
+  const std::tuple identity{table.keys(), table.changes_digest(), allowed};
   if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
     const std::scoped_lock lock(mutex_);
     between();
@@ -152,6 +145,9 @@ void Inputs::pull() {
     source->pull(now, *tally_);
   }
   tally_->sampler().end_tick(now, Clock::now());
+  if (tally_->gates().has_question) {
+    asked_.notify_one();
+  }
 }
 
 void Inputs::stop() {
@@ -164,9 +160,6 @@ void Inputs::stop() {
 void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) {
   const std::scoped_lock lock(mutex_);
   sources_.resize(std::max(sources_.size(), place + 1));
-  if (const auto lost = source ? lost_since_.extract(place) : decltype(lost_since_)::node_type(); lost && tally_) {
-    tally_->sampler().note_outage(lost.mapped(), Clock::now());
-  }
   sources_[place].swap(source);
   ::eventfd_write(waker_.fd(), 1);
 }
@@ -178,9 +171,6 @@ void Inputs::tend_interfaces() {
     std::unique_lock lock(mutex_);
     overlap_ = overlap;
     const bool lost = !sources_[place] || sources_[place]->lost();
-    if (lost) {
-      lost_since_.try_emplace(place, Clock::now() - kTendingInterval);
-    }
     lock.unlock();
     try {
       if (lost || !overlap.empty()) {
@@ -213,31 +203,23 @@ void Inputs::poll() {
   }
 }
 
-ingest::Shown Inputs::prints() const {
-  ingest::Shown shown;
+void Inputs::with_tally(const std::function<void(ingest::Tally&)>& work) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& source : sources_ | std::views::filter(is_open)) {
-    source->add_prints(Clock::now(), shown);
+  if (tally_) {
+    work(*tally_);
   }
-  return shown;
 }
 
-void Inputs::yield_to(const ingest::Standing& standing, Time asked) {
-  std::set<ingest::Print> shared;
+void Inputs::move_waiting(const std::function<std::optional<Key>(Key)>& move) {
+  if (tally_) {
+    std::ranges::for_each(tally_->gates(), [&](auto& gate) { gate.second.move_keys(move); });
+  }
+}
+
+void Inputs::await_question(const std::stop_token& stop, Time deadline) {
   std::unique_lock lock(mutex_);
-  for (const auto& source : sources_ | std::views::filter(is_open)) {
-    source->yield_to(standing, asked);
-    source->add_shared(shared);
-  }
-  lock.unlock();
-  try {
-    if (shared != shared_ && !shared_file_.empty()) {
-      replace_file(shared_file_, fmt::format("{}\n", fmt::join(shared, "\n")));
-      shared_ = std::move(shared);
-    }
-  } catch (const Error&) {
-    return;  // The next answer brings another try.
-  }
+  asked_.wait_until(lock, stop, deadline,
+                    [this] { return tally_ && std::exchange(tally_->gates().has_question, false); });
 }
 
 void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
@@ -249,9 +231,9 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
   for (const auto& source : sources_ | std::views::filter(is_open)) {
     finished += source->finished() ? 1 : 0;
     sampling = std::max(sampling, source->sampling());
-    hold = std::max(hold, source->hold(Clock::now()));
+    hold = std::max(hold, source->interval(Clock::now()));
     for (const auto& [cause, sentence] : source->troubles()) {
-      const auto unseen = cause == ingest::kSlowBatch ? std::optional(Counts{}) : std::nullopt;
+      const auto unseen = cause == ingest::kLongerHold ? std::optional(Counts{}) : std::nullopt;
       cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
     }
   }

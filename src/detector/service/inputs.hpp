@@ -1,6 +1,7 @@
 // A replica's sources of traffic, and the thread that reads them.
 #pragma once
 
+#include <condition_variable>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -25,13 +26,12 @@ namespace tallycast::service {
 /// Starts a capture at `start` on every replica that waits for `file`.
 void write_start_file(const std::filesystem::path& file, Time start);
 
-/// One thread reads all sources, so that it can tell what two of them both deliver. poll(), yield_to() and stop()
+/// One thread reads all sources, so that it can tell what two of them both deliver. poll() and stop()
 /// belong to the thread that made it, use() to one at a time, and the rest to any.
 class Inputs {
  public:
   /// Opens this replica's sources. Throws Error for one that cannot be opened, or two that see the same packets.
-  /// `has_no_past` says that the replica's folder was empty.
-  Inputs(const Settings& settings, std::uint16_t id, const Replica& replica, bool has_no_past);
+  Inputs(const Settings& settings, std::uint16_t id, const Replica& replica);
   Inputs(const Inputs&) = delete;
   Inputs& operator=(const Inputs&) = delete;
   Inputs(Inputs&&) = delete;
@@ -47,10 +47,12 @@ class Inputs {
   void poll();
   /// Counts what has arrived, and no more after that.
   void stop();
-  /// As the same calls of Source, for all of them.
-  [[nodiscard]] ingest::Shown prints() const;
-  /// It also notes in the replica's folder which exporters are shared.
-  void yield_to(const ingest::Standing& standing, Time asked);
+  /// Runs `work` between two pulls, if the counting has begun.
+  void with_tally(const std::function<void(ingest::Tally&)>& work);
+  /// As ExporterGate::move_keys, for every gate. Only from the `between` of use().
+  void move_waiting(const std::function<std::optional<Key>(Key)>& move);
+  /// Waits until an exporter's owner is to be found.
+  void await_question(const std::stop_token& stop, Time deadline);
   /// Null for a replica with no input. Only after use().
   [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
   /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
@@ -79,23 +81,19 @@ class Inputs {
   /// Null until something is allowed.
   Adder* spared_ = nullptr;
   /// What tells the table in use from others.
-  std::tuple<std::uint32_t, std::string, std::set<Key>, std::set<ingest::Prefix>> table_;
+  std::tuple<std::uint32_t, std::string, std::set<ingest::Prefix>> table_;
   std::vector<WaitingReplay> waiting_;
   /// By place in `sources_`.
   std::map<std::size_t, InputSpec> interfaces_;
   /// Those of all replicas on this host.
   std::vector<std::string> host_interfaces_;
   Time next_tending_;
-  std::filesystem::path shared_file_;
-  /// What that file holds.
-  std::set<ingest::Print> shared_;
   Descriptor waker_;
 
   /// Held for each pull, and to change what follows.
   mutable std::mutex mutex_;
   std::vector<std::unique_ptr<ingest::Source>> sources_;
-  /// For the places whose interfaces cannot be read.
-  std::map<std::size_t, Time> lost_since_;
+  std::condition_variable_any asked_;
   /// While two interfaces have come to overlap, the interfaces' sources are null, and this says why.
   std::string overlap_;
   std::optional<ingest::Tally> tally_;

@@ -3,7 +3,9 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
-#include "detector/ingest/sflow_exporter.hpp"
+#include <random>
+#include <thread>
+
 #include "fixtures.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
@@ -95,28 +97,6 @@ TEST_F(Sflow, DamageCountsNoTraffic) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
 }
 
-TEST_F(Sflow, ASenderWithNoClockThatSpeedsUpMayHaveHeldOnlyWhatItSentInItsFirstSeconds) {
-  SflowExporter exporter(1, Sharing(1, false));
-  Unwrapper unwrapper{Mirror{}};
-  Time now{1000s};
-  // How long before its arrival a ban takes the sample to have passed.
-  const auto wait_of = [&](std::uint32_t host) {
-    const Buffer bytes = datagram({flow_sample(1, {tagged(3, words({100, 17, 1, 0xC0000200 + host, 0, 0, 0, 0}))})});
-    SflowDatagram parsed = *parse_sflow(bytes);
-    exporter.count(parsed, bytes, now, now, unwrapper, meter.tally());
-    return now - meter.tally().sampler().latest()->since;
-  };
-  for (; now < Time{1006s}; now += 20ms) {
-    wait_of(1);
-  }
-  EXPECT_LT(wait_of(1), 1s);
-  for (; now < Time{1007s}; now += 5ms) {
-    wait_of(1);
-  }
-  EXPECT_GT(wait_of(1), 4s);
-  EXPECT_LT(wait_of(2), 100ms);
-}
-
 class SflowSocket : public Sflow {
  protected:
   /// Sends from 127.0.0.`host`.
@@ -142,7 +122,7 @@ class SflowSocket : public Sflow {
 
   process::Ports ports;
   std::uint16_t port = ports.take();
-  SflowOptions options{.listen = fmt::format("127.0.0.1:{}", port)};
+  SflowOptions options{.listen = fmt::format("127.0.0.1:{}", port), .hold = 1s};
   Descriptor sender{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
   Buffer sample = datagram({flow_sample(10, {header_record(100)})});
 };
@@ -530,6 +510,12 @@ TEST_F(SflowPorts, DeparturesThatGiveNoInputCountOnce) {
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_both_ways")));
 }
 
+TEST_F(SflowPorts, SoDoThoseThatNameTheRouterItselfOrNoSinglePort) {
+  for (const std::uint32_t unknown : {0x3FFF'FFFFU, 0xFFFF'FFFFU, 0x8000'0000U}) {
+    EXPECT_NEAR(counted({{2, 2, unknown}, {3, unknown, 3}, {4, 4, unknown}, {3, unknown, 3}}), 2, 0.04);
+  }
+}
+
 TEST_F(SflowPorts, APortThatMovesToAnotherBundleCountsOnce) {
   for (const std::uint32_t bundle : {100, 101}) {
     EXPECT_NEAR(counted({{1, 1, bundle}, {11, 1, bundle}, {2, 2, bundle}, {11, 2, bundle}}), 2, 0.04);
@@ -555,18 +541,6 @@ TEST_F(SflowExport, CountsAllOfASamplerForAWholeRouterWithOneUplink) {
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 10'000U);
 }
 
-TEST_F(SflowExport, LeavesToItsHolderAPortThatWasQuietAndHasFewPrintsForManyPorts) {
-  for (std::uint32_t port_number = 1; port_number <= 48; ++port_number) {
-    after(1ms, {datagram({passing(port_number + 10, 1, "2001:db8::1")}, port_number)});
-  }
-  Shown shown;
-  source->add_prints(now, shown);
-  EXPECT_LE(shown.prints.size(), 8U);
-  source->yield_to({.held = {{shown.prints.at(0), 3}}}, now);
-  after(1ms, {datagram({passing(99, 1, "2001:db8::1")}, 49)});
-  EXPECT_EQ(meter.total("2001:db8::/32").packets, 480U);
-}
-
 TEST_F(SflowExport, CountsBothDirectionsOnceThoughTheyComeInLongRuns) {
   std::uint32_t number = 0;
   after(1ms, {datagram({passing(9, ++number, "2001:db8::1")})});
@@ -578,16 +552,207 @@ TEST_F(SflowExport, CountsBothDirectionsOnceThoughTheyComeInLongRuns) {
   EXPECT_EQ(meter.total("2001:db8::/32").packets, 10 + (8 * 3000U));
 }
 
-TEST_F(SflowExport, LeavesAnExporterToItsHolderForAWhile) {
-  after(1ms, {numbered(1)});
-  Shown shown;
-  source->add_prints(now, shown);
-  source->yield_to({.held = {{shown.prints.at(0), 3}}}, now);
-  after(1ms, {numbered(2)});
-  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("the same samples to replica 3")));
-  after(2000ms, {numbered(3)});
-  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 20U);
+/// An agent whose packets are all alike.
+struct Probe {
+  std::uint32_t datagrams = 0;
+  std::uint32_t uptime_ms = 0;
+  std::uint32_t samples = 0;
+
+  Buffer next(std::uint32_t after_ms = 10) {
+    ++samples;
+    return join({words({5, 1, 0xC6336401, 0, ++datagrams, uptime_ms += after_ms}),
+                 list({counted_sample(samples, 10 * samples)})});
+  }
+};
+
+class SflowRuns : public SflowExport {
+ protected:
+  /// Sends a datagram each 10 ms.
+  void play(Probe& probe, int datagrams, const Descriptor* from = nullptr) {
+    for (int i = 0; i < datagrams; ++i, ++sent) {
+      send(probe.next(), from);
+      after(10ms);
+    }
+  }
+  /// These uptimes run ahead of the real arrivals, and that is left out.
+  std::vector<std::string> losses() {
+    std::vector<std::string> troubles = troubles_of(*source);
+    std::erase_if(troubles, [](const std::string& trouble) { return trouble.starts_with("sflow_late"); });
+    return troubles;
+  }
+  void expect_all_counted() {
+    EXPECT_EQ(meter.total("192.0.2.0/24").packets, 10 * sent);
+    EXPECT_EQ(meter.counters().missed, 0U);
+    EXPECT_THAT(losses(), ElementsAre());
+  }
+
+  std::uint64_t sent = 0;
+};
+
+TEST_F(SflowRuns, AllCountThoughARestartRepeatsEveryByte) {
+  for (int run = 0; run < 4; ++run) {
+    const Descriptor fresh = socket_at(1);
+    Probe probe;
+    play(probe, 400, run % 2 == 0 ? &fresh : nullptr);
+  }
+  expect_all_counted();
 }
+
+TEST_F(SflowRuns, OrOnlyAPortOrOnlyTheNumbersRestart) {
+  Probe probe{.uptime_ms = 900'000};
+  play(probe, 30);
+  probe.samples = 0;
+  play(probe, 400);
+  probe.samples = probe.datagrams = 0;
+  play(probe, 400);
+  expect_all_counted();
+}
+
+TEST_F(SflowRuns, ButALateCopyFromBeforeTheRestartDoesNot) {
+  Probe probe{.uptime_ms = 900'000};
+  Probe copies = probe;
+  play(probe, 300);
+  probe = {};
+  for (int i = 0; i < 300; ++i) {
+    play(probe, 1);
+    send(copies.next());
+  }
+  after(10ms);
+  expect_all_counted();
+}
+
+TEST_F(SflowRuns, AnExporterThatChangesItsAddressIsNotMissed) {
+  Probe probe{.datagrams = 7000, .uptime_ms = 900'000};
+  for (const int stay : {300, 1, 1, 1, 2, 300, 300}) {
+    for (const std::uint32_t host : {66, 77, 78}) {
+      const Descriptor from = socket_at(host);
+      play(probe, stay, &from);
+    }
+  }
+  expect_all_counted();
+}
+
+TEST_F(SflowRuns, NorIfTheChangeLosesSomeAndDelaysOthers) {
+  const Descriptor old_way = socket_at(66);
+  Probe probe{.datagrams = 7000, .uptime_ms = 900'000};
+  play(probe, 100, &old_way);
+  const Buffer delayed = probe.next();
+  probe.next();
+  play(probe, 3);
+  send(delayed, &old_way);
+  play(probe, 3300);
+  EXPECT_EQ(meter.counters().missed, 1U);
+  EXPECT_THAT(losses(), ElementsAre());
+}
+
+TEST_F(SflowRuns, ProbesWithOneNameAreFollowedEachByItself) {
+  for (const bool has_own_socket : {true, false}) {
+    for (const std::uint32_t older_ms : {600'000, 20'000, has_own_socket ? 300 : 5000}) {
+      SCOPED_TRACE(older_ms);
+      source.reset();
+      source = listen();
+      const Descriptor own = socket_at(1);
+      const auto first = static_cast<std::uint32_t>(sent);
+      Probe young{first, 900'000 + first, first};
+      Probe old{first + 5000, young.uptime_ms + older_ms, first + 1'000'000};
+      for (int i = 0; i < 150; ++i) {
+        play(young, 1);
+        play(old, 1, has_own_socket ? &own : nullptr);
+      }
+      expect_all_counted();
+      play(young, 200);
+      EXPECT_THAT(losses(), ElementsAre(testing::ContainsRegex("sflow_silent.*had 2 senders")));
+      old = {.samples = old.samples};
+      play(old, 1, &own);
+      expect_all_counted();
+    }
+  }
+}
+
+TEST_F(SflowRuns, AndTheSamplesOfBothHaveTimes) {
+  const Time start = Clock::now();
+  std::array probes{Probe{180'000, 600'000, 180'000}, Probe{0, 5000, 0}};
+  for (std::uint32_t ms = 0; sent < 200;) {
+    std::this_thread::sleep_for(1ms);
+    const std::uint32_t before = std::exchange(ms, static_cast<std::uint32_t>((Clock::now() - start) / 1ms));
+    after(1ms, {probes[0].next(ms - before), probes[1].next(ms - before)});
+    sent += 2;
+  }
+  expect_all_counted();
+  EXPECT_GT(std::ranges::count_if(meter.passed(), [](const auto& one) { return one.first != Period{}; }), 100);
+}
+
+TEST_F(SflowRuns, WhatWaitsForItsOwnerEntersOnlyTheTotalsAndOnlyThere) {
+  source.reset();
+  options.contested = {Prefix::parse("127.0.0.0/8")};
+  source = listen();
+  const Descriptor other = socket_at(2);
+  Probe own{.uptime_ms = 900'000};
+  Probe others{.uptime_ms = 100'000};
+  play(own, 10);
+  play(others, 7, &other);
+  EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
+
+  ExporterGates& gates = meter.tally().gates();
+  meter.tally().add_untimed(gates.begin()->second.open(now, {}));
+  gates.rbegin()->second.shut();
+  play(others, 7, &other);
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 100U);
+  EXPECT_THAT(meter.passed(), ElementsAre(std::pair(Period{}, 100)));
+}
+
+TEST_F(SflowExport, NamesAnExporterWithNoUptimeUnlessAHoldIsDeclared) {
+  source.reset();
+  options.hold.reset();
+  source = listen();
+  after(10ms, {sample, sample, sample});
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 30U);
+  EXPECT_THAT(meter.passed(), testing::Each(testing::Key(Period{})));
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_no_uptime")));
+  EXPECT_EQ(source->interval(now), 1s);
+}
+
+TEST_F(SflowExport, NamesAnExporterThatSamplesMergedPackets) {
+  const auto troubles_after = [&](const Buffer& record, std::optional<std::uint16_t> mtu = {}) {
+    source.reset();
+    options.mtu = mtu;
+    source = listen();
+    after(10ms, {datagram({flow_sample(10, {record})})});
+    return troubles_of(*source);
+  };
+  for (const Buffer& record : {cut_record(56'058, 56'040), cut_record(180'000, 0), ipv4_record(20'000)}) {
+    EXPECT_THAT(troubles_after(record), ElementsAre(StartsWith("input_offload")));
+  }
+  EXPECT_THAT(troubles_after(cut_record(2858, 2840), 1500), ElementsAre(StartsWith("input_offload")));
+  EXPECT_THAT(troubles_after(cut_record(9018, 9000)), ElementsAre(testing::ContainsRegex("^: .*set exporter_mtu")));
+  EXPECT_THAT(troubles_after(cut_record(9018, 9000), 9000), ElementsAre());
+  EXPECT_THAT(troubles_after(cut_record(1518, 65'535)), ElementsAre()) << "only the packet's sender says so";
+}
+
+/// A port that samples 2,000 arrivals a second at 1 in 200, and 40,000 departures at 1 in 8,000.
+class SflowTwoRates : public SflowExport {
+ protected:
+  /// True if drops were reported at any time. It sends only `share` of its samples.
+  bool reports_drops(bool has_one_pool, double share) {
+    std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+    bool has_reported = false;
+    for (std::uint32_t ms = 0, number = 0; ms < 120'000; ms += 10) {
+      for (const auto& [rate, per_ms] : {std::pair(200U, 2U), {8000U, 40U}}) {
+        if (std::bernoulli_distribution(share * 10 * per_ms / rate)(random)) {
+          const std::uint32_t pool = (ms + 100'000) * (has_one_pool ? 42 : per_ms);
+          send(datagram({tagged(1, join({words({++number, 1, rate, pool, 0, 1, 2}), list({header_record(100)})}))}));
+        }
+      }
+      after(10ms);
+      has_reported = has_reported || std::ranges::count(source->troubles(), "sflow_drops", &Trouble::cause) != 0;
+    }
+    return has_reported;
+  }
+};
+
+TEST_F(SflowTwoRates, WithOnePoolShowNoDrops) { EXPECT_FALSE(reports_drops(true, 1)); }
+TEST_F(SflowTwoRates, WithAPoolEachShowNoDrops) { EXPECT_FALSE(reports_drops(false, 1)); }
+TEST_F(SflowTwoRates, StillShowACap) { EXPECT_TRUE(reports_drops(true, 0.25)); }
 
 TEST_F(SflowSocket, RefusesABadOrBusyAddress) {
   for (const char* text : {"", "6343", "127.0.0.1", "127.0.0.1:70000", "127.0.0.1:0", "localhost:6343", "::1:6343"}) {

@@ -1,0 +1,84 @@
+// Whether this replica counts an exporter, which may send to others too.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "detector/ingest/sflow.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+/// An exporter that has been silent for longer must have been retired.
+inline constexpr Duration kExporterRemembered = std::chrono::hours(24);
+
+/// Routers that were configured from one template may all write the same agent address.
+struct ExporterName {
+  Address agent;
+  Address sender;
+  friend auto operator<=>(const ExporterName&, const ExporterName&) = default;
+};
+
+/// Lets an exporter's samples count, or sets their counts aside, as its owner is found. It has no I/O and no clock.
+class ExporterGate {
+ public:
+  enum class State : std::uint8_t {
+    /// The owner is not known.
+    kWaiting,
+    kOpen,
+    /// Another replica owns it, or has until now.
+    kShut,
+  };
+  using Aside = absl::flat_hash_map<Key, Counts>;
+
+  /// What has come to the gate.
+  struct Heard {
+    State state = State::kWaiting;
+    /// The latest wait, up to its last datagram.
+    Period waited;
+    std::optional<Time> last;
+    std::uint32_t highest_uptime_ms = 0;
+    /// When its sub-agents started. These are the same at any replica, by whatever way the datagrams go.
+    std::vector<Time> boots;
+    /// For each data source, its latest spell of samples.
+    absl::flat_hash_map<std::uint64_t, Period> ports;
+  };
+
+  ExporterGate(State state, Time now) : heard_{.state = state, .waited = {now, now}} {}
+
+  /// For each datagram. `settled_boot` is ExporterClock's.
+  void hear(const SflowDatagram& datagram, Time arrival, std::optional<Time> settled_boot);
+  [[nodiscard]] const Heard& heard() const { return heard_; }
+  [[nodiscard]] State state() const { return heard_.state; }
+  /// For each sample, unless it is open.
+  void set_aside(Key key, Counts counts) { aside_[key] += counts; }
+  [[nodiscard]] bool holds_counts() const { return state() == State::kWaiting && !aside_.empty(); }
+  /// Gives the counts that are set aside other keys, or none to drop them.
+  void move_keys(const std::function<std::optional<Key>(Key)>& move);
+
+  /// The exporter may have been taken from this replica before `now`, so an open gate waits again.
+  void doubt(Time now);
+  void shut();
+  /// This replica owned the exporter at `asked`. Returns the counts set aside that no other can have counted.
+  /// `counted_to_ms` is the highest uptime that the previous owner heard, if that is known.
+  Aside open(Time asked, std::optional<std::uint32_t> counted_to_ms);
+
+ private:
+  Heard heard_;
+  Aside aside_;
+  /// When the first of those came, and the lowest uptime among them.
+  Time aside_since_;
+  std::uint32_t aside_from_ms_ = 0;
+};
+
+struct ExporterGates : std::map<ExporterName, ExporterGate> {
+  /// A gate is new, or has begun to wait. Whoever finds the owners clears it.
+  bool has_question = false;
+};
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,73 @@
+#include "detector/service/owner_records.hpp"
+
+#include "detector/act/json_input.hpp"
+#include "detector/service/json.hpp"
+
+template <>
+struct nlohmann::adl_serializer<tallycast::ingest::Address> {
+  static void to_json(ordered_json& json, const tallycast::ingest::Address& address) { json = address.to_string(); }
+  static void from_json(const ordered_json& json, tallycast::ingest::Address& address) {
+    address = tallycast::ingest::Prefix::parse(json.get<std::string>()).address();
+  }
+};
+
+namespace tallycast::service {
+namespace {
+
+constexpr unsigned kVersion = 1;
+
+template <typename Value>
+Json or_null(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+
+template <typename Value>
+std::optional<Value> unless_null(const Json& json) {
+  return json.is_null() ? std::nullopt : std::optional(json.get<Value>());
+}
+
+}  // namespace
+
+std::string owner_cell_name(std::size_t cell) { return fmt::format("exporters/{}", cell); }
+
+std::string encode(const OwnerRecords& records) {
+  Json list = Json::array();
+  for (const OwnerRecord& record : records) {
+    list.push_back({{"agent", record.agent},
+                    {"senders", record.senders},
+                    {"boots_ms", record.boots_ms},
+                    {"owner", or_null(record.owner)},
+                    {"heir", or_null(record.heir)},
+                    {"wanted_by", record.wanted_by},
+                    {"counted", record.counted},
+                    {"counted_to_ms", or_null(record.counted_to_ms)}});
+  }
+  return to_text({{"version", kVersion}, {"exporters", std::move(list)}});
+}
+
+OwnerRecords decode_owners(std::string_view text) try {
+  if (text.empty()) {
+    return {};
+  }
+  const Json json = act::parse_json<Json>(text);
+  if (json.at("version") != kVersion) {
+    throw Error("the record of sFlow exporters' owners is of another version");
+  }
+  OwnerRecords records;
+  for (const Json& entry : json.at("exporters")) {
+    OwnerRecord& record = records.emplace_back();
+    entry.at("agent").get_to(record.agent);
+    entry.at("senders").get_to(record.senders);
+    entry.at("boots_ms").get_to(record.boots_ms);
+    record.owner = unless_null<std::uint16_t>(entry.at("owner"));
+    record.heir = unless_null<std::uint16_t>(entry.at("heir"));
+    entry.at("wanted_by").get_to(record.wanted_by);
+    entry.at("counted").get_to(record.counted);
+    record.counted_to_ms = unless_null<std::uint32_t>(entry.at("counted_to_ms"));
+  }
+  return records;
+} catch (const Json::exception& error) {
+  throw Error(fmt::format("the record of sFlow exporters' owners is damaged: {}", error.what()));
+}
+
+}  // namespace tallycast::service

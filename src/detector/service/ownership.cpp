@@ -1,0 +1,250 @@
+#include "detector/service/ownership.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+using Heard = ingest::ExporterGate::Heard;
+
+/// A read takes up to two round trips, and a swap three and a write to disk.
+constexpr Duration kReadLimit = 2500ms;
+constexpr Duration kSwapLimit = 5s;
+constexpr Duration kPoll = 1s;
+constexpr Duration kSharedPoll = 250ms;
+/// An exporter that only pauses is no longer wanted by the time that its owner would release it.
+constexpr Duration kWantLasts = 2s;
+constexpr Duration kReleasedAfter = 3s;
+/// An owner lists a port for long after its last sample. Another replica misses one only once the owner has had time
+/// to list it.
+constexpr Duration kPortListed = 60s;
+constexpr Duration kListingTakes = 1500ms;
+constexpr Duration kPortMissed = 30s;
+/// Two replicas' clocks, and their paths from the router, may differ by the first. An owner corrects the second.
+constexpr Duration kSameRouter = 3s;
+constexpr Duration kBootDrift = 1s;
+constexpr std::size_t kMostBoots = 16;
+
+std::string value_of(const OwnerRecords& records, const Cell& before) {
+  std::string value = encode(records);
+  if (value.size() > std::max(kMostOwnerBytes, before.value.size())) {
+    throw Error("the witnesses have no room for more sFlow exporters");
+  }
+  return value;
+}
+
+std::optional<std::uint32_t> highest_uptime(const OwnerRecord& record, const HeardExporters& heard) {
+  std::optional<std::uint32_t> highest;
+  for (const auto& [name, at_gate] : heard) {
+    highest = record.has(name) && at_gate.last ? std::max(highest.value_or(0), at_gate.highest_uptime_ms) : highest;
+  }
+  return highest;
+}
+
+}  // namespace
+
+Ownership::Ownership(std::uint16_t id, ControlRegister& cells, Host& host, OwnerRecords kept, Time now)
+    : id_(id), cells_(&cells), host_(&host), kept_(std::move(kept)), started_(now) {
+  // Every cell is read once, since a replica on an empty folder may own exporters that others now hear.
+  for (Known& known : known_) {
+    known.due = now + kPoll;
+  }
+  for (const OwnerRecord& record : kept_) {
+    known_.at(owner_cell_of(record.agent)).due = now;
+  }
+}
+
+std::pair<std::size_t, Time> Ownership::next() const {
+  const auto* const first = std::ranges::min_element(known_, {}, &Known::due);
+  return {first - known_.begin(), first->due};
+}
+
+bool Ownership::settle(std::size_t cell, Time now) {
+  Known& known = known_.at(cell);
+  known.due = now + kPoll;
+  std::optional<Cell> read = cells_->read(owner_cell_name(cell), known.cell, kReadLimit);
+  if (!read) {
+    return false;
+  }
+  const HeardExporters heard = host_->heard(cell);
+  Swap last{Swap::Outcome::kConflict, std::move(*read)};
+  OwnerRecords revised;
+  while (last.outcome == Swap::Outcome::kConflict) {
+    const OwnerRecords before = decode_owners(last.cell.value);
+    revised = prepare(cell, before, heard, now);
+    last = revised == before ? Swap{Swap::Outcome::kDone, last.cell}
+                             : cells_->swap(owner_cell_name(cell), last.cell, value_of(revised, last.cell), kSwapLimit);
+  }
+  if (last.outcome == Swap::Outcome::kUnknown) {
+    return false;
+  }
+  known = {std::move(last.cell), std::move(revised), heard.empty() ? Time::max() : known.due};
+  for (const OwnerRecord& record : known.records) {
+    if (record.owner == id_ || record.wanted_by.contains(id_)) {
+      known.due = std::min(known.due, now + (record.wanted_by.empty() ? kPoll : kSharedPoll));
+    }
+    for (const ingest::Address& sender : record.owner == id_ ? record.senders : std::set<ingest::Address>()) {
+      host_->open({record.agent, sender}, now, record.counted_to_ms);
+    }
+  }
+  keep(cell, known.records);
+  return true;
+}
+
+// Only a record that nobody has had, or that was this replica's and stays so, shows that no other has counted what
+// waits at its gates. They are shut for all others before the swap, whose outcome may never be known.
+OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, const HeardExporters& heard, Time now) {
+  OwnerRecords records = before;
+  for (const auto& [name, at_gate] : heard) {
+    if (at_gate.last && now - *at_gate.last < ingest::kExporterRemembered) {
+      enter(name, at_gate, records);
+    }
+  }
+  OwnerRecords revised;
+  std::vector<ingest::ExporterName> others;
+  OwnerRecords& meanwhile = known_.at(cell).records = before;
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    OwnerRecord& record = records[i];
+    if (revise(record, heard, now)) {
+      revised.push_back(record);
+    }
+    if (i < before.size() && (before[i].owner != id_ || record.owner != id_)) {
+      meanwhile[i].owner = record.owner == id_ ? std::nullopt : record.owner;
+      std::ranges::for_each(record.senders, [&](const auto& sender) { others.push_back({record.agent, sender}); });
+    }
+  }
+  // The host may open the gates of what it keeps.
+  keep(cell, meanwhile);
+  std::ranges::for_each(others, [this](const ingest::ExporterName& name) { host_->shut(name); });
+  return revised;
+}
+
+void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, OwnerRecords& records) const {
+  if (std::ranges::any_of(records, [&](const OwnerRecord& record) { return record.has(name); })) {
+    return;
+  }
+  const auto same = std::ranges::find_if(records, [&](const OwnerRecord& record) {
+    return record.agent == name.agent &&
+           std::ranges::any_of(heard.boots, [&](Time boot) { return has_boot(record, boot, kSameRouter); });
+  });
+  (same != records.end() ? *same : records.emplace_back(OwnerRecord{.agent = name.agent, .owner = id_}))
+      .senders.insert(name.sender);
+}
+
+bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time now) const {
+  std::optional<Time> last;
+  for (const auto& [name, at_gate] : heard) {
+    last = record.has(name) ? std::max(last, at_gate.last) : last;
+  }
+  const Duration quiet = now - last.value_or(started_);
+  const bool wants = last && quiet < kWantLasts && !is_stopping_;
+
+  std::erase_if(record.wanted_by, [this](std::uint16_t other) { return other == id_ || host_->is_retired(other); });
+  if (record.heir && host_->is_retired(*record.heir)) {
+    record.heir.reset();
+  }
+  if (record.owner && host_->is_retired(*record.owner)) {
+    record.release();
+  }
+  if (!record.owner && (record.heir ? record.heir == id_ : wants)) {
+    record.owner = id_;
+  } else if (record.owner == id_) {
+    const bool is_wanted = !record.wanted_by.empty();
+    const bool has_left = is_wanted && quiet >= kReleasedAfter;
+    if (!is_wanted && !record.heir && quiet > ingest::kExporterRemembered) {
+      record.release();
+      return false;
+    }
+    if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
+      record.release(has_left ? highest_uptime(record, heard) : std::nullopt);
+    }
+  }
+  if (record.owner == id_) {
+    record.heir.reset();
+    describe(record, heard, now);
+  } else if (wants) {
+    record.wanted_by.insert(id_);
+  }
+  return true;
+}
+
+void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time now) const {
+  record.counted.clear();
+  for (const auto& [name, at_gate] : heard) {
+    if (!record.has(name)) {
+      continue;
+    }
+    for (const Time boot : at_gate.boots) {
+      if (!has_boot(record, boot, kBootDrift)) {
+        record.boots_ms.insert(record.boots_ms.begin(), host_->unix_ms(boot));
+        record.boots_ms.resize(std::min(record.boots_ms.size(), kMostBoots * record.senders.size()));
+      }
+    }
+    for (const auto& [port, spell] : at_gate.ports) {
+      if (!record.wanted_by.empty() && now - spell.to < kPortListed) {
+        record.counted[name.sender].insert(port);
+      }
+    }
+  }
+}
+
+bool Ownership::has_boot(const OwnerRecord& record, Time boot, Duration within) const {
+  const std::int64_t ms = host_->unix_ms(boot);
+  return std::ranges::any_of(record.boots_ms, [&](std::int64_t known) { return std::abs(known - ms) <= within / 1ms; });
+}
+
+void Ownership::keep(std::size_t cell, const OwnerRecords& records) {
+  OwnerRecords kept = kept_;
+  std::erase_if(kept, [cell](const OwnerRecord& record) { return owner_cell_of(record.agent) == cell; });
+  for (const OwnerRecord& record : records) {
+    if (record.owner == id_) {
+      kept.push_back({.agent = record.agent, .senders = record.senders, .owner = id_, .wanted_by = record.wanted_by});
+    }
+  }
+  std::ranges::stable_sort(kept, {}, &OwnerRecord::agent);
+  if (kept != kept_) {
+    kept_ = std::move(kept);
+    host_->keep(kept_);
+  }
+}
+
+bool order_move(ControlRegister& cells, const ingest::ExporterName& name, std::uint16_t heir, Move move) {
+  const auto change = [&](const Cell& cell) -> std::optional<std::string> {
+    OwnerRecords records = decode_owners(cell.value);
+    const auto record = std::ranges::find_if(records, [&](const OwnerRecord& one) { return one.has(name); });
+    if (record == records.end()) {
+      return std::nullopt;
+    }
+    if (move == Move::kSeparate && record->owner != heir && record->senders.size() > 1) {
+      if (record->counted.contains(name.sender)) {
+        throw Error(fmt::format("its owner gets it from {} too, so they are one router", name.sender.to_string()));
+      }
+      record->senders.erase(name.sender);
+      record->heir = record->heir == heir ? std::nullopt : record->heir;
+      records.push_back({.agent = name.agent, .senders = {name.sender}, .heir = heir});
+    } else {
+      record->heir = heir;
+      if (move == Move::kForce && record->owner.value_or(heir) != heir) {
+        record->release();
+      }
+    }
+    std::string value = value_of(records, cell);
+    return value == cell.value ? std::nullopt : std::optional(std::move(value));
+  };
+  return cells.update(owner_cell_name(owner_cell_of(name.agent)), {}, change, kSwapLimit).has_value();
+}
+
+bool owner_lacks_some(const OwnerRecord& record, const ingest::Address& sender, const Heard& heard, Time now) {
+  const auto counted = record.counted.find(sender);
+  return std::ranges::any_of(heard.ports, [&](const auto& port) {
+    return now - port.second.from > kListingTakes && now - port.second.to < kPortMissed &&
+           (counted == record.counted.end() || !counted->second.contains(port.first));
+  });
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,297 @@
+// One router that sends to two replicas, in simulated time.
+#include "detector/service/ownership.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "../control/memory_register.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+using ingest::Address;
+using ingest::ExporterGate;
+using ingest::ExporterName;
+using Link = MemoryRegister::Link;
+using State = ExporterGate::State;
+
+constexpr Address kAgent = Address::ipv4(0xC6336401);
+constexpr ExporterName kRouter{kAgent, Address::ipv4(1)};
+constexpr ExporterName kOtherAddress{kAgent, Address::ipv4(2)};
+
+/// Each sample has a key of its own, so the totals show how often it has counted.
+class Collector final : public Ownership::Host {
+ public:
+  Collector(std::uint16_t id, MemoryRegister& cells, std::vector<int>& totals)
+      : id_(id), cells_(&cells), totals_(&totals) {}
+
+  void start(Time now) {
+    gates_.clear();
+    ownership.emplace(id_, *cells_, *this, kept, now);
+  }
+
+  void take(const ingest::SflowDatagram& datagram, Key key, Time now) {
+    ExporterGate& gate = gates_.try_emplace(name, State::kWaiting, now).first->second;
+    gate.hear(datagram, now, {});
+    if (gate.state() == State::kOpen) {
+      ++totals_->at(raw(key));
+    } else {
+      gate.set_aside(key, {1, 1});
+    }
+  }
+
+  void poll(Time now) {
+    if (gates_.contains(name) && gates_.at(name).state() == State::kWaiting) {
+      ownership->settle(owner_cell_of(kAgent), now);
+    }
+    while (ownership->next().second <= now) {
+      ownership->settle(ownership->next().first, now);
+    }
+  }
+
+  [[nodiscard]] bool finds_owner_lacking(Time now) const {
+    return owner_lacks_some(ownership->records(owner_cell_of(kAgent)).at(0), name.sender, gates_.at(name).heard(), now);
+  }
+
+  HeardExporters heard(std::size_t cell) override {
+    HeardExporters heard;
+    for (const auto& [exporter, gate] : gates_) {
+      heard[exporter] = gate.heard();
+    }
+    return cell == owner_cell_of(kAgent) ? heard : HeardExporters();
+  }
+  void open(const ExporterName& exporter, Time asked, std::optional<std::uint32_t> counted_to_ms) override {
+    for (const auto& [key, counts] :
+         gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, counted_to_ms)) {
+      ++totals_->at(raw(key));
+    }
+  }
+  void shut(const ExporterName& exporter) override {
+    if (gates_.contains(exporter)) {
+      gates_.at(exporter).shut();
+    }
+  }
+  void keep(const OwnerRecords& owned) override { kept = decode_owners(encode(owned)); }
+  [[nodiscard]] bool is_retired(std::uint16_t replica) const override { return retired == replica; }
+  [[nodiscard]] std::int64_t unix_ms(Time time) const override { return time.time_since_epoch() / 1ms; }
+
+  /// How the router looks from here.
+  ExporterName name = kRouter;
+  bool hears = true;
+  std::uint64_t port = 1;
+  Time boot{100s};
+  std::optional<std::uint16_t> retired;
+  OwnerRecords kept;
+  /// Empty while it is dead.
+  std::optional<Ownership> ownership;
+
+ private:
+  std::uint16_t id_;
+  MemoryRegister* cells_;
+  std::vector<int>* totals_;
+  ingest::ExporterGates gates_;
+};
+
+class SharedExporter : public testing::Test {
+ protected:
+  static constexpr Duration kGap = 50ms;
+
+  SharedExporter() {
+    first.start(now);
+    second.start(now);
+  }
+
+  void run(Duration length) {
+    for (const Time end = now + length; now < end;) {
+      now += kGap;
+      totals.push_back(0);
+      for (Collector* const at : {&first, &second}) {
+        if (at->ownership && at->hears) {
+          at->take({.uptime_ms = static_cast<std::uint32_t>((now - at->boot) / 1ms), .samples = {{.source = at->port}}},
+                   Key{static_cast<std::uint32_t>(totals.size() - 1)}, now);
+        }
+      }
+      for (Collector* const at : {&first, &second}) {
+        if (at->ownership) {
+          at->poll(now);
+        }
+      }
+    }
+  }
+
+  /// For how long its samples have counted so many times.
+  [[nodiscard]] Duration counted(int times) const { return std::ranges::count(totals, times) * kGap; }
+  void TearDown() override { EXPECT_EQ(counted(2), expected_twice); }
+
+  Time now{1000s};
+  MemoryRegister cells;
+  std::vector<int> totals;
+  Duration expected_twice{};
+  Collector first{1, cells, totals};
+  Collector second{2, cells, totals};
+};
+
+TEST_F(SharedExporter, CountsOnceFromItsFirstSampleAndAcrossItsPauses) {
+  for (const Duration pause : {1s, 3s, 4s, 100s}) {
+    first.hears = second.hears = true;
+    const Duration lost = counted(0);
+    run(5s);
+    EXPECT_EQ(counted(0), lost);
+    EXPECT_FALSE(second.finds_owner_lacking(now));
+    first.hears = second.hears = false;
+    run(pause);
+  }
+}
+
+TEST_F(SharedExporter, ItsCountsWaitForTheWitnessesAndThenCountOnce) {
+  for (const Link link : {Link::kDown, Link::kLosesAnswersToSwaps, Link::kUp}) {
+    cells.set_link(link);
+    run(30s);
+    EXPECT_EQ(counted(0), link == Link::kDown ? 30s : 0s);
+  }
+}
+
+TEST_F(SharedExporter, StaysWithAnOwnerThatDiesAndReturnsEvenOnAnEmptyFolder) {
+  run(2s);
+  EXPECT_EQ(first.kept.size(), 1U);
+  first.ownership.reset();
+  run(20s);
+  first.kept.clear();
+  first.start(now);
+  run(5s);
+  EXPECT_EQ(counted(0), 20s);
+  EXPECT_TRUE(second.kept.empty());
+}
+
+TEST_F(SharedExporter, PassesOnWhenItsOwnerStopsCleanly) {
+  run(2s);
+  first.ownership->begin_to_stop();
+  first.ownership->settle(owner_cell_of(kAgent), now);
+  first.ownership.reset();
+  EXPECT_TRUE(first.kept.empty());
+  run(5s);
+  first.start(now);
+  run(5s);
+  EXPECT_LE(counted(0), 250ms);
+}
+
+TEST_F(SharedExporter, ButNotIfNobodyElseHearsIt) {
+  second.hears = false;
+  run(2s);
+  first.ownership->begin_to_stop();
+  first.ownership->settle(owner_cell_of(kAgent), now);
+  EXPECT_EQ(first.kept.size(), 1U);
+}
+
+TEST_F(SharedExporter, LosesNoCountWhenItIsPointedAtAnotherReplicaAndBack) {
+  for (const bool to_first : {true, false, true, false}) {
+    first.hears = to_first;
+    second.hears = !to_first;
+    run(6s);
+    EXPECT_EQ(counted(0), 0s);
+  }
+}
+
+TEST_F(SharedExporter, MovesByCommandOnlyOnceItsOwnerHasStoppedCounting) {
+  run(2s);
+  ASSERT_TRUE(order_move(cells, kRouter, 2, Move::kAsk));
+  run(5s);
+  EXPECT_LE(counted(0), 250ms);
+  EXPECT_EQ(second.kept.size(), 1U);
+
+  second.ownership.reset();
+  ASSERT_TRUE(order_move(cells, kRouter, 1, Move::kAsk));
+  run(5s);
+  EXPECT_EQ(totals.back(), 0);
+  ASSERT_TRUE(order_move(cells, kRouter, 1, Move::kForce));
+  run(1s);
+  EXPECT_EQ(totals.back(), 1);
+  second.start(now);
+  run(5s);
+  EXPECT_TRUE(second.kept.empty());
+}
+
+TEST_F(SharedExporter, PassesOnWhenItsOwnerIsRetired) {
+  run(2s);
+  first.ownership.reset();
+  second.retired = 1;
+  run(1s);
+  EXPECT_EQ(totals.back(), 1);
+}
+
+TEST_F(SharedExporter, APortThatItsOwnerLacksIsNoticed) {
+  run(3s);
+  second.port = 7;
+  run(kGap);
+  second.port = 1;
+  run(1600ms);
+  EXPECT_TRUE(second.finds_owner_lacking(now));
+}
+
+TEST_F(SharedExporter, IsKnownByItsStartFromAnotherAddressUntilACommandSeparatesThem) {
+  second.name = kOtherAddress;
+  run(5s);
+  EXPECT_EQ(counted(1), 5s);
+  EXPECT_TRUE(second.finds_owner_lacking(now));
+  ASSERT_TRUE(order_move(cells, kOtherAddress, 2, Move::kSeparate));
+  run(5s);
+  EXPECT_GE(expected_twice = counted(2), 4750ms);
+}
+
+TEST_F(SharedExporter, AnotherRouterWithItsAgentAddressHasItsOwnOwner) {
+  second.name = kOtherAddress;
+  second.boot += 1min;
+  run(expected_twice = 5s);
+}
+
+TEST_F(SharedExporter, NeverCountsTwiceWhateverFails) {
+  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int step = 0; step < 600; ++step) {
+    const std::uint16_t id = 1 + (random() % 2);
+    Collector& one = id == 1 ? first : second;
+    const bool is_other_dead = !(id == 1 ? second : first).ownership;
+    switch (random() % 7) {
+      case 0:
+        cells.set_link(std::array{Link::kUp, Link::kUp, Link::kDown, Link::kLosesAnswersToSwaps}.at(random() % 4));
+        break;
+      case 1:
+        one.hears = !one.hears;
+        break;
+      case 2:
+        std::ignore = order_move(cells, kRouter, id, is_other_dead ? Move::kForce : Move::kAsk);
+        break;
+      case 3:
+        if (one.ownership && random() % 2 == 0) {
+          one.ownership->begin_to_stop();
+          one.ownership->settle(owner_cell_of(kAgent), now);
+        }
+        one.ownership.reset();
+        break;
+      case 4:
+        one.kept.clear();
+        [[fallthrough]];
+      default:
+        one.start(now);
+    }
+    run(kGap * (1 + random() % 80));
+  }
+  cells.set_link(Link::kUp);
+  for (Collector* const one : {&first, &second}) {
+    one->hears = true;
+    one->start(now);
+  }
+  run(2s);
+  EXPECT_EQ(totals.back(), 1);
+}
+
+TEST(OwnerRecords, ThatAreDamagedOrNewerAreRefused) {
+  for (const char* text :
+       {"{", "[]", R"({"version":2,"exporters":[]})", R"({"version":1,"exporters":[{"agent":"x"}]})"}) {
+    EXPECT_THROW(decode_owners(text), Error) << text;
+  }
+}
+
+}  // namespace
+}  // namespace tallycast::service
