@@ -197,6 +197,8 @@ class Replica final : public Node {
   void start();
   /// See ReplicaOptions::holds_counts. Throws Error for an unknown shard.
   void release(std::uint8_t shard);
+  /// Says whether the application has counts that it has not yet added, so that answers name this replica as holding.
+  void note_holding(bool is_holding);
   /// Publishes what has been added, waits for it to be saved, and ends the threads. It gives up when a wait of `limit`
   /// has not made the backlog smaller. True if all was saved, including what adders took meanwhile, so end the packet
   /// threads first. From the start of the call no signal leaves, and neither on_tick nor before_tick is called.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/attack_text.hpp"
+#include "cli/exporters.hpp"
 #include "cli/text_output.hpp"
 #include "detector/service/attacks_api.hpp"
 #include "detector/service/health.hpp"
@@ -181,8 +182,10 @@ std::string render_cluster(const Json& answer, const Cluster& cluster) {
     rows.push_back({names[i].in_full(cluster), node.at("address"), node.at("state"),
                     detects ? node.at("detection").at("state") : "", detects ? describe_freshness(node, cluster) : ""});
   }
-  return fmt::format("{}\n{}{}{}", table("<<<<<", rows), render_time_base(answer.value("time_base", Json::object())),
-                     render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
+  return fmt::format(
+      "{}\n{}{}{}", table("<<<<<", rows),
+      render_exporters(answer.at("nodes"), cluster) + render_time_base(answer.value("time_base", Json::object())),
+      render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
 }
 
 std::string render_node(const Json& node, const Cluster& cluster) {
@@ -190,7 +193,8 @@ std::string render_node(const Json& node, const Cluster& cluster) {
   for (const auto& [name, value] : node.at("metrics").items()) {
     rows.push_back({name, grouped(value)});
   }
-  return fmt::format("{}\n{}{}\n{}", table("<>", rows), node.at("ready") == true ? "Ready" : "Not ready",
+  return fmt::format("{}\n{}{}{}\n{}", table("<>", rows), render_exporters(Json::array({node}), cluster),
+                     node.at("ready") == true ? "Ready" : "Not ready",
                      node.contains("fresh") ? "; " + describe_freshness(node, cluster) : "",
                      render_problems(node.at("problems")));
 }

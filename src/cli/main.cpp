@@ -10,6 +10,7 @@
 #include "bench/command.hpp"
 #include "cli/change.hpp"
 #include "cli/demo.hpp"
+#include "cli/exporters.hpp"
 #include "cli/found.hpp"
 #include "cli/ingress.hpp"
 #include "cli/init.hpp"
@@ -56,6 +57,7 @@ class CommandLine {
     add_changes();
     add_prefix_changes();
     add_ingress_changes();
+    add_exporters();
     app_.add_subcommand("bench", "Run a scenario and report its figures");
   }
 
@@ -326,6 +328,17 @@ class CommandLine {
     }
   }
 
+  void add_exporters() {
+    CLI::App& group =
+        *app_.add_subcommand("exporters", "Choose which replica counts an sFlow exporter")->require_subcommand(1);
+    CLI::App& move = add_cluster_command(group, "move", "Give an exporter to a replica that hears it",
+                                         [this] { return move_exporter(look_.cluster, move_); });
+    move.add_option("exporter", move_.exporter, "Its agent address, or the address from which it sends")->required();
+    move.add_option("replica", move_.replica, "The new owner's name or id")->required();
+    move.add_flag("--force", move_.force, "Its owner has stopped, and cannot release it")
+        ->excludes(move.add_flag("--separate", move_.separate, "It is another router than the one with that owner"));
+  }
+
   [[nodiscard]] int reload_after(service::NodeName changed) const {
     return no_reload_ ? 0 : reload(look_.cluster, changed);
   }
@@ -335,6 +348,7 @@ class CommandLine {
   LocalPlan plan_;
   InitOptions init_;
   LookOptions look_;
+  MoveOptions move_;
   ReshardOptions reshard_;
   RenumberOptions renumber_;
   std::string id_;

@@ -144,6 +144,11 @@ void Replica::release(std::uint8_t shard) {
   self_->machine().shard(shard).publisher().set_paused(false);
 }
 
+void Replica::note_holding(bool is_holding) {
+  const auto held = self_->lock();
+  self_->machine().tell_publishers([is_holding](Publisher& publisher) { publisher.set_holding(is_holding); });
+}
+
 bool Replica::stop(Duration limit) { return self_->stop(limit); }
 
 bool Replica::caught_up() const {

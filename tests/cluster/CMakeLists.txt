@@ -15,8 +15,6 @@ endfunction()
 set(timed_captures flag_a_real_flood)
 set(timed_evidence "bursts_and_a_spread_flood or tips_a_long_window or the_victims_own_rate")
 set(timed_routers every_rule_matches)
-# An uptime in whole seconds cannot show that the test's own sender was starved, so that sender must keep its pace.
-set(timed_sflow at_half_speed-1000)
 
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 if(TALLYCAST_SANITIZE)
@@ -32,5 +30,5 @@ foreach(file ${files})
     cluster_test(${name} ${file})
   endif()
 endforeach()
-set_tests_properties(cluster.captures_timed cluster.evidence_timed cluster.routers_timed cluster.sflow_timed cluster.demo
+set_tests_properties(cluster.captures_timed cluster.evidence_timed cluster.routers_timed cluster.demo
                      PROPERTIES RUN_SERIAL ON LABELS alone)

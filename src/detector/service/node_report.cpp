@@ -166,6 +166,9 @@ Json to_json(const NodeReport& report) {
       lapses.push_back({{"cause", lapse.cause}, {"state", state_of(lapse)}, {"age_ms", milliseconds_json(lapse.age)}});
     }
   }
+  if (!report.exporters.empty()) {
+    json["exporters"] = report.exporters;
+  }
   json.update(to_json(report.digests, report.loaded));
   Json& metrics = json["metrics"] = Json::object();
   for (const Metric& metric : status.metrics) {

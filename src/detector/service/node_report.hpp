@@ -48,6 +48,8 @@ struct NodeReport {
   std::optional<Rate> sure;
   std::vector<FloodSeries> floods;
   std::vector<detect::Lapse> lapses;
+  /// The sFlow exporters that a replica hears, with their owners.
+  Json exporters = Json::array();
 };
 
 /// The fields "fresh", "age_ms", "silent_publishers" and "holding_publishers", and "stale_shards" if there are any.

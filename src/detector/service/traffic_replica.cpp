@@ -30,11 +30,6 @@ ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, Rep
   return options;
 }
 
-bool is_empty_or_absent(const std::filesystem::path& folder) {
-  std::error_code absent;
-  return std::filesystem::is_empty(folder, absent) || absent;
-}
-
 }  // namespace
 
 TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id,
@@ -43,10 +38,10 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       roster_(&roster),
       id_(id),
       input_digest_(input_digests(settings).at(id)),
-      has_no_past_(is_empty_or_absent(settings.cluster.replicas.at(id).data_dir)),
       replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
-      inputs_(settings, id, replica_, has_no_past_),
+      inputs_(settings, id, replica_),
+      owners_(settings, id, roster, replica_, inputs_),
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kReplica, id})),
       detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
                  {.freshness = [this] { return freshness(); },
@@ -101,11 +96,12 @@ void TrafficReplica::start() {
   inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
   replica_.start();
   prefixes_.start();
+  owners_.start();
 }
 
 void TrafficReplica::poll() {
   inputs_.poll();
-  twins_.poll(inputs_, id_, peers(), detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster));
+  owners_.poll();
   if (!active_ && replica_.caught_up_in_any_shard()) {
     const std::scoped_lock alone(changing_);
     try {
@@ -134,6 +130,7 @@ void TrafficReplica::use(Configuration next) {
     if (moves_keys) {
       const auto move = [&](Key key) { return table->heir_of(key, *before); };
       traffic_.move_held(move);
+      inputs_.move_waiting(move);
       // That has ended the tick, so no count of the old keys is signalled under the new names.
       traffic_.set_limits(limits);
     }
@@ -208,7 +205,8 @@ void TrafficReplica::reload() {
 
 bool TrafficReplica::stop() {
   inputs_.stop();
-  return replica_.stop(kStopLimit);
+  const bool has_counted_all = owners_.stop(kStopLimit);
+  return replica_.stop(kStopLimit) && has_counted_all;
 }
 
 void TrafficReplica::note_refusal() {
@@ -250,6 +248,7 @@ NodeReport TrafficReplica::report() const {
   NodeStatus& status = report.status;
   const auto files = detection_.configuration();
   inputs_.report(status, {.rate = files->rules.policy.limit, .window = files->rules.window});
+  owners_.report(report);
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
@@ -280,9 +279,8 @@ Routes TrafficReplica::routes() {
       Method::kPost, [this](const Request& request) {
         return Response::json(answer_queries(request.body, inputs_.sampler(), Clock::now()));
       }};
-  routes[std::string(kPrintsPath)] = {Method::kPost, [this](const Request& request) {
-                                        return Response::json(twins_.answer(request.body, Clock::now()));
-                                      }};
+  routes[std::string(kMoveExporterPath)] = {Method::kPost,
+                                            [this](const Request& request) { return owners_.move(request); }};
   add_actor_routes(routes, [this] {
     if (!active_ || !is_actor_) {
       throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");

@@ -9,10 +9,10 @@
 #include "detector/act/actions.hpp"
 #include "detector/service/counts_api.hpp"
 #include "detector/service/detection.hpp"
+#include "detector/service/exporter_owners.hpp"
 #include "detector/service/inputs.hpp"
 #include "detector/service/node_service.hpp"
 #include "detector/service/prefix_api.hpp"
-#include "detector/service/twins.hpp"
 
 namespace tallycast::service {
 
@@ -57,12 +57,10 @@ class TrafficReplica final : public NodeService {
   const Roster* roster_;
   std::uint16_t id_;
   std::string input_digest_;
-  /// Found before the replica opens its folder.
-  bool has_no_past_;
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
-  Twins twins_;
+  ExporterOwners owners_;
   PrefixMap prefixes_;
   Detection detection_;
   CountsApi counts_;

@@ -170,7 +170,7 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
   const bool is_late = std::ranges::any_of(
       pieces, [now](const PendingTick::Piece& piece) { return piece.drained || now - piece.begin > timers::kSilent; });
   for (const PendingTick::Piece& piece : pieces) {
-    publish(*window_, piece, pending_.held() > 0 || (is_late && &piece != &pieces.back()), now);
+    publish(*window_, piece, is_holding_ || pending_.held() > 0 || (is_late && &piece != &pieces.back()), now);
   }
 }
 
@@ -211,7 +211,8 @@ void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>
   if (layout.topics() == 1 || (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared))) {
     return;
   }
-  Manifest manifest{.first = first, .holding = pending_.held() > 0, .end_us = in_us(now.time_since_epoch())};
+  Manifest manifest{
+      .first = first, .holding = is_holding_ || pending_.held() > 0, .end_us = in_us(now.time_since_epoch())};
   for (const PendingTick::Piece& piece : pieces) {
     manifest.topics.push_back(piece.topic);
     if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {

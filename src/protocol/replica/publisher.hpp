@@ -25,6 +25,8 @@ class Publisher {
 
   /// While paused it holds back all that is added, as under overload. Calls and heartbeats go on.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  /// The application holds counts back, which its updates then say too.
+  void set_holding(bool is_holding) { is_holding_ = is_holding; }
   /// Takes back a variable's counts that are in no update yet.
   std::vector<Entry> take_back(std::uint32_t variable) { return pending_.take_back(variable); }
 
@@ -103,6 +105,7 @@ class Publisher {
   Mark predecessor_;
   std::uint64_t last_with_entries_ = 0;
   bool is_paused_ = false;
+  bool is_holding_ = false;
   bool superseded_ = false;
   /// A later life cut off counts that were not yet saved, so their outcome is unknown.
   bool lost_track_ = false;
