@@ -70,6 +70,7 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
     for (std::uint16_t replica = 0; replica < scenario.cluster.replicas; ++replica) {
       const Duration end = end_of(tick, replica);
       const std::span<const Entry> drawn = traffic.draw(replica, tick);
+      // A tick's ordinary counts pass in its middle, and its floods' with them.
       std::vector<Entry> entries(drawn.begin(), drawn.end());
       for (const bench::Attack& attack : entering[replica]) {
         if (attack.begin < end && attack.end > end - bench::kTick) {
@@ -78,7 +79,8 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
       }
       const Duration began = processor_time();
       recorder.now = kStart + end;
-      signallers[replica].add(0, entries, {recorder.now - bench::kTick, recorder.now});
+      const Time passed = recorder.now - (bench::kTick / 2);
+      signallers[replica].add(0, entries, {passed, passed});
       signallers[replica].end_tick({.count = 1, .common = {.basis = ClockBasis::kHosts}}, recorder.now);
       busy += processor_time() - began;
     }

@@ -29,12 +29,12 @@ void Feeder::feed(Duration due, Duration now) {
   if (const std::span<const Feed> feeds = record_.feeds.items(); !feeds.empty()) {
     const Feed& before = feeds.back();
     feed.ticks = std::max(feed.ticks, before.ticks);
-    tape_.play_floods({before.now, now}, [this](Interval step, std::span<const Key> keys, Counts counts) {
-      mark(step);
+    tape_.play_floods({before.now, now}, due % kTick, [this](Duration at, std::span<const Key> keys, Counts counts) {
+      mark(at);
       std::ranges::for_each(keys, [&](Key key) { add(key, counts); });
     });
     for (std::uint32_t tick = before.ticks; tick < feed.ticks; ++tick) {
-      mark({feed.end_of(tick) - kTick, feed.end_of(tick)});
+      mark(feed.end_of(tick) - kTick);
       for (const Entry entry : tape_.read_tick(tick)) {
         add(entry.key, entry.counts);
       }
@@ -51,9 +51,6 @@ void Feeder::feed(Duration due, Duration now) {
   }
 }
 
-void Feeder::mark(Interval passed) {
-  const Time start = record_.orders.start.load(std::memory_order_relaxed);
-  inlet_.mark(start + passed.begin, start + passed.end);
-}
+void Feeder::mark(Duration at) { inlet_.mark(record_.orders.start.load(std::memory_order_relaxed) + at); }
 
 }  // namespace tallycast::bench

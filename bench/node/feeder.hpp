@@ -23,7 +23,7 @@ class Feeder {
  private:
   void before_tick(Duration due, Duration now);
   void feed(Duration due, Duration now);
-  void mark(Interval passed);
+  void mark(Duration at);
   void add(Key key, Counts counts) {
     inlet_.add(key, counts);
     added_[shard_keys_.of(key)] += checksum_of(key, counts);

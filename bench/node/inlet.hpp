@@ -17,8 +17,8 @@ class Inlet {
     replica.before_tick(std::move(feed));
   }
 
-  /// The counts that are added from now on passed evenly between these moments.
-  void mark(Time from, Time to) { adder_->mark(from, to); }
+  /// The counts that are added from now on passed at this moment.
+  void mark(Time at) { adder_->mark(at, at); }
   void add(Key key, Counts counts) { adder_->add(key, counts); }
 
  private:

@@ -40,9 +40,9 @@ class Tape {
     return read_words(tick) | std::views::transform([](std::uint64_t word) { return unpack(word); });
   }
 
-  /// Calls `take(step, keys, counts)` for what each of some keys got, evenly, in each step of the time that `passed`.
-  /// Calls come in order of time.
-  void play_floods(Interval passed, const auto& take) {
+  /// Calls `take(at, keys, counts)` for what each of some keys got at each moment of the time that `passed`.
+  /// A flood comes in bursts, whole steps from `phase`, so that every window holds as many.
+  void play_floods(Interval passed, Duration phase, const auto& take) {
     while (first_running_ < waves_.size() && waves_[first_running_].attack.end <= passed.begin) {
       ++first_running_;
     }
@@ -50,9 +50,13 @@ class Tape {
       const auto& [attack, keys] = waves_[i];
       const Duration end = std::min(passed.end, attack.end);
       for (Duration from = std::max(passed.begin, attack.begin); from < end;) {
-        const Duration to = std::min(from + waves_[i].step(), end);
+        // A tick is always a little late. What that leaves of a step joins the burst before it, to save an add.
+        const Duration step = waves_[i].step();
+        const Duration sliver = step / 50;
+        const Duration at = from + sliver - ((from + sliver + kTick - phase) % step);
+        const Duration to = at + step + sliver < end ? at + step : end;
         if (const Counts counts = attack.between(from, to); counts != Counts{}) {
-          take(Interval{from, to}, std::span<const Key>(keys), counts);
+          take(at, std::span<const Key>(keys), counts);
         }
         from = to;
       }
@@ -65,11 +69,10 @@ class Tape {
     Attack attack;
     std::vector<Key> keys;
 
-    /// Ten steps a tick for each key of a carpet would cost more than the cluster's own work. A flood is steady, so a
-    /// longer step dates it just as exactly.
+    /// Ten steps a tick for each key of a carpet would cost more than the cluster's own work.
     [[nodiscard]] Duration step() const {
       constexpr std::size_t kLeastCarpet = 100;
-      return keys.size() < kLeastCarpet ? std::chrono::milliseconds(1) : 2 * kTick;
+      return keys.size() < kLeastCarpet ? std::chrono::milliseconds(1) : kTick;
     }
   };
 

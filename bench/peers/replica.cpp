@@ -181,9 +181,10 @@ class Publisher {
       const Duration due = end_of(tick);
       rest_until(board_.start.load() + due);
       const Duration now = board_.now();
-      tape_.play_floods({before, now}, [this](bench::Interval /*step*/, std::span<const Key> keys, Counts counts) {
-        std::ranges::for_each(keys, [&](Key key) { coder_.add(key, counts); });
-      });
+      tape_.play_floods({before, now}, due % bench::kTick,
+                        [this](Duration /*at*/, std::span<const Key> keys, Counts counts) {
+                          std::ranges::for_each(keys, [&](Key key) { coder_.add(key, counts); });
+                        });
       for (; tick < scenario_.ticks() && end_of(tick) <= now; ++tick) {
         std::ranges::for_each(tape_.read_tick(tick), [this](Entry entry) { coder_.add(entry.key, entry.counts); });
       }

@@ -21,8 +21,8 @@ class OnFork;
 /// The replica collects them at each tick. Get one from Variable::make_adder.
 ///
 /// A rate counts traffic when it passed. Say when that was with mark(), once for each batch of packets. The counts of
-/// an adder that has never been marked are taken to pass as they are added, and finding out when that is wakes the
-/// replica twice more in each tick.
+/// an adder that has never been marked passed at unknown moments since they were last collected. To keep that short,
+/// the replica wakes twice more in each tick.
 class Adder {
  public:
   /// The period is empty for counts that were added before the first mark.
@@ -51,20 +51,20 @@ class Adder {
   bool add(std::span<const Entry> entries) noexcept;
 
   /// The counts that are added from now on passed at this moment. It need not be later than the last. Counts that are
-  /// over 650 ms old enter the totals but no rate, and a time that has not come is taken for the present.
+  /// over 650 ms old, or marked with Time{}, enter the totals but no rate, and a time that has not come is taken for
+  /// the present.
   void mark(Time at) noexcept {
     // Marking each packet must not fill the queue with marks.
     if (!marked_ || marked_->from != marked_->to || std::chrono::abs(at - marked_->to) > kSameMoment) {
       mark(at, at);
     }
   }
-  /// The same, for counts that passed evenly between two moments.
+  /// The same, for counts that passed at unknown moments between these two. They prove a rate only in spans that hold
+  /// both, and none if the two are over kMaxInterval apart.
   void mark(Time from, Time to) noexcept;
 
   /// These are for the replica's thread. The first hands over all that has been added.
   void collect(const Take& take);
-  /// The queue was full, so the counts that it is handing over have lost their own marks.
-  [[nodiscard]] bool is_collecting_overflow() const { return collects_overflow_; }
   [[nodiscard]] bool has_collected_a_mark() const { return collected_mark_.has_value(); }
 
  private:
@@ -101,7 +101,6 @@ class Adder {
   /// The collecting thread's.
   alignas(64) std::atomic<std::size_t> tail_{0};
   std::optional<Period> collected_mark_;
-  bool collects_overflow_ = false;
 };
 
 }  // namespace tallycast

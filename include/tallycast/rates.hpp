@@ -148,12 +148,12 @@ struct RatePeak {
   Subject subject{};
   /// The meter's limit for it.
   RateLimit limit;
-  /// For each counter, in its fullest window since the last list. A lower bound, unless the counts are estimates from
-  /// samples.
+  /// For each counter, in its fullest window or longer span since the last list. A lower bound, unless the counts are
+  /// estimates from samples.
   Rate rate;
   /// A lower bound in any case: `rate`, less what sampling noise could explain.
   Rate proven;
-  /// When that window ended.
+  /// When that window or span ended.
   Time at;
   /// The last time that the meter could not rule out a rate over `limit`.
   std::optional<Time> last_over;
@@ -163,7 +163,7 @@ struct RatePeak {
   std::vector<IngressShare> ingresses;
   /// The longest interval of the counts that proved it over the limit. Those of the present may come that much later.
   Duration interval{};
-  /// In a list: counts that the meter has taken since its last list. They are a lower bound.
+  /// In a list, if `last_over` is set: counts that the meter has taken since its last list. They are a lower bound.
   DatedSum passed;
   /// The meter's name for the key.
   std::uint32_t name = 0;
@@ -191,8 +191,6 @@ struct SignalHealth {
   /// The traffic of these went unseen for long enough to delay a flag, or with gaps. `delay` is the longest such time.
   SomeReplicas late;
   Duration delay{};
-  /// Zero, unless counts that had no date were spread over a long tick, which thins a short flood.
-  Duration longest_tick{};
   /// The longest time of which nothing has come from one of them.
   Duration longest_gap{};
   /// The clocks of these may be wrong by over 1 ms, and `clock_error` is the most.
@@ -202,6 +200,11 @@ struct SignalHealth {
   SomeReplicas lossy;
   /// These name a key otherwise than the meter does, so their traffic to it is in no rate.
   SomeReplicas misnamed;
+  /// These have counts whose intervals lie across bins, which prove less of a short flood. `interval` is the longest.
+  SomeReplicas coarse;
+  Duration interval{};
+  /// These have taken publishes with no times, which are in no rate.
+  SomeReplicas untimed;
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.
@@ -269,7 +272,7 @@ struct RateMeterOptions {
   /// With `survey`, list the 16 busiest keys by each counter however far under their limits they are. A meter with no
   /// general limit always does.
   bool list_busiest = false;
-  /// The most subjects on a list, at about 200 bytes each. Past it the quietest give way, and the floor rises.
+  /// The most subjects on a list, at about 350 bytes each. Past it the quietest give way, and the floor rises.
   std::size_t max_tracks = 131'072;
   /// The memory for this many is taken at the start, so that thousands of floods at once do not wait for it.
   std::size_t reserved_tracks = kReservedTracks;

@@ -16,7 +16,7 @@ constexpr Key kMark{UINT32_MAX};
 
 }  // namespace
 
-/// Where counts wait while the queue is full. They lose their own marks, and are dated evenly over all of those.
+/// Where counts wait while the queue is full. They share one interval, which holds all of their marks.
 /// A key has four bytes for small counts, so that a spray touches few pages. Once it has outgrown those, all its adds
 /// go to a wide cell, so that none is collected before an earlier one.
 class Adder::Overflow {
@@ -24,31 +24,29 @@ class Adder::Overflow {
   Overflow(std::uint32_t keys, Touch touch)
       : small_(keys, touch), wide_(keys, Touch::kLater), dirty_((keys / 64) + 1, touch) {}
 
-  [[nodiscard]] bool empty() const { return !any_.load(std::memory_order_acquire); }
+  [[nodiscard]] bool empty() const { return waiting_.load(std::memory_order_acquire) == nullptr; }
 
-  void add(std::span<const Entry> entries, const std::optional<Period>& passed) {
-    const auto date = [&](bool is_first) {
-      if (passed) {
-        from_.store(is_first ? passed->from : std::min(passed->from, from_.load()), std::memory_order_relaxed);
-        to_.store(is_first ? passed->to : std::max(passed->to, to_.load()), std::memory_order_relaxed);
-      }
-    };
-    date(empty());
+  void add(std::span<const Entry> entries, const std::optional<Period>& marked) {
+    const Period passed = marked.value_or(Period{kUnmarked, kUnmarked});
+    Interval* interval = waiting_.load(std::memory_order_acquire);
+    const bool is_first = interval == nullptr;
+    is_first ? begin_interval(passed) : interval->widen(passed);
     for (std::size_t index = 0; index < entries.size(); ++index) {
       __builtin_prefetch(&small_[raw(entries[std::min(index + kLookAhead, entries.size() - 1)].key)], 1);
       add(entries[index]);
     }
-    if (!any_.exchange(true, std::memory_order_release)) {
-      date(true);
+    if (!is_first) {
+      if (waiting_.compare_exchange_strong(interval, interval)) {
+        return;
+      }
+      // The collector has taken the interval, and perhaps not all of these counts.
+      begin_interval(passed);
     }
+    waiting_.store(&intervals_.at(begun_ % 2), std::memory_order_release);
   }
 
   void collect(const Take& take) {
-    if (empty()) {
-      return;
-    }
-    Period passed{from_, to_};
-    any_.exchange(false, std::memory_order_acquire);
+    Interval* const taken = waiting_.exchange(nullptr);
     for (std::uint32_t word = 0; word < dirty_.size(); ++word) {
       std::uint64_t bits =
           dirty_[word].load(std::memory_order_relaxed) == 0 ? 0 : dirty_[word].exchange(0, std::memory_order_acquire);
@@ -56,17 +54,31 @@ class Adder::Overflow {
         collect(Key{(word * 64) + static_cast<std::uint32_t>(std::countr_zero(bits))});
       }
       if (taken_.size() >= kTakenAtOnce || word + 1 == dirty_.size()) {
-        // Some were added meanwhile, and too short a period would show a rate that never was.
-        passed = {std::min(passed.from, from_.load()), std::max(passed.to, to_.load())};
-        take(taken_, passed.to == Time::min() ? std::nullopt : std::optional(passed));
+        take(taken_, passed());
         taken_.clear();
       }
     }
+    taken->set(Interval::kNone);
   }
 
  private:
+  static constexpr Time kUnmarked = Time::min();
   static constexpr std::size_t kLookAhead = 16;
   static constexpr std::size_t kTakenAtOnce = 4096;
+
+  /// The adder widens it before it adds, and the collector reads it after it takes. So it is never too short.
+  struct Interval {
+    static constexpr Period kNone{Time::max(), Time::min()};
+
+    void set(const Period& passed) {
+      from.store(passed.from, std::memory_order_relaxed);
+      to.store(passed.to, std::memory_order_relaxed);
+    }
+    void widen(const Period& passed) { set({std::min(passed.from, from.load()), std::max(passed.to, to.load())}); }
+
+    std::atomic<Time> from{kNone.from};
+    std::atomic<Time> to{kNone.to};
+  };
 
   /// Its sum only ever grows. Each is written beside the last, so the collector finds a whole one even if the adder
   /// stands still halfway.
@@ -104,13 +116,22 @@ class Adder::Overflow {
     Counts taken;
   };
 
+  void begin_interval(const Period& passed) { intervals_.at(++begun_ % 2).set(passed); }
+
+  /// Of the counts that are being collected, some of which may have been added since that began.
+  [[nodiscard]] std::optional<Period> passed() const {
+    const Time from = std::min(intervals_[0].from.load(), intervals_[1].from.load());
+    const Time to = std::max(intervals_[0].to.load(), intervals_[1].to.load());
+    return to == kUnmarked ? std::nullopt : std::optional(Period{from == kUnmarked ? Time{} : from, to});
+  }
+
   void add(const Entry& entry) {
     const std::uint32_t key = raw(entry.key);
     const std::uint32_t packed = small::pack(entry.counts.bytes, entry.counts.packets);
     // Only the collector changes it meanwhile, and only to take the counts out.
     const std::uint32_t before = small_[key].load(std::memory_order_relaxed);
     if (((before | packed | (before + packed)) & small::kCarries) == 0) {
-      small_[key].fetch_add(packed, std::memory_order_relaxed);
+      small_[key].fetch_add(packed, std::memory_order_release);
     } else {
       wide_[key].add(entry.counts);
       small_[key].fetch_or(small::kTooLarge, std::memory_order_release);
@@ -131,9 +152,12 @@ class Adder::Overflow {
   Pages<std::atomic<std::uint32_t>> small_;
   Pages<Wide> wide_;
   Pages<std::atomic<std::uint64_t>> dirty_;
-  std::atomic<bool> any_{false};
-  std::atomic<Time> from_{Time::max()};
-  std::atomic<Time> to_{Time::min()};
+  /// They take turns. While the collector has one, new counts begin the other.
+  std::array<Interval, 2> intervals_;
+  /// That of the counts that wait, or null if none do.
+  std::atomic<Interval*> waiting_{nullptr};
+  /// The adder's.
+  std::size_t begun_ = 0;
   /// The collector's.
   std::vector<Entry> taken_;
 };
@@ -218,9 +242,7 @@ void Adder::collect(const Take& take) {
   };
   collect_queue();
   if (!overflow_->empty()) {
-    collects_overflow_ = true;
     overflow_->collect(take);
-    collects_overflow_ = false;
     // The table may have had adds that are later than some which were queued meanwhile.
     collect_queue();
   }

@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
+#include "tallycast/rates.hpp"
 
 namespace tallycast {
 namespace {
 
-/// Past these, counts wait in an adder's slower table.
+/// Past this, counts wait in an adder's slower table.
 constexpr std::size_t kMostEnded = std::size_t{1} << 16U;
-constexpr std::size_t kMostPublished = std::size_t{1} << 13U;
 /// Past these, calls with times wait for the fast thread no longer, and are in no rate.
 constexpr std::size_t kMostDatedCalls = std::size_t{1} << 13U;
 constexpr std::size_t kMostDatedEntries = std::size_t{1} << 20U;
@@ -21,7 +21,9 @@ constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 constexpr std::size_t kAddsOfSpray = 100'000;
 constexpr std::size_t kTicksQueued = 8;
 
-Period until(Time now, Period period) { return {std::min({period.from, period.to, now}), std::min(period.to, now)}; }
+Period until(Time now, Period period) {
+  return {std::min({period.from, period.to, now}), std::min(std::max(period.from, period.to), now)};
+}
 
 }  // namespace
 
@@ -29,8 +31,7 @@ TickSource::Variable::Variable(std::uint32_t of_keys)
     : keys(of_keys),
       // It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
       ended(keys, std::min(kTicksQueued * keys, kMostEnded), {},
-            keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched),
-      published(keys, std::min(kTicksQueued * keys, kMostPublished)) {}
+            keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched) {}
 
 TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, FirstThread first)
     : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(std::move(first)), dated_(kMostDatedCalls) {
@@ -82,14 +83,19 @@ void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
   }
 }
 
-void TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, Period passed, Time now) {
-  passed = until(now, passed);
-  if (passed.from == now) {
-    variables_[variable].published.mark(now);
-    variables_[variable].published.add(entries);
-  } else if (passed.to < now - timers::kTooOld || !leave_dated(variable, entries, passed)) {
+bool TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed,
+                        Time now) {
+  if (!passed || passed->from == Time{} || passed->to == Time{}) {
+    variables_[variable].has_untimed = true;
+    return false;
+  }
+  const auto [from, to] = until(now, *passed);
+  const bool enters =
+      to >= now - timers::kTooOld && from >= to - kMaxInterval && leave_dated(variable, entries, {from, to});
+  if (!enters) {
     note_omitted(variable);
   }
+  return enters;
 }
 
 /// In an adder's slower table, the counts would take on the times of the calls beside them.
@@ -97,23 +103,12 @@ bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entr
   if (dated_left_ - dated_taken_ > kMostDatedEntries ||
       !dated_.leave([this, variable, passed, copy = std::vector(entries.begin(), entries.end())] {
         ticker_->signaller().add(variable, copy, passed, Lanes::kFastOnly);
-        note_thinned(variable, passed);
         dated_taken_ += copy.size();
       })) {
     return false;
   }
   dated_left_ += entries.size();
   return true;
-}
-
-/// A short flood is thinned over the whole period. Past a point the meters would take that for a stall, whose counts
-/// they doubt, so they are told instead that floods here may go unseen.
-void TickSource::note_thinned(std::uint32_t variable, Period passed) {
-  if (const Duration length = passed.to - passed.from; length > timers::kStalledSpread) {
-    ticker_->signaller().note_omitted(variable);
-  } else {
-    ticker_->signaller().note_spread(variable, length);
-  }
 }
 
 bool TickSource::has_undated() const {
@@ -129,22 +124,15 @@ void TickSource::collect_undated(Time /*now*/) {
   }
 }
 
-/// The clock is read after the adder's queue, so that a stall here cannot squeeze counts into too short a time.
+/// The interval of unmarked counts runs from before the last look at the queue to after this one, so that a stall here
+/// cannot squeeze them into too short a time.
 void TickSource::collect(Source& source) {
-  const Time began = Clock::now();
-  std::optional<Time> now;
+  const Time last = std::exchange(source.collected, Clock::now());
+  Time now = source.collected;
   source.adder->collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
-    now = now ? now : Clock::now();
-    const Period period = until(*now, passed.value_or(Period{source.collected, *now}));
-    ticker_->signaller().add(source.variable, entries, period);
-    if (!passed || source.adder->is_collecting_overflow()) {
-      ticker_->signaller().note_spread(source.variable, period.to - period.from);
-    } else if (const Variable& own = variables_[source.variable]; own.sampling <= 1 && own.sampling_before <= 1) {
-      // A batch of samples has a label of its own.
-      note_thinned(source.variable, period);
-    }
+    now = passed && passed->to <= now ? now : Clock::now();
+    ticker_->signaller().add(source.variable, entries, until(now, passed.value_or(Period{last, now})));
   });
-  source.collected = now.value_or(began);
 }
 
 void TickSource::on_due(Time due, Time now) {
@@ -200,10 +188,9 @@ void TickSource::signal_tick() {
   dated_.run();
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     Variable& variable = variables_[index];
-    variable.published.collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
-      signaller.add(index, entries, passed.value_or(Period{}), Lanes::kFastOnly);
-      note_thinned(index, passed.value_or(Period{}));
-    });
+    if (variable.has_untimed.load(std::memory_order_relaxed) && variable.has_untimed.exchange(false)) {
+      signaller.note_untimed(index);
+    }
     if (variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) {
       signaller.note_omitted(index);
     }

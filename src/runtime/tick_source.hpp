@@ -55,8 +55,8 @@ class TickSource final : private Ticker::Host {
   void take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
   /// Inside FirstThread::stand_in: has take_counts give the ending tick too, during `work`.
   void with_ending_tick(const std::function<void()>& work);
-  /// Puts counts that the exact lane has already into the next signal.
-  void signal(std::uint32_t variable, std::span<const Entry> entries, Period passed, Time now);
+  /// Puts counts that the exact lane has already into the next signal. False if they will be in no rate.
+  bool signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed, Time now);
 
  private:
   struct Source {
@@ -69,12 +69,11 @@ class TickSource final : private Ticker::Host {
 
     std::uint32_t keys;
     Adder ended;
-    /// The calls that give no times.
-    Adder published;
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
     std::uint32_t sampling_before = 0;
     std::atomic<bool> omits{false};
+    std::atomic<bool> has_untimed{false};
   };
 
   void on_due(Time due, Time now) override;
@@ -82,7 +81,6 @@ class TickSource final : private Ticker::Host {
   void collect_undated(Time now) override;
 
   bool leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed);
-  void note_thinned(std::uint32_t variable, Period passed);
   void collect(Source& source);
   void signal_tick();
   void hand_over();

@@ -21,7 +21,8 @@ def rules(more=""):
 def send(replica, seconds_at_limit, span_ms=0, age_ms=0, dated=True):
     """Returns the connection, on which the answer will come."""
     counts = [{"prefix": key, "bytes": 1, "packets": int(LIMIT * share)} for key, share in seconds_at_limit.items()]
-    path = f"/v1/publish?span_ms={span_ms}&age_ms={age_ms}" if dated else "/v1/publish"
+    to = time.time() - age_ms / 1000
+    path = f"/v1/publish?from={to - span_ms / 1000}&to={to}" if dated else "/v1/publish"
     connection = replica.connect()
     connection.request("POST", path, json.dumps({"counts": counts}), replica.headers(path))
     return connection
@@ -101,7 +102,7 @@ def test_a_large_retry_keeps_its_times_beside_other_calls(up):
         for _ in range(4):
             pool.submit(publish_now)
         try:
-            # Spread up to the present, these would be far under the limit.
+            # Dated up to the present, these would be far under the limit.
             retry = {**dict.fromkeys(others, 0.001), A: 0.022}
             for _ in range(10):
                 if A not in flagged(replica):
@@ -127,18 +128,17 @@ def test_calls_that_wait_out_a_pause_of_the_replica_do_not_pile_up(up, dated):
     assert flagged(replica) == {B}
 
 
-@open_bug(1273)
 def test_nor_do_calls_that_the_network_has_held_up(up):
     replica = up(replicas=1, rules=rules()).replicas[0]
     await_flag(replica, B)
     # The same calls, as they leave a path that has stalled.
-    calls = [send(replica, {A: 0.004}, 10) for _ in range(8)]
+    calls = [send(replica, {A: 0.004}, 10, 30 * later) for later in reversed(range(8))]
     assert {status_of(call) for call in calls} <= {200, 503, 504}
     time.sleep(0.5)
     assert flagged(replica) == {B}
 
 
-@pytest.mark.parametrize(("span_ms", "cause"), [(30, "long_ticks"), (100, "silent_ingress")])
+@pytest.mark.parametrize(("span_ms", "cause"), [(30, "long_intervals"), (301_000, "silent_ingress")])
 def test_a_span_that_thins_short_floods_is_reported(up, span_ms, cause):
     replica = up(replicas=1, rules=rules()).replicas[0]
 
@@ -148,3 +148,26 @@ def test_a_span_that_thins_short_floods_is_reported(up, span_ms, cause):
 
     eventually(lambda: replica.get("/v1/status")["detection"]["state"] == "full")
     eventually(is_reported)
+
+
+def test_counts_with_no_times_enter_only_the_totals_and_every_replica_says_so(up):
+    replica, other = up(replicas=2, rules=rules()).replicas
+    await_flag(replica, B)
+
+    def in_rates(prefix, dated):
+        with closing(send(replica, {prefix: 10}, dated=dated)) as connection:
+            return json.load(connection.getresponse()).get("in_rates")
+
+    eventually(
+        lambda: in_rates(A, False) is False and "untimed_counts" in other.get("/v1/status")["detection"]["causes"]
+    )
+    eventually(lambda: in_rates(B, True))
+    eventually(lambda: other.totals([A])[A][1] >= 10 * LIMIT)
+    assert flagged(replica) == {B}
+
+
+def test_two_minutes_of_counts_are_judged_by_their_mean_though_the_clients_clock_is_fast(up):
+    replica = up(replicas=1, rules=rules()).replicas[0]
+    eventually(lambda: publish(replica, {A: 0.9 * 120}, 120_000, -200) == 200)
+    eventually(lambda: publish(replica, {B: 1.15 * 120}, 120_000, -200) == 200 and flagged(replica))
+    assert flagged(replica) == {B}

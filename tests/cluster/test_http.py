@@ -194,12 +194,12 @@ def test_clients_that_take_every_connection_lock_no_node_out_and_refused_publish
         eventually(lambda: "publishes_refused" in ask(pool[0], "GET", "/v1/status")[1]["detection"]["causes"])
 
 
-def test_top_takes_only_the_last_second_of_a_dated_publish(up):
+def test_top_takes_the_mean_rate_of_a_long_publish(up):
     replica = up().replicas[0]
     minute = json.dumps({"counts": [{"prefix": A, "packets": 600, "bytes": 60_000}]})
 
     def rate_after_a_publish():
-        replica.call("/v1/publish?span_ms=60000", minute)
+        replica.call(f"/v1/publish?from={time.time() - 60}&to={time.time()}", minute)
         rates = []
         for _ in range(25):
             time.sleep(0.1)

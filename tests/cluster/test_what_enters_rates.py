@@ -60,19 +60,34 @@ def test_other_replicas_know_that_one_refuses_publishes(up):
     assert detection["state"] != "full" and "silent_ingress" in detection["causes"]
 
 
+def times(age_s=0, span_s=0):
+    to = time.time() - age_s
+    return f"from={to - span_s}&to={to}"
+
+
 def publish(replica, prefix, packets, query):
     counts = [{"prefix": prefix, "bytes": packets, "packets": packets}]
     return replica.call(f"/v1/publish?{query}", json.dumps({"counts": counts}))[0]
 
 
-@pytest.mark.parametrize("query", ["span_ms=10000", "age_ms=3000&span_ms=10000", "age_ms=4294967295"])
-def test_a_dated_backlog_is_no_flood_at_a_replica_that_refused_nothing(up, query):
+@pytest.mark.parametrize(("age_s", "span_s"), [(0, 10), (3, 10), (10**9, 0)])
+def test_a_dated_backlog_is_no_flood_at_a_replica_that_refused_nothing(up, age_s, span_s):
     replica = up(replicas=1, rules=LIMIT).replicas[0]
-    eventually(lambda: publish(replica, A, 3000, query) == 200)
-    eventually(lambda: publish(replica, B, 3000, "age_ms=0") == 200 and replica.alerts())
+    eventually(lambda: publish(replica, A, 3000, times(age_s, span_s)) == 200)
+    eventually(lambda: publish(replica, B, 3000, times()) == 200 and replica.alerts())
     assert {alert["prefix"] for alert in replica.alerts()} == {B}
     eventually(lambda: replica.totals([A])[A][1] == 3000)
-    for bad in ["age_ms=-1", "age_ms=", "span_ms=1.5", "span_ms=1&span_ms=2", "span=1"]:
+    for bad in [
+        "from=-1&to=1",
+        "from=&to=1",
+        "to=1",
+        "from=nan&to=1",
+        "from=1&to=1e30",
+        "from=2&to=1",
+        "from=1&to=1&to=2",
+        "span_ms=1",
+        times(-600),
+    ]:
         assert publish(replica, A, 1, bad) == 400, bad
 
 
@@ -85,15 +100,15 @@ def test_a_large_old_backlog_takes_no_date_from_the_calls_beside_it(up):
 
     def publish_now():
         while not done.wait(0.005):
-            publish(replica, others[0], 1, "age_ms=0")
+            publish(replica, others[0], 1, times())
 
     with ThreadPoolExecutor() as pool:
         for _ in range(4):
             pool.submit(publish_now)
         try:
             for _ in range(6):
-                eventually(lambda: replica.call("/v1/publish?age_ms=3000&span_ms=1000", backlog)[0] == 200)
+                eventually(lambda: replica.call(f"/v1/publish?{times(3, 1)}", backlog)[0] == 200)
         finally:
             done.set()
-    eventually(lambda: publish(replica, B, 3000, "age_ms=0") == 200 and replica.alerts())
+    eventually(lambda: publish(replica, B, 3000, times()) == 200 and replica.alerts())
     assert {alert["prefix"] for alert in replica.alerts()} == {B}

@@ -43,7 +43,10 @@ void play(Bytes input) {
       reader(signal.run, signal.tick, signal.rank, signal.cut_share, signal.sums_digest, signal.totals.bytes);
     }
     const Bytes bytes = reader.take(std::min<std::size_t>(size, reader.rest().size()));
-    signal.slices = {{(kSwitchTime / 5000) - wait_ms, bytes}};
+    signal.slices = {{(kSwitchTime / 5000) - wait_ms, bytes, static_cast<std::uint16_t>(signal.run >> 16U),
+                      bytes.first(bytes.size() % 8)}};
+    signal.interval_us = signal.sums_digest;
+    signal.lasting = {signal.cut_share, signal.cut_share, signal.slices[0].interval_bins};
     signal.heads.resize(size % 2, {signal.tick, signal.slices});
     lane.receive(
         rig::kSwitch,

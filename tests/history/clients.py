@@ -125,7 +125,8 @@ class Clients:
             shared += [(each, 1 + self.random.getrandbits(self.random.choice(widths))) for each in keys]
         counts = [{"prefix": prefix_of(each), "bytes": size, "packets": 1} for each in (key, twin_of(key))]
         counts += [{"prefix": prefix_of(each), "bytes": n * packet_bytes(each), "packets": n} for each, n in shared]
-        facts, answer = await connection.call("/v1/publish", json.dumps({"counts": counts}))
+        now = time.time()
+        facts, answer = await connection.call(f"/v1/publish?from={now}&to={now}", json.dumps({"counts": counts}))
         acks = [[ack["epoch"], ack["topic"], ack["sequence"]] for ack in answer.get("acks", [])]
         self.recorder.add("publish", **facts, key=key, bytes=size, shared=shared, acks=acks)
         self.saved[key] += bool(acks)

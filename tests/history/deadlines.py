@@ -17,7 +17,7 @@ END_S = HOLD_S + 2
 SAY_SO_S = 2
 GROWTH_SHARE, GROWTH_BYTES = 0.05, 4 << 20  # Together, what the last third of a long overload may add.
 # A host that makes a path wait for this share of the time rightly goes on reporting these.
-STARVED_SHARE, CAUSES_OF_WAITS = 0.02, {"late_signals", "late_rates", "long_ticks", "clock_error"}
+STARVED_SHARE, CAUSES_OF_WAITS = 0.02, {"late_signals", "late_rates", "long_intervals", "clock_error"}
 CLOCK_S = 0.002  # An alert's time is cut to a millisecond, and converted from the wall clock.
 
 
@@ -46,7 +46,7 @@ def check_floods(history: History, _: Facts) -> Iterator[Finding]:
     for flood in filter(offered_as_planned, history("flood")):
         began, what = flood["slots"][0], f"{flood['share']} times the limit ({flood['during']})"
         ingress_waits = sorted(wait for node, wait in flood["waits"].items() if node.startswith("replica"))
-        # A late tick spreads its counts over a longer span, which can thin a brief flood to under the limit.
+        # A late ingress has counts with a longer interval, which can thin a brief flood to under the limit.
         thinned = flood["share"] < 2 and ingress_waits[len(ingress_waits) * 9 // 10] > TICK_S
         said = {answer["replica"]: answer for answer in flood["said"]}
         for answer in flood["late"]:

@@ -34,6 +34,22 @@ TEST_P(MeterRules, TheWeakestFloodIsFlaggedWheneverItBegins) {
   }
 }
 
+TEST_P(MeterRules, UnmarkedCountsKeepBothMargins) {
+  constexpr std::uint16_t kReplicas = 3;
+  Watched sim(plan_for(kReplicas));
+  for (std::uint16_t index = 0; index < kReplicas; ++index) {
+    sim.hosts.replica(node_id(Role::kReplica, index)).dates_floods = false;
+  }
+  for (std::uint16_t move = 0; move < 100; ++move) {
+    const Duration length = 3ms + (move * 137us);
+    sim.flood_through(node_id(Role::kReplica, move % kReplicas), Key{0}, 0.9, length);
+    sim.run_for(length);
+  }
+  for (std::uint32_t key = 1; key < kFloodKeys; ++key, sim.run_for(15'137us)) {
+    sim.expect_flags(Key{key});
+  }
+}
+
 TEST_P(MeterRules, AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate) {
   Watched sim(plan_for(2));
   sim.service.trust_all(kNever);

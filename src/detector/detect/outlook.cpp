@@ -16,7 +16,7 @@ constexpr Duration kRarestList = 850ms;
 constexpr Duration kPatience = 1500ms;
 /// From the beginning of a fault that a meter can overlook at its start, to the last list that reports it.
 constexpr Duration kFaultShown = 2s;
-constexpr Duration kPromisedFlag = 50ms;
+constexpr Duration kPromisedFlag = kDefaultWithin;
 /// A flag takes 20 ms of its 50 when nothing is delayed.
 constexpr Duration kLate = 30ms;
 /// The shortest flood that is promised a flag, and how far over the limit it is.
@@ -29,6 +29,8 @@ constexpr double kHarmlessLoss = 0.03;
 /// One window may lose this many times the mean.
 constexpr double kLossOfWorstWindow = 2;
 constexpr double kBlindingLoss = 0.5;
+/// A meter lengthens a span by up to an eighth, and overlooks up to a sixteenth of the limit.
+constexpr double kSpanMargin = 1.2;
 
 Counts per_second(const Rate& rate) {
   const auto whole = [](double value) { return static_cast<std::uint64_t>(std::ceil(std::clamp(value, 0.0, 1e18))); };
@@ -51,6 +53,23 @@ std::string describe(const SomeReplicas& some, const Outlook::Namer& name) {
   return some.count > some.named.size() ? fmt::format("{} ingresses, among them {}", some.count, named) : named;
 }
 
+bool has_limit(const Rules& rules) {
+  const auto is_limited = [](const GroupRule& group) { return group.rule.limit != Rate{}; };
+  return rules.fallback.limit != Rate{} || std::ranges::any_of(rules.each, is_limited) ||
+         std::ranges::any_of(rules.sums, is_limited);
+}
+
+/// The multiple of the limit from which counts with this interval prove a flood. That lasts for as long as still lets
+/// it be flagged `within` that time, or else for as long as the shortest that is promised a flag.
+double sure_multiple(Duration window, Duration interval, Duration delay, Duration within) {
+  const Duration flood =
+      std::max(window + kShortestFlood - kPromisedWindow, within - (kPromisedFlag - kLate) - interval - delay);
+  // The span must hold an interval on each side of the flood, and runs on to the newest counts of any ingress.
+  const double by_span = kSpanMargin * (flood + (2 * interval) + delay + kPromisedFlag + window) / flood;
+  // A window within the flood loses up to an interval at each end.
+  return window > 2 * interval ? std::min(by_span, 1.0 * window / (window - (2 * interval))) : by_span;
+}
+
 void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTable& rules, const Outlook::Namer& name) {
   const SignalHealth& health = coverage.health;
   const double sure = std::max(kWeakestFlood, 1 + coverage.shortfall);
@@ -60,20 +79,32 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                               describe(health.silent, name)),
                   Counts{});
   }
-  if (health.longest_tick > Duration{}) {
+  if (health.coarse.count > 0 && has_limit(rules.rules())) {
+    const double kept = 1 - (kLossOfWorstWindow * std::min(health.loss, kBlindingLoss) / (1 + health.loss));
+    add_if_long(status, rules.general(), health.interval + (2 * health.clock_error), rules.rules().within,
+                coverage.sampling, describe(health.coarse, name), {health.delay, (1 + coverage.shortfall) / kept});
+  }
+  if (health.untimed.count > 0 && has_limit(rules.rules())) {
     status.weaken(
-        "long_ticks",
-        fmt::format("The counts of {} have no exact times, so short floods there are thinned. Check for sFlow that "
-                    "comes in batches, a CPU quota, a lack of cores, or a long tick_ms.",
-                    describe(health.late, name)),
-        excess_if_thinned(rules.general().rate, health.longest_tick, sure));
+        "untimed_counts",
+        fmt::format("Counts are published with no times at {}, so they enter the totals but no rate. Have the "
+                    "client say when they passed.",
+                    describe(health.untimed, name)),
+        Counts{});
+  }
+  if (health.misnamed.count > 0) {
+    status.weaken(
+        "prefix_changes",
+        fmt::format("The meter and {} do not yet agree on the keys of some added prefixes, so that traffic is in no "
+                    "rate. This ends once both have read the witnesses' list; restart any that the witnesses refuse.",
+                    describe(health.misnamed, name)));
   }
   if (health.longest_gap > Duration{}) {
     status.weaken("late_signals",
                   fmt::format("The signals of {} have gaps, in which a short flood of any size may be missed. Check "
                               "their links, and the load of the switches and the meters.",
                               describe(health.late, name)));
-  } else if (health.late.count > 0 && health.longest_tick == Duration{}) {
+  } else if (health.late.count > 0 && health.delay + health.interval + kPromisedFlag > rules.rules().within) {
     status.weaken("late_signals",
                   fmt::format("The signals of {} come late, so floods that enter there are flagged late. Check their "
                               "links, their hosts' load, and that of the switches and the meters.",
@@ -112,16 +143,33 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
 
 Counts excess(const RuleTable& rules, double times) { return per_second(rules.general().rate * (times - 1)); }
 
-Counts excess_if_thinned(const Rate& limit, Duration tick, double sure) {
-  // At worst the flood lies half in each of two ticks, and as much as is not flagged by itself enters elsewhere.
-  const double thinned = 1 + (2.0 * tick / kShortestFlood);
-  return per_second(limit * (std::max(std::max(sure, kWeakestFlood) * thinned, 2.0) - 1));
+void add_if_long(NodeStatus& status, const RateLimit& limit, Duration interval, Duration within, std::uint32_t sampling,
+                 std::string_view whose, const Hindrance& more) {
+  const double times = more.thinning * sure_multiple(limit.window, interval, more.delay, within);
+  // Samples cannot prove the weakest flood quickly, and whoever allows more time does not ask for that.
+  if (times <= (sampling > 1 || within > kPromisedFlag ? 2 : kWeakestFlood)) {
+    status.sure_multiple = std::max(status.sure_multiple, times);
+    return;
+  }
+  status.weaken(
+      "long_intervals",
+      fmt::format(
+          "The counts of {} have no exact times, so floods there are flagged late, and short ones only if they are "
+          "large. Check exporter_hold_ms, the times of publishes and the host's load, or set detect_within_ms to five "
+          "times the longest interval.",
+          whose),
+      per_second(limit.rate * (times - 1)));
+}
+
+Counts excess_if_thinned(const Rate& limit, Duration tick) {
+  return per_second(limit * (sure_multiple(kPromisedWindow, tick, {}, kPromisedFlag) - 1));
 }
 
 void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sampling) {
   const auto is_sparse = [&](const Rule& rule) {
     return sampling > 1 && rule.limit != Rate{} &&
-           time_to_prove({rule.limit, rules.window(rule)}, 2, sampling).value_or(Duration::max()) > kPromisedFlag;
+           time_to_prove({rule.limit, rules.window(rule)}, 2, sampling).value_or(Duration::max()) >
+               rules.rules().within;
   };
   const Rule* sparse = is_sparse(rules.rules().fallback) ? &rules.rules().fallback : nullptr;
   for (const auto* const groups : {&rules.rules().each, &rules.rules().sums}) {
@@ -133,9 +181,9 @@ void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sam
     status.weaken(
         "sparse_samples",
         fmt::format(
-            "Samples of 1 in {} are too rare to prove a flood of twice the limit of the rule '{}' within 50 ms, so "
+            "Samples of 1 in {} are too rare to prove a flood of twice the limit of the rule '{}' within {} ms, so "
             "smaller floods are flagged later, and short ones not at all. To flag them sooner, sample more often.",
-            sampling, sparse->name),
+            sampling, sparse->name, rules.rules().within / 1ms),
         Counts{});
   }
 }

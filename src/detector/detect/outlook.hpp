@@ -63,9 +63,22 @@ class Outlook {
 /// Weakens the status if samples of 1 in `sampling` are too rare for any of the rules.
 void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sampling);
 
+/// What else keeps counts from proving a flood.
+struct Hindrance {
+  /// How late they come.
+  Duration delay{};
+  /// The true traffic is up to this many times what the meter gets.
+  double thinning = 1;
+};
+
+/// Raises the sure rate for counts that passed at unknown moments of an `interval`, and weakens the status if they
+/// may not prove a flood `within` that time. `whose` names their source, for a sentence.
+void add_if_long(NodeStatus& status, const RateLimit& limit, Duration interval, Duration within, std::uint32_t sampling,
+                 std::string_view whose, const Hindrance& more = {});
+
 /// For Weakness::unseen: what a rate must add to the general limit to be `times` as much.
 Counts excess(const RuleTable& rules, double times);
-/// The same, for a flood of `sure` times the limit whose counts are spread over `tick`.
-Counts excess_if_thinned(const Rate& limit, Duration tick, double sure = 1);
+/// The same, for counts that passed at unknown moments of `tick`.
+Counts excess_if_thinned(const Rate& limit, Duration tick);
 
 }  // namespace tallycast::detect

@@ -3,17 +3,26 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "detector/service/counts_request.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/node_report.hpp"
-#include "runtime/call_dating.hpp"
 
 namespace tallycast::service {
 namespace {
 
 constexpr auto kSaveLimit = std::chrono::seconds(2);
-/// The kernel counts a request's wait in its own ticks, of up to this length.
-constexpr Duration kKernelTick = std::chrono::milliseconds(10);
+
+/// The two clocks at one moment. A pause between the readings would shift a publish onto its neighbours.
+std::pair<Time, std::chrono::system_clock::time_point> read_clocks() {
+  while (true) {
+    const Time now = Clock::now();
+    if (const auto wall = std::chrono::system_clock::now(); Clock::now() - now < std::chrono::microseconds(100)) {
+      return {now, wall};
+    }
+  }
+}
 
 Response acknowledge(const PublishResult& result) {
   if (result.outcome == Outcome::kRefused) {
@@ -29,7 +38,7 @@ Response acknowledge(const PublishResult& result) {
                     {"epoch", fmt::format("{:016x}", raw(ack.epoch))},
                     {"sequence", raw(ack.sequence)}});
   }
-  return Response::json({{"acks", std::move(acks)}});
+  return Response::json({{"acks", std::move(acks)}, {"in_rates", result.in_rates}});
 }
 
 /// Each prefix is spelt as the client spelt it.
@@ -81,13 +90,8 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
 }
 
 Response CountsApi::publish(const Request& request) {
-  const Time now = Clock::now();
-  const Time came = request.waited > kKernelTick ? now - request.waited : now;
-  auto passed = parse_passed(request, came);
-  // Calls that have waited out a pause must not pile up. After a refusal, the replica dates them as retries.
-  if (!passed && came < now && now - refused_at_.load() >= CallDating::kLatestRetry) {
-    passed = {came, came};
-  }
+  const auto [now, wall_now] = read_clocks();
+  const std::optional<Period> passed = parse_passed(request, now, wall_now);
   const std::vector<PrefixCounts> counts = parse_publish(request.body);
   const auto table = tables_();
   std::vector<Entry> entries;
@@ -103,16 +107,16 @@ Response CountsApi::publish(const Request& request) {
     throw HttpError(http_status::kUnavailable,
                     fmt::format("refused, and never applied: {} publishes are already waiting", most));
   }
+  // Cutting off what lies ahead would press the calls of a client with a fast clock together.
+  if (passed) {
+    std::this_thread::sleep_for(passed->to - Clock::now());
+  }
   std::future<PublishResult> result =
-      passed ? traffic_.publish(entries, passed->first, passed->second) : traffic_.publish(entries);
+      passed ? traffic_.publish(entries, passed->from, passed->to) : traffic_.publish(entries);
   if (result.wait_for(kSaveLimit) != std::future_status::ready) {
     throw HttpError(http_status::kTimedOut, "not saved within 2 s; it may still be, so a retry could count it twice");
   }
-  const PublishResult outcome = result.get();
-  if (outcome.outcome == Outcome::kRefused) {
-    refused_at_ = now;
-  }
-  return acknowledge(outcome);
+  return acknowledge(result.get());
 }
 
 Response CountsApi::totals(const Request& request) const {

@@ -8,7 +8,6 @@
 #include "detector/ingest/prefix_table.hpp"
 #include "detector/service/http.hpp"
 #include "protocol/shards/shard_map.hpp"
-#include "protocol/state/machine.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::service {
@@ -38,7 +37,6 @@ class CountsApi {
   ShardMap shards_;
   Tables tables_;
   std::atomic<unsigned> waiting_ = 0;
-  std::atomic<Time> refused_at_ = kLongAgo;
 };
 
 /// The answer to a call that needs totals before there are any.

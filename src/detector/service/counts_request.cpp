@@ -73,17 +73,17 @@ bool is_set(const Request& request, std::string_view name, std::string_view only
   return !values.empty();
 }
 
-Duration milliseconds_of(const Request& request, std::string_view name) {
+Duration unix_time_of(const Request& request, std::string_view name) {
   const std::vector<std::string_view> values = request.values(name);
-  std::uint32_t ms = 0;
-  for (const std::string_view text : values) {
-    const char* const end = std::to_address(text.end());
-    if (const auto read = std::from_chars(std::to_address(text.begin()), end, ms);
-        read.ec != std::errc() || read.ptr != end || values.size() > 1) {
-      malformed(fmt::format("{} must be one whole number from 0 to 2^32 - 1", name));
-    }
+  const std::string_view text = values.size() == 1 ? values.front() : "";
+  const char* const end = std::to_address(text.end());
+  double seconds = -1;
+  if (std::from_chars(std::to_address(text.begin()), end, seconds).ptr != end || std::isnan(seconds) || seconds < 0 ||
+      seconds > UINT32_MAX) {
+    malformed(fmt::format(
+        "{} must be one Unix time in seconds, such as 1800000000.25; give both from and to, or neither", name));
   }
-  return std::chrono::milliseconds(ms);
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
 }  // namespace
@@ -106,13 +106,20 @@ std::vector<PrefixCounts> parse_publish(std::string_view body) {
   return counts;
 }
 
-std::optional<std::pair<Time, Time>> parse_passed(const Request& request, Time now) {
-  request.allow_only({"age_ms", "span_ms"});
+std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now) {
+  request.allow_only({"from", "to"});
   if (request.query.empty()) {
     return std::nullopt;
   }
-  const Time to = now - milliseconds_of(request, "age_ms");
-  return std::pair(to - milliseconds_of(request, "span_ms"), to);
+  const Time epoch = now - wall_now.time_since_epoch();
+  const Period passed{epoch + unix_time_of(request, "from"), epoch + unix_time_of(request, "to")};
+  if (passed.from > passed.to) {
+    malformed("from must not be later than to");
+  }
+  if (passed.to > now + std::chrono::seconds(1)) {
+    malformed("to is over a second ahead of this replica's clock; synchronise the clocks");
+  }
+  return passed;
 }
 
 TotalsRequest parse_totals(const Request& request) {

@@ -1,10 +1,10 @@
 // What clients send to name prefixes and counts. Everything here throws HttpError for a bad request.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <optional>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "detector/ingest/prefix.hpp"
@@ -24,8 +24,9 @@ struct PrefixCounts {
 /// The body of /v1/publish.
 std::vector<PrefixCounts> parse_publish(std::string_view body);
 
-/// The query of /v1/publish, which may say when the counts passed.
-std::optional<std::pair<Time, Time>> parse_passed(const Request& request, Time now);
+/// The query of /v1/publish, which may give the Unix times between which the counts passed. A client's clock may be a
+/// little ahead, so the period may end up to a second after `now`.
+std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now);
 
 struct TotalsRequest {
   std::vector<ingest::Prefix> prefixes;

@@ -11,9 +11,6 @@
 namespace tallycast::service {
 namespace {
 
-/// A flood of this many times the limit is always flagged, if nothing is wrong.
-constexpr double kSureMargin = 1.15;
-
 bool is_blind(const NodeStatus& status) {
   return std::ranges::any_of(status.weaknesses, [](const Weakness& weakness) { return !weakness.unseen; });
 }
@@ -37,8 +34,8 @@ Rate sure_rate(const NodeStatus& status, const Rate& limit) {
     unseen.bits_per_s += 8 * static_cast<double>(counts.bytes);
     unseen.packets_per_s += static_cast<double>(counts.packets);
   }
-  const auto sure = [](double most, double lack) {
-    return most > 0 ? std::round((kSureMargin * most) + rounded_up(lack)) : 0;
+  const auto sure = [&status](double most, double lack) {
+    return most > 0 ? std::round((status.sure_multiple * most) + rounded_up(lack)) : 0;
   };
   return {sure(limit.bits_per_s, unseen.bits_per_s), sure(limit.packets_per_s, unseen.packets_per_s)};
 }

@@ -20,6 +20,9 @@ inline constexpr Duration kMostClockError = std::chrono::milliseconds(1);
 /// A tick of 10 ms touches this many.
 inline constexpr std::size_t kBinsInSlice = 3;
 
+/// A survey takes counts with a shorter interval than this for traffic of its present second.
+inline constexpr Duration kLastingInterval = std::chrono::milliseconds(1200);
+
 inline constexpr std::size_t kMostSignalFrames = 128;
 /// A tick's largest entries are sent again with each of this many later ticks.
 inline constexpr std::size_t kTicksRepeated = 3;
@@ -84,20 +87,26 @@ class DatedCounts {
   std::uint64_t word_;
 };
 
-/// Traffic that passed in kBinsInSlice bins in a row.
+/// Traffic that passed in kBinsInSlice bins in a row, or else in an interval that ends with the last of those.
 struct Slice {
-  static constexpr std::size_t kFixedBytes = 10;
+  static constexpr std::size_t kFixedBytes = 16;
 
   /// The common time at which that bin begins, over kBin.
   std::uint64_t first_bin = 0;
   /// In no set order.
   Bytes records;
+  /// If not zero, the records passed at unknown moments in so many bins, and their shares mean nothing.
+  std::uint16_t interval_bins = 0;
+  /// The names of the records' keys, as KeyNames writes them.
+  Bytes labels;
 
+  [[nodiscard]] std::uint64_t last_bin() const { return first_bin + kBinsInSlice - 1; }
+  [[nodiscard]] Duration interval() const { return kBin * interval_bins; }
   [[nodiscard]] std::size_t size() const { return records.size() / DatedCounts::kBytes; }
   [[nodiscard]] DatedCounts operator[](std::size_t index) const {
     return DatedCounts(load<DatedCounts::kBytes>(&records[index * DatedCounts::kBytes]));
   }
-  static void fields(auto& io, auto& m) { io(U48(m.first_bin), m.records); }
+  static void fields(auto& io, auto& m) { io(U48(m.first_bin), m.records, m.interval_bins, m.labels); }
 };
 
 /// Says which tick some records are of.
@@ -110,15 +119,12 @@ struct TickLabel {
   std::uint32_t sampling = 1;
   /// Counts the tick's frames, over all variables.
   std::uint8_t frame = 0;
-  /// Zero, unless some samples came in a batch. They may then have passed at any time from this long before the
-  /// tick's end, whatever their bins say.
-  std::uint16_t batched_ms = 0;
-  static void fields(auto& io, auto& m) { io(U48(m.number), m.span_us, m.sampling, m.frame, m.batched_ms); }
+  static void fields(auto& io, auto& m) { io(U48(m.number), m.span_us, m.sampling, m.frame); }
 };
 
 /// The few largest records of a tick. They stand apart, so that they count once whichever copy comes.
 struct TickHead {
-  static constexpr std::size_t kFixedBytes = 21;
+  static constexpr std::size_t kFixedBytes = 19;
 
   TickLabel tick;
   std::vector<Slice> slices;
@@ -135,20 +141,30 @@ struct SignalClock {
   static void fields(auto& io, auto& m) { io(m.end, m.error_us, m.basis, m.keeper); }
 };
 
+/// The counts of a tick whose intervals are at least kLastingInterval, added up.
+struct LastingTotals {
+  Single bytes;
+  Single packets;
+  /// The mean of those intervals.
+  std::uint16_t bins = 0;
+  static void fields(auto& io, auto& m) { io(m.bytes, m.packets, m.bins); }
+};
+
 /// One frame of what a replica says of a tick.
 struct Signal {
   static constexpr Kind kKind = Kind::kSignal;
   /// In this tick or one of the kTicksRepeated before it, some of this variable's counts were left out of every rate.
   static constexpr std::uint32_t kOmits = 1U << 31U;
+  /// The same for publishes that gave no times.
+  static constexpr std::uint32_t kUntimed = 1U << 30U;
 
   std::uint32_t run = 0;
   TickLabel tick;
   SignalClock clock;
   /// How many variables the tick has frames of.
   std::uint8_t variables = 1;
-  /// The longest time over which this variable's counts were spread because nothing said when they passed. The
-  /// top bit is kOmits.
-  std::uint32_t spread_us = 0;
+  /// The longest interval of this variable's counts that lies across bins. The top bits are kOmits and kUntimed.
+  std::uint32_t interval_us = 0;
   std::uint32_t variable = 0;
   /// Counts the frames of this variable in this tick. Those with larger entries come first.
   std::uint8_t rank = 0;
@@ -159,18 +175,20 @@ struct Signal {
   Single cut_packets;
   /// Of the groups whose sums are among the records.
   std::uint32_t sums_digest = 0;
-  /// All that the tick has of the last second, added up, in the frame of rank 0.
+  /// In the frame of rank 0: all that the tick has for rates, added up, less `lasting`.
   Counts totals;
+  LastingTotals lasting;
   /// In the frame of rank 0: this tick's, and those of the ticks before it.
   std::vector<TickHead> heads;
   std::vector<Slice> slices;
 
-  [[nodiscard]] Duration spread() const { return std::chrono::microseconds(spread_us & ~kOmits); }
-  [[nodiscard]] bool omits() const { return (spread_us & kOmits) != 0; }
+  [[nodiscard]] Duration interval() const { return std::chrono::microseconds(interval_us % kUntimed); }
+  [[nodiscard]] bool omits() const { return (interval_us & kOmits) != 0; }
+  [[nodiscard]] bool has_untimed() const { return (interval_us & kUntimed) != 0; }
 
   static void fields(auto& io, auto& m) {
-    io(m.run, m.tick, m.clock, m.variables, m.spread_us, m.variable, m.rank, m.cut_share, m.cut_bits, m.cut_packets,
-       m.sums_digest, m.totals.bytes, m.totals.packets, m.heads, m.slices);
+    io(m.run, m.tick, m.clock, m.variables, m.interval_us, m.variable, m.rank, m.cut_share, m.cut_bits, m.cut_packets,
+       m.sums_digest, m.totals.bytes, m.totals.packets, m.lasting, m.heads, m.slices);
   }
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "protocol/state/invariant.hpp"
@@ -35,14 +36,6 @@ constexpr std::size_t kHeadRecords = 8;
 constexpr float kHeadPart = 0.02F;
 /// A record has one set of shares for both counters. If theirs differ by more than this, each bin gets a record.
 constexpr float kMostShareError = 1.0F / 32;
-/// Samples that are dated over a longer time than the first came in a batch. One that is longer than the second is
-/// pressed into that, or its beginning would be too old to count. The meter proves nothing by those dates.
-constexpr Duration kShortestBatch = std::chrono::milliseconds(20);
-constexpr Duration kLongestBatch = std::chrono::milliseconds(500);
-/// A tick has no bin for counts that are older.
-constexpr Duration kBinsReach = kBin * std::int64_t{TickCounts::kMostBins};
-/// The survey takes a tick's totals for traffic of its present second.
-constexpr Duration kTotalsReach = std::chrono::seconds(1);
 
 std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1)); }
 
@@ -53,7 +46,7 @@ std::uint32_t in_parts(float share) { return static_cast<std::uint32_t>((share *
 std::size_t size_of(const TickHead& head) {
   std::size_t size = TickHead::kFixedBytes;
   for (const Slice& slice : head.slices) {
-    size += Slice::kFixedBytes + slice.records.size();
+    size += Slice::kFixedBytes + slice.records.size() + slice.labels.size();
   }
   return size;
 }
@@ -61,6 +54,13 @@ std::size_t size_of(const TickHead& head) {
 std::size_t room_for_slices(const Tuning& tuning) {
   static const std::size_t fixed = serialize(Signal{}).size();
   return max_body(tuning) - fixed;
+}
+
+/// The heads must fit a frame, with one record more, even if each record has a slice and a label of its own.
+std::size_t most_in_head(const Tuning& tuning) {
+  constexpr std::size_t kLargest = Slice::kFixedBytes + DatedCounts::kBytes + KeyNames::kLabelBytes;
+  const std::size_t room = (room_for_slices(tuning) - (2 * kLargest)) / (kTicksRepeated + 1);
+  return std::min((room - TickHead::kFixedBytes) / kLargest, kHeadRecords);
 }
 
 }  // namespace
@@ -81,18 +81,6 @@ void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Peri
       own.heads = {};
     }
   }
-  if (passed.to - passed.from > kShortestBatch && !entries.empty()) {
-    own.batches_began = std::min(own.batches_began, passed.from);
-    // What a call publishes is no batch of samples, and may be minutes long.
-    if (own.takes_samples && lanes != Lanes::kFastOnly && passed.to - passed.from > kLongestBatch) {
-      passed.from = passed.to - kLongestBatch;
-      note_sampled(variable, 2);
-    }
-  }
-  // Counts with no time are meant for the totals alone. Those that are even over a long time show in its newer part.
-  if (!entries.empty() && passed.to != Time{}) {
-    own.oldest = std::min(own.oldest, passed.to - passed.from > kLongestBatch ? passed.to : passed.from);
-  }
   own.counts.add(entries, passed, lanes, own.limits.sums());
 }
 
@@ -103,11 +91,10 @@ void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {
 
 void Signaller::note_sampled(std::uint32_t variable, std::uint32_t packets) {
   variables_[variable].sampling = std::max(variables_[variable].sampling, packets);
-  variables_[variable].takes_samples = variables_[variable].takes_samples || packets > 1;
 }
 
-void Signaller::note_spread(std::uint32_t variable, Duration length) {
-  variables_[variable].spread = std::max(variables_[variable].spread, length);
+void Signaller::note_untimed(std::uint32_t variable) {
+  variables_[variable].untimed_until = ticks_ + 1 + kTicksRepeated;
 }
 
 void Signaller::note_omitted(std::uint32_t variable) { variables_[variable].omits_until = ticks_ + 1 + kTicksRepeated; }
@@ -117,7 +104,7 @@ bool Signaller::is_repeated(const Head& head, std::uint64_t tick) {
 }
 
 bool Signaller::is_busy(const Variable& variable, std::uint64_t tick) {
-  return !variable.counts.empty() || tick <= variable.omits_until ||
+  return !variable.counts.empty() || tick <= std::max(variable.omits_until, variable.untimed_until) ||
          std::ranges::any_of(variable.heads, [tick](const Head& head) { return is_repeated(head, tick); });
 }
 
@@ -128,11 +115,6 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   // The bins of its heads mean nothing on another time base.
   if (date.clock.end.era != signal_.clock.end.era || signal_.clock.basis == ClockBasis::kNone) {
     std::ranges::for_each(variables_, [](Variable& variable) { variable.heads = {}; });
-  }
-  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
-    if (std::exchange(variables_[index].oldest, kNever) < date.grid.newest_ends - kBinsReach) {
-      note_omitted(index);
-    }
   }
   auto busy = static_cast<std::size_t>(
       std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
@@ -159,11 +141,11 @@ void Signaller::end_tick(const Ways& ways, Time now) {
     Variable& variable = variables_[index];
     if (busy > 0 && is_busy(variable, ticks_)) {
       const std::span<const Entry> entries = variable.counts.finish(date.grid);
+      if (variable.counts.dating().omits) {
+        variable.omits_until = ticks_ + kTicksRepeated;
+      }
       if (frame_count_ < kMostSignalFrames) {
         signal_.variable = index;
-        const Duration batched = variable.sampling > 1 ? now - std::min(variable.batches_began, now) : Duration{};
-        signal_.tick.batched_ms = static_cast<std::uint16_t>(
-            std::min<std::int64_t>(std::chrono::ceil<std::chrono::milliseconds>(batched).count(), UINT16_MAX));
         // Each variable that is still to come is left a frame.
         encode(variable, entries, std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1));
       }
@@ -171,8 +153,6 @@ void Signaller::end_tick(const Ways& ways, Time now) {
     }
     variable.ended = variable.counts.take();
     variable.sampling = 1;
-    variable.batches_began = kNever;
-    variable.spread = {};
   }
   // With no common time, no meter could place it.
   ways.send(context_->network, std::span(frames_).first(ways.common.basis == ClockBasis::kNone ? 0 : frame_count_));
@@ -182,30 +162,27 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   const KeyLimits& limits = variable.limits;
   const float seconds = in_seconds(context_->cluster.tuning.tick);
   const float unwanted = choose(entries, limits, most_frames);
-  std::size_t slices = 1;
-  records_.clear();
-  for (const Ranked& one : ranked_) {
-    const std::span<const Amount> bins = variable.counts.split(one.position);
-    slices = std::max(slices, bins.size() / kBinsInSlice);
-    for (std::uint32_t slice = 0; slice < bins.size() / kBinsInSlice; ++slice) {
-      add_records(entries[one.position].key, slice, bins.subspan(slice * kBinsInSlice, kBinsInSlice), limits);
-    }
-  }
+  const std::size_t slices = make_records(variable, entries);
+  const KeyNames& names = limits.names();
+  const auto is_named = [&names](const Record& one) { return names.of(DatedCounts(one.word).key()) != 0; };
+  const auto named = static_cast<std::size_t>(names.empty() ? 0 : std::ranges::count_if(records_, is_named));
   std::span<Record> rest(records_);
   signal_.rank = 0;
   signal_.tick.sampling = variable.sampling;
   signal_.tick.frame = static_cast<std::uint8_t>(frame_count_);
-  signal_.spread_us = static_cast<std::uint32_t>(std::min<std::uint64_t>(in_us(variable.spread), Signal::kOmits - 1));
-  signal_.spread_us |= ticks_ <= variable.omits_until ? Signal::kOmits : 0;
+  signal_.interval_us = static_cast<std::uint32_t>(in_us(variable.counts.dating().longest)) |
+                        (ticks_ <= variable.omits_until ? Signal::kOmits : 0) |
+                        (ticks_ <= variable.untimed_until ? Signal::kUntimed : 0);
   signal_.sums_digest = limits.sums().digest();
-  signal_.totals = variable.counts.total_since(sent_ - kTotalsReach);
+  std::tie(signal_.totals, signal_.lasting) = variable.counts.totals();
 
   Head& own = variable.heads.at(ticks_ % variable.heads.size());
   const auto is_large = [seconds](const Record& one) { return one.weight > kHeadPart * seconds; };
   const std::size_t large = rest.size() - std::ranges::partition(rest, is_large).size();
   own.head.tick = signal_.tick;
-  put_largest_first(rest.first(large), std::min(large, kHeadRecords));
-  lay_out(rest, std::min(large, kHeadRecords), own.records, own.head.slices);
+  const std::size_t in_head = std::min(large, most_in_head(context_->cluster.tuning));
+  put_largest_first(rest.first(large), in_head);
+  lay_out(rest, in_head, names, own.records, own.head.slices);
   std::size_t taken = 0;
   std::size_t heads = 0;
   for (std::size_t later = 1; later <= variable.heads.size(); ++later) {
@@ -220,7 +197,8 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   std::size_t sure_to_go = 0;
   float next = 0;
   for (bool goes_on = true; goes_on; ++signal_.rank, ++signal_.tick.frame) {
-    const std::size_t room = room_for_slices(context_->cluster.tuning) - std::exchange(taken, 0);
+    std::size_t room = room_for_slices(context_->cluster.tuning) - std::exchange(taken, 0);
+    room -= KeyNames::room_for_labels(named, room, DatedCounts::kBytes);
     // Each slice has a header, and at least one record.
     const std::size_t count = std::max((room - std::min(room, slices * Slice::kFixedBytes)) / DatedCounts::kBytes,
                                        room / (Slice::kFixedBytes + DatedCounts::kBytes));
@@ -236,7 +214,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
     if (is_ordered) {
       put_largest_first(rest, std::min(count, rest.size()));
     }
-    lay_out(rest, std::min(count, rest.size()), laid_out_, signal_.slices);
+    lay_out(rest, std::min(count, rest.size()), names, laid_out_, signal_.slices);
     next = is_ordered ? std::max(unwanted, rest.empty() ? 0 : rest.front().weight) : next;
     const Rate cut_rate = limits.general() * (next / seconds);
     signal_.cut_share = Single::of(next / seconds);
@@ -248,6 +226,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
     if (goes_on) {
       signal_.heads.clear();
       signal_.totals = {};
+      signal_.lasting = {};
     }
   }
 }
@@ -283,7 +262,27 @@ float Signaller::choose(std::span<const Entry> entries, const KeyLimits& limits,
   return unwanted;
 }
 
-void Signaller::add_records(Key key, std::uint32_t slice, std::span<const Amount> bins, const KeyLimits& limits) {
+std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries) {
+  std::size_t most_bins = kBinsInSlice;
+  records_.clear();
+  for (const Ranked& one : ranked_) {
+    const Key key = entries[one.position].key;
+    const auto [by_bin, across_bins] = variable.counts.split(one.position);
+    most_bins = std::max(most_bins, by_bin.size());
+    for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
+      add_records(key, {.newest = static_cast<std::uint16_t>(newest)}, by_bin.subspan(newest, kBinsInSlice),
+                  variable.limits);
+    }
+    for (const auto& [bins, amount] : across_bins) {
+      const KeyLimits::Scale& scale = variable.limits.scale_of(key);
+      records_.push_back({std::max(amount.bytes * scale.per_byte, amount.packets * scale.per_packet), bins,
+                          DatedCounts(key, amount.bytes, amount.packets, 0, 0).word()});
+    }
+  }
+  return (most_bins / kBinsInSlice) + variable.counts.dating().intervals;
+}
+
+void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amount> bins, const KeyLimits& limits) {
   const Amount first = bins[2];
   const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
   const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
@@ -322,20 +321,28 @@ void Signaller::put_largest_first(std::span<Record> records, std::size_t count) 
   }
 }
 
-void Signaller::lay_out(std::span<Record>& rest, std::size_t count, Buffer& records, std::vector<Slice>& slices) const {
+void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
+                        std::vector<Slice>& slices) const {
   const std::span<Record> taken = rest.first(count);
   rest = rest.subspan(count);
   if (!std::ranges::is_sorted(taken, {}, &Record::slice)) {
     std::ranges::sort(taken, {}, &Record::slice);
   }
+  // The labels follow the records, and must not move them.
+  records.reserve(count * (DatedCounts::kBytes + KeyNames::kLabelBytes));
   records.resize(count * DatedCounts::kBytes);
   slices.clear();
   for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
+    const std::size_t labels = records.size();
     for (; end < count && taken[end].slice == taken[begin].slice; ++end) {
       store<DatedCounts::kBytes>(&records[end * DatedCounts::kBytes], taken[end].word);
     }
-    slices.push_back({newest_bin_ + 1 - ((taken[begin].slice + 1) * kBinsInSlice),
-                      Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes)});
+    for (std::size_t at = begin; !names.empty() && at < end; ++at) {
+      names.label(DatedCounts(taken[at].word).key(), at - begin, records);
+    }
+    slices.push_back({newest_bin_ + 1 - taken[begin].slice.newest - kBinsInSlice,
+                      Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes),
+                      taken[begin].slice.count, Bytes(records).subspan(labels)});
   }
 }
 

@@ -25,13 +25,14 @@ class Signaller {
     variables_[variable].counts.make_room(adds);
     ranked_.resize(std::max(ranked_.size(), adds));
   }
-  /// Only for counts that the replica has accepted, and for each once. They must have passed by the tick's end.
+  /// Only for counts that the replica has accepted, and for each once. They passed at unknown moments of the period,
+  /// which must end by the tick's end.
   void add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes = Lanes::kBoth);
   /// They hold from the next tick on. The limits before them come back, to be freed on another thread.
   void swap_limits(std::uint32_t variable, KeyLimits& limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
-  /// Some of the tick's counts were spread over this long, for want of a better date.
-  void note_spread(std::uint32_t variable, Duration length);
+  /// A publish has given no times, so its counts are in no rate.
+  void note_untimed(std::uint32_t variable);
   /// Some traffic of this tick will be in no rate, so the meters must not call this ingress heard.
   void note_omitted(std::uint32_t variable);
   void end_tick(const Ways& ways, Time now);
@@ -44,8 +45,8 @@ class Signaller {
   struct Record {
     /// Of all that its key has in its slice.
     float weight = 0;
-    /// Counts back from the tick's newest.
-    std::uint32_t slice = 0;
+    /// Slice::interval_bins, and the slice's last bin.
+    TickCounts::Bins slice;
     std::uint64_t word = 0;
   };
   struct Head {
@@ -60,14 +61,9 @@ class Signaller {
     KeyLimits next_limits;
     bool has_next_limits = false;
     std::uint32_t sampling = 1;
-    bool takes_samples = false;
-    /// When the earliest of this tick's batches began.
-    Time batches_began = kNever;
-    /// When the oldest of this tick's counts passed.
-    Time oldest = kNever;
-    /// Signals say up to the tick with this number that it has omitted counts.
+    /// Signals say up to the ticks with these numbers that it has omitted counts, and has had some with no times.
     std::uint64_t omits_until = 0;
-    Duration spread{};
+    std::uint64_t untimed_until = 0;
     /// By the tick's number.
     std::array<Head, kTicksRepeated + 1> heads;
     std::span<const Entry> ended;
@@ -85,12 +81,15 @@ class Signaller {
   void encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames);
   /// Fills `ranked_` with the entries that are worth sending, and returns the weight of the largest of the others.
   float choose(std::span<const Entry> entries, const KeyLimits& limits, std::size_t most_frames);
+  /// Fills `records_` for the entries in `ranked_`, and returns the most slices that they can need.
+  std::size_t make_records(Variable& variable, std::span<const Entry> entries);
   /// Appends the records of one key in one slice, whose bins are given newest first.
-  void add_records(Key key, std::uint32_t slice, std::span<const TickCounts::Amount> bins, const KeyLimits& limits);
+  void add_records(Key key, TickCounts::Bins slice, std::span<const TickCounts::Amount> bins, const KeyLimits& limits);
   /// The largest of the others comes next.
   static void put_largest_first(std::span<Record> records, std::size_t count);
   /// Takes `count` off the front of `rest`, and lays them out as slices.
-  void lay_out(std::span<Record>& rest, std::size_t count, Buffer& records, std::vector<Slice>& slices) const;
+  void lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
+               std::vector<Slice>& slices) const;
   void append();
 
   Context* context_;

@@ -43,13 +43,8 @@ inline constexpr Duration kRepeatedFor = 30ms;
 inline constexpr Duration kRound = 50ms;
 /// A flag takes 20 ms of its 50 when nothing is delayed, so traffic that goes unseen for longer than this breaks P8.
 inline constexpr Duration kLateSignal = 30ms;
-/// A tick that ended longer ago than the first enters no rate, and a rate that old starts no alert. Nor does a tick
-/// that is longer than the second, since its traffic may be from its beginning. So no flag comes a second after its
-/// traffic.
+/// Counts whose interval ended longer ago than this enter no rate, and a rate that old starts no alert.
 inline constexpr Duration kTooOld = 650ms;
-inline constexpr Duration kTooLong = 300ms;
-/// Counts that are spread over longer than this could fall on traffic that has moved to another ingress meanwhile.
-inline constexpr Duration kStalledSpread = 40ms;
 /// Lists say for this long that signals were late, so that every replica hears of it.
 inline constexpr Duration kLatenessShown = 1s;
 /// Lateness that comes again within this time is taken to recur, and is reported throughout.

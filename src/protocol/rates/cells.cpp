@@ -40,12 +40,16 @@ TALLYCAST_AVX512 inline bool any_sign(const Floats16& lanes) { return _mm512_cmp
 template <typename Floats>
 class Weights {
  public:
-  /// The page's first window begins this many bins after the slice.
-  [[gnu::always_inline]] Weights(std::int64_t begin, std::int64_t stride, std::int64_t bins) {
+  /// The page's first window begins `begin` bins after the slice. `interval` is Slice::interval_bins.
+  [[gnu::always_inline]] Weights(std::int64_t begin, std::int64_t stride, std::int64_t bins, std::int64_t interval) {
+    constexpr auto kEnd = std::int64_t{kBinsInSlice};
     // A window gets the part of a record that passed by its end, less the part that passed before it began.
     std::array<std::array<float, kLanes>, 4> plain{};
     for (std::size_t lane = 0; lane < 2 * Cell::kWindows; lane += 2, begin += stride) {
-      const auto holds = [&](std::int64_t bin) { return static_cast<float>(bin >= begin && bin < begin + bins); };
+      const auto holds = [&](std::int64_t bin) {
+        return static_cast<float>(interval == 0 ? bin >= begin && bin < begin + bins
+                                                : kEnd - interval >= begin && kEnd <= begin + bins);
+      };
       plain[0][lane] = plain[0][lane + 1] = holds(0) - holds(1);
       plain[1][lane] = plain[1][lane + 1] = holds(1) - holds(2);
       plain[2][lane] = plain[2][lane + 1] = holds(2);
@@ -93,6 +97,7 @@ struct Cells::Batch {
   using Column = std::array<T, kBatch>;
 
   std::int64_t first_bin;
+  std::int64_t interval_bins;
   std::size_t size;
   std::span<const Scale> scales;
   bool sampled;
@@ -141,7 +146,8 @@ template <typename Floats, std::size_t kPages>
   const std::array froms{open(first_page), open(first_page + kPages - 1)};
   const std::int64_t begin = (first_page * Cell::kWindows * stride_) - kBias - batch.first_bin;
   const std::array<Weights<Floats>, 2> weights{
-      {{begin, stride_, bins_}, {begin + (Cell::kWindows * stride_), stride_, bins_}}};
+      {{begin, stride_, bins_, batch.interval_bins},
+       {begin + (Cell::kWindows * stride_), stride_, bins_, batch.interval_bins}}};
   std::uint32_t* const index = &index_[0];
   const std::size_t size = batch.size;
   const std::size_t scale_mask = batch.scales.size() == 1 ? 0 : SIZE_MAX;
@@ -190,6 +196,7 @@ template <typename Floats>
 [[gnu::always_inline]] inline void Cells::add_with(const Slice& slice, std::span<const Scale> scales, bool sampled) {
   Batch batch;
   batch.first_bin = static_cast<std::int64_t>(slice.first_bin);
+  batch.interval_bins = slice.interval_bins;
   batch.size = slice.size();
   batch.scales = scales;
   batch.sampled = sampled;
@@ -215,8 +222,9 @@ template <typename Floats>
       batch.amounts[run + within][1] = counts[1][within];
     }
   }
-  const std::int64_t first = first_window(slice.first_bin) / Cell::kWindows;
-  const std::int64_t last = last_window(slice.first_bin + kBinsInSlice - 1) / Cell::kWindows;
+  const auto [earliest, latest] = windows_of(slice);
+  const std::int64_t first = earliest / Cell::kWindows;
+  const std::int64_t last = latest / Cell::kWindows;
   TALLYCAST_ASSERT(last - first < std::int64_t{kPagesOfSlice});
   first == last ? add_to_pages<Floats, 1>(batch, first) : add_to_pages<Floats, 2>(batch, first);
 }
@@ -245,6 +253,9 @@ TALLYCAST_AVX512 void Cells::add_avx512(const Slice& slice, std::span<const Scal
 std::span<const Cells::Alarm> Cells::add(const Slice& slice, std::span<const Scale> scales, bool sampled) {
   TALLYCAST_ASSERT(slice.size() <= kBatch);
   alarms_.clear();
+  if (!can_hold(slice)) {
+    return {};
+  }
   make_room();
 #ifdef __x86_64__
   if (instructions_ != Instructions::kPlain) {
@@ -293,6 +304,20 @@ Cells::Peak Cells::fullest(const Cell& cell, std::int64_t page, std::int64_t fir
   }
   peak.end = end_of(fullest);
   return peak;
+}
+
+std::pair<Period, Amount> Cells::passed(const Cell& cell, std::int64_t page) const {
+  const std::int64_t windows_of_bin = (bins_ + stride_ - 1) / stride_;
+  Period period{Time::max(), Time::min()};
+  Amount amount;
+  for (std::int64_t number = page * Cell::kWindows; const Amount sum : cell.sums) {
+    if (sum.bytes + sum.packets > 0) {
+      period = {std::min(period.from, end_of(number) - window()), end_of(number)};
+      amount.add(sum, 1 / static_cast<float>(windows_of_bin));
+    }
+    ++number;
+  }
+  return {period, amount};
 }
 
 /// Touching fresh memory can take milliseconds, so a large meter gives up pages that nobody has needed instead.

@@ -76,7 +76,8 @@ class Cells {
 
   Cells(Duration window, Room room, Instructions instructions = best_instructions());
 
-  /// `scales` has one for each record, or one for all. The alarms are valid until the next call.
+  /// A record counts in the windows that hold all of its time. `scales` has one for each record, or one for all. The
+  /// alarms are valid until the next call.
   std::span<const Alarm> add(const Slice& slice, std::span<const Scale> scales, bool sampled);
   /// As shares of a key's limit.
   void set_bars(float warm, float limit);
@@ -90,10 +91,21 @@ class Cells {
   void prefetch(Key key) const { __builtin_prefetch(&slot(raw(key), 0)); }
   /// Of the windows from `first` on.
   [[nodiscard]] Peak fullest(const Cell& cell, std::int64_t page, std::int64_t first, Scale scale) const;
+  /// A lower bound on what the cell has had, such that the cells of a key add up to no more than its traffic.
+  [[nodiscard]] std::pair<Period, Amount> passed(const Cell& cell, std::int64_t page) const;
   /// The first and the last window that hold a bin.
   [[nodiscard]] std::int64_t first_window(std::uint64_t bin) const { return last_window(bin - bins_) + 1; }
   [[nodiscard]] std::int64_t last_window(std::uint64_t bin) const {
     return (static_cast<std::int64_t>(bin) + kBias) / stride_;
+  }
+  /// The first and the last in which a slice counts. If there is none, the first is the later.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> windows_of(const Slice& slice) const {
+    return slice.interval_bins == 0
+               ? std::pair(first_window(slice.first_bin), last_window(slice.last_bin()))
+               : std::pair(first_window(slice.last_bin()), last_window(slice.last_bin() + 1 - slice.interval_bins));
+  }
+  [[nodiscard]] bool can_hold(const Slice& slice) const {
+    return slice.interval_bins == 0 || windows_of(slice).first <= windows_of(slice).second;
   }
   [[nodiscard]] Duration window() const { return kBin * bins_; }
   [[nodiscard]] std::size_t size() const { return next_ - oldest_; }

@@ -1,11 +1,10 @@
-// What a key's samples prove about its true rate.
+// What a key's samples, and its counts that no window holds, prove about its true rate.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/rates/amount.hpp"
-#include "protocol/rates/reception.hpp"
 #include "protocol/state/machine.hpp"
 
 namespace tallycast::rates {
@@ -19,62 +18,76 @@ inline constexpr float kWeakProof = 5;
 struct Estimate {
   Rate mean;
   Rate proven;
+  /// The longest interval of its counts, or less if only a small part of them have such.
+  Duration interval{};
 };
 
-/// Keeps sums over spans from half a window to 4,096 windows. A mean above the limit over any span at least a window
-/// long implies a window above it, so a large flood is proved by a short span and a small one by a long span.
+/// Sums of traffic by the earliest time at which it may have passed. A span runs from one of those times to the latest
+/// of all, so it holds the whole interval of each count in it. It is rounded up to whole windows, and a mean above the
+/// limit then implies a window above it. A large flood is proved by a short span, and a small one by a long span.
 class Evidence {
  public:
+  /// Traffic is kept for the longer of these.
   static constexpr int kWindowsKept = 4096;
+  static constexpr int kIntervalsKept = 64;
 
-  explicit Evidence(Duration window) : window_(in_whole_bins(window)) {}
-
-  /// For one of the piece's records. That of a batch counts only in spans that hold all of the batch.
-  void add(DatedCounts record, const Piece& piece);
-  /// For each counter, the span that proves the most.
-  [[nodiscard]] Estimate estimate(float strength) const;
-  void clear() { scales_ = {}; }
-
- private:
-  static constexpr std::size_t kBuckets = 8;
-  /// The buckets of each scale are four times as long as those of the one before.
-  static constexpr std::size_t kScales = 6;
-
-  struct Bucket {
-    std::int64_t number = INT64_MIN;
-    Time begin = kNever;
-    Amount sum;
+  struct Sum {
+    std::int64_t first_bin = 0;
+    Amount amount;
     /// Each amount times the size of the samples in it.
     Amount variance;
+    /// Each amount times the bins of its interval, and the most bins.
+    Amount intervals;
+    float longest = 0;
+
+    void add(const Sum& other);
   };
 
-  void add_to_bin(Time begin, Amount amount, Amount variance, float share);
-  [[nodiscard]] std::int64_t number_of(Time time, std::size_t scale) const {
-    return (time - kLongAgo) / (window_ / 2) >> (2 * scale);
-  }
+  explicit Evidence(Duration window) : window_bins_(in_whole_bins(window) / kBin) {}
 
-  Duration window_;
-  /// When the latest bin began.
-  Time latest_ = kLongAgo;
-  std::array<std::array<Bucket, kBuckets>, kScales> scales_{};
-};
-
-/// Judges a subject some of whose counts are estimates from samples.
-class Proof {
- public:
-  explicit Proof(Duration window) : strong_(window), weak_(window) {}
-
-  void add(DatedCounts record, const Piece& piece) {
-    strong_.add(record, piece);
-    weak_.add(record, piece);
-  }
-  /// Lowers the peak of a window to what the samples prove.
-  void weigh(RatePeak& peak, Time now);
+  /// Its traffic had all passed when `end_bin` began.
+  void add(const Sum& sum, std::int64_t end_bin);
+  /// For each counter, the span that proves the most. No span begins before `first_bin`, even if its traffic may have.
+  [[nodiscard]] Estimate estimate(float strength, std::int64_t first_bin = INT64_MIN) const;
+  [[nodiscard]] std::int64_t end_bin() const { return end_bin_; }
+  void clear() { sums_.clear(); }
 
  private:
-  /// Each starts anew when it has proved the rate over the limit, so that an old flood proves nothing of the present.
-  Evidence strong_;
-  Evidence weak_;
+  /// Sums are merged while their times differ by under this part of their age, so an hour takes under 200 of them.
+  static constexpr std::uint64_t kMergedPart = 8;
+  static constexpr std::size_t kMergedEvery = 16;
+
+  void merge();
+
+  std::int64_t window_bins_;
+  std::int64_t kept_bins_ = kWindowsKept * window_bins_;
+  std::int64_t end_bin_ = 0;
+  /// Oldest first.
+  std::vector<Sum> sums_;
+  std::size_t made_ = 0;
+};
+
+/// Judges a subject some of whose counts are estimates from samples, or have intervals that lie across bins.
+class Proof {
+ public:
+  explicit Proof(Duration window) : all_(window), fresh_(window) {}
+
+  /// For one of the slice's records. `sampling` is the most packets that one sample stands for.
+  void add(DatedCounts record, const Slice& slice, std::uint32_t sampling);
+  /// Lowers a peak to what the evidence proves. A flood that was proved may go on if it is within `unseen` of its
+  /// limit.
+  void weigh(RatePeak& peak, float unseen, Time now);
+  /// On the common clock.
+  [[nodiscard]] Time end() const { return Time(kBin * all_.end_bin()); }
+
+ private:
+  Evidence all_;
+  /// What has come since the rate last may have been over the limit, and where the evidence then ended.
+  Evidence fresh_;
+  std::int64_t fresh_from_ = INT64_MIN;
+  /// Set once a flood is proved: when it is over, unless fresh counts show that it goes on. It is then forgotten, so
+  /// that an old flood proves nothing of the present.
+  Time flood_ends_ = kNever;
 };
 
 }  // namespace tallycast::rates

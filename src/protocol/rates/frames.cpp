@@ -16,6 +16,8 @@ using std::chrono::microseconds;
 
 constexpr std::size_t kMostPartBytes = kLeastMaxBody - RatesFrame::kFixedBytes;
 constexpr std::size_t kMostIngresses = 5;
+/// In a key of a survey: its name follows.
+constexpr std::uint32_t kNamed = 1U << 31U;
 
 /// The two directions of each kind of field. The layout below is written once for both.
 class Out {
@@ -24,6 +26,7 @@ class Out {
 
   void whole(const auto& value) { write_(value); }
   void subject(Subject value) { write_(U48(value)); }
+  void named(Key key, std::uint32_t name) { name == 0 ? write_(key) : write_(raw(key) | kNamed, name); }
   void single(double value) { write_(std::bit_cast<std::uint32_t>(static_cast<float>(value))); }
   void exact(double value) { write_(std::bit_cast<std::uint64_t>(value)); }
   void share(double value) { write_(static_cast<std::uint16_t>(std::clamp(value, 0.0, 1.0) * UINT16_MAX)); }
@@ -60,6 +63,11 @@ class In {
 
   void whole(auto& value) { read_(value); }
   void subject(Subject& value) { read_(U48(value)); }
+  void named(Key& key, std::uint32_t& name) {
+    const auto word = take<std::uint32_t>();
+    key = Key{word % kNamed};
+    name = word < kNamed ? 0 : take<std::uint32_t>();
+  }
   void single(double& value) { value = checked(std::bit_cast<float>(take<std::uint32_t>())); }
   void exact(double& value) { value = checked(std::bit_cast<double>(take<std::uint64_t>())); }
   void share(double& value) { value = take<std::uint16_t>() / double{UINT16_MAX}; }
@@ -139,18 +147,29 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
     io.whole(ingress.replica);
     io.share(ingress.share);
   }
+  if (io.present(peak.interval != Duration{} || peak.name != 0)) {
+    io.span(peak.interval);
+    io.whole(peak.name);
+  }
+  if (io.present(!peak.passed.empty())) {
+    io.time(peak.passed.from);
+    io.time(peak.passed.to);
+    io.single(peak.passed.bits);
+    io.single(peak.passed.packets);
+  }
 }
 
 void health_fields(auto& io, auto& health) {
   io.single(health.loss);
-  for (auto* const some : {&health.silent, &health.late, &health.unsure, &health.lossy}) {
+  for (auto* const some : {&health.silent, &health.late, &health.unsure, &health.lossy, &health.misnamed,
+                           &health.coarse, &health.untimed}) {
     io.whole(some->count);
     for (auto& replica : io.list(some->named, SomeReplicas::kMostNamed)) {
       io.whole(replica);
     }
   }
   io.span(health.delay);
-  io.span(health.longest_tick);
+  io.span(health.interval);
   io.span(health.longest_gap);
   io.span(health.clock_error);
 }
@@ -176,7 +195,7 @@ void head_fields(auto& io, auto& report) {
   optional_field(io, report.survey, [&](auto& survey) {
     kRateFields(io, survey.all_keys);
     for (auto& busy : io.list(survey.busiest, kBusiestKeys)) {
-      io.whole(busy.key);
+      io.named(busy.key, busy.name);
       kRateFields(io, busy.rate);
     }
   });
@@ -196,6 +215,10 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
   if (report.survey) {
     RateReport survey = head;
     survey.survey = report.survey;
+    // Names take room, and the quietest keys then give way.
+    while (encode_head(survey).size() > kMostPartBytes) {
+      survey.survey->busiest.pop_back();
+    }
     parts.push_back(encode_head(survey));
   }
   head.coverage = report.coverage;

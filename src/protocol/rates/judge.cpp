@@ -1,6 +1,7 @@
 #include "protocol/rates/judge.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
@@ -29,6 +30,8 @@ constexpr float kChanceInWindow = 0.05F;
 constexpr float kMostLoss = 0.9F;
 /// A proof is this many times as large as a track.
 constexpr std::size_t kTracksOfProof = 4;
+/// Of the limit, from Inexact::level.
+constexpr float kLeakedPart = 3;
 
 }  // namespace
 
@@ -42,7 +45,7 @@ void Judge::set_table(const Table& table, const Table* old) {
     const Profile* const profile = table.find(entry.first);
     return profile == nullptr || profile->limit != old->find(entry.first)->limit;
   };
-  absl::erase_if(sampled_, is_gone);
+  absl::erase_if(inexact_, is_gone);
   suspects_.clear();
   resting_.wake_if([](Key) { return true; });
   // Under the new limits, each flood rises anew.
@@ -60,19 +63,50 @@ void Judge::make_room(auto& map, std::size_t most, Subject subject) {
   }
 }
 
-void Judge::expect_samples(Subject subject, const Profile& profile) {
-  make_room(sampled_, max_tracks_ / kTracksOfProof, subject);
-  if (Sampled& sampled = sampled_[subject]; !sampled.proof) {
-    sampled = {kWarm, std::make_unique<Proof>(profile.limit.window)};
+Inexact& Judge::expect_evidence(Subject subject, const Profile& profile) {
+  make_room(inexact_, max_tracks_ / kTracksOfProof, subject);
+  Inexact& inexact = inexact_[subject];
+  if (!inexact.proof) {
+    inexact = {kWarm, std::make_unique<Proof>(profile.limit.window)};
   }
+  return inexact;
 }
 
-void Judge::add_evidence(Subject subject, Scale scale, DatedCounts record, const Piece& piece) {
-  if (const auto found = sampled_.find(subject); found != sampled_.end()) {
-    auto& [level, proof] = found->second;
-    proof->add(record, piece);
-    level = std::min(level + (piece.sampling > 1 ? scale.share(Amount::of(record)) : 0), Evidence::kWindowsKept / 3.0F);
+bool Judge::add_evidence(Subject subject, const Profile& profile, DatedCounts record, const Piece& piece, bool in_cells,
+                         const SignalArrival& arrival) {
+  const auto found = inexact_.find(subject);
+  if (found == inexact_.end()) {
+    return false;
   }
+  Inexact& inexact = found->second;
+  const Slice& slice = piece.slice;
+  const float share = profile.scale.share(Amount::of(record));
+  inexact.proof->add(record, slice, piece.sampling);
+  inexact.most += share;
+  if (slice.interval_bins > 0) {
+    inexact.coarse_until = std::max(inexact.coarse_until, coarse_until(slice, arrival.now));
+  }
+  const bool is_coarse = arrival.now <= inexact.coarse_until;
+  if (is_coarse || piece.sampling > 1) {
+    const auto windows =
+        std::max<std::int64_t>(Evidence::kWindowsKept, (inexact.coarse_until - arrival.now) / profile.limit.window);
+    inexact.level = std::min(inexact.level + share, static_cast<float>(windows) / kLeakedPart);
+  }
+  if (!is_coarse) {
+    return false;
+  }
+  const Time end(kBin * static_cast<std::int64_t>(slice.last_bin() + 1));
+  inexact.passed.add({end - std::max(slice.interval(), kBin * std::int64_t{kBinsInSlice}), end, 8.0 * record.bytes(),
+                      record.packets()});
+  if (const bool was_over = is_over(subject); was_over || inexact.most > kWarm) {
+    if (!in_cells) {
+      watch(subject, was_over, arrival.publisher, share, slice.interval());
+    }
+    if (!was_over && inexact.most > limit()) {
+      weigh(subject, profile, inexact, arrival.now);
+    }
+  }
+  return !std::exchange(inexact.awaits_review, true);
 }
 
 bool Judge::is_over(Subject subject) const {
@@ -80,15 +114,22 @@ bool Judge::is_over(Subject subject) const {
   return found != listing_.subjects().end() && found->second.over_until > reviewed_to_;
 }
 
+bool Judge::watch(Subject subject, bool was_over, std::uint16_t ingress, float share, Duration interval) {
+  const bool is_watched =
+      was_over ? has_turn(subject, turns_)
+               : suspects_.size() < kMostWatched || table_->min_samples() > 1 || suspects_.contains(subject);
+  if (is_watched) {
+    make_room(suspects_, max_tracks_, subject);
+    Suspect& suspect = suspects_[subject];
+    suspect.add(ingress, share, was_over || suspects_.size() <= kMostWatched);
+    suspect.interval = std::max(suspect.interval, interval);
+  }
+  return is_watched;
+}
+
 Bar Judge::look(const Sight& sight, std::uint16_t ingress, float share, Time now) {
   const bool was_over = is_over(sight.subject);
-  const bool is_watched =
-      was_over ? has_turn(sight.subject, turns_)
-               : suspects_.size() < kMostWatched || table_->min_samples() > 1 || suspects_.contains(sight.subject);
-  if (is_watched) {
-    make_room(suspects_, max_tracks_, sight.subject);
-    suspects_[sight.subject].add(ingress, share, was_over || suspects_.size() <= kMostWatched);
-  }
+  const bool is_watched = watch(sight.subject, was_over, ingress, share, {});
   if (!was_over && sight.fullest.share > limit() && weigh(sight, false, now)) {
     return Bar::kNone;
   }
@@ -116,6 +157,50 @@ void Judge::review(const Sight& sight, bool is_busiest, Time now) {
   }
 }
 
+void Judge::count(Subject subject, const Cells& cells, const Cell& cell, std::int64_t page, Time now) {
+  const auto listed = listing_.subjects().find(subject);
+  if (listed == listing_.subjects().end() || !listed->second.peak.last_over) {
+    return;
+  }
+  auto& [counted_page, counted] = listed->second.counted[page % listed->second.counted.size()];
+  const auto [period, amount] = cells.passed(cell, page);
+  if (page < counted_page || period.to < period.from) {
+    return;
+  }
+  Amount gain = amount;
+  gain.add(std::exchange(counted, amount), std::exchange(counted_page, page) == page ? -1 : 0);
+  if (const auto inexact = inexact_.find(subject); inexact == inexact_.end() || now > inexact->second.coarse_until) {
+    listed->second.peak.passed.add({period.from - offset_, std::min(period.to - offset_, now),
+                                    8.0 * std::max(gain.bytes, 0.0F), std::max(gain.packets, 0.0F)});
+  }
+}
+
+void Judge::review_evidence(Subject subject, const Profile& profile, Time now) {
+  const auto found = inexact_.find(subject);
+  if (found == inexact_.end() || !std::exchange(found->second.awaits_review, false)) {
+    return;
+  }
+  Inexact& inexact = found->second;
+  if (now <= inexact.busiest_until || inexact.most > floor_ || listing_.subjects().contains(subject)) {
+    weigh(subject, profile, inexact, now);
+  }
+  const auto [from, to, bits, packets] = std::exchange(inexact.passed, {});
+  if (const auto listed = listing_.subjects().find(subject); listed != listing_.subjects().end()) {
+    listed->second.peak.passed.add({from - offset_, std::min(to - offset_, now), bits, packets});
+  }
+}
+
+bool Judge::weigh(Subject subject, const Profile& profile, Inexact& inexact, Time now) {
+  RatePeak peak{.subject = subject,
+                .limit = profile.limit,
+                .rate = {INFINITY, INFINITY},
+                .at = std::min(inexact.proof->end() - offset_, now),
+                .last_over = now};
+  inexact.proof->weigh(peak, unseen_, now);
+  inexact.most = static_cast<float>(share_of(peak.proven, profile.limit.rate));
+  return (now <= inexact.busiest_until || peak.last_over || inexact.most > floor_) && list(std::move(peak), false, now);
+}
+
 bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
   const RateLimit& limit = sight.profile->limit;
   const Rate rate = rate_of(sight.fullest.amount, in_whole_bins(limit.window));
@@ -126,18 +211,23 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
                 .at = std::min(sight.fullest.end, now),
                 .last_over = may_be_over(sight) ? std::optional(now) : std::nullopt};
   if (sight.sampled) {
-    const auto found = sampled_.find(sight.subject);
-    found != sampled_.end() ? found->second.proof->weigh(peak, now) : Proof(limit.window).weigh(peak, now);
+    const auto found = inexact_.find(sight.subject);
+    found != inexact_.end() ? found->second.proof->weigh(peak, 0, now) : Proof(limit.window).weigh(peak, 0, now);
     // Far under its limit it has no evidence. Its fullest window overstates it, which is safe for choosing a limit.
-    peak.rate = found != sampled_.end() ? peak.rate : rate;
+    peak.rate = found != inexact_.end() ? peak.rate : rate;
     if (!is_busiest && !peak.last_over && !exceeds(peak.proven, limit.rate * kRateFloor)) {
       return false;
     }
   }
-  const auto suspect = suspects_.find(sight.subject);
+  return list(std::move(peak), !sight.sampled, now);
+}
+
+bool Judge::list(RatePeak peak, bool may_rest, Time now) {
+  const RateLimit& limit = peak.limit;
+  const auto suspect = suspects_.find(peak.subject);
   const bool is_suspect = suspect != suspects_.end();
-  make_room(listing_.subjects(), max_tracks_, sight.subject);
-  Listing::Listed& listed = listing_.at(sight.subject);
+  make_room(listing_.subjects(), max_tracks_, peak.subject);
+  Listing::Listed& listed = listing_.at(peak.subject);
   const bool was_over = listed.over_until > reviewed_to_;
   peak.samples = std::max<std::uint8_t>(is_suspect ? suspect->second.comparable_entries() : 1,
                                         was_over ? table_->min_samples() : 1);
@@ -150,9 +240,9 @@ bool Judge::weigh(const Sight& sight, bool is_busiest, Time now) {
   if (is_over && is_suspect && (!was_over || suspect->second.level > kTelling)) {
     listed.carriers = listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
   }
-  if (const std::optional<Key> key = key_of(sight.subject);
-      counts_as_over && key && prompt_ && listing_.subjects().size() > kCrowd && !sight.sampled &&
-      limit.window <= kLongestRestingWindow && !has_turn(sight.subject, kRoundsOfCycle)) {
+  if (const std::optional<Key> key = key_of(peak.subject);
+      counts_as_over && key && prompt_ && listing_.subjects().size() > kCrowd && may_rest &&
+      limit.window <= kLongestRestingWindow && !has_turn(peak.subject, kRoundsOfCycle)) {
     resting_.add(*key);
   }
   // A flood that goes on is left to the lists.
@@ -190,9 +280,10 @@ void Judge::end_round() {
     entry.second.fade(table_->find(entry.first)->limit.window, round_began_);
     return entry.second.level < kFaded || is_over(entry.first);
   });
-  absl::erase_if(sampled_, [this](auto& entry) {
-    const auto leak = static_cast<float>(1.0 * timers::kRound / table_->find(entry.first)->limit.window / 3);
-    return std::exchange(entry.second.level, std::max(entry.second.level - leak, 0.0F)) == 0;
+  absl::erase_if(inexact_, [this](auto& entry) {
+    const auto leak = static_cast<float>(1.0 * timers::kRound / table_->find(entry.first)->limit.window / kLeakedPart);
+    return std::exchange(entry.second.level, std::max(entry.second.level - leak, 0.0F)) == 0 &&
+           round_began_ > entry.second.busiest_until;
   });
 }
 

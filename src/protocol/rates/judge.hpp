@@ -8,6 +8,7 @@
 
 #include "protocol/rates/cells.hpp"
 #include "protocol/rates/listing.hpp"
+#include "protocol/rates/reception.hpp"
 #include "protocol/rates/resting.hpp"
 #include "protocol/rates/suspects.hpp"
 #include "protocol/rates/table.hpp"
@@ -32,10 +33,17 @@ class Judge {
   /// Forgets the evidence of subjects whose limit changes. The table must outlive its use.
   void set_table(const Table& table, const Table* old);
 
+  /// The common time less this node's.
+  void set_offset(Duration offset) { offset_ = offset; }
+  /// The common clock has started anew.
+  void forget_evidence() { inexact_.clear(); }
+
   /// From here on the subject's records are kept as evidence.
-  void expect_samples(Subject subject, const Profile& profile);
-  [[nodiscard]] bool takes_evidence() const { return !sampled_.empty(); }
-  void add_evidence(Subject subject, Scale scale, DatedCounts record, const Piece& piece);
+  Inexact& expect_evidence(Subject subject, const Profile& profile);
+  [[nodiscard]] bool takes_evidence() const { return !inexact_.empty(); }
+  /// For each record, whether or not it is `in_cells`. True if review_evidence must be called in the next round.
+  bool add_evidence(Subject subject, const Profile& profile, DatedCounts record, const Piece& piece, bool in_cells,
+                    const SignalArrival& arrival);
   /// For a record that has passed its cell's bar, and is this share of the limit. Returns the cell's next bar.
   Bar look(const Sight& sight, std::uint16_t ingress, float share, Time now);
 
@@ -44,6 +52,10 @@ class Judge {
   void begin_round(float unseen, std::vector<LossyIngress> lossy, bool prompt, Time now);
   /// For each cell that has been warm. One of the busiest subjects is listed at any rate.
   void review(const Sight& sight, bool is_busiest, Time now);
+  /// Then adds what the cell has gained to RatePeak::passed.
+  void count(Subject subject, const Cells& cells, const Cell& cell, std::int64_t page, Time now);
+  /// As those two, for a subject with coarse counts.
+  void review_evidence(Subject subject, const Profile& profile, Time now);
   void end_round();
 
   /// The bars, as shares of the limit.
@@ -61,8 +73,12 @@ class Judge {
     return (rounds_ + raw(subject)) % turns == 0;
   }
   [[nodiscard]] bool may_be_over(const Sight& sight) const;
-  /// Lists the subject if it is busy enough. True if it is over its limit.
+  /// Notes a record's ingress and size, if it is the subject's turn. True if so.
+  bool watch(Subject subject, bool was_over, std::uint16_t ingress, float share, Duration interval);
+  /// These two list the subject if it is busy enough. True if it is over its limit.
   bool weigh(const Sight& sight, bool is_busiest, Time now);
+  bool weigh(Subject subject, const Profile& profile, Inexact& inexact, Time now);
+  bool list(RatePeak peak, bool may_rest, Time now);
   /// The map is full if it has `most`.
   void make_room(auto& map, std::size_t most, Subject subject);
 
@@ -78,11 +94,12 @@ class Judge {
   /// When the last round that has ended began.
   Time reviewed_to_ = kLongAgo;
   const Table* table_ = nullptr;
+  Duration offset_{};
   bool prompt_ = false;
   Listing listing_;
   Resting resting_;
   absl::flat_hash_map<Subject, Suspect> suspects_;
-  absl::flat_hash_map<Subject, Sampled> sampled_;
+  absl::flat_hash_map<Subject, Inexact> inexact_;
   std::vector<RatePeak> risen_;
   std::uint64_t dropped_ = 0;
 };

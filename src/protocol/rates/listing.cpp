@@ -45,7 +45,8 @@ void Listing::close(Time made, RateReport& report) {
   });
   report.peaks.reserve(listed_.size());
   for (auto& [subject, listed] : listed_) {
-    const RatePeak& peak = report.peaks.emplace_back(std::move(listed.peak));
+    RatePeak& peak = report.peaks.emplace_back(std::move(listed.peak));
+    peak.passed = peak.last_over ? peak.passed : DatedSum{};
     listed.peak = {.subject = subject, .limit = peak.limit, .at = peak.at, .last_over = peak.last_over};
     listed.share = 0;
   }

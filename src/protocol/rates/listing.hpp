@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/rates/amount.hpp"
 #include "protocol/state/machine.hpp"
 #include "tallycast/rates.hpp"
 
@@ -39,6 +40,8 @@ class Listing {
     std::vector<IngressShare> carriers;
     /// It counts as over its limit until a round that began after this has ended.
     Time over_until = kLongAgo;
+    /// By the number of a page, modulo their count: that number, and how much of its cell is in RatePeak::passed.
+    std::array<std::pair<std::int64_t, Amount>, 4> counted{};
   };
 
   /// Touches the memory for this many subjects now.

@@ -10,6 +10,7 @@
 
 #include "protocol/fast/signal_sink.hpp"
 #include "protocol/fast/timers.hpp"
+#include "protocol/rates/gate.hpp"
 #include "protocol/rates/judge.hpp"
 #include "protocol/rates/reporter.hpp"
 #include "protocol/rates/survey.hpp"
@@ -54,9 +55,6 @@ struct Lane {
 /// What a record counts for, unless it is over the limit by itself. One that may be misdated could fall on traffic that
 /// has moved to another ingress, so it is thinned until that adds no more to a window than a harmless error would.
 float weight_of(const Piece& piece, Duration window) {
-  if (piece.stalled_alone && window < timers::kTooLong) {
-    return 0;
-  }
   const Duration harmless = std::max(kMostClockError, window / kWindowOverHarmlessError);
   const std::chrono::duration<float> error = std::max(piece.misdated, harmless);
   // Up to twice that, only a second clock that errs the other way does harm, and then that one is thinned too.
@@ -65,6 +63,9 @@ float weight_of(const Piece& piece, Duration window) {
 
 /// A cell that awaits the next review.
 struct Warm {
+  /// In place of a page: the key's evidence.
+  static constexpr std::int64_t kEvidence = -1;
+
   Key key{};
   bool is_busiest = false;
   std::int64_t page = 0;
@@ -90,6 +91,7 @@ class RateMeter::State final : public SignalSink {
     // With no aggregators every replica has a meter, and those take their memory as they need it.
     room_.reserved =
         options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys_) * 32 : 0;
+    gate_.emplace(keys_);
     reception_.emplace(cluster, options_.variable);
     if (options_.survey) {
       survey_.emplace(keys_);
@@ -107,28 +109,36 @@ class RateMeter::State final : public SignalSink {
     }
     const bool is_new_era = std::exchange(era_, arrival.common.era) != arrival.common.era;
     if (std::exchange(offset_, arrival.common.offset) - arrival.common.offset > kNewClock || is_new_era) [[unlikely]] {
-      std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
+      forget_traffic();
       reception_->forget_times();
     }
+    judge_.set_offset(offset_);
     const std::span<const Piece> pieces = reception_->receive(signal, arrival, table_->general().limit.rate);
     const bool has_sums = signal.sums_digest == table_->members().digest();
     for (Piece piece : pieces) {
+      if (const Bytes agreed = table_->names().agreed(piece.slice, agreed_);
+          agreed.size() < piece.slice.records.size()) {
+        reception_->note_misnamed(arrival);
+        piece.slice.records = agreed;
+      }
       reporter_.note(piece);
       entries_ += piece.slice.size();
       if (survey_) {
-        survey_->add(piece.slice);
+        survey_->add(piece.slice, arrival.now);
       }
-      if (has_sums || table_->sums().empty()) {
+      if (piece.slice.interval_bins > 0) {
+        coarse_until_ = std::max(coarse_until_, coarse_until(piece.slice, arrival.now));
+      } else if (has_sums || table_->sums().empty()) {
         piece.slice.records = judge_.resting().awake(piece.slice);
       }
-      if (table_->is_plain() && !piece.stalled_alone && piece.misdated == Duration{}) {
+      if (table_->is_plain() && piece.misdated == Duration{}) {
         add(*lanes_.front(), piece, {&table_->general().scale, 1}, arrival);
       } else {
         route(piece, has_sums, arrival);
       }
     }
     if (survey_ && !pieces.empty()) {
-      survey_->add_totals(signal.totals);
+      survey_->add_totals(signal, arrival.now);
     }
     flush(arrival.now);
   }
@@ -169,6 +179,15 @@ class RateMeter::State final : public SignalSink {
     if (*offered && (*offered)->members().digest() != table_->members().digest()) {
       ++sum_changes_;
     }
+    if (*offered && table_->names().renames_any((*offered)->names())) {
+      forget_traffic();
+      judge_.listing().subjects().clear();
+      judge_.listing().restart(now);
+      busiest_.clear();
+      if (survey_) {
+        survey_.emplace(keys_);
+      }
+    }
     judge_.set_table(*table_, offered->get());
     reporter_.set_table(*table_);
     std::vector<std::unique_ptr<Lane>> old = std::exchange(lanes_, {});
@@ -177,6 +196,11 @@ class RateMeter::State final : public SignalSink {
       lanes_.push_back(kept != old.end() ? std::move(*kept) : std::make_unique<Lane>(window, room_));
       room_.reserved = 0;
     }
+  }
+
+  void forget_traffic() {
+    std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
+    judge_.forget_evidence();
   }
 
   [[nodiscard]] std::uint32_t first_sum() const { return kFirstSumKey + (sum_changes_ % kSumKeyRanges * kMostSums); }
@@ -240,20 +264,35 @@ class RateMeter::State final : public SignalSink {
       lane.cells.set_bars(judge_.warm(), judge_.limit());
       const std::span<const Cells::Alarm> alarms =
           lane.cells.add(piece.slice, scales.size() == 1 ? scales : scales.subspan(first, count), piece.sampling > 1);
-      add_evidence(piece, alarms);
+      add_evidence(lane.cells, piece, alarms, arrival);
       look(lane.cells, piece.slice, alarms, arrival);
     }
   }
 
-  void add_evidence(const Piece& piece, std::span<const Cells::Alarm> alarms) {
+  void add_evidence(const Cells& cells, const Piece& piece, std::span<const Cells::Alarm> alarms,
+                    const SignalArrival& arrival) {
     for (const Cells::Alarm& alarm : alarms | std::views::filter([](auto& one) { return one.cell->is_sampled(); })) {
       if (const auto [subject, profile] = identify(piece.slice[alarm.record].key()); profile != nullptr) {
-        judge_.expect_samples(subject, *profile);
+        judge_.expect_evidence(subject, *profile);
       }
     }
-    for (std::size_t index = 0; judge_.takes_evidence() && index < piece.slice.size(); ++index) {
-      if (const auto [subject, profile] = identify(piece.slice[index].key()); profile != nullptr) {
-        judge_.add_evidence(subject, profile->scale, piece.slice[index], piece);
+    const Duration interval = piece.slice.interval();
+    if (interval == Duration{} && !judge_.takes_evidence()) [[likely]] {
+      return;
+    }
+    const bool in_cells = cells.can_hold(piece.slice);
+    for (std::size_t index = 0; index < piece.slice.size(); ++index) {
+      const DatedCounts record = piece.slice[index];
+      const auto [subject, profile] = identify(record.key());
+      if (profile == nullptr) {
+        continue;
+      }
+      if (interval > Duration{} && gate_->passes(record.key(), profile->scale.share(Amount::of(record)), cells.window(),
+                                                 interval, arrival.now)) {
+        judge_.expect_evidence(subject, *profile);
+      }
+      if (judge_.add_evidence(subject, *profile, record, piece, in_cells, arrival)) {
+        warm_.push_back({record.key(), false, Warm::kEvidence});
       }
     }
   }
@@ -313,17 +352,21 @@ class RateMeter::State final : public SignalSink {
         judge_.listing().note({.floor = kNoFloor});
       }
     }
-    std::ranges::for_each(busiest_, [this](Key key) { list_at_any_rate(key); });
+    std::ranges::for_each(busiest_, [&](Key key) { list_at_any_rate(key, now); });
     if (survey_ && lists_busiest()) {
-      std::ranges::for_each(survey_->take_bursts(busiest_), [this](Key key) { list_at_any_rate(key); });
+      std::ranges::for_each(survey_->take_bursts(busiest_), [&](Key key) { list_at_any_rate(key, now); });
     }
     for (std::uint32_t sum = 0; !busiest_.empty() && sum < table_->sums().size(); ++sum) {
-      list_at_any_rate(Key{first_sum() + sum});
+      list_at_any_rate(Key{first_sum() + sum}, now);
     }
   }
 
-  void list_at_any_rate(Key key) {
-    const Lane& lane = *lanes_[identify(key).second->window];
+  void list_at_any_rate(Key key, Time now) {
+    const auto [subject, profile] = identify(key);
+    if (now <= coarse_until_) {
+      judge_.expect_evidence(subject, *profile).busiest_until = now + timers::kLatenessShown;
+    }
+    const Lane& lane = *lanes_[profile->window];
     if (const auto [first, last] = lane.bins_before; first <= last) {
       for (std::int64_t page = lane.cells.first_window(first) / Cell::kWindows;
            page <= lane.cells.last_window(last) / Cell::kWindows; ++page) {
@@ -341,10 +384,13 @@ class RateMeter::State final : public SignalSink {
       lanes_.front()->cells.prefetch(soon);
       const auto [subject, profile] = identify(key);
       const Lane& lane = *lanes_[profile->window];
-      if (Cell* const cell = lane.cells.find(key, page)) {
+      if (page == Warm::kEvidence) {
+        judge_.review_evidence(subject, *profile, now);
+      } else if (Cell* const cell = lane.cells.find(key, page)) {
         cell->set_bar(Bar::kWarm);
         const std::int64_t first = lane.cells.first_window(std::min(lane.bins.first, lane.bins_before.first));
         judge_.review(sight_of(subject, *profile, *cell, page, first), is_busiest, now);
+        judge_.count(subject, lane.cells, *cell, page, now);
       }
     }
     flush(now);
@@ -368,9 +414,10 @@ class RateMeter::State final : public SignalSink {
   std::uint32_t sum_changes_ = 0;
   /// In the order of Table::windows.
   std::vector<std::unique_ptr<Lane>> lanes_;
-  /// These four are set when it joins a node.
+  /// These five are set when it joins a node.
   std::uint32_t keys_ = 0;
   Cells::Room room_;
+  std::optional<Gate> gate_;
   std::optional<Reception> reception_;
   std::optional<Survey> survey_;
   std::vector<Key> busiest_;
@@ -379,6 +426,10 @@ class RateMeter::State final : public SignalSink {
   std::uint32_t era_ = 0;
   /// About the most by which signals have been late.
   Duration lateness_{};
+  /// Until then, cells may lack counts whose intervals lie across bins.
+  Time coarse_until_ = kLongAgo;
+  /// Scratch space for KeyNames::agreed.
+  Buffer agreed_;
   std::uint64_t entries_ = 0;
   bool in_round_ = false;
   Time next_round_ = Time::min();

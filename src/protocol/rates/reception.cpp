@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
+#include "protocol/rates/amount.hpp"
 
 namespace tallycast::rates {
 namespace {
@@ -20,16 +21,12 @@ constexpr double kChanceOfLoss = 5;
 constexpr Duration kMostOverlap = 1500us;
 /// No clock that is of any use is this far ahead, and such a slice would push the present out of the cells.
 constexpr Duration kMostAhead = 300ms;
-/// Counts that are spread over longer than this can thin the shortest flood that is promised a flag under its limit.
-constexpr Duration kThinningSpread = 17ms;
-/// No slice of traffic that was sent at once begins this long before its tick.
-constexpr Duration kPromptReach = 20ms;
+/// A window loses up to one interval at each end, and the weakest flood that is promised a flag can spare two of these.
+constexpr Duration kHarmlessInterval = 1300us;
 /// That flood is over its limit only after 22 ms, so a tick that is longer than this can take its flag past 50 ms.
 constexpr Duration kLateTick = 25ms;
 /// A tick, or a pause of the meter, that is longer than this leaves traffic unseen.
 constexpr Duration kLongestSeen = timers::kTooOld - timers::kRound;
-/// An exporter's first batch is taken to reach back this far, for want of a pause to go by.
-constexpr Duration kUnknownReach = 60s;
 /// It keeps the length of a gap from overflowing.
 constexpr std::uint64_t kMostSkipped = 100'000;
 constexpr std::uint64_t kLatestUs = std::uint64_t{1} << 52U;
@@ -52,6 +49,17 @@ bool gives_way(const Signal& signal, const SignalArrival& arrival) {
   return arrival.backlogged && arrival.now - own_end(signal, arrival) > 2 * timers::kLateSignal;
 }
 
+void allow_for_error(Piece& piece, Duration error) {
+  if (Slice& slice = piece.slice; slice.interval_bins > 0) {
+    const std::int64_t bins = in_whole_bins(error) / kBin;
+    slice.first_bin += bins;
+    slice.interval_bins =
+        static_cast<std::uint16_t>(std::min<std::int64_t>(slice.interval_bins + (2 * bins), UINT16_MAX));
+  } else {
+    piece.misdated = error;
+  }
+}
+
 }  // namespace
 
 void Reception::Cut::note(std::uint8_t rank, float share) {
@@ -63,7 +71,6 @@ void Reception::Cut::note(std::uint8_t rank, float share) {
 
 std::span<const Piece> Reception::receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit) {
   pieces_.clear();
-  batched_keys_.clear();
   ingresses_.resize(std::max<std::size_t>(ingresses_.size(), arrival.publisher + 1));
   Ingress& ingress = ingresses_[arrival.publisher];
   // Only its date tells a new run from a recording of an old one.
@@ -81,14 +88,13 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   Tick& tick = ingress.ticks[number % kTicksKept];
   const bool is_new = !tick.frames[signal.tick.frame];
   if (is_own) {
-    note_unseen(ingress, tick, signal, arrival.now);
+    note_dating(ingress, signal, arrival.now);
   }
   for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
-    take(ingress, &Tick::heads, head.tick, head.slices, signal, arrival);
+    take(ingress, &Tick::heads, head.tick, head.slices, arrival);
   }
   const std::size_t repeated = pieces_.size();
-  take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, signal,
-       arrival);
+  take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, arrival);
   if (is_new && signal.rank == 0 && (is_own || ++tick.others >= signal.variables) &&
       !std::exchange(tick.is_heard, true)) {
     hear(ingress, number, arrival.now);
@@ -101,22 +107,19 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   if (is_own && is_new && (signal.totals != Counts{} || !pieces_.empty())) {
     note_delay(ingress, signal, arrival, repeated);
   }
-  const bool is_stalled = is_own && signal.spread() > timers::kStalledSpread;
-  ingress.stalled_at = is_stalled ? arrival.now : ingress.stalled_at;
-  const bool stalled_alone = is_stalled && most_run_on(arrival.now);
   for (Piece& piece : pieces_) {
-    piece.stalled_alone = stalled_alone;
     piece.end = arrival.now - std::max({age, age_of(piece.slice, arrival), Duration{}});
   }
   note_clock(ingress, signal, arrival);
   return pieces_;
 }
 
-void Reception::note_unseen(Ingress& ingress, Tick& tick, const Signal& signal, Time now) {
-  // Counts that have no date may be from the beginning of the time over which they are spread.
-  if (signal.spread() > timers::kTooLong) {
-    tick.frames[signal.tick.frame] = tick.heads[signal.tick.frame] = true;
-    ingress.unseen.note(signal.spread(), now);
+void Reception::note_dating(Ingress& ingress, const Signal& signal, Time now) {
+  if (signal.interval() > kHarmlessInterval) {
+    ingress.interval.note(signal.interval(), now);
+  }
+  if (signal.has_untimed()) {
+    ingress.untimed.note(kBin, now);
   }
   if (signal.omits()) {
     ingress.unseen.note(timers::kTooOld, now);
@@ -158,7 +161,7 @@ void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalA
   worst_clock_error_ = std::max(worst_clock_error_, error);
   if (error > kMostClockError && !pieces_.empty()) {
     ingress.misdated.note(worst_clock_error_, arrival.now);
-    std::ranges::for_each(pieces_, [this](Piece& piece) { piece.misdated = worst_clock_error_; });
+    std::ranges::for_each(pieces_, [this](Piece& piece) { allow_for_error(piece, worst_clock_error_); });
   }
 }
 
@@ -214,47 +217,21 @@ void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
 }
 
 void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
-                     const Signal& signal, const SignalArrival& arrival) {
+                     const SignalArrival& arrival) {
   if (label.number < ingress.first || label.number > ingress.newest || label.frame >= kMostSignalFrames) {
     return;
   }
   Frames& frames = ingress.ticks[label.number % kTicksKept].*seen;
   const bool is_new = !frames[label.frame];
   frames[label.frame] = true;
-  std::optional<Period> batch;
-  if (label.batched_ms != 0 && is_new) {
-    const auto ticks_ago = static_cast<std::int64_t>(signal.tick.number - std::min(label.number, signal.tick.number));
-    const Duration reach = std::chrono::milliseconds(label.batched_ms);
-    batch = {common_end(signal) - reach - (cluster_->tuning.tick * ticks_ago), common_end(signal)};
-    (reach < kUnknownReach ? ingress.stretched : ingress.first_batch).note(reach, arrival.now);
-    const Time prompt_from = common_end(signal) - kPromptReach - (cluster_->tuning.tick * (ticks_ago + 1));
-    for (const Slice& slice : slices) {
-      const bool reaches_back = std::cmp_less(slice.first_bin, prompt_from.time_since_epoch() / kBin);
-      for (std::size_t index = 0; reaches_back && index < slice.size(); ++index) {
-        batched_keys_.insert(slice[index].key());
-      }
-    }
-  }
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
     if (is_usable(age)) {
-      pieces_.push_back({.slice = slice, .sampling = label.sampling, .batch = batch, .batched_keys = &batched_keys_});
+      pieces_.push_back({.slice = slice, .sampling = label.sampling});
     } else if (slice.size() > 0) {
       ingress.unseen.note(std::chrono::abs(age), arrival.now);
     }
   }
-}
-
-bool Reception::most_run_on(Time now) const {
-  int lead = 0;
-  for (const Ingress& ingress : ingresses_) {
-    if (now - ingress.stalled_at <= timers::kLatenessShown) {
-      --lead;
-    } else if (now - ingress.heard <= timers::kLateSignal) {
-      ++lead;
-    }
-  }
-  return lead >= 0;
 }
 
 void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival,
@@ -269,15 +246,36 @@ void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalA
   if (delay > timers::kLateSignal || span > kLateTick) {
     ingress.late.note(std::max(delay, kBin), arrival.now);
   }
-  if (const Duration spread = signal.spread(); spread > kThinningSpread) {
-    ingress.stretched.note(spread, arrival.now);
-  }
 }
 
 void Reception::forget_times() {
   for (Ingress& ingress : ingresses_) {
     ingress.run = 0;
     ingress.counted_to = kLongAgo;
+  }
+}
+
+void Reception::add_troubles(const Ingress& ingress, std::uint16_t index, SignalHealth& health, Time now) {
+  const Duration delay = ingress.late.worst(now);
+  const Duration gap = ingress.gap.worst(now);
+  const bool is_unseen = ingress.unseen.worst(now) > Duration{};
+  if (is_unseen) {
+    health.silent.add(index);
+  }
+  if (gap > Duration{} || (!is_unseen && delay > Duration{})) {
+    health.late.add(index);
+    health.delay = std::max(health.delay, delay);
+    health.longest_gap = std::max(health.longest_gap, gap);
+  }
+  if (const Duration interval = ingress.interval.at(now); interval > Duration{}) {
+    health.coarse.add(index);
+    health.interval = std::max(health.interval, interval);
+  }
+  if (ingress.untimed.worst(now) > Duration{}) {
+    health.untimed.add(index);
+  }
+  if (ingress.misnamed.worst(now) > Duration{}) {
+    health.misnamed.add(index);
   }
 }
 
@@ -309,19 +307,7 @@ Reception::Review Reception::review(Time now) {
     review.skew = delays->second - delays->first;
     // While its tick is overdue, nothing says that a flood through it has ended.
     current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
-    const Duration delay = ingress.late.worst(now);
-    const Duration spread = std::max(ingress.stretched.worst(now), ingress.first_batch.worst(now));
-    const Duration gap = ingress.gap.worst(now);
-    const bool is_unseen = ingress.unseen.worst(now) > Duration{};
-    if (is_unseen) {
-      health.silent.add(index);
-    }
-    if (gap > Duration{} || (!is_unseen && delay + spread > Duration{})) {
-      health.late.add(index);
-      health.delay = std::max(health.delay, delay);
-      health.longest_tick = std::max(health.longest_tick, spread);
-      health.longest_gap = std::max(health.longest_gap, gap);
-    }
+    add_troubles(ingress, index, health, now);
     worst_clock_error_ = std::max(worst_clock_error_, ingress.clock_error);
     if (const Duration error = std::max(ingress.clock_error, ingress.misdated.worst(now)); error > kMostClockError) {
       health.unsure.add(index);

@@ -1,8 +1,6 @@
 // Counts each of an ingress's signals once, and measures how well they come.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <array>
 #include <bitset>
 #include <cstdint>
@@ -23,14 +21,8 @@ struct Piece {
   Time end;
   /// The most packets that one sample stands for.
   std::uint32_t sampling = 1;
-  /// It has no dates, and was held up while other ingresses ran on. It proves a flood only by itself.
-  bool stalled_alone = false;
   /// If its dates may be over 1 ms wrong: the most by which those of any ingress may be.
   Duration misdated{};
-  /// If its tick has a batch: on the common clock, the time within which its traffic passed for certain. That concerns
-  /// only the keys whose records reach back, and the others keep their dates.
-  std::optional<Period> batch;
-  const absl::flat_hash_set<Key>* batched_keys = nullptr;
 };
 
 /// One that loses far more of its signals than the others do.
@@ -61,6 +53,8 @@ class Reception {
   /// The slices of the variable in this signal that are new and not too old, valid until the next call.
   /// `limit` is the meter's general one.
   std::span<const Piece> receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit);
+  /// The signal that was just received names a key otherwise than this node does.
+  void note_misnamed(const SignalArrival& arrival) { ingresses_[arrival.publisher].misnamed.note(kBin, arrival.now); }
   /// Covers the time since the last call.
   Review review(Time now);
   /// The common clock has started anew.
@@ -106,39 +100,36 @@ class Reception {
     std::optional<std::uint16_t> keeper;
     /// Of its last traffic, up to this node's socket. A pause of the meter must not pass for skew, which ends resting.
     Duration delay{};
-    /// When counts last came that were spread over a stall.
-    Time stalled_at = kLongAgo;
     /// Ticks, with the older ones counting for less.
     double expected = 0;
     double lost = 0;
     Cut cut;
     /// Of the earlier ticks since the last review.
     float worst_cut = 0;
-    /// Its traffic that came late, that was spread over a long time, that never came, that came too late to count, and
-    /// that may be misdated.
+    /// Its traffic that came late, that never came, that came too late to count, that may be misdated, that had no
+    /// times, and whose key had another name.
     Trouble late;
-    Trouble stretched;
     Trouble gap;
     Trouble unseen;
     Trouble misdated;
-    /// Apart from `stretched`, which would keep its size for as long as any batches follow.
-    Trouble first_batch;
+    Trouble untimed;
+    Trouble misnamed;
+    LongestInterval interval;
     /// By number, modulo their count.
     std::array<Tick, kTicksKept> ticks{};
   };
 
   /// For a tick of another run, or a newer one of this. False if it must not count.
   static bool advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
-  static void note_unseen(Ingress& ingress, Tick& tick, const Signal& signal, Time now);
+  static void note_dating(Ingress& ingress, const Signal& signal, Time now);
+  static void add_troubles(const Ingress& ingress, std::uint16_t index, SignalHealth& health, Time now);
   void hear(Ingress& ingress, std::uint64_t number, Time now);
   void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
-            const Signal& signal, const SignalArrival& arrival);
+            const SignalArrival& arrival);
   void review_loss(Review& review);
-  /// Whether at least as many ingresses are being heard as have stalled lately.
-  [[nodiscard]] bool most_run_on(Time now) const;
   /// If the ingress follows another keeper than this node, the step that any node has lately made between two.
   Duration keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
-  /// Gives the pieces their Piece::misdated.
+  /// Gives the pieces their Piece::misdated, or widens their intervals by it.
   void note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   /// The first `repeated` pieces are heads of earlier ticks.
   void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival, std::size_t repeated) const;
@@ -147,7 +138,6 @@ class Reception {
   std::uint32_t variable_;
   std::vector<Ingress> ingresses_;
   std::vector<Piece> pieces_;
-  absl::flat_hash_set<Key> batched_keys_;
   std::optional<Time> began_;
   std::optional<Time> reviewed_;
   /// Of any ingress, at the last review or since.

@@ -22,6 +22,7 @@ constexpr Duration kRarestList = 750ms;
 }  // namespace
 
 void Reporter::set_table(const Table& table) {
+  names_ = &table.names();
   blank_.variable = options_->variable;
   blank_.limit = table.general().limit;
   blank_.digest = table.digest();
@@ -48,10 +49,21 @@ RateReport Reporter::blank_report(Time now) const {
   return report;
 }
 
+void Reporter::send(RateReport& report, Time now) const {
+  for (RatePeak& peak : names_->empty() ? std::span<RatePeak>{} : report.peaks) {
+    const std::optional<Key> key = key_of(peak.subject);
+    peak.name = key ? names_->of(*key) : 0;
+  }
+  for (KeyRate& busy : report.survey ? report.survey->busiest : std::span<KeyRate>{}) {
+    busy.name = names_->of(busy.key);
+  }
+  options_->on_report(report, now);
+}
+
 void Reporter::report_risen(std::vector<RatePeak>& risen, Time now) {
   RateReport report = blank_report(now);
   report.peaks.swap(risen);
-  options_->on_report(report, now);
+  send(report, now);
   report.peaks.swap(risen);
   risen.clear();
 }
@@ -79,13 +91,13 @@ void Reporter::end_round(Time now) {
     report.coverage->current_to = review_.current_to;
     report.coverage->health = review_.health;
   }
-  options_->on_report(report, now);
+  send(report, now);
 }
 
 void Reporter::report_survey(RateSurvey survey, Time now) {
   RateReport report = blank_report(now);
   report.survey = std::move(survey);
-  options_->on_report(report, now);
+  send(report, now);
 }
 
 }  // namespace tallycast::rates

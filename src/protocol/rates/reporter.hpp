@@ -15,6 +15,7 @@ class Reporter {
   /// Both must outlive it.
   Reporter(const RateMeterOptions& options, Listing& listing) : options_(&options), listing_(&listing) {}
 
+  /// The table must outlive its use.
   void set_table(const Table& table);
   void set_freshness_bound(Duration bound) { freshness_bound_ = bound; }
   /// Notes how new a piece is, and how it was sampled.
@@ -36,9 +37,11 @@ class Reporter {
  private:
   void note_samples(const Piece& piece);
   [[nodiscard]] RateReport blank_report(Time now) const;
+  void send(RateReport& report, Time now) const;
 
   const RateMeterOptions* options_;
   Listing* listing_;
+  const KeyNames* names_ = nullptr;
   RateReport blank_;
   Duration freshness_bound_{};
   Time newest_ = kLongAgo;

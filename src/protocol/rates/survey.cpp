@@ -42,7 +42,43 @@ TALLYCAST_CLONES std::size_t skip_small(const Slice& slice, std::size_t first, A
 
 }  // namespace
 
-void Survey::add(const Slice& slice) {
+void Survey::add_totals(const Signal& signal, Time now) {
+  total_ += signal.totals;
+  if (const auto& [bytes, packets, bins] = signal.lasting; bins > 0) {
+    keep({std::nullopt, {bytes.value(), packets.value()}, {now, now + (kBin * bins)}});
+  }
+}
+
+void Survey::keep(const Lasting& lasting) {
+  if (lasting_.size() == kMostSamples) {
+    const auto rank = [](const Lasting& one) {
+      return std::pair(!one.key, rate_of(one.amount, one.shown.to - one.shown.from).bits_per_s);
+    };
+    std::ranges::nth_element(lasting_, lasting_.begin() + (kMostSamples / 2), std::greater<>(), rank);
+    lasting_.resize(kMostSamples / 2);
+  }
+  lasting_.push_back(lasting);
+}
+
+Amount Survey::take_lasting(Period period) {
+  Amount total;
+  for (const auto& [key, amount, shown] : lasting_) {
+    const std::chrono::duration<float> within = std::min(shown.to, period.to) - std::max(shown.from, period.from);
+    (key ? amounts_[*key] : total).add(amount, within / (shown.to - shown.from));
+  }
+  std::erase_if(lasting_, [&](const Lasting& one) { return one.shown.to <= period.to; });
+  return total;
+}
+
+void Survey::add(const Slice& slice, Time now) {
+  if (slice.interval() >= kLastingInterval) [[unlikely]] {
+    for (std::size_t index = 0; index < slice.size(); ++index) {
+      if (raw(slice[index].key()) < keys_) {
+        keep({slice[index].key(), Amount::of(slice[index]), {now, now + slice.interval()}});
+      }
+    }
+    return;
+  }
   const float phase = static_cast<float>(phase_ += kPhaseStep) * 0x1p-32F;
   const Amount least{step_.bytes * phase, step_.packets * phase};
   for (std::size_t index = 0; (index = index % kRun == 0 ? skip_small(slice, index, least) : index) < slice.size();
@@ -91,6 +127,7 @@ std::optional<RateSurvey> Survey::turn(Time now) {
   if (span < kPeriod) {
     return std::nullopt;
   }
+  Amount all = take_lasting({*began_, now});
   std::vector<KeyRate> busiest;
   for (const auto& [key, amount] : amounts_) {
     busiest.push_back({key, rate_of(amount, span)});
@@ -113,7 +150,8 @@ std::optional<RateSurvey> Survey::turn(Time now) {
   total_ = {};
   taken_ = 0;
   began_ = now;
-  return RateSurvey{rate_of(total, span), {busiest.begin(), kept}};
+  all.add(total, 1);
+  return RateSurvey{rate_of(all, span), {busiest.begin(), kept}};
 }
 
 }  // namespace tallycast::rates

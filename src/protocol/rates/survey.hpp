@@ -22,14 +22,26 @@ class Survey {
   /// Keys from `keys` on are left out.
   explicit Survey(std::uint32_t keys) : keys_(keys) {}
 
-  void add_totals(Counts totals) { total_ += totals; }
-  void add(const Slice& slice);
+  void add_totals(const Signal& signal, Time now);
+  void add(const Slice& slice, Time now);
   /// The figures of a period, once it has ended.
   std::optional<RateSurvey> turn(Time now);
   /// The few keys, other than the `known`, that have had enough since the last call to rival the busiest for a moment.
   std::vector<Key> take_bursts(std::span<const Key> known);
 
  private:
+  /// Counts of an interval that outlasts a period. They show at their mean rate for as long again.
+  struct Lasting {
+    /// Empty for the totals.
+    std::optional<Key> key;
+    Amount amount;
+    Period shown;
+  };
+
+  void keep(const Lasting& lasting);
+  /// Adds their part of the period to `amounts_`, and returns that of the totals.
+  Amount take_lasting(Period period);
+
   std::uint32_t keys_;
   std::optional<Time> began_;
   Counts total_;
@@ -41,6 +53,7 @@ class Survey {
   /// Since take_bursts, and what the busiest keys of the last period would have in a moment.
   absl::flat_hash_map<Key, Amount> lately_;
   Amount rival_;
+  std::vector<Lasting> lasting_;
 };
 
 }  // namespace tallycast::rates

@@ -12,7 +12,7 @@ constexpr std::size_t kIngressesShown = 5;
 
 void Suspect::fade(Duration window, Time now) {
   if (now >= next_fade) {
-    next_fade = now + (window * 5 / 2);
+    next_fade = now + (std::max(window, interval) * 5 / 2);
     level /= 2;
     squares /= 4;
     for (float& share : by_ingress) {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/fast/timers.hpp"
 #include "protocol/rates/evidence.hpp"
 
 namespace tallycast::rates {
@@ -32,6 +33,8 @@ struct Suspect {
   float squares = 0;
   std::vector<float> by_ingress;
   Time next_fade;
+  /// The longest interval of its records.
+  Duration interval{};
 
   void add(std::uint16_t ingress, float share, bool notes_ingresses) {
     level += share;
@@ -41,18 +44,30 @@ struct Suspect {
       by_ingress[ingress] += share;
     }
   }
-  /// Halves what it has, every two and a half windows.
+  /// Halves what it has, every two and a half windows or intervals.
   void fade(Duration window, Time now);
   /// How many entries of equal size the recent traffic amounts to.
   [[nodiscard]] std::uint8_t comparable_entries() const;
   [[nodiscard]] std::vector<IngressShare> top_ingresses() const;
 };
 
-/// A subject that has had estimates from samples.
-struct Sampled {
-  /// A bucket of shares of the limit that leaks a third of it. It keeps the proof between rare samples.
+/// Until when more counts like those of this coarse slice are expected.
+inline Time coarse_until(const Slice& slice, Time now) { return now + (2 * slice.interval()) + timers::kLatenessShown; }
+
+/// A subject that has had estimates from samples, or coarse counts: those whose intervals lie across bins.
+struct Inexact {
+  /// A bucket of shares of the limit that leaks a third of it. It keeps the proof between rare records.
   float level = 0;
   std::unique_ptr<Proof> proof;
+  /// Until then its cells may lack some of its counts, so it is judged by its proof too.
+  Time coarse_until = kLongAgo;
+  /// The highest share of the limit that the proof can now show.
+  float most = 0;
+  bool awaits_review = false;
+  /// Until then it is kept and listed at any rate.
+  Time busiest_until = kLongAgo;
+  /// Since its last review, on the common clock.
+  DatedSum passed;
 };
 
 }  // namespace tallycast::rates

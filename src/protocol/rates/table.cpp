@@ -31,7 +31,7 @@ std::uint64_t digest_of(const RateQuery& query) {
 
 }  // namespace
 
-Table::Table(const RateQuery& query) : min_samples_(query.min_samples), digest_(digest_of(query)) {
+Table::Table(const RateQuery& query) : names_(query.names), min_samples_(query.min_samples), digest_(digest_of(query)) {
   query.validate();
   profiles_.push_back(make_profile(query.limit, std::nullopt));
   for (std::uint32_t position = 0; position < query.each.size(); ++position) {

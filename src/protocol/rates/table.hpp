@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/fast/key_names.hpp"
 #include "protocol/fast/sum_groups.hpp"
 #include "protocol/rates/amount.hpp"
 #include "tallycast/rates.hpp"
@@ -45,6 +46,7 @@ class Table {
   [[nodiscard]] const std::vector<Duration>& windows() const { return windows_; }
   /// Whether every key has the general limit, and there are no sums.
   [[nodiscard]] bool is_plain() const { return profile_of_.empty() && sums_.empty(); }
+  [[nodiscard]] const KeyNames& names() const { return names_; }
   [[nodiscard]] unsigned min_samples() const { return min_samples_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
@@ -57,6 +59,7 @@ class Table {
   std::map<Subject, std::uint32_t> sum_of_;
   SumGroups members_;
   std::vector<Duration> windows_;
+  KeyNames names_;
   unsigned min_samples_;
   std::uint64_t digest_;
 };

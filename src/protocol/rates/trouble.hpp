@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
@@ -32,6 +34,32 @@ class Trouble {
   Time period_began_ = kLongAgo;
   Duration worst_{};
   Duration earlier_worst_{};
+};
+
+/// The longest interval that an ingress's counts have. Each is remembered until the next like it is overdue, however
+/// many shorter ones come meanwhile.
+class LongestInterval {
+ public:
+  void note(Duration interval, Time now) {
+    auto& [longest, until] = by_octave_.at(std::bit_width(static_cast<std::uint64_t>(interval / kUnit)));
+    longest = now > until ? interval : std::max(longest, interval);
+    until = now + longest + timers::kLatenessShown;
+    until_ = std::max(until_, until);
+  }
+  [[nodiscard]] Duration at(Time now) const {
+    Duration found{};
+    for (std::size_t octave = 0; now <= until_ && octave < by_octave_.size(); ++octave) {
+      found = now <= by_octave_[octave].second ? std::max(found, by_octave_[octave].first) : found;
+    }
+    return found;
+  }
+
+ private:
+  static constexpr Duration kUnit = std::chrono::microseconds(1024);
+
+  Time until_ = kLongAgo;
+  /// Enough for the 30 bits of microseconds in a signal.
+  std::array<std::pair<Duration, Time>, 21> by_octave_{};
 };
 
 }  // namespace tallycast::rates

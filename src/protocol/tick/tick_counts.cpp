@@ -1,9 +1,36 @@
 #include "protocol/tick/tick_counts.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
+#include "tallycast/rates.hpp"
+
 namespace tallycast {
+namespace {
+
+/// A long interval is widened by up to this part of it, so that those of one tick share few slices.
+constexpr std::uint64_t kWidenedPart = 32;
+static_assert(kMaxInterval / kBin * (kWidenedPart + 2) / kWidenedPart <= UINT16_MAX);
+
+TickCounts::Bins bins_of(const Period& passed, const BinGrid& grid) {
+  if (passed.from == Time{} || passed.from < passed.to - kMaxInterval) {
+    return {};
+  }
+  const auto bins_back = [&grid](Time time) {
+    return static_cast<std::uint64_t>(std::max(grid.newest_ends - Duration(1) - time, Duration{}) / kBin);
+  };
+  const Time from = std::min(passed.from + BinGrid::kHeadStart, passed.to);
+  const std::uint64_t newest = bins_back(std::max(from, passed.to - grid.overhang));
+  const std::uint64_t exact = bins_back(from) - newest + 1;
+  if (newest >= TickCounts::kMostBins || newest + exact > grid.open) {
+    return {};
+  }
+  const std::uint64_t count = ((exact - 1) | (std::bit_floor((exact / kWidenedPart) | 1U) - 1)) + 1;
+  return {static_cast<std::uint16_t>(count), static_cast<std::uint16_t>(newest)};
+}
+
+}  // namespace
 
 void TickCounts::add(std::span<const Entry> entries, Period passed, Lanes lanes, const SumGroups& groups) {
   if (entries.empty()) {
@@ -36,59 +63,72 @@ void TickCounts::add_to_sums(std::span<const Entry> entries, const SumGroups& gr
 }
 
 std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
-  const auto bins_back = [&grid](Time time) { return std::chrono::duration<float>(grid.newest_ends - time) / kBin; };
+  dating_ = {};
+  intervals_.clear();
   for (Run& run : runs_) {
-    run.newest = bins_back(run.passed.to);
-    run.oldest = bins_back(run.passed.from);
+    run.bins = bins_of(run.passed, grid);
+    dating_.omits = dating_.omits || (run.bins.count == 0 && run.passed.to != Time{});
+    if (run.bins.count > 1) {
+      dating_.longest = std::max(dating_.longest, run.passed.to - run.passed.from);
+      intervals_.push_back(run.bins);
+    }
   }
-  open_bins_ = std::min(grid.open, kMostBins);
+  std::ranges::sort(intervals_);
+  dating_.intervals = intervals_.size() - std::ranges::unique(intervals_).size();
   return summed_ = gathered_.sum();
 }
 
-std::span<const TickCounts::Amount> TickCounts::split(std::size_t nth) {
+TickCounts::Split TickCounts::split(std::size_t nth) {
   std::fill_n(bins_.begin(), std::exchange(used_bins_, 0), Amount{});
-  const auto open = static_cast<float>(open_bins_);
+  across_bins_.clear();
+  const auto place_of = [this](Bins bins) -> Amount& {
+    if (bins.count == 1) [[likely]] {
+      used_bins_ = std::max<std::size_t>(used_bins_, bins.newest + 1);
+      return bins_[bins.newest];
+    }
+    const auto found = std::ranges::lower_bound(across_bins_, bins, {}, &std::pair<Bins, Amount>::first);
+    return (found != across_bins_.end() && found->first == bins ? found : across_bins_.insert(found, {bins, {}}))
+        ->second;
+  };
   gathered_.for_each_add(nth, [&](std::uint32_t position) {
-    const Counts& counts = gathered_.adds()[position].counts;
-    const Run& run = runs_[run_of_[position]];
-    const float length = run.oldest - run.newest;
-    auto bin = static_cast<std::size_t>(std::min(run.newest, open));
-    for (float from = run.newest; bin < open_bins_;) {
-      const float to = std::min(run.oldest, static_cast<float>(bin + 1));
-      const float share = length > 0 ? (to - from) / length : 1;
-      bins_[bin].bytes += static_cast<float>(counts.bytes) * share;
-      bins_[bin].packets += static_cast<float>(counts.packets) * share;
-      used_bins_ = std::max(used_bins_, ++bin);
-      from = to;
-      if (to >= run.oldest) {
-        break;
-      }
+    if (const Bins bins = runs_[run_of_[position]].bins; bins.count > 0) {
+      const Counts& counts = gathered_.adds()[position].counts;
+      Amount& amount = place_of(bins);
+      amount.bytes += static_cast<float>(counts.bytes);
+      amount.packets += static_cast<float>(counts.packets);
     }
   });
-  return std::span(bins_).first((used_bins_ + kBinsInSlice - 1) / kBinsInSlice * kBinsInSlice);
+  return {std::span(bins_).first((used_bins_ + kBinsInSlice - 1) / kBinsInSlice * kBinsInSlice), across_bins_};
 }
 
 std::span<const Entry> TickCounts::of_keys() const {
   return {summed_.begin(), std::ranges::lower_bound(summed_, Key{keys_}, {}, &Entry::key)};
 }
 
-Counts TickCounts::total_since(Time since) const {
-  Counts total;
-  if (std::ranges::all_of(runs_, [since](const Run& run) { return run.passed.from >= since; })) {
-    std::ranges::for_each(of_keys(), [&total](const Entry& entry) { total += entry.counts; });
-    return total;
+std::pair<Counts, LastingTotals> TickCounts::totals() const {
+  const auto is_brief = [](const Run& run) { return run.bins.count > 0 && kBin * run.bins.count < kLastingInterval; };
+  Counts brief;
+  if (std::ranges::all_of(runs_, is_brief)) {
+    std::ranges::for_each(of_keys(), [&brief](const Entry& entry) { brief += entry.counts; });
+    return {brief, {}};
   }
+  double bytes = 0;
+  double packets = 0;
+  double in_bin = 0;
   for (std::size_t position = 0; position < run_of_.size(); ++position) {
     const auto& [key, counts] = gathered_.adds()[position];
-    const Period& passed = runs_[run_of_[position]].passed;
-    if (raw(key) < keys_ && passed.from >= since) {
-      total += counts;
-    } else if (raw(key) < keys_ && passed.to > since) {
-      const long double share = std::chrono::duration<long double>(passed.to - since) / (passed.to - passed.from);
-      total += {static_cast<std::uint64_t>(share * counts.bytes), static_cast<std::uint64_t>(share * counts.packets)};
+    if (const Run& run = runs_[run_of_[position]]; raw(key) < keys_ && is_brief(run)) {
+      brief += counts;
+    } else if (raw(key) < keys_ && run.bins.count > 0) {
+      bytes += static_cast<double>(counts.bytes);
+      packets += static_cast<double>(counts.packets);
+      in_bin += (static_cast<double>(counts.bytes) + static_cast<double>(counts.packets)) * kBin /
+                (run.passed.to - run.passed.from);
     }
   }
-  return total == Counts{} ? Counts{.packets = 1} : total;
+  return {brief == Counts{} ? Counts{.packets = 1} : brief,
+          {Single::of(bytes), Single::of(packets),
+           static_cast<std::uint16_t>(in_bin > 0 ? (bytes + packets) / in_bin : 0)}};
 }
 
 std::span<const Entry> TickCounts::take() {

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "protocol/fast/signal.hpp"
@@ -21,6 +22,9 @@ struct BinGrid {
   Time newest_ends;
   /// How many bins are open, counting back from that one.
   std::size_t open = 0;
+  /// An interval that begins up to kHeadStart before a bin, or ends up to `overhang` after it, is taken not to.
+  static constexpr Duration kHeadStart = std::chrono::microseconds(100);
+  Duration overhang{};
 };
 
 /// Sums and sorts a tick once, for both lanes. Only the few keys that go into a signal are then split by time.
@@ -30,6 +34,27 @@ class TickCounts {
   struct Amount {
     float bytes = 0;
     float packets = 0;
+  };
+  /// Bins in a row. They count back from the tick's newest.
+  struct Bins {
+    std::uint16_t count = 0;
+    std::uint16_t newest = 0;
+    friend auto operator<=>(const Bins&, const Bins&) = default;
+  };
+  /// What one key had.
+  struct Split {
+    /// In each open bin, newest first, as far back as it has any. It is whole slices.
+    std::span<const Amount> by_bin;
+    /// At unknown moments in several bins.
+    std::span<const std::pair<Bins, Amount>> across_bins;
+  };
+  /// How well the tick's counts are dated.
+  struct Dating {
+    /// The longest interval that lies across bins, and the number of different Bins that such intervals have.
+    Duration longest{};
+    std::size_t intervals = 0;
+    /// Some counts have times, and yet can be in no rate.
+    bool omits = false;
   };
 
   explicit TickCounts(std::uint32_t keys) : keys_(keys) {}
@@ -46,13 +71,13 @@ class TickCounts {
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
-  /// What the nth of those had in each open bin, newest first, as far back as it has any. It is whole slices, and valid
-  /// until the next call.
-  std::span<const Amount> split(std::size_t nth);
+  /// What the nth of those had. It is valid until the next call.
+  Split split(std::size_t nth);
+  [[nodiscard]] const Dating& dating() const { return dating_; }
   /// Those of the variable's own keys.
   [[nodiscard]] std::span<const Entry> of_keys() const;
-  /// Their sum, less what is dated before `since`. It keeps one packet of that, to show that the tick was not empty.
-  [[nodiscard]] Counts total_since(Time since) const;
+  /// Their sums, for Signal::totals and Signal::lasting. The first keeps a packet, to show that the tick was not empty.
+  [[nodiscard]] std::pair<Counts, LastingTotals> totals() const;
   /// Starts the next tick. Returns what the last had for the exact lane, in key order, until the next finish().
   std::span<const Entry> take();
 
@@ -61,9 +86,8 @@ class TickCounts {
   struct Run {
     Period passed;
     Lanes lanes = Lanes::kBoth;
-    /// The same period in bins back from BinGrid::newest_ends.
-    float newest = 0;
-    float oldest = 0;
+    /// Those that hold all of the period. None if it is in no rate.
+    Bins bins;
   };
 
   void add_to_sums(std::span<const Entry> entries, const SumGroups& groups);
@@ -74,13 +98,15 @@ class TickCounts {
   /// By add: a position in `runs_`.
   std::vector<std::uint32_t> run_of_;
   std::span<const Entry> summed_;
-  std::size_t open_bins_ = 0;
+  Dating dating_;
 
   /// Scratch space.
   std::vector<Counts> sums_;
   std::vector<std::uint32_t> touched_sums_;
   std::array<Amount, kMostBins> bins_{};
   std::size_t used_bins_ = 0;
+  std::vector<std::pair<Bins, Amount>> across_bins_;
+  std::vector<Bins> intervals_;
   Gatherer exact_;
 };
 

@@ -29,7 +29,9 @@ class TickDater {
                       static_cast<std::uint32_t>(std::clamp<std::int64_t>(error / kMicrosecond, 0, UINT32_MAX)),
                       common.basis,
                       common.keeper},
-            .grid = {now + kBin - (end % kBin), static_cast<std::size_t>(std::max<std::int64_t>(newest - shut_, 0))},
+            .grid = {now + kBin - (end % kBin),
+                     shut_ < 0 ? SIZE_MAX : static_cast<std::size_t>(std::max<std::int64_t>(newest - shut_, 0)),
+                     std::clamp(kMostClockError - error - BinGrid::kHeadStart, kLeastOverhang, kMostOverhang)},
             .newest_bin = static_cast<std::uint64_t>(newest)};
   }
 
@@ -38,6 +40,11 @@ class TickDater {
   /// A small step back is followed at one part in this many of the time that passes, which adds 2% to a rate.
   static constexpr int kSlewDivisor = 50;
   static constexpr Duration kMostSlewed = std::chrono::milliseconds(2);
+
+  /// No thread wakes exactly at the edge of a bin, and edges move a little. Overlooking that is like an error of the
+  /// clock, so it gets what the clock leaves of a harmless one.
+  static constexpr Duration kLeastOverhang = std::chrono::microseconds(100);
+  static constexpr Duration kMostOverhang = std::chrono::microseconds(500);
 
   void follow(const CommonTime& common, Time now) {
     const Duration passed = now - std::exchange(dated_, now);

@@ -26,6 +26,10 @@ Time Ticker::due_after(Time now) const {
   return now + length_ - ((common + length_ - phase_) % length_);
 }
 
+Time Ticker::end_of_bin(Time within, Time now) const {
+  return within + kBin - ((within.time_since_epoch() + lane_.ways(now).common.offset) % kBin);
+}
+
 void Ticker::end_tick(Time now) {
   Ways ways = lane_.ways(now);
   ways.count = is_silent_ ? 0 : ways.count;
@@ -44,8 +48,7 @@ Time Ticker::poll(Time now) {
   } else if (now >= bin_ends_) {
     host_->collect_undated(now);
   }
-  bin_ends_ =
-      host_->has_undated() ? now + kBin - ((now.time_since_epoch() + lane_.ways(now).common.offset) % kBin) : kNever;
+  bin_ends_ = host_->has_undated() ? end_of_bin(now, now) : kNever;
   return std::min({lane_.poll(now), due_, bin_ends_});
 }
 

@@ -26,6 +26,8 @@ class Ticker final : public Machine {
   [[nodiscard]] FastLane& lane() { return lane_; }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
+  /// Of the bin that holds `within`. Both are on this node's clock.
+  [[nodiscard]] Time end_of_bin(Time within, Time now) const;
   /// Sends the signal.
   void end_tick(Time now);
   /// From now on no signal leaves, so the meters take this replica for silent, and not for one that sees no traffic.

@@ -151,7 +151,8 @@ class Cluster:
 
     def publish(self, r, counts):
         items = [{"prefix": p, "bytes": b, "packets": k} for p, (b, k) in counts.items()]
-        return self.call(("replica", r), "/v1/publish", {"counts": items})[0]
+        now = time.time()
+        return self.call(("replica", r), f"/v1/publish?from={now}&to={now}", {"counts": items})[0]
 
     def read(self, r, prefixes, local=False):
         """(fresh, {prefix: (bytes, packets)}), or (None, the error)."""

@@ -25,5 +25,7 @@ mutant(loss_unreported LossIsReported P9 rates/reception.cpp "ingress.lost += lo
 mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
 mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
 mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.late.worst(now)" "{}")
-mutant(long_spreads_count TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/reception.cpp "> timers::kStalledSpread" "> 1s")
+mutant(intervals_are_moments TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/evidence.cpp
+       "end_bin - std::max<std::int64_t>(slice.interval_bins, 1)" "end_bin - 1")
+mutant(collected_at_ticks UnmarkedCountsKeepBothMargins P8 tick/ticker.cpp "host_->has_undated() ?" "false ?")
 mutant(long_stop_unreported NoRateIsCalledSureAfterAStopThatHidAFlood P9 rates/reception.cpp "timers::kTooOld - timers::kRound" "1h")

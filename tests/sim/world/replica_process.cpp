@@ -12,7 +12,7 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
       shards_(world.plan.cluster.shards),
       ended_(world.plan.cluster.variables.size()),
       flags_(world, node),
-      ticked_(world.now()) {
+      collected_(world.now()) {
   Ticker::Host& host = *this;
   auto ticker = std::make_unique<Ticker>(fast_.contexts.front(), host, local_now());
   ticker_ = ticker.get();
@@ -184,15 +184,14 @@ Topic ReplicaProcess::local_topic(std::uint8_t in_shard, Topic topic) const {
 }
 
 void ReplicaProcess::on_due(Time due, Time now) {
-  const Time before = std::exchange(ticked_, world_->now());
+  add_floods();
   if (world_->publishing) {
     for (const Background* const traffic : {&world_->plan.background, &world_->spray}) {
       if (*traffic) {
-        (*traffic)(index_of(node()), ticked_,
-                   [&](std::uint32_t variable, const Entry& entry) { add(variable, entry, {before, ticked_}); });
+        (*traffic)(index_of(node()), world_->now(),
+                   [&](std::uint32_t variable, const Entry& entry) { add(variable, entry); });
       }
     }
-    add_floods(before);
     if (world_->plan.makes_calls) {
       make_calls();
     }
@@ -206,15 +205,28 @@ void ReplicaProcess::on_due(Time due, Time now) {
   main_.wake(world_->now());
 }
 
-void ReplicaProcess::add_floods(Time from) {
+void ReplicaProcess::add_floods() {
+  const Time before = std::exchange(collected_, world_->now());
   for (const bench::Attack& attack : world_->attacks) {
-    const Counts counts = attack.between(from.time_since_epoch(), ticked_.time_since_epoch());
-    if (counts.bytes > 0 && gets_floods && attack.enters_by(index_of(node()))) {
-      const Period passed{std::max(from, Time(attack.begin)), std::min(ticked_, Time(attack.end))};
-      add(0, {attack.key, counts}, dates_floods ? passed : Period{from, ticked_});
-      if (!dates_floods) {
-        ticker_->signaller().note_spread(0, ticked_ - from);
+    const auto add_between = [&](Time from, Time to, Period stated) {
+      if (const Counts counts = attack.between(from.time_since_epoch(), to.time_since_epoch()); counts != Counts{}) {
+        add(0, {attack.key, counts}, stated);
       }
+    };
+    if (!world_->publishing || !gets_floods || Time(attack.end) <= before || !attack.enters_by(index_of(node()))) {
+      continue;
+    }
+    if (!dates_floods) {
+      add_between(before, collected_, {before, collected_});
+      continue;
+    }
+    // Each packet is marked with its true time. Those of one bin are alike to the replica, so they are added as one.
+    const Time end = std::min(collected_, Time(attack.end));
+    for (Time from = std::max(before, Time(attack.begin)); from < end;) {
+      const Time local = clock_.local(from);
+      const Time to = std::min(from + (ticker_->end_of_bin(local, local_now()) - local), end);
+      const Time middle = from + ((to - from) / 2);
+      add_between(std::exchange(from, to), to, {middle, middle});
     }
   }
 }

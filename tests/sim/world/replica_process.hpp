@@ -50,7 +50,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
 
   /// Floods enter by the process that has the node's address.
   bool gets_floods = true;
-  /// Without, they are added as by an Adder that is never marked, and spread over the time since the last tick.
+  /// Without, they are added as by an Adder that is never marked.
   bool dates_floods = true;
   std::size_t calls_made = 0;
 
@@ -81,7 +81,9 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   void note_unpublished(std::uint32_t variable, const Entry& entry);
   void take_unpublished(const PublishedUpdate& update, const Entry& entry);
   void add(std::uint32_t variable, const Entry& entry, Period passed);
-  void add_floods(Time from);
+  [[nodiscard]] bool has_undated() const override { return !dates_floods; }
+  void collect_undated(Time /*now*/) override { add_floods(); }
+  void add_floods();
   void make_calls();
   void on_due(Time due, Time now) override;
   void on_tick(Time due, Time now) override;
@@ -105,7 +107,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   std::optional<Calls> calls_;
   Flags flags_;
   std::optional<detect::Detector> detector_;
-  Time ticked_;
+  Time collected_;
   Time last_published_ = kLongAgo;
 };
 

@@ -165,10 +165,11 @@ TEST(Tape, GivesBackTheTicksAndFloodsExactly) {
   for (std::uint32_t tick = 0; tick < scenario.ticks(); ++tick) {
     std::ranges::copy(tape.read_tick(tick), std::back_inserter(added));
     const Interval passed{tick * kTick, (tick + 1) * kTick};
-    tape.play_floods(passed, [&](Interval step, std::span<const Key> keys, Counts counts) {
-      EXPECT_TRUE(passed.begin <= step.begin && step.end <= passed.end && step.end - step.begin <= 1ms);
+    tape.play_floods(passed, {}, [&](Duration at, std::span<const Key> keys, Counts counts) {
+      EXPECT_TRUE(passed.begin <= at && at < passed.end && at % 1ms == 0ms);
       const Attack& attack = *std::ranges::find(attacks, keys.front(), &Attack::key);
-      EXPECT_TRUE(attack.begin <= step.begin && step.end <= attack.end);
+      EXPECT_TRUE(attack.begin < at + 1ms && at < attack.end);
+      EXPECT_LE(counts.bytes, attack.between(at, at + 1020us).bytes);
       std::ranges::for_each(keys, [&](Key key) { added.push_back({key, counts}); });
     });
     std::ranges::copy(traffic.draw(2, tick), std::back_inserter(expected));

@@ -1,6 +1,5 @@
 // What the lists prove, and what is reported, when meters or ingresses miss some of the time.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/detect/sums_rig.hpp"
@@ -121,8 +120,7 @@ TEST(Coverage, AWeaknessThatNobodyLookedAtIsRememberedForFiveMinutes) {
   EXPECT_THAT(lapses(300s), IsEmpty());
 }
 
-// It is expected to fail: journal/bugs/144-moving-traffic-in-a-stall.md.
-TEST(KnownIssues, UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagged) {
+TEST(Coverage, UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagged) {
   Rig rig;
   const std::vector<Flow> before{{kVictim, 0.9 * kLimit, 0ms, 18ms}};
   const std::vector<Flow> after{{kVictim, 0.9 * kLimit, 18ms, kForever}};
@@ -130,11 +128,11 @@ TEST(KnownIssues, UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagge
     tick.ingress = 1;
     rig.apply(tick);
   }
-  rig.apply({0, kStart, kStart + 36ms, kStart + 40ms, entries_of(before, kStart, kStart + 36ms, 1)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rig.started, IsEmpty()), "rig.started");
+  rig.apply(unmarked({0, kStart, kStart + 36ms, kStart + 40ms, entries_of(before, kStart, kStart + 36ms, 1)}));
+  EXPECT_THAT(rig.started, IsEmpty());
   rig.elapsed = 40ms;
   rig.run({}, 500ms, {.ingresses = 2});
-  EXPECT_TRUE(rig.weaknesses().contains("long_ticks")) << "the doubt is reported";
+  EXPECT_TRUE(rig.weaknesses().contains("long_intervals")) << "the doubt is reported";
 }
 
 TEST(Coverage, OneGroupsLongWindowHoldsNoOtherAlertAfterAPause) {

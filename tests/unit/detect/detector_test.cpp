@@ -133,7 +133,8 @@ TEST(Detector, StopsThatRecurAreReportedThroughoutWithARateThatIsSure) {
     std::vector<Flow> flows{{Key{1}, 0.1 * kLimit, 0ms, kForever}};
     const auto run_period = [&] {
       const Time begin = kStart + rig.elapsed;
-      rig.apply({0, begin, begin + stop + 10ms, begin + stop + 10ms, entries_of(flows, begin, begin + stop + 10ms, 1)});
+      rig.apply(unmarked(
+          {0, begin, begin + stop + 10ms, begin + stop + 10ms, entries_of(flows, begin, begin + stop + 10ms, 1)}));
       rig.elapsed += stop + 10ms;
       rig.run(flows, period - stop - 10ms, {.ingresses = 1});
     };
@@ -141,7 +142,7 @@ TEST(Detector, StopsThatRecurAreReportedThroughoutWithARateThatIsSure) {
       run_period();
     }
     for (std::uint32_t key = 2; key < 12; ++key) {
-      const double sure = rig.weaknesses().at("long_ticks") + (0.15 * kLimit);
+      const double sure = rig.weaknesses().at("long_intervals") + (0.15 * kLimit);
       flows.push_back({Key{key}, sure, rig.elapsed + (stop * (key - 2) / 10), 30ms});
       run_period();
       ASSERT_EQ(rig.started.size(), key - 1) << stop.count();
@@ -248,24 +249,20 @@ TEST(Detector, APauseDoesNotCountAsCalm) {
   EXPECT_TRUE(rig.ended.empty());
 }
 
-TEST(Detector, ALongTickIsJudgedByItsRateUnlessItsTrafficMayBeOld) {
+TEST(Detector, ALongTickIsJudgedByItsMeanRate) {
   for (const Duration span : {290ms, 3000ms}) {
     Rig rig;
     const std::vector<Flow> flows{{Key{1}, 0.9 * kLimit, 0ms, span}, {Key{2}, 1.2 * kLimit, 0ms, span}};
     for (std::uint16_t ingress = 0; ingress < 400; ++ingress) {
-      rig.apply({ingress, kStart, kStart + span, kStart + span, entries_of(flows, kStart, kStart + span, 400)});
+      rig.apply(
+          unmarked({ingress, kStart, kStart + span, kStart + span, entries_of(flows, kStart, kStart + span, 400)}));
     }
-    ASSERT_EQ(rig.started.size(), span < 1s ? 1U : 0U);
-    EXPECT_TRUE(rig.started.empty() || rig.started[0].key == Key{2});
+    ASSERT_EQ(rig.started.size(), 1U);
+    EXPECT_EQ(rig.started[0].key, Key{2});
     rig.elapsed = span;
     rig.run({}, 100ms, {.ingresses = 400});
-    if (span < 1s) {
-      // The flag is of a window near the tick's beginning, so it is late too.
-      EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Key("late_rates"), testing::Key("long_ticks")));
-    } else {
-      EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Pair("late_signals", INFINITY), testing::Key("long_ticks"),
-                                                testing::Key("silent_ingress")));
-    }
+    EXPECT_THAT(rig.weaknesses(), ElementsAre(testing::Pair("late_signals", span < 1s ? kLimit : INFINITY),
+                                              testing::Key("long_intervals")));
   }
 }
 

@@ -59,13 +59,13 @@ TEST(Hostile, HoweverTrafficMovesBetweenIngressesOnlyAFloodIsFlagged) {
   }
 }
 
-TEST(Hostile, CountsWithNoDatesFromAStalledIngressProveAFloodOnlyByThemselves) {
+TEST(Hostile, CountsWithNoDatesFromAStalledIngressProveAFloodOnlyOverAllOfTheStall) {
   for (const double strength : {0.9, 2.2}) {
     // The traffic moves on halfway through the stall.
     const std::vector<Flow> before{{kVictim, strength * kLimit, 0ms, 50ms}};
     Rig rig;
     rig.run({{kVictim, 0.9 * kLimit, 50ms, kForever}}, 100ms, {.ingresses = 2});
-    rig.apply({2, kStart, kStart + 100ms, kStart + 105ms, entries_of(before, kStart, kStart + 100ms, 1)});
+    rig.apply(unmarked({2, kStart, kStart + 100ms, kStart + 105ms, entries_of(before, kStart, kStart + 100ms, 1)}));
     EXPECT_EQ(rig.started.size(), strength > 1 ? 1U : 0U);
   }
 }
@@ -193,11 +193,11 @@ TEST(Outlook, AFloodInOneShortStopIsFlaggedOrTheStopIsReported) {
       rig.run(flows, 100ms, {.ingresses = 1});
       Tick stop{0, kStart + 100ms, kStart + 135ms, kStart + 135ms};
       stop.entries = entries_of(flows, stop.begin, stop.end, 1, is_dated ? &stop.passed : nullptr);
-      rig.apply(stop);
+      rig.apply(is_dated ? stop : unmarked(stop));
       rig.elapsed += 35ms;
       rig.run(flows, 100ms, {.ingresses = 1});
       ASSERT_TRUE(!is_dated || rig.started.size() == 1) << from / 1ms;
-      ASSERT_THAT(rig.weaknesses(), Contains(Pair(is_dated ? "late_signals" : "long_ticks",
+      ASSERT_THAT(rig.weaknesses(), Contains(Pair(is_dated ? "late_signals" : "long_intervals",
                                                   testing::Gt((is_dated ? 0.99 : 2) * kLimit))));
     }
   }

@@ -32,13 +32,21 @@ struct Tick {
   std::vector<Entry> entries;
   Shortfall cut;
   std::uint32_t sampling = 1;
-  /// When each entry's traffic passed. If this is empty, they have no dates, and are spread over the tick.
+  /// When each entry's packets passed, evenly and each with its own time. If this is empty, that is throughout the
+  /// tick.
   std::vector<std::pair<Time, Time>> passed;
   Duration clock_error{};
   std::uint32_t sums_digest = 0;
-  std::uint16_t batched_ms = 0;
+  /// Of the periods that are at least this long, only the two ends are known.
+  Duration coarse_from = kForever;
   bool omits = false;
 };
+
+/// Its entries passed at unknown moments of the tick.
+inline Tick unmarked(Tick tick) {
+  tick.coarse_from = {};
+  return tick;
+}
 
 /// Steady traffic in packets of 1,000 bytes, divided evenly among the ingresses. Times count from kStart.
 struct Flow {
@@ -132,18 +140,28 @@ inline std::map<std::string_view, double> weaknesses_of(const Detector& detector
   return found;
 }
 
-/// The tick's records in the order of their keys, each with the first bin of its slice.
-inline std::vector<std::pair<std::uint64_t, DatedCounts>> records_of(const Tick& tick) {
+/// Slice::first_bin and Slice::interval_bins.
+using SliceTime = std::pair<std::uint64_t, std::uint16_t>;
+
+/// The tick's records in the order of their keys.
+inline std::vector<std::pair<SliceTime, DatedCounts>> records_of(const Tick& tick) {
   constexpr Duration kSlice = kBin * kBinsInSlice;
-  std::vector<std::pair<std::uint64_t, DatedCounts>> records;
+  std::vector<std::pair<SliceTime, DatedCounts>> records;
   for (std::size_t index = 0; index < tick.entries.size(); ++index) {
     const auto& [key, counts] = tick.entries[index];
     const auto [from, to] = tick.passed.empty() ? std::pair(tick.begin, tick.end) : tick.passed[index];
+    if (to - from >= tick.coarse_from) {
+      const std::int64_t end = (to.time_since_epoch() + kBin - Duration(1)) / kBin;
+      records.emplace_back(
+          SliceTime(end - kBinsInSlice, end - (from.time_since_epoch() / kBin)),
+          DatedCounts(key, static_cast<float>(counts.bytes), static_cast<float>(counts.packets), 0, 0));
+      continue;
+    }
     const auto by = [from, to](Time time) { return 1.0 * (std::clamp(time, from, to) - from) / (to - from); };
     for (Time at(std::min(tick.begin, from).time_since_epoch() / kBin * kBin); at < to; at += kSlice) {
       if (const double part = by(at + kSlice) - by(at); part > 0) {
         const auto parts = [&](Time time) { return std::lround((by(time) - by(at)) / part * DatedCounts::kParts); };
-        records.emplace_back(at.time_since_epoch() / kBin,
+        records.emplace_back(SliceTime(at.time_since_epoch() / kBin, 0),
                              DatedCounts(key, static_cast<float>(part * static_cast<double>(counts.bytes)),
                                          static_cast<float>(part * static_cast<double>(counts.packets)),
                                          parts(at + kBin), parts(at + (2 * kBin))));
@@ -158,28 +176,32 @@ inline std::vector<std::pair<std::uint64_t, DatedCounts>> records_of(const Tick&
 void signal_of(const Tick& tick, std::uint32_t run, std::uint64_t number, const auto& take) {
   constexpr std::size_t kRecordsInFrame = 1000;
   const auto span_us = static_cast<std::uint32_t>(std::max<std::int64_t>((tick.end - tick.begin) / 1us, 1));
-  Signal signal{
-      .run = run,
-      .tick = {.number = number, .span_us = span_us, .sampling = tick.sampling, .batched_ms = tick.batched_ms},
-      .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
-                static_cast<std::uint32_t>(tick.clock_error / 1us),
-                ClockBasis::kHosts},
-      .spread_us = (tick.passed.empty() ? span_us : 0) | (tick.omits ? Signal::kOmits : 0),
-      .cut_share = Single::of(tick.cut.share),
-      .cut_bits = Single::of(tick.cut.rate.bits_per_s),
-      .sums_digest = tick.sums_digest};
+  Duration longest =
+      tick.passed.empty() && tick.end - tick.begin >= tick.coarse_from ? tick.end - tick.begin : Duration{};
+  for (const auto& [from, to] : tick.passed) {
+    longest = std::max(longest, to - from >= tick.coarse_from ? to - from : Duration{});
+  }
+  Signal signal{.run = run,
+                .tick = {.number = number, .span_us = span_us, .sampling = tick.sampling},
+                .clock = {{.time_us = static_cast<std::uint64_t>(tick.end.time_since_epoch() / 1us)},
+                          static_cast<std::uint32_t>(tick.clock_error / 1us),
+                          ClockBasis::kHosts},
+                .interval_us = static_cast<std::uint32_t>(longest / 1us) | (tick.omits ? Signal::kOmits : 0),
+                .cut_share = Single::of(tick.cut.share),
+                .cut_bits = Single::of(tick.cut.rate.bits_per_s),
+                .sums_digest = tick.sums_digest};
   for (const Entry& entry : tick.entries) {
     signal.totals += entry.counts;
   }
   const auto records = records_of(tick);
   for (std::size_t next = 0; signal.rank == 0 || next < records.size(); signal.rank = ++signal.tick.frame) {
-    std::map<std::uint64_t, Buffer> slices;
+    std::map<SliceTime, Buffer> slices;
     for (const std::size_t end = std::min(next + kRecordsInFrame, records.size()); next < end; ++next) {
       Writer{slices[records[next].first]}(records[next].second.word());
     }
     signal.slices.clear();
-    for (const auto& [first_bin, bytes] : slices) {
-      signal.slices.push_back({first_bin, bytes});
+    for (const auto& [time, bytes] : slices) {
+      signal.slices.push_back({time.first, bytes, time.second});
     }
     take(signal);
     signal.totals = {};

@@ -151,9 +151,9 @@ void send_batches(Rig& rig, int routers, Duration period, Duration length,
       }
       if (packets > 0) {
         tick.entries = {{kVictim, {0, static_cast<std::uint64_t>(packets)}}};
-        tick.passed = {{now - std::min<Duration>(period, 500ms), now}};
+        tick.passed = {{now - period, now}};
         tick.sampling = 2;
-        tick.batched_ms = static_cast<std::uint16_t>(period / 1ms);
+        tick.coarse_from = period;
       }
       rig.apply(tick);
     }
@@ -181,21 +181,21 @@ TEST(Batches, OfTrafficThatMovesBetweenRoutersFlagNothing) {
 TEST(Batches, RaiseTheSureRateByAsMuchAsTheyThinAShortFlood) {
   SampledRig rig({}, 0, {.bits_per_s = kLimit, .packets_per_s = kPps});
   send_batches(rig, 1, 250ms, 2s, [](int, Duration) { return 0.1; });
-  EXPECT_THAT(rig.weaknesses(), testing::Contains(testing::Pair("long_ticks", testing::Gt(kLimit * 250 / 30))));
-  const double times = rig.weaknesses().at("long_ticks") / kLimit;
+  EXPECT_THAT(rig.weaknesses(), testing::Contains(testing::Pair("long_intervals", testing::Gt(kLimit * 250 / 30))));
+  const double times = rig.weaknesses().at("long_intervals") / kLimit;
   send_batches(rig, 1, 250ms, 500ms, [=](int, Duration time) { return time >= 2100ms && time < 2130ms ? times : 0; });
   EXPECT_EQ(rig.started.size(), 1U);
 }
 
-TEST(Batches, TheFirstOfAnExporterRaisesTheSureRateForOnlyASecond) {
+TEST(Batches, ALongOneRaisesTheSureRateUntilAnotherIsOverdue) {
   SampledRig rig({}, 0, {.bits_per_s = kLimit, .packets_per_s = kPps});
-  Tick first{0, kStart - 10ms, kStart, kStart, {{kVictim, {0, 100}}}, {}, 100, {{kStart - 500ms, kStart}}};
-  first.batched_ms = 60'010;
+  Tick first{0, kStart - 10ms, kStart, kStart, {{kVictim, {0, 100}}}, {}, 100, {{kStart - 60s, kStart}}};
+  first.coarse_from = 60s;
   rig.apply(first);
-  send_batches(rig, 1, 250ms, 500ms, [](int, Duration) { return 0.1; });
-  EXPECT_GT(rig.weaknesses().at("long_ticks"), kLimit * 60'000 / 30);
-  send_batches(rig, 1, 250ms, 1s, [](int, Duration) { return 0.1; });
-  EXPECT_LT(rig.weaknesses().at("long_ticks"), kLimit * 1000 / 30);
+  send_batches(rig, 1, 250ms, 60s, [](int, Duration) { return 0.1; });
+  EXPECT_GT(rig.weaknesses().at("long_intervals"), kLimit * 60'000 / 30);
+  send_batches(rig, 1, 250ms, 1500ms, [](int, Duration) { return 0.1; });
+  EXPECT_LT(rig.weaknesses().at("long_intervals"), kLimit * 1000 / 30);
 }
 
 TEST(Batches, OfOtherKeysDoNotDelayAPromptFlood) {
@@ -203,7 +203,7 @@ TEST(Batches, OfOtherKeysDoNotDelayAPromptFlood) {
   for (; rig.elapsed < 2060ms; rig.elapsed += 10ms) {
     const Time end = kStart + rig.elapsed + 10ms;
     Tick tick{0, end - 10ms, end, end, {{Key{1}, {0, 100}}}, {}, 100, {{end - 500ms, end}}};
-    tick.batched_ms = 1000;
+    tick.coarse_from = 500ms;
     if (rig.elapsed >= 2s) {
       tick.entries.push_back({kVictim, {0, static_cast<std::uint64_t>(5 * kPps / 100)}});
       tick.passed.emplace_back(end - 10ms, end);

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "protocol/fast/relay.hpp"
+#include "tallycast/rates.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -29,6 +30,8 @@ class Signals : public testing::Test {
     /// Of this tick, from all its slices: the bytes of each key, and of each key in each bin.
     std::map<Key, double> bytes;
     std::map<Key, std::map<Time, std::array<double, 2>>> bins;
+    /// Of the slices that have one.
+    std::vector<Period> intervals;
   };
 
   Signals() { set_limits({kLimit}); }
@@ -38,7 +41,7 @@ class Signals : public testing::Test {
     signaller.swap_limits(0, prepared);
   }
   Heard tick(std::span<const Entry> entries = {}) {
-    signaller.add(0, entries, {now, now + 10ms});
+    signaller.add(0, entries, {now, now});
     signaller.end_tick({.count = 1, .common = common}, now += 10ms);
     Heard heard;
     for (const rig::Datagram& datagram : sent = peer.take()) {
@@ -53,6 +56,9 @@ class Signals : public testing::Test {
   }
   static void add_up(std::span<const Slice> slices, Heard& heard) {
     for (const Slice& slice : slices) {
+      if (const Time end(kBin * static_cast<std::int64_t>(slice.last_bin() + 1)); slice.interval_bins > 0) {
+        heard.intervals.push_back({end - slice.interval(), end});
+      }
       for (std::size_t index = 0; index < slice.size(); ++index) {
         const DatedCounts record = slice[index];
         heard.bytes[record.key()] += record.bytes();
@@ -65,7 +71,8 @@ class Signals : public testing::Test {
       }
     }
   }
-  void add_at(Time at, Counts counts) { signaller.add(0, std::array{Entry{Key{7}, counts}}, {at, at}); }
+  void add_in(Period passed, Counts counts) { signaller.add(0, std::array{Entry{Key{7}, counts}}, passed); }
+  void add_at(Time at, Counts counts) { add_in({at, at}, counts); }
 
   Cluster cluster = rig::small_cluster(kKeys, 1, kReplicas);
   rig::Peer peer{cluster, rig::replica(0)};
@@ -161,12 +168,15 @@ TEST_F(Signals, ASumIsOneMoreEntryHoweverLightItsMembersAre) {
   EXPECT_EQ(heard.frames[0].totals.packets, 5000U);
 }
 
-TEST_F(Signals, TotalsHoldOnlyTheLastSecondOfWhatIsDated) {
+TEST_F(Signals, TotalsKeepLongIntervalsApartAndLeaveOutWhatIsOld) {
   const Time end = now + 10ms;
   signaller.add(0, std::array{Entry{Key{1}, {4'000'000, 40'000}}}, {end - 4s, end}, Lanes::kFastOnly);
   add_at(now - 5s, {900'000, 9000});
   add_at(now, {700, 7});
-  EXPECT_EQ(tick().frames.at(0).totals, (Counts{1'000'700, 10'007}));
+  const Signal signal = tick().frames.at(0);
+  EXPECT_EQ(signal.totals, (Counts{700, 7}));
+  EXPECT_EQ(signal.lasting.packets.value(), 40'000);
+  EXPECT_NEAR(signal.lasting.bins, 800, 1);
   add_at(now - 5s, {900'000, 9000});
   EXPECT_EQ(tick().frames.at(0).totals, (Counts{.packets = 1}));
 }
@@ -202,11 +212,46 @@ TEST_F(Signals, DateCountsByWhenTheyPassedAndLeaveOutWhatIsTooOld) {
   EXPECT_TRUE(std::ranges::equal(signaller.ended(0), std::array{Entry{Key{7}, {183'000, 183}}}));
 }
 
-TEST_F(Signals, SpreadAPeriodOverItsBins) {
-  const auto bins = tick(std::array{Entry{Key{7}, {100'000, 100}}}).bins.at(Key{7});
-  EXPECT_NEAR(bins.at(start)[0], 30'000, 1000);
-  EXPECT_NEAR(bins.at(start + 5ms)[0], 50'000, 1600);
-  EXPECT_NEAR(bins.at(start + 10ms)[0], 20'000, 1000);
+TEST_F(Signals, StateAllOfAnIntervalAndLittleMore) {
+  for (Duration length = 6ms; length < kMaxInterval * 5 / 4; length = length * 5 / 4) {
+    const Period passed{now - std::min(length, kMaxInterval), now};
+    add_in(passed, {100'000, 100});
+    const Heard heard = tick();
+    const Period stated = heard.intervals.at(0);
+    EXPECT_TRUE(stated.from <= passed.from + BinGrid::kHeadStart && stated.to >= passed.to);
+    EXPECT_LE(stated.to - stated.from, (length * 33 / 32) + 10ms);
+    EXPECT_TRUE(is_near(heard.bytes.at(Key{7}), 100'000));
+    EXPECT_EQ(heard.frames.at(0).interval() / 1us, (passed.to - passed.from) / 1us);
+  }
+  add_in({now - kMaxInterval - 1ms, now}, {100'000, 100});
+  const Heard heard = tick();
+  EXPECT_TRUE(heard.bytes.empty() && heard.frames.at(0).omits());
+}
+
+TEST_F(Signals, OverlookOnlyALittleOfAnIntervalThatOverhangsItsBin) {
+  add_in({start - 50us, start + 5400us}, {100'000, 100});
+  const Heard heard = tick();
+  EXPECT_TRUE(heard.intervals.empty() && is_near(heard.bins.at(Key{7}).at(start)[0], 100'000));
+  add_in({start, start + 5600us}, {100'000, 100});
+  EXPECT_EQ(tick().intervals, (std::vector<Period>{{start, start + 10ms}}));
+}
+
+TEST_F(Signals, FitTheSmallestDatagramsThoughEachRecordHasItsOwnIntervalAndName) {
+  cluster.tuning.datagram_bytes = kMinDatagramBytes;
+  rig::Peer small(cluster, rig::replica(0));
+  Signaller own(small.context, now);
+  KeyLimits limits({.general = kLimit, .names = {{Key{7}, 1}}}, kKeys);
+  own.swap_limits(0, limits);
+  for (int ticks = 0; ticks < 6; ++ticks) {
+    for (Duration ago = 0ms; ago < 500ms; ago += 5ms) {
+      own.add(0, std::array{Entry{Key{7}, {1'000'000, 1}}}, {now - ago - 1s, now - ago});
+    }
+    own.end_tick({.count = 1, .common = common}, now += 10ms);
+    for (const rig::Datagram& datagram : sent = small.take()) {
+      EXPECT_LE(datagram.bytes.size(), kMinDatagramBytes);
+    }
+    EXPECT_GE(sent.size(), 3U);
+  }
 }
 
 TEST_F(Signals, DateBytesAndPacketsApartWhereBothHaveLimits) {
@@ -224,7 +269,10 @@ TEST_F(Signals, NoBinReopensWhenTheCommonTimeStepsBack) {
     std::map<Time, double> bins;
     for (int ticks = 0; ticks < 30; ++ticks) {
       common.offset -= ticks == 10 ? step : 0ms;
-      Heard heard = tick(std::array{Entry{Key{7}, {100'000, 100}}});
+      for (Duration at = 50us; at < 10ms; at += 100us) {
+        add_at(now + at, {1000, 1});
+      }
+      Heard heard = tick();
       for (const auto& [bin, counts] : heard.bins[Key{7}]) {
         bins[bin] += counts[0];
       }
@@ -300,20 +348,6 @@ TEST_F(Signals, SayForAsLongAsHeadsAreRepeatedThatCountsWereTooOldToSend) {
   EXPECT_FALSE(tick().frames.at(0).omits());
 }
 
-TEST_F(Signals, SayHowFarBackABatchOfSamplesReachesAndHoldAllOfALongOne) {
-  const auto batch = [this](Duration length) {
-    signaller.add(0, std::array{Entry{Key{7}, {1'000'000, 1000}}}, {now - length, now});
-    return tick();
-  };
-  now += 5s;
-  EXPECT_EQ(batch(200ms).frames.at(0).tick.batched_ms, 0) << "exact counts are dated by their marks";
-  signaller.note_sampled(0, 100);
-  EXPECT_EQ(batch(200ms).frames.at(0).tick.batched_ms, 210);
-  const Heard heard = batch(4s);
-  EXPECT_EQ(heard.frames.at(0).tick.batched_ms, 4010);
-  EXPECT_NEAR(heard.bytes.at(Key{7}), 1e6, 1e4);
-}
-
 TEST_F(Signals, OfAnIdleReplicaStateAStepToANewKeeperAtOnce) {
   while (tick().frames.empty()) {
   }
@@ -323,15 +357,6 @@ TEST_F(Signals, OfAnIdleReplicaStateAStepToANewKeeperAtOnce) {
   common.error = 15ms;
   EXPECT_EQ(tick().frames.at(0).clock.error_us, 15'000);
   EXPECT_TRUE(tick().frames.empty());
-}
-
-TEST_F(Signals, PressNoPublishedBacklogTogetherBesideSamples) {
-  now += 400s;
-  signaller.note_sampled(0, 100);
-  signaller.add(0, std::array{Entry{Key{7}, {300'000'000, 300'000}}}, {now - 300s, now}, Lanes::kFastOnly);
-  const double bytes = tick().bytes.at(Key{7});
-  EXPECT_GT(bytes, 0);
-  EXPECT_LT(bytes, 1e6) << "which is one second of it";
 }
 
 }  // namespace

@@ -37,11 +37,11 @@ class Dates : public Library {
 
   std::atomic<bool> flagged = false;
   std::atomic<bool> seen_witness = false;
-  std::atomic<Duration> longest_tick{};
+  std::atomic<Duration> longest_interval{};
   RateMeter meter{RatePlan({.limit = {.rate = {.packets_per_s = 1000 * kPacketsPerMs}}}),
                   {.on_report = [this](const RateReport& report, Time) {
                     if (report.coverage) {
-                      longest_tick = report.coverage->health.longest_tick;
+                      longest_interval = report.coverage->health.interval;
                     }
                     for (const RatePeak& peak : report.peaks) {
                       if (exceeds(peak.proven, peak.limit.rate)) {
@@ -81,11 +81,11 @@ TEST_F(Dates, AMarkThatThinsShortFloodsIsReported) {
   EXPECT_TRUE(eventually([&] {
     const Time now = Clock::now();
     adder.mark(now - 35ms, now);
-    return adder.add(kVictim, {1, 1}) && longest_tick.load() >= 30ms;
+    return adder.add(kVictim, {1, 1}) && longest_interval.load() >= 30ms;
   }));
 }
 
-TEST_F(Dates, AnObserverThatAddsAtEachTickIsSpreadOverIt) {
+TEST_F(Dates, AnObserverThatAddsAtEachTickIsDatedByAllOfIt) {
   struct Lumps final : Observer {
     void on_tick(Time /*due*/, Time /*now*/) override {
       // Every fourth tick is late, and so has more.

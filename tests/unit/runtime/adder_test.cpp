@@ -97,7 +97,9 @@ TEST(Adder, LosesNothingAndDatesNothingOutsideItsTimeWhileItOverflows) {
   constexpr std::uint32_t kAdds = 100'000;
   Adder adder(kAdds, 16);
   std::jthread adding([&] {
-    for (std::uint32_t key = 0; key < kAdds; ++key) {
+    for (std::uint32_t nth = 0; nth < kAdds; ++nth) {
+      // Marks need not rise.
+      const std::uint32_t key = nth % 97 == 0 ? nth * 7919 % kAdds : nth;
       adder.mark(Time(key * 1ms));
       adder.add(Key{key}, {1, 1});
     }
@@ -107,9 +109,7 @@ TEST(Adder, LosesNothingAndDatesNothingOutsideItsTimeWhileItOverflows) {
       for (const Entry& entry : entries) {
         taken += entry.counts.packets;
         const Time at(raw(entry.key) * 1ms);
-        // One add may straddle a collection.
-        EXPECT_TRUE(entry.counts.packets == 0 || (passed && passed->from <= at + 1ms && at <= passed->to))
-            << raw(entry.key);
+        EXPECT_TRUE(entry.counts.packets == 0 || (passed && passed->from <= at && at <= passed->to)) << raw(entry.key);
       }
     });
   }
