@@ -73,6 +73,9 @@ HttpError not_caught_up() { return {http_status::kUnavailable, "the replica has 
 
 Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& prefix) const {
   const std::optional<Key> key = table.find(prefix);
+  if (!key && !table.is_confirmed()) {
+    throw not_caught_up();
+  }
   if (!key) {
     const std::optional<Key> match = table.longest_match(prefix.address());
     throw HttpError(http_status::kNotFound,
@@ -83,7 +86,7 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
     throw HttpError(http_status::kNotFound, fmt::format("{} is in topic {}, to which this replica does not subscribe",
                                                         prefix.to_string(), raw(traffic_.topic_of(*key))));
   }
-  if (table.withheld().contains(*key)) {
+  if (!table.is_confirmed(*key)) {
     throw not_caught_up();
   }
   return *key;

@@ -35,6 +35,11 @@ class Dates : public Library {
     }));
   }
 
+  static std::future<PublishResult> publish_now(const Replica& replica, Counts counts) {
+    const Time now = Clock::now();
+    return replica.variable("traffic").publish(std::array{Entry{kVictim, counts}}, now, now);
+  }
+
   std::atomic<bool> flagged = false;
   std::atomic<bool> seen_witness = false;
   std::atomic<Duration> longest_interval{};
@@ -151,8 +156,7 @@ TEST_F(Dates, ARefusedPublishIsInNoRateAndAnAcceptedOneIs) {
   const auto replica = join(0);
   Adder& adder = replica->variable("traffic").make_adder();
   const Counts flood{0, 1000 * kPacketsPerMs};
-  EXPECT_TRUE(
-      eventually([&] { return publish(*replica, raw(kVictim), flood).get().outcome == Outcome::kSaved && flagged; }));
+  EXPECT_TRUE(eventually([&] { return publish_now(*replica, flood).get().outcome == Outcome::kSaved && flagged; }));
   nodes.resize(cluster.switches.size());
   const auto is_refused = [&](std::uint32_t key, Counts counts) {
     return publish(*replica, key, counts).wait_for(0s) == std::future_status::ready;
