@@ -47,6 +47,8 @@ struct NodeStatus {
   std::vector<std::string> problems;
   std::vector<Metric> metrics;
   std::vector<Weakness> weaknesses;
+  /// The multiple of its limit from which a flood is sure to be flagged, before the weaknesses are allowed for.
+  double sure_multiple = 1.15;
   /// At a witness that is ready: the replicas that it has heard from lately.
   std::vector<std::uint16_t> heard_replicas;
 

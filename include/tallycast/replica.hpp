@@ -84,6 +84,8 @@ struct PublishResult {
   Outcome outcome = Outcome::kRefused;
   /// When saved: one for each update that carried some of the counts.
   std::vector<Ack> acks;
+  /// False if the counts enter only the totals: they had no times, were over 650 ms old, or spanned over 5 minutes.
+  bool in_rates = false;
 };
 
 /// The most keys in one read from an aggregator.
@@ -126,10 +128,10 @@ class Variable {
   /// Puts the counts into the next tick, after those of earlier calls. Refused at once while the replica is not
   /// registered, has a full window of unsaved updates, has one that no switch answers or that has been unsaved for 1 s,
   /// or must slow down for a queue. That counts in any of the keys' shards, and then no shard gets any of them.
-  /// Throws Error for a key out of range.
+  /// Throws Error for a key out of range. With no times, the counts enter the totals but no rate.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
-  /// The same for counts that passed evenly between two times, so that a retry or a backlog is never taken for a flood,
-  /// nor a flood for either. Times that are yet to come count as now.
+  /// The same for counts that passed at unknown moments between two times. They prove a rate only in spans that hold
+  /// both. Times that are yet to come count as now.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries, Time from, Time to) const;
 
   /// The keys of each shard are read at one instant, and the answer has the age of the oldest of those shards. Empty

@@ -99,15 +99,24 @@ bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_
 /// Says that the counts that are added from now on passed this long before the call. Call it for each batch of packets,
 /// or the replica must wake twice more in each tick to date them, and takes a backlog for a flood.
 void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago);
+/// The same for counts that passed at unknown moments between two values of tallycast_now().
+void tallycast_mark_between(tallycast_adder* adder, int64_t from_ns, int64_t to_ns);
+/// The library's clock, in nanoseconds. It never steps.
+int64_t tallycast_now(void);
 
 /// Adds counts and waits up to `limit_ms` for them to be saved. Gives TALLYCAST_OK, TALLYCAST_REFUSED or
 /// TALLYCAST_UNKNOWN.
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms);
-/// The same for counts that passed evenly in `span_ns`, which ended `age_ns` before the call. A retry or a backlog is
-/// then never taken for a flood.
+/// The same for counts that passed at unknown moments between two values of tallycast_now(). Only counts with times
+/// enter rates, and they prove one only in spans that hold both.
+tallycast_result tallycast_publish_between(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                           int64_t from_ns, int64_t to_ns, uint32_t limit_ms);
+/// The same for an interval of `span_ns`, which ended `age_ns` before the call.
 tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                          uint64_t age_ns, uint64_t span_ns, uint32_t limit_ms);
+/// Whether the counts of this thread's last publish entered rates as well as the totals.
+bool tallycast_last_in_rates(void);
 /// The acknowledgments of this thread's last tallycast_publish(), one for each update that carried some of its counts.
 /// Writes up to `size` of them, and returns how many there are, which is 0 unless it gave TALLYCAST_OK.
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size);

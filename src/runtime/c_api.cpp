@@ -33,6 +33,7 @@ namespace {
 struct Last {
   std::string error;
   std::vector<tallycast_ack> acks;
+  bool in_rates = false;
   Freshness freshness;
 };
 
@@ -123,9 +124,12 @@ std::string problems_of(const Replica& replica) {
 /// Two of the longest can be taken off the clock.
 Duration from_ns(uint64_t nanoseconds) { return Duration(std::min<uint64_t>(nanoseconds, INT64_MAX / 4)); }
 
+Time time_at(int64_t nanoseconds) { return Time(Duration(std::max(nanoseconds, INT64_MIN / 4))); }
+
 tallycast_result publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                          std::optional<std::pair<Time, Time>> passed, uint32_t limit_ms) {
   last().acks.clear();
+  last().in_rates = false;
   return guarded(TALLYCAST_ERROR, [&] {
     std::vector<Entry> converted;
     for (const tallycast_entry& entry : given(entries, count, "entries")) {
@@ -136,7 +140,8 @@ tallycast_result publish(tallycast_variable* variable, const tallycast_entry* en
     if (result.wait_for(std::chrono::milliseconds(limit_ms)) != std::future_status::ready) {
       return TALLYCAST_UNKNOWN;
     }
-    const auto [outcome, acks] = result.get();
+    const auto [outcome, acks, in_rates] = result.get();
+    last().in_rates = in_rates;
     if (outcome != Outcome::kSaved) {
       return outcome == Outcome::kRefused ? TALLYCAST_REFUSED : TALLYCAST_UNKNOWN;
     }
@@ -244,6 +249,12 @@ void tallycast_mark(tallycast_adder* adder, uint64_t nanoseconds_ago) {
   reinterpret_cast<tallycast::Adder*>(adder)->mark(tallycast::Clock::now() - tallycast::from_ns(nanoseconds_ago));
 }
 
+void tallycast_mark_between(tallycast_adder* adder, int64_t from_ns, int64_t to_ns) {
+  reinterpret_cast<tallycast::Adder*>(adder)->mark(tallycast::time_at(from_ns), tallycast::time_at(to_ns));
+}
+
+int64_t tallycast_now(void) { return tallycast::Clock::now().time_since_epoch().count(); }
+
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets) {
   return reinterpret_cast<tallycast::Adder*>(adder)->add(tallycast::Key{key}, {bytes, packets});
 }
@@ -258,6 +269,14 @@ tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tal
   const tallycast::Time to = tallycast::Clock::now() - tallycast::from_ns(age_ns);
   return tallycast::publish(variable, entries, count, std::pair(to - tallycast::from_ns(span_ns), to), limit_ms);
 }
+
+tallycast_result tallycast_publish_between(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                           int64_t from_ns, int64_t to_ns, uint32_t limit_ms) {
+  return tallycast::publish(variable, entries, count, std::pair(tallycast::time_at(from_ns), tallycast::time_at(to_ns)),
+                            limit_ms);
+}
+
+bool tallycast_last_in_rates(void) { return tallycast::last().in_rates; }
 
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size) {
   return tallycast::hand_over(tallycast::last().acks, acks, size);

@@ -58,34 +58,14 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   if (!shares) {
     ticks_.note_omitted(variable);
   }
-  if (!shares && !passed) {
-    note_refused(variable, entries, now);
-  }
   if (!shares || shares->empty()) {
     return settled(shares ? Outcome::kSaved : Outcome::kRefused);
   }
-  Time from = now;
-  for (const ShardedReplica::Share& share : *shares) {
-    if (const auto dating = datings_.find({variable, share.shard}); !passed && dating != datings_.end()) {
-      from = std::min(from, dating->second.accept(entries, now));
-    }
-  }
-  ticks_.signal(variable, entries, passed.value_or(Period{from, now}), now);
-  const auto call = std::make_shared<PublishCall>(shares->size());
+  const auto call = std::make_shared<PublishCall>(shares->size(), ticks_.signal(variable, entries, passed, now));
   for (const ShardedReplica::Share& share : *shares) {
     waiters_[share.shard].add(variable, share.entries, share.call, call);
   }
   return call->result();
-}
-
-void ReplicaDriver::note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now) {
-  ShardSet shards;
-  std::ranges::for_each(entries, [&](const Entry& entry) { shards.set(machine_.map().shard_of(variable, entry.key)); });
-  for (std::uint8_t shard = 0; shard < machine_.map().shards(); ++shard) {
-    if ((entries.empty() || shards.test(shard)) && !machine_.shard(shard).publisher().accepting(now)) {
-      datings_[{variable, shard}].note_refused(entries, now);
-    }
-  }
 }
 
 std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {

@@ -3,12 +3,10 @@
 
 #include <condition_variable>
 #include <deque>
-#include <map>
 #include <optional>
 #include <vector>
 
 #include "protocol/shards/sharded_replica.hpp"
-#include "runtime/call_dating.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/tick_source.hpp"
 #include "runtime/waiters.hpp"
@@ -57,7 +55,6 @@ class ReplicaDriver final : public Driver, private Observer {
 
   /// Whether the caller, who has the lock, may let go of it and wait for the first thread.
   [[nodiscard]] bool may_wait() { return !stopping_ && !is_exclusive_ && loop().started() && !loop().is_own_thread(); }
-  void note_refused(std::uint32_t variable, std::span<const Entry> entries, Time now);
   void collect();
   void abandon_calls();
 
@@ -65,8 +62,6 @@ class ReplicaDriver final : public Driver, private Observer {
   bool observes_rates_ = false;
   /// By shard.
   std::deque<Waiters> waiters_;
-  /// By variable, and the shard that refused. No call that passes that shard by is a retry.
-  std::map<std::pair<std::uint32_t, std::uint8_t>, CallDating> datings_;
   /// Taken before the driver's lock. `stopping_` is written under both.
   std::mutex starting_or_stopping_;
   bool stopping_ = false;

@@ -10,8 +10,9 @@ void PublishCall::end_part(Outcome outcome, std::span<const Ack> acks) {
   outcome_ = so_far;
   acks_.insert(acks_.end(), acks.begin(), acks.end());
   if (--parts_left_ == 0) {
-    on_fork_.cancel(
-        [&] { promise_.set_value({so_far, so_far == Outcome::kSaved ? std::move(acks_) : std::vector<Ack>{}}); });
+    on_fork_.cancel([&] {
+      promise_.set_value({so_far, so_far == Outcome::kSaved ? std::move(acks_) : std::vector<Ack>{}, in_rates_});
+    });
   }
 }
 

@@ -17,7 +17,7 @@ namespace tallycast {
 /// One call, which has a part in each shard of its keys.
 class PublishCall {
  public:
-  explicit PublishCall(std::size_t parts) : parts_left_(parts) {}
+  explicit PublishCall(std::size_t parts, bool in_rates = false) : parts_left_(parts), in_rates_(in_rates) {}
 
   std::future<PublishResult> result() { return promise_.get_future(); }
   /// The call is saved if every part is, and refused if every part is. Otherwise its outcome is unknown.
@@ -25,6 +25,7 @@ class PublishCall {
 
  private:
   std::size_t parts_left_;
+  bool in_rates_;
   std::optional<Outcome> outcome_;
   std::vector<Ack> acks_;
   std::promise<PublishResult> promise_;

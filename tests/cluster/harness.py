@@ -139,7 +139,8 @@ class Node:
 
     def publish(self, counts):
         items = [{"prefix": prefix, "bytes": size, "packets": packets} for prefix, (size, packets) in counts.items()]
-        return self.call("/v1/publish", json.dumps({"counts": items}))
+        now = time.time()
+        return self.call(f"/v1/publish?from={now}&to={now}", json.dumps({"counts": items}))
 
     def save(self, counts):
         status, body = self.publish(counts)

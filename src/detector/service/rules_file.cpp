@@ -39,6 +39,7 @@ void read_detect(Section section, RulesFile& rules) {
   policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
   section.read("hold_ms", policy.hold);
   section.read("min_samples", policy.min_samples);
+  section.read("detect_within_ms", policy.detect_within);
   section.read("ban_prefixes", policy.ban_prefixes);
   const std::vector<ingest::Prefix> allowed = read_prefixes(section, "allow");
   policy.allow.insert(allowed.begin(), allowed.end());

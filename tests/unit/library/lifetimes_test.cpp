@@ -125,8 +125,9 @@ TEST_F(Library, ARetryOfRefusedCountsIsNoFlood) {
       TestHooks::cut(*witness(id), cut, cut);
     }
   };
-  const auto is_refused = [&](std::uint64_t packets) {
-    std::future<PublishResult> result = publish(replica, 1, {0, packets});
+  const auto is_refused = [&](std::uint64_t packets, Time from = Clock::now()) {
+    std::future<PublishResult> result =
+        replica.variable("traffic").publish(std::array{Entry{Key{1}, {0, packets}}}, from, Clock::now());
     return result.wait_for(0s) == std::future_status::ready && result.get().outcome == Outcome::kRefused;
   };
   cut_witnesses(true);
@@ -134,7 +135,8 @@ TEST_F(Library, ARetryOfRefusedCountsIsNoFlood) {
   std::this_thread::sleep_for(600ms);
   cut_witnesses(false);
   // That is a third of the limit since the first refusal, and twice what one window allows.
-  ASSERT_TRUE(eventually([&] { return !is_refused(10'000); }));
+  ASSERT_TRUE(eventually([&] { return !is_refused(10'000, Clock::now() - 600ms); }));
+  save(replica, 1, {0, 10'000});
   ASSERT_TRUE(eventually([&, before = lists.load()] { return lists > before + 1; }));
   EXPECT_FALSE(flagged);
   EXPECT_TRUE(eventually([&] { return !is_refused(10'000) && flagged; }));
@@ -163,7 +165,8 @@ class Refusals : public Unstarted {
     }
   }
   [[nodiscard]] bool is_refused(std::uint32_t key, Counts counts) const {
-    std::future<PublishResult> result = publish(*replica, key, counts);
+    std::future<PublishResult> result =
+        replica->variable("traffic").publish(std::array{Entry{Key{key}, counts}}, Clock::now(), Clock::now());
     return result.wait_for(0s) == std::future_status::ready && result.get().outcome == Outcome::kRefused;
   }
   /// Has calls to the second shard refused, over long enough to thin kFlood below the limit.
@@ -182,9 +185,11 @@ class Refusals : public Unstarted {
 
   std::atomic<bool> flagged = false;
   std::atomic<bool> is_unheard = false;
+  std::atomic<bool> is_untimed = false;
   RateMeter meter{plan(), {.on_report = [this](const RateReport& report, Time) {
                     if (report.coverage) {
                       is_unheard = std::ranges::count(report.coverage->health.silent.named, 0) > 0;
+                      is_untimed = report.coverage->health.untimed.count > 0;
                     }
                     for (const RatePeak& peak : report.peaks) {
                       flagged = flagged || exceeds(peak.proven, peak.limit.rate);
@@ -213,13 +218,13 @@ TEST_F(Refusals, ARetryHidesNoFloodThatAnAdderCountsBesideIt) {
   }));
 }
 
-TEST_F(Refusals, ARetryThatCouldHideAFloodOfPublishesIsReported) {
+TEST_F(Refusals, AreReportedAndSoAreCallsWithNoTimes) {
   refuse_for_a_while();
-  EXPECT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}) && is_unheard; })) << "for the refusals";
-  EXPECT_TRUE(eventually([&] { return !is_unheard; }));
+  EXPECT_TRUE(eventually([&] { return is_refused(kKeys - 1, {1, 1}) && is_unheard; }));
   cut_second_shard(false);
-  EXPECT_TRUE(eventually([&] { return !is_refused(kKeys - 1, {1, 1}); }));
-  EXPECT_TRUE(eventually([&] { return is_unheard.load(); }));
+  EXPECT_TRUE(eventually([&] { return !is_unheard && !is_untimed; }));
+  EXPECT_TRUE(eventually([&] { return !publish(*replica, 1, kFlood).get().in_rates && is_untimed; }));
+  EXPECT_FALSE(flagged);
 }
 
 TEST_F(Refusals, ADatedFloodIsNotTakenForARetry) {
@@ -227,7 +232,6 @@ TEST_F(Refusals, ADatedFloodIsNotTakenForARetry) {
   EXPECT_TRUE(eventually([&] {
     refuse_for_a_while();
     cut_second_shard(false);
-    // Its refusals would stretch an undated call, since none has been accepted since.
     EXPECT_TRUE(eventually([&] {
       return replica->variable("traffic").publish(flood, Clock::now(), Clock::now()).get().outcome == Outcome::kSaved;
     }));
