@@ -94,5 +94,6 @@ def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):
     assert browser.evaluate(HIDDEN_BUTTONS) == []
     browser.evaluate("document.querySelector('#bans button').click()")
     browser.evaluate("document.querySelector('#proceed').click()")
-    eventually(lambda: "192.0.2.7" not in browser.text("#bans"))
+    eventually(lambda: "192.0.2.7/32 an operator exempt, and over its limit" in browser.text("#bans"))
+    assert "an alert" not in browser.text("#bans")
     assert browser.evaluate("document.images.length") == 0

@@ -1,5 +1,6 @@
 """The page under a real mouse, while its tables change."""
 
+import json
 import signal
 import time
 
@@ -29,7 +30,7 @@ def test_unban_lifts_the_ban_that_it_names_and_a_lost_answer_is_called_unknown(b
     browser.mouse("#bans tr:nth-child(4) button", "pointerDown")
     time.sleep(1.2)
     browser.mouse("pointerUp", "pointerDown", "pointerUp")
-    assert browser.text("#question") == "Lift the ban of 192.0.2.30/32?"
+    assert browser.text("#question").startswith("Lift the ban of 192.0.2.30/32?")
     browser.evaluate("document.querySelector('#proceed').click()")
     eventually(lambda: "The ban of 192.0.2.30/32 was lifted" in browser.text("#outcome"))
     assert {ban["prefix"] for ban in cluster.replicas[0].get("/v1/bans")["bans"]} == {
@@ -40,7 +41,7 @@ def test_unban_lifts_the_ban_that_it_names_and_a_lost_answer_is_called_unknown(b
     browser.submit("#ban-prefix", "192.0.2.50")
     eventually(lambda: "Waiting for the ban" in browser.text("#outcome"))
     cluster.replicas[0].stop(signal.SIGKILL)
-    eventually(lambda: "The outcome is unknown" in browser.text("#outcome"))
+    eventually(lambda: "may still take effect" in browser.text("#outcome"))
 
 
 def test_the_largest_flood_has_a_row_and_only_the_latest_attack_a_sample(browser, up, tmp_path):
@@ -60,3 +61,50 @@ def test_the_largest_flood_has_a_row_and_only_the_latest_attack_a_sample(browser
     (tmp_path / "rules.toml").write_text(rules.replace("600000", "200"))
     cluster.run("reload")
     eventually(lambda: replica.get("/v1/alerts?count=1")["ended"] > len(prefixes))
+
+
+def click(browser, *selectors):
+    for selector in selectors:
+        browser.evaluate(f"document.querySelector('{selector}').click()")
+
+
+def test_each_of_many_bans_can_be_found_and_lifted_and_its_exemption_ended(browser, up, tmp_path):
+    cluster = up(replicas=1, rules=f'version = 1\n[actions]\njson_lines = "{tmp_path}/actions.jsonl"\n')
+    replica = cluster.replicas[0]
+    for last in range(1, 121):
+        eventually(lambda: replica.call("/v1/ban", json.dumps({"prefix": f"192.0.2.{last}"}))[0] == 200)
+    sign_in(browser, cluster)
+    eventually(lambda: browser.text("#ban-range") == "1 to 100 of 120")
+    click(browser, "#bans button", "#proceed")
+    eventually(lambda: "The ban of 192.0.2.1/32 was lifted" in browser.text("#outcome"))
+    assert browser.evaluate("(box => 0 <= box.top && box.bottom <= innerHeight)(outcome.getBoundingClientRect())")
+
+    click(browser, "#ban-next")
+    eventually(lambda: "192.0.2.1/32 an operator exempt" in browser.text("#bans"))
+    assert "192.0.2.120/32" in browser.text("#bans")
+    browser.submit("#ban-search", "2.119")
+    click(browser, "#bans button", "#proceed")
+    eventually(lambda: "192.0.2.119/32 an operator exempt" in browser.text("#bans"))
+    click(browser, "#bans button", "#proceed")
+    eventually(lambda: browser.text("#bans") == "None matches")
+    assert [exemption["prefix"] for exemption in replica.get("/v1/bans")["exemptions"]] == ["192.0.2.1/32"]
+
+
+def test_suspended_bans_a_doubtful_list_and_a_refused_order_are_called_so(browser, up, tmp_path):
+    rules = f'version = 1\n[actions]\nactors = [1, 2]\njson_lines = "{tmp_path}/actions.jsonl"\n'
+    cluster = up(rules=rules)
+    cluster.run("ban", ADDRESSES[0])
+    # Rules lift a ban for good only once every actor has them.
+    cluster.replicas[2].stop()
+    (tmp_path / "rules.toml").write_text(f"{rules}[detect]\nallow = {json.dumps(ADDRESSES[:1])}\n")
+    cluster.replicas[1].send(signal.SIGHUP)
+    sign_in(browser, cluster)
+    eventually(lambda: "suspended: the rules forbid it" in browser.text("#bans") and not browser.text("#bans-stale"))
+
+    for witness in cluster.witnesses:
+        witness.stop()
+    eventually(lambda: "may be out of date" in browser.text("#bans-stale"))
+    cluster.replicas[1].stop()
+    eventually(lambda: "Unknown" in browser.text("#bans"))
+    browser.submit("#ban-prefix", ADDRESSES[1])
+    eventually(lambda: f"The ban of {ADDRESSES[1]} was refused" in browser.text("#outcome"))

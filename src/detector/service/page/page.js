@@ -12,6 +12,9 @@ const samples = [];
 let colours = new Map();
 let names = new Map();
 let pressedUntil = 0;
+// The latest list of bans, and the place in it of the first row that is shown.
+let listed = null;
+let firstBan = 0;
 // The latest answer about traffic, and why there is none about traffic or alerts.
 let freshness = null;
 const losses = new Map();
@@ -155,7 +158,7 @@ function describeKind({ protocol, source_port: port, tcp_flags: flags, fragment 
   return words.filter(Boolean).join(" ");
 }
 
-// Shows what went wrong beside the form, since the rest of the page may be working.
+// Shows what went wrong in a line of its own, since the rest of the page may be working.
 async function attempt(work) {
   try {
     byId("outcome").replaceChildren((await work()) ?? "");
@@ -187,28 +190,77 @@ async function downloadSample(prefix) {
   URL.revokeObjectURL(href);
 }
 
-async function order(verb, prefix) {
+async function order(verb, prefix, more = {}) {
   byId("outcome").replaceChildren(`Waiting for the ${verb} of ${prefix}…`);
   try {
-    const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix });
-    const done = answer.banned ? `${answer.prefix} was banned` : `The ban of ${answer.prefix} was lifted`;
-    return `${done} at ${new Date().toISOString().slice(11, 19)} UTC${answer.warning ? `, but ${answer.warning}` : ""}.`;
+    const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix, ...more });
+    const lifted = more.for_ms === 0 ? `The exemption of ${answer.prefix} was ended` : `The ban of ${answer.prefix} was lifted`;
+    const done = `${answer.banned ? `${answer.prefix} was banned` : lifted} at ${new Date().toISOString().slice(11, 19)} UTC`;
+    const exempt = answer.exempt_until ? ` No alert bans it until ${answer.exempt_until.slice(11, 19)} UTC.` : "";
+    return `${done}${answer.warning ? `, but ${answer.warning}` : ""}.${exempt}`;
   } catch (error) {
     if (error.status < 500) throw error;
-    return element("span", "warn", `The outcome is unknown, and the ${verb} of ${prefix} may still take effect: ${error.message}.`);
+    if (error.status === 503) throw new CallError(`The ${verb} of ${prefix} was refused: ${error.message}.`);
+    return element("span", "warn", `The ${verb} of ${prefix} is not confirmed, and may still take effect: ${error.message}.`);
   }
 }
 
-function showBans({ bans }) {
-  const rows = bans.slice(0, BAN_ROWS).map((ban) => {
-    const routes = [...(ban.blackholed ? ["blackhole"] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
-    const unban = button("Unban", () => confirm(`Lift the ban of ${ban.prefix}?`, "Unban", () => order("unban", ban.prefix)));
-    const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
-    const cells = [unban, ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none", ...times];
-    return keyed(ban.prefix, row("", ...cells));
-  });
-  if (bans.length > BAN_ROWS) rows.push(row("", `and ${bans.length - BAN_ROWS} more`));
-  fill("bans", rows.length ? rows : [row("", "None")]);
+const asks = (label, question, work) => button(label, () => confirm(question, label, work));
+const unbanButton = ({ prefix }) =>
+  asks("Unban", `Lift the ban of ${prefix}? No alert then bans it for ten minutes.`, () => order("unban", prefix));
+
+function banRow(ban) {
+  const routes = [...(ban.blackholed ? ["blackhole"] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
+  const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
+  const cells = [unbanButton(ban), ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none"];
+  return keyed(ban.prefix, row("", ...cells, ...times));
+}
+
+function suspendedRow(ban) {
+  const isRestored = ban.cause === "restore";
+  const resume = asks("Resume", `Put the ban of ${ban.prefix} in force again?`, () => order("ban", ban.prefix));
+  const state = `suspended: ${isRestored ? "only a restored backup has it" : "the rules forbid it"}`;
+  const cells = [element("span", "", unbanButton(ban), " ", isRestored ? resume : ""), ban.prefix, "an operator", state];
+  return keyed(`suspended ${ban.prefix}`, row("warn", ...cells, utc(ban.started) ?? "unknown", "when unbanned"));
+}
+
+function exemptionRow({ prefix, started, ends, over_limit: isOver }) {
+  const end = asks("End", `Let alerts ban ${prefix} again?`, () => order("unban", prefix, { for_ms: 0 }));
+  const cells = [end, prefix, "an operator", isOver ? "exempt, and over its limit" : "exempt", utc(started), utc(ends)];
+  return keyed(`exempt ${prefix}`, row(isOver ? "bad" : "", ...cells));
+}
+
+// `listed` is null while the bans are unknown, and `doubt` then says why.
+function drawBans(doubt = "") {
+  const { bans = [], suspended = [], exemptions = [], fresh = true } = listed ?? {};
+  const kinds = [[suspended, suspendedRow], [bans, banRow], [exemptions, exemptionRow]];
+  const all = kinds.flatMap(([entries, draw]) => entries.map((entry) => ({ entry, draw })));
+  const wanted = byId("ban-search").value.trim().toLowerCase();
+  const found = all.filter(({ entry }) => entry.prefix.includes(wanted));
+  firstBan = Math.max(0, Math.min(firstBan, BAN_ROWS * (Math.ceil(found.length / BAN_ROWS) - 1)));
+  const rows = found.slice(firstBan, firstBan + BAN_ROWS).map(({ entry, draw }) => draw(entry));
+  const none = doubt ? row("warn", `Unknown: ${doubt}`) : row("", wanted ? "None matches" : "None");
+  fill("bans", rows.length ? rows : [none]);
+  byId("bans-stale").hidden = fresh;
+  byId("ban-pages").hidden = all.length <= BAN_ROWS && !wanted;
+  byId("ban-range").textContent = rows.length ? `${firstBan + 1} to ${firstBan + rows.length} of ${found.length}` : "";
+  byId("ban-previous").disabled = firstBan === 0;
+  byId("ban-next").disabled = firstBan + BAN_ROWS >= found.length;
+}
+
+function showBans(answer) {
+  listed = answer;
+  drawBans();
+}
+
+function loseBans(error) {
+  listed = null;
+  drawBans(error.message);
+}
+
+function showBansFrom(place) {
+  firstBan = place;
+  if (listed) drawBans();
 }
 
 function alertRow(alert, isLatest) {
@@ -315,6 +367,9 @@ async function follow({ path, show, fail, isVital, intervalMs = POLL_MS, timeout
 
 addEventListener("pointerdown", () => (pressedUntil = performance.now() + LONGEST_PRESS_MS));
 ["pointerup", "pointercancel"].forEach((type) => addEventListener(type, () => (pressedUntil = performance.now() + 50)));
+byId("ban-search").addEventListener("input", () => showBansFrom(0));
+byId("ban-previous").addEventListener("click", () => showBansFrom(firstBan - BAN_ROWS));
+byId("ban-next").addEventListener("click", () => showBansFrom(firstBan + BAN_ROWS));
 byId("cancel").addEventListener("click", () => byId("confirm").close());
 
 byId("sign-in").addEventListener("submit", (event) => {
@@ -334,7 +389,7 @@ byId("ban").addEventListener("submit", (event) => {
 });
 
 showView();
-follow({ path: () => "v1/bans", show: showBans, fail: (error) => fill("bans", [row("warn", `Unknown: ${error.message}`)]) });
+follow({ path: () => "v1/bans", show: showBans, fail: loseBans });
 follow({ path: () => "v1/top?count=10", show: showTop, fail: loseTop, isVital: true, timeoutMs: POLL_MS });
 follow({
   path: () => `v1/alerts?count=${ALERT_ROWS}&keep=largest`,
