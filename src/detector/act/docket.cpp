@@ -181,9 +181,12 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
   if (entries_.size() >= kMostEntries) {
     make_room(now);
   }
-  const Duration linger = statutes_.config->linger;
+  // Nothing hides the flood of a sum, so its line ends with its alert.
+  const auto linger_end = [this](const Entry& entry) {
+    return entry.last_over + (entry.verdict.prefix ? statutes_.config->linger : Duration::zero());
+  };
   const auto is_served = [&](const auto& named) {
-    return now >= std::max(named.second.last_over + linger, named.second.lasts_until);
+    return now >= std::max(linger_end(named.second), named.second.lasts_until);
   };
   has_news_ = std::erase_if(entries_, is_served) != 0 || has_news_;
   if (!std::exchange(has_news_, false) && (entries_.empty() || now - last_told_ < kRenewalsTold)) {
@@ -193,7 +196,7 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
   std::vector<Verdict> verdicts;
   for (const Entry& entry : std::views::values(entries_)) {
     if (!entry.refusal) {
-      verdicts.emplace_back(entry.verdict).until = std::max(entry.last_over + linger, now);
+      verdicts.emplace_back(entry.verdict).until = std::max(linger_end(entry), now);
       verdicts.back().lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
     }
   }

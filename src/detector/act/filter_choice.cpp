@@ -15,13 +15,15 @@ namespace {
 using ingest::Sample;
 
 constexpr Duration kLeastPatience = std::chrono::seconds(1);
-/// An estimate that is still within its noise after so many times the patience is taken as it is.
+/// An estimate that is still within its noise after so many times the patience is taken as it is, with a margin.
 constexpr int kMostPatiences = 3;
+constexpr double kMarginOfEstimate = 1.05;
 constexpr double kDeviationsOfEstimate = 3;
 constexpr std::size_t kMostPackets = 1024;
+constexpr std::size_t kMostSummed = 64;
 
 /// The rules that would drop a packet, from the narrowest to the blackhole. They may repeat.
-using Ladder = std::array<TrafficKind, 5>;
+using Ladder = std::array<TrafficKind, FilterChoice::kRungs>;
 
 Ladder ladder_of(const Sample& packet) {
   const TrafficKind kind = TrafficKind::of(packet.captured());
@@ -46,6 +48,14 @@ std::vector<Packet> parsed(std::span<const Sample> samples) {
   return packets;
 }
 
+std::vector<std::pair<TrafficKind, Load>> heaviest_first(const std::map<TrafficKind, Load>& sums,
+                                                         const detect::Rate& limit) {
+  std::vector<std::pair<TrafficKind, Load>> loads(sums.begin(), sums.end());
+  std::ranges::stable_sort(loads, std::greater(), [&](const auto& it) { return it.second.seconds_at(limit); });
+  loads.resize(std::min(loads.size(), kMostSummed));
+  return loads;
+}
+
 /// What each rule on one rung would drop of the packets that `counts` is true of, heaviest first.
 std::vector<std::pair<TrafficKind, Load>> loads_on(std::size_t rung, std::span<const Packet> packets,
                                                    const detect::Rate& limit, const auto& counts) {
@@ -55,9 +65,7 @@ std::vector<std::pair<TrafficKind, Load>> loads_on(std::size_t rung, std::span<c
       sums[packet.ladder.at(rung)] += packet.span.load;
     }
   }
-  std::vector<std::pair<TrafficKind, Load>> loads(sums.begin(), sums.end());
-  std::ranges::stable_sort(loads, std::greater(), [&](const auto& it) { return it.second.seconds_at(limit); });
-  return loads;
+  return heaviest_first(sums, limit);
 }
 
 /// Whether the rule's traffic passes the allowance even without that of the heaviest narrower rules.
@@ -90,7 +98,7 @@ bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> pa
 }
 
 std::optional<TrafficKind> proved_rule(const std::vector<Packet>& packets, const Allowance& allowance) {
-  for (std::size_t rung = 0; rung < Ladder().size(); ++rung) {
+  for (std::size_t rung = 0; rung < FilterChoice::kRungs; ++rung) {
     for (const auto& [rule, load] : loads_on(rung, packets, allowance.limit, [](const Packet&) { return true; })) {
       if (load.surprise(allowance.limit, allowance.period) > 0 && is_needed(rung, rule, packets, allowance)) {
         return rule;
@@ -103,10 +111,9 @@ std::optional<TrafficKind> proved_rule(const std::vector<Packet>& packets, const
 }  // namespace
 
 FilterChoice::FilterChoice(const Allowance& allowance, std::span<const Sample> packets, Time now)
-    : allowance_(allowance),
-      patience_(std::max(2 * allowance.period, kLeastPatience) + usual_interval(packets)),
-      rest_proved_(now) {
+    : allowance_(allowance), patience_(std::max(2 * allowance.period, kLeastPatience) + usual_interval(packets)) {
   std::ranges::for_each(packets, [this](const Sample& packet) { hear(packet); });
+  rest_proved_ = now;
   // Where there is only one kind, the proof of the ban is that of its rule.
   const auto narrowest_rule = [](const Sample& packet) { return ladder_of(packet).front(); };
   if (!packets.empty() && std::ranges::adjacent_find(packets, std::not_equal_to(), narrowest_rule) == packets.end()) {
@@ -122,6 +129,17 @@ void FilterChoice::hear(const Sample& packet) {
   rest_.add(Span::of(packet), allowance_.grain());
   packets_.push_back(packet);
   thin(packets_, kMostPackets, allowance_.limit);
+  if (!rest_proved_) {
+    return;
+  }
+  for (std::size_t rung = 0; const TrafficKind& rule : ladder_of(packet)) {
+    std::map<TrafficKind, Load>& sums = since_proof_.at(rung++);
+    sums[rule] += Load::of(packet);
+    if (sums.size() > 2 * kMostSummed) {
+      const auto heaviest = heaviest_first(sums, allowance_.limit);
+      sums = {heaviest.begin(), heaviest.end()};
+    }
+  }
 }
 
 void FilterChoice::drop(const TrafficKind& rule) {
@@ -129,6 +147,7 @@ void FilterChoice::drop(const TrafficKind& rule) {
   is_blackhole_ = filters_.empty();
   rest_ = {};
   rest_proved_.reset();
+  since_proof_ = {};
   std::ranges::for_each(std::exchange(packets_, {}), [this](const Sample& packet) { hear(packet); });
 }
 
@@ -139,16 +158,16 @@ std::optional<TrafficKind> FilterChoice::estimated_rule(Time now) const {
   if (now - *rest_proved_ < patience_ || packets_.empty() || !later.proof_since(allowance_)) {
     return std::nullopt;
   }
-  const Time from = std::max(*rest_proved_, now - kMostPatiences * patience_);
-  const double deviations = from > *rest_proved_ ? 0 : kDeviationsOfEstimate;
-  const std::chrono::duration<double> length = std::ranges::max(packets_, {}, &Sample::time).time - from;
-  const std::vector<Packet> packets = parsed(packets_);
-  for (std::size_t rung = 0; rung < Ladder().size(); ++rung) {
-    const auto loads = loads_on(rung, packets, allowance_.limit, [&](const Packet& it) { return it.span.end > from; });
-    if (!loads.empty() && loads[0].second.moved_by(deviations).seconds_at(allowance_.limit) > length.count()) {
-      const auto& [rule, load] = loads[0];
-      return load.moved_by(-deviations).seconds_at(allowance_.limit) > length.count() ? std::optional(rule)
-                                                                                      : std::nullopt;
+  const bool is_final = now - *rest_proved_ > kMostPatiences * patience_;
+  const double deviations = is_final ? 0 : kDeviationsOfEstimate;
+  const std::chrono::duration<double> length = std::ranges::max(packets_, {}, &Sample::time).time - *rest_proved_;
+  const auto is_over = [&](const Load& load) {
+    return load.seconds_at(allowance_.limit) > length.count() * (is_final ? kMarginOfEstimate : 1);
+  };
+  for (const std::map<TrafficKind, Load>& sums : since_proof_) {
+    const auto loads = heaviest_first(sums, allowance_.limit);
+    if (!loads.empty() && is_over(loads[0].second.moved_by(deviations))) {
+      return is_over(loads[0].second.moved_by(-deviations)) ? std::optional(loads[0].first) : std::nullopt;
     }
   }
   return std::nullopt;
@@ -167,6 +186,7 @@ void FilterChoice::review(Time now) {
     drop(*rule);
   }
   rest_proved_.reset();
+  since_proof_ = {};
 }
 
 }  // namespace tallycast::act

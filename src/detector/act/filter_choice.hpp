@@ -1,6 +1,9 @@
 // Chooses the Flowspec rules for one victim. It has no I/O and no clock.
 #pragma once
 
+#include <array>
+#include <cstddef>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -15,6 +18,9 @@ namespace tallycast::act {
 /// widest rule.
 class FilterChoice {
  public:
+  /// How many widths of rule there are, the blackhole included.
+  static constexpr std::size_t kRungs = 5;
+
   /// `packets` are the victim's that have been heard so far. Its traffic was proved at `now`.
   FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now);
 
@@ -43,6 +49,8 @@ class FilterChoice {
   std::vector<ingest::Sample> packets_;
   Evidence rest_;
   std::optional<Time> rest_proved_;
+  /// What the heaviest rules of each width would have dropped since then.
+  std::array<std::map<TrafficKind, Load>, kRungs> since_proof_;
 };
 
 }  // namespace tallycast::act

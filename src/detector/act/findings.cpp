@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <map>
 #include <random>
 
@@ -19,6 +20,7 @@ constexpr std::size_t kSamplesForField = 3;
 constexpr std::size_t kSamplesForRate = 16;
 constexpr double kLeastShownField = 0.02;
 constexpr double kSurpriseOfVictim = 2;
+constexpr Duration kShortestOnset = std::chrono::milliseconds(20);
 constexpr double kLeftByThinning = 0.75;
 constexpr double kNearlyAll = 0.9;
 /// A sample with no time reaches an actor with a longer interval than this.
@@ -169,6 +171,24 @@ std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::
   return best;
 }
 
+// The likelihood of a Poisson count, against one at the limit.
+std::span<const Sample> since_onset(std::span<const Sample> samples, const detect::Rate& limit) {
+  const Duration interval = std::max<Duration>(usual_interval(samples), kShortestOnset);
+  std::span<const Sample> best = samples;
+  double most = 0;
+  Load load;
+  for (std::size_t i = samples.size(); i-- > 0;) {
+    const double seen = (load += Load::of(samples[i])).seconds_at(limit);
+    const double allowed = Seconds(samples.back().time - samples[i].time + interval).count();
+    if (const double likelihood = seen * std::log(seen / allowed) - seen + allowed;
+        seen > allowed && likelihood > most) {
+      most = likelihood;
+      best = samples.subspan(i);
+    }
+  }
+  return best;
+}
+
 // The first sample may be dated long before the flood, if its exporter had been silent, so the usual wait stands in.
 Span span_of(std::span<const Sample> flood) {
   return {flood.front().time - std::max(usual_interval(flood), Duration(1)), flood.back().time, load_of(flood)};
@@ -185,14 +205,16 @@ std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_un
   return load_of(timed).rate_over(timed.back().time - std::min(flood.front().time, span_of(timed).begin));
 }
 
-Findings describe(std::span<const Sample> flood, const detect::Rate& limit) {
+Findings describe(std::span<const Sample> flood, const detect::Rate& limit, const std::set<Address>& victims) {
   const Span span = span_of(flood);
   const double total = span.load.seconds_at(limit);
   Findings findings{.kinds = kinds_of(flood, limit)};
   const auto hosts = parts_by(weigh(flood, limit), &Seen::destination);
   for (const auto& [address, part] : hosts) {
     const bool is_over = part.samples >= kSamplesForVictim && part.load > Seconds(span.end - span.begin).count();
-    if (findings.victims.size() < kMostShown && (is_over || part.load >= hosts[0].second.load / 2)) {
+    const bool is_named =
+        victims.empty() ? is_over || part.load >= hosts[0].second.load / 2 : victims.contains(address);
+    if (findings.victims.size() < kMostShown && is_named) {
       findings.victims.push_back({address, part.load / total});
     }
   }

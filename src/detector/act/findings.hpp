@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -39,14 +40,19 @@ Duration usual_interval(std::span<const ingest::Sample> samples);
 /// `samples` are in order of time. Returns those of the stretch in which they most exceed 0.8 of the limit.
 std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples, const detect::Rate& limit);
 
-// The rest take what flood_in() returned, which must not be empty.
+/// Returns those from the moment at which a flood that still goes on most likely began.
+std::span<const ingest::Sample> since_onset(std::span<const ingest::Sample> samples, const detect::Rate& limit);
+
+// The rest take a flood's samples, which are in order of time and not empty.
 
 /// The flood's traffic, and about when it passed.
 Span span_of(std::span<const ingest::Sample> flood);
 /// Over a span that holds the samples' intervals. Leaves out what came after `heard_until`, since some ingress's share
 /// of that is missing. Empty if too little is left.
 std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time heard_until);
-Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit);
+/// Where no `victims` are known, it names the busiest addresses.
+Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit,
+                  const std::set<ingest::Address>& victims = {});
 /// Whether the busiest address, from the start of its own flood until `known`, is over the limit by itself.
 bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
 /// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.

@@ -21,12 +21,15 @@ constexpr Duration kLateAnswer = std::chrono::seconds(1);
 /// Samples older than this no longer describe the flood, unless there are hardly any others.
 constexpr Duration kSamplesLast = std::chrono::seconds(2);
 constexpr std::size_t kFewSamples = 64;
+/// Each record is described this often, or less often among many.
+constexpr Duration kRecordLasts = std::chrono::seconds(1);
+constexpr std::ptrdiff_t kFewRecords = 256;
 constexpr Duration kOlderGap = milliseconds(2);
 /// The share of the allowance from which a proof is near, and the surprise that tells that from one heavy sample.
 constexpr double kNearProof = 0.2;
 constexpr double kSurpriseOfHurry = 3;
-/// Findings follow every sample for this long. Then it takes a flood of some length, beyond doubt, to change them,
-/// because what is left after a blackhole is the neighbours' traffic.
+/// The start of the trace is chosen anew for this long. Then it takes a flood of some length, beyond doubt, to extend
+/// it, because what is left after a blackhole is the neighbours' traffic.
 constexpr Duration kFindingsSettle = milliseconds(300);
 constexpr Duration kShortestLaterFlood = milliseconds(100);
 constexpr double kSurpriseOfLaterFlood = 8;
@@ -37,15 +40,23 @@ constexpr double kStridesNeverMissed = 64;
 
 bool is_one_address(const Prefix& prefix) { return prefix.length() == prefix.address().width(); }
 
-std::vector<Sample> filtered(const std::vector<Sample>& samples, const auto& keeps) {
+std::vector<Sample> filtered(std::span<const Sample> samples, const auto& keeps) {
   std::vector<Sample> kept;
   std::ranges::copy_if(samples, std::back_inserter(kept), [&](const Sample& one) { return keeps(one.destination()); });
   return kept;
 }
 
+bool is_sure_flood(std::span<const Sample> flood, const detect::Rate& limit) {
+  if (flood.empty()) {
+    return false;
+  }
+  const auto [begin, end, load] = span_of(flood);
+  return load.surprise(limit, end - begin + kShortestLaterFlood) >= kSurpriseOfLaterFlood;
+}
+
 }  // namespace
 
-Inquiry::Inquiry(const Prefix& tracked, const Terms& terms, const detect::Alert& alert)
+Inquiry::Inquiry(const std::optional<Prefix>& tracked, const Terms& terms, const detect::Alert& alert)
     : tracked_(tracked), terms_(terms), started_(alert.started) {
   const detect::Rate in_window = alert.rate * Seconds(terms.window).count();
   flag_ = {started_ - terms.window, started_, Load::exactly(in_window.packets_per_s, in_window.bits_per_s)};
@@ -63,7 +74,7 @@ void Inquiry::set_terms(const Terms& terms) {
   }
 }
 
-bool Inquiry::wants_counts() const { return terms_.may_ban && (terms_.may_ban_prefix || is_one_address(tracked_)); }
+bool Inquiry::wants_counts() const { return terms_.may_ban && (terms_.may_ban_prefix || is_one_address(*tracked_)); }
 
 bool Inquiry::is_victim(const Address& address) const {
   const auto found = addresses_.find(address);
@@ -71,17 +82,24 @@ bool Inquiry::is_victim(const Address& address) const {
 }
 
 void Inquiry::hear(const Testimony& testimony) {
+  // An ingress may have had another prefix under this key.
+  const auto is_tracked = [this](const Address& address) { return !tracked_ || tracked_->contains(address); };
   for (const auto& [address, span] : testimony.shares) {
-    // An ingress with an older change file may have had another prefix under this key.
-    if (!address || tracked_.contains(*address)) {
+    if (!address || is_tracked(*address)) {
       sampled_ += span.load;
       whole_.evidence.add(span, grain());
-      (address ? addresses_[*address] : spread_).evidence.add(span, grain());
+      Suspect& suspect = address ? addresses_[*address] : spread_;
+      suspect.evidence.add(span, grain());
+      suspect.carriers.add(testimony.ingress, span.load.seconds_at(terms_.allowance.limit));
     }
   }
   for (const Sample& sample : testimony.samples) {
-    if (const Address address = sample.destination(); tracked_.contains(address)) {
+    if (const Address address = sample.destination(); is_tracked(address)) {
       samples_.push_back(sample);
+      trace_.hear(sample);
+      if (const auto record = records_.find(address); record != records_.end()) {
+        record->second.trace.hear(sample);
+      }
       if (std::optional<FilterChoice>& choice = (is_victim(address) ? addresses_[address] : spread_).choice) {
         choice->hear(sample);
       }
@@ -114,6 +132,7 @@ void Inquiry::flagged(Time time) {
 std::vector<Conviction> Inquiry::judge(const Look& look) {
   const auto& [limit, period] = terms_.allowance;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
+  hold_ = usual_interval(samples_);
   looked_ = look.now;
   heard_until_ = look.heard_until;
   gap_until_ = std::exchange(has_gap_, false) ? look.now : gap_until_;
@@ -122,14 +141,13 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   std::vector<Conviction> convictions;
   in_a_hurry_ = false;
   for (auto& [address, suspect] : addresses_) {
-    if (terms_.may_ban) {
-      judge_address(address, suspect);
-      in_a_hurry_ = in_a_hurry_ || (!suspect.flood &&
-                                    suspect.evidence.excess(limit, look.now) > kNearProof * Seconds(period).count() &&
-                                    suspect.evidence.total().surprise(limit, grain()) > kSurpriseOfHurry);
-    }
+    judge_address(address, suspect);
+    in_a_hurry_ = in_a_hurry_ || (terms_.may_ban && !suspect.flood &&
+                                  suspect.evidence.excess(limit, look.now) > kNearProof * Seconds(period).count() &&
+                                  suspect.evidence.total().surprise(limit, grain()) > kSurpriseOfHurry);
     report(suspect, known, convictions);
   }
+  describe_victims(look.now);
   if (terms_.may_ban && terms_.may_ban_prefix) {
     judge_spread(look.now);
   }
@@ -139,30 +157,69 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   report(spread_, known, convictions);
   report(counts_, known, convictions);
   const bool goes_on = whole_.evidence.follow(terms_.allowance, whole_.flood);
+  extend_trace(look.now);
   has_suspect_ = terms_.may_ban && (goes_on || (wants_counts() && counts_.evidence.excess(limit, known) > 0));
   is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
              std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
-  return convictions;
+  return terms_.may_ban ? convictions : std::vector<Conviction>();
 }
 
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
   if (suspect.evidence.follow(terms_.allowance, suspect.flood)) {
-    had_victim_ = true;
     const auto is_its = [&](const Address& other) { return other == address; };
-    convict(suspect, Prefix(address, address.width()),
-            !suspect.conviction ? filtered(samples_, is_its) : std::vector<Sample>());
+    const std::vector<Sample> packets = suspect.conviction ? std::vector<Sample>() : filtered(samples_, is_its);
+    convict(suspect, Prefix(address, address.width()), packets);
+    renew_record(address, suspect, packets);
+  } else if (!suspect.flood && suspect.evidence.excess(terms_.allowance.limit, looked_ - hold_) <= 0) {
+    suspect.carriers = {};
+  }
+}
+
+void Inquiry::renew_record(const Address& address, Suspect& suspect, std::span<const Sample> packets) {
+  const auto [found, is_new] = records_.try_emplace(address);
+  VictimRecord& record = found->second;
+  if (is_new) {
+    // The proof reaches back into the traffic before the flood, while the packets may not reach back far enough.
+    const std::span<const Sample> flood = since_onset(packets, terms_.allowance.limit);
+    record.began = std::max(started_, flood.size() < packets.size()
+                                          ? flood.front().time
+                                          : std::min(suspect.flood->lead.begin + hold_, suspect.flood->last_over));
+    record.rate = record.peak = suspect.conviction->rate;
+    record.findings = suspect.conviction->findings;
+    if (!flood.empty()) {
+      record.trace.start_with(flood);
+    }
+    victims_.insert(address);
+  }
+  record.last_over = suspect.flood->last_over;
+  record.peak = highest(record.peak, suspect.proof.most_within(terms_.window));
+  record.ingresses.add(std::exchange(suspect.carriers, {}));
+  record.trace.extend_to(record.last_over);
+  suspect.conviction->findings = record.findings;
+}
+
+void Inquiry::describe_victims(Time now) {
+  const Duration lasts = kRecordLasts * (1 + std::ssize(records_) / kFewRecords);
+  for (auto& [address, record] : records_) {
+    record.is_over = !is_victim(address) && now > record.last_over + terms_.hold;
+    if (record.is_over || now - record.described >= lasts ||
+        (!is_victim(address) && record.described < record.last_over)) {
+      const std::span<const Sample> packets = record.trace.packets();
+      record.findings = std::make_shared<const Findings>(packets.empty() ? Findings{{{address, 1}}}
+                                                                         : describe(packets, terms_.allowance.limit));
+      record.described = now;
+    }
   }
 }
 
 // Leaves out every address that seems to be over the limit by itself, or its neighbours would be banned with it.
 void Inquiry::judge_spread(Time now) {
   const detect::Rate& limit = terms_.allowance.limit;
-  const Duration hold = usual_interval(samples_);
   std::set<Address> apart;
   Evidence together = spread_.evidence;
   for (const auto& [address, suspect] : addresses_) {
-    if (suspect.flood || suspect.evidence.excess(limit, now - grain(), hold) > 0) {
+    if (suspect.flood || suspect.evidence.excess(limit, now - grain(), hold_) > 0) {
       apart.insert(address);
     } else {
       together.add(suspect.evidence);
@@ -170,9 +227,9 @@ void Inquiry::judge_spread(Time now) {
   }
   together.forget(spread_judged_until_);
   // The first moments of a few floods look like the held samples of many light addresses, until the hold has passed.
-  if (!spread_.flood && hold > grain()) {
+  if (!spread_.flood && hold_ > grain()) {
     Evidence settled = together;
-    settled.forget_after(now - hold);
+    settled.forget_after(now - hold_);
     if (!settled.proof_since(terms_.allowance)) {
       return;
     }
@@ -225,20 +282,26 @@ void Inquiry::judge_counts() {
     return;
   }
   flag_.reset();
-  convict(counts_, tracked_, {});
+  convict(counts_, *tracked_, {});
 }
 
 void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
   const detect::Rate& limit = terms_.allowance.limit;
   if (!suspect.conviction || suspect.conviction->prefix != prefix) {
-    const std::span<const Sample> stretch = flood_in(packets, limit);
+    const std::span<const Sample> stretch = since_onset(packets, limit);
     // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
     const Span& lead = suspect.flood->lead;
     detect::Rate rate = lead.load.rate_over(lead.end - lead.begin);
     if (!stretch.empty()) {
       rate = highest(rate, rate_of(stretch, heard_until_).value_or(rate_of(stretch, Time::max()).value_or(rate)));
     }
-    suspect.conviction = {.prefix = prefix, .rate = rate, .passed = terms_.allowance, .proved_from = lead.begin};
+    suspect.conviction = {
+        .prefix = prefix,
+        .rate = rate,
+        .passed = terms_.allowance,
+        .proved_from = lead.begin,
+        .findings = std::make_shared<const Findings>(stretch.empty() ? Findings{} : describe(stretch, limit))};
+    had_wide_conviction_ = had_wide_conviction_ || !is_one_address(prefix);
     suspect.proof = {};
     suspect.choice.reset();
     if (terms_.flowspec && !stretch.empty()) {
@@ -300,6 +363,12 @@ void Inquiry::make_room(const Look& look) {
        std::views::drop(unproved, static_cast<std::ptrdiff_t>(look.room / kSamplesPerAddress))) {
     spread_.evidence.add(addresses_.extract(address).mapped().evidence);
   }
+  std::erase_if(records_, [](const auto& it) { return it.second.is_over; });
+  for (VictimRecord& record : std::views::values(records_)) {
+    record.trace.make_room(std::max(look.room / records_.size(), kFewSamples), look.now - kSamplesLast,
+                           terms_.allowance.limit);
+  }
+  trace_.make_room(look.room, look.now - kSamplesLast - hold_, terms_.allowance.limit);
   for (Suspect* suspect : {&whole_, &spread_, &counts_}) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
@@ -315,38 +384,58 @@ void Inquiry::make_room(const Look& look) {
   }
   if (samples_.size() > kept) {
     samples_.erase(samples_.begin(), samples_.end() - static_cast<std::ptrdiff_t>(kept));
-    has_all_samples_ = false;
+    is_settled_ = first_found_.has_value();
   }
 }
 
-std::span<const Sample> Inquiry::examine(Time now) {
+void Inquiry::extend_trace(Time now) {
   const detect::Rate& limit = terms_.allowance.limit;
-  // In a prefix that is busy by itself, only a victim's own packets show when its flood was.
-  const auto is_suspect = [this](const Address& address) {
-    const auto found = addresses_.find(address);
-    return found != addresses_.end() && found->second.conviction;
-  };
-  const bool by_victims = had_victim_ && !spread_.conviction;
-  const std::vector<Sample> own = by_victims ? filtered(samples_, is_suspect) : std::vector<Sample>();
-  std::span<const Sample> flood = flood_in(by_victims ? own : samples_, limit);
-  if (flood.empty()) {
+  // The sums date the end of a short burst less finely than its packets did.
+  const bool has_gone_on = is_settled_ && last_over() > trace_.packets().back().time + kShortestLaterFlood;
+  trace_.extend_to(has_gone_on ? last_over() : Time::min());
+  const std::span<const Sample> flood = flood_in(is_settled_ ? trace_.waiting() : samples_, limit);
+  if (is_settled_ && is_sure_flood(flood, limit)) {
+    trace_.extend_to(flood.back().time);
+  } else if (!is_settled_ && !flood.empty() &&
+             span_of(flood).load.seconds_at(limit) >= Seconds(std::min(kLeastFlood, terms_.window * 4 / 5)).count()) {
+    trace_.start_with(flood);
+    first_found_ = first_found_.value_or(now);
+    is_settled_ = now - *first_found_ > kFindingsSettle;
+  }
+  // A busy neighbour's traffic from before the alert looks like the start of the flood.
+  if (!records_.empty() && !trace_.packets().empty() && trace_.packets().back().time >= started_ + terms_.window) {
+    trace_.forget_before(started_ - terms_.window);
+  }
+}
+
+std::span<const Sample> Inquiry::examine() {
+  const detect::Rate& limit = terms_.allowance.limit;
+  const std::span<const Sample> packets = trace_.packets();
+  if (packets.empty()) {
     return {};
   }
-  const auto [begin, end, load] = span_of(flood);
-  if (by_victims) {
-    flood = {std::ranges::lower_bound(samples_, flood.front().time, {}, &Sample::time),
-             std::ranges::upper_bound(samples_, flood.back().time, {}, &Sample::time)};
+  const auto keys = std::views::keys(records_);
+  std::set<Address> named(keys.begin(), keys.end());
+  std::vector<Sample> others;
+  for (const Sample& packet : packets) {
+    if (const Address address = packet.destination(); victims_.contains(address)) {
+      named.insert(address);
+    } else {
+      others.push_back(packet);
+    }
   }
-  const bool is_settled =
-      first_found_ && found_victim_ == had_victim_ && (now - *first_found_ > kFindingsSettle || !has_all_samples_);
-  if (is_settled ? end - begin < kShortestLaterFlood || load.surprise(limit, end - begin) < kSurpriseOfLaterFlood
-                 : load.seconds_at(limit) < Seconds(std::min(kLeastFlood, terms_.window * 4 / 5)).count()) {
-    return {};
+  victims_ = named;
+  const std::span<const Sample> other_flood = flood_in(others, limit);
+  has_other_flood_ = is_sure_flood(other_flood, limit);
+  // A burst that was too short for a proof has its victim too.
+  if (has_other_flood_ && !named.empty()) {
+    if (const Victim busiest = describe(other_flood, limit).victims.front(); busiest.share > 0.5) {
+      named.insert(busiest.address);
+    }
   }
-  found_victim_ = had_victim_;
-  first_found_ = first_found_.value_or(now);
-  findings_ = std::make_shared<const Findings>(describe(flood, limit));
-  return flood;
+  has_other_flood_ = has_other_flood_ || had_wide_conviction_;
+  findings_ = std::make_shared<const Findings>(describe(packets, limit, named));
+  return packets;
 }
 
 }  // namespace tallycast::act

@@ -1,4 +1,4 @@
-// Decides from one attack's evidence whom to ban. It has no I/O and no clock.
+// Decides from one attack's evidence whom to ban, and keeps a record of each victim. It has no I/O and no clock.
 #pragma once
 
 #include <cstddef>
@@ -7,12 +7,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "detector/act/evidence.hpp"
 #include "detector/act/filter_choice.hpp"
-#include "detector/act/findings.hpp"
+#include "detector/act/flood_record.hpp"
 #include "detector/detect/alert.hpp"
 
 namespace tallycast::act {
@@ -34,6 +35,7 @@ struct Testimony {
   bool has_gap = false;
   /// The totals have bytes that only their senders state.
   bool has_claims = false;
+  std::uint16_t ingress = 0;
 };
 
 /// What the rules say about one tracked prefix.
@@ -63,14 +65,16 @@ struct Conviction {
   Time last_over;
   /// The flood may still go on.
   bool lasting = true;
+  /// Of its own flood.
+  std::shared_ptr<const Findings> findings;
 };
 
 class Inquiry {
  public:
-  /// `alert` is the first of the attack on `tracked`.
-  Inquiry(const ingest::Prefix& tracked, const Terms& terms, const detect::Alert& alert);
+  /// `alert` is the first of the attack on `tracked`, which is empty for a group's sum.
+  Inquiry(const std::optional<ingest::Prefix>& tracked, const Terms& terms, const detect::Alert& alert);
 
-  [[nodiscard]] const ingest::Prefix& tracked() const { return tracked_; }
+  [[nodiscard]] const std::optional<ingest::Prefix>& tracked() const { return tracked_; }
   [[nodiscard]] const Terms& terms() const { return terms_; }
   /// Under a larger allowance, or once it may have filters, each flood must be proved anew.
   void set_terms(const Terms& terms);
@@ -93,12 +97,16 @@ class Inquiry {
   };
   /// Returns the floods that go on, and once more each that has ended.
   std::vector<Conviction> judge(const Look& look);
-  /// Renews the findings. Returns the packets that they rest on, or none if the findings stay as they were.
-  std::span<const ingest::Sample> examine(Time now);
+  /// Renews the findings, which are of the whole attack so far. Returns the packets that they rest on, if any.
+  std::span<const ingest::Sample> examine();
   /// Drops what is too old, or too much. Call it at the end of each look.
   void make_room(const Look& look);
 
   [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
+  /// A record that is over stays until make_room().
+  [[nodiscard]] const std::map<ingest::Address, VictimRecord>& records() const { return records_; }
+  /// As of the last examine(): the attack was more than the floods that have records.
+  [[nodiscard]] bool has_other_flood() const { return has_other_flood_; }
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
   /// Whether the address has a flood that is proved.
@@ -114,12 +122,18 @@ class Inquiry {
     Evidence evidence;
     std::optional<Evidence::Flood> flood;
     std::optional<Conviction> conviction;
-    /// Of the conviction: the traffic that has moved its flood on, and the choice of its filters if it may have any.
+    /// The traffic that has moved its flood on, and the choice of its filters if it may have any.
     Evidence proof;
     std::optional<FilterChoice> choice;
+    /// Of the traffic that may yet turn out to be part of a flood.
+    detect::IngressLoads carriers;
   };
 
   void judge_address(const ingest::Address& address, Suspect& suspect);
+  /// For an address whose flood has just moved on.
+  void renew_record(const ingest::Address& address, Suspect& suspect, std::span<const ingest::Sample> packets);
+  void describe_victims(Time now);
+  void extend_trace(Time now);
   void judge_spread(Time now);
   void judge_counts();
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
@@ -128,11 +142,13 @@ class Inquiry {
   void keep_some(std::span<const ingest::Sample> dropped);
   [[nodiscard]] Duration grain() const { return terms_.allowance.grain(); }
 
-  ingest::Prefix tracked_;
+  std::optional<ingest::Prefix> tracked_;
   Terms terms_;
   Time started_;
   Time looked_;
   Time heard_until_;
+  /// The usual length of a sample's interval.
+  Duration hold_{};
 
   Suspect whole_;
   std::map<ingest::Address, Suspect> addresses_;
@@ -160,12 +176,17 @@ class Inquiry {
   std::vector<ingest::Sample> samples_;
   /// A few of those that had to make room. They show how far a flood that sweeps a prefix has gone.
   std::deque<ingest::Sample> older_samples_;
-  bool has_all_samples_ = true;
-  std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
+  /// Of all the prefix's traffic while it was over the limit.
+  Trace trace_;
   std::optional<Time> first_found_;
-  /// An address has been convicted, and the findings have described such a flood.
-  bool had_victim_ = false;
-  bool found_victim_ = false;
+  /// The start of the trace is no longer chosen anew.
+  bool is_settled_ = false;
+  std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
+  std::map<ingest::Address, VictimRecord> records_;
+  /// The addresses in the trace that have or had a record.
+  std::set<ingest::Address> victims_;
+  bool had_wide_conviction_ = false;
+  bool has_other_flood_ = false;
   bool in_a_hurry_ = false;
   bool has_suspect_ = false;
   bool is_calm_ = false;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,22 @@
 namespace tallycast::detect {
 
 using tallycast::IngressShare;
+
+/// Adds up how much of a flood each ingress has carried.
+class IngressLoads {
+ public:
+  void add(std::uint16_t replica, double load);
+  void add(const IngressLoads& other);
+  /// What the shares leave of the load came through ingresses that they do not name.
+  void add(std::span<const IngressShare> shares, double load);
+  /// As Alert::ingresses.
+  [[nodiscard]] std::vector<IngressShare> shares() const;
+
+ private:
+  /// By replica, and not yet divided by the total.
+  std::vector<IngressShare> loads_;
+  double total_ = 0;
+};
 
 struct Alert {
   /// Counts this detector's alerts from 1.
@@ -42,6 +59,7 @@ struct Alert {
   /// The KeyName that its key had.
   std::uint32_t name = 0;
 
+  [[nodiscard]] Subject subject() const { return key ? subject_of(*key) : subject_of_sum(rule); }
   [[nodiscard]] bool active() const { return !ended.has_value(); }
 };
 

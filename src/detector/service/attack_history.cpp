@@ -16,9 +16,12 @@
 namespace tallycast::service {
 namespace {
 
-constexpr unsigned kVersion = 1;
+/// Version 1 has entries for alerts alone.
+constexpr unsigned kVersion = 2;
 constexpr Duration kBetweenWrites = std::chrono::milliseconds(20);
 constexpr Duration kAfterFailure = std::chrono::seconds(1);
+/// A report that is shorter than this share of another describes only a part of the attack.
+constexpr double kPartOfAttack = 0.9;
 /// Marks an attack whose end is only that of the actor's life.
 constexpr const char* kInterrupted = "interrupted";
 
@@ -26,7 +29,9 @@ std::string line_for(std::uint64_t serial, std::string_view attack) {
   return with_field({{"version", kVersion}, {"serial", serial}}, "attack", attack);
 }
 
-const Json& subject_of(const Json& attack) { return attack.at(attack.at("sum") == true ? "rule" : "prefix"); }
+Json subject_of(const Json& attack) {
+  return Json::array({attack.at(attack.at("sum") == true ? "rule" : "prefix"), attack.value("victim", Json())});
+}
 
 /// Zero if either cannot be read.
 std::int64_t milliseconds_between(const Json& earlier, const Json& later) {
@@ -43,6 +48,10 @@ void absorb(Json& attack, const Json& other) {
   for (const char* unit : {"bits_per_s", "packets_per_s"}) {
     attack["peak"][unit] = std::max(attack["peak"][unit], other["peak"][unit]);
   }
+  const bool saw_more =
+      other["duration_ms"].is_number() && attack["duration_ms"] < kPartOfAttack * other["duration_ms"].get<double>();
+  const bool saw_less =
+      attack["duration_ms"].is_number() && other["duration_ms"] < kPartOfAttack * attack["duration_ms"].get<double>();
   // The actors' clocks may differ, so they count only where the first report cannot have the whole length.
   const std::int64_t late = milliseconds_between(attack["started"], other["started"]);
   const bool came_late = attack.contains(kInterrupted) && other["duration_ms"].is_number_integer();
@@ -50,8 +59,15 @@ void absorb(Json& attack, const Json& other) {
       attack["duration_ms"], came_late ? Json(late + other["duration_ms"].get<std::int64_t>()) : other["duration_ms"]);
   attack["active"] = attack["active"] == true || other["active"] == true;
   attack["ended"] = attack["active"] == true ? Json() : std::max(attack["ended"], other["ended"]);
-  for (const char* list : {"victims", "kinds", "actions"}) {
-    attack[list] = other[list].size() > attack[list].size() ? other[list] : attack[list];
+  for (const char* list : {"victims", "kinds", "ingresses"}) {
+    const Json theirs = other.value(list, Json::array());
+    if (attack[list].empty() || (saw_more ? !theirs.empty() : !saw_less && theirs.size() > attack[list].size())) {
+      attack[list] = theirs;
+    }
+  }
+  attack["actions"] = other["actions"].size() > attack["actions"].size() ? other["actions"] : attack["actions"];
+  if (other.contains(kExplained)) {
+    attack[kExplained] = other[kExplained] == true && attack.value(kExplained, true);
   }
 }
 
@@ -87,7 +103,10 @@ Json merged(std::vector<Json> reports) {
 }  // namespace
 
 AttackHistory::Entry::Entry(const Json& attack)
-    : text(to_text(attack)), subject(to_text(subject_of(attack))), is_interrupted(attack.contains(kInterrupted)) {}
+    : text(to_text(attack)),
+      subject(to_text(subject_of(attack))),
+      is_interrupted(attack.contains(kInterrupted)),
+      is_explained(attack.value(kExplained, false)) {}
 
 AttackHistory::AttackHistory(const std::filesystem::path& folder)
     : file_(folder.empty() ? folder : folder / "attacks") {
@@ -102,11 +121,12 @@ void AttackHistory::load() {
   for (std::string text; std::getline(in, text);) {
     try {
       Json line = act::parse_json<Json>(text);
-      if (line.at("version") != kVersion) {
-        throw Error(fmt::format("cannot read {}: it has version {}, and this release reads {}", file_.string(),
+      if (line.at("version") != kVersion && line.at("version") != 1) {
+        throw Error(fmt::format("cannot read {}: it has version {}, and this release reads up to {}", file_.string(),
                                 line.at("version").dump(), kVersion));
       }
       Json& attack = line.at("attack");
+      attack.emplace("victim", nullptr);
       if (attack.at("active") == true) {
         attack.update({{"active", false}, {"ended", attack.at("updated")}, {kInterrupted, true}});
       }
@@ -122,7 +142,7 @@ void AttackHistory::load() {
 
 void AttackHistory::keep(std::uint64_t serial, Entry entry) {
   attacks_.insert_or_assign(serial, std::move(entry));
-  if (attacks_.size() > kAttacksKept) {
+  if (attacks_.size() > kEntriesKept) {
     unwritten_.erase(attacks_.extract(attacks_.begin()).key());
   }
 }
@@ -141,7 +161,7 @@ void AttackHistory::keep_file(const std::stop_token& stop) {
   bool is_damaged = true;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !unwritten_.empty(); })) {
-    const bool rewrites = is_damaged || lines > 3 * kAttacksKept;
+    const bool rewrites = is_damaged || lines > 3 * kEntriesKept;
     if (rewrites) {
       std::ranges::copy(std::views::keys(attacks_), std::inserter(unwritten_, unwritten_.end()));
     }
@@ -180,7 +200,7 @@ std::vector<std::string> AttackHistory::newest(std::size_t count) const {
     if (entry.is_interrupted && subjects.contains(entry.subject)) {
       texts.push_back(entry.text);
     } else if (count != 0) {
-      --count;
+      count -= entry.is_explained ? 0 : 1;
       subjects.insert(entry.subject);
       texts.push_back(entry.text);
     }
@@ -208,6 +228,10 @@ std::vector<Json> merge_attacks(std::vector<Json> attacks) {
   }
   for (std::vector<Json>& reports : std::views::values(latest)) {
     list.push_back(merged(std::move(reports)));
+  }
+  std::erase_if(list, [](const Json& attack) { return attack.value(kExplained, false); });
+  for (Json& attack : list) {
+    attack.erase(kExplained);
   }
   std::ranges::stable_sort(list, std::greater(), started);
   return list;

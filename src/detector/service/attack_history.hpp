@@ -18,6 +18,11 @@
 namespace tallycast::service {
 
 inline constexpr std::size_t kAttacksKept = 10'000;
+/// Each alert has an entry, and so has each of its victims.
+inline constexpr std::size_t kEntriesKept = 2 * kAttacksKept;
+/// A field of the entry of an alert that has victims. If it is true, their entries say all, and the alert's is not
+/// shown.
+inline constexpr const char* kExplained = "explained";
 
 /// The file has a line for each change of an attack, and is written anew when most of its lines are outdated.
 /// A thread of its own writes it, so that a slow disk delays no ban. The destructor waits for that thread to catch up.
@@ -33,9 +38,9 @@ class AttackHistory {
   /// `attack` has the fields of an alert.
   void put(std::uint64_t serial, const Json& attack);
   /// False once later attacks have taken its place.
-  [[nodiscard]] bool would_keep(std::uint64_t serial) const { return last_serial_ - serial < kAttacksKept; }
+  [[nodiscard]] bool would_keep(std::uint64_t serial) const { return last_serial_ - serial < kEntriesKept; }
 
-  /// JSON texts, newest first. Beyond the count come the earlier parts of those attacks, which restarts cut short.
+  /// JSON texts, newest first. Beyond the count come their explained alerts, and earlier parts that restarts cut short.
   [[nodiscard]] std::vector<std::string> newest(std::size_t count) const;
   /// Why the file is not up to date, or empty.
   [[nodiscard]] std::string problem() const;
@@ -45,9 +50,10 @@ class AttackHistory {
     explicit Entry(const Json& attack);
 
     std::string text;
-    /// Its prefix, or the name of its sum.
+    /// Its prefix, or the name of its sum, and its victim.
     std::string subject;
     bool is_interrupted = false;
+    bool is_explained = false;
   };
 
   void load();
@@ -65,8 +71,8 @@ class AttackHistory {
   std::jthread writer_;
 };
 
-/// Makes one list, newest first, of several actors' lists. Attacks on one prefix whose times overlap are the same one,
-/// unless most actors saw the first of them end in between.
+/// Makes one list, newest first, of several actors' lists. Attacks on one prefix and victim whose times overlap are the
+/// same one, unless most actors saw the first of them end in between.
 std::vector<Json> merge_attacks(std::vector<Json> attacks);
 
 }  // namespace tallycast::service

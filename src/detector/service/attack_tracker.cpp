@@ -38,15 +38,47 @@ constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
 constexpr Duration kBacklogShown = seconds(10);
 constexpr std::size_t kMostRefreshed = 1024;
 constexpr std::size_t kMostKnown = 65'536;
-constexpr std::size_t kPcapsKept = 256;
+/// For 256 attacks and their victims.
+constexpr std::size_t kPcapsKept = 512;
 /// The most victims whose actions the history lists for one attack.
 constexpr std::size_t kMostNoted = 64;
 
-/// How long an alert on the sum outlasts its flood.
-Duration lag_of_sum(const RulesFile& rules, const std::string& name) {
+/// The JSON line of a sum's alert waits this long for its victim to be known.
+constexpr Duration kWaitForVictim = milliseconds(300);
+
+/// Empty if the rules have no such sum.
+std::optional<act::Terms> terms_for_sum(const RulesFile& rules, const std::string& name) {
   const act::Group* group = rules.policy.groups.named(name);
-  return group != nullptr ? group->hold.value_or(rules.policy.hold) + group->window.value_or(rules.window)
-                          : Duration::zero();
+  if (group == nullptr || !group->limits_sum()) {
+    return std::nullopt;
+  }
+  const Duration window = group->window.value_or(rules.window);
+  return act::Terms{.allowance = {group->sum_limit, std::max(rules.actions.confirm, window)},
+                    .window = window,
+                    .hold = group->hold.value_or(rules.policy.hold)};
+}
+
+/// Adds what is done about the prefix. `bans` are in order of prefix. True if any of it is news.
+bool add_actions(Json& actions, const ingest::Prefix& banned, std::span<const act::Ban> bans) {
+  const auto ban = std::ranges::lower_bound(bans, banned, {}, &act::Ban::prefix);
+  if (ban == bans.end() || ban->prefix != banned) {
+    return false;
+  }
+  const std::size_t before = actions.size();
+  const auto note = [&](const Json& action) {
+    if (std::ranges::count(actions, action) == 0) {
+      actions.push_back(action);
+    }
+  };
+  const std::string prefix = banned.to_string();
+  note({{"action", "ban"}, {"prefix", prefix}});
+  if (ban->blackholed) {
+    note({{"action", "blackhole"}, {"prefix", prefix}});
+  }
+  for (const act::TrafficKind& filter : ban->filters) {
+    note({{"action", "flowspec"}, {"prefix", prefix}, {"filter", act::kind_json(filter)}});
+  }
+  return actions.size() != before;
 }
 
 }  // namespace
@@ -157,15 +189,15 @@ void AttackTracker::apply_terms(Case& attack) {
   const detect::Alert& alert = attack.alert;
   // An alert may come before the change file that names its key.
   const std::optional<ingest::Prefix> tracked = alert.key ? configuration_->table->prefix_of(*alert.key) : std::nullopt;
-  if (!tracked) {
-    return;
+  std::optional<act::Terms> terms = alert.key ? std::nullopt : terms_for_sum(configuration_->rules, alert.rule);
+  if (tracked) {
+    terms = statutes().terms_for(*tracked);
+    terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
   }
-  act::Terms terms = statutes().terms_for(*tracked);
-  terms.may_ban = terms.may_ban && !configuration_->table->retired(*alert.key);
-  if (attack.inquiry) {
-    attack.inquiry->set_terms(terms);
-  } else {
-    attack.inquiry.emplace(*tracked, terms, alert);
+  if (terms && attack.inquiry) {
+    attack.inquiry->set_terms(*terms);
+  } else if (terms) {
+    attack.inquiry.emplace(tracked, *terms, alert);
     schedule(attack, alert.started + kFirstLook);
   }
 }
@@ -179,6 +211,9 @@ void AttackTracker::schedule(Case& attack, Time due) {
 
 void AttackTracker::close(Case& attack, Time now) {
   attack.closed = attack.closed.value_or(now);
+  if (attack.inquiry) {
+    keep_victims(attack, now);
+  }
   agenda_.remove(attack.serial);
   changed_.insert(attack.serial);
 }
@@ -202,24 +237,29 @@ void AttackTracker::take(const detect::Alert& alert) {
   } else if (alert.ended) {
     close(attack, *alert.ended);
   }
-  if (alert.key) {
-    const std::scoped_lock lock(mutex_);
-    known_[{*alert.key, alert.id}] = {alert.started, alert.ended, attack.findings()};
-    known_order_.emplace(alert.id, *alert.key);
-    if (known_order_.size() > kMostKnown) {
-      const auto [id, key] = known_order_.extract(known_order_.begin()).value();
-      known_.erase({key, id});
-    }
-  } else {
-    docket_.enter_sum(alert, attack.findings(), Clock::now());
+  attack.has_sum_to_enter = !alert.key;
+  const std::scoped_lock lock(mutex_);
+  known_[{alert.subject(), alert.id}] = {alert.started, alert.ended, attack.findings()};
+  known_order_.emplace(alert.id, alert.subject());
+  if (known_order_.size() > kMostKnown) {
+    const auto [id, subject] = known_order_.extract(known_order_.begin()).value();
+    known_.erase({subject, id});
+  }
+}
+
+void AttackTracker::enter_sum(Case& attack, Time now) {
+  if (attack.has_sum_to_enter &&
+      (attack.closed || !attack.findings()->victims.empty() || now - attack.alert.started > kWaitForVictim)) {
+    attack.has_sum_to_enter = false;
+    docket_.enter_sum(attack.alert, attack.findings(), now);
   }
 }
 
 // Sparse samples may end an alert in the middle of a flood. The tracker weighs all of them, and knows better.
 AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
-  const auto next_key = alert.key ? known_.upper_bound({*alert.key, UINT64_MAX}) : known_.begin();
-  const bool has_past = next_key != known_.begin() && std::prev(next_key)->first.first == alert.key;
-  if (auto before = has_past ? serials_.find(std::prev(next_key)->first.second) : serials_.end();
+  const auto next = known_.upper_bound({alert.subject(), UINT64_MAX});
+  const bool has_past = next != known_.begin() && std::prev(next)->first.first == alert.subject();
+  if (auto before = has_past ? serials_.find(std::prev(next)->first.second) : serials_.end();
       before != serials_.end()) {
     Case& attack = cases_.at(before->second);
     if (!attack.closed && attack.inquiry && attack.alert.ended && attack.looked >= *attack.alert.ended) {
@@ -286,20 +326,23 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     return prefix.length() == prefix.address().width() &&
            configuration_->table->longest_match(prefix.address()) != attack.alert.key;
   });
-  bool has_news = false;
+  bool has_news = keep_victims(attack, look.now);
   for (const act::Conviction& conviction : convictions) {
     has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
     attack.last_proved =
         std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
   }
   const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
-  if ((has_news || is_early || look.now - attack.examined >= kLongestInterval) &&
+  if ((has_news || is_early || (inquiry.is_calm() && attack.examined < inquiry.last_over()) ||
+       look.now - attack.examined >= kLongestInterval) &&
       (has_news || !canvass_.lacks_most(attack.notes, attack.alert))) {
     keep_findings(attack, look.now);
   }
   inquiry.make_room(look);
   for (const act::Conviction& conviction : convictions) {
-    docket_.enter(conviction, attack.alert, inquiry.findings(), Clock::now());
+    const auto victim = attack.victims.find(conviction.prefix);
+    const bool has_own_alert = victim != attack.victims.end() && !attack.has_one_flood();
+    docket_.enter(conviction, has_own_alert ? victim->second.alert : attack.alert, conviction.findings, Clock::now());
   }
   // However many attacks go on, looking at them again takes only a part of the time.
   const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
@@ -314,7 +357,9 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     attack.slot.standing = kCalm;
   }
   // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
-  const bool is_allowed = act::longest_around(configuration_->rules.policy.allow, inquiry.tracked()) != nullptr;
+  const bool is_allowed = inquiry.tracked()
+                              ? act::longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
+                              : !terms_for_sum(configuration_->rules, attack.alert.rule);
   if (attack.alert.ended && (inquiry.is_calm() || is_allowed)) {
     close(attack, look.now);
   }
@@ -323,40 +368,78 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
 
 void AttackTracker::keep_findings(Case& attack, Time now) {
   attack.examined = now;
-  const std::span<const ingest::Sample> packets = attack.inquiry->examine(now);
+  const std::span<const ingest::Sample> packets = attack.inquiry->examine();
   if (packets.empty()) {
     return;
   }
   changed_.insert(attack.serial);
-  std::string pcap = to_pcap(packets);
-  const Key key = *attack.alert.key;
+  if (attack.alert.key) {
+    keep_pcap(attack.serial, {.key = *attack.alert.key, .file = to_pcap(packets)});
+  }
   const std::scoped_lock lock(mutex_);
-  if (const auto known = known_.find({key, attack.latest_alert}); known != known_.end()) {
+  if (const auto known = known_.find({attack.alert.subject(), attack.latest_alert}); known != known_.end()) {
     known->second.findings = attack.findings();
   }
-  pcaps_[attack.serial] = {key, std::move(pcap)};
+}
+
+bool AttackTracker::keep_victims(Case& attack, Time now) {
+  const std::size_t before = attack.floods;
+  for (const auto& [address, flood] : attack.inquiry->records()) {
+    if (flood.described != now && !attack.closed) {
+      continue;
+    }
+    const ingest::Prefix prefix(address, address.width());
+    Victim& victim = attack.victims[prefix];
+    if (victim.serial == 0 || victim.alert.started != flood.began) {
+      victim = {history_.next_serial()};
+      ++attack.floods;
+    }
+    victim.alert = flood.applied_to(attack.alert);
+    victim.alert.last_over = flood.last_over;
+    victim.alert.ended.reset();
+    if (flood.is_over || attack.closed) {
+      victim.alert.ended = std::clamp(now, flood.last_over, flood.last_over + attack.inquiry->terms().hold);
+    }
+    victim.findings = flood.findings;
+    victim.has_changed = true;
+    changed_.insert(attack.serial);
+    if (const std::optional<Key> key = configuration_->table->longest_match(address);
+        key && !flood.trace.packets().empty()) {
+      keep_pcap(victim.serial, {*key, prefix, to_pcap(flood.trace.packets())});
+    }
+  }
+  return attack.floods != before;
+}
+
+void AttackTracker::keep_pcap(std::uint64_t serial, Pcap pcap) {
+  const std::scoped_lock lock(mutex_);
+  pcaps_[serial] = std::move(pcap);
   if (pcaps_.size() > kPcapsKept) {
     pcaps_.erase(std::prev(pcaps_.end()));
   }
 }
 
 std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) const {
-  if (attack.inquiry && attack.inquiry->tracked().length() == 0 && !configuration_->rules.actions.watch_only()) {
-    return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
-                       attack.inquiry->tracked().to_string());
+  if (!attack.inquiry || !attack.inquiry->tracked()) {
+    return "";
   }
-  if (attack.inquiry && !attack.closed && attack.notes.is_crowded()) {
+  const ingest::Prefix& tracked = *attack.inquiry->tracked();
+  if (tracked.length() == 0 && !configuration_->rules.actions.watch_only()) {
+    return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
+                       tracked.to_string());
+  }
+  if (!attack.closed && attack.inquiry->terms().may_ban && attack.notes.is_crowded()) {
     return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
-                       attack.inquiry->tracked().to_string());
+                       tracked.to_string());
   }
   const Time unbanned_since =
       attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
-  if (!attack.inquiry || !attack.alert.active() || attack.looked - unbanned_since < kUndecidedTooLong / 2 ||
+  if (!attack.alert.active() || attack.looked - unbanned_since < kUndecidedTooLong / 2 ||
       now - unbanned_since < kUndecidedTooLong) {
     return "";
   }
   const act::Terms& terms = attack.inquiry->terms();
-  const std::string prefix = attack.inquiry->tracked().to_string();
+  const std::string prefix = tracked.to_string();
   const Canvass::Laggard laggard = canvass_.laggard(attack.notes, attack.alert);
   if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
       (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
@@ -365,8 +448,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   }
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + terms.hold;
-  if (!terms.may_ban || !statutes().terms_for(attack.inquiry->tracked()).may_ban ||
-      now - unbanned_since < kUndecidedTooLong + patience) {
+  if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + patience) {
     return "";
   }
   return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
@@ -378,6 +460,10 @@ void AttackTracker::tidy(Time now) {
   std::string undecided;
   for (auto next = cases_.begin(); next != cases_.end();) {
     Case& attack = next->second;
+    enter_sum(attack, now);
+    std::erase_if(attack.victims, [&](const auto& it) {
+      return attack.floods > 1 && now - it.second.alert.ended.value_or(now) > kOpenAfterEnd;
+    });
     undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
     if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd)) {
       serials_.erase(attack.latest_alert);
@@ -414,58 +500,67 @@ void AttackTracker::note_actions() {
     return;
   }
   for (auto& [serial, attack] : cases_) {
-    const auto note = [this, &noted = attack](const Json& action) {
-      if (std::ranges::count(noted.actions, action) == 0) {
-        noted.actions.push_back(action);
-        changed_.insert(noted.serial);
-      }
-    };
+    bool has_news = false;
     for (const ingest::Prefix& convicted : attack.convicted) {
-      const auto ban = std::ranges::lower_bound(*bans, convicted, {}, &act::Ban::prefix);
-      if (ban == bans->end() || ban->prefix != convicted) {
-        continue;
+      has_news = add_actions(attack.actions, convicted, *bans) || has_news;
+    }
+    for (auto& [prefix, victim] : attack.victims) {
+      if (!attack.convicted.empty() && add_actions(victim.actions, prefix, *bans)) {
+        has_news = victim.has_changed = true;
       }
-      const std::string prefix = ban->prefix.to_string();
-      note({{"action", "ban"}, {"prefix", prefix}});
-      if (ban->blackholed) {
-        note({{"action", "blackhole"}, {"prefix", prefix}});
-      }
-      for (const act::TrafficKind& filter : ban->filters) {
-        note({{"action", "flowspec"}, {"prefix", prefix}, {"filter", act::kind_json(filter)}});
-      }
+    }
+    if (has_news) {
+      changed_.insert(serial);
     }
   }
 }
 
-void AttackTracker::record(const Case& attack) {
-  if (!history_.would_keep(attack.serial)) {
-    return;
-  }
+Json AttackTracker::entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions) const {
   const Time now = Clock::now();
-  detect::Alert alert = attack.alert;
-  Time calm = now;
-  if (attack.closed && alert.ended) {
-    calm = attack.inquiry ? attack.inquiry->last_over() : alert.last_over.value_or(alert.started);
-    // An actor that heard nothing for a while learns of the end late.
-    const Time due = calm + (attack.inquiry ? attack.inquiry->terms().hold + attack.inquiry->terms().window
-                                            : lag_of_sum(configuration_->rules, alert.rule));
-    alert.ended = *alert.ended > due + kFlagSpread ? due : std::max(*alert.ended, calm);
-  } else {
-    alert.ended.reset();
-  }
+  const Time last_over = alert.ended ? alert.last_over.value_or(alert.started) : now;
   Json json = act::alert_json(alert, *configuration_->table, host_.sources.peers.roster->get()->names);
-  json.update(act::findings_json(*attack.findings()));
-  json.update({{"duration_ms", std::max(calm - alert.started, Duration::zero()) / milliseconds(1)},
-               {"actions", attack.actions},
+  json.update(act::findings_json(findings));
+  json.update({{"victim", nullptr},
+               {"duration_ms", std::max(last_over - alert.started, Duration::zero()) / milliseconds(1)},
+               {"actions", actions},
                {"updated", act::wall_time(now)}});
-  history_.put(attack.serial, json);
+  return json;
 }
 
-std::optional<act::Findings> AttackTracker::findings(Key key, Time time) const {
+void AttackTracker::record(Case& attack) {
+  detect::Alert alert = attack.alert;
+  if (!attack.closed) {
+    alert.ended.reset();
+  } else if (alert.ended && attack.inquiry) {
+    const Time calm = attack.inquiry->last_over();
+    // An actor that heard nothing for a while learns of the end late.
+    const Time due = calm + attack.inquiry->terms().hold + attack.inquiry->terms().window;
+    alert.ended = *alert.ended > due + kFlagSpread ? due : std::max(*alert.ended, calm);
+    alert.last_over = calm;
+  }
+  for (auto& [prefix, victim] : attack.victims) {
+    // The first victim's entry follows the alert's for as long as there is no other flood.
+    if ((std::exchange(victim.has_changed, attack.has_one_flood()) || attack.has_one_flood()) &&
+        history_.would_keep(victim.serial)) {
+      Json json = entry_for(attack.has_one_flood() ? alert : victim.alert, *victim.findings, victim.actions);
+      json["victim"] = prefix.address().to_string();
+      history_.put(victim.serial, json);
+    }
+  }
+  if (history_.would_keep(attack.serial)) {
+    Json json = entry_for(alert, *attack.findings(), attack.actions);
+    if (attack.floods > 0) {
+      json[kExplained] = !attack.inquiry->has_other_flood();
+    }
+    history_.put(attack.serial, json);
+  }
+}
+
+std::optional<act::Findings> AttackTracker::findings(Subject subject, Time time) const {
   const std::scoped_lock lock(mutex_);
   std::optional<act::Findings> nearest;
   Duration least = kFlagSpread;
-  for (auto it = known_.lower_bound({key, 0}); it != known_.end() && it->first.first == key; ++it) {
+  for (auto it = known_.lower_bound({subject, 0}); it != known_.end() && it->first.first == subject; ++it) {
     const auto& [started, ended, findings] = it->second;
     // An earlier attack's findings must not pass for those of one that this actor has yet to flag.
     if (time < ended.value_or(Time::max()) && started - time < least) {
@@ -476,10 +571,13 @@ std::optional<act::Findings> AttackTracker::findings(Key key, Time time) const {
   return nearest;
 }
 
-std::string AttackTracker::sample(Key key) const {
+std::string AttackTracker::sample(Key key, const ingest::Prefix& prefix) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(pcaps_, key, [](const auto& pcap) { return pcap.second.first; });
-  return found == pcaps_.end() ? "" : found->second.second;
+  auto found = std::ranges::find_if(pcaps_, [&](const auto& it) { return it.second.victim == prefix; });
+  if (found == pcaps_.end()) {
+    found = std::ranges::find_if(pcaps_, [&](const auto& it) { return it.second.key == key && !it.second.victim; });
+  }
+  return found == pcaps_.end() ? "" : found->second.file;
 }
 
 std::vector<std::string> AttackTracker::problems() const {

@@ -49,14 +49,29 @@ class AttackTracker {
   /// For DetectorOptions::on_alert. Only queues the alert, and is for one thread at a time.
   void on_alert(const detect::Alert& alert);
 
-  /// For the key's attack that was under way at about `time`. Empty if it knows of none.
-  [[nodiscard]] std::optional<act::Findings> findings(Key key, Time time) const;
-  /// A pcap file of the key's latest attack, or empty.
-  [[nodiscard]] std::string sample(Key key) const;
+  /// For the subject's attack that was under way at about `time`. Empty if it knows of none.
+  [[nodiscard]] std::optional<act::Findings> findings(Subject subject, Time time) const;
+  /// A pcap file of the key's latest attack, or empty. If `prefix` is a victim's address, of the latest flood on it.
+  [[nodiscard]] std::string sample(Key key, const ingest::Prefix& prefix) const;
   [[nodiscard]] const AttackHistory& history() const { return history_; }
   [[nodiscard]] std::vector<std::string> problems() const;
 
  private:
+  /// One victim's entry in the history.
+  struct Victim {
+    std::uint64_t serial = 0;
+    /// With the victim's own figures and times.
+    detect::Alert alert;
+    std::shared_ptr<const act::Findings> findings;
+    Json actions = Json::array();
+    /// The history has yet to be told.
+    bool has_changed = false;
+  };
+  struct Pcap {
+    Key key{};
+    std::optional<ingest::Prefix> victim;
+    std::string file;
+  };
   /// An attack that is under way, or ended so lately that more may be learnt of it.
   struct Case {
     /// It starts with the attack's first alert, and ends with its last.
@@ -65,7 +80,7 @@ class AttackTracker {
     std::uint64_t latest_alert = 0;
     /// When both its alert and its traffic were found to be over.
     std::optional<Time> closed;
-    /// Empty for a sum, and until the change file names the key.
+    /// Empty until the prefix or the sum is known.
     std::optional<act::Inquiry> inquiry;
     Canvass::Notes notes;
     /// When it was last looked at, and how long the wait for the next look is.
@@ -78,7 +93,14 @@ class AttackTracker {
     /// When one of those was last taken to be over its limit.
     std::optional<Time> last_proved;
     Json actions = Json::array();
+    /// The floods on single addresses that go on or have ended lately, and how many there have been.
+    std::map<ingest::Prefix, Victim> victims;
+    std::size_t floods = 0;
+    /// A sum's alert has changed, and the docket has yet to be told.
+    bool has_sum_to_enter = false;
 
+    /// The alert's figures are then those of its only victim, and finer than samples can give.
+    [[nodiscard]] bool has_one_flood() const { return floods == 1 && !inquiry->has_other_flood(); }
     [[nodiscard]] std::shared_ptr<const act::Findings> findings() const;
   };
   struct Known {
@@ -102,9 +124,14 @@ class AttackTracker {
   void shed(Time now);
   void conclude(Case& attack, const act::Inquiry::Look& look);
   void keep_findings(Case& attack, Time now);
+  /// Returns whether there is a new victim.
+  bool keep_victims(Case& attack, Time now);
+  void keep_pcap(std::uint64_t serial, Pcap pcap);
+  void enter_sum(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
-  void record(const Case& attack);
+  void record(Case& attack);
+  [[nodiscard]] Json entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions) const;
   /// Walks all cases, so it is done less often the more there are.
   void tidy(Time now);
   [[nodiscard]] std::string backlog_problem(Time now);
@@ -139,11 +166,11 @@ class AttackTracker {
   std::atomic<bool> stopping_ = false;
 
   mutable std::mutex mutex_;
-  /// By key and alert id. `known_order_` has the same, oldest first.
-  std::map<std::pair<Key, std::uint64_t>, Known> known_;
-  std::set<std::pair<std::uint64_t, Key>> known_order_;
+  /// By subject and alert id. `known_order_` has the same, oldest first.
+  std::map<std::pair<Subject, std::uint64_t>, Known> known_;
+  std::set<std::pair<std::uint64_t, Subject>> known_order_;
   /// Of the latest attacks, by serial and newest first.
-  std::map<std::uint64_t, std::pair<Key, std::string>, std::greater<>> pcaps_;
+  std::map<std::uint64_t, Pcap, std::greater<>> pcaps_;
   std::vector<std::string> problems_;
   std::thread thread_;
 };

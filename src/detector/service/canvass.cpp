@@ -80,12 +80,13 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
       const bool is_large = std::ranges::count(alert->ingresses, ingress.id, &detect::IngressShare::replica) != 0;
       call.queries.push_back(
           {.ticket = ticket,
-           .key = *alert->key,
+           .key = alert->key.value_or(Key{}),
            .cursor = known == notes->ingresses_.end() ? std::nullopt : std::optional(known->second.cursor),
            .since = alert->started - std::max(period, kLookBack),
            .slice = period / kSlicesInPeriod,
            .samples = for_key / (is_large ? std::min(asked.size(), kLargestIngresses) : asked.size()),
-           .shares = shares + notes->more_shares(ingress.id)});
+           .shares = shares + notes->more_shares(ingress.id),
+           .sum = alert->key ? "" : alert->rule});
     }
   }
   for (const SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {

@@ -82,6 +82,23 @@ std::vector<Plain> unpack(const Json& text) {
 
 bool is_dated(const Sample* sample) { return sample->since != Time{}; }
 
+/// For each key, whether it counts toward the sum of that name.
+std::vector<bool> members_of(const std::string& name, const Configuration& configuration) {
+  const act::Group* group = configuration.rules.policy.groups.named(name);
+  if (group == nullptr) {
+    return {};
+  }
+  std::vector<bool> is_member(configuration.table->keys());
+  const auto mark = [&](const auto& prefixes, bool counts) {
+    for (const ingest::Prefix& prefix : prefixes) {
+      std::ranges::for_each(configuration.table->keys_within(prefix), [&](Key key) { is_member[raw(key)] = counts; });
+    }
+  };
+  mark(group->prefixes, true);
+  mark(configuration.rules.policy.allow, false);
+  return is_member;
+}
+
 struct Host {
   Address address;
   act::Load load;
@@ -254,7 +271,8 @@ std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
                             {"age_ns", (now - query.since).count()},
                             {"slice_ns", query.slice.count()},
                             {"samples", query.samples},
-                            {"shares", query.shares}});
+                            {"shares", query.shares},
+                            {"sum", query.sum}});
   }
   return to_text(body);
 }
@@ -264,13 +282,15 @@ std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answ
                     answer.at("behind") == true ? std::nullopt : std::optional(sent)};
   for (std::size_t i = 0; i < call.queries.size(); ++i) {
     reply.testimonies.emplace_back(call.queries[i].ticket, testimony_in(answer.at("keys").at(i), sent, received));
+    reply.testimonies.back().second.ingress = call.ingress;
   }
   return reply;
 } catch (const Json::exception&) {
   return std::nullopt;
 }
 
-Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time now) try {
+Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time now,
+                    const Configuration& configuration) try {
   const Json call = act::parse_json<Json>(body);
   const Json& queries = call.at("keys");
   if (call.value("version", 1U) != kVersion || queries.size() > kMostKeysInCall) {
@@ -281,23 +301,34 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   };
   std::vector<std::pair<Time, std::vector<Sample>>> wanted;
   absl::flat_hash_map<Key, std::vector<std::size_t>> places;
+  std::vector<std::pair<std::size_t, std::vector<bool>>> places_of_sums;
   Time earliest = now;
   for (const Json& query : queries) {
     // A cursor from the future is from before this host was restarted.
     const Time cursor =
         query.at("cursor").is_null() ? Time::max() : Time(Duration(query["cursor"].get<std::int64_t>()));
-    places[Key{query.at("key").get<std::uint32_t>()}].push_back(wanted.size());
+    if (const std::string sum = query.at("sum"); sum.empty()) {
+      places[Key{query.at("key").get<std::uint32_t>()}].push_back(wanted.size());
+    } else {
+      places_of_sums.emplace_back(wanted.size(), members_of(sum, configuration));
+    }
     wanted.emplace_back(cursor <= now ? cursor : now - duration_in(query.at("age_ns")), std::vector<Sample>());
     earliest = std::min(earliest, wanted.back().first);
   }
   std::uint32_t stride = 1;
   const auto collect = [&](const Sample& sample) {
     stride = std::max(stride, sample.stride);
+    const auto put_in = [&](std::size_t place) {
+      if (sample.time > wanted[place].first) {
+        wanted[place].second.push_back(sample);
+      }
+    };
     if (const auto found = places.find(sample.key); found != places.end()) {
-      for (const std::size_t place : found->second) {
-        if (sample.time > wanted[place].first) {
-          wanted[place].second.push_back(sample);
-        }
+      std::ranges::for_each(found->second, put_in);
+    }
+    for (const auto& [place, is_member] : places_of_sums) {
+      if (raw(sample.key) < is_member.size() && is_member[raw(sample.key)]) {
+        put_in(place);
       }
     }
   };

@@ -14,6 +14,7 @@
 
 #include "detector/act/inquiry.hpp"
 #include "detector/ingest/sampler.hpp"
+#include "detector/service/configuration.hpp"
 #include "detector/service/peers.hpp"
 
 namespace tallycast::service {
@@ -36,6 +37,8 @@ struct SampleQuery {
   /// How many packets to send, and how many sums.
   std::size_t samples = 0;
   std::size_t shares = 0;
+  /// If it is not empty, the keys of this group's sum take the place of `key`.
+  std::string sum;
 };
 
 struct SampleCall {
@@ -79,7 +82,8 @@ class SampleFetcher {
 std::string encode_queries(std::span<const SampleQuery> queries, Time now);
 std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answer, Time sent, Time received);
 /// An ingress's answer. `sampler` is null if it has no input.
-Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time now);
+Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time now,
+                    const Configuration& configuration = {});
 
 /// A pcap file of raw IP, with at most 500 of the samples.
 std::string to_pcap(std::span<const ingest::Sample> samples);

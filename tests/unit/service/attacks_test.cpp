@@ -109,6 +109,42 @@ TEST(AttackHistory, AnAttackThatNoActorSawWholeHasItsWholeLength) {
   EXPECT_THAT(durations(reports), ElementsAre(30));
 }
 
+Json with(Json attack, const Json& fields) {
+  attack.update(fields);
+  return attack;
+}
+
+TEST(AttackHistory, EachVictimIsAnAttackAndTheirAlertIsOneOnlyIfItWasMore) {
+  const Json first = with(report(0, 9), {{"victim", "192.0.2.7"}});
+  const Json second = with(report(5, 12), {{"victim", "192.0.2.8"}});
+  const Json explained = with(report(0, 12), {{kExplained, true}});
+  // The last is by an actor that has proved no victim.
+  EXPECT_THAT(durations({first, second, first, explained, report(0, 12)}), ElementsAre(7, 9));
+  EXPECT_THAT(durations({second, explained, with(explained, {{kExplained, false}})}), ElementsAre(7, 12));
+}
+
+TEST(AttackHistory, AnActorThatSawOnlyTheTailDoesNotDescribeTheAttack) {
+  const Json whole = with(report(0, 30), {{"kinds", {1}}, {"ingresses", {1}}});
+  const Json tail = with(report(25, 30), {{"kinds", {2, 3}}, {"ingresses", {2, 3}}});
+  EXPECT_THAT(merge_attacks({whole, tail}), ElementsAre(whole));
+}
+
+TEST(AttackHistory, ThatOfAnEarlierReleaseOpensWholeAndOutlastsNewEntries) {
+  const std::filesystem::path folder = testing::TempDir() + fmt::format("earlier-{}", ::getpid());
+  create_directories(folder);
+  std::filesystem::copy_file(TALLYCAST_SOURCE_DIR "/tests/fixtures/bans-0.3.0/replica-0/attacks", folder / "attacks");
+  const std::vector<std::string> before = AttackHistory(folder).newest(10);
+  AttackHistory(folder).put(3, report(0, 1));
+  const std::vector<std::string> after = AttackHistory(folder).newest(10);
+  remove_all(folder);
+  ASSERT_EQ(before.size(), 2U);
+  EXPECT_THAT(after, ElementsAre(testing::_, before[0], before[1]));
+  const Json attack = merge_attacks({Json::parse(before[0]), Json::parse(before[0])}).at(0);
+  EXPECT_EQ(attack.at("victims").at(0).at("address"), "198.51.100.1");
+  EXPECT_EQ(attack.at("actions").size(), 1U);
+  EXPECT_TRUE(attack.at("victim").is_null());
+}
+
 TEST(AttackHistory, AClockThatIsAheadLengthensNoAttack) {
   EXPECT_THAT(durations({report(0, 8), report(5, 13)}), ElementsAre(8));
 }

@@ -71,7 +71,8 @@ class Scene {
       for (std::size_t i = 0; i < ingresses - blocked; ++i) {
         const Duration period = inquiry.terms().allowance.period;
         const service::SampleCall call{
-            0, {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, shares + notes.more_shares(0)}}};
+            static_cast<std::uint16_t>(i),
+            {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, shares + notes.more_shares(0)}}};
         const service::Json answer =
             service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
         const service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
@@ -83,7 +84,9 @@ class Scene {
       interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
       due = now + interval;
     }
+    inquiry.examine();
     findings = *inquiry.findings();
+    has_other_flood = inquiry.has_other_flood();
   }
 
   [[nodiscard]] std::vector<std::string> names() const {
@@ -104,7 +107,6 @@ class Scene {
   /// How long an answer waits for the actor.
   Duration lateness{};
   Duration window = 20ms;
-  Duration describes_until = 400ms;
   Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
   ActionConfig config;
   ingest::PrefixTable table{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
@@ -112,6 +114,8 @@ class Scene {
 
   std::map<std::string, Banned> banned;
   Findings findings;
+  bool has_other_flood = false;
+  std::map<std::pair<std::string, Time>, VictimRecord> records;
   std::optional<Duration> first_calm;
 
  private:
@@ -144,13 +148,19 @@ class Scene {
   void look(Inquiry& inquiry, const detect::Alert& alert, Time now) {
     const Inquiry::Look look{now, blocked == 0 ? now : Time{}, 2048};
     const std::vector<Conviction> convictions = inquiry.judge(look);
-    if (now - alert.started < describes_until) {
-      inquiry.examine(now);
+    if (now - alert.started < 400ms || inquiry.records().size() != open_) {
+      inquiry.examine();
+    }
+    open_ = inquiry.records().size();
+    for (const auto& [address, record] : inquiry.records()) {
+      if (record.described == now) {
+        records[{address.to_string(), record.began}] = record;
+      }
     }
     inquiry.make_room(look);
     first_calm = !first_calm && inquiry.is_calm() ? now - kZero : first_calm;
     for (const Conviction& conviction : convictions) {
-      docket.enter(conviction, alert, inquiry.findings(), now);
+      docket.enter(conviction, alert, conviction.findings, now);
     }
     if (const std::optional<std::vector<Verdict>> verdicts = docket.review(now)) {
       for (auto& [name, ban] : banned) {
@@ -167,6 +177,7 @@ class Scene {
   }
 
   std::mt19937 random_;
+  std::size_t open_ = 0;
 };
 
 constexpr const char* kVictim = "192.0.2.7/32";
@@ -283,7 +294,6 @@ TEST(Inquiry, UnderAStatedHoldFloodsAreStillBannedAndNamedAndANeighbourNearTheLi
       scene.sampling = 8;
       scene.hold = 1s;
       scene.batch = batch;
-      scene.describes_until = 1h;
       scene.policy.ban_prefixes = true;
       const Duration end = 3s + (batch == kTick ? within : 2 * within + 1s);
       scene.flows = {{9, 9, 9000, 0s, end, kHttps}, {7, 7, times * 10'000, 3s, end}};
@@ -607,13 +617,74 @@ TEST(Inquiry, KindsThatPassTheLimitOnlyTogetherAreNotToldApart) {
 
 TEST(Inquiry, AVictimInABusyPrefixIsNamedAndALaterFloodIsANewOne) {
   Scene scene;
-  scene.describes_until = 12s;
   scene.flows = {{1, 3, 21'000, 0s, 12s, kHttps}, {7, 7, 30'000, 2s, 3s}, {7, 7, 30'000, 7s, 8s}};
   scene.run(10ms, 12s);
   ASSERT_THAT(scene.names(), ElementsAre(kVictim));
   EXPECT_THAT(scene.banned[kVictim].verdict.proved_from - kZero, testing::AllOf(testing::Gt(6s), testing::Lt(8s)));
   ASSERT_EQ(scene.findings.victims.size(), 1U);
   EXPECT_EQ(scene.findings.victims[0].address.to_string(), "192.0.2.7");
+}
+
+TEST(Inquiry, EachVictimOfOneAlertHasItsOwnRecordWhetherOrNotAnythingIsBanned) {
+  for (const bool bans : {true, false}) {
+    Scene scene;
+    scene.config.exabgp.pipe = bans ? "/pipe" : "";
+    scene.sampling = 16;
+    scene.flows = {{9, 9, 1000, 0s, 12s, kHttps}, {7, 7, 90'000, 1s, 5s}, {8, 8, 30'000, 5s, 8s, kSyn}};
+    scene.run(1010ms, 12s);
+    EXPECT_EQ(scene.names().size(), bans ? 2U : 0U);
+    EXPECT_FALSE(scene.has_other_flood);
+    ASSERT_EQ(scene.records.size(), 2U);
+    const VictimRecord& first = scene.records.begin()->second;
+    const VictimRecord& second = scene.records.rbegin()->second;
+    EXPECT_NEAR(first.peak.packets_per_s, 90'000, 9000);
+    EXPECT_NEAR(second.peak.packets_per_s, 30'000, 3000);
+    EXPECT_EQ(first.findings->kinds.at(0).kind, (TrafficKind{17, 123}));
+    EXPECT_EQ(second.findings->kinds.at(0).kind, (TrafficKind{6, {}, 0x02}));
+    EXPECT_LT(std::chrono::abs(second.began - kZero - 5s), 150ms);
+    EXPECT_LT(std::chrono::abs(first.last_over - kZero - 5s), 150ms);
+    EXPECT_TRUE(first.is_over && second.is_over);
+    ASSERT_EQ(scene.findings.victims.size(), 2U);
+    EXPECT_NEAR(scene.findings.victims[0].share, 0.79, 0.03);
+    EXPECT_NEAR(scene.findings.kinds.at(1).share, 0.2, 0.03);
+  }
+}
+
+TEST(Inquiry, ARecordWeighsEachPartOfItsFloodByItsTrafficAndLeavesOutWhatCameAround) {
+  for (const Duration hold : {0s, 1s}) {
+    Scene scene;
+    scene.sampling = 16;
+    scene.hold = hold;
+    scene.flows = {{7, 7, 5000, 0s, 25s, kHttps}, {7, 7, 200'000, 2s, 10s}, {7, 7, 50'000, 10s, 19s, kSyn}};
+    scene.run(2010ms, 25s);
+    ASSERT_EQ(scene.records.size(), 1U);
+    for (const Findings& findings : {scene.findings, *scene.records.begin()->second.findings}) {
+      EXPECT_EQ(findings.kinds.at(0).kind, (TrafficKind{17, 123}));
+      EXPECT_NEAR(findings.kinds.at(0).share, 1600.0 / 2135, 0.04);
+      EXPECT_NEAR(findings.kinds.at(1).share, 450.0 / 2135, 0.04);
+    }
+  }
+}
+
+TEST(Inquiry, ABanDescribesItsOwnHostsFloodInAPrefixThatIsAlwaysOverItsLimit) {
+  Scene scene;
+  scene.sampling = 100;
+  scene.flows = {{16, 255, 200'000, 0s, 14s, kHttps}, {8, 8, 90'000, 1s, 4s, kSyn}, {7, 7, 13'000, 6s, 14s}};
+  scene.run(10ms, 14s);
+  const Findings& told = *scene.banned.at(kVictim).verdict.findings;
+  ASSERT_EQ(told.victims.size(), 1U);
+  EXPECT_EQ(told.victims[0].address.to_string(), "192.0.2.7");
+  EXPECT_EQ(told.kinds.at(0).kind, (TrafficKind{17, 123}));
+  EXPECT_TRUE(scene.has_other_flood);
+}
+
+TEST(Inquiry, ABurstThatIsTooShortForAProofStaysInItsAlertsFindings) {
+  Scene scene;
+  scene.flows = {{8, 8, 100'000, 1s, 1050ms, kSyn}, {7, 7, 20'000, 2s, 4s}};
+  scene.run(1010ms, 5s);
+  EXPECT_EQ(scene.records.size(), 1U);
+  EXPECT_EQ(scene.findings.victims.size(), 2U);
+  EXPECT_TRUE(scene.has_other_flood);
 }
 
 TEST(Inquiry, CountsProveNothingWhileTheirPacketsAreInDoubt) {
