@@ -47,7 +47,7 @@ std::string doubt_in(const Json& answer) {
 }  // namespace
 
 std::string describe_findings(const Json& alert) {
-  if (alert.at("victims").empty()) {
+  if (alert.at("victims").empty() || alert.at("kinds").empty()) {
     return "";
   }
   const Json& victim = alert.at("victims").at(0);

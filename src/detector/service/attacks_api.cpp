@@ -1,6 +1,7 @@
 #include "detector/service/attacks_api.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <random>
@@ -108,10 +109,10 @@ Response list_bans(const act::Actions& actions) {
 Response list_findings(const AttackTracker& tracker, const Request& request) try {
   const Time now = Clock::now();
   Json list = Json::array();
-  for (const auto& [key, age_us] :
-       act::parse_json<Json>(request.body).get<std::vector<std::pair<std::uint32_t, std::uint64_t>>>()) {
+  for (const auto& [subject, age_us] :
+       act::parse_json<Json>(request.body).get<std::vector<std::pair<std::uint64_t, std::uint64_t>>>()) {
     const Time started = now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
-    const std::optional<act::Findings> findings = tracker.findings(Key{key}, started);
+    const std::optional<act::Findings> findings = tracker.findings(Subject{subject}, started);
     list.push_back(findings ? act::findings_json(*findings) : Json::object());
   }
   return Response::json({{"findings", std::move(list)}});
@@ -185,9 +186,9 @@ std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) co
     std::vector<std::size_t> places;
     Json body = Json::array();
     for (std::size_t i = 0; i < std::min(alerts.size(), kMostFindings); ++i) {
-      if (alerts[i].key && found[i].empty()) {
+      if (found[i].empty()) {
         places.push_back(i);
-        body.push_back({raw(*alerts[i].key), (Clock::now() - alerts[i].started) / microseconds(1)});
+        body.push_back({raw(alerts[i].subject()), (Clock::now() - alerts[i].started) / microseconds(1)});
       }
     }
     if (places.empty()) {
@@ -235,8 +236,10 @@ Response AttacksApi::sample(const Request& request) const {
   std::optional<Key> key = table->find(prefix);
   key = key ? key : table->longest_match(prefix.address());
   for (const NodeName actor : key ? actors() : std::vector<NodeName>()) {
-    const Answer answer =
-        peers_.ask(actor, {.path = "/v1/peer/sample", .method = Method::kPost, .body = std::to_string(raw(*key))});
+    const Answer answer = peers_.ask(actor, {.path = "/v1/peer/sample",
+
+                                             .method = Method::kPost,
+                                             .body = fmt::format("{} {}", raw(*key), prefix.to_string())});
     if (std::string file; absl::Base64Unescape(answer.body.value("pcap", ""), &file) && !file.empty()) {
       return {http_status::kOk, std::move(file), "application/vnd.tcpdump.pcap"};
     }
@@ -279,8 +282,9 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
   add("findings", Method::kPost,
       [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
   add("sample", Method::kPost, [](const Actor& at, const Request& request) {
-    const Key key{ingest::parse_number(request.body).value_or(raw(ingest::kNoKey))};
-    return Response::json({{"pcap", absl::Base64Escape(at.tracker->sample(key))}});
+    const std::pair<std::string, std::string> words = absl::StrSplit(request.body, ' ');
+    const Key key{ingest::parse_number(words.first).value_or(raw(ingest::kNoKey))};
+    return Response::json({{"pcap", absl::Base64Escape(at.tracker->sample(key, parse_prefix(words.second)))}});
   });
   add("attacks", Method::kGet, [](const Actor& at, const Request& request) {
     const std::vector<std::string> texts =

@@ -277,7 +277,8 @@ Routes TrafficReplica::routes() {
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
   routes[std::string(kSamplesPath)] = {
       Method::kPost, [this](const Request& request) {
-        return Response::json(answer_queries(request.body, inputs_.sampler(), Clock::now()));
+        return Response::json(
+            answer_queries(request.body, inputs_.sampler(), Clock::now(), *detection_.configuration()));
       }};
   routes[std::string(kMoveExporterPath)] = {Method::kPost,
                                             [this](const Request& request) { return owners_.move(request); }};
