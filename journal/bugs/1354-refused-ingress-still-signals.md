@@ -1,6 +1,6 @@
 # 1354. An ingress that a restore has refused still raises alerts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,15 +16,15 @@ Only the exact lane carries the cluster's identity, so the signals of the abando
 
 ## Fix
 
-None. It ends when the ingress gets the cluster's files and restarts. The refused replica can also flag its own idle prefix, in an answer marked stale, when the prefix that took the key is flooded elsewhere.
+[The witnesses now assign keys](../witnesses-assign-keys.md). Signals and rates carry a hash of each added prefix, and a receiver leaves out and reports a key for which it has another.
 
 ## Test
 
-`tests/open/cases/refused_replica_signals.py`, which is expected to fail.
+`test_an_ingress_that_a_restore_has_refused_flags_no_other_prefix` in `tests/cluster/test_restored_keys.py`, and `tests/unit/detect/key_names_test.cpp`.
 
 ## Cost
 
-None.
+Six bytes for each record of an added prefix, and four for each slice.
 
 ## Tried
 

@@ -1,6 +1,6 @@
 # 1445. An ingress that was off during a restore adds its traffic to another prefix's total
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,15 +16,15 @@ A starting replica counts by its note `confirmed-prefixes`, so that it sees floo
 
 ## Fix
 
-None. Give such a host the cluster's files before its replica starts.
+[The witnesses now assign keys](../witnesses-assign-keys.md). A starting replica holds its counts inside the protocol until it has read their list, and moves them from old key to prefix to new key.
 
 ## Test
 
-`tests/cluster/test_restored_keys_slow.py` shows the wrong total, and `tests/open/cases/starting_ingress_signals.py` a false flag. Both are expected to fail.
+`test_an_ingress_that_was_off_during_a_restore_counts_nothing_under_another_prefix` in `tests/cluster/test_restored_keys.py`, and `tests/unit/library/held_counts_test.cpp`.
 
 ## Cost
 
-None.
+A start takes one more read of the witnesses.
 
 ## Tried
 

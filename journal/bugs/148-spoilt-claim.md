@@ -1,6 +1,6 @@
 # 148. Two diverged change files can spoil a key's claim
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -17,19 +17,15 @@ Records are sums, so they do not show which claim came first.
 
 ## Fix
 
-A node now pledges first, in bits of the record that claims do not rely on, and claims only if all pledges then agree. That can hold for one prefix alone, and a late pledge changes nothing once there is a claim.
-So a key that is in use is never spoilt.
-
-A key that nobody has used yet can still be blocked. One node's pledge must be late as before, a rival's must be made before it lands, and both must die or give up before they look again. The way out is `renumber --trust-change-file`.
+[The witnesses now assign keys](../witnesses-assign-keys.md). A key is given by one compare-and-set, so there are no claims to spoil. Before that, pledges had kept a key that was in use from being spoilt, but two rivals that both died could block an unused one.
 
 ## Test
 
-`Claiming.TheLateClaimOfANodeThatGaveUpLeavesTheKeyUsable` in `tests/unit/ingest/key_claims_test.cpp`.
-`Claiming.ThePledgesOfTwoRivalsThatBothDiedLeaveTheKeyUsable` shows what remains, and is expected to fail.
+`PrefixMaps.RivalsForOneKeyGetAKeyEach` and `AChangeWhoseAnswerIsLostIsMadeOnce` in `tests/unit/service/prefix_map_test.cpp`. `tests/unit/ingest/change_file_test.cpp` upgrades clusters with blocked and spoilt keys.
 
 ## Cost
 
-Adding a prefix takes one more acknowledgment. Claims are compared by 32 bits of the prefix's hash, and no longer by 64. Stored records keep their meaning.
+None.
 
 ## Tried
 

@@ -246,7 +246,7 @@ bool PrefixTable::keeps_keys_of(const PrefixTable& earlier) const {
     const std::optional<Prefix> was = earlier.prefix_of(entry.first);
     return !was || was == prefix_of(entry.first);
   };
-  return earlier.is_confirmed() ||
+  return earlier.is_confirmed() || changes_ == earlier.changes_ ||
          (std::ranges::all_of(earlier.changes_->records, is_kept) && std::ranges::all_of(changes_->records, is_kept));
 }
 

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -103,14 +102,6 @@ class PrefixTable {
   /// No total may be given or published for a key until it is confirmed.
   [[nodiscard]] bool is_confirmed(Key key) const;
   [[nodiscard]] bool is_confirmed() const { return unconfirmed_.empty(); }
-  /// The keys that are not confirmed, for callers that take them as a set. They make no two tables differ.
-  struct Withheld {
-    const PrefixTable* table;
-    [[nodiscard]] bool contains(Key key) const { return !table->is_confirmed(key); }
-    operator std::set<Key>() const { return {}; }
-    bool operator==(const std::set<Key>& /*unused*/) const { return true; }
-  };
-  [[nodiscard]] Withheld withheld() const { return {this}; }
   /// The part of a key's total that belongs to its present prefix.
   [[nodiscard]] Counts own_part(Key key, Counts total) const;
 

@@ -129,7 +129,7 @@ PrefixMap::PrefixMap(const Settings& settings, PrefixTable base, std::string_vie
     }
     append_records(logs[shard], presumed_);
   }
-  state_ = std::make_shared<const State>(state_of(std::move(shards)));
+  state_ = state_of(shards, table_of(shards));
 }
 
 void PrefixMap::connect(Host host, std::filesystem::path folder) {
@@ -168,19 +168,29 @@ std::shared_ptr<const PrefixMap::State> PrefixMap::state() const {
   return state_;
 }
 
-PrefixMap::State PrefixMap::state_of(std::vector<Shard> shards) const {
+PrefixTable PrefixMap::table_of(std::span<const Shard> shards) const {
   std::vector<KeyRecord> records;
-  std::vector<KeyRange> unconfirmed;
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     if (shards[shard].is_confirmed) {
       append_records(shards[shard].log, records);
     } else {
-      const KeyRange range = unconfirmed.emplace_back(ranges_[shard]);
       std::ranges::copy_if(presumed_, std::back_inserter(records),
-                           [range](const KeyRecord& record) { return ingest::holds(range, record.key); });
+                           [&](const KeyRecord& record) { return ingest::holds(ranges_[shard], record.key); });
     }
   }
-  return {std::move(shards), std::make_shared<const PrefixTable>(base_.with(records).with_unconfirmed(unconfirmed))};
+  return base_.with(records);
+}
+
+std::shared_ptr<const PrefixMap::State> PrefixMap::state_of(const std::vector<Shard>& shards,
+                                                            const PrefixTable& table) const {
+  std::vector<KeyRange> unconfirmed;
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (!shards[shard].is_confirmed) {
+      unconfirmed.push_back(ranges_[shard]);
+    }
+  }
+  return std::make_shared<const State>(
+      State{shards, std::make_shared<const PrefixTable>(table.with_unconfirmed(unconfirmed))});
 }
 
 bool PrefixMap::is_confirmed(std::uint8_t shard, const PrefixTable& table) const {
@@ -278,9 +288,11 @@ void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
   const auto before = state();
   std::vector<Shard> shards = before->shards;
   bool has_news = false;
+  bool was_cached = true;
   for (auto& [shard, log] : logs) {
     const Cell& held = shards[shard].log.head();
     if (!shards[shard].is_confirmed || log.head().history != held.history || log.head().version > held.version) {
+      was_cached = was_cached && held.version != 0 && held.value == log.head().value;
       shards[shard] = {std::move(log), true};
       has_news = true;
     }
@@ -288,7 +300,7 @@ void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
   if (!has_news) {
     return;
   }
-  const auto after = std::make_shared<const State>(state_of(std::move(shards)));
+  const auto after = state_of(shards, was_cached ? *before->table : table_of(shards));
   host_.use(after->table);
   {
     const std::scoped_lock lock(mutex_);
@@ -297,12 +309,13 @@ void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
   if (after->table->is_confirmed()) {
     presumed_ = std::vector<KeyRecord>();
   }
-  keep(*before->table, *after->table);
+  keep(was_cached || before->table->is_confirmed() ? std::vector<KeyRecord>() : before->table->records(),
+       *after->table);
 }
 
-void PrefixMap::keep(const PrefixTable& before, const PrefixTable& after) const try {
+void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& after) const try {
   std::vector<std::string> lost;
-  for (const KeyRecord& record : before.is_confirmed() ? std::vector<KeyRecord>() : before.records()) {
+  for (const KeyRecord& record : presumed) {
     if (record.state == KeyRecord::State::kTracked && !after.find(record.prefix)) {
       lost.push_back(record.prefix.to_string());
     }

@@ -97,12 +97,15 @@ class PrefixMap {
   };
 
   [[nodiscard]] std::shared_ptr<const State> state() const;
-  [[nodiscard]] State state_of(std::vector<Shard> shards) const;
+  [[nodiscard]] ingest::PrefixTable table_of(std::span<const Shard> shards) const;
+  [[nodiscard]] std::shared_ptr<const State> state_of(const std::vector<Shard>& shards,
+                                                      const ingest::PrefixTable& table) const;
   std::optional<CellLog> fetch(std::uint8_t shard, Duration limit);
   bool import_file(std::uint8_t shard, CellLog& log, Duration limit);
   [[nodiscard]] std::vector<Counts> read_claims(std::uint8_t shard) const;
   void adopt(std::map<std::uint8_t, CellLog> logs);
-  void keep(const ingest::PrefixTable& before, const ingest::PrefixTable& after) const;
+  /// Writes the cache, and lists the presumed prefixes that have turned out to be lost.
+  void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after) const;
   [[nodiscard]] bool concerns(std::uint8_t shard, std::span<const ingest::PrefixChange> changes) const;
   void run(std::uint8_t shard, const std::stop_token& stop);
 

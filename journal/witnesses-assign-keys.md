@@ -1,0 +1,58 @@
+# The witnesses say which key a prefix has
+
+This replaces the claims of [changing-prefixes.md](changing-prefixes.md) and [renumbering.md](renumbering.md). It ends
+[1445](bugs/1445-ingress-off-during-a-restore.md), [1354](bugs/1354-refused-ingress-still-signals.md) and [148](bugs/148-spoilt-claim.md).
+
+## The problem
+
+A key's meaning lived in a file that was copied to every host. Sums in the variable `key-claims` imitated agreement on it, with bids, pledges, claims and marks for returns,
+in about 850 lines. Two dead rivals could still block a key. A restore undid the claims but not the hosts' files, so an ingress that had missed it saved and signalled
+one prefix's traffic under another. Three attempts at that were undone, because they lost counts or hid floods (1481, 1482, 1491, 1492).
+
+## Options
+
+These were reasoned about, and only the chosen ones were built.
+
+| question | option | verdict |
+| --- | --- | --- |
+| Where is the map? | In shard 0 | A shard that is restored or lost alone would have totals from one time and meanings from another. |
+| | **Each shard has its own keys'** | A new prefix takes the lowest free key, so two callers that add the same one meet in one cell. The price is that a change over several shards is not atomic. |
+| In what form? | One cell with the whole state | 500,000 additions are 4.5 MB, which is past a cell's limit, and each change would send it all to every node. |
+| | **A log, with a small head that names its pieces** | One swap appends any amount, and a follower fetches the head and the new pieces. |
+| What does a starting replica hold back? | Only added prefixes, if the history has changed | It needs a second store in the publisher. A replica with an empty folder also cannot know which listed keys 0.3.0 has reused. |
+| | **All of a shard's counts, until it has read that shard** | The publisher simply has no room, as under overload, so the holding flag and a clean stop cover them (1481). The read needs no aggregator. |
+| How do counts move? | Save them and restart the node in place | Nothing would have to forget a key, but inputs would close for a moment, and the counts for a shard that is down would be lost. |
+| | **Stop the inputs between two reads, end the tick, and move what is held** | The meter, the alerts and the peaks must then forget a key whose name has changed. |
+| What do signals carry? | The history, or a digest of the map | That judges all keys together, which was the fault in 1482, 1491 and 1492. |
+| | **Six bytes for each record of an added prefix** | A record with no label has the name 0, so the two sides need not agree on which keys are added. |
+| Who imports the old files? | The first replica whose file has every claimed key | A lost file would keep the cluster from ever starting. |
+| | **The first replica, which reserves the claimed keys that it cannot name** | A later file, or a plain `add`, gives such a key its prefix back if the hash fits. |
+
+## Wrong guesses
+
+- We first judged an old file shard by shard. A copy that had diverged in shard 1 then still retired a prefix in shard 0, and hid the right copy's lines. The claims of all its keys now judge it.
+- We assumed that an aggregator needs only its own shard. Each one meters all keys, so it reads the other shards through a node that reaches them.
+- A node used to refuse to start if a rule named an untracked prefix. But its folder may be older than its rules, and a restore can take the prefix away, so that would have stopped every node. It now applies the rest, and reports the rule.
+- The first call for changes took the API token. That would have let a token hide any flood, which it could not before, so the call is signed with the cluster key.
+- The first read of a run named the cached version, to spare the transfer. Versions recur if folders are put back by hand, so it now always fetches the head.
+
+## Numbers
+
+One run of the quick build, with a million listed /24s, four shards, three replicas and four aggregators. The machine's 32 cores had a load of about 90 from other work, so these are upper bounds.
+Each is the command's time until all seven nodes used the change.
+
+| change | seconds |
+| --- | --- |
+| Add one | 0.55 |
+| Add 500,000 | 8.3 |
+| Then retire 300,000 | 5.8 |
+| Then add one, three times | 2.9 to 3.3 |
+
+The cache was then 7.2 MB. Each change builds the table, the rules and the matcher anew, which is why the last row is slow.
+
+## What is left
+
+- A replica with an empty folder, which reaches neither a shard's witnesses nor another node, counts that shard's added prefixes for the enclosing ones.
+- If all three of a shard's folders are lost and no backup is taken from a running node, its added prefixes go with its totals. Each node lists them in `lost-prefixes.txt`.
+- Keys that 0.3.0 reused keep an origin, which answers subtract. Whether the totals still hold it is now judged once, at the import. If that cannot be told, the prefix starts from zero.
+- Old files that differ only in what they retire leave no claims, so the first to be imported holds.

@@ -1,0 +1,37 @@
+// A replica whose application has yet to learn what its keys mean.
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+using HeldKeys = Library;
+
+TEST_F(HeldKeys, TheirCountsAreNamedAsHeldAndAreSavedUnderTheKeysThatTheyMoveTo) {
+  const auto reader = join(1);
+  const auto holder = join(0, {.holds_counts = true});
+  const Variable traffic = holder->variable("traffic");
+  Adder& adder = traffic.make_adder();
+  adder.add(Key{1}, {100, 1});
+  adder.add(Key{2}, {200, 2});
+  ASSERT_TRUE(eventually([&] { return reader->freshness().holding_publishers == std::vector<std::uint16_t>{0}; }));
+  EXPECT_EQ(total(*reader, 1), Counts{});
+
+  // These may still be in the adder.
+  adder.add(Key{1}, {10, 1});
+  adder.add(Key{3}, {300, 3});
+  traffic.move_held([](Key key) { return key == Key{3} ? std::nullopt : std::optional(Key{3 - raw(key)}); });
+  holder->release(0);
+  EXPECT_TRUE(holder->stop(std::chrono::seconds(30)));
+  EXPECT_TRUE(eventually([&] { return total(*reader, 1) == Counts{200, 2} && total(*reader, 2) == Counts{110, 2}; }));
+  EXPECT_EQ(total(*reader, 3), Counts{});
+}
+
+TEST_F(HeldKeys, AStopDoesNotCallThemSaved) {
+  const auto holder = join(0, {.holds_counts = true});
+  holder->variable("traffic").make_adder().add(Key{1}, {100, 1});
+  EXPECT_THROW(holder->release(1), Error);
+  EXPECT_FALSE(holder->stop(std::chrono::milliseconds(100)));
+}
+
+}  // namespace
+}  // namespace tallycast
