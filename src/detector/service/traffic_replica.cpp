@@ -102,7 +102,9 @@ void TrafficReplica::start() {
 void TrafficReplica::poll() {
   inputs_.poll();
   owners_.poll();
-  if (!active_ && replica_.caught_up_in_any_shard()) {
+  // A ban of release 0.2.0, which had one shard, names its prefix by the key.
+  if (!active_ && replica_.caught_up_in_any_shard() &&
+      (settings_->cluster.shards > 1 || prefixes_.table()->is_confirmed())) {
     const std::scoped_lock alone(changing_);
     try {
       activate();
