@@ -1,7 +1,6 @@
 """An unban holds for its time, whatever hides its flood meanwhile, and no longer."""
 
 import itertools
-import json
 import signal
 import socket
 import struct
@@ -116,8 +115,8 @@ def test_an_unban_holds_through_rules_that_let_its_flood_pass(site, out, tmp_pat
 
 def test_an_unban_holds_through_a_pause_of_the_replica_that_takes_the_counts(up, out):
     cluster = up(replicas=4, prefixes=[HOST], rules=out.rules(""))
-    ingress, body = cluster.replicas[3], json.dumps({"counts": [{"prefix": HOST, "bytes": 100_000, "packets": 1000}]})
-    with repeating(lambda: ingress.call("/v1/publish", body)):
+    ingress = cluster.replicas[3]
+    with repeating(lambda: ingress.publish({HOST: (100_000, 1000)})):
         holds_through(cluster, out, ingress.pause, lambda: ingress.send(signal.SIGCONT))
 
 

@@ -250,12 +250,13 @@ void Actions::Actor::publish_condition() {
   if (writer_.is_away_for(kOverdue, now)) {
     troubles_.stalls.push_back(fmt::format("writing to {} has stalled", settings_->config.json_lines.string()));
   }
+  if (coordinator_.lacks_orders() && now - crew().awake_since() > kPatience) {
+    troubles_.stalls.emplace_back("this actor has yet to get the witnesses' orders, so it enforces no ban by hand");
+  }
   Announcer::State speaker = speaker_;
   if (now - last_acted_ > kOverdue) {
     speaker.speaks = false;
-    troubles_.stalls.emplace_back(board().is_caught_up()
-                                      ? "this actor cannot keep in step with the others, and renews no routes"
-                                      : "this actor does nothing until it has read the orders that the witnesses hold");
+    troubles_.stalls.emplace_back("this actor cannot keep in step with the others, and renews no routes");
   }
   Condition condition = condition_of(coordinator_, settings_->config.exabgp, speaker, troubles_, now);
   condition.backed_up = crew().leads() ? bans_saved_ : 0;

@@ -40,7 +40,7 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
   const auto is_deaf = [this] { return crew().is_deaf(Clock::now()) || !crew().is_actor(); };
   const bool is_ready = changed_.wait_for(lock, kPatience, [&] { return is_deaf() || may_act(); }) && !is_deaf();
   const bool knows_all = is_ready && catch_up(lock, troubles_.orders.empty() ? kReadPatience : kReadPatience / 4);
-  if (!is_ready || is_deaf()) {
+  if (!is_ready || is_deaf() || (command.ban && coordinator_.lacks_orders())) {
     return {kUnavailable, "it has yet to hear from the witnesses or the other actors"};
   }
   CommandResult result = coordinator_.carry_out(command, knows_all, Clock::now());

@@ -126,6 +126,7 @@ class Board {
   void change_orders(const std::function<void(OrderSet&)>& change);
   /// Call it once the orders have been merged with the register's, or with those of a board that is caught up.
   void mark_caught_up();
+  void mark_behind() { is_caught_up_ = false; }
   /// Raises serial(), for news that is no record.
   void touch() { ++serial_; }
 

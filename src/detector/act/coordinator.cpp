@@ -16,6 +16,7 @@ using ingest::Prefix;
 constexpr Duration kLeastRenewal = std::chrono::seconds(1);
 /// Times that have been through other actors' clocks differ by less than this.
 constexpr Duration kClockSpread = std::chrono::seconds(1);
+constexpr Duration kWaitForOrders = std::chrono::seconds(2);
 constexpr Duration kLongestReload = std::chrono::milliseconds(500);
 
 /// In one step, which must stay well within a takeover time.
@@ -31,7 +32,11 @@ void Coordinator::configure(Rules rules, Time now) {
     crew_.wake(now);
   }
   rules_ = std::move(rules);
+  const bool was_actor = crew_.is_actor();
   crew_.configure(rules_.actors, rules_.config.takeover, now);
+  if (crew_.is_actor() && !was_actor) {
+    board_.mark_behind();
+  }
   const auto learn = [this](const std::filesystem::path& path, const std::string& text) -> std::uint64_t {
     return path.empty() ? 0
                         : outputs_.insert_or_assign(name_of(text.empty() ? path.native() : text), path).first->first;
@@ -100,6 +105,10 @@ void Coordinator::write(Record record, Time now) {
 std::vector<std::string> Coordinator::step(Time now) {
   crew_.step(now);
   board_.prune(now);
+  // A former actor follows the orders no more, so it vouches for them only while it hands over.
+  if (!crew_.is_actor() && now > configured_ + kGrace) {
+    board_.mark_behind();
+  }
   if (crew_.is_settled(now) && crew_.is_actor()) {
     state_wishes(now);
   }
@@ -129,8 +138,8 @@ void Coordinator::follow_rules(Time now) {
 }
 
 bool Coordinator::may_act(Time now) const {
-  const bool needs_orders = crew_.is_actor() && !rules_.config.watch_only();
-  return (board_.is_caught_up() || !needs_orders) && crew_.is_settled(now) &&
+  const bool waits = lacks_orders() && !rules_.config.watch_only() && now < crew_.awake_since() + kWaitForOrders;
+  return !waits && crew_.is_settled(now) &&
          std::ranges::all_of(dissent_, [](const auto& it) { return it.second.has_value(); });
 }
 
@@ -278,9 +287,12 @@ bool Coordinator::has_work() const {
 const Plan& Coordinator::plan(Time now) {
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
     const ExabgpConfig& exabgp = rules_.config.exabgp;
-    const Plan::Basis basis{[this](const Prefix& prefix) { return !rules_.veto(prefix); }, rules_.is_proved,
-                            rules_.may_filter, [this](const Record& wish) { return end_of(wish); },
-                            exabgp.pipe.empty() ? std::nullopt : std::optional<std::size_t>(exabgp.max_announcements)};
+    const Plan::Basis basis{[this](const Prefix& prefix) { return !rules_.veto(prefix); },
+                            rules_.is_proved,
+                            rules_.may_filter,
+                            [this](const Record& wish) { return end_of(wish); },
+                            exabgp.pipe.empty() ? std::nullopt : std::optional<std::size_t>(exabgp.max_announcements),
+                            lacks_orders()};
     plan_ = rules_.config.watch_only() ? Plan::for_watching(board_) : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;

@@ -89,7 +89,10 @@ class Coordinator {
   /// Why an order for the prefix has not had all of its effect, or empty. Absent if a route is only unconfirmed.
   std::optional<std::string> shortfall(const ingest::Prefix& prefix, bool ban, Time now);
 
-  /// Its orders are caught up, it has heard from the others, and it knows what those with other rules uphold.
+  /// Its orders may be those of an old folder, so it neither enforces nor lifts their bans. Floods cannot wait for
+  /// that.
+  [[nodiscard]] bool lacks_orders() const { return crew_.is_actor() && !board_.is_caught_up(); }
+  /// It has the orders or has waited for them, has heard from the others, and knows what those with other rules uphold.
   [[nodiscard]] bool may_act(Time now) const;
   /// The actors that have had other rules for longer than a reload takes.
   [[nodiscard]] std::vector<std::uint16_t> dissenters(Time now) const;

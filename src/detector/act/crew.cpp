@@ -158,8 +158,8 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   message.more = message.up_to < board_->serial();
   if (board_->orders_serial() > message.after) {
     message.orders = board_->orders();
-    message.is_caught_up = board_->is_caught_up();
   }
+  message.is_caught_up = board_->is_caught_up();
   return message;
 }
 
@@ -182,7 +182,8 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
     message.orders->shift(peer.offset, Order::Dating::kSteadyClocks, now);
     board_->merge(*message.orders);
   }
-  if (message.is_caught_up) {
+  // The sender leaves its orders out only for the life that has confirmed them.
+  if (is_actor() && message.is_caught_up && (message.orders || message.your_life == life_)) {
     board_->mark_caught_up();
   }
   for (Record& record : message.records) {

@@ -155,11 +155,11 @@ std::string encode(const Message& message) {
             {"heeds_you", message.heeds_you},
             {"after", message.after},
             {"up_to", message.up_to},
+            {"caught_up", message.is_caught_up},
             {"more", message.more},
             {"records", std::move(records)}};
   if (message.orders) {
     json["orders"] = absl::Base64Escape(message.orders->encode());
-    json["caught_up"] = message.is_caught_up;
   }
   if (message.boot) {
     json["boot"] = *message.boot;
@@ -192,7 +192,8 @@ Message decode(std::string_view text) try {
                   .heeds_you = json.value("heeds_you", true),
                   .after = json.at("after"),
                   .up_to = json.at("up_to"),
-                  .more = json.at("more")};
+                  .more = json.at("more"),
+                  .is_caught_up = json.value("caught_up", false)};
   for (const Json& record : json.at("records")) {
     if (record.at("kind") != kRetiredKind) {
       message.records.push_back(record_in(record));
@@ -201,7 +202,6 @@ Message decode(std::string_view text) try {
   if (const auto orders = json.find("orders"); orders != json.end()) {
     std::string bytes;
     message.orders = OrderSet::decode(absl::Base64Unescape(orders->get<std::string>(), &bytes) ? bytes : "");
-    message.is_caught_up = json.at("caught_up");
   }
   if (json.contains("boot")) {
     message.boot = json.at("boot");

@@ -56,8 +56,9 @@ struct Message {
   std::uint64_t up_to = 0;
   bool more = false;
   std::vector<Record> records;
-  /// All of the sender's, if they have changed after the first of those serials, and whether they are caught up.
+  /// All of the sender's, if they have changed after the first of those serials.
   std::optional<OrderSet> orders;
+  /// As Board::is_caught_up().
   bool is_caught_up = false;
   /// Only in the file: the boot that `sent` counts from, and the outputs that the records name.
   /// Release 0.4.0 named no boot, and wrote its times by the wall clock.

@@ -109,6 +109,10 @@ bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
 }
 
 bool Coordinator::may_lift(const Record& told, Time now) const {
+  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+  if (lacks_orders() && prefix && plan_.upheld.contains(*prefix)) {
+    return false;
+  }
   if (runs_elsewhere(told, now) || (!dissent_.empty() && !outputs_.contains(told.subject.name))) {
     return false;
   }

@@ -124,6 +124,11 @@ bool OrderSet::merge(const OrderSet& other) {
     }
   }
   merged.unban_of_all_ = survivor(last_unban_of_all(), other, other.last_unban_of_all());
+  // A late attempt at one request must not lift the bans that were given after the first.
+  if (unban_of_all_ && other.unban_of_all_ && unban_of_all_->request == other.unban_of_all_->request &&
+      unban_of_all_->request != 0 && unban_of_all_->id != other.unban_of_all_->id) {
+    merged.unban_of_all_ = std::ranges::min(*unban_of_all_, *other.unban_of_all_, {}, &Order::stamp);
+  }
   merged.apply_unban_of_all();
   merged.seen_ = seen_;
   for (const auto& [run, number] : other.seen_) {

@@ -45,6 +45,7 @@ struct Plan {
     std::function<Time(const Record&)> end_of;
     /// With none, the bans call for no routes.
     std::optional<std::size_t> max_routes;
+    bool withholds_bans_by_hand = false;
   };
   struct Item {
     bool by_hand = false;

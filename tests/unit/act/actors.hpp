@@ -217,7 +217,7 @@ class World {
 
   void step(std::uint16_t id) {
     Actor& actor = actors[id];
-    const bool polls = now_ >= actor.next_poll;
+    const bool polls = now_ >= actor.next_poll && at(id).crew().is_actor();
     if (polls) {
       actor.next_poll = now_ + 500ms;
       exchange_orders(id);

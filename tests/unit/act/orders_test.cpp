@@ -42,6 +42,26 @@ TEST(Orders, ARetryUndoesNoLaterOrder) {
   EXPECT_THAT(world.routes(1), ElementsAre(victim(1), victim(2)));
 }
 
+TEST(Orders, NorDoesARetryAtAnActorThatIsCutOffFromAll) {
+  for (const std::optional<Prefix>& lifted : {std::optional(victim(1)), std::optional<Prefix>()}) {
+    World world;
+    world.ban(1, victim(1));
+    world.run(1s);
+    world.actors[0].cut_off = true;
+    world.actors[0].link = MemoryRegister::Link::kDown;
+    world.unban(1, lifted, "first");
+    world.ban(1, victim(2), "second");
+    world.ban(1, victim(1));
+    world.unban(1, victim(2), 0s);
+    world.run(100s);
+    world.unban(0, lifted, "first");
+    world.ban(0, victim(2), "second");
+    world.heal();
+    world.run(2s);
+    EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+  }
+}
+
 TEST(Orders, ATextThatHasServedBothWaysIsRefused) {
   World world;
   world.ban(0, victim(1), "ticket");
@@ -217,6 +237,46 @@ TEST(Orders, AFolderOfAnyAgeRevivesNoBan) {
   world.actors[2].link = MemoryRegister::Link::kUp;
   world.run(1s);
   EXPECT_THAT(world.ever_announced, ElementsAre(victim(2)));
+}
+
+TEST(Orders, AReplicaThatIsAnActorAgainRevivesNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.chosen = {0};
+  world.reload();
+  world.run(5s);
+  world.unban(0, victim(1));
+  world.run(1s);
+  world.kill(0);
+  world.actors[1].link = MemoryRegister::Link::kDown;
+  world.chosen = {1};
+  world.reload();
+  world.run(5s);
+  world.actors[1].link = MemoryRegister::Link::kUp;
+  world.run(1s);
+  EXPECT_TRUE(world.at(1).may_act(world.clock(1)));
+  EXPECT_EQ(std::ranges::count(world.told[victim(1)], 'b'), 1);
+}
+
+TEST(Orders, ActorsThatAllStartWithoutWitnessesBanFloodsAndTakeUnbans) {
+  World world;
+  world.floods = {victim(3)};
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.unban(0, victim(3));
+  world.run(1s);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    world.start(id);
+    world.actors[id].link = MemoryRegister::Link::kDown;
+  }
+  world.floods.insert(victim(2));
+  world.run(10s);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
+  EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "bb");
+  world.unban(1, victim(1));
+  world.run(1s);
+  EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
 TEST(Orders, WithoutWitnessesAnUnbanTakesEffectOutlastsARestartAndIsSavedLater) {
