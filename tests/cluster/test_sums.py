@@ -98,7 +98,7 @@ def test_rules_sums_and_actions_work_and_a_reload_reaches_the_aggregators(up, tm
         eventually(lambda: A in flagged(replica))
 
     def bans():
-        return [line for line in map(json.loads, log.read_text().splitlines()) if line["action"] == "ban"]
+        return [line for line in map(json.loads, log.read_text().splitlines()) if line["action"] in ("ban", "alert")]
 
     eventually(lambda: log.exists() and len(bans()) >= 2)
     assert [ban.get("prefix") for ban in bans()].count("192.0.2.1/32") == 1

@@ -24,8 +24,8 @@ struct StoredOrder {
 
   static void fields(auto& io, auto& self) {
     auto& order = self.order;
-    io(self.is_for_all, self.prefix, order.kind, order.id.run, order.id.number, order.request, order.stamp, order.since,
-       self.given_ns, order.dating, self.lasts_ns, order.extensions);
+    io(self.is_for_all, self.prefix, order.kind, order.id.run, order.id.number, order.request, order.earlier_request,
+       order.stamp, order.since, self.given_ns, order.dating, self.lasts_ns, order.extensions);
   }
 };
 
@@ -91,7 +91,8 @@ bool OrderSet::has_lifted(const Order& order, const Order* own) const {
   const Request* first = request(order.request);
   const bool has_outlived_request =
       first != nullptr && !first->was_refused && (own == nullptr || own->request != order.request);
-  return has_seen(order.id) || has_outlived_request;
+  return has_seen(order.id) ||
+         (has_outlived_request && (order.earlier_request == 0 || request(order.earlier_request) != nullptr));
 }
 
 std::optional<Order> OrderSet::survivor(const Order* own, const OrderSet& other, const Order* theirs) const {

@@ -46,6 +46,8 @@ struct Order {
   OrderId id;
   /// The digest of its request, or zero.
   std::uint64_t request = 0;
+  /// That of the ban whose place this ban took, and for which it stands too.
+  std::uint64_t earlier_request = 0;
   /// Above that of every order which its actor had seen.
   std::uint64_t stamp = 0;
   /// The stamp at which the ban began.

@@ -110,7 +110,11 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
   const std::uint64_t at = stamp(now);
   const Record* wish = first_wish({prefix});
   const std::uint64_t since = wish == nullptr ? at : wish->since;
-  give({prefix}, {.request = digest_of(command), .stamp = at, .since = is_new ? since : old->since, .given = now});
+  give({prefix}, {.request = digest_of(command),
+                  .earlier_request = is_new ? 0 : old->request,
+                  .stamp = at,
+                  .since = is_new ? since : old->since,
+                  .given = now});
   return {};
 }
 

@@ -62,6 +62,20 @@ TEST(Orders, NorDoesARetryAtAnActorThatIsCutOffFromAll) {
   }
 }
 
+TEST(Orders, NorDoesARetryOfOneThatOnlyAHiddenFolderKnows) {
+  World world;
+  world.actors[0].cut_off = true;
+  world.actors[0].link = MemoryRegister::Link::kDown;
+  world.ban(0, victim(1), "first");
+  world.unban(0, victim(1));
+  world.run(1s);
+  world.ban(1, victim(1));
+  world.ban(1, victim(1), "first");
+  world.heal();
+  world.run(2s);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+}
+
 TEST(Orders, ATextThatHasServedBothWaysIsRefused) {
   World world;
   world.ban(0, victim(1), "ticket");
