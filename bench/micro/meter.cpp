@@ -1,5 +1,5 @@
 // Signalling and metering a stretch of a scenario on one core, with no network:
-// meter_benchmark SCENARIO.toml FROM_TICK TO_TICK
+// meter_benchmark SCENARIO.toml FROM_TICK TO_TICK [INTERVAL_MS]
 // Each line gives the meter's time for a record, with the alerts', beside that of a bare add.
 // A signal waits while the core is busy with earlier ones, so the flag times show when the core falls behind.
 #include <fmt/format.h>
@@ -46,7 +46,8 @@ Duration processor_time() {
 }
 
 std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, const Limits& limits,
-                       const std::vector<bench::Attack>& attacks, std::uint32_t from, std::uint32_t to) {
+                       const std::vector<bench::Attack>& attacks, std::uint32_t from, std::uint32_t to,
+                       Duration interval) {
   bench::Traffic traffic(scenario);
   Recorder recorder;
   std::deque<Context> contexts;
@@ -80,7 +81,7 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
       const Duration began = processor_time();
       recorder.now = kStart + end;
       const Time passed = recorder.now - (bench::kTick / 2);
-      signallers[replica].add(0, entries, {passed, passed});
+      signallers[replica].add(0, entries, {passed - interval, passed});
       signallers[replica].end_tick({.count = 1, .common = {.basis = ClockBasis::kHosts}}, recorder.now);
       busy += processor_time() - began;
     }
@@ -131,13 +132,13 @@ class BareAdd {
   Pages<std::array<float, 16>> lines_;
 };
 
-void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) {
+void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to, Duration interval) {
   const std::vector<bench::Attack> attacks = plan_attacks(scenario, bench::Traffic(scenario));
   Cluster cluster{.replicas = std::vector<NodeSpec>(scenario.cluster.replicas),
                   .variables = {{.keys = scenario.cluster.prefixes}}};
   cluster.aggregators.resize(1);
   const Rate limit{.bits_per_s = scenario.detect.threshold_gbps * 1e9};
-  const std::vector<Sent> blocks = draw(scenario, cluster, {limit}, attacks, from, to);
+  const std::vector<Sent> blocks = draw(scenario, cluster, {limit}, attacks, from, to, interval);
   std::map<Key, Time> flags;
   Time now = blocks.at(0).end;
   double shortfall = 0;
@@ -202,10 +203,11 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to) 
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 4) {
-      throw tallycast::Error("usage: meter_benchmark SCENARIO.toml FROM_TICK TO_TICK\n");
+    if (argc != 4 && argc != 5) {
+      throw tallycast::Error("usage: meter_benchmark SCENARIO.toml FROM_TICK TO_TICK [INTERVAL_MS]\n");
     }
-    tallycast::run(tallycast::bench::load_scenario(argv[1]), std::stoul(argv[2]), std::stoul(argv[3]));
+    tallycast::run(tallycast::bench::load_scenario(argv[1]), std::stoul(argv[2]), std::stoul(argv[3]),
+                   std::chrono::milliseconds(argc == 5 ? std::stoul(argv[4]) : 0));
   } catch (const std::exception& error) {
     std::fputs(error.what(), stderr);
     return 1;

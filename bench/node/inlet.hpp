@@ -14,6 +14,8 @@ class Inlet {
   /// `feed` is called just before each tick ends, and only it may call mark() and add().
   Inlet(Replica& replica, const Variable& variable, std::size_t queue, std::function<void(Time due, Time now)> feed)
       : adder_(&variable.make_adder(queue)) {
+    // An adder with no mark would have `feed` called within ticks too.
+    adder_->mark(Time{});
     replica.before_tick(std::move(feed));
   }
 

@@ -65,7 +65,7 @@ class Adder {
 
   /// These are for the replica's thread. The first hands over all that has been added.
   void collect(const Take& take);
-  [[nodiscard]] bool has_collected_a_mark() const { return collected_mark_.has_value(); }
+  [[nodiscard]] bool is_marked() const { return is_marked_.load(std::memory_order_relaxed); }
 
  private:
   class Overflow;
@@ -89,6 +89,7 @@ class Adder {
   std::vector<Entry> queue_;
   std::unique_ptr<Overflow> overflow_;
   std::function<void()> when_full_;
+  std::atomic<bool> is_marked_{false};
   /// Leaves the child of a fork() no key in range, which costs add() nothing.
   std::unique_ptr<OnFork> on_fork_;
 

@@ -173,7 +173,10 @@ Adder::Adder(std::uint32_t keys, std::size_t queue, std::function<void()> when_f
 Adder::~Adder() = default;
 
 void Adder::mark(Time from, Time to) noexcept {
-  marked_ = {from, to};
+  if (!marked_) {
+    is_marked_.store(true, std::memory_order_relaxed);
+  }
+  marked_ = {std::min(from, to), std::max(from, to)};
   // The next add queues it, so marks that nothing follows take no room.
   mark_waits_ = true;
   end_ = head_.load(std::memory_order_relaxed);
@@ -183,7 +186,7 @@ bool Adder::push_slowly(const Entry& entry) noexcept {
   std::size_t head = head_.load(std::memory_order_relaxed);
   const auto find_room = [&] {
     end_ = tail_.load(std::memory_order_acquire) + queue_.size();
-    // Counts that were queued meanwhile would lie on top of those that the table spreads over the same time.
+    // Counts that were queued meanwhile would be collected before earlier ones in the table.
     return end_ - head > (mark_waits_ ? 1 : 0) && overflow_->empty();
   };
   if (!find_room() && when_full_) {

@@ -70,7 +70,10 @@ void TickSource::free_adder(std::uint32_t variable, Adder& adder) {
 }
 
 void TickSource::add_hook(Hook hook) {
-  fast_->run([&] { hooks_.push_back(std::move(hook)); });
+  fast_->run([&] {
+    hooks_.push_back(std::move(hook));
+    hooked_at_ = {};
+  });
 }
 
 void TickSource::set_limits(std::uint32_t variable, KeyLimits limits) {
@@ -113,12 +116,13 @@ bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entr
 
 bool TickSource::has_undated() const {
   return !waits_ && !stopped_ &&
-         !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->has_collected_a_mark(); });
+         !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->is_marked(); });
 }
 
-void TickSource::collect_undated(Time /*now*/) {
+void TickSource::collect_undated(Time now) {
+  call_hooks(now, now);
   for (Source& source : sources_) {
-    if (!source.adder->has_collected_a_mark()) {
+    if (!source.adder->is_marked()) {
       collect(source);
     }
   }
@@ -135,22 +139,25 @@ void TickSource::collect(Source& source) {
   });
 }
 
+void TickSource::call_hooks(Time due, Time now) {
+  if (stopped_ || hooks_.empty()) {
+    return;
+  }
+  // What a hook adds with no mark has gathered since its last call began.
+  for (Source& source : sources_) {
+    source.collected = std::min(source.collected, hooked_at_);
+  }
+  hooked_at_ = now;
+  hooked_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  for (const Hook& hook : hooks_) {
+    hook(due, now);
+  }
+  hooked_on_.store({}, std::memory_order_relaxed);
+}
+
 void TickSource::on_due(Time due, Time now) {
   const bool waits = waits_ && !stopped_;
-  if (!stopped_ && !hooks_.empty()) {
-    // What a hook adds with no mark has gathered since its last call, and not in the last bin.
-    if (has_undated()) {
-      collect_undated(now);
-      std::ranges::for_each(sources_,
-                            [this](Source& source) { source.collected = std::min(source.collected, hooked_at_); });
-    }
-    hooked_at_ = now;
-    hooked_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-    for (const Hook& hook : hooks_) {
-      hook(due, now);
-    }
-    hooked_on_.store({}, std::memory_order_relaxed);
-  }
+  call_hooks(due, now);
   if (waits) {
     due_waits_ = true;
   } else {

@@ -81,6 +81,7 @@ class TickSource final : private Ticker::Host {
   void collect_undated(Time now) override;
 
   bool leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed);
+  void call_hooks(Time due, Time now);
   void collect(Source& source);
   void signal_tick();
   void hand_over();
@@ -102,7 +103,8 @@ class TickSource final : private Ticker::Host {
   /// The fast thread's.
   std::vector<Source> sources_;
   std::vector<Hook> hooks_;
-  Time hooked_at_ = Time::max();
+  /// Nothing says since when the counts of a hook's first call have gathered, so those get no time.
+  Time hooked_at_;
   bool stopped_ = false;
   /// Set and read under the first thread's lock, while the signaller still has the tick.
   bool stands_in_ = false;

@@ -18,11 +18,12 @@ class Gate {
   static constexpr int kLeakedPart = 16;
 
   explicit Gate(std::uint32_t keys)
-      : empty_at_(std::bit_ceil(std::clamp(keys, kFewestBuckets, kMostBuckets)), Touch::kLater) {}
+      : empty_at_(std::bit_ceil(std::clamp(keys, kFewestBuckets, kMostBuckets)), Touch::kInBulk) {}
 
+  void prefetch(Key key) const { __builtin_prefetch(&bucket_of(key), 1); }
   /// For counts that are `share` of what the key's limit allows in one window.
   bool passes(Key key, float share, Duration window, Duration interval, Time now) {
-    Time& empty_at = empty_at_[raw(key) & (empty_at_.size() - 1)];
+    Time& empty_at = bucket_of(key);
     const auto level = std::max(empty_at - now, Duration{}) + (window * (double{share} * kLeakedPart));
     const bool overflows = level > interval + (window * kLeakedPart / 4);
     empty_at = overflows ? empty_at : now + std::chrono::duration_cast<Duration>(level);
@@ -32,6 +33,8 @@ class Gate {
  private:
   static constexpr std::uint32_t kFewestBuckets = 1U << 16U;
   static constexpr std::uint32_t kMostBuckets = 1U << 22U;
+
+  [[nodiscard]] Time& bucket_of(Key key) const { return empty_at_[raw(key) & (empty_at_.size() - 1)]; }
 
   Pages<Time> empty_at_;
 };

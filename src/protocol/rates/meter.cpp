@@ -280,6 +280,9 @@ class RateMeter::State final : public SignalSink {
     if (interval == Duration{} && !judge_.takes_evidence()) [[likely]] {
       return;
     }
+    for (std::size_t index = 0; interval > Duration{} && index < piece.slice.size(); ++index) {
+      gate_->prefetch(piece.slice[index].key());
+    }
     const bool in_cells = cells.can_hold(piece.slice);
     for (std::size_t index = 0; index < piece.slice.size(); ++index) {
       const DatedCounts record = piece.slice[index];

@@ -79,6 +79,40 @@ TEST_F(Dates, ABacklogIsJudgedByItsMarksAndAllOfItIsInTheTotals) {
   EXPECT_TRUE(eventually([&] { return total(*watcher, raw(kVictim)).bytes == 402; }));
 }
 
+TEST_F(Dates, WhatOverflowsIsNotLaidOnTrafficThatPassedBetweenItsMarks) {
+  const auto replica = join(0);
+  Adder& small = replica->variable("traffic").make_adder(2);
+  Adder& other = replica->variable("traffic").make_adder();
+  await_meter(other);
+  std::this_thread::sleep_for(250ms);
+  const Time now = Clock::now();
+  for (Duration ago = 36ms; ago > 0ms; ago -= 1ms) {
+    Adder& adder = ago > 2ms && ago < 20ms ? other : small;
+    adder.mark(now - ago);
+    adder.add(kVictim, {1, kPacketsPerMs * 9 / 10});
+  }
+  std::this_thread::sleep_for(50ms);
+  await_meter(other);
+  EXPECT_FALSE(flagged);
+}
+
+// A busy machine may miss a flood, so they come again and again.
+TEST_F(Dates, TheWeakestFloodIsFlaggedThoughAHookFetchesItWithNoMarks) {
+  Replica replica(cluster, 0);
+  Adder& adder = replica.variable("traffic").make_adder();
+  const auto passed_by = [start = Clock::now()](Time time) {
+    const Duration flooded = ((time - start) / 101ms * 30ms) + std::min<Duration>((time - start) % 101ms, 30ms);
+    return static_cast<std::uint64_t>(1.15 * kPacketsPerMs * flooded / 1ms);
+  };
+  replica.before_tick([&, fetched = std::optional<std::uint64_t>()](Time, Time now) mutable {
+    const std::uint64_t packets = passed_by(now);
+    adder.add(kVictim, {0, packets - std::exchange(fetched, packets).value_or(packets)});
+  });
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return flagged.load(); }));
+  replica.stop({});
+}
+
 TEST_F(Dates, AMarkThatThinsShortFloodsIsReported) {
   const auto replica = join(0);
   Adder& adder = replica->variable("traffic").make_adder();
@@ -158,14 +192,14 @@ TEST_F(Dates, ARefusedPublishIsInNoRateAndAnAcceptedOneIs) {
   const Counts flood{0, 1000 * kPacketsPerMs};
   EXPECT_TRUE(eventually([&] { return publish_now(*replica, flood).get().outcome == Outcome::kSaved && flagged; }));
   nodes.resize(cluster.switches.size());
-  const auto is_refused = [&](std::uint32_t key, Counts counts) {
-    return publish(*replica, key, counts).wait_for(0s) == std::future_status::ready;
+  const auto is_refused = [&](Counts counts) {
+    return publish_now(*replica, counts).wait_for(0s) == std::future_status::ready;
   };
-  ASSERT_TRUE(eventually([&] { return replica->status().problems.size() == 1 && is_refused(0, {}); }));
+  ASSERT_TRUE(eventually([&] { return replica->status().problems.size() == 1 && is_refused({}); }));
   std::this_thread::sleep_for(1500ms);
   flagged = false;
   for (int call = 0; call < 10; ++call) {
-    ASSERT_TRUE(is_refused(raw(kVictim), flood));
+    ASSERT_TRUE(is_refused(flood));
   }
   await_meter(adder);
   EXPECT_FALSE(flagged);
