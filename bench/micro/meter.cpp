@@ -186,7 +186,7 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to, 
     bare_busy += processor_time() - turn_began - taken;
     if (const Time reached = std::prev(block)->end; reached - line_began >= kLine) {
       fmt::print(
-          "{:.2f} s: {:.2f} cores, {:.1f} ns a record against {:.1f}, {} tracks, cuts of {:.3f}, {:.1f} ms behind\n",
+          "{:.2f} s: {:.2f} cores, {:.1f} ns a record against {:.1f}, {} tracks, cuts of {:.4f}, {:.1f} ms behind\n",
           (reached - kStart) / (1000 * kMillisecond), 1.0 * busy / (reached - line_began),
           1.0 * busy / Duration(records), 1.0 * bare_busy / Duration(records), detector.stats().tracks, shortfall,
           (now - reached) / kMillisecond);
