@@ -195,6 +195,7 @@ class Replica final : public Node {
   void listen(RateCallback on_rates);
   /// Call before start(). `hook` is then called just before each tick ends, on the thread that sends the signals, for
   /// counts that must be fetched. It may use only adders and Variable::note_sampled, and must never wait.
+  /// While some adder has never been marked, it is also called at the end of each 5 ms bin.
   void before_tick(std::function<void(Time due, Time now)> hook);
   void start();
   /// See ReplicaOptions::holds_counts. Throws Error for an unknown shard.
