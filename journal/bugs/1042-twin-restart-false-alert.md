@@ -1,6 +1,8 @@
 # 1042. With sFlow at two replicas, a restart or pause of one raised a false alert (also 1146 and 1150)
 
-Status: partly fixed
+Status: fixed
+
+Release 0.7.0 ended it at its root: see [stating-sflow](../stating-sflow.md#owners). The rest describes earlier releases.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # 1372. A flood that pulses once a second passes for an exporter's batches
 
-Status: partly fixed
+Status: fixed
+
+Release 0.7.0 ended it at its root: see [stating-sflow](../stating-sflow.md#intervals). The rest describes earlier releases.
 
 ## Found by
 

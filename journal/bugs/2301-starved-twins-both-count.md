@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Release 0.7.0 ended it at its root: see [stating-sflow](../stating-sflow.md#owners). The rest describes earlier releases.
+
 ## Found by
 
 A model, while it ran the tests on busy cores.

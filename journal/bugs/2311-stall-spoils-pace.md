@@ -1,6 +1,8 @@
 # 2311. After one stall of a sender with no clock, its next backlog got a host under its limit banned
 
-Status: partly fixed
+Status: fixed
+
+Release 0.7.0 ended it at its root: see [stating-sflow](../stating-sflow.md#intervals). The rest describes earlier releases.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # 74. A backlog of sFlow flags and bans a host under its limit
 
-Status: partly fixed
+Status: fixed
+
+Release 0.7.0 ended it at its root: see [stating-sflow](../stating-sflow.md#intervals). The rest describes earlier releases.
 
 ## Found by
 

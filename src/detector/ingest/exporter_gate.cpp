@@ -29,6 +29,7 @@ void ExporterGate::hear(const SflowDatagram& datagram, Time arrival, std::option
   // Its owner is sought at once, so the first datagram has to do.
   const bool is_first = !std::exchange(heard_.last, arrival) && datagram.uptime_ms != 0;
   const std::optional<Time> boot = is_first ? arrival - std::chrono::milliseconds(datagram.uptime_ms) : settled_boot;
+  heard_.settled_boot = settled_boot ? settled_boot : heard_.settled_boot;
   std::vector<Time>& boots = heard_.boots;
   if (boot && std::ranges::none_of(boots, [&](Time known) { return std::chrono::abs(known - *boot) <= kSameBoot; })) {
     boots.insert(boots.begin(), *boot);
@@ -65,7 +66,8 @@ ExporterGate::Aside ExporterGate::open(Time asked, std::optional<std::uint32_t> 
   if (asked < heard_.waited.from) {
     return {};
   }
-  if (std::exchange(heard_.state, State::kOpen) == State::kShut && !(counted_to_ms && *counted_to_ms < aside_from_ms_)) {
+  if (std::exchange(heard_.state, State::kOpen) == State::kShut &&
+      !(counted_to_ms && *counted_to_ms < aside_from_ms_)) {
     aside_.clear();
   }
   return std::exchange(aside_, {});

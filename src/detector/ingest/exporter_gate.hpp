@@ -45,13 +45,15 @@ class ExporterGate {
     std::uint32_t highest_uptime_ms = 0;
     /// When its sub-agents started. These are the same at any replica, by whatever way the datagrams go.
     std::vector<Time> boots;
+    /// The latest that comes from an uptime which has kept time.
+    std::optional<Time> settled_boot;
     /// For each data source, its latest spell of samples.
     absl::flat_hash_map<std::uint64_t, Period> ports;
   };
 
   ExporterGate(State state, Time now) : heard_{.state = state, .waited = {now, now}} {}
 
-  /// For each datagram. `settled_boot` is ExporterClock's.
+  /// For each datagram with flow samples. `settled_boot` is ExporterClock's.
   void hear(const SflowDatagram& datagram, Time arrival, std::optional<Time> settled_boot);
   [[nodiscard]] const Heard& heard() const { return heard_; }
   [[nodiscard]] State state() const { return heard_.state; }

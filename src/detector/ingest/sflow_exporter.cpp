@@ -100,7 +100,7 @@ void SflowExporter::doubt_moves(Time now) {
   }
 }
 
-bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate& gate, Unwrapper& unwrapper, Tally& tally) {
+bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, Unwrapper& unwrapper, Tally& tally) {
   SflowDatagram& datagram = arrival.datagram;
   const bool begins_run = find_run(arrival, now);
   Run& run = runs_.front();
@@ -108,9 +108,12 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate& gate, U
       run.sequence.add(datagram, arrival.time, now + (run.moved == now ? kMoveInDoubt : kReorderingLasts));
   datagrams_.beat(now);
   samples_.begin(now);
-  const ExporterClock::Verdict verdict =
-      datagram.samples.empty() ? ExporterClock::Verdict{} : date(run, arrival, place.previous_ms, now);
-  gate.hear(datagram, arrival.time, run.clock.settled_boot());
+  if (gate == nullptr) {
+    legibility_.note({.malformed = datagram.lacking}, now);
+    return begins_run;
+  }
+  const ExporterClock::Verdict verdict = date(run, arrival, place.previous_ms, now);
+  gate->hear(datagram, arrival.time, run.clock.settled_boot());
 
   const std::uint64_t agent = datagram.agent.address.hash();
   Legibility::Frames kinds{.malformed = datagram.lacking};
@@ -129,11 +132,11 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate& gate, U
     }
     const Worth worth = worth_of(agent + (2 * arrival.sender.address.hash()), sample, now, tally);
     repeats = repeats || !worth.counts;
-    if (gate.state() == ExporterGate::State::kOpen) {
+    if (gate->state() == ExporterGate::State::kOpen) {
       tally.date(verdict.dating);
       tally.count(sample.packet, sample.rate, worth);
     } else if (worth.counts) {
-      tally.set_aside(sample.packet, sample.rate, gate);
+      tally.set_aside(sample.packet, sample.rate, *gate);
     }
   }
   tally.counters().duplicates += repeats ? 1 : 0;

@@ -46,8 +46,9 @@ class SflowExporter {
   [[nodiscard]] bool has_sent_anew(const SflowArrival& arrival, Time now) const;
   /// For one that is not.
   void note_copy(Time now);
-  /// Counts the samples that have not come by another way. True if the datagram begins a run.
-  bool count(SflowArrival& arrival, Time now, ExporterGate& gate, Unwrapper& unwrapper, Tally& tally);
+  /// Counts the samples that have not come by another way. True if the datagram begins a run. One with no flow
+  /// samples needs no gate.
+  bool count(SflowArrival& arrival, Time now, ExporterGate* gate, Unwrapper& unwrapper, Tally& tally);
   /// A run of this sub-agent has begun, so one that has just seemed to change its socket may be two senders'.
   void doubt_moves(Time now);
   /// Gives up on the datagrams that are overdue.

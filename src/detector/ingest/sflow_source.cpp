@@ -203,12 +203,16 @@ class SflowSource final : public Source {
       }
       return;
     }
-    ExporterGate* const gate = gate_of({origin.agent.address, origin.sender}, now, tally.gates());
-    exporter = is_known || gate == nullptr ? exporter : place(origin, arrival);
-    if (gate == nullptr || exporter == exporters_.end()) {
+    // A replica that gets only an exporter's counters must not become its owner.
+    const bool has_samples = !arrival.datagram.samples.empty();
+    ExporterGate* const gate =
+        has_samples ? gate_of({origin.agent.address, origin.sender}, now, tally.gates()) : nullptr;
+    const bool lacks_gate = has_samples && gate == nullptr;
+    exporter = is_known || lacks_gate ? exporter : place(origin, arrival);
+    if (lacks_gate || exporter == exporters_.end()) {
       ++tally.counters().refused;
       crowded_.note(now);
-    } else if (exporter->second.count(arrival, now, *gate, unwrapper(), tally)) {
+    } else if (exporter->second.count(arrival, now, gate, unwrapper(), tally)) {
       std::ranges::for_each(namesakes(origin.agent), [now](auto& other) { other.second.doubt_moves(now); });
     }
   }

@@ -251,13 +251,15 @@ std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterG
         "is not counted here, because replica {} owns it. That one is silent. If it has stopped, run `{} --force`.",
         *record.owner, command);
   }
-  if (!owner_lacks_some(record, name.sender, heard, now)) {
+  if (!owner_lacks_some(*this, record, name.sender, heard, now)) {
     return "";
   }
   const std::string cause =
       fmt::format("is not counted here, because replica {} owns it, though that one does not get ", *record.owner);
   return record.senders.size() == 1 || record.counted.contains(name.sender)
-             ? cause + "all of its ports. Have it send all its samples to one replica."
+             ? cause +
+                   "all that comes here. Have it send all its samples to one replica, and give each router its own "
+                   "agent address."
              : cause + fmt::format(
                            "it from this address. Have it send to one replica. If these are two routers that started "
                            "together, run `{} --separate`.",

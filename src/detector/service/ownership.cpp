@@ -46,6 +46,11 @@ std::optional<std::uint32_t> highest_uptime(const OwnerRecord& record, const Hea
   return highest;
 }
 
+bool has_boot(const Ownership::Host& host, const OwnerRecord& record, Time boot, Duration within) {
+  const std::int64_t ms = host.unix_ms(boot);
+  return std::ranges::any_of(record.boots_ms, [&](std::int64_t known) { return std::abs(known - ms) <= within / 1ms; });
+}
+
 }  // namespace
 
 Ownership::Ownership(std::uint16_t id, ControlRegister& cells, Host& host, OwnerRecords kept, Time now)
@@ -130,7 +135,7 @@ void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, Owne
   }
   const auto same = std::ranges::find_if(records, [&](const OwnerRecord& record) {
     return record.agent == name.agent &&
-           std::ranges::any_of(heard.boots, [&](Time boot) { return has_boot(record, boot, kSameRouter); });
+           std::ranges::any_of(heard.boots, [&](Time boot) { return has_boot(*host_, record, boot, kSameRouter); });
   });
   (same != records.end() ? *same : records.emplace_back(OwnerRecord{.agent = name.agent, .owner = id_}))
       .senders.insert(name.sender);
@@ -180,7 +185,7 @@ void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time 
       continue;
     }
     for (const Time boot : at_gate.boots) {
-      if (!has_boot(record, boot, kBootDrift)) {
+      if (!has_boot(*host_, record, boot, kBootDrift)) {
         record.boots_ms.insert(record.boots_ms.begin(), host_->unix_ms(boot));
         record.boots_ms.resize(std::min(record.boots_ms.size(), kMostBoots * record.senders.size()));
       }
@@ -191,11 +196,6 @@ void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time 
       }
     }
   }
-}
-
-bool Ownership::has_boot(const OwnerRecord& record, Time boot, Duration within) const {
-  const std::int64_t ms = host_->unix_ms(boot);
-  return std::ranges::any_of(record.boots_ms, [&](std::int64_t known) { return std::abs(known - ms) <= within / 1ms; });
 }
 
 void Ownership::keep(std::size_t cell, const OwnerRecords& records) {
@@ -239,7 +239,13 @@ bool order_move(ControlRegister& cells, const ingest::ExporterName& name, std::u
   return cells.update(owner_cell_name(owner_cell_of(name.agent)), {}, change, kSwapLimit).has_value();
 }
 
-bool owner_lacks_some(const OwnerRecord& record, const ingest::Address& sender, const Heard& heard, Time now) {
+bool owner_lacks_some(const Ownership::Host& host, const OwnerRecord& record, const ingest::Address& sender,
+                      const Heard& heard, Time now) {
+  // Two routers may share both addresses, as behind a relay.
+  if (heard.settled_boot && heard.last > now - kPortMissed &&
+      !has_boot(host, record, *heard.settled_boot, kSameRouter)) {
+    return true;
+  }
   const auto counted = record.counted.find(sender);
   return std::ranges::any_of(heard.ports, [&](const auto& port) {
     return now - port.second.from > kListingTakes && now - port.second.to < kPortMissed &&

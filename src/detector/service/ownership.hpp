@@ -63,7 +63,6 @@ class Ownership {
   /// False if the record is to be removed.
   [[nodiscard]] bool revise(OwnerRecord& record, const HeardExporters& heard, Time now) const;
   void describe(OwnerRecord& record, const HeardExporters& heard, Time now) const;
-  [[nodiscard]] bool has_boot(const OwnerRecord& record, Time boot, Duration within) const;
   void keep(std::size_t cell, const OwnerRecords& records);
 
   std::uint16_t id_;
@@ -84,12 +83,12 @@ enum class Move : std::uint8_t {
   kSeparate,
 };
 
-/// Makes `heir` the next owner of the exporter. False if the outcome is unknown. Throws Error for a sender that is to be
-/// separated, and that another replica counts.
+/// Makes `heir` the next owner of the exporter. False if the outcome is unknown. Throws Error for a sender that is to
+/// be separated, and that another replica counts.
 [[nodiscard]] bool order_move(ControlRegister& cells, const ingest::ExporterName& name, std::uint16_t heir, Move move);
 
 /// True if the owner is not known to get all that this replica has lately heard of the exporter.
-[[nodiscard]] bool owner_lacks_some(const OwnerRecord& record, const ingest::Address& sender,
-                                    const ingest::ExporterGate::Heard& heard, Time now);
+[[nodiscard]] bool owner_lacks_some(const Ownership::Host& host, const OwnerRecord& record,
+                                    const ingest::Address& sender, const ingest::ExporterGate::Heard& heard, Time now);
 
 }  // namespace tallycast::service

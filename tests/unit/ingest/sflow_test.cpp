@@ -285,6 +285,7 @@ TEST_F(SflowExport, NamesEachWayInWhichAnExporterFails) {
   after(10ms, {datagram({tagged(2, Buffer(20))}, 1)});
   after(2000ms);
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_no_samples")));
+  EXPECT_TRUE(meter.tally().gates().empty()) << "counters alone make no owner";
   after(10ms, {numbered(2)});
   EXPECT_THAT(troubles_of(*source), ElementsAre());
   after(10ms, {numbered(3, 12)});

@@ -34,7 +34,7 @@ class Collector final : public Ownership::Host {
 
   void take(const ingest::SflowDatagram& datagram, Key key, Time now) {
     ExporterGate& gate = gates_.try_emplace(name, State::kWaiting, now).first->second;
-    gate.hear(datagram, now, {});
+    gate.hear(datagram, now, boot);
     if (gate.state() == State::kOpen) {
       ++totals_->at(raw(key));
     } else {
@@ -52,7 +52,8 @@ class Collector final : public Ownership::Host {
   }
 
   [[nodiscard]] bool finds_owner_lacking(Time now) const {
-    return owner_lacks_some(ownership->records(owner_cell_of(kAgent)).at(0), name.sender, gates_.at(name).heard(), now);
+    return owner_lacks_some(*this, ownership->records(owner_cell_of(kAgent)).at(0), name.sender,
+                            gates_.at(name).heard(), now);
   }
 
   HeardExporters heard(std::size_t cell) override {
@@ -227,6 +228,12 @@ TEST_F(SharedExporter, APortThatItsOwnerLacksIsNoticed) {
   run(kGap);
   second.port = 1;
   run(1600ms);
+  EXPECT_TRUE(second.finds_owner_lacking(now));
+}
+
+TEST_F(SharedExporter, SoIsAnotherRouterWithBothOfItsAddresses) {
+  second.boot += 1min;
+  run(2s);
   EXPECT_TRUE(second.finds_owner_lacking(now));
 }
 

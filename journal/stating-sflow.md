@@ -1,0 +1,59 @@
+# sFlow: stated times, one owner, and runs
+
+This replaces the clock of [dating-inputs](dating-inputs.md), the sFlow rules of [moving-traffic](moving-traffic.md), and the twins of [counting-once](counting-once.md).
+It ends bugs 74, 1042, 1372, 2301 and 2311, and the new bugs 3008 to 3010 and 3021 to 3024.
+
+## Intervals
+
+Bugs 74 and 1372 each come with a proof: a router that holds its samples and a flood that pulses send the same datagrams. `Reach`, `Batches` and `Arrears` guessed between them in 351 lines, and each guess
+was some other bug. Now the operator states the hold, and a sample proves a rate only where its whole interval fits.
+
+| question | chosen | set aside |
+| --- | --- | --- |
+| Where does an interval end? | At the arrival, which is always true. | At the uptime. An uptime in hundredths (3024) cannot be told from a growing queue, and read as 7.4 times the traffic. |
+| Where does it begin? | One hold before the previous datagram with flow samples | One hold before its own. That is quicker at quiet routers, but an agent that sends when full or after a second could then never state 0. |
+| The first thing heard is a backlog. | Nothing is dated until it lies clear of what was dated too late. | Dating a random share, as before, is right only on average. Widening later intervals needs 20 times the error, for as long. |
+| The uptime runs fast. | Totals only, even with a stated hold | Going by arrivals. A long backlog that drains looks the same. |
+| The uptime is coarse. | Its least step bounds its tick. | The steps' common divisor, which is 1 for a tick with jitter. It is used only for the report. |
+
+`exporter_clock_test.cpp` plays steady traffic through each trap, and takes the highest rate that spans of 20 ms to 6 s prove. It must stay under 1.06 of the truth. That caught three wrong guesses of mine:
+
+- I let one tick of a coarse uptime pay both for the rounding of a stamp and for the phase of the quickest datagram. With ticks of 10 ms, a first backlog proved 1.51. They are now two terms.
+- With an unusable uptime I went by arrivals alone. A queue that grew for long enough to pass for a slow clock then proved 1.6 as it drained. The uptime's step now bounds the interval there too.
+- Datagrams late in a whole second passed the test for overlap, and kept moving its end, so as little as 15% was dated ten seconds after a backlog. The overlap is now a state.
+
+With default settings, a flood that pulses at a mean under the limit (1372) is still not flagged. It cannot be proven, and the sure rate says so. With a hold of 0 every pulse is proven.
+
+## Owners
+
+Twins counted first and settled later, and a holder that is cut off cannot be told from a dead one (1042). Now the register decides first, and only the owner or an operator moves an exporter.
+
+| question | chosen | set aside, on paper |
+| --- | --- | --- |
+| What is one exporter? | An agent address, with the source addresses whose uptimes began together | The agent alone drops routers from one template (88). The pair alone doubles a router that has another source address for each collector. Prints need every owner of that agent alive. |
+| How many cells? | 64, by agent | One for each exporter lets a forger fill the register, whose names are never freed. A single one has 400 replicas contend at the first start. |
+| Who claims? | Every replica. Only those whose address others accept wait for the answer. | Only those. Then a second collector that is added while the first runs on its old file would find no owner. |
+| What of counts that waited? | They count if the record was new or already this replica's, or if they are all newer than the last uptime that the old owner heard. | Counting them whenever the claim succeeds doubles what an owner counted before it released. |
+| When is the folder trusted? | After the witnesses have had 0.5 s, or 5 s for a shared exporter. A pause of a second counts as a start. | At once, which doubles the first moments after every forced move. |
+
+The price: a dead owner's exporter is not counted until an operator acts, and a router can no longer split its ports among replicas (1039). Both are reported.
+Two routers with one agent address behind one source address, that send to different replicas pass for one router. That is reported unless their ports and uptimes are the same too.
+A router with no uptime and two source addresses counts twice, as it did.
+
+## Runs
+
+Three bugs came from knowing a sender by its addresses. Now a datagram belongs to the run whose numbers and uptime it continues, and each run has its own clock and ports.
+
+| bug | what happened | now |
+| --- | --- | --- |
+| 3008 | After a restart, identical samples passed for duplicates, and 55% counted. | A copy must have nearly the same uptime, and none crosses a restart. |
+| 3021 | A new source address left a silent exporter behind. | The exporter moves with its run. If the old socket speaks again, the move is undone. |
+| 3023 | Two probes were one sender, whose clock jumped. | They are two runs, and the silence of one is reported. |
+
+I first drew a flat list of runs, each with its own health. A quiet router then lost what was known of its pace at each restart, and stray runs read as silent for a day. So health stays with the exporter.
+
+## The rest
+
+- **3009.** Linux writes 0x3FFFFFFF for the port that it cannot see. That, and every other value that names no single port, now means unknown. Such a router counts once, and is reported as `sflow_both_ways` like any that gives no inputs.
+- **3010.** A merged packet over 9,216 bytes is certain. One of two to six segments looks like a jumbo frame, so the operator states `exporter_mtu`.
+- **3022.** The pool was compared in units of the last sample's rate, which understates chance 6 times for rates of 200 and 8,000. It now uses the port's largest. A sampler that has not been heard yet can still cause a report, which its first sample withdraws.
