@@ -49,11 +49,7 @@ def banned(replica):
     return {ban["prefix"] for ban in replica.get("/v1/bans")["bans"]}
 
 
-def open_bug(number):
-    return pytest.mark.xfail(reason=f"bug {number} is open: see journal/bugs", strict=False, raises=AssertionError)
-
-
-@pytest.mark.parametrize("bursts", [1, pytest.param(30, marks=open_bug(1271))])
+@pytest.mark.parametrize("bursts", [1, 30])
 def test_a_backlog_during_the_alert_of_harmless_bursts_bans_nothing(up, tmp_path, bursts):
     more = f'hold_ms = 60000\n[actions]\njson_lines = "{tmp_path}/actions.jsonl"\n'
     replica = up(replicas=1, prefixes=[HOST, OTHER_HOST, B], rules=rules(more)).replicas[0]
@@ -69,7 +65,7 @@ def test_a_backlog_during_the_alert_of_harmless_bursts_bans_nothing(up, tmp_path
     assert banned(replica) == {OTHER_HOST}
 
 
-@pytest.mark.skipif(is_sanitized(), reason="the actor must look at the totals while a short flood lasts")
+@pytest.mark.skipif(is_sanitized(), reason="its reports would be too old by the time that they are read")
 @pytest.mark.parametrize(("span_ms", "times", "reports"), [(100, 10, 3), (1000, 3, 3)])
 def test_a_flood_that_is_reported_in_lumps_is_banned(up, tmp_path, span_ms, times, reports):
     hosts = [f"192.0.2.{n}/32" for n in range(12)]
@@ -85,6 +81,25 @@ def test_a_flood_that_is_reported_in_lumps_is_banned(up, tmp_path, span_ms, time
         if banned(replica):
             return
     pytest.fail("no flood was banned")
+
+
+def test_seldom_reports_ban_the_floods_and_not_the_host_under_its_limit(up, tmp_path):
+    times = {f"192.0.2.{n}/32": share for n, share in enumerate((0.9, 1.3, 2, 10))}
+    more = f'[actions]\njson_lines = "{tmp_path}/actions.jsonl"\n'
+    replica = up("--aggregators", 3, replicas=1, prefixes=[*times, B], rules=rules(more)).replicas[0]
+    await_flag(replica, B)
+    innocent, *flooded = times
+
+    def report():
+        publish(replica, {host: 3 * share for host, share in times.items()}, 3000)
+        # A harmless burst gives that host an alert, during which every aggregator counts its reports.
+        time.sleep(2)
+        publish(replica, {innocent: 0.05})
+        time.sleep(1)
+        return banned(replica) >= set(flooded)
+
+    eventually(report)
+    assert innocent in flagged(replica) - banned(replica)
 
 
 @pytest.mark.skipif(is_sanitized(), reason="the retry would be too old by the time that it has been read")

@@ -53,3 +53,15 @@ def test_the_alert_on_a_sum_names_its_victim_and_is_logged_as_an_alert(up, tmp_p
     for told in (attack, replica.alerts()[0], log.lines()[0]["alert"]):
         assert told["sum"] and largest(told) == ("2001:db8::9", kind("udp", 53))
     assert replica.get("/v1/bans")["bans"] == []
+
+
+@pytest.mark.parametrize("aggregators", [0, 2])
+def test_each_ingress_has_its_share_of_the_whole_flood(up, tmp_path, log, aggregators):
+    # A capture is divided among the ingresses by source.
+    packets = stream(lambda i: udp(FIRST, 123, source=1), 8000, 0, 2)
+    packets += stream(lambda i: udp(FIRST, 53, source=2), 2000, 2, 4.25)
+    options = "--pcap", write_pcap(tmp_path / "in.pcap", packets), "--aggregators", aggregators
+    replica = up(*options, prefixes=[NET], rules=log.rules("pps = 500")).replicas[1]
+    for told in (*ended_attacks(replica, 1), *replica.alerts()):
+        for parts in (told["ingresses"], told["kinds"]):
+            assert [part["share"] for part in parts] == pytest.approx([0.78, 0.22], abs=0.1)

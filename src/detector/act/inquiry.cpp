@@ -33,6 +33,7 @@ constexpr double kSurpriseOfHurry = 3;
 constexpr Duration kFindingsSettle = milliseconds(300);
 constexpr Duration kShortestLaterFlood = milliseconds(100);
 constexpr double kSurpriseOfLaterFlood = 8;
+constexpr double kNegligibleShare = 0.05;
 /// Less than this much traffic at the limit, or a window's if that is shorter, explains no alert.
 constexpr Duration kLeastFlood = milliseconds(8);
 /// A sampler that skips packets might miss a few of its strides, but not this many.
@@ -58,9 +59,6 @@ bool is_sure_flood(std::span<const Sample> flood, const detect::Rate& limit) {
 
 Inquiry::Inquiry(const std::optional<Prefix>& tracked, const Terms& terms, const detect::Alert& alert)
     : tracked_(tracked), terms_(terms), started_(alert.started) {
-  const detect::Rate in_window = alert.rate * Seconds(terms.window).count();
-  flag_ = {started_ - terms.window, started_, Load::exactly(in_window.packets_per_s, in_window.bits_per_s)};
-  counted_ = flag_->load;
   whole_.flood = {.last_over = started_};
 }
 
@@ -109,15 +107,18 @@ void Inquiry::hear(const Testimony& testimony) {
   if (testimony.has_claims) {
     has_claims_ = true;
     counted_.bits = {};
-    if (flag_) {
-      flag_->load.bits = {};
-    }
   }
   if (testimony.has_gap) {
     counts_.evidence = {};
     counted_ = {};
-    flag_.reset();
     has_gap_ = true;
+  }
+}
+
+void Inquiry::count(const Span& sum) {
+  sums_.push_back(sum);
+  if (const Duration length = sum.end - sum.begin; sum.load.surprise(terms_.allowance.limit, length) > 0) {
+    next_sum_due_ = sum.end + length + length / 2;
   }
 }
 
@@ -159,7 +160,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   const bool goes_on = whole_.evidence.follow(terms_.allowance, whole_.flood);
   extend_trace(look.now);
   has_suspect_ = terms_.may_ban && (goes_on || (wants_counts() && counts_.evidence.excess(limit, known) > 0));
-  is_calm_ = whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
+  is_calm_ = known > next_sum_due_ && whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
              std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
   return terms_.may_ban ? convictions : std::vector<Conviction>();
@@ -260,29 +261,23 @@ void Inquiry::judge_spread(Time now) {
 }
 
 void Inquiry::judge_counts() {
-  for (; !gains_.empty() && gains_.front().end <= heard_until_; gains_.erase(gains_.begin())) {
-    if (gains_.front().begin < claims_until_) {
-      gains_.front().load.bits = {};
+  for (; !sums_.empty() && sums_.front().end <= heard_until_; sums_.erase(sums_.begin())) {
+    if (sums_.front().begin < claims_until_) {
+      sums_.front().load.bits = {};
     }
-    if (gains_.front().begin >= gap_until_ && !terms_.has_allowed_part) {
-      counts_.evidence.add(gains_.front(), grain());
-      counted_ += gains_.front().load;
+    if (sums_.front().begin >= gap_until_ && !terms_.has_allowed_part) {
+      counts_.evidence.add(sums_.front(), grain());
+      counted_ += sums_.front().load;
     }
   }
   const detect::Rate& limit = terms_.allowance.limit;
   const double one_stride = Load::exactly(1, 8 * 1500).seconds_at(limit) * (stride_ - 1);
   if (counted_.seconds_at(limit) <= 2 * sampled_.seconds_at(limit) + kStridesNeverMissed * one_stride) {
-    flag_.reset();
     return;
   }
-  // The totals may get the alert's traffic after they were first read, so the two are never added up.
-  if (flag_ && flag_->load.seconds_at(limit) > Seconds(terms_.allowance.period).count()) {
-    counts_.flood = {started_, *flag_};
-  } else if (!counts_.evidence.follow(terms_.allowance, counts_.flood)) {
-    return;
+  if (counts_.evidence.follow(terms_.allowance, counts_.flood)) {
+    convict(counts_, *tracked_, {});
   }
-  flag_.reset();
-  convict(counts_, *tracked_, {});
 }
 
 void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
@@ -372,7 +367,7 @@ void Inquiry::make_room(const Look& look) {
   for (Suspect* suspect : {&whole_, &spread_, &counts_}) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
-  std::erase_if(gains_, [&](const Span& gain) { return gain.end < look.now - kSamplesLast; });
+  std::erase_if(sums_, [&](const Span& sum) { return sum.end < look.now - kSamplesLast; });
   const auto recent = std::ranges::lower_bound(samples_, look.now - kSamplesLast, {}, &Sample::time);
   const std::size_t kept = std::min(std::max<std::size_t>(samples_.end() - recent, kFewSamples), look.room);
   if (terms_.may_ban_prefix && samples_.size() > kept) {
@@ -417,11 +412,15 @@ std::span<const Sample> Inquiry::examine() {
   const auto keys = std::views::keys(records_);
   std::set<Address> named(keys.begin(), keys.end());
   std::vector<Sample> others;
+  Load of_all;
+  Load of_others;
   for (const Sample& packet : packets) {
+    of_all += Load::of(packet);
     if (const Address address = packet.destination(); victims_.contains(address)) {
       named.insert(address);
     } else {
       others.push_back(packet);
+      of_others += Load::of(packet);
     }
   }
   victims_ = named;
@@ -434,6 +433,8 @@ std::span<const Sample> Inquiry::examine() {
     }
   }
   has_other_flood_ = has_other_flood_ || had_wide_conviction_;
+  has_only_victims_ =
+      !has_other_flood_ && of_others.seconds_at({of_all.bits.sum, of_all.packets.sum}) < kNegligibleShare;
   findings_ = std::make_shared<const Findings>(describe(packets, limit, named));
   return packets;
 }

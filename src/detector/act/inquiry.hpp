@@ -31,9 +31,9 @@ struct Testimony {
   std::vector<ingest::Sample> samples;
   /// The largest stride of its sampler meanwhile.
   std::uint32_t stride = 1;
-  /// The shares lack traffic that the totals may have: it was asked too late, or the time or source is in doubt.
+  /// The shares lack traffic that the meters may have: it was asked too late, or the time or source is in doubt.
   bool has_gap = false;
-  /// The totals have bytes that only their senders state.
+  /// The meters have bytes that only their senders state.
   bool has_claims = false;
   std::uint16_t ingress = 0;
 };
@@ -45,7 +45,7 @@ struct Terms {
   Duration window{};
   bool may_ban = false;
   bool may_ban_prefix = false;
-  /// The prefix's totals have traffic to allowed addresses, which is no evidence.
+  /// The prefix's counts may have traffic to allowed addresses, which is no evidence.
   bool has_allowed_part = false;
   bool flowspec = false;
   Duration hold{};
@@ -82,8 +82,8 @@ class Inquiry {
   [[nodiscard]] bool wants_counts() const;
 
   void hear(const Testimony& testimony);
-  /// What the prefix's totals gained. The spans may overlap, but not their traffic.
-  void count(const Span& gain) { gains_.push_back(gain); }
+  /// What the meters have counted for the prefix. The spans may overlap, but not their traffic.
+  void count(const Span& sum);
   /// The detector saw the prefix over its limit at this time.
   void flagged(Time time);
 
@@ -107,6 +107,8 @@ class Inquiry {
   [[nodiscard]] const std::map<ingest::Address, VictimRecord>& records() const { return records_; }
   /// As of the last examine(): the attack was more than the floods that have records.
   [[nodiscard]] bool has_other_flood() const { return has_other_flood_; }
+  /// As of the last examine(): in both units, nearly all of the traffic was to addresses that have records.
+  [[nodiscard]] bool has_only_victims() const { return has_only_victims_; }
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
   /// Whether the address has a flood that is proved.
@@ -155,18 +157,18 @@ class Inquiry {
   /// Its evidence is what no address of `addresses_` has, and its flood is the one that is spread over many.
   Suspect spread_;
   Time spread_judged_until_;
-  /// The traffic by the totals, which also have what was published with no packets.
+  /// The traffic by the meters, which also have what was published with no packets.
   Suspect counts_;
-  /// Gains whose packets may be yet to come.
-  std::vector<Span> gains_;
-  /// A testimony has had a gap since the last judge(), and gains that began before this time may hold its traffic.
+  /// Sums whose packets may be yet to come.
+  std::vector<Span> sums_;
+  /// A flood that is reported seldom is not over before its next report is due.
+  Time next_sum_due_;
+  /// A testimony has had a gap since the last judge(), and sums that began before this time may hold its traffic.
   bool has_gap_ = false;
   Time gap_until_;
-  /// The same for claimed bytes. Of such gains, only the packets count.
+  /// The same for claimed bytes. Of such sums, only the packets count.
   bool has_claims_ = false;
   Time claims_until_;
-  /// The window that raised the alert. It came before the totals were first read.
-  std::optional<Span> flag_;
   /// These three tell whether packets account for the counts.
   Load counted_;
   Load sampled_;
@@ -187,6 +189,7 @@ class Inquiry {
   std::set<ingest::Address> victims_;
   bool had_wide_conviction_ = false;
   bool has_other_flood_ = false;
+  bool has_only_victims_ = false;
   bool in_a_hurry_ = false;
   bool has_suspect_ = false;
   bool is_calm_ = false;

@@ -30,6 +30,14 @@ class IngressLoads {
   double total_ = 0;
 };
 
+/// What the meters have counted during an alert. The sums' spans may overlap, but not their traffic.
+struct MeteredSums {
+  /// The latest, oldest first.
+  std::vector<DatedSum> recent;
+  /// How many there have been in all.
+  std::size_t count = 0;
+};
+
 struct Alert {
   /// Counts this detector's alerts from 1.
   std::uint64_t id = 0;
@@ -41,9 +49,6 @@ struct Alert {
   Rate rate;
   /// The highest rate so far.
   Rate peak;
-  /// About the most that can have passed from its first window over the limit to its last, in seconds of traffic at the
-  /// limit.
-  double volume_s = 0;
   /// The `now` of the call that raised it.
   Time started;
   /// Empty while it is active.
@@ -54,10 +59,11 @@ struct Alert {
   /// When it was raised: how long ago the newest traffic that the meter had seen passed, and whether that is fresh.
   bool fresh = false;
   std::optional<Duration> age;
-  /// Up to five replicas that carry the most, largest first, as of the last time that it was over the limit.
+  /// Up to five replicas that have carried the most of the flood so far, largest first.
   std::vector<IngressShare> ingresses;
   /// The KeyName that its key had.
   std::uint32_t name = 0;
+  MeteredSums metered;
 
   [[nodiscard]] Subject subject() const { return key ? subject_of(*key) : subject_of_sum(rule); }
   [[nodiscard]] bool active() const { return !ended.has_value(); }

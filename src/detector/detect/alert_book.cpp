@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 namespace tallycast::detect {
 namespace {
@@ -14,8 +15,8 @@ constexpr Duration kJoint = std::chrono::milliseconds(5);
 /// A meter looks at what passes a quarter of the limit, so it loses no flood while the cuts hide less than this.
 constexpr double kMostHidden = 0.6;
 
-/// A change for each list would be too many in a crowd.
-constexpr double kStepOfVolume = 1.25;
+/// Longer than the time between two lists, or between two looks of an actor.
+constexpr Duration kSumsLast = std::chrono::milliseconds(1500);
 
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
@@ -54,13 +55,32 @@ bool AlertBook::is_news(const RatePeak& peak, Time now) const {
   return now - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
 }
 
-// Reports give only their fullest windows. The highest rate may have held throughout, as when counts come in lumps.
-bool AlertBook::raise_volume(Active& active, const RatePeak& peak) {
-  const std::chrono::duration<double> length = std::max(peak.at, peak.last_over.value_or(peak.at)) - active.over_from;
-  const double volume_s = share_of(highest(active.alert.peak, peak.rate), active.alert.limit) * length.count();
-  const bool is_step = volume_s > active.alert.volume_s;
-  active.alert.volume_s = is_step ? kStepOfVolume * volume_s : active.alert.volume_s;
-  return is_step;
+bool AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport& report) {
+  Counter& counter = active.counter;
+  const DatedSum& sum = peak.passed;
+  // The network may repeat a list.
+  if (sum.empty() || !report.coverage || report.coverage->made <= counter.made + kJoint) {
+    return false;
+  }
+  if (report.source != counter.source && report.coverage->made > counter.made + kSumsLast &&
+      sum.from >= counter.counted_to) {
+    counter.source = report.source;
+    counter.took_over = counter.counted_to;
+  }
+  if (report.source != counter.source || sum.from < counter.took_over) {
+    return false;
+  }
+  counter.made = report.coverage->made;
+  counter.counted_to = std::max(counter.counted_to, sum.to);
+  auto& [recent, count] = active.alert.metered;
+  recent.erase(recent.begin(),
+               std::ranges::find_if(recent, [&](const DatedSum& it) { return it.to > sum.to - kSumsLast; }));
+  recent.push_back(sum);
+  ++count;
+  // A lull between two floods is no part of either.
+  const bool is_of_flood = active.last_over + active.interval >= sum.from;
+  active.unshared_s += is_of_flood ? share_of({sum.bits, sum.packets}, active.alert.limit) : 0;
+  return true;
 }
 
 void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
@@ -80,10 +100,15 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
       active.last_over = std::max(active.last_over, *peak.last_over);
     }
     active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
-    if (const Rate top = highest(active.alert.peak, peak.rate);
-        is_over && (raise_volume(active, peak) || top != active.alert.peak || !peak.ingresses.empty())) {
+    const bool has_sum = take_sum(active, peak, report);
+    const bool has_shares = is_over && !peak.ingresses.empty() && active.unshared_s > 0;
+    if (has_shares) {
+      active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
+      active.alert.ingresses = active.carried.shares();
+    }
+    if (const Rate top = highest(active.alert.peak, is_over ? peak.rate : Rate{});
+        has_sum || has_shares || top != active.alert.peak) {
       active.alert.peak = top;
-      active.alert.ingresses = peak.ingresses.empty() ? active.alert.ingresses : peak.ingresses;
       changes_.push_back(active.alert);
     }
   } else if (is_over && is_news(peak, now) && (bar_ == 1 || share_of(peak.rate, rule.limit) > bar_)) {
@@ -103,9 +128,8 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                             .name = peak.name},
                   .last_over = peak.at,
                   .metered = peak.limit.rate,
-                  .interval = peak.interval,
-                  .over_from = peak.last_over.value_or(peak.at) - peak.limit.window};
-    raise_volume(active, peak);
+                  .interval = peak.interval};
+    take_sum(active, peak, report);
     const Alert& alert = active_.emplace(peak.subject, std::move(active)).first->second.alert;
     if (on_alert_) {
       on_alert_(alert);

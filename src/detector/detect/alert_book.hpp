@@ -48,6 +48,15 @@ class AlertBook {
     Time from = Time::min();
     Time to = Time::min();
   };
+  /// Every source counts the same traffic, so an alert takes its sums from one at a time.
+  struct Counter {
+    std::uint16_t source = 0;
+    /// When its last list with a sum was made.
+    Time made;
+    /// Its sums ended by the first of these times, and those of the source before it by the second.
+    Time counted_to;
+    Time took_over;
+  };
   struct Active {
     Alert alert;
     Time last_over;
@@ -55,16 +64,18 @@ class AlertBook {
     Rate metered;
     /// The longest interval of the counts that were over the limit. Those of the present may come that much later.
     Duration interval{};
-    /// When its first window began.
-    Time over_from;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
     std::map<std::uint16_t, Calm> calm;
+    Counter counter;
+    IngressLoads carried;
+    /// What has passed since a meter last named the ingresses, in seconds at the limit.
+    double unshared_s = 0;
   };
   using Book = std::map<Subject, Active>;
 
   void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
   /// True if the alert has changed.
-  static bool raise_volume(Active& active, const RatePeak& peak);
+  static bool take_sum(Active& active, const RatePeak& peak, const RateReport& report);
   [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
   /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.
   static bool prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,

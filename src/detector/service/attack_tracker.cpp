@@ -115,6 +115,16 @@ std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
   return inquiry ? inquiry->findings() : std::make_shared<const act::Findings>();
 }
 
+void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
+  const std::size_t fresh = sums.count - std::min(sums_taken, sums.count);
+  sums_taken += fresh;
+  if (inquiry && inquiry->wants_counts()) {
+    for (const auto& [from, to, bits, packets] : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
+      inquiry->count({from, to, act::Load::exactly(packets, bits)});
+    }
+  }
+}
+
 void AttackTracker::run() {
   Time next_refresh;
   Time next_tidy;
@@ -222,7 +232,7 @@ void AttackTracker::take(const detect::Alert& alert) {
   const auto serial = serials_.find(alert.id);
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
-  attack.alert.volume_s = std::max(attack.alert.volume_s, alert.volume_s);
+  attack.take_sums(alert.metered);
   attack.alert.rule = alert.rule;
   attack.alert.limit = alert.limit;
   attack.alert.ingresses = alert.ingresses;
@@ -265,6 +275,7 @@ AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
     if (!attack.closed && attack.inquiry && attack.alert.ended && attack.looked >= *attack.alert.ended) {
       serials_.erase(before);
       serials_[attack.latest_alert = alert.id] = attack.serial;
+      attack.sums_taken = 0;
       attack.inquiry->flagged(alert.started);
       schedule(attack, Clock::now());
       return attack;
@@ -302,7 +313,7 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
   for (const std::uint64_t serial : serials) {
     Case& attack = cases_.at(serial);
     if (attack.inquiry->wants_counts()) {
-      attack.alert.volume_s = std::max(attack.alert.volume_s, host_.volume_of(attack.latest_alert));
+      attack.take_sums(host_.metered(attack.latest_alert));
     }
     files.push_back(file_of(attack));
   }

@@ -34,8 +34,8 @@ class AttackTracker {
     /// The oldest so many.
     std::function<std::vector<detect::Alert>(std::size_t)> active_alerts;
     Canvass::Sources sources;
-    /// As Detector::volume_of.
-    std::function<double(std::uint64_t)> volume_of;
+    /// As Detector::metered.
+    std::function<detect::MeteredSums(std::uint64_t)> metered;
   };
 
   /// `actions` must outlive it.
@@ -78,6 +78,8 @@ class AttackTracker {
     detect::Alert alert;
     std::uint64_t serial = 0;
     std::uint64_t latest_alert = 0;
+    /// How many of that alert's metered sums the inquiry has been offered.
+    std::size_t sums_taken = 0;
     /// When both its alert and its traffic were found to be over.
     std::optional<Time> closed;
     /// Empty until the prefix or the sum is known.
@@ -99,8 +101,9 @@ class AttackTracker {
     /// A sum's alert has changed, and the docket has yet to be told.
     bool has_sum_to_enter = false;
 
+    void take_sums(const detect::MeteredSums& sums);
     /// The alert's figures are then those of its only victim, and finer than samples can give.
-    [[nodiscard]] bool has_one_flood() const { return floods == 1 && !inquiry->has_other_flood(); }
+    [[nodiscard]] bool has_one_flood() const { return floods == 1 && inquiry->has_only_victims(); }
     [[nodiscard]] std::shared_ptr<const act::Findings> findings() const;
   };
   struct Known {

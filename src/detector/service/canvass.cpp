@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/state/timers.hpp"
-
 namespace tallycast::service {
 namespace {
 
@@ -17,10 +15,6 @@ constexpr Duration kPatienceForKey = milliseconds(1);
 constexpr Duration kLookBack = std::chrono::seconds(1);
 /// The oldest slice that reaches out of a period is lost to its proof.
 constexpr int kSlicesInPeriod = 8;
-/// Counts are published at the end of their tick, and a publisher that is cut off is not called silent at once.
-constexpr Duration kUnpublished = milliseconds(20) + timers::kSilent;
-/// Longer than the time between two lists of rates.
-constexpr Duration kWaitForMeters = std::chrono::seconds(2);
 /// For all keys of a look, and for one. A thousand give each share to within a few hundredths.
 constexpr std::size_t kSamplesInLook = 32'768;
 constexpr std::size_t kSamplesForKey = 1024;
@@ -55,7 +49,6 @@ bool Canvass::Notes::is_crowded() const {
 }
 
 void Canvass::look(std::span<const File> files, const Finder& find) {
-  read_totals(files);
   // All are asked: a replica may have been given an input since this one read the cluster file, and one whose updates
   // are not heard may have the flood. Those go last, since they are most likely dead.
   const Peers& peers = sources_.peers;
@@ -96,55 +89,6 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
         file->inquiry->hear(testimony);
       }
     }
-  }
-}
-
-// Counts that a replica held back, or kept while it was silent, would look like a flood when they come.
-void Canvass::read_totals(std::span<const File> files) {
-  std::vector<Key> keys;
-  std::vector<const File*> counted;
-  for (const File& file : files) {
-    if (file.inquiry->wants_counts()) {
-      keys.push_back(*file.alert->key);
-      counted.push_back(&file);
-    }
-  }
-  std::optional<Reading> reading;
-  try {
-    reading = keys.empty() ? std::nullopt : sources_.read(keys);
-  } catch (const Error&) {
-    return;  // This replica does not subscribe to them.
-  }
-  if (!reading || !reading->freshness().age) {
-    return;
-  }
-  const Freshness& freshness = reading->freshness();
-  const Time now = Clock::now();
-  const auto is_still_silent = [&](std::uint16_t id) {
-    return std::ranges::count(freshness.silent_publishers, id) != 0;
-  };
-  // A backlog may take several looks to arrive.
-  const bool has_returned = !std::ranges::all_of(std::exchange(silent_, freshness.silent_publishers), is_still_silent);
-  backlog_until_ = has_returned || !freshness.holding_publishers.empty() ? now + timers::kSilent : backlog_until_;
-  for (std::size_t i = 0; i < keys.size(); ++i) {
-    const Counts counts = reading->even_if_stale()[i];
-    std::optional<Notes::Total>& total = counted[i]->notes->total_;
-    if (total && (counts.packets < total->counts.packets || counts.bytes < total->counts.bytes)) {
-      continue;
-    }
-    std::vector<act::Span>& gains = counted[i]->notes->gains_;
-    if (total && total->read >= backlog_until_) {
-      gains.push_back({total->complete_until, now,
-                       act::Load::exactly(static_cast<double>(counts.packets - total->counts.packets),
-                                          8 * static_cast<double>(counts.bytes - total->counts.bytes))});
-    }
-    std::erase_if(gains, [now](const act::Span& gain) { return gain.end < now - kWaitForMeters; });
-    // Only the meters know when counts passed. Until they have seen enough, a gain may be old counts.
-    act::Inquiry& inquiry = *counted[i]->inquiry;
-    if (std::chrono::duration<double>(counted[i]->alert->volume_s) >= inquiry.terms().allowance.period) {
-      std::ranges::for_each(std::exchange(gains, {}), [&](const act::Span& gain) { inquiry.count(gain); });
-    }
-    total = {counts, now, reading->at() - *freshness.age - kUnpublished};
   }
 }
 

@@ -1,4 +1,4 @@
-// Gathers the evidence on attacks: what the ingresses have sampled, and what the totals have gained.
+// Gathers what the ingresses have sampled of attacks.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,6 @@
 
 #include "detector/act/inquiry.hpp"
 #include "detector/service/sample_exchange.hpp"
-#include "tallycast/replica.hpp"
 
 namespace tallycast::service {
 
@@ -22,8 +21,6 @@ class Canvass {
     Peers peers;
     /// False for a replica that is known to have no input.
     std::function<bool(std::uint16_t)> may_have_input;
-    /// As Variable::read.
-    std::function<std::optional<Reading>(std::span<const Key>)> read;
   };
 
   /// How far the evidence on one attack has got.
@@ -37,16 +34,7 @@ class Canvass {
       /// They took all of an answer that left addresses out, and asking for more did not help.
       bool is_crowded = false;
     };
-    struct Total {
-      Counts counts;
-      Time read;
-      /// What it lacks passed after this.
-      Time complete_until;
-    };
     std::map<std::uint16_t, Ingress> ingresses_;
-    std::optional<Total> total_;
-    /// What the totals have gained that the meters have yet to bear out.
-    std::vector<act::Span> gains_;
 
    public:
     /// Proved victims leave some ingress too little room to name the next ones.
@@ -81,15 +69,10 @@ class Canvass {
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
 
  private:
-  void read_totals(std::span<const File> files);
-
   Sources sources_;
   SampleFetcher fetcher_;
   /// The replicas that were not silent at the last look.
   std::set<std::uint16_t> heard_;
-  /// Those that were silent when the totals were last read, and until when totals may lack old counts.
-  std::vector<std::uint16_t> silent_;
-  Time backlog_until_;
 };
 
 }  // namespace tallycast::service

@@ -210,22 +210,18 @@ TEST(Detector, InACrowdAFloodThatLostFramesTakeUnderItsLimitIsStillMeasuredOnlyA
   EXPECT_LE(measured, 2 * 1200 / 5);
 }
 
-TEST(Detector, AnAlertKnowsAboutHowMuchPassedOverTheLimit) {
-  for (const Duration length : {30ms, 500ms, 3000ms}) {
+TEST(Detector, AnAlertHasTheDatedSumsOfItsFlood) {
+  for (const Duration length : {30ms, 500ms, 1000ms}) {
     Rig rig({.rules = rules_with({kLimit}, 10s)});
     rig.run({{kVictim, 4 * kLimit, 13ms, length}}, length + 500ms, {.ingresses = 4});
-    const double passed = 4.0 * length / 1s;
-    EXPECT_GE(rig.detector.active_alerts().at(0).volume_s, passed);
-    EXPECT_LT(rig.detector.active_alerts().at(0).volume_s, 0.7 + (1.25 * passed));
+    const Alert alert = rig.detector.active_alerts().at(0);
+    DatedSum all;
+    std::ranges::for_each(alert.metered.recent, [&](const DatedSum& sum) { all.add(sum); });
+    const double passed = 4 * kLimit * std::chrono::duration<double>(length).count();
+    EXPECT_LE(all.bits, 1.001 * passed);
+    EXPECT_GT(all.bits, passed - 0.03 * kLimit);
+    EXPECT_LE(all.to - all.from, length + 50ms);
   }
-}
-
-TEST(Detector, ThatHoldsForCountsThatComeOnceASecond) {
-  Rig rig({.rules = rules_with({kLimit}, 10s)});
-  for (int report = 0; report < 2; ++report) {
-    rig.run({{kVictim, 2 * kLimit, rig.elapsed, 30ms}}, 1s, {.ingresses = 1});
-  }
-  EXPECT_GE(rig.detector.active_alerts().at(0).volume_s, 2);
 }
 
 TEST(Detector, TheSmallestAlertsGiveWayWhenNoMoreCanBeKept) {

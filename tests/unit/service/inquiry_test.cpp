@@ -737,6 +737,28 @@ TEST(Inquiry, CountsWithNoPacketsConvictOnlyOneAddressOrAPrefixThatMayBeBanned) 
   EXPECT_FALSE(convicts("192.0.2.0/24", true, 100, true));
 }
 
+TEST(Inquiry, SeldomReportsProveOnlyWhatTheirWholeSpansShow) {
+  for (const Duration every : {3s, 10s, 60s}) {
+    for (const auto& [times, reports] : {std::pair(10.0, 1), {2.0, 1}, {1.15, 4}, {0.99, 0}}) {
+      Inquiry inquiry(Prefix::parse(kVictim), {{kHighLimit, 1s}, 20ms, true}, {.started = kZero});
+      int needed = 0;
+      for (int report = 1; report <= 12 && needed == 0; ++report) {
+        const Time now = kZero + every * report;
+        inquiry.count(
+            {now - every, now,
+             Load::exactly(times * kHighLimit.packets_per_s * std::chrono::duration<double>(every).count(), 0)});
+        needed = inquiry.judge({now, now, 2048}).empty() ? 0 : report;
+        const Inquiry::Look before_next{now + every - 1ms, now + every - 1ms, 2048};
+        inquiry.judge(before_next);
+        inquiry.make_room(before_next);
+        EXPECT_EQ(inquiry.is_calm(), times < 1);
+      }
+      EXPECT_LE(needed, reports) << times;
+      EXPECT_EQ(needed > 0, reports > 0) << times;
+    }
+  }
+}
+
 TEST(Testimony, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
   for (const std::uint32_t claimed : {0U, 9000U}) {
     ingest::Sampler sampler;

@@ -1,0 +1,70 @@
+// What an alert adds up from the lists of several meters.
+#include "detector/detect/alert_book.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tallycast::detect {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Time kZero(1000h);
+constexpr Duration kBetweenLists = 200ms;
+constexpr RateLimit kPacketLimit{{.packets_per_s = 10'000}};
+
+class MeteredAlert : public testing::Test {
+ protected:
+  /// Each of the sources lists a flood through one ingress, for so long.
+  void flood(std::initializer_list<std::uint16_t> sources, std::uint16_t ingress, double per_s, Duration length) {
+    for (const Time end = now + length; now < end;) {
+      now += kBetweenLists;
+      const Rate rate{.packets_per_s = per_s};
+      const RatePeak peak{
+          .subject = subject_of(Key{7}),
+          .limit = kPacketLimit,
+          .rate = rate,
+          .proven = rate,
+          .at = now,
+          .last_over = now,
+          .samples = 1,
+          .ingresses = {{ingress, 1}},
+          .passed = {now - kBetweenLists, now, 0, per_s * std::chrono::duration<double>(kBetweenLists).count()}};
+      for (const std::uint16_t source : sources) {
+        const Time made = now + 30ms * source;
+        book.judge({.source = source, .peaks = {peak}, .coverage = RateCoverage{.made = made}}, rules, made);
+      }
+    }
+  }
+
+  const Alert& alert() { return book.changes().back(); }
+
+  RuleTable rules{{.fallback = {.limit = kPacketLimit.rate}}, kPacketLimit.window};
+  AlertBook book{16, nullptr};
+  Time now = kZero;
+};
+
+TEST_F(MeteredAlert, ItsIngressesHaveTheirSharesOfTheWholeFlood) {
+  flood({2, 0, 1}, 4, 200'000, 8s);
+  flood({2, 0, 1}, 5, 50'000, 9s);
+  ASSERT_EQ(alert().ingresses.size(), 2U);
+  EXPECT_EQ(alert().ingresses[0].replica, 4);
+  EXPECT_NEAR(alert().ingresses[0].share, 0.78, 0.005);
+  EXPECT_NEAR(alert().ingresses[1].share, 0.22, 0.005);
+}
+
+TEST_F(MeteredAlert, TrafficCountsOnceThoughMetersRepeatEachOtherAndThemselves) {
+  flood({1, 1, 0, 2}, 4, 20'000, 10s);
+  EXPECT_EQ(alert().metered.count, 50U);
+  EXPECT_LE(alert().metered.recent.size(), 8U);
+}
+
+TEST_F(MeteredAlert, AnotherMeterTakesOverFromOneThatFallsSilent) {
+  flood({0, 1}, 4, 20'000, 2s);
+  flood({1}, 4, 20'000, 4s);
+  flood({0, 1}, 4, 20'000, 2s);
+  EXPECT_GE(alert().metered.count, 32U);
+  EXPECT_LE(alert().metered.count, 40U);
+}
+
+}  // namespace
+}  // namespace tallycast::detect
