@@ -165,10 +165,10 @@ std::vector<Alert> Detector::largest_alerts(std::size_t most) const {
   return alerts;
 }
 
-double Detector::volume_of(std::uint64_t alert) const {
+MeteredSums Detector::metered(std::uint64_t alert) const {
   const std::scoped_lock held(mutex_);
   const auto found = view_.alerts.active.find(alert);
-  return found != view_.alerts.active.end() ? found->second.volume_s : 0;
+  return found != view_.alerts.active.end() ? found->second.metered : MeteredSums{};
 }
 
 std::vector<Alert> Detector::ended_alerts() const {

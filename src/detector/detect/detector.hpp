@@ -98,8 +98,8 @@ class Detector final {
   [[nodiscard]] std::vector<Alert> active_alerts(std::size_t most = SIZE_MAX) const;
   /// The active ones whose peaks are furthest over their limits, oldest first.
   [[nodiscard]] std::vector<Alert> largest_alerts(std::size_t most) const;
-  /// The Alert::volume_s of the active alert with this id, or zero.
-  [[nodiscard]] double volume_of(std::uint64_t alert) const;
+  /// The Alert::metered of the active alert with this id, or none.
+  [[nodiscard]] MeteredSums metered(std::uint64_t alert) const;
   /// The last kEndedAlertsKept, in the order that they ended.
   [[nodiscard]] std::vector<Alert> ended_alerts() const;
 

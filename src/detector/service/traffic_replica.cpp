@@ -163,12 +163,11 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
     const auto lists_it = [id](const InputSpec& input) { return std::ranges::count(input.replicas, id) != 0; };
     return id >= settings_->cluster.replicas.size() || std::ranges::any_of(settings_->inputs, lists_it);
   };
-  const auto read = [this](std::span<const Key> keys) { return traffic_.read(keys); };
   return std::make_unique<AttackTracker>(
       AttackTracker::Host{[this] { return detection_.configuration(); },
                           active_alerts,
-                          {peers(), may_have_input, read},
-                          [this](std::uint64_t id) { return detection_.detector().volume_of(id); }},
+                          {peers(), may_have_input},
+                          [this](std::uint64_t id) { return detection_.detector().metered(id); }},
       actions, settings_->cluster.replicas[id_].data_dir);
 }
 
