@@ -103,6 +103,8 @@ def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
 def rules(limit_pps: int, lines: Path) -> str:
     allowed = json.dumps([prefix_of(ALLOWED_KEY)])
     detect = f"window_ms = 20\npps = {limit_pps}\nhold_ms = {HOLD_S * 1000}\nallow = {allowed}"
+    # An uptime gives intervals of a few ms, with which no node promises 50 ms. The checks demand that all the same.
+    detect += "\ndetect_within_ms = 55"
     actions = f"json_lines = {json.dumps(str(lines))}\nconfirm_ms = {CONFIRM_S * 1000}\nlinger_ms = {LINGER_S * 1000}"
     return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
 
