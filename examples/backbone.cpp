@@ -20,6 +20,7 @@ int main(int argc, char** argv) try {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
+  tallycast::found(argv[1]);  // It does nothing after the first time.
   const tallycast::Cluster cluster = tallycast::load_cluster(argv[1]);
   std::list<tallycast::Node> nodes;
   for (const tallycast::Role role : {tallycast::Role::kSwitch, tallycast::Role::kWitness}) {

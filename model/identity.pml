@@ -1,145 +1,137 @@
-/* How three witnesses that start with empty folders come to one identity, and when other nodes may be told it.
+/* How histories begin, and why empty or old folders never pass for the present one.
  *
- * A witness keeps the last answer of each other one, so an answer may be of any age, and from a run that has died.
+ * The commands `found` and `restore` reach the witnesses one by one, and may be cut short and run again. Any folders
+ * may be emptied, or replaced by copies. Three replicas keep marks, and any one of them may miss a save or be unheard.
+ * Witnesses recover in one step here, since witnesses.pml has the details of that.
  *
  * Parameters:
- *   FAULTS  how many restarts there are, of one witness or of all three. Witness 0 may come back with an empty disk or
- *           with a copy of any earlier one. The last run of the latest witness to restart may go on answering for a time.
+ *   FAULTS  how many folders are emptied or replaced
  *   NO_...  switches one rule off, and the search must then fail
  */
 
-#define NOBODY 3
+#define LAST_HISTORY 3
+#define MOST_SAVED 2
 
-/* A claim is one byte, so that a higher one ranks higher. Zero is no answer. */
-#define ANSWERED 1
-#define CLUSTER(claim) (((claim) >> 1) & 3)
-#define CONFIRMED 8
-#define ON_TWO_DISKS 16
-#define WHOLE 32
-#define ON_DISK(claim) ((claim) >> 6)
-#define CLAIM(w) (ANSWERED | (witness[w].cluster << 1) | (witness[w].confirmed * CONFIRMED) | \
-  (witness[w].whole * WHOLE) | (witness[w].on_disk << 6))
-
-typedef Disk {
-  byte cluster;
-  bool whole    /* it has a checkpoint */
+/* A history's number is also its generation, and zero is none. `saved` counts its updates. */
+typedef Folder {
+  byte history;
+  byte saved;
+  bool prepared   /* `found` has written it, and it has no checkpoint */
 }
 
-typedef Witness {
-  byte cluster;
-  byte on_disk;   /* what its disk said when it started */
-  bool confirmed;
-  bool whole;
-  byte answer[3];
-  Disk disk
-}
-
-Witness witness[3];
-Disk backup;
-byte zombie, zombie_of = NOBODY;
-byte told;        /* the identity that some replica has learned */
+Folder disk[3], copy[3], mark[3];
+bool was_founded[LAST_HISTORY + 1];
+byte drawn;                  /* the last history that a command has drawn */
+byte named;                  /* the identity in the witnesses' cluster file */
+byte founding, restoring;    /* how many witnesses the command has yet to reach, plus one */
+byte running;                /* the history under which the witnesses have recovered */
+byte true_history, true_saved;
 byte faults;
-bool kept = true, founded = true;
-byte best, i;     /* scratch, zero between steps */
+bool harmed, kept = true, resumed = true;
+byte i, best, most, lost;    /* scratch, zero between steps */
+bool fit;
 
-#define ANSWER(w, p) witness[w].answer[p]
-#ifdef NO_TWO_DISKS
-#define DISKS(w, id) 0
+inline put(to, of_history, count, is_prepared) { to.history = of_history; to.saved = count; to.prepared = is_prepared }
+
+#ifdef NO_NAME_FIRST
+#define MAY_SAVE true
+#define IS_LOST(w) (disk[w].history == 0)
 #else
-#define DISKS(w, id) ((witness[w].on_disk == id) + (ON_DISK(ANSWER(w, (w + 1) % 3)) == id) + (ON_DISK(ANSWER(w, (w + 2) % 3)) == id))
+#define MAY_SAVE (named != 0)
+#define IS_LOST(w) (disk[w].history == 0 || (disk[w].prepared && disk[w].history != named))
 #endif
-#define RANK(w, claim) (CLUSTER(claim) == 0 -> 0 : ((claim) & 63) | (DISKS(w, CLUSTER(claim)) > 1) * ON_TWO_DISKS)
-#define LASTS(w) (witness[w].confirmed && witness[w].whole && witness[w].cluster == witness[w].disk.cluster)
 
-/* If nobody has an identity, it draws `fresh`. */
-inline hear(w, p, q, claim, fresh) {
-  printf("witness %d hears that witness %d has identity %d\n", w, p, CLUSTER(claim));
-  ANSWER(w, p) = claim;
+#ifdef NO_REFUSING
+#define MAY_PREPARE(w) (disk[w].history == 0 || disk[w].prepared)
+#else
+#define MAY_PREPARE(w) (named == 0 && (disk[w].history == 0 || disk[w].prepared))
+#endif
+
+#ifdef NO_GENERATIONS
+#define IS_VOID(r) (mark[r].history != best)
+#elif defined(NO_VOIDING)
+#define IS_VOID(r) (mark[r].history == 0)
+#else
+#define IS_VOID(r) (mark[r].history == 0 || (mark[r].history < best && !was_founded[best]))
+#endif
+
+#ifdef NO_MARKS
+#define COVERS(r) true
+#else
+#define COVERS(r) (IS_VOID(r) || (mark[r].history == best && mark[r].saved <= most))
+#endif
+
+#ifdef NO_QUORUM
+#define IS_HEARD(r, odd) (r == odd)
+#else
+#define IS_HEARD(r, odd) (r != odd)
+#endif
+
+inline recover(odd) {
+  fit = true;
+  for (i : 0 .. 2) {
+    if
+    :: IS_LOST(i) -> lost++
+    :: else ->
+       fit = fit && (best == 0 || best == disk[i].history);
+       best = disk[i].history;
+       most = (disk[i].saved > most -> disk[i].saved : most)
+    fi
+  }
+  for (i : 0 .. 2) { fit = fit && (!IS_HEARD(i, odd) || COVERS(i)) }
   if
-  :: ANSWER(w, q) ->
-     best = CLAIM(w);
-     for (i : 0 .. 2) { best = (RANK(w, ANSWER(w, i)) > RANK(w, best) -> ANSWER(w, i) : best) }
-     witness[w].cluster = (CLUSTER(best) -> CLUSTER(best) : fresh);
-     if
-     :: CLUSTER(ANSWER(w, p)) == witness[w].cluster && CLUSTER(ANSWER(w, q)) == witness[w].cluster ->
-        printf("witness %d passes with identity %d\n", w, witness[w].cluster);
-        witness[w].confirmed = true;
-        ANSWER(w, p) = 0;
-        ANSWER(w, q) = 0
-     :: else
-     fi
-  :: else
+  :: fit && lost < 2 ->
+     printf("the witnesses recover history %d with %d updates\n", best, most);
+     running = best;
+     for (i : 0 .. 2) { put(disk[i], best, most, false) }
+     /* Only a restore gives saved updates up. */
+     kept = true_saved == 0 || (best == true_history && most >= true_saved) || (best > true_history && !was_founded[best]);
+     assert(kept)
+  :: else ->
+     /* With every command finished and no folder harmed since, they need no operator. */
+     resumed = harmed;
+     assert(resumed)
   fi;
-  best = 0;
+  i = 0; best = 0; most = 0; lost = 0; fit = false
+}
+
+inline save(lagging, missing) {
+  true_saved = (running == true_history -> true_saved : 0) + 1;
+  true_history = running;
+  for (i : 0 .. 2) {
+    if :: i != lagging -> disk[i].saved = true_saved :: else fi;
+    if :: i != missing -> put(mark[i], running, true_saved, false) :: else fi
+  }
   i = 0
 }
 
-inline restart(w) {
-  printf("witness %d restarts with identity %d\n", w, witness[w].disk.cluster);
-  witness[w].cluster = witness[w].disk.cluster;
-  witness[w].on_disk = witness[w].disk.cluster;
-  witness[w].whole = witness[w].disk.whole;
-  witness[w].confirmed = false;
-  for (i : 0 .. 2) { ANSWER(w, i) = 0 }
-  i = 0
-}
+#define IS_IDLE (!running && !founding && !restoring)
+#define CAN_SAVE (running && (running != true_history || true_saved < MOST_SAVED))
 
-inline restart_all() { restart(0); restart(1); restart(2); zombie = 0; zombie_of = NOBODY; faults++ }
-inline restart_one(w) { zombie = CLAIM(w); zombie_of = w; restart(w); faults++ }
-inline restore() { witness[0].disk.cluster = backup.cluster; witness[0].disk.whole = backup.whole }
-inline wipe() { witness[0].disk.cluster = 0; witness[0].disk.whole = false }
+#define ACTIONS(n) \
+  :: d_step { !running && !restoring && MAY_SAVE && (named || founding == 1) -> recover(n) } \
+  :: d_step { CAN_SAVE -> save(2, n) } \
+  :: d_step { founding == n + 2 && MAY_PREPARE(n) -> put(disk[n], drawn, 0, true); founding-- } \
+  :: d_step { restoring == n + 2 -> put(disk[n], drawn, 0, false); restoring-- } \
+  :: d_step { IS_IDLE && faults < FAULTS -> put(disk[n], 0, 0, false); harmed = true; faults++ } \
+  :: d_step { IS_IDLE && faults < FAULTS -> \
+              put(disk[n], copy[n].history, copy[n].saved, copy[n].prepared); harmed = true; faults++ }
 
-/* Recovery ends only when both others have put this witness's life on their disks, under the same identity. */
-#define HAS_LOGGED(p, w) (witness[p].confirmed && witness[p].cluster == witness[w].cluster && witness[p].disk.cluster == witness[w].cluster)
-#define CAN_RECOVER(w) (!LASTS(w) && HAS_LOGGED(0, w) && HAS_LOGGED(1, w) && HAS_LOGGED(2, w))
-
-inline recover(w) {
-  printf("witness %d recovers with identity %d\n", w, witness[w].cluster);
-  witness[w].whole = true;
-  witness[w].disk.whole = true;
-  kept = told == 0 || told == witness[w].cluster;
-  assert(kept)
-}
-
-#ifdef NO_LASTING
-#define MAY_TELL(w) witness[w].confirmed
-#else
-#define MAY_TELL(w) LASTS(w)
-#endif
-
-#ifdef NO_GOING_BACK
-#define GOES_BACK(w, claim) false
-#else
-#define GOES_BACK(w, claim) (witness[w].confirmed && !LASTS(w) && ((claim) & CONFIRMED) && \
-  CLUSTER(claim) != witness[w].cluster && ((claim) & 63) > (CLAIM(w) & 63))
-#endif
-
-/* A step that would change nothing is left out, so that a cluster which is stuck has none. */
-#define WITH_CLAIM(w, p, q, exists, claim) \
-  :: d_step { exists && !witness[w].confirmed && ANSWER(w, p) != claim -> hear(w, p, q, claim, 1) } \
-  :: d_step { exists && !witness[w].confirmed && ANSWER(w, p) != claim -> hear(w, p, q, claim, 2) } \
-  :: d_step { exists && GOES_BACK(w, claim) -> printf("witness %d goes back\n", w); witness[w].confirmed = false }
-
-#define WITH_PEER(w, p, q) WITH_CLAIM(w, p, q, true, CLAIM(p)) WITH_CLAIM(w, p, q, zombie_of == p, zombie)
-
-#define ACTIONS(w, p, q) \
-  WITH_PEER(w, p, q) WITH_PEER(w, q, p) \
-  :: d_step { witness[w].confirmed && witness[w].disk.cluster != witness[w].cluster -> witness[w].disk.cluster = witness[w].cluster } \
-  :: d_step { CAN_RECOVER(w) -> recover(w) } \
-  :: d_step { !told && MAY_TELL(w) -> told = witness[w].cluster; printf("a replica learns identity %d\n", told) } \
-  :: d_step { faults < FAULTS -> restart_one(w) }
-
-active proctype witnesses() {
+active proctype cluster() {
+end:
   do
-  ACTIONS(0, 1, 2)
-  ACTIONS(1, 2, 0)
-  ACTIONS(2, 0, 1)
-  :: d_step { zombie_of != NOBODY -> zombie = 0; zombie_of = NOBODY }
-  :: d_step { faults < FAULTS && backup.cluster != witness[0].disk.cluster ->
-              backup.cluster = witness[0].disk.cluster; backup.whole = witness[0].disk.whole }
-  :: d_step { faults < FAULTS -> restart_all() }
-  :: d_step { faults < FAULTS -> wipe(); restart_all() }
-  :: d_step { faults < FAULTS -> restore(); restart_all() }
-  :: timeout -> founded = LASTS(0) && LASTS(1) && LASTS(2); assert(founded); break
+  ACTIONS(0)
+  ACTIONS(1)
+  ACTIONS(2)
+  :: d_step { IS_IDLE && drawn < LAST_HISTORY -> drawn++; was_founded[drawn] = true; founding = 4 }
+  :: d_step { founding == 1 -> named = drawn; founding = 0 }
+  :: d_step { IS_IDLE && named && drawn < LAST_HISTORY -> drawn++; restoring = 4; harmed = true }
+  :: d_step { restoring == 1 -> restoring = 0; harmed = false }
+  :: d_step { !IS_IDLE -> printf("the power fails\n"); running = 0; founding = 0; restoring = 0 }
+  :: d_step { faults == 0 -> for (i : 0 .. 2) { put(copy[i], disk[i].history, disk[i].saved, disk[i].prepared) } i = 0 }
+  /* No disk of any node is mounted, so only the cluster file is left. */
+  :: d_step { IS_IDLE && faults < FAULTS ->
+              for (i : 0 .. 2) { put(disk[i], 0, 0, false); put(mark[i], 0, 0, false) }
+              i = 0; harmed = true; faults = FAULTS }
   od
 }

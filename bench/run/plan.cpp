@@ -9,7 +9,9 @@
 #include "bench/node/harness.hpp"
 #include "protocol/fast/view.hpp"
 #include "protocol/wire/frame.hpp"
+#include "protocol/wire/sha256.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/founding.hpp"
 #include "runtime/sizing.hpp"
 
 namespace tallycast::bench {
@@ -174,7 +176,16 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
   }
   size_retention(cluster);
   cluster.validate();
+  // Every host writes a file of its own, and all have the run's key.
+  const std::string identity = "bench-" + to_hex(sha256(cluster.key)).substr(0, 16);
   save_cluster(cluster, file);
+  const Cluster unfounded = load_cluster(file);
+  for (const NodeId node : own_nodes(scenario.cluster, options)) {
+    if (node.role == Role::kWitness) {
+      prepare_witness(unfounded, node.id, identity);
+    }
+  }
+  write_identity(file, identity);
   std::string text = read_text_file(file);
   for (const std::string& setting : options.settings) {
     apply_setting(text, setting);

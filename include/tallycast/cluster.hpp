@@ -52,7 +52,7 @@ struct NodeSpec {
   std::string address;
   /// Where the program serves HTTP, in the same form. The library does not use it.
   std::string http;
-  /// A witness needs a folder.
+  /// A witness needs a folder. A replica that has one remembers there how far the witnesses had saved.
   std::filesystem::path data_dir;
   /// Replicas only. False: it does not take every topic, so peers never ask it for repairs or snapshots.
   bool serves_peers = true;
@@ -131,11 +131,12 @@ struct Cluster {
   /// Witnesses write it into their folders, and refuse a folder that has another, or has none while this is set. So it
   /// never changes, and a cluster that began without one keeps none. See make_cluster_name().
   std::string name;
-  /// The witnesses' folders have been written. If they are all empty, the witnesses then wait for them or for
-  /// Node::accept_loss(), and do not begin a new cluster.
-  bool founded = false;
+  /// Set by found(), and never changed, not even by a restore. Only witnesses need it. Without it they save nothing,
+  /// and with it they cannot be founded again, so empty folders never pass for a new cluster.
+  std::string identity;
 
-  [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const;
+  [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const&;
+  [[nodiscard]] std::vector<NodeSpec> nodes(Role role) const&& { return nodes(role); }
   /// For choosing a subscription. Throws Error for an unknown variable or a key out of range.
   [[nodiscard]] Topic topic_of(std::string_view variable, Key of_key) const;
   [[nodiscard]] std::uint8_t shard_of(std::string_view variable, Key of_key) const;
@@ -154,5 +155,19 @@ std::string make_cluster_name();
 
 /// Reads a cluster file and the key file that it names. Throws Error with the file, line and cause.
 Cluster load_cluster(const std::filesystem::path& file);
+
+/// Begins a new cluster whose witnesses are all on this host. Call it before they start. It prepares their folders, and
+/// then adds an identity to the file. Returns false if the cluster has begun before, so it is safe to call at every
+/// start. Throws Error.
+bool found(const std::filesystem::path& cluster_file);
+/// The same for a cluster with no file. Store the identity that it sets, apart from the witnesses' folders, before you
+/// start them, and put it into the Cluster at every later start.
+bool found(Cluster& cluster);
+
+/// These two found a cluster across hosts. Make one identity, and prepare each witness with it on that witness's host.
+/// Only when all have returned true, give it to the witnesses as Cluster::identity.
+std::string make_identity();
+/// Returns false, and writes nothing, if the cluster has an identity or the folder has data. Throws Error.
+bool prepare_witness(const Cluster& cluster, std::uint16_t witness, const std::string& identity);
 
 }  // namespace tallycast

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <iterator>
 #include <thread>
-#include <tuple>
 
-#include "detector/service/first_start.hpp"
 #include "detector/service/http_client.hpp"
-#include "protocol/witness/lost_updates.hpp"
+#include "runtime/folder.hpp"
+#include "runtime/founding.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -19,106 +17,100 @@ using service::Answer;
 using service::NodeName;
 
 constexpr auto kPatience = 60s;
-constexpr auto kPause = 100ms;
+/// Witnesses that share the file see it change in a fraction of this.
+constexpr auto kTimeToBegin = 3s;
+constexpr auto kPause = 50ms;
 
-bool is_ready(const Answer& answer) { return answer.body.value("ready", false); }
-
-bool waits_with_no_data(const Answer& answer) {
-  return std::ranges::any_of(answer.body.value("problems", std::vector<std::string>()),
-                             [](const std::string& text) { return text.starts_with(kAdviceToFound); });
-}
-
-/// Whether a node shows that the cluster has begun at some time. A replica has a life only from two witnesses.
-bool has_run(const service::Client& client) {
-  std::vector<NodeName> nodes;
-  for (const Role role : {Role::kWitness, Role::kAggregator, Role::kReplica}) {
-    std::ranges::copy(service::names_of(client.cluster(), role), std::back_inserter(nodes));
-  }
-  const std::vector<Answer> answers = client.ask_all(nodes, {.path = "/v1/status"});
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    const bool has_life = answers[i].body.value("run", "").find_first_not_of('0') != std::string::npos;
-    if (is_ready(answers[i]) || (nodes[i].role == Role::kReplica && has_life)) {
-      return true;
-    }
-  }
-  return false;
-}
-
-class Founding {
+class Witnesses {
  public:
-  explicit Founding(const service::Settings& settings)
-      : first_start_(settings),
-        client_(service::operator_client(settings)),
-        all_(service::names_of(settings.cluster, Role::kWitness)) {}
+  explicit Witnesses(const service::Settings& settings)
+      : client_(service::operator_client(settings)), all_(service::names_of(settings.cluster, Role::kWitness)) {}
 
-  /// Returns false if the cluster had had its first start.
-  bool run() {
-    if (tickets(all_) == 0) {
-      return false;
-    }
-    for (std::size_t first = 0; first < all_.size(); first += kWitnesses) {
-      if (const auto shard = std::span(all_).subspan(first, kWitnesses); tickets(shard) > 0 && !begin(shard)) {
-        use_up(all_);
-        return false;
+  [[nodiscard]] std::vector<Answer> ask(const service::Call& call) const { return client_.ask_all(all_, call); }
+
+  /// Repeats the call until all take it, or the time is up.
+  [[nodiscard]] std::vector<Answer> insist(const service::Call& call, Duration patience) const {
+    for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kPause)) {
+      std::vector<Answer> answers = ask(call);
+      const auto is_final = [](const Answer& one) {
+        return one.status != 0 && one.status != service::http_status::kUnavailable;
+      };
+      if (std::ranges::all_of(answers, is_final) || Clock::now() > deadline) {
+        return answers;
       }
     }
-    return true;
+  }
+
+  /// A line for each witness that failed.
+  [[nodiscard]] std::string failures(const std::vector<Answer>& answers) const {
+    std::string text;
+    for (const NodeName witness : all_) {
+      if (const Answer& answer = answers[witness.id]; !answer.ok()) {
+        text += fmt::format("\n{}: {}", witness.to_string(), answer.error());
+      }
+    }
+    return text;
   }
 
  private:
-  /// Returns false if the tickets turn out to be a copy's.
-  bool begin(std::span<const NodeName> shard) {
-    for (bool is_told = false;; std::this_thread::sleep_for(kPause)) {
-      const std::vector<Answer> answers = client_.ask_all(shard, {.path = "/v1/status"});
-      // The tickets are counted last, since witnesses on loopback take theirs meanwhile.
-      if (!is_told && has_run(client_) && tickets(all_) == all_.size()) {
-        return false;
-      }
-      // With only one checkpoint, a power cut would leave two folders that count as lost.
-      if (std::ranges::count_if(answers, is_ready) >= 2) {
-        use_up(shard);
-        return true;
-      }
-      if (Clock::now() > deadline_) {
-        throw Error(fmt::format("{} do not all run with empty folders; see `tallycast status`, and run this again",
-                                service::list(shard, client_.cluster())));
-      }
-      // A witness forgets this when it restarts, so it is told again until they have begun.
-      if (std::ranges::all_of(answers, waits_with_no_data)) {
-        // This command may end at any moment, and no ticket may outlast the word to begin.
-        use_up(shard);
-        std::ignore = client_.ask(shard.front(), {.path = "/v1/accept-loss", .method = service::Method::kPost});
-        is_told = true;
-      }
-    }
-  }
-
-  [[nodiscard]] std::size_t tickets(std::span<const NodeName> witnesses) const {
-    return std::ranges::count_if(witnesses, [this](NodeName witness) { return first_start_.has_ticket(witness.id); });
-  }
-
-  void use_up(std::span<const NodeName> witnesses) const {
-    std::ranges::for_each(witnesses, [this](NodeName witness) { first_start_.use_up(witness.id); });
-  }
-
-  service::FirstStart first_start_;
   service::Client client_;
   std::vector<NodeName> all_;
-  Time deadline_ = Clock::now() + kPatience;
 };
 
 }  // namespace
 
 int found(const std::filesystem::path& cluster) {
+  const Folder lock(absolute(cluster).parent_path());
   const auto settings = service::Settings::load(cluster);
-  if (Founding(settings).run()) {
-    fmt::print("The cluster is founded.\n");
-  } else {
+  if (!settings.cluster.identity.empty()) {
     fmt::print(
-        "This cluster has had its first start, so nothing was changed. If its witnesses wait, `tallycast status` says "
-        "what to do. If that start was cut short, and the cluster has never run, `tallycast accept-loss` begins it.\n");
+        "This cluster is founded already, so nothing was changed. If its witnesses wait, `tallycast status` says what "
+        "to do.\n");
+    return 0;
+  }
+  const Witnesses witnesses(settings);
+  const std::string identity = make_identity();
+  const std::vector<Answer> answers =
+      witnesses.insist({.path = "/v1/found", .method = service::Method::kPost, .body = identity}, kPatience);
+  if (const std::string failures = witnesses.failures(answers); !failures.empty()) {
+    throw Error("the cluster is not founded; start every witness, and run this again" + failures);
+  }
+  if (std::ranges::any_of(answers, [](const Answer& answer) { return answer.body.at("prepared") == false; })) {
+    // Any identity but the one just drawn opens the folders that have data, and leaves the rest as lost.
+    const auto named_by = [](const Answer& answer) { return answer.body.value("identity", ""); };
+    const std::string named = named_by(std::ranges::max(answers, {}, named_by));
+    write_identity(cluster, named.empty() ? make_identity() : named);
+    fmt::print(
+        "This cluster was founded before, so no history was begun. {} lacked the identity, and now has it. Copy it to "
+        "any witness that asks for it in `tallycast status`.\n",
+        cluster.string());
+    return 0;
+  }
+  write_identity(cluster, identity);
+  fmt::print("The cluster is founded, and {} now has its identity.\n", cluster.string());
+  if (!std::ranges::all_of(witnesses.insist({.path = "/readyz"}, kTimeToBegin), &Answer::ok)) {
+    fmt::print("Copy that file to the witnesses' hosts. They begin when they see it, and no other node needs it.\n");
   }
   return 0;
+}
+
+int accept_loss(const std::filesystem::path& cluster) {
+  const auto settings = service::Settings::load(cluster);
+  const Witnesses witnesses(settings);
+  const std::vector<Answer> answers = witnesses.ask({.path = "/v1/accept-loss", .method = service::Method::kPost});
+  const std::string failures = witnesses.failures(answers);
+  if (std::ranges::none_of(answers, [](const Answer& answer) { return answer.body.value("accepted", false); })) {
+    throw Error(
+        "no witness is waiting for a loss to be accepted, or a running node still holds totals that would be lost, so "
+        "nothing was changed; see `tallycast status`" +
+        failures);
+  }
+  fmt::print(
+      "The witnesses go on once they have fetched all that running nodes hold. If that breaks off, they wait again.\n"
+      "Restart nothing yet: a running replica or aggregator may hold the only copy of saved updates. Once saving has "
+      "resumed, `tallycast status` names any that must restart.{}\n",
+      failures);
+  return failures.empty() ? 0 : 1;
 }
 
 }  // namespace tallycast::cli

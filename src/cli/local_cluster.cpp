@@ -179,7 +179,6 @@ int up(const LocalPlan& plan) {
     LocalCluster cluster(plan);
     const service::Settings& settings = cluster.settings();
     cluster.wait_until_ready();
-    mark_founded(settings);
     std::cerr << fmt::format("Look with:  tallycast status --cluster {}\nOr open:    http://{}/  (token in {})\n",
                              settings.file.string(), settings.cluster.replicas.front().http,
                              (settings.file.parent_path() / kTokenFileName).string());

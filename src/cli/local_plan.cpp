@@ -17,6 +17,7 @@
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 #include "runtime/folder.hpp"
+#include "runtime/founding.hpp"
 #include "runtime/host_port.hpp"
 #include "runtime/sizing.hpp"
 
@@ -60,8 +61,6 @@ Cluster resumed_cluster(const service::Settings& old, const ingest::PrefixList& 
                     options.dir.string()));
   }
   Cluster cluster = old.cluster;
-  // Releases that gave a cluster no name did not mark it either.
-  cluster.founded = cluster.founded || (cluster.name.empty() && exists(options.dir / kNodeListName));
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
 }
@@ -184,15 +183,12 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   lock.sync();
   std::filesystem::remove(options.dir / kStartFileName);
   advise_on_kernel_limits(cluster);
-  return service::Settings::load(file);
-}
-
-void mark_founded(const service::Settings& settings) {
-  if (!settings.cluster.founded) {
-    const Folder lock(settings.file.parent_path());
-    replace_cluster_file(settings.file, founded_text(settings.file));
-    lock.sync();
+  service::Settings settings = service::Settings::load(file);
+  if (settings.cluster.identity.empty()) {
+    found(settings.cluster);
+    write_identity(file, settings.cluster.identity);
   }
+  return settings;
 }
 
 }  // namespace tallycast::cli

@@ -30,7 +30,4 @@ struct LocalPlan {
 /// tuning, and the ports that are still free. Throws Error if the plan would change what its saved totals mean.
 service::Settings lay_out(const LocalPlan& plan, process::Ports& ports);
 
-/// Notes in the cluster file that the witnesses have run, so that missing folders never pass for a new cluster.
-void mark_founded(const service::Settings& settings);
-
 }  // namespace tallycast::cli

@@ -139,9 +139,7 @@ std::string cluster_text(const Cluster& cluster, const KeyFiles& keys) {
   const auto write = writer(text);
   write("version", kClusterFileVersion);
   write("name", cluster.name);
-  if (cluster.founded) {
-    write("founded", true);
-  }
+  write("identity", cluster.identity);
   write("key_file", keys.key);
   write("other_key_file", keys.other_key);
   if (cluster.shards > 1) {
@@ -175,10 +173,18 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std
 
 Cluster load_cluster(const std::filesystem::path& file) {
   Section top = Section::parse(file);
-  top.require_version(kClusterFileVersion);
+  const unsigned version = top.require_version(kClusterFileVersion);
   Cluster cluster;
   top.read("name", cluster.name);
-  top.read("founded", cluster.founded);
+  top.read("identity", cluster.identity);
+  if (top.has("identity") && cluster.identity.empty()) {
+    top.fail("identity", "is empty; a cluster that has never run has no such line");
+  }
+  // Such a file need not say whether its cluster has begun, so it counts as one that has.
+  if (version == 1) {
+    top.pass_over("founded");
+    cluster.identity = cluster.identity.empty() ? "earlier-release" : cluster.identity;
+  }
   std::uint16_t shards = 1;
   top.read("shards", shards);
   if (shards < 1 || shards > kMaxShards) {

@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-inline constexpr unsigned kClusterFileVersion = 1;
+inline constexpr unsigned kClusterFileVersion = 2;
 
 struct KeyFiles {
   std::filesystem::path key;

@@ -187,12 +187,13 @@ std::optional<std::uint64_t> Section::whole_number(std::string_view key, std::ui
   return number;
 }
 
-void Section::require_version(unsigned known) {
+unsigned Section::require_version(unsigned latest) {
   unsigned version = 0;
   require("version", version);
-  if (version != known) {
-    fail("version", fmt::format("is {}, and this release reads only {}", version, known));
+  if (version < 1 || version > latest) {
+    fail("version", fmt::format("is {}, and this release reads only {}{}", version, latest > 1 ? "1 to " : "", latest));
   }
+  return version;
 }
 
 bool Section::has(std::string_view key) const { return state_->find(key) != nullptr; }

@@ -53,7 +53,7 @@ class Section {
   }
 
   /// Throws unless the key `version` has this value.
-  void require_version(unsigned known);
+  unsigned require_version(unsigned latest);
 
   [[nodiscard]] bool has(std::string_view key) const;
   /// Each key's value, in a form that does not depend on layout or comments.

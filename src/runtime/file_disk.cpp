@@ -6,11 +6,11 @@
 
 #include <algorithm>
 #include <charconv>
-#include <csignal>
-#include <tuple>
 #include <utility>
 
+#include "runtime/founding.hpp"
 #include "runtime/scheduling.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast {
 namespace {
@@ -20,8 +20,6 @@ constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kNewCheckpoint = "checkpoint.new";
 /// Holds the name of the last segment, whose deletion no other file would show.
 constexpr const char* kLastLog = "last-log";
-/// Marks a folder over which a disk was mounted. It grows old there, and shows again whenever that disk is missing.
-constexpr const char* kCovered = "covered";
 /// How soon a witness that has nothing to write finds that its files are gone.
 constexpr std::chrono::milliseconds kIdleCheck{100};
 
@@ -63,7 +61,9 @@ void write_and_sync(const Descriptor& file, Bytes bytes) {
 }  // namespace
 
 FileDisk::Worker::Worker(std::function<void()> wake, std::function<void()> idle)
-    : wake_(std::move(wake)), idle_(std::move(idle)), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+    : wake_(std::move(wake)),
+      idle_(std::move(idle)),
+      thread_(start_thread([this](const std::stop_token& stop) { run(stop); })) {}
 
 void FileDisk::Worker::start(std::function<void()> job) {
   {
@@ -76,10 +76,6 @@ void FileDisk::Worker::start(std::function<void()> job) {
 
 void FileDisk::Worker::run(const std::stop_token& stop) {
   prefer_this_thread(Urgency::kWitness);
-  // Passing a limit on file size then fails the write, and does not kill the process.
-  sigset_t too_large{};
-  sigaddset(&too_large, SIGXFSZ);
-  pthread_sigmask(SIG_BLOCK, &too_large, nullptr);
   std::unique_lock lock(mutex_);
   while (job_ != nullptr || !stop.stop_requested()) {
     if (!ready_.wait_for(lock, stop, kIdleCheck, [this] { return job_ != nullptr; })) {
@@ -109,13 +105,7 @@ FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()
                     }
                   }),
       checkpoint_writer_(wake, [] {}) {
-  if (exists(path_ / kCovered)) {
-    throw Error(fmt::format(
-        "the data folder {} is an old one, over which a disk was mounted. Mount that disk. If it is lost, move all "
-        "files out of the folder. If that mount was a mistake, remove only the file `{}`",
-        path_.string(), kCovered));
-  }
-  folder_->sync_ancestors();
+  sync_ancestors(path_);
 }
 
 void FileDisk::remember(const std::filesystem::path& path, const Descriptor& file) {
@@ -147,19 +137,9 @@ bool FileDisk::is_replaced() {
   const std::string stamp = found_ ? stamp_of(path_ / kCheckpoint) : "";
   const auto fits = [&stamp](const std::string& known) { return !known.empty() && stamp.starts_with(known); };
   if (!replaced_ && !stamp.empty() && !fits(found_.value_or("")) && !fits(written_)) {
-    mark_if_covered();
     replaced_ = true;
   }
   return replaced_;
-}
-
-void FileDisk::mark_if_covered() const try {
-  if (folder_ && folder_->is_covered()) {
-    std::ignore = folder_->open(kCovered, O_WRONLY | O_CREAT);
-    folder_->sync();
-  }
-} catch (const Error&) {
-  return;  // The witness leaves this folder in any case.
 }
 
 void FileDisk::require_own() {
@@ -242,8 +222,8 @@ void FileDisk::append(Buffer& records) {
 
 void FileDisk::write_log(std::uint64_t segment) {
   if (std::exchange(reopens_, false)) {
-    mark_if_covered();
-    folder_.emplace(path_).sync_ancestors();
+    folder_.emplace(path_);
+    sync_ancestors(path_);
   }
   if (std::exchange(open_segment_, segment) != segment) {
     const std::string name = segment_name(segment);
@@ -284,6 +264,10 @@ void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
   }
   remember(path_ / kCheckpoint, written);
   folder_->sync();
+  // From here on, a folder that loses its files must not pass for a new one.
+  if (std::filesystem::remove(path_ / kFoundingFile)) {
+    folder_->sync();
+  }
   for (const std::uint64_t segment : segments()) {
     if (segment < first_kept) {
       forget(path_ / segment_name(segment));

@@ -62,7 +62,6 @@ class FileDisk final : public Disk {
   bool check();
   /// Returns whether someone else has put a checkpoint here.
   bool is_replaced();
-  void mark_if_covered() const;
   void require_own();
   void remember(const std::filesystem::path& path, const Descriptor& file);
   void forget(const std::filesystem::path& path);

@@ -17,12 +17,6 @@ Descriptor opened(int fd, const std::string& what) {
   return Descriptor(checked(fd, what));
 }
 
-/// Empty if the kernel does not say.
-std::filesystem::path place_of(const Descriptor& file) {
-  std::error_code unknown;
-  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.fd()), unknown);
-}
-
 }  // namespace
 
 void make_folder(const std::filesystem::path& path) {
@@ -37,18 +31,6 @@ Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {
                        "cannot open the data folder " + path_.string());
   descriptor_.close_on_fork();
   checked(flock(descriptor_.fd(), LOCK_EX | LOCK_NB), "another process is using " + path_.string());
-  place_ = place_of(descriptor_);
-}
-
-bool Folder::is_covered() const {
-  struct stat own{};
-  struct stat shown{};
-  if (place_.empty() || fstat(descriptor_.fd(), &own) != 0) {
-    return false;
-  }
-  const bool shows_another =
-      stat(place_.c_str(), &shown) == 0 ? shown.st_dev != own.st_dev || shown.st_ino != own.st_ino : errno == ENOENT;
-  return shows_another && place_of(descriptor_) == place_;
 }
 
 Descriptor Folder::open(const std::string& name, int flags) const {
@@ -72,8 +54,8 @@ bool Folder::read(const std::string& name, Buffer& bytes) const {
 
 void Folder::sync() const { checked(TEMP_FAILURE_RETRY(fsync(descriptor_.fd())), "cannot sync " + path_.string()); }
 
-void Folder::sync_ancestors() const {
-  for (std::filesystem::path above = std::filesystem::canonical(path_); above.has_relative_path();) {
+void sync_ancestors(const std::filesystem::path& path) {
+  for (std::filesystem::path above = std::filesystem::canonical(path); above.has_relative_path();) {
     above = above.parent_path();
     // One that cannot be opened, or whose file system is read-only, was not made for this node.
     const Descriptor folder(::open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

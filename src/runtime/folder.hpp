@@ -17,6 +17,9 @@ struct Vanished : Error {
 /// Does nothing if it exists. Throws Error.
 void make_folder(const std::filesystem::path& path);
 
+/// Makes the existence of a file or folder durable: it and any folder above it may be new. Throws Error.
+void sync_ancestors(const std::filesystem::path& path);
+
 /// Made if it is missing, and locked against a second process. Methods throw Error.
 class Folder {
  public:
@@ -28,16 +31,10 @@ class Folder {
   bool read(const std::string& name, Buffer& bytes) const;
   /// Makes the creation and renaming of its files durable.
   void sync() const;
-  /// Makes the folder's own existence durable: it and any above it may be new.
-  void sync_ancestors() const;
-  /// It is still where it was, but a mount hides it. Not so if it has been moved, removed or unmounted.
-  [[nodiscard]] bool is_covered() const;
 
  private:
   std::filesystem::path path_;
   Descriptor descriptor_;
-  /// Where the kernel had it when it was opened.
-  std::filesystem::path place_;
 };
 
 }  // namespace tallycast

@@ -60,7 +60,7 @@ def test_files_saved_on_windows_read_the_same(site):
 @pytest.mark.parametrize(
     "name, old, new, cause",
     [
-        ("cluster.toml", "version = 1", "version = 2", "cluster.toml:2: version is 2"),
+        ("cluster.toml", "version = 2", "version = 3", "cluster.toml:2: version is 3"),
         ("cluster.toml", "tick_ms", "tick", "tuning.tick is not a known key"),
         ("cluster.toml", "registers = 65536", "registers = 2", "registers must be from 4"),
         ("cluster.toml", 'http = "127.0.0.2:7400"', 'http = "b:7400"', "switch.http"),

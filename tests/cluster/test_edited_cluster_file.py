@@ -8,9 +8,9 @@ from harness import A
 def test_too_few_keys_for_the_backup_of_bans_fail_the_check_of_a_cluster_that_acts(up, resume):
     cluster = up(replicas=1)
     cluster.stop()
-    for witness in cluster.witnesses:
-        shutil.rmtree(witness.data_dir)
-    text = cluster.file.read_text().replace("keys = 16384", "keys = 100").replace("founded = true", "founded = false")
+    for node in cluster.nodes:
+        shutil.rmtree(node.data_dir)
+    text = cluster.file.read_text().replace("keys = 16384", "keys = 100").replace("identity =", "#")
     cluster.file.write_text(text)
     resume(cluster.dir).replicas[0].save({A: (1, 1)})
     (cluster.dir / "rules.toml").write_text('version = 1\n[actions]\njson_lines = "actions.jsonl"\n')

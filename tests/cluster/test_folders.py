@@ -123,7 +123,7 @@ def test_three_damaged_checkpoints_serve_nothing_until_the_loss_is_accepted(up):
             assert any("accept-loss" in line for line in again.stderr)
             assert "saved updates may be lost" in cluster.run("status", status=1).stdout
             cluster.run("get", A, status=1)
-            assert cluster.run("accept-loss").stdout.count("goes on") == 3
+            assert "witnesses go on" in cluster.run("accept-loss").stdout
             assert again.stdout.readline() == "ready\n"
             eventually(cluster.run, "get", A, "--require-fresh")
         finally:

@@ -1,72 +1,39 @@
 """A witness that starts before its disk is mounted leaves a folder under the mount point."""
 
-import ctypes
-import subprocess
-
-import pytest
 from harness import A, eventually
 
 
-@pytest.fixture
-def mount():
-    """Binds one folder over another, where only this test sees it."""
-    new_mounts = 0x20000
-    if ctypes.CDLL(None).unshare(new_mounts) != 0 or subprocess.run(["mount", "--make-rprivate", "/"]).returncode != 0:
-        pytest.skip("needs a mount namespace of its own")
-    return lambda disk, point: subprocess.run(["mount", "--bind", disk, point], check=True)
+def swap(witness):
+    """Does what mounting or unmounting its disk would."""
+    other, aside = witness.data_dir.with_suffix(".hidden"), witness.data_dir.with_suffix(".aside")
+    other.mkdir(exist_ok=True)
+    witness.data_dir.rename(aside)
+    other.rename(witness.data_dir)
+    aside.rename(other)
 
 
-def unmount(point):
-    subprocess.run(["umount", "--lazy", point], check=True)
+def restart(nodes, swapped):
+    for node in nodes:
+        node.stop()
+    for witness in swapped:
+        swap(witness)
+    for node in nodes:
+        node.start()
 
 
-def start_without_disk(witness, disk):
-    witness.stop()
-    witness.data_dir.rename(disk)
-    witness.start()
-    eventually(witness.ready)
+def test_the_folders_under_late_mounts_never_pass_for_the_real_ones(up):
+    cluster = up(replicas=1)
+    replica = cluster.replicas[0]
+    for witness in 2 * cluster.witnesses[:1] + 2 * cluster.witnesses[1:2]:
+        restart([witness], [witness])
+        eventually(witness.ready)
+    replica.save({A: (700, 7)})
+    marks = replica.data_dir / "marks"
+    before = eventually(lambda: marks.exists() and marks.read_bytes())
+    eventually(lambda: marks.read_bytes() != before)
 
-
-def assert_refuses_folder(witness):
-    witness.stop()
-    unmount(witness.data_dir)
-    witness.start()
-    eventually(lambda: witness.gone() or witness.ready())
-    assert witness.gone() and "Mount that disk" in witness.log.read_text()
-    assert (witness.data_dir / "checkpoint").exists()
-
-
-def test_the_folder_under_a_late_mount_never_passes_for_the_real_one(mount, up, tmp_path):
-    cluster, disk = up(replicas=1), tmp_path / "disk"
-    witness = cluster.witnesses[0]
-    start_without_disk(witness, disk)
-    mount(disk, witness.data_dir)
-    eventually(witness.gone)
-    witness.start()
-    eventually(witness.ready)
-    cluster.replicas[0].save({A: (700, 7)})
-    assert_refuses_folder(witness)
-    mount(disk, witness.data_dir)
-    witness.start()
-    eventually(witness.ready)
-    unmount(witness.data_dir)
-    eventually(witness.gone)
-    assert not (disk / "covered").exists()
-
-
-def test_the_folder_under_a_new_disk_is_refused_too_until_the_operator_asks_for_it(mount, up, tmp_path):
-    witness, disk = up(replicas=1).witnesses[0], tmp_path / "disk"
-    disk.mkdir()
-    mount(disk, witness.data_dir)
-    eventually((disk / "checkpoint").exists)
-    assert_refuses_folder(witness)
-    (witness.data_dir / "covered").unlink()
-    witness.start()
-    eventually(witness.ready)
-
-
-def test_a_folder_that_is_moved_away_is_not_marked(up, tmp_path):
-    witness = up(replicas=1).witnesses[0]
-    moved = witness.data_dir.rename(tmp_path / "moved")
-    eventually((witness.data_dir / "checkpoint").exists)
-    assert not (moved / "covered").exists()
+    restart(cluster.nodes, cluster.witnesses)
+    eventually(lambda: "saved updates may be lost" in cluster.run("status", status=1).stdout)
+    assert replica.read([A])[0] == 503
+    restart(cluster.witnesses, cluster.witnesses)
+    cluster.await_totals({A: (700, 7)})

@@ -31,6 +31,7 @@ def test_the_example_cluster_file_runs_as_it_is(tmp_path, takes):
     assert "embed the library" in run("replica", "--cluster", file, "--id", 0, status=1).stderr
     running = [subprocess.Popen([PROGRAM, role, "--cluster", file, "--id", str(id)]) for role, id in nodes]
     try:
+        run("found", "--cluster", file)
         for total in (1, 2):
             said = subprocess.check_output([Path(PROGRAM).parent / "examples/minimal", file], timeout=PATIENCE_S)
             assert f"greetings: {total}" in said.decode()
@@ -54,6 +55,7 @@ def test_the_commands_that_change_a_cluster_know_that_it_is_a_librarys(tmp_path)
     nodes = [("switch", 0), ("witness", 0), ("witness", 1), ("witness", 2)]
     running = [subprocess.Popen([PROGRAM, role, "--cluster", file, "--id", str(id)]) for role, id in nodes]
     try:
+        run("found", "--cluster", file)
         assert "embedded" in eventually(lambda: run("status", "--cluster", file)).stdout.split("ams1")[1]
         run("ingress", "retire", "ams1", "--cluster", file)
         # The second round of a change of key, before any node has restarted.

@@ -67,6 +67,7 @@ class Machines {
   /// A switch, a leaf, three witnesses, and replicas that take all topics, one, and none.
   /// Witness 0 starts with `file` on its disk.
   explicit Machines(Bytes file = {}) {
+    cluster.identity = "1-fuzzed";
     cluster.leaves.resize(1);
     cluster.tuning.registers = 6;
     cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 4096;
@@ -77,7 +78,7 @@ class Machines {
     for (std::size_t index = 0; index < kWitnesses; ++index) {
       Member& member = members.emplace_back(cluster, witness(index));
       Writer(member.disk.file).append(index == 0 ? file : Bytes{});
-      member.machine = std::make_unique<WitnessMachine>(member.peer.context, member.disk, now);
+      member.machine = std::make_unique<WitnessMachine>(member.peer.context, member.disk, true, now);
     }
     const std::array<std::optional<std::vector<Topic>>, 3> topics{std::nullopt, {{Topic{1}}}, std::vector<Topic>{}};
     for (std::size_t index = 0; index < topics.size(); ++index) {

@@ -14,7 +14,7 @@ import urllib.request
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from cluster import Cluster, Node, enter_private_network, replace_folder
+from cluster import Cluster, Node, enter_private_network, found, replace_folder
 from library_checks import MOST_RUNS, events_of, report
 from record import VERSION, Event, Recorder
 from strikes import DISKS, Strikes
@@ -45,7 +45,7 @@ def create(options: argparse.Namespace) -> list[Node]:
     folder, nodes = options.dir, list[Node]()
     (folder / "cluster.key").write_text(secrets.token_hex(32))
     (folder / "cluster.key").chmod(0o600)
-    text = f'version = 1\nkey_file = "cluster.key"\nshards = {options.shards}\n'
+    text = f'version = 2\nkey_file = "cluster.key"\nshards = {options.shards}\n'
     text += '[tuning]\nreplica_retain_bytes = 1_000_000\n[[variable]]\nname = "counts"\nkeys = 524288\ntopics = 4\n'
     sharded = {"witness": 3 * options.shards, "aggregator": options.aggregators * options.shards}
     for role, count in {"switch": 2, **sharded, "replica": options.replicas}.items():
@@ -53,7 +53,7 @@ def create(options: argparse.Namespace) -> list[Node]:
             port, data = FIRST_PORT + len(nodes), folder / f"{role}-{number}"
             data.mkdir()
             text += f'[[{role}]]\naddress = "127.0.0.1:{port}"\n'
-            text += f'data_dir = "{data}"\n' * (role == "witness")
+            text += f'data_dir = "{data}"\n' * (role in ("witness", "replica"))
             text += 'takes = "sums"\n' * (role == "replica" and options.aggregators > 0)
             argv = [options.tallycast, role, "--cluster", folder / "cluster.toml", "--id", number]
             if role in ("aggregator", "replica"):
@@ -252,6 +252,8 @@ async def exercise(options: argparse.Namespace, cluster: Embedded) -> None:
         await faults.restore()
         cluster.recorder.add("fault", name=name, t0=began, t1=time.monotonic())
 
+    await cluster.start(cluster.nodes)
+    await found(options.tallycast, options.dir / "cluster.toml")
     await faults.restore()
     for node in cluster.witnesses:
         await cluster.pause([node])

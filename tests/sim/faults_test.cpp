@@ -423,7 +423,9 @@ TEST(Faults, AWitnessWhoseDiskFailsIsReportedByThoseWhoWaitForIt) {
 }
 
 TEST(Faults, ARecoveryThatOutlastsTwoOthersStillCatchesUp) {
-  Script sim(small_plan(1));
+  Plan plan = small_plan(1);
+  plan.cluster.tuning.max_silent_share = 1;
+  Script sim(std::move(plan));
   sim.fabric.drop(counts() & to({kW1}));
   sim.publish(kR0);
   sim.hosts.kill(kR0);
@@ -435,7 +437,7 @@ TEST(Faults, ARecoveryThatOutlastsTwoOthersStillCatchesUp) {
   ASSERT_TRUE(sim.run_until([&] { return sim.ready(kW2); }, 1s));
   sim.fabric.drop(counts() & to({kW0}));
   sim.restart(kW0, Fate::kEmpty);
-  sim.run_for(500ms);
+  sim.run_for(1500ms);
   EXPECT_FALSE(sim.ready(kW1));
   sim.finish();
 }

@@ -199,6 +199,8 @@ TEST_P(FreshnessRules, UpdatesFromBeforeARestartAreNoSignOfLife) {
       sim.hosts.start(node);
     }
   }
+  // The witnesses would wait for more replicas.
+  ASSERT_TRUE(sim.run_until([&] { return sim.hosts.process(kW0).accept_loss(); }, 1s));
   require_stale_for(sim, 1s);
   EXPECT_EQ(answer_of(sim, kR0).silent_publishers, (Publishers{1, 2, 3, 4}));
   sim.finish();

@@ -242,7 +242,8 @@ TEST(Leaves, AHostThatLostWhatNobodyKeepsIsSoonFreshFromSnapshots) {
   const Match to_host = [](const Packet& packet) { return on_host(packet.to); };
   const Fabric::RuleId lost = sim.fabric.drop(updates_of(kPublisher) & to_host);
   sim.hosts.replica(kPublisher).add(0, {kKey, kCounts});
-  sim.run_for(10ms);
+  // The update leaves with the next tick, and must be lost wherever that falls.
+  sim.run_for(sim.world.plan.cluster.tuning.tick + 5ms);
   sim.fabric.lift(lost);
   const std::uint64_t installed = sim.metrics(kR0).snapshots_installed;
   sim.fabric.drop(updates_of(kPublisher) & of_kind({Kind::kRepair}) & to_host);

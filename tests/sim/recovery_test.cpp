@@ -1,13 +1,11 @@
 // Restarts that once left a cluster stuck, and what past lives may and may not cost.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/wire/records.hpp"
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
 namespace {
 
-/// The parameter seeds the clocks, the delays and the identities that are drawn.
+/// The parameter seeds the clocks, the delays and the lives that are drawn.
 class Recovery : public testing::TestWithParam<std::uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(, Recovery, testing::Range<std::uint64_t>(1, 9));
@@ -77,9 +75,8 @@ TEST_P(Recovery, AFolderThatIsDamagedInTheFirstStartIsMended) {
   EXPECT_TRUE(begins_after_damage_in_the_first_start(false));
 }
 
-// It is expected to fail: journal/bugs/2604-damage-in-the-first-start.md.
 TEST_P(Recovery, AFolderThatIsDamagedInTheFirstStartIsMendedThoughItHoldsALife) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(begins_after_damage_in_the_first_start(true)), "begins_after_damage");
+  EXPECT_TRUE(begins_after_damage_in_the_first_start(true));
 }
 
 TEST_P(Recovery, NoNodeIsToldAnIdentityThatARestartCouldReplace) {
@@ -102,7 +99,7 @@ TEST_P(Recovery, AnOldFolderFromAFirstStartThatWasCutShortDoesNotChangeTheIdenti
   lose_witnesses(sim);
   sim.hosts.harm_disk(kW0, Fate::kEmpty);
   start_witnesses(sim);
-  // The replicas learn the second identity, and no folder gets a life of theirs.
+  // The replicas learn the identity, and no folder gets a life of theirs.
   sim.world.fabric.drop(of_kind({Kind::kRegister}));
   sim.hosts.start(kR0);
   sim.hosts.start(kR1);
@@ -111,36 +108,6 @@ TEST_P(Recovery, AnOldFolderFromAFirstStartThatWasCutShortDoesNotChangeTheIdenti
   sim.hosts.harm_disk(kW0, Fate::kOld);
   sim.heal();
   sim.await_recovery();
-}
-
-TEST_P(Recovery, WitnessesThatPassedWithDifferentIdentitiesEndWithOne) {
-  const Match names_one = of_kind({Kind::kIdentity}) & [](const Packet& packet) {
-    return parse<Identity>(packet.frame().body()).value().cluster != ClusterId{};
-  };
-  const Match answers = of_kind({Kind::kIdentity}) &
-                        [](const Packet& packet) { return parse<Identity>(packet.frame().body()).value().is_answer; };
-  // It takes the odd one's draw to be the highest.
-  for (const NodeId odd : {kW0, kW1, kW2}) {
-    Simulation sim(plan_for(1));
-    Fabric& fabric = sim.world.fabric;
-    const Fabric::RuleId slow = fabric.hold(answers);
-    sim.run_for(3ms);
-    const Fabric::RuleId unheard = fabric.drop(answers & names_one & from({odd}));
-    const Fabric::RuleId deaf = fabric.drop(answers & names_one & to({odd}));
-    fabric.lift(slow);
-    sim.run_for(20ms);
-    // Its next run passes with what the other two have chosen. They then hear only from its last.
-    Process* const zombie = sim.hosts.make_zombie(odd, Fate::kKept, 1);
-    ASSERT_NE(zombie, nullptr);
-    fabric.lift(deaf);
-    sim.run_for(20ms);
-    fabric.drop(answers & to({odd}));
-    zombie->pause(false);
-    fabric.lift(unheard);
-    sim.run_for(20ms);
-    sim.heal();
-    sim.await_recovery();
-  }
 }
 
 TEST_P(Recovery, TheUnsavedEndOfARetiredLifeIsStillCountedOnceEverywhere) {

@@ -59,6 +59,7 @@ class ShardedWorld final : private Observer {
     cluster_.witnesses.resize(kWitnesses * cluster_.shards);
     cluster_.aggregators.resize(cluster_.shards);
     cluster_.replicas[0].takes = Takes::kSums;
+    cluster_.identity = "1-shards";
     cluster_.validate();
     for (const Role role : kAllRoles) {
       for (std::size_t id = 0; id < cluster_.nodes(role).size(); ++id) {
@@ -119,7 +120,7 @@ class ShardedWorld final : private Observer {
     Context& first = member.contexts.front();
     const Role role = role_of(first.self);
     if (role == Role::kWitness) {
-      member.machine = &member.make<WitnessMachine>(first, member.make<rig::InstantDisk>(), now_);
+      member.machine = &member.make<WitnessMachine>(first, member.make<rig::InstantDisk>(), true, now_);
     } else if (role == Role::kAggregator) {
       member.sums = &member.make<SumsMachine>(
           member.make<Context>(first.cluster, first.self, member.wire, Seed{first.shard(), 1, 2, 3}));

@@ -62,7 +62,10 @@ void AggregatorMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   } else if (frame && frame->kind() == Kind::kDiskReport) {
     proof_.on_report(from, *frame, now);
   } else if (frame && frame->kind() == Kind::kPublished && role_of(from) == Role::kWitness) {
-    context_->send(from, Published{});
+    context_->with<Published>(*frame, [&](const Published& question) {
+      const bool has_totals = subscriber_.caught_up() && !context_->is_outlived();
+      context_->send(from, Published{.token = question.token, .has_totals = has_totals});
+    });
   } else if (frame && frame->kind() == Kind::kRepairRequest) {
     // It may have the only copy of a dead publisher's last updates, and its answers are stale until those are saved.
     subscriber_.follower().repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);

@@ -28,13 +28,16 @@ std::optional<Registration::Result> Registration::on_answer(std::size_t witness,
   if (std::ranges::count(ends_, ends_[witness]) < 2) {
     return std::nullopt;
   }
+  context_->history = answer.history;
+  context_->marks.on_registered(answer.history);
   return Result{life_, answer.predecessor};
 }
 
 Time Registration::poll(Time now) {
   if (now >= due_) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-      context_->send(node_id(Role::kWitness, witness), Register{token_, has_chosen() ? life_ : present_});
+      context_->send(node_id(Role::kWitness, witness),
+                     Register{token_, has_chosen() ? life_ : present_, context_->marks.mark()});
     }
     due_ = now + std::min<Duration>(link_->timeout() * (1 + (++rounds_ / 4)), 50ms);
   }

@@ -127,7 +127,7 @@ void validate_shards(const Cluster& cluster) {
 
 }  // namespace
 
-const std::vector<NodeSpec>& Cluster::nodes(Role role) const {
+const std::vector<NodeSpec>& Cluster::nodes(Role role) const& {
   const std::array lists{&switches, &leaves, &witnesses, &replicas, &aggregators};
   return *lists.at(raw(role));
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/wire/frame.hpp"
+#include "tallycast/node.hpp"
 
 namespace tallycast {
 
@@ -31,6 +32,11 @@ struct History {
   /// After a restore: what `status` calls the backup.
   std::vector<char> backup;
 
+  [[nodiscard]] HistoryStatus describe() const {
+    constexpr std::array<std::string_view, 4> kNames{"unknown", "founded", "restored", "loss_accepted"};
+    return {
+        generation, kNames.at(raw(origin) < kNames.size() ? raw(origin) : 0), began_s, {backup.begin(), backup.end()}};
+  }
   bool operator==(const History&) const = default;
   static void fields(auto& io, auto& m) { io(m.id, m.generation, m.began_s, m.origin, m.parent, m.backup); }
 };

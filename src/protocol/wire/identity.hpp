@@ -12,67 +12,49 @@ using WitnessSet = std::array<bool, kWitnesses>;
 
 enum class FolderState : std::uint8_t {
   kWhole,
-  /// It has never had a checkpoint, so it has never acknowledged anything.
+  /// It has no checkpoint, and shows no sign of having had one.
   kEmpty,
   /// Something that was once durable in it cannot be read.
   kDamaged,
 };
 
+/// Which history a witness would go on with.
 struct Identity {
   static constexpr Kind kKind = Kind::kIdentity;
-  static constexpr std::size_t kMaxStreams = 64;
+  static constexpr std::size_t kMaxStreams = 60;
   /// Chosen by the witness that asks.
   std::uint64_t token = 0;
   bool is_answer = false;
-  ClusterId cluster{};
-  /// The identity in the sender's files when it started, even if they are damaged.
-  ClusterId on_disk{};
-  /// The sender has passed its check, so `cluster` will not change while it runs.
-  bool confirmed = false;
-  FolderState folder{};
-  /// The witnesses that the sender knows to have had a checkpoint. If one of them is empty now, it has lost its disk.
-  WitnessSet founded{};
+  History history;
+  /// The sender has data of that history, which must enter no other.
+  bool bound = false;
+  /// It has a checkpoint of that history.
+  bool settled = false;
+  /// It was running when a loss was accepted, and has not recovered since.
+  bool renewing = false;
+  /// A history that its log has and its checkpoint has not, as when a crash cut the acceptance of a loss short.
+  ClusterId later{};
   /// The first and the latest streams of which the sender has updates, each as far as it has released the bodies. A
   /// life has 40 random bits, so no other cluster has any.
   std::vector<Mark> streams;
   /// In an answer: the sender has one of the request's streams, and lacks nothing up to any of its marks.
   bool related = false;
-  /// The sender has a checkpoint of `cluster`.
-  bool settled = false;
   static void fields(auto& io, auto& m) {
-    io(m.token, m.is_answer, m.cluster, m.on_disk, m.confirmed, m.folder, m.founded, m.streams, m.related, m.settled);
+    io(m.token, m.is_answer, m.history, m.bound, m.settled, m.renewing, m.later, m.streams, m.related);
   }
 };
 
-/// A witness asks a replica how far it has published, with only a token. A replica that has a life answers.
-/// The question is heard under any identity, so that an answer, which an aggregator gives too, shows the sender's.
+/// A witness asks a replica or an aggregator what it remembers, with only a token. Question and answer are heard under
+/// any history, and under none.
 struct Published {
   static constexpr Kind kKind = Kind::kPublished;
   std::uint64_t token = 0;
-  /// The last update of the life, and the number up to which the replica has seen the life saved.
+  ReplicaMark mark;
+  /// The last update that this run has sent. Life zero until it has registered.
   Mark made;
-  std::uint64_t saved = 0;
-  static void fields(auto& io, auto& m) { io(m.token, m.made, U48(m.saved)); }
-};
-
-/// What a witness with no identity has found among the running nodes. It tells the other two in a Published's token.
-struct Finding {
-  /// None if no node answers.
-  ClusterId history{};
-  /// There are several.
-  bool is_torn = false;
-  /// An operator has accepted the loss, and the sender would fetch `history`.
-  bool is_accepted = false;
-
-  static constexpr std::uint64_t kTorn = std::uint64_t{1} << 32U;
-  static constexpr std::uint64_t kAccepted = kTorn << 1U;
-  static Finding of(std::uint64_t token) {
-    return {static_cast<ClusterId>(token), (token & kTorn) != 0, (token & kAccepted) != 0};
-  }
-  [[nodiscard]] std::uint64_t token() const {
-    return raw(history) | (is_torn ? kTorn : 0) | (is_accepted ? kAccepted : 0);
-  }
-  bool operator==(const Finding&) const = default;
+  /// It holds all totals of the frame's history, and has not been told that the witnesses have left that.
+  bool has_totals = false;
+  static void fields(auto& io, auto& m) { io(m.token, m.mark, m.made, m.has_totals); }
 };
 
 }  // namespace tallycast

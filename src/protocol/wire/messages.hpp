@@ -9,6 +9,7 @@
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "protocol/wire/frame.hpp"
+#include "protocol/wire/history.hpp"
 #include "protocol/wire/subscription.hpp"
 #include "tallycast/limits.hpp"
 
@@ -22,6 +23,21 @@ struct Mark : UpdateId {
 
 /// The latest life of each witness that the sender knows.
 using WitnessLives = std::array<Life, kWitnesses>;
+
+/// What a replica remembers of a shard's history. Witnesses that lack any of it have old folders.
+struct ReplicaMark {
+  /// None if the replica remembers nothing.
+  ClusterId history{};
+  std::uint64_t generation = 0;
+  /// The last update of its own that it has seen saved. Life zero if there is none.
+  Mark saved;
+  /// The lives that have given it receipts.
+  WitnessLives lives{};
+  /// By witness: a saved update of its own for which that witness has given a receipt.
+  std::array<Mark, kWitnesses> acknowledged{};
+  bool operator==(const ReplicaMark&) const = default;
+  static void fields(auto& io, auto& m) { io(m.history, m.generation, m.saved, m.lives, m.acknowledged); }
+};
 
 /// Starts an update's body. One block of entries fills the rest.
 struct UpdateHeader {
@@ -233,6 +249,9 @@ struct VectorRow {
   static void fields(auto& io, auto& m) { io(m.applied, U48(m.on_disk)); }
 };
 
+/// Whether updates that were lost with two disks are coming back to a witness.
+enum class Fetch : std::uint8_t { kNone, kUnderWay, kBrokenOff };
+
 /// What a witness says of itself beside its vector. All zero from a replica.
 struct WitnessState {
   /// It has recovered, so its word counts.
@@ -241,14 +260,19 @@ struct WitnessState {
   WitnessLives lives_on_disk{};
   /// It has not recovered since its folder was emptied or damaged.
   bool lost = false;
-  /// Updates that were lost with two disks are coming back to it just now.
-  bool refilling = false;
-  static void fields(auto& io, auto& m) { io(m.active, m.lives, m.lives_on_disk, m.lost, m.refilling); }
+  Fetch fetch{};
+  /// It waits because it has proved a loss.
+  bool has_proof = false;
+  /// An operator has let it go on without hearing enough replicas.
+  bool excuses = false;
+  static void fields(auto& io, auto& m) {
+    io(m.active, m.lives, m.lives_on_disk, m.lost, m.fetch, m.has_proof, m.excuses);
+  }
 };
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 76) / 22;
+  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 78) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;
@@ -302,7 +326,9 @@ struct Register {
   static constexpr Kind kKind = Kind::kRegister;
   std::uint64_t token = 0;
   Life life{};
-  static void fields(auto& io, auto& m) { io(m.token, m.life); }
+  /// A witness answers only if it covers this, or has voided it.
+  ReplicaMark mark;
+  static void fields(auto& io, auto& m) { io(m.token, m.life, m.mark); }
 };
 
 struct Registered {
@@ -314,7 +340,8 @@ struct Registered {
   bool on_disk = false;
   /// The end on disk of the last earlier life that has any update there.
   Mark predecessor;
-  static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor); }
+  History history;
+  static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor, m.history); }
 };
 
 /// Asks a witness that sends its receipts through one of the `avoided` switches to send them through another too.

@@ -61,9 +61,9 @@ struct Format {
 struct Synced {
   /// Of this file.
   std::uint64_t bytes = 0;
-  /// The witnesses that are known to have had a checkpoint, this folder's included.
-  WitnessSet founded{};
-  static void fields(auto& io, auto& m) { io(m.bytes, m.founded); }
+  /// Whether the folder has had a checkpoint. Only its own witness's flag is read.
+  WitnessSet checkpointed{};
+  static void fields(auto& io, auto& m) { io(m.bytes, m.checkpointed); }
 };
 
 struct Record {

@@ -27,6 +27,12 @@ class FolderReader {
 
   void read(Bytes file) {
     is_checkpoint_ = files_++ == 0;
+    // A restore that was cut short leaves the logs of the history before it.
+    if (Bytes start = file;
+        is_installed_ &&
+        parse<Format>(take_record(start).value_or(Record{}).payload).value_or(Format{}).cluster != cluster_) {
+      return;
+    }
     expects_image_ = expects_image_ || (is_checkpoint_ && !file.empty());
     version_ = 0;
     trims_hold_ = true;
@@ -45,20 +51,12 @@ class FolderReader {
   }
 
   [[nodiscard]] FolderContents result(bool all_read) const {
-    // With no record of who had a checkpoint, any data shows that witnesses have been saving.
-    const bool has_data = !ledger_->streams.all().empty();
-    const WitnessSet founded = founded_.value_or(WitnessSet{has_data, has_data, has_data});
     const bool lacks_file = !all_read || has_gap_ || (expects_log_ && !has_log_);
     context_->metrics.damaged_files += lacks_file && context_->metrics.damaged_files == 0 ? 1 : 0;
     if (lacks_file || lost_records_ || (expects_image_ && !has_image_)) {
-      return {FolderState::kDamaged, cluster_, founded, last_log_ + 2, later_cluster_, history_};
+      return {FolderState::kDamaged, cluster_, last_log_ + 2, later_cluster_, history_};
     }
-    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty,
-            cluster_,
-            founded,
-            last_log_ + 1,
-            later_cluster_,
-            history_};
+    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, last_log_ + 1, later_cluster_, history_};
   }
 
  private:
@@ -121,7 +119,8 @@ class FolderReader {
       cluster_ = format.cluster;
       history_ = format.history;
     }
-    expects_log_ = expects_log_ || (is_checkpoint_ && version_ > 1);
+    is_installed_ = is_checkpoint_ ? version_ > 4 && format.log == 0 : is_installed_;
+    expects_log_ = expects_log_ || (is_checkpoint_ && version_ > 1 && !is_installed_);
     first_log_ = is_checkpoint_ ? format.log : first_log_;
     has_log_ = has_log_ || (!is_checkpoint_ && format.log == first_log_);
     has_gap_ = has_gap_ || (has_image_ && format.log > last_log_ + 1);
@@ -130,8 +129,7 @@ class FolderReader {
   }
 
   void take_synced(const Synced& synced) {
-    founded_ = synced.founded;
-    expects_image_ = expects_image_ || synced.founded.at(index_of(context_->self));
+    expects_image_ = expects_image_ || synced.checkpointed.at(index_of(context_->self));
   }
 
   void take_update(Bytes frame) {
@@ -166,7 +164,8 @@ class FolderReader {
   ClusterId cluster_{};
   ClusterId later_cluster_{};
   History history_;
-  std::optional<WitnessSet> founded_;
+  /// A restore wrote the checkpoint, and no log need follow it.
+  bool is_installed_ = false;
   bool expects_image_ = false;
   bool has_image_ = false;
   bool expects_log_ = false;

@@ -12,8 +12,6 @@ struct FolderContents {
   FolderState state = FolderState::kEmpty;
   /// None in disk version 1.
   ClusterId cluster{};
-  /// As in Synced.
-  WitnessSet founded{};
   /// The number for the next log. In a damaged folder it leaves a gap, so that the folder stays damaged.
   std::uint64_t next_log = 1;
   /// An identity that a log has and the checkpoint has not, as when a crash cut the acceptance of a loss short.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -18,23 +19,66 @@ auto given(const std::array<std::optional<Identity>, kWitnesses>& answers) {
          std::views::transform([](const auto& answer) -> const Identity& { return *answer; });
 }
 
+constexpr ClusterId kBlank{1};
+/// Disk version 1 had no identities.
+constexpr ClusterId kOfFirstDisks{2};
+
+ClusterId id_from(std::uint64_t bits) { return std::max(static_cast<ClusterId>(bits), ClusterId{3}); }
+
 /// Every witness works it out alike, so it needs no agreement.
-ClusterId successor_of(ClusterId cluster) { return ClusterId{std::max((raw(cluster) * 0x9E37'79B1U) + 1, 1U)}; }
+History founding_of(const Context& context) {
+  const std::string text = fmt::format("{} {}", context.cluster.identity, context.shard());
+  std::uint32_t began_s = 0;
+  std::from_chars(text.data(), text.data() + text.size(), began_s);
+  const ClusterId id = id_from(load<4>(sha256(Buffer(text.begin(), text.end())).data()));
+  return {.id = id, .generation = began_s, .began_s = began_s, .origin = History::Origin::kFounded};
+}
+
+/// Witnesses that are not bound to a history take the one that ranks highest.
+auto rank(const Identity& claim) { return std::tuple(claim.bound, claim.history.generation, claim.history.id); }
+
+/// Whether `from` takes its data into the history of `to`. A folder that had no part in the acceptance does not.
+bool may_follow(const Identity& from, const Identity& to) {
+  const History& old = from.history;
+  const History& next = to.history;
+  // Several witnesses may have been told to accept the same loss.
+  const bool outranks = from.renewing && next.parent == old.parent &&
+                        std::tie(next.generation, next.id) > std::tie(old.generation, old.id);
+  return (to.renewing && (next.parent == old.id || outranks)) ||
+         (next.id == from.later && next.id != old.id && next.generation >= old.generation);
+}
 
 }  // namespace
 
-IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const WitnessSet& founded,
-                             const FolderContents& found)
+IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const KnownLives& lives,
+                             const FolderContents& found, bool is_new)
     : context_(&context),
       streams_(&streams),
-      founded_(&founded),
-      // A damaged folder gets its identity back only if no other folder has one.
       own_{.token = context.make_token(),
-           .cluster = found.state == FolderState::kDamaged ? ClusterId{} : found.cluster,
-           .on_disk = found.cluster,
-           .folder = found.state},
-      stored_(found.state == FolderState::kWhole ? found.cluster : ClusterId{}),
-      later_(found.later_cluster) {}
+           .history = {.id = kBlank},
+           .settled = found.state == FolderState::kWhole,
+           .later = found.later_cluster},
+      life_found_(lives.all().at(index_of(context.self))),
+      lost_(!own_.settled) {
+  for (const Stream& stream : streams.all()) {
+    streams_found_[&stream] = stream.through;
+  }
+  if (is_new && found.state == FolderState::kEmpty) {
+    own_.history = founding_of(context);
+    lost_ = false;
+    return;
+  }
+  // An acceptance counts from its first checkpoint. What was fetched for it until then must be fetched again.
+  const bool is_cut_short =
+      found.state == FolderState::kEmpty && found.history.origin == History::Origin::kLossAccepted;
+  own_.bound = own_.settled || is_bound() || (found.cluster != ClusterId{} && !is_cut_short);
+  if (own_.bound) {
+    own_.history = found.history;
+    own_.history.id = std::max(found.cluster, kOfFirstDisks);
+  }
+}
+
+bool IdentityCheck::is_blank() const { return context_->cluster_id == kBlank; }
 
 bool IdentityCheck::may_hear_early(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
@@ -42,21 +86,30 @@ bool IdentityCheck::may_hear_early(Bytes datagram) const {
     return true;
   }
   // A starting node keeps the identity that two witnesses tell it for as long as it runs.
-  return passed() && frame->cluster() != ClusterId{};
+  return passed() && (frame->cluster() != ClusterId{} || frame->kind() == Kind::kPublished);
+}
+
+void IdentityCheck::on_mark(const ReplicaMark& mark) {
+  if (life_found_ && mark.history == own_.history.id) {
+    const std::size_t self = index_of(context_->self);
+    const Mark& acknowledged = mark.acknowledged.at(self);
+    lost_ = lost_ || mark.lives.at(self) > *life_found_ ||
+            acknowledged.number > streams_found_[streams_->find(acknowledged)];
+  }
 }
 
 void IdentityCheck::on_recovered() {
-  own_.folder = FolderState::kWhole;
-  stored_ = own_.cluster;
-  borrowed_ = {};
-  lost_ = false;
+  life_found_.reset();
+  streams_found_ = {};
+  own_.bound = own_.settled = true;
+  own_.renewing = lost_ = are_all_new_ = false;
+  own_.later = {};
 }
 
 Identity IdentityCheck::describe() const {
   Identity claim = own_;
-  claim.founded = *founded_;
-  claim.settled = stored_ != ClusterId{} && own_.cluster == stored_;
   claim.streams = sample_streams();
+  claim.bound = own_.bound || !claim.streams.empty();
   return claim;
 }
 
@@ -91,138 +144,117 @@ bool IdentityCheck::has_any(const std::vector<Mark>& streams) const {
   return std::ranges::any_of(streams, [this](const Mark& mark) { return streams_->find(mark) != nullptr; });
 }
 
-bool IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
-  const bool renews =
-      own_.cluster != ClusterId{} && claim.cluster == successor_of(own_.cluster) && !has_parted_from(claim);
-  if (renews) {
-    renew();
-  }
+void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
   if (!claim.is_answer) {
     Identity answer = describe();
+    // A question could be a replay, so it only prompts one in return.
+    if (own_.settled && may_follow(own_, claim)) {
+      context_->send(node_id(Role::kWitness, witness), answer);
+    }
     answer.token = claim.token;
     answer.is_answer = true;
     answer.related = has_any(claim.streams) && !lacks_any(claim.streams);
     context_->send(node_id(Role::kWitness, witness), answer);
-  } else if (claim.token == own_.token && !passed()) {
+  } else if (claim.token != own_.token) {
+    return;
+  } else if (may_follow(own_, claim)) {
+    // The operator has accepted only what was lost before.
+    lost_ = lost_ && !passed();
+    own_.renewing = claim.renewing;
+    start_again(claim.history);
+  } else if (!passed()) {
     answers_.at(witness) = claim;
     decide();
-  } else if (claim.token == own_.token && claim.cluster != own_.cluster &&
-             (claim.confirmed || (lost_ && own_.on_disk == ClusterId{} && claim.folder == FolderState::kWhole))) {
-    // Witnesses that wait on empty folders give up the identity that they drew when one folder comes back.
+  } else if (claim.history.id != own_.history.id) {
     rival_ = claim;
   }
-  return renews;
 }
 
-bool IdentityCheck::has_parted_from(const Identity& other) const {
-  const ClusterId origin = own_.on_disk != ClusterId{} ? own_.on_disk : borrowed_;
-  const std::array known{origin, own_.cluster, later_};
-  return other.settled && origin != ClusterId{} && std::ranges::count(known, other.cluster) == 0 &&
-         !other.streams.empty() && has_history();
-}
-
+/// Each has released updates that the other lacks, which the rule for trimming makes impossible within one history.
+/// It takes folders that were put back by hand, where no replica remembered a later time.
 bool IdentityCheck::has_forked_from(const Identity& answer) const {
-  const auto is_released = [this](const Mark& mark) { return mark.number > streams_->start(); };
   // A witness that has lost its folder may have filled itself from a replica, to which the rule does not apply.
-  return !renewed_ && answer.settled && !answer.related && lacks_any(answer.streams) &&
-         std::ranges::any_of(sample_streams(), is_released);
+  if (!own_.settled || !answer.settled || answer.related || answer.streams.empty()) {
+    return false;
+  }
+  const std::vector<Mark> own = sample_streams();
+  const auto is_released = [this](const Mark& mark) { return mark.number > streams_->start(); };
+  return (lacks_any(answer.streams) && std::ranges::any_of(own, is_released)) ||
+         (own_.history.id == kOfFirstDisks && !own.empty() && !has_any(answer.streams));
 }
 
-bool IdentityCheck::is_related(const Identity& other) const {
-  const bool same_identity =
-      own_.on_disk != ClusterId{} && (own_.on_disk == other.on_disk || own_.on_disk == other.cluster);
-  return !has_parted_from(other) && !has_forked_from(other) &&
-         (same_identity || other.related || has_any(other.streams));
-}
-
-/// A folder with no updates can bring nothing wrong into the totals, so it is nobody's stranger.
 std::vector<std::size_t> IdentityCheck::strangers() const {
+  const auto is_stranger = [this](const Identity& other) {
+    return other.history.id == own_.history.id ? has_forked_from(other)
+                                               : other.bound && is_bound() && !may_follow(other, own_);
+  };
   std::vector<std::size_t> found;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    const std::optional<Identity>& other = answers_[witness];
-    if (other && !other->streams.empty() && !is_related(*other) && has_history()) {
+    if (const std::optional<Identity>& other = answers_[witness]; other && is_stranger(*other)) {
       found.push_back(witness);
     }
   }
   return found;
 }
 
-/// Of several identities that may be one cluster's, all witnesses take the one that ranks highest. One that a node may
-/// have been told is still on two disks, while one from a first start that was cut short may be on the third.
-bool IdentityCheck::outranks(const Identity& higher, const Identity& lower) const {
-  const auto rank = [this](const Identity& claim) {
-    const auto disks = std::ranges::count(given(answers_), claim.cluster, &Identity::on_disk) +
-                       (own_.on_disk == claim.cluster ? 1 : 0);
-    return std::tuple(claim.cluster != ClusterId{}, !claim.streams.empty(), claim.folder == FolderState::kWhole,
-                      disks > 1, claim.confirmed, claim.cluster);
-  };
-  return rank(higher) > rank(lower);
-}
-
-void IdentityCheck::choose() {
-  Identity best = describe();
-  for (const Identity& other : given(answers_)) {
-    best = outranks(other, best) ? other : best;
-  }
-  // Running nodes may have what three damaged folders have lost.
-  if (best.cluster == ClusterId{}) {
-    best.cluster = std::max(own_.on_disk, std::ranges::max(given(answers_), {}, &Identity::on_disk).on_disk);
-  }
-  while (best.cluster == ClusterId{}) {
-    best.cluster = static_cast<ClusterId>(context_->random());
-  }
-  own_.cluster = best.cluster;
+bool IdentityCheck::is_foreign() const {
+  const auto is_restored = [](const Identity& one) { return one.history.origin == History::Origin::kRestored; };
+  return strangers().size() == kWitnesses - 1 && !is_restored(own_) &&
+         std::ranges::none_of(given(answers_), is_restored);
 }
 
 void IdentityCheck::decide() {
+  const auto agrees = [this](const Identity& other) { return other.history.id == own_.history.id; };
   // One other folder with data is a majority, so that a witness can serve repairs while the third is down.
-  bool agreed = stored_ != ClusterId{} && std::ranges::any_of(given(answers_), [this](const Identity& other) {
-                  return other.cluster == stored_ && other.settled && !other.streams.empty() && !has_forked_from(other);
+  bool agreed = own_.settled && std::ranges::any_of(given(answers_), [&](const Identity& other) {
+                  return agrees(other) && other.settled && !other.streams.empty() && !has_forked_from(other);
                 });
-  if (agreed) {
-    own_.cluster = stored_;
-  } else if (std::ranges::distance(given(answers_)) == kWitnesses - 1 && strangers().empty()) {
-    choose();
-    agreed = std::ranges::count(given(answers_), own_.cluster, &Identity::cluster) == kWitnesses - 1;
+  if (!agreed && std::ranges::distance(given(answers_)) == kWitnesses - 1 && strangers().empty()) {
+    if (const Identity best = std::ranges::max(given(answers_), {}, rank);
+        !agrees(best) && !is_bound() && rank(best) > rank(own_)) {
+      own_.history = best.history;
+      own_.renewing = false;
+      lost_ = true;
+    }
+    agreed = std::ranges::all_of(given(answers_), agrees);
   }
-  if (agreed) {
-    const std::size_t self = index_of(context_->self);
-    // No witness makes its first checkpoint until both others have written the identity.
-    const auto was_written = [&](const Identity& other) {
-      return other.founded.at(self) || (other.folder == FolderState::kWhole && own_.on_disk == ClusterId{});
-    };
-    lost_ = !renewed_ && own_.folder != FolderState::kWhole &&
-            (own_.folder == FolderState::kDamaged || context_->cluster.founded ||
-             std::ranges::any_of(given(answers_), was_written));
-    const auto is_blank = [](const Identity& one) {
-      return one.on_disk == ClusterId{} && one.folder != FolderState::kWhole;
-    };
-    all_blank_ = is_blank(own_) && std::ranges::all_of(given(answers_), is_blank);
-    own_.confirmed = true;
-    context_->cluster_id = own_.cluster;
+  // Until its own file says that the cluster is founded, `found` could begin it again over what this would save.
+  if (agreed && !context_->cluster.identity.empty()) {
+    context_->cluster_id = own_.history.id;
+    context_->history = is_blank() ? History{} : own_.history;
+    are_all_new_ = !own_.bound && std::ranges::none_of(given(answers_), &Identity::bound);
     answers_ = {};
   }
 }
 
-void IdentityCheck::renew() {
-  own_.cluster = successor_of(own_.cluster);
+void IdentityCheck::start_again(const History& history) {
+  own_.history = history;
   own_.token = context_->make_token();
-  own_.confirmed = lost_ = false;
-  renewed_ = true;
-  stored_ = context_->cluster_id = {};
+  own_.settled = false;
+  context_->cluster_id = {};
+  context_->history = {};
   answers_ = {};
   rival_.reset();
 }
 
+void IdentityCheck::renew(std::uint64_t unix_s, std::uint64_t highest_generation) {
+  own_.renewing = true;
+  lost_ = false;
+  start_again({.id = id_from(context_->random()),
+               .generation = std::max({unix_s, highest_generation + 1, own_.history.generation + 1}),
+               .began_s = unix_s,
+               .origin = History::Origin::kLossAccepted,
+               .parent = own_.history.id});
+}
+
 Time IdentityCheck::poll(Time now) {
-  if (lasts()) {
+  if (passed() && own_.settled) {
     return kNever;
   }
-  // An answer from a run that has died since can make two witnesses of a new cluster pass with different identities.
+  // Witnesses that wait on empty folders go on with the first folder that comes back.
   if (const std::optional<Identity> rival = std::exchange(rival_, std::nullopt);
-      rival && outranks(*rival, describe())) {
-    own_.confirmed = false;
-    context_->cluster_id = {};
+      rival && !is_bound() && rank(*rival) > rank(own_)) {
+    start_again(own_.history);
   }
   if (now >= ask_due_) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
@@ -237,18 +269,23 @@ Time IdentityCheck::poll(Time now) {
 
 void IdentityCheck::add_problems(std::vector<std::string>& problems) const {
   const std::string folder = context_->cluster.witnesses.at(index_of(context_->self)).data_dir;
-  if (is_foreign()) {
-    problems.push_back(
-        fmt::format("The data folder {} belongs to another cluster than those of the other two witnesses, or is from "
-                    "before an earlier restore or an accepted loss, and is refused. "
-                    "Start this witness with its own folder, or with an empty one.",
-                    folder));
-  } else if (const std::vector<std::size_t> others = strangers(); !others.empty()) {
-    problems.push_back(
-        fmt::format("The data folder {} and that of witness {} belong to different clusters, or to the times before "
-                    "and after a restore, so neither is used. "
-                    "Start the witness that has the wrong one with its own folder, or with an empty one.",
-                    folder, context_->id_of(node_id(Role::kWitness, others.front()))));
+  const std::vector<std::size_t> others = strangers();
+  if (context_->cluster.identity.empty()) {
+    problems.emplace_back(
+        "This witness's cluster file has no identity, so it saves nothing. Run `tallycast found`, and copy the cluster "
+        "file that it changes to the witnesses' hosts.");
+  } else if (others.size() == kWitnesses - 1) {
+    problems.push_back(fmt::format(
+        "The data folder {} belongs to another cluster than those of the other two witnesses, or is from before an "
+        "earlier restore or an accepted loss, and is refused. If a restore was cut short, run it again. Otherwise "
+        "start this witness with its own folder, or with an empty one.",
+        folder));
+  } else if (!others.empty()) {
+    problems.push_back(fmt::format(
+        "The data folder {} and that of witness {} belong to different clusters, or to the times before and after a "
+        "restore, so neither is used. If a restore was cut short, run it again. Otherwise start the witness that has "
+        "the wrong one with its own folder, or with an empty one.",
+        folder, context_->id_of(node_id(Role::kWitness, others.front()))));
   }
 }
 

@@ -31,8 +31,7 @@ Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, Ce
 FolderContents Log::replay(Time now) {
   const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, *cells_, now);
   segment_ = found.next_log;
-  founded_ = found.founded;
-  founded_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
+  checkpointed_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
   return found;
 }
 
@@ -189,7 +188,7 @@ void Log::write() {
     pending_.insert(pending_.begin(), start.begin(), start.end());
   }
   record_.clear();
-  Writer{record_}(Synced{segment_bytes_, founded_});
+  Writer{record_}(Synced{segment_bytes_, checkpointed_});
   append_record(pending_, RecordType::kSynced, record_);
   segment_bytes_ += pending_.size();
   disk_->append(pending_);
@@ -227,7 +226,7 @@ void Log::start_afresh() {
 
 void Log::end_checkpoint() {
   stage_ = Stage::kIdle;
-  on_founded(index_of(context_->self));
+  checkpointed_.at(index_of(context_->self)) = true;
   ++context_->metrics.checkpoints;
   if (meets_demand_ && std::exchange(awaits_checkpoint_, false)) {
     rewrites_ = false;

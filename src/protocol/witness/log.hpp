@@ -24,9 +24,6 @@ class Log {
   void on_applied(Stream& stream, Bytes frame);
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
   void demand_checkpoint();
-  /// That witness has a checkpoint.
-  void on_founded(std::size_t witness) { founded_.at(witness) = true; }
-  [[nodiscard]] const WitnessSet& founded() const { return founded_; }
   /// Releases the bodies up to another witness's disk vector, all of which this disk has too.
   void trim(const Target& vector, Time now);
   /// It acknowledges nothing until what it took from a snapshot is in a checkpoint.
@@ -100,7 +97,7 @@ class Log {
   std::size_t segment_bytes_ = 0;
   bool segment_on_disk_ = false;
   ClusterId cluster_logged_{};
-  WitnessSet founded_{};
+  WitnessSet checkpointed_{};
 
   bool awaits_checkpoint_ = true;
   bool rewrites_ = false;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/state/silence.hpp"
 #include "protocol/state/timers.hpp"
 
 namespace tallycast {
@@ -12,12 +13,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A dead replica never answers, so without a known loss the wait lasts only until one with the longest round trip
-/// could have answered one of five questions. One answer can show two old folders, since even heartbeats are saved.
+/// Those that answer first may have no mark. So the rest get the time in which one with the longest round trip could
+/// answer one of five questions.
 constexpr Duration kBriefWait = 500ms + timers::kHeartbeat;
 constexpr Duration kAskInterval = 20ms;
-/// Totals that do not fit with this witness's own will not fit the next time either.
-constexpr std::uint64_t kMostRefusals = 3;
 
 /// How far the publisher had seen the stream saved, by the last update that waits behind a hole.
 std::uint64_t saved_by_its_word(const Stream& stream) {
@@ -27,12 +26,41 @@ std::uint64_t saved_by_its_word(const Stream& stream) {
 
 }  // namespace
 
-void LostUpdates::on_published(const Published& answer) {
+LostUpdates::Sign LostUpdates::sign_of(const Mark& mark, Time now) {
   // A life's first update names the end of the earlier ones, so a life that has none says nothing about them.
-  if (answer.token == token_ && Streams::valid(answer.made) && answer.made.number > ledger_->streams.start()) {
-    answers_.try_emplace(answer.made.publisher, &ledger_->streams.open(answer.made), answer.made.number, answer.saved);
-  } else if (answer.token == token_) {
-    on_starting(answer.made.publisher);
+  const bool has_updates = Streams::valid(mark) && mark.number > ledger_->streams.start();
+  return {has_updates ? &ledger_->streams.open(mark) : nullptr, mark.number, now};
+}
+
+bool LostUpdates::on_mark(const ReplicaMark& mark, Time now) {
+  highest_generation_ = std::max(highest_generation_, mark.generation);
+  if (const History& own = context_->history; mark.history != context_->cluster_id) {
+    // A cluster is founded only once, so whoever remembers an earlier history shows that the founding was a mistake.
+    if (mark.history == ClusterId{} || (mark.generation < own.generation && own.origin != History::Origin::kFounded)) {
+      return true;
+    }
+    other_histories_.insert(mark.history);
+    proved_ = true;
+    return false;
+  }
+  const Sign saved = sign_of(mark.saved, now);
+  suspect(saved);
+  return !saved.is_lacking();
+}
+
+void LostUpdates::on_published(NodeId from, ClusterId history, const Published& answer, Time now) {
+  if (role_of(from) == Role::kReplica) {
+    on_mark(answer.mark, now);
+    if (Answer& kept = answers_[index_of(from)]; kept.made.stream == nullptr) {
+      kept = {answer.mark.history == context_->cluster_id ? sign_of(answer.mark.saved, now) : Sign{},
+              history == context_->cluster_id ? sign_of(answer.made, now) : Sign{}};
+    }
+  }
+  if (answer.has_totals && history == context_->cluster_id) {
+    last_chance.on_holder(from);
+  } else if (answer.has_totals && (folders_ == Folders::kAllBlank || other_histories_.contains(history))) {
+    elsewhere_ = {from, now};
+    last_chance.withdraw();
   }
 }
 
@@ -46,17 +74,26 @@ void LostUpdates::suspect(const Sign& sign) {
 void LostUpdates::on_gone(NodeId from, const Gone& gone, Time now) {
   for (const Mark& mark : gone.marks) {
     if (const Sign sign{ledger_->streams.find(mark), mark.number, now}; sign.is_lacking()) {
-      suspect(held_ = sign);
-      holder_ = from;
+      suspect(sign);
+      if (is_known()) {
+        last_chance.on_offer(from, *sign.stream, sign.number);
+      }
     }
   }
 }
 
-void LostUpdates::on_vector(std::size_t witness, const PeerVector& vector, Time now) {
-  // The first witness to give up renews the identity, which would end the others' transfers.
-  if (vector.witness.refilling && fetched_at_) {
-    fetched_at_ = now;
+void LostUpdates::on_vector(NodeId from, const PeerVector& vector, Time now) {
+  if (role_of(from) != Role::kWitness) {
+    for (const VectorRow& row : vector.rows) {
+      if (const Sign held = sign_of(row.applied, now); held.is_lacking()) {
+        last_chance.on_offer(from, *held.stream, held.number);
+      }
+    }
+    last_chance.on_compared();
+    return;
   }
+  const std::size_t witness = index_of(from);
+  last_chance.on_witness(witness, vector.witness.fetch);
   long_lacking_.at(witness) = now - suspect_.at > 2 * timers::kLongestTimeout;
   for (const VectorRow& row : vector.rows) {
     Stream* const stream = ledger_->streams.find(row.applied);
@@ -69,31 +106,22 @@ void LostUpdates::on_vector(std::size_t witness, const PeerVector& vector, Time 
   }
 }
 
-bool LostUpdates::is_refusing() const { return refusals_ >= kMostRefusals; }
-
-bool LostUpdates::is_refilling(Time now) const { return now - refilled_at_ < timers::kHopeless / 2; }
-
-void LostUpdates::on_fetched(Time now) {
-  if (fetched_at_ && !is_refusing()) {
-    fetched_at_ = refilled_at_ = now;
-  }
-}
-
 bool LostUpdates::is_suspected() const {
-  return suspect_.is_lacking() && std::ranges::count(long_lacking_, true) == kWitnesses - 1;
+  return proved_ || (suspect_.is_lacking() && std::ranges::count(long_lacking_, true) == kWitnesses - 1);
 }
 
 bool LostUpdates::is_missing() const {
   // An update may have been on two disks, and so in an answer, before its publisher heard of that.
   return suspect_.is_lacking() || std::ranges::any_of(answers_ | std::views::values, [this](const Answer& answer) {
-           return answer.stream->through < (is_known() ? answer.made : answer.saved);
+           return answer.saved.is_lacking() || (is_known() && answer.made.is_lacking());
          });
 }
 
 std::vector<std::uint16_t> LostUpdates::unheard() const {
   std::vector<std::uint16_t> found;
   for (std::uint16_t replica = 0; const NodeSpec& spec : context_->cluster.replicas) {
-    if (!spec.retired && !answers_.contains(replica)) {
+    const auto answer = answers_.find(replica);
+    if (!spec.retired && (answer == answers_.end() || (is_known() && answer->second.made.stream == nullptr))) {
       found.push_back(replica);
     }
     ++replica;
@@ -101,79 +129,109 @@ std::vector<std::uint16_t> LostUpdates::unheard() const {
   return found;
 }
 
-bool LostUpdates::waits() const { return borrowed_ || (is_known() && (is_missing() || !unheard().empty())); }
+bool LostUpdates::has_heard_enough() const {
+  return excused_ || has_enough_publishers(context_->cluster, {.silent_publishers = unheard()});
+}
 
-void LostUpdates::ask(Time now) {
-  for (const std::uint16_t replica : unheard()) {
-    context_->send(node_id(Role::kReplica, replica), Published{.token = token_});
+bool LostUpdates::waits() const {
+  return folders_ == Folders::kAllBlank || !other_histories_.empty() ||
+         (is_known() && (is_missing() || !unheard().empty()));
+}
+
+void LostUpdates::ask(NodeId node) { context_->send(node, Published{.token = token_}); }
+
+void LostUpdates::ask_all(Time now) {
+  ask_due_ = now + (is_known() || needs_replicas_ ? timers::kHeartbeat : kAskInterval);
+  if (!is_known()) {
+    std::ranges::for_each(unheard(), [this](std::uint16_t replica) { ask(node_id(Role::kReplica, replica)); });
+    return;
   }
-  if (is_known()) {
-    // Repair gives a hole up after a while.
-    for (const auto& [replica, answer] : answers_) {
-      ledger_->want(*answer.stream, answer.made, std::nullopt, now);
-    }
-    if (suspect_.is_lacking()) {
-      ledger_->want(*suspect_.stream, suspect_.number, std::nullopt, now);
+  for (const Role role : {Role::kReplica, Role::kAggregator}) {
+    for (std::size_t index = 0; index < context_->cluster.nodes(role).size(); ++index) {
+      ask(node_id(role, index));
     }
   }
-  ask_due_ = now + (is_known() ? timers::kHeartbeat : kAskInterval);
+  // Repair gives a hole up after a while.
+  const auto want = [&](const Sign& sign) {
+    if (sign.is_lacking()) {
+      ledger_->want(*sign.stream, sign.number, std::nullopt, now);
+    }
+  };
+  for (const Answer& answer : answers_ | std::views::values) {
+    want(answer.saved);
+    want(answer.made);
+  }
+  want(suspect_);
+  if (const std::optional<NodeId> holder = last_chance.next_round()) {
+    vectors_->request(*holder);
+  }
 }
 
 std::optional<Time> LostUpdates::hold_up(bool may_be_old, Time now) {
-  if (is_known() && !fetched_at_) {
-    fetched_at_ = now;
-    refusals_ = 0;
-  }
-  const bool asks_briefly =
-      may_be_old && now < first_asked_.value_or(now) + kBriefWait && !std::ranges::includes(starting_, unheard());
-  if (!asks_briefly && !waits()) {
+  const bool is_early = now < first_asked_.value_or(now) + kBriefWait;
+  needs_replicas_ = may_be_old && !is_early && !has_heard_enough();
+  if (!(may_be_old && is_early && !unheard().empty()) && !needs_replicas_ && !waits()) {
     return std::nullopt;
   }
   first_asked_ = first_asked_.value_or(now);
   if (now >= ask_due_) {
-    ask(now);
+    ask_all(now);
   }
   return ask_due_;
 }
 
-std::optional<NodeId> LostUpdates::holder(Time now) const {
-  return waits() && held_.is_lacking() && now - held_.at < timers::kHopeless ? std::optional(holder_) : std::nullopt;
+std::optional<NodeId> LostUpdates::holder() const {
+  return waits() && last_chance.fetch() == Fetch::kUnderWay ? last_chance.holder() : std::nullopt;
 }
 
-bool LostUpdates::accept() {
-  // The nodes that hold updates get a last chance.
-  if (!accepted_) {
-    fetched_at_.reset();
+std::optional<NodeId> LostUpdates::holder_elsewhere(Time now) const {
+  // Its silence counts only for as long as it has been asked.
+  return std::min(now, ask_due_) - elsewhere_.second < timers::kHopeless ? std::optional(elsewhere_.first)
+                                                                         : std::nullopt;
+}
+
+bool LostUpdates::accept(Time now) {
+  if (waits() && !holder_elsewhere(now)) {
+    last_chance.accept();
   }
-  return accepted_ = waits();
-}
-
-void LostUpdates::accept_for_refill(Time now) {
-  accepted_ = true;
-  fetched_at_ = now;
-}
-
-bool LostUpdates::gives_up(Time now) const {
-  return accepted_ && waits() && now - fetched_at_.value_or(now) > timers::kHopeless;
+  return waits() && last_chance.is_accepted();
 }
 
 std::string LostUpdates::advice(Time now) const {
-  std::string text = fmt::format(
-      "{}Two witnesses' folders are {}, so saved updates may be lost, and nothing is saved or proved current. Restart "
-      "no "
+  const std::vector<std::uint16_t> silent = waits() || needs_replicas_ ? unheard() : std::vector<std::uint16_t>();
+  const std::string names =
+      silent.empty() ? ""
+                     : fmt::format("Replica {}{}", silent[0],
+                                   silent.size() > 1 ? fmt::format(", like {} more,", silent.size() - 1) : "");
+  if (!waits()) {
+    return silent.empty() ? ""
+                          : fmt::format(
+                                "Witnesses that start together save nothing until enough replicas have shown that "
+                                "their folders are not old. {} does not answer. Start or retire them. To go on "
+                                "without them, check that the disks are mounted, and run `tallycast accept-loss`.",
+                                names);
+  }
+  const std::string text = fmt::format(
+      "{}, so saved updates may be lost, and nothing is saved or proved current. Restart no "
       "replica or aggregator, since it may hold the only copy. ",
-      ledger_->streams.all().empty() ? kAdviceToFound : "", folders_lost_ ? "empty or damaged" : "old");
-  if (const std::optional<NodeId> from = holder(now); from && !is_refusing() && fetched_at_ > now - timers::kHopeless) {
-    return text + fmt::format("The updates are being fetched from {}.", context_->name_of_node(*from));
+      folders_ == Folders::kAllBlank ? "All three witnesses' folders are empty or damaged"
+                                     : "Two witnesses' folders are empty, damaged or old");
+  constexpr std::string_view kMount = "If the folders are elsewhere, mount them, and restart the witnesses.";
+  if (const std::optional<NodeId> node = holder_elsewhere(now)) {
+    return fmt::format(
+        "{}{} Otherwise save the totals that running nodes hold, such as {}, with `tallycast backup`, and install them "
+        "with `tallycast restore`.",
+        text, kMount, context_->name_of_node(*node));
   }
-  if (const std::vector<std::uint16_t> silent = unheard(); !silent.empty()) {
-    text += fmt::format("Replica {}{} has not said what it had published. If it still runs, reconnect it. ", silent[0],
-                        silent.size() > 1 ? fmt::format(", like {} more,", silent.size() - 1) : "");
+  if (const std::optional<NodeId> node = holder()) {
+    return fmt::format("{}The updates are being fetched from {}.", text, context_->name_of_node(*node));
   }
-  return text +
-         "If the folders are elsewhere or have backups, mount or restore them, and restart the witnesses. Only when no "
-         "node or backup can bring the updates back, give them "
-         "up with `tallycast accept-loss`.";
+  const std::optional<NodeId> last = last_chance.holder();
+  return fmt::format(
+      "{}{}{}{} A backup goes back with `tallycast restore`. Only when nothing can bring the updates back, give them "
+      "up with `tallycast accept-loss`.",
+      text, last ? fmt::format("Fetching them from {} has broken off. ", context_->name_of_node(*last)) : "",
+      silent.empty() ? "" : names + " has not said what it had published. If it still runs, reconnect it. ", kMount);
 }
 
 }  // namespace tallycast

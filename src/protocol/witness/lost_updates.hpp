@@ -5,73 +5,71 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "protocol/state/ledger.hpp"
 #include "protocol/sync/vectors.hpp"
-#include "protocol/wire/identity.hpp"
+#include "protocol/witness/last_chance.hpp"
 
 namespace tallycast {
 
-/// Begins the advice of a witness that waits and knows of no update.
-inline constexpr std::string_view kAdviceToFound = "If this cluster has never run, begin it with `tallycast found`. ";
-
-/// After the loss of two disks, the only copy of a saved update may be in the totals of a running node. Totals cannot
-/// be merged, so that copy is of use only while nothing else has been saved. A witness that knows of such a loss
-/// therefore does not recover until every replica has said how far it has published, and the witness has all of that.
-/// Only an operator can end the wait in any other way.
+/// Old folders look whole, so witnesses that recover together first hear the marks of as many replicas as a fresh
+/// answer needs. A mark that they do not cover proves a loss, then or later. So do two folders that are empty,
+/// damaged or older than their own receipts.
 ///
-/// Two empty or damaged folders show the loss by themselves. Two old ones do not, so witnesses that recover together
-/// always ask the replicas briefly, and one that has recovered watches for a saved update that no witness has.
+/// The only copy of a saved update may then be in the totals of a running node. Totals cannot be merged, so that copy
+/// is of use only while nothing else has been saved. A witness that knows of a loss therefore does not recover until
+/// every replica has said how far it has published, and the witness has all of that. A mark is up to a second old, so
+/// a replica that has restarted cannot say. Only an operator can end either wait in any other way.
 class LostUpdates {
  public:
-  /// Both must outlive it.
-  LostUpdates(Context& context, Ledger& ledger) : context_(&context), ledger_(&ledger), token_(context.make_token()) {}
+  /// What the three folders show, and what the other witnesses have found.
+  enum class Folders : std::uint8_t { kSound, kProvedOld, kTwoLost, kAllBlank };
 
-  /// These three are signs that an update was saved. Give none between choosing a life and recovering, or it would be
-  /// younger than the vectors that is_missing() judges by.
-  void on_published(const Published& answer);
+  /// All must outlive it.
+  LostUpdates(Context& context, Ledger& ledger, VectorExchange& vectors)
+      : context_(&context), ledger_(&ledger), vectors_(&vectors), token_(context.make_token()) {}
+
+  /// Asks a replica or an aggregator what it remembers.
+  void ask(NodeId node);
+  [[nodiscard]] bool has_asked(const Published& answer) const { return answer.token == token_; }
+  /// These four give signs that something was saved. Give none between choosing a life and recovering, or it would be
+  /// younger than the vectors that is_missing() judges by. The first returns whether this witness covers the mark.
+  bool on_mark(const ReplicaMark& mark, Time now);
+  void on_published(NodeId from, ClusterId history, const Published& answer, Time now);
   /// From a replica or aggregator, which drops a body only once it is saved.
   void on_gone(NodeId from, const Gone& gone, Time now);
-  void on_vector(std::size_t witness, const PeerVector& vector, Time now);
-  /// A repair was applied, or a page of a holder's snapshot came.
-  void on_fetched(Time now);
-  /// A holder's snapshot did not fit with this witness's own totals.
-  void on_refused() { ++refusals_; }
-  [[nodiscard]] bool is_refilling(Time now) const;
+  void on_vector(NodeId from, const PeerVector& vector, Time now);
 
-  /// Both other witnesses have long lacked a saved update that this one lacks. A new recovery will tell for sure.
+  /// The witnesses seem to lack something that was saved. A new recovery will tell for sure.
   [[nodiscard]] bool is_suspected() const;
   /// Once the witness has merged what both others have, this proves a loss.
   [[nodiscard]] bool is_missing() const;
   void on_proved() { proved_ = true; }
-  /// Whether at least two of the three folders are empty or damaged now.
-  void set_folders_lost(bool lost) { folders_lost_ = lost; }
+  void set_folders(Folders folders) { folders_ = folders; }
 
-  /// That replica is beginning a new life, which cannot show that folders are old.
-  void on_starting(std::uint16_t replica) { starting_.insert(replica); }
   /// Only before the witness has chosen its life. Returns when to call it again, or nothing if the witness may go on.
   std::optional<Time> hold_up(bool may_be_old, Time now);
+  /// No loss is known, and too few replicas have answered.
+  [[nodiscard]] bool needs_replicas() const { return needs_replicas_ && !is_known(); }
+  /// Goes on without them. Their marks still count when they come.
+  void excuse() { excused_ = true; }
   [[nodiscard]] bool is_proved() const { return proved_; }
-  [[nodiscard]] bool is_known() const { return proved_ || folders_lost_; }
+  [[nodiscard]] bool is_known() const { return proved_ || folders_ != Folders::kSound; }
   /// A loss is known, and has not been made good.
   [[nodiscard]] bool waits() const;
   /// The node from which to take a snapshot meanwhile.
-  [[nodiscard]] std::optional<NodeId> holder(Time now) const;
+  [[nodiscard]] std::optional<NodeId> holder() const;
 
   /// Returns whether the witness was waiting for it.
-  bool accept();
-  [[nodiscard]] bool is_accepted() const { return accepted_; }
-  void withdraw() { accepted_ = false; }
-  /// Accepts it too, and starts the last chance anew.
-  void accept_for_refill(Time now);
-  /// While the identity is borrowed, only giving up ends the wait. Disks that have that identity may still exist.
-  void set_borrowed(bool borrowed) { borrowed_ = borrowed; }
-  /// The loss was accepted, and nothing more of it is coming back.
-  [[nodiscard]] bool gives_up(Time now) const;
-  /// What an operator should do while it waits().
+  bool accept(Time now);
+  [[nodiscard]] bool gives_up() const { return last_chance.is_over() && waits(); }
+  /// Of all marks that it has seen.
+  [[nodiscard]] std::uint64_t highest_generation() const { return highest_generation_; }
+  /// What an operator should do. Empty if the witness needs none.
   [[nodiscard]] std::string advice(Time now) const;
+
+  LastChance last_chance;
 
  private:
   /// An update that is known to have been saved.
@@ -82,38 +80,38 @@ class LostUpdates {
     [[nodiscard]] bool is_lacking() const { return stream != nullptr && stream->through < number; }
   };
   struct Answer {
-    Stream* stream = nullptr;
-    std::uint64_t made = 0;
-    std::uint64_t saved = 0;
+    Sign saved;
+    /// No stream if the replica has restarted.
+    Sign made;
   };
 
+  Sign sign_of(const Mark& mark, Time now);
   void suspect(const Sign& sign);
-  [[nodiscard]] bool is_refusing() const;
   [[nodiscard]] std::vector<std::uint16_t> unheard() const;
-  void ask(Time now);
+  [[nodiscard]] bool has_heard_enough() const;
+  [[nodiscard]] std::optional<NodeId> holder_elsewhere(Time now) const;
+  void ask_all(Time now);
 
   Context* context_;
   Ledger* ledger_;
+  VectorExchange* vectors_;
   std::uint64_t token_;
-  /// By replica: the first that it gave.
+  /// By replica: its first answer from a life that had published, or else its last.
   std::map<std::uint16_t, Answer> answers_;
-  std::set<std::uint16_t> starting_;
   std::optional<Time> first_asked_;
   Time ask_due_ = kLongAgo;
   /// One update is followed at a time, because the snapshot that brings it brings the rest.
   Sign suspect_;
   WitnessSet long_lacking_{};
-  /// The last update that a node said was only in its totals, and that node.
-  Sign held_;
-  NodeId holder_{};
+  /// Histories in marks that this one has not voided. Nothing can be fetched from them.
+  std::set<ClusterId> other_histories_;
+  /// The last node that said that it holds all totals of such a history, and when.
+  std::pair<NodeId, Time> elsewhere_{{}, kLongAgo};
+  std::uint64_t highest_generation_ = 0;
+  Folders folders_ = Folders::kSound;
   bool proved_ = false;
-  bool folders_lost_ = false;
-  bool accepted_ = false;
-  bool borrowed_ = false;
-  /// When the wait began or last brought something to any witness, and when it last did to this one.
-  std::optional<Time> fetched_at_;
-  Time refilled_at_ = kLongAgo;
-  std::uint64_t refusals_ = 0;
+  bool needs_replicas_ = false;
+  bool excused_ = false;
 };
 
 }  // namespace tallycast

@@ -27,14 +27,14 @@ constexpr Duration kStillRegistering = 100ms;
 
 }  // namespace
 
-WitnessMachine::WitnessMachine(Context& context, Disk& disk, Time now)
+WitnessMachine::WitnessMachine(Context& context, Disk& disk, bool is_new, Time now)
     : context_(&context),
       self_(index_of(context.self)),
       link_(context, Interest::kAllTopics, {}),
       follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}),
       log_(context, disk, follower_, lives_, cells_),
       receipts_(context, link_, follower_.ledger.streams, lives_),
-      identity_(context, follower_.ledger.streams, log_.founded(), log_.replay(now)) {}
+      identity_(context, follower_.ledger.streams, lives_, log_.replay(now), is_new) {}
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
   split_trunk(datagram, [&](Bytes frame) {
@@ -44,8 +44,6 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
     }
     if (identity_.may_hear(frame, phase_ == Phase::kActive)) {
       receive_frame(from, frame, now);
-    } else {
-      note_starting(from, frame, now);
     }
   });
 }
@@ -66,11 +64,8 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
         others_.at(index_of(from)).greeted = now;
-        context_->with<Identity>(*frame, [&](const Identity& claim) {
-          if (identity_.on_claim(index_of(from), claim)) {
-            forget_loss();
-          }
-        });
+        context_->with<Identity>(*frame, [&](const Identity& claim) { identity_.on_claim(index_of(from), claim); });
+        follow_identity();
       }
       break;
     case Kind::kGone:
@@ -79,14 +74,18 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       }
       break;
     case Kind::kPublished:
-      if (phase_ == Phase::kLearning) {
-        context_->with<Published>(*frame,
-                                  [&](const Published& one) { on_published(from, frame->cluster(), one, now); });
-      }
+      context_->with<Published>(*frame, [&](const Published& answer) {
+        if (phase_ == Phase::kLearning && lost_.has_asked(answer)) {
+          identity_.on_mark(answer.mark);
+          lost_.on_published(from, frame->cluster(), answer, now);
+        } else if (phase_ == Phase::kActive && lost_.has_asked(answer)) {
+          lost_.on_mark(answer.mark, now);
+        }
+      });
       break;
     case Kind::kSnapshotPage:
-      if (role_of(from) != Role::kWitness) {
-        context_->metrics.snapshots_refused > refused ? lost_.on_refused() : lost_.on_fetched(now);
+      if (lost_.is_known()) {
+        lost_.last_chance.on_page(from, context_->metrics.snapshots_refused > refused);
       }
       break;
     case Kind::kRegister:
@@ -109,30 +108,13 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   }
 }
 
-void WitnessMachine::note_starting(NodeId from, Bytes datagram, Time now) {
-  const std::optional<Frame> frame = Frame::open(datagram);
-  if (phase_ == Phase::kLearning && frame && frame->kind() == Kind::kRegister && frame->cluster() == ClusterId{} &&
-      role_of(from) == Role::kReplica && context_->admit(from, datagram, now)) {
-    lost_.on_starting(index_of(from));
+bool WitnessMachine::accept_loss(std::uint64_t unix_s, Time now) {
+  if (lost_.needs_replicas()) {
+    lost_.excuse();
+    return excuses_ = true;
   }
-}
-
-void WitnessMachine::on_published(NodeId from, ClusterId cluster, const Published& message, Time now) {
-  if (role_of(from) == Role::kWitness) {
-    // One that has restarted gets no vectors from those that have borrowed an identity.
-    if (identity_.are_all_blank()) {
-      others_.at(index_of(from)).lost = true;
-    }
-    if (refill_) {
-      refill_->on_finding(index_of(from), Finding::of(message.token), now);
-    }
-  } else if (cluster == context_->cluster_id) {
-    if (role_of(from) == Role::kReplica) {
-      lost_.on_published(message);
-    }
-  } else if (refill_) {
-    refill_->on_holder(from, cluster, now);
-  }
+  accepted_at_s_ = unix_s;
+  return lost_.accept(now);
 }
 
 void WitnessMachine::tell_outlived(NodeId node, Time now) {
@@ -141,7 +123,9 @@ void WitnessMachine::tell_outlived(NodeId node, Time now) {
     return;
   }
   if (Time& told = told_outlived_.try_emplace(node, kLongAgo).first->second; now - told >= timers::kHeartbeat) {
-    context_->send(node, Identity{.is_answer = true, .cluster = context_->cluster_id, .settled = true});
+    context_->send(node, Identity{.is_answer = true, .history = context_->history, .settled = true});
+    // Its history may be the later one.
+    lost_.ask(node);
     told = now;
   }
 }
@@ -188,8 +172,8 @@ void WitnessMachine::on_applied(Stream& stream, const Update& update, std::optio
   if (phase_ >= Phase::kStoring) {
     follower_.ledger.hear(stream.publisher, now);
   }
-  if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair) {
-    lost_.on_fetched(now);
+  if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair && lost_.is_known()) {
+    lost_.last_chance.on_fetched();
   }
 }
 
@@ -215,11 +199,20 @@ WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& reque
   WitnessLives named{};
   named.at(of) = request.announce;
   admit(of, named);
-  return {phase_ == Phase::kActive, lives_.all(), log_.lives_on_disk(), identity_.is_lost(), is_refilling_};
+  return {phase_ == Phase::kActive,
+          lives_.all(),
+          log_.lives_on_disk(),
+          identity_.is_lost(),
+          lost_.last_chance.fetch(),
+          lost_.is_proved() && lost_.waits(),
+          excuses_};
 }
 
 void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
   if (role_of(from) != Role::kWitness) {
+    if (lost_.is_known()) {
+      lost_.on_vector(from, vector, now);
+    }
     return;
   }
   const bool counts = admit(index_of(from), vector.witness.lives) && vector.witness.active;
@@ -232,9 +225,11 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   // Whole vectors, which grow with every restart of a replica, take at most half of a narrow link's time.
   other.patience = other.is_long && !vector.omits_retired ? std::min(2 * (now - other.asked), kMostAskPatience) : 0ms;
   other.lost = vector.witness.lost;
-  if (counts) {
-    log_.on_founded(index_of(from));
+  other.has_proof = vector.witness.has_proof;
+  if (vector.witness.excuses && phase_ == Phase::kLearning) {
+    lost_.excuse();
   }
+  excuses_ = excuses_ && !(counts && phase_ == Phase::kActive);
   // It has recovered since, and may now be the only one with something that the third has lost meanwhile.
   if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
     other.merge.reset();
@@ -247,7 +242,7 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
     other.merge_patience *= is_stuck ? 2 : 1;
   }
   if (heeds_signs()) {
-    lost_.on_vector(index_of(from), vector, now);
+    lost_.on_vector(from, vector, now);
   }
   // A witness that lags would never reach a goal that kept moving, and so never trim.
   if (phase_ == Phase::kActive && counts && !other.trim) {
@@ -271,10 +266,7 @@ bool WitnessMachine::has_successor(const UpdateId& life, Time now) const {
 }
 
 void WitnessMachine::on_register(NodeId from, const Register& request, Time now) {
-  if (phase_ == Phase::kLearning && role_of(from) == Role::kReplica) {
-    lost_.on_starting(index_of(from));
-  }
-  if (phase_ != Phase::kActive || role_of(from) != Role::kReplica) {
+  if (phase_ != Phase::kActive || role_of(from) != Role::kReplica || !lost_.on_mark(request.mark, now)) {
     return;
   }
   // An old process must not outrank its successor. It stops at the first receipt that shows the successor's updates.
@@ -290,7 +282,7 @@ void WitnessMachine::on_register(NodeId from, const Register& request, Time now)
   if (request.life > (lives.empty() ? Life{} : lives.back()->life)) {
     streams.open({index_of(from), request.life, 0});
   }
-  Registered answer{.token = request.token, .lives = lives_.all()};
+  Registered answer{.token = request.token, .lives = lives_.all(), .history = context_->history};
   for (const Stream* const stream : lives) {
     if (stream == lives.back()) {
       answer.newest = stream->life;
@@ -308,31 +300,31 @@ void WitnessMachine::recover_again() {
   log_.demand_checkpoint();
 }
 
-void WitnessMachine::forget_loss() {
-  lost_ = LostUpdates(*context_, follower_.ledger);
-  std::ranges::for_each(follower_.ledger.lagging, [this](Stream* stream) { follower_.ledger.give_up(*stream); });
-  recover_again();
+/// What was missing from one history is not missing from the next.
+void WitnessMachine::follow_identity() {
+  if (const ClusterId left = std::exchange(history_, context_->cluster_id); left != ClusterId{} && left != history_) {
+    lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors);
+    std::ranges::for_each(follower_.ledger.lagging, [this](Stream* stream) { follower_.ledger.give_up(*stream); });
+    recover_again();
+  }
 }
 
-Time WitnessMachine::seek_refill(Time now) {
-  if (!identity_.are_all_blank() || phase_ != Phase::kLearning || !both(std::mem_fn(&Other::lost))) {
-    refill_.reset();
-  } else if (!refill_) {
-    refill_.emplace(*context_, now);
+LostUpdates::Folders WitnessMachine::judge_folders() const {
+  using enum LostUpdates::Folders;
+  if (phase_ >= Phase::kStoring) {
+    return kSound;
   }
-  const Time due = refill_ ? refill_->poll(lost_, now) : kNever;
-  if (const std::optional<ClusterId> history = refill_ ? refill_->agreed() : std::nullopt) {
-    identity_.borrow(*history);
+  if (std::ranges::count(others_, true, &Other::lost) + (identity_.is_lost() ? 1 : 0) >= 2) {
+    return identity_.is_blank() ? kAllBlank : kTwoLost;
   }
-  lost_.set_borrowed(identity_.is_borrowing());
-  return due;
+  return std::ranges::any_of(others_, &Other::has_proof) ? kProvedOld : kSound;
 }
 
 Time WitnessMachine::learn(Time now) {
   if (!both([](const Other& other) { return other.answered; })) {
     return kNever;
   }
-  const bool has_past = (identity_.has_run() || !ledger().streams.all().empty()) && !identity_.is_renewing();
+  const bool has_past = !identity_.is_beginning() || std::ranges::any_of(others_, &Other::lost);
   const bool recovers_alone = both([](const Other& other) { return other.active; });
   if (const std::optional<Time> due = lost_.hold_up(has_past && !recovers_alone, now)) {
     return *due;
@@ -361,7 +353,7 @@ void WitnessMachine::merge(Time now) {
     recover_again();
   } else if (has_merged) {
     log_.demand_checkpoint();
-    lost_ = LostUpdates(*context_, follower_.ledger);
+    lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors);
     phase_ = Phase::kStoring;
     merged_at_ = now;
   }
@@ -378,6 +370,7 @@ void WitnessMachine::trim(Time now) {
     if (other.trim && std::ranges::all_of(other.trim->target.needs(), on_disk)) {
       log_.trim(other.trim->target, now);
       other.level_at = std::max(other.level_at, other.trim->set_at);
+      covered_at_ = std::max(covered_at_, other.trim->set_at);
       other.trim.reset();
     }
   }
@@ -413,27 +406,25 @@ Time WitnessMachine::poll(Time now) {
   if (failed_) {
     return kNever;
   }
-  const Time refill = seek_refill(now);
-  if (lost_.gives_up(now)) {
-    identity_.renew();
-    forget_loss();
+  if (lost_.gives_up()) {
+    identity_.renew(accepted_at_s_, lost_.highest_generation());
   } else if (phase_ == Phase::kActive && lost_.is_suspected()) {
     recover_again();
   }
   const Time greeting = phase_ < Phase::kStoring ? identity_.poll(now) : kNever;
+  follow_identity();
   if (!identity_.passed()) {
     return std::min(greeting, link_.poll(now));
   }
-  const auto lost_folders = std::ranges::count(others_, true, &Other::lost) + (identity_.is_lost() ? 1 : 0);
-  is_refilling_ = lost_.is_refilling(now);
-  lost_.set_folders_lost(phase_ < Phase::kStoring && lost_folders >= 2);
-  Time next = std::min({greeting, refill, phase_ == Phase::kLearning ? learn(now) : kNever});
+  lost_.set_folders(judge_folders());
+  Time next = std::min(greeting, phase_ == Phase::kLearning ? learn(now) : kNever);
   if (phase_ == Phase::kMerging) {
     merge(now);
   }
   synced_.clear();
-  // A new log could make a damaged folder look whole at the next start, and hide the loss.
-  if (phase_ != Phase::kLearning || !identity_.is_lost()) {
+  // Until this witness logs their lives, the others cannot recover, and it may yet learn that its folder is old.
+  // A new log could also make a damaged folder look whole at the next start.
+  if (phase_ != Phase::kLearning || (life_ != Life{} && !identity_.is_lost())) {
     next = std::min(next, log_.poll(phase_ >= Phase::kStoring, synced_, now));
   }
   if (phase_ == Phase::kActive && log_.rewrites()) {
@@ -457,7 +448,7 @@ Time WitnessMachine::poll(Time now) {
   narrow_intake(now);
   // While others may be saving, two snapshots from outside could each lack something of the other. A witness whose own
   // folder is whole may have heard of the other two's at different times.
-  const std::optional<NodeId> holder = identity_.is_lost() || lost_.is_proved() ? lost_.holder(now) : std::nullopt;
+  const std::optional<NodeId> holder = identity_.is_lost() || lost_.is_proved() ? lost_.holder() : std::nullopt;
   return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now, holder), link_.poll(now), ask_others(now)});
 }
 
@@ -479,8 +470,8 @@ NodeStatus WitnessMachine::status(Time now) const {
         "The data folder {} is refused: it has updates that both other witnesses lack, and lacks some of theirs. It "
         "may be a backup from before an earlier restore. Start this witness with an empty folder.",
         context_->cluster.witnesses.at(self_).data_dir.string()));
-  } else if (lost_.waits()) {
-    status.problems.push_back(lost_.advice(now) + (refill_ ? refill_->advice(now) : ""));
+  } else if (std::string advice = lost_.advice(now); !advice.empty()) {
+    status.problems.push_back(std::move(advice));
   }
   status.needs_operator = status.problems.size() > known;
   if (!failure.empty()) {

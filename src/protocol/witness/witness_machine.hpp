@@ -15,14 +15,13 @@
 #include "protocol/witness/log.hpp"
 #include "protocol/witness/lost_updates.hpp"
 #include "protocol/witness/receipts.hpp"
-#include "protocol/witness/refill.hpp"
 
 namespace tallycast {
 
 class WitnessMachine final : public Machine, private Follower::Host {
  public:
-  /// Reads the disk. The context and disk must outlive it.
-  WitnessMachine(Context& context, Disk& disk, Time now);
+  /// Reads the disk. The context and disk must outlive it. `is_new` is as for IdentityCheck.
+  WitnessMachine(Context& context, Disk& disk, bool is_new, Time now);
 
   void anticipate(Bytes train, std::size_t segment) const override { ledger().anticipate(train, segment); }
   void receive(NodeId from, Bytes datagram, Time now) override;
@@ -30,9 +29,11 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   /// See Node::accept_loss().
-  bool accept_loss(Time now) { return !(refill_ && refill_->is_torn(now)) && lost_.accept(); }
+  bool accept_loss(std::uint64_t unix_s, Time now);
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
+  /// When the latest vector came that another witness had on disk, and that this one has covered since.
+  [[nodiscard]] Time covered_at() const { return covered_at_; }
 
  private:
   /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses.
@@ -52,6 +53,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
     bool answered = false;
     bool active = false;
     bool lost = false;
+    bool has_proof = false;
     /// Its vector, captured after it had this life on disk. It must be heard again after the other one is captured.
     std::optional<Goal> merge;
     /// Each replacement of that gets twice the time, or a witness that lags would never reach one.
@@ -73,8 +75,6 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool serves_snapshot(NodeId to) const override;
 
   void receive_frame(NodeId from, Bytes datagram, Time now);
-  void note_starting(NodeId from, Bytes datagram, Time now);
-  void on_published(NodeId from, ClusterId cluster, const Published& message, Time now);
   void tell_outlived(NodeId node, Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
   void on_register(NodeId from, const Register& request, Time now);
@@ -89,8 +89,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   void narrow_intake(Time now);
   [[nodiscard]] bool is_needed(Bytes datagram) const;
   void recover_again();
-  void forget_loss();
-  Time seek_refill(Time now);
+  void follow_identity();
+  [[nodiscard]] LostUpdates::Folders judge_folders() const;
   Time learn(Time now);
   void merge(Time now);
   void add_problems(NodeStatus& status, Time now) const;
@@ -110,14 +110,16 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Log log_;
   Receipts receipts_;
   DiskReports disk_reports_{*context_};
-  LostUpdates lost_{*context_, follower_.ledger};
-  /// While all three folders are lost and blank.
-  std::optional<Refill> refill_;
+  LostUpdates lost_{*context_, follower_.ledger, follower_.vectors};
   Phase phase_ = Phase::kLearning;
   /// Making it replays the log, which calls on_applied().
   IdentityCheck identity_;
   bool failed_ = false;
-  bool is_refilling_ = false;
+  /// The history to which `others_` and `lost_` belong.
+  ClusterId history_{};
+  std::uint64_t accepted_at_s_ = 0;
+  /// As in WitnessState, until two witnesses have recovered.
+  bool excuses_ = false;
   Life life_{};
   std::array<Other, kWitnesses> others_;
   /// By publisher: the latest life that was asked for, and when.
@@ -129,6 +131,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// The streams whose place on disk has moved in this turn.
   std::vector<Stream*> synced_;
   Time merged_at_ = kLongAgo;
+  Time covered_at_ = kLongAgo;
 };
 
 }  // namespace tallycast

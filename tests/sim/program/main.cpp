@@ -57,11 +57,9 @@ int main(int argc, char** argv) try {
   auto* const replicas = app.add_option("--replicas", options.choices.replicas, "Instead of a few that the seed picks")
                              ->check(CLI::Range(std::size_t{1}, tallycast::kMaxReplicas));
   using tallycast::sim::Trial;
-  const std::map<std::string, Trial> trials{{"faults", Trial::kFaults},
-                                            {"sums", Trial::kSums},
-                                            {"overload", Trial::kOverload},
-                                            {"overload-sums", Trial::kOverloadWithSums},
-                                            {"distance", Trial::kDistance}};
+  const std::map<std::string, Trial> trials{{"faults", Trial::kFaults},     {"sums", Trial::kSums},
+                                            {"overload", Trial::kOverload}, {"overload-sums", Trial::kOverloadWithSums},
+                                            {"distance", Trial::kDistance}, {"old-folders", Trial::kOldFolders}};
   const auto by_name = [&](const std::string& name) { options.choices.trial = trials.at(name); };
   auto* const trial =
       app.add_option_function<std::string>("--trial", by_name, "Instead of the kind that the seed picks")

@@ -98,6 +98,7 @@ void SimulatedDisk::checkpoint(Buffer file) {
   const Duration takes = time_to_write(new_checkpoint_.size(), plan_->longest_sync, 4 * plan_->longest_sync);
   when_written(takes, [this] {
     medium_->checkpoint = std::move(new_checkpoint_);
+    medium_->is_new = false;
     medium_->segments.erase(medium_->segments.begin(), medium_->segments.lower_bound(segment_));
     checkpointing_ = false;
   });

@@ -1,4 +1,4 @@
-// A witness's simulated folder.
+// A node's simulated folder.
 #pragma once
 
 #include <map>
@@ -11,6 +11,10 @@ namespace tallycast::sim {
 struct Medium {
   Buffer checkpoint;
   std::map<std::uint64_t, Buffer> segments;
+  /// `found` has prepared it, and it has had no checkpoint since.
+  bool is_new = false;
+  /// A replica's, by shard.
+  std::map<std::uint8_t, ReplicaMark> marks;
 
   [[nodiscard]] std::size_t log_bytes() const;
   /// Flips a bit of one file, cuts it short or deletes it.

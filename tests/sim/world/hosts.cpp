@@ -7,6 +7,10 @@ Hosts::Hosts(World& world) : world_(&world) {
     std::ranges::copy(nodes(role), std::back_inserter(nodes_));
   }
   hosts_.resize(raw(std::ranges::max(nodes_)) + 1);
+  world.plan.cluster.identity = "1-simulated";
+  for (const NodeId witness : nodes(Role::kWitness)) {
+    hosts_[raw(witness)].medium.is_new = true;
+  }
 }
 
 std::vector<NodeId> Hosts::nodes(Role role) const {

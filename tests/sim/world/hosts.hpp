@@ -28,6 +28,8 @@ class Hosts {
   /// Harms the folder of a node that is down. The promises assume that only one witness's in a shard is harmed at a
   /// time, so this does nothing to a second until the first has recovered.
   void harm_disk(NodeId node, Fate fate);
+  /// The folder of a node that is down, for harm beyond what harm_disk() allows.
+  Medium& folder(NodeId node) { return hosts_[raw(node)].medium; }
   /// Keeps a copy of the folder for Fate::kOld.
   void back_up(NodeId node);
 

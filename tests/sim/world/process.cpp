@@ -42,7 +42,8 @@ class WitnessProcess final : public Process {
   WitnessProcess(World& world, NodeId node, Medium files)
       : Process(world, node, std::move(files)),
         disk_(medium, world.scheduler, world.dice, world.plan, [this] { main_.wake(world_->now()); }) {
-    auto machine = std::make_unique<WitnessMachine>(context(), disk_, local_now());
+    auto machine = std::make_unique<WitnessMachine>(context(), disk_, medium.is_new, local_now());
+    machine_ = machine.get();
     ledger_ = &machine->ledger();
     audit_ledger(context(), *ledger_);
     main_.run(std::move(machine));
@@ -52,6 +53,7 @@ class WitnessProcess final : public Process {
     disk_.crash();
     Process::kill();
   }
+  bool accept_loss() override { return machine_->accept_loss(0, local_now()); }
   SimulatedDisk* disk() override { return &disk_; }
   [[nodiscard]] bool has_on_disk(const UpdateId& id) const override {
     const Stream* const stream = ledger_->streams.find(id);
@@ -66,6 +68,7 @@ class WitnessProcess final : public Process {
   }
 
   SimulatedDisk disk_;
+  WitnessMachine* machine_ = nullptr;
   const Ledger* ledger_ = nullptr;
 };
 

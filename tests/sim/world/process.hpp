@@ -52,7 +52,8 @@ class Process {
   [[nodiscard]] std::string describe_totals() const;
   /// Null except at a witness.
   [[nodiscard]] virtual SimulatedDisk* disk() { return nullptr; }
-  /// Only at a running witness.
+  /// These two only at a running witness.
+  virtual bool accept_loss() { return false; }
   [[nodiscard]] virtual bool has_on_disk(const UpdateId& /*id*/) const { return false; }
 
   Medium medium;

@@ -3,6 +3,7 @@
 #include "bench/workload/roles.hpp"
 #include "sim/world/chaos.hpp"
 #include "sim/world/distance.hpp"
+#include "sim/world/old_folders.hpp"
 #include "sim/world/overload.hpp"
 
 namespace tallycast::sim {
@@ -197,6 +198,9 @@ Trial draw_trial(std::uint64_t seed) {
   if (dice.chance(0.005)) {
     return Trial::kDistance;
   }
+  if (dice.chance(0.01)) {
+    return Trial::kOldFolders;
+  }
   return sums ? Trial::kSums : Trial::kFaults;
 }
 
@@ -298,6 +302,10 @@ Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
     const Setback setback = draw_setback(seed);
     Simulation simulation(plan_for(setback, seed), telling);
     return report_on(simulation, [&] { DistanceRun(simulation, setback).run(); });
+  }
+  if (trial == Trial::kOldFolders) {
+    Simulation simulation(draw_old_folders_plan(seed, choices.replicas), telling);
+    return report_on(simulation, [&] { run_with_old_folders(simulation); });
   }
   const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
   if (trial == Trial::kFaults && choices.replicas == 0 && Dice(seed + 2).chance(0.003)) {

@@ -35,6 +35,8 @@ enum class Trial : std::uint8_t {
   kOverloadWithSums,
   /// One node is far away or behind a narrow link, and must catch up while traffic goes on.
   kDistance,
+  /// Several witnesses of a shard come back on old or empty folders.
+  kOldFolders,
 };
 
 /// What a seed is not left to pick.

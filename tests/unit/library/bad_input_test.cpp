@@ -92,6 +92,7 @@ TEST_F(Unstarted, AFolderOfALaterDiskVersionIsRefusedAndLeftAlone) {
 }
 
 TEST_F(Library, AWitnessRecoversFromATornLogOrACorruptCheckpoint) {
+  cluster.tuning.max_silent_share = 1;
   std::uint64_t saved = 0;
   for (const std::string damaged : {"log-", "checkpoint"}) {
     const auto writer = join(0);

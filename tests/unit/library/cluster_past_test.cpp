@@ -1,6 +1,9 @@
-// What shows a witness the past of its cluster: the numbers of its logs, the cluster's name and the founded mark.
+// What shows a witness the past of its cluster: the numbers of its logs, the cluster's name and its identity.
+#include <fmt/format.h>
+
 #include <fstream>
 
+#include "protocol/wire/records.hpp"
 #include "runtime/test_hooks.hpp"
 #include "unit/library/folders.hpp"
 
@@ -17,12 +20,20 @@ class ClusterPast : public Folders {
     witness(id).reset();
     witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
   }
-  /// Witnesses 0 and 1 each begin a log, and can make no checkpoint without the third.
+  /// Gives witnesses 0 and 1 the log that a start leaves if it is cut short before its checkpoint.
   void add_log() {
-    const std::array<Node, 2> two{Node(cluster, Role::kWitness, 0), Node(cluster, Role::kWitness, 1)};
-    ASSERT_TRUE(eventually([&] {
-      return std::ranges::all_of(two, [](const Node& one) { return one.status().metric("disk_syncs") > 0; });
-    }));
+    for (const std::size_t id : {0, 1}) {
+      const fs::path last = files(id, "log-").back();
+      const Buffer bytes = rig::read_file(last);
+      Bytes rest = bytes;
+      Format format = parse<Format>(take_record(rest).value().payload).value();
+      ++format.log;
+      Buffer log;
+      append_record(log, RecordType::kFormat, serialize(format));
+      const std::string name = fmt::format("log-{:010}", std::stoull(last.filename().string().substr(4)) + 1);
+      rig::write_file(folder(id) / name, log);
+      std::ofstream(folder(id) / "last-log") << name;
+    }
   }
   void expect_wait() {
     EXPECT_TRUE(says(0, "accept-loss"));
@@ -68,7 +79,7 @@ TEST_F(ClusterPast, AFileThatCannotBeReadToItsEndIsDamage) {
 
 TEST_F(ClusterPast, AFolderOfAnotherNameIsRefusedAndLeftAlone) {
   for (const std::string written : {"", "trial"}) {
-    wipe_witnesses();
+    begin_anew();
     cluster.name = written;
     run_and_save(1, kOne);
     const std::vector<fs::path> before = files(0, "");
@@ -86,7 +97,7 @@ TEST_F(ClusterPast, AFolderOfAnotherNameIsRefusedAndLeftAlone) {
 }
 
 TEST_F(ClusterPast, EmptyFoldersOfAFoundedClusterWaitUntilAnyWitnessAcceptsTheLoss) {
-  cluster.founded = true;
+  found(cluster);
   for (std::size_t id = 0; id < kWitnesses; ++id) {
     wipe_witnesses();
     start_nodes();
@@ -99,7 +110,6 @@ TEST_F(ClusterPast, EmptyFoldersOfAFoundedClusterWaitUntilAnyWitnessAcceptsTheLo
 
 TEST_F(ClusterPast, AFoundedClusterGoesOnWhenItsFoldersComeBackOneByOne) {
   run_and_save(1, kOne);
-  cluster.founded = true;
   for (std::size_t id = 0; id < kWitnesses; ++id) {
     fs::rename(folder(id), folder(id).string() + "-away");
   }
@@ -135,6 +145,7 @@ TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) 
   for (std::size_t id = 0; id < kWitnesses; ++id) {
     replace_folder(id, scratch.path / "monday");
   }
+  forget_marks();
   a_day(3);
   replace_folder(1, scratch.path / "tuesday");
   start_nodes();
@@ -148,8 +159,8 @@ TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) 
   EXPECT_EQ(total(*reader, 3), kOne);
 }
 
-/// Key 1 is saved before a backup, key 2 in the history that its restore abandons, and key 3 after that. The witnesses
-/// still have every update's body.
+/// Key 1 is saved before a copy is made, key 2 before that is put back by hand with every mark gone, and key 3 after
+/// that. The witnesses still have every update's body.
 class AbandonedHistory : public ClusterPast {
  protected:
   void SetUp() override {
@@ -160,6 +171,7 @@ class AbandonedHistory : public ClusterPast {
     for (std::size_t id = 0; id < kWitnesses; ++id) {
       replace_folder(id, scratch.path / "restored");
     }
+    forget_marks();
     run_and_save(3, kOne);
   }
   void expect_only_the_restored_history() {
@@ -213,14 +225,14 @@ TEST_F(ClusterPast, AReplicaThatMissedARestoreIsRefusedAndBringsNothingBack) {
   fs::copy(folder(0), scratch.path / "backup");
   start_nodes();
   // The second round has a replica that knows the identity which the first gave to the same backup.
-  for (const char* const stamp : {"monday", "tuesday"}) {
+  for (const std::uint32_t day : {1, 2}) {
     const auto absent = join(2);
     save(*absent, 2, kOne);
     TestHooks::cut(*absent, true, true);
     nodes.clear();
     for (std::size_t id = 0; id < kWitnesses; ++id) {
       replace_folder(id, scratch.path / "backup");
-      std::ofstream(folder(id) / "restored") << stamp;
+      restore(id, day);
     }
     start_nodes();
     const auto writer = join(0);

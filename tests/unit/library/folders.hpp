@@ -1,6 +1,7 @@
 // The tools for tests that harm the witnesses' folders.
 #pragma once
 
+#include "protocol/wire/records.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -9,6 +10,9 @@ namespace fs = std::filesystem;
 
 class Folders : public Unstarted {
  protected:
+  /// These tests run few of their replicas.
+  Folders() { cluster.tuning.max_silent_share = 1; }
+
   [[nodiscard]] fs::path folder(std::size_t id) const { return cluster.witnesses[id].data_dir; }
   /// Starts the nodes, saves one count, and stops when every witness has logged it and has written again since.
   void run_and_save(std::uint32_t key, Counts counts) {
@@ -44,9 +48,36 @@ class Folders : public Unstarted {
       fs::remove_all(folder(id));
     }
   }
+  void forget_marks() const {
+    for (const NodeSpec& replica : cluster.replicas) {
+      fs::remove_all(replica.data_dir);
+    }
+  }
+  /// The next start founds another cluster with the same key and name.
+  void begin_anew() {
+    wipe_witnesses();
+    forget_marks();
+    cluster.identity.clear();
+  }
   void replace_folder(std::size_t id, const fs::path& with) {
     fs::remove_all(folder(id));
     fs::copy(with, folder(id));
+  }
+  /// Gives a stopped witness's folder the history of the `nth` restore.
+  void restore(std::size_t id, std::uint32_t nth) const {
+    const History history{ClusterId{100 + nth}, UINT32_MAX + std::uint64_t{nth}, 1, History::Origin::kRestored};
+    for (const fs::path& file : files(id, "")) {
+      const Buffer bytes = rig::read_file(file);
+      Bytes rest = bytes;
+      if (const std::optional<Record> first = take_record(rest)) {
+        Format format = parse<Format>(first->payload).value();
+        format.cluster = (format.history = history).id;
+        Buffer next;
+        append_record(next, RecordType::kFormat, serialize(format));
+        Writer(next).append(rest);
+        rig::write_file(file, next);
+      }
+    }
   }
   void expect_refusal_of_witness_0() {
     const Buffer checkpoint = rig::read_file(folder(0) / "checkpoint");

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 TEST_F(Folders, OneOfAnotherClusterWithTheSameKeyIsRefusedAndLeftAlone) {
   run_and_save(1, {666, 1});
   fs::copy(folder(0), scratch.path / "foreign");
-  wipe_witnesses();
+  begin_anew();
   run_and_save(2, {10, 1});
   replace_folder(0, scratch.path / "foreign");
   expect_refusal_of_witness_0();
@@ -35,7 +35,7 @@ TEST_F(Folders, OneOfAnotherClusterIsRefusedEvenInDiskVersion1) {
 TEST_F(Folders, TwoOfDifferentClustersBesideAnEmptyOneWaitAndSaySo) {
   run_and_save(1, {666, 1});
   fs::copy(folder(0), scratch.path / "foreign");
-  wipe_witnesses();
+  begin_anew();
   run_and_save(2, {10, 1});
   replace_folder(0, scratch.path / "foreign");
   fs::remove_all(folder(2));
@@ -67,7 +67,7 @@ TEST_F(Folders, AReplayFromBeforeAWipeIsNotCounted) {
     }
   }
   ASSERT_FALSE(recorded.empty());
-  wipe_witnesses();
+  begin_anew();
   start_nodes();
   const auto reader = join(1);
   {

@@ -44,6 +44,7 @@ TEST_F(Library, AddersLoseNothingWhenTheirQueuesOverflow) {
 }
 
 TEST_F(Library, SavedTotalsOutliveEveryNodeAndOneWitnessDisk) {
+  cluster.tuning.max_silent_share = 1;
   auto writer = join(0);
   ASSERT_EQ(writer->variable("traffic").publish(std::array{Entry{Key{5}, {40, 1}}}).get().outcome, Outcome::kSaved);
   writer.reset();

@@ -1,8 +1,4 @@
 // Two folders that are lost together, and folders that are emptied under running witnesses.
-#include <gtest/gtest-spi.h>
-
-#include <fstream>
-
 #include "runtime/test_hooks.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/folders.hpp"
@@ -166,15 +162,18 @@ TEST_P(TwoFoldersOld, FarReplicasAreHeardBeforeSavingResumes) {
   EXPECT_TRUE(is_found_out_in_time());
 }
 
-// It shows an open bug (see journal/bugs/131-old-folders.md), and is expected to fail.
-TEST_P(TwoFoldersOld, TheLossIsFoundOutThoughEveryReplicaIsDead) {
+TEST_P(TwoFoldersOld, TheLossIsFoundOutThoughEveryReplicaHasRestarted) {
+  cluster.tuning.max_silent_share = Tuning{}.max_silent_share;
   start();
   save_and_lose_folders();
-  for (std::unique_ptr<Replica>& replica : replicas) {
-    replica->stop(0s);
-    replica.reset();
+  for (std::size_t id = 0; id < replicas.size(); ++id) {
+    replicas[id]->stop(0s);
+    replicas[id].reset();
+    (replicas[id] = std::make_unique<Replica>(cluster, id))->start();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_found_out_in_time()), "is_found_out_in_time");
+  EXPECT_TRUE(is_found_out_in_time());
+  EXPECT_TRUE(says(0, "saved updates may be lost"));
+  EXPECT_EQ(packets(*replicas[1]), std::nullopt);
 }
 
 /// Old copies look whole, so they are found out only through a replica that answers in time.
@@ -274,24 +273,9 @@ class ThreeFoldersLost : public TwoFoldersLost {
   }
   void lose_folders() {
     stop_witnesses();
-    cluster.founded = true;
     fs::rename(folder(0), scratch.path / "unmounted");
     wipe_witnesses();
     start_witnesses();
-  }
-  /// Replica 2 is cut off, and keeps the kSaved that the others lose by a restore. They then save one.
-  void restore_without_replica_2() {
-    TestHooks::cut(*replicas[2], true, true);
-    stop_witnesses();
-    for (std::size_t id = 0; id < kWitnesses; ++id) {
-      replace_folder(id, scratch.path / "backup");
-      std::ofstream(folder(id) / "restored") << "monday";
-    }
-    start_witnesses();
-    restart(0);
-    restart(1);
-    save(*replicas[0], 0, kOne);
-    ASSERT_TRUE(eventually([&] { return packets(*replicas[1]) == 1U; }));
   }
   void kill(std::initializer_list<std::size_t> ids) {
     for (const std::size_t id : ids) {
@@ -314,91 +298,40 @@ class ThreeFoldersLost : public TwoFoldersLost {
 };
 INSTANTIATE_TEST_SUITE_P(, ThreeFoldersLost, testing::Values(Loss{"Empty", 0, false}));
 
-TEST_P(ThreeFoldersLost, AreRefilledFromTheReplicasOnlyOnceTheLossIsAccepted) {
-  start_and_save();
-  lose_folders();
-  EXPECT_TRUE(says(0, "(replica 0, replica 1, replica 2)"));
-  std::this_thread::sleep_for(3s);
-  EXPECT_TRUE(all_witnesses([](const NodeStatus& one) { return !one.ready && !one.metric("snapshots_installed"); }));
-  accept_loss();
-  expect_total(kSaved);
-}
-
-TEST_P(ThreeFoldersLost, AreRefilledFromTheLastReplicaThoughItReachesThemLate) {
+TEST_P(ThreeFoldersLost, AcceptNoLossWhileAReplicaHoldsTheTotals) {
   start_and_save();
   kill({0, 1});
-  TestHooks::impair(*replicas[2], {.delay = 150ms});
   lose_folders();
-  accept_loss();
-  expect_total(kSaved);
+  for (std::size_t id = 0; id < kWitnesses; ++id) {
+    ASSERT_TRUE(says(id, "such as replica 2, with `tallycast backup`"));
+    EXPECT_FALSE(witness(id)->accept_loss());
+    EXPECT_TRUE(files(id, "").empty());
+  }
 }
 
-TEST_P(ThreeFoldersLost, AreRefilledFromAnAggregatorAlone) {
+TEST_P(ThreeFoldersLost, AcceptNoLossWhileAnAggregatorHoldsTheTotals) {
   take_sums();
   start_and_save();
+  lose_folders();
+  ASSERT_TRUE(says(0, "such as aggregator 0,"));
+  EXPECT_FALSE(witness(0)->accept_loss());
+}
+
+TEST_P(ThreeFoldersLost, BeginAHistoryThatRefusesTheirOldDisksAndVoidsTheMarks) {
+  start_and_save();
+  const HistoryStatus first = witness(1)->status().history.value();
+  EXPECT_EQ(first.origin, "founded");
   kill({0, 1, 2});
   lose_folders();
   accept_loss();
-  expect_total(kSaved);
-}
-
-TEST_P(ThreeFoldersLost, ArePromisedNoRefillFromReplicasThatTakeSums) {
-  take_sums();
-  start_and_save();
-  lose_folders();
-  EXPECT_TRUE(says(0, "the running nodes hold (aggregator 0)"));
-}
-
-TEST_P(ThreeFoldersLost, ArePromisedNoRefillFromAReplicaThatServesNoPeers) {
-  cluster.replicas[0].serves_peers = false;
-  start_and_save();
-  lose_folders();
-  EXPECT_TRUE(says(0, "the running nodes hold (replica 1, replica 2)"));
-}
-
-TEST_P(ThreeFoldersLost, AreRefilledThoughAWitnessRestartsMeanwhile) {
-  start_and_save();
-  lose_folders();
-  accept_loss();
-  ASSERT_TRUE(eventually([&] { return witness(1)->status().metric("snapshots_installed") > 0; }));
-  restart_witness(1);
-  expect_total(kSaved);
-}
-
-TEST_P(ThreeFoldersLost, EndInAnIdentityThatRefusesTheirOldDisks) {
-  start_and_save();
-  lose_folders();
-  accept_loss();
-  expect_total(kSaved);
+  expect_total(0);
+  const HistoryStatus second = replicas[0]->status().history.value();
+  EXPECT_EQ(second.origin, "loss_accepted");
+  EXPECT_GT(second.generation, first.generation);
+  EXPECT_GE(second.began_s, first.began_s);
   nodes.clear();
   replace_folder(0, scratch.path / "unmounted");
   expect_refusal_of_witness_0();
-}
-
-TEST_P(ThreeFoldersLost, TakeNothingFromAReplicaThatWasRefusedAfterARestore) {
-  start_and_save();
-  restore_without_replica_2();
-  TestHooks::cut(*replicas[2], false, false);
-  ASSERT_TRUE(says(0, "Refusing replica 2") && says(1, "Refusing replica 2"));
-  std::this_thread::sleep_for(500ms);
-  kill({0, 1});
-  lose_folders();
-  accept_loss();
-  expect_total(0);
-}
-
-TEST_P(ThreeFoldersLost, WaitUntilAnOperatorHasChosenBetweenTwoHistories) {
-  start_and_save();
-  restore_without_replica_2();
-  lose_folders();
-  TestHooks::cut(*replicas[2], false, false);
-  ASSERT_TRUE(says(1, "different histories"));
-  EXPECT_FALSE(witness(1)->accept_loss());
-  kill({2});
-  std::this_thread::sleep_for(5s);
-  EXPECT_TRUE(all_witnesses([](const NodeStatus& one) { return !one.ready; }));
-  accept_loss();
-  expect_total(1);
 }
 
 struct Harm {

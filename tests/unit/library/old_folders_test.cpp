@@ -42,9 +42,11 @@ class OldFolders : public Unstarted {
 };
 
 TEST_F(OldFolders, EveryDiskVersionOpensWithItsTotals) {
+  cluster.tuning.max_silent_share = 1;
   for (std::uint32_t version = 1; version <= kDiskVersion; ++version) {
     SCOPED_TRACE(version);
     nodes.clear();
+    cluster.identity = "earlier-release";
     std::filesystem::remove_all(scratch.path);
     std::filesystem::copy(fixture(version), scratch.path, std::filesystem::copy_options::recursive);
     std::filesystem::copy(cluster.witnesses[0].data_dir, cluster.witnesses[1].data_dir);

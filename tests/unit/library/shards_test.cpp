@@ -216,6 +216,7 @@ TEST_F(ShardedCluster, AnAggregatorShowsItsObserversTheWholeClustersKeys) {
 }
 
 TEST_F(Library, AReplicaNeedsNoDisk) {
+  cluster.replicas[0].data_dir.clear();
   rig::write_file(cluster.replicas[1].data_dir, {});
   for (const std::uint16_t id : {0, 1}) {
     const auto replica = join(id);

@@ -11,47 +11,114 @@ namespace {
 using namespace std::chrono_literals;
 using rig::kStart;
 
-TEST(AcceptedLoss, IsGivenUpOnlyOnceNothingComesBackToAnyWitness) {
-  rig::Holder fetching(rig::small_cluster());
-  rig::Holder idle(rig::small_cluster());
-  std::array waits{LostUpdates(fetching.peer.context, fetching.ledger), LostUpdates(idle.peer.context, idle.ledger)};
-  for (LostUpdates& wait : waits) {
-    wait.set_folders_lost(true);
-    ASSERT_TRUE(wait.accept());
-    wait.hold_up(false, kStart);
-  }
-  for (Time now = kStart; now < kStart + 10s; now += 100ms) {
-    if (now < kStart + 5s) {
-      waits[0].on_fetched(now);
+constexpr int kManyRounds = 1000;
+
+/// Runs rounds in which the other two witnesses say these things, or nothing.
+void run(LastChance& chance, int rounds, std::optional<Fetch> first, std::optional<Fetch> second = Fetch::kNone) {
+  for (; rounds > 0; --rounds) {
+    for (std::size_t witness = 0; const std::optional<Fetch> word : {first, second}) {
+      if (++witness; word) {
+        chance.on_witness(witness, *word);
+      }
     }
-    for (const std::size_t from : {0, 1}) {
-      waits[1 - from].on_vector(from, {.witness = {.refilling = waits[from].is_refilling(now)}}, now);
-    }
-    ASSERT_FALSE(waits[1].gives_up(now) && now < kStart + 6s);
+    chance.next_round();
   }
-  EXPECT_TRUE(waits[0].gives_up(kStart + 10s));
-  EXPECT_TRUE(waits[1].gives_up(kStart + 10s));
 }
 
-TEST(OldFolders, TheFarthestReplicaHasTimeToShowThem) {
-  rig::Holder witness(rig::small_cluster());
-  LostUpdates wait(witness.peer.context, witness.ledger);
+TEST(AcceptedLoss, TakesEffectOnlyOnceBothOthersAreHeardWithNothingToFetch) {
+  LastChance chance;
+  run(chance, kManyRounds, Fetch::kNone);
+  EXPECT_FALSE(chance.is_over());
+  chance.accept();
+  run(chance, kManyRounds, std::nullopt);
+  EXPECT_FALSE(chance.is_over());
+  run(chance, kManyRounds, Fetch::kUnderWay);
+  EXPECT_FALSE(chance.is_over());
+  run(chance, 19, Fetch::kNone);
+  EXPECT_FALSE(chance.is_over());
+  run(chance, 1, Fetch::kNone);
+  EXPECT_TRUE(chance.is_over());
+}
+
+TEST(AcceptedLoss, IsWithdrawnWhenAFetchBreaksOffAndCanThenBeGivenAgain) {
+  LastChance chance;
+  chance.accept();
+  run(chance, 1, Fetch::kUnderWay);
+  run(chance, kManyRounds, Fetch::kBrokenOff);
+  EXPECT_FALSE(chance.is_accepted());
+  chance.accept();
+  run(chance, 20, Fetch::kBrokenOff);
+  EXPECT_TRUE(chance.is_over());
+}
+
+TEST(AcceptedLoss, WaitsForTheVectorOfAHolderThatAnswers) {
+  LastChance chance;
+  chance.accept();
+  for (int round = 0; round < kManyRounds; ++round) {
+    chance.on_holder(rig::replica(1));
+    run(chance, 1, Fetch::kNone);
+  }
+  EXPECT_FALSE(chance.is_over());
+  EXPECT_EQ(chance.next_round(), rig::replica(1));
+  chance.on_compared();
+  run(chance, 20, Fetch::kNone);
+  EXPECT_TRUE(chance.is_over());
+}
+
+class ReplicaMarks : public testing::Test {
+ protected:
+  static constexpr ClusterId kHistory{7};
+
+  ReplicaMarks() {
+    witness.peer.context.cluster_id = kHistory;
+    witness.peer.context.history = {.id = kHistory, .generation = 100, .origin = History::Origin::kRestored};
+  }
+  void hear(std::size_t replica) { wait.on_published(rig::replica(replica), {}, {}, kStart); }
+
+  rig::Holder witness{rig::small_cluster()};
+  VectorExchange vectors{witness.peer.context, witness.ledger.streams};
+  LostUpdates wait{witness.peer.context, witness.ledger, vectors};
+};
+
+TEST_F(ReplicaMarks, TheFarthestReplicaHasTimeToShowOne) {
+  hear(0);
+  hear(1);
   for (Time now = kStart; now <= kStart + 590ms; now += 10ms) {
     ASSERT_TRUE(wait.hold_up(true, now));
   }
   EXPECT_FALSE(wait.hold_up(true, kStart + 600ms));
 }
 
-TEST(OldFolders, ReplicasThatHaveRestartedAreWaitedForOnlyIfALossIsKnown) {
-  rig::Holder witness(rig::small_cluster());
-  LostUpdates wait(witness.peer.context, witness.ledger);
+TEST_F(ReplicaMarks, NoTimeEndsTheWaitForHalfOfTheReplicas) {
+  hear(0);
+  EXPECT_TRUE(wait.hold_up(true, kStart));
+  EXPECT_TRUE(wait.hold_up(true, kStart + 24h));
+  EXPECT_TRUE(wait.needs_replicas());
+  hear(3);
+  EXPECT_FALSE(wait.hold_up(true, kStart + 24h));
+}
+
+TEST_F(ReplicaMarks, ReplicasThatHaveRestartedAreWaitedForOnlyIfALossIsKnown) {
   for (std::size_t replica = 0; replica < witness.peer.context.cluster.replicas.size(); ++replica) {
     EXPECT_TRUE(wait.hold_up(true, kStart));
-    wait.on_starting(static_cast<std::uint16_t>(replica));
+    hear(replica);
   }
   EXPECT_FALSE(wait.hold_up(true, kStart));
-  wait.set_folders_lost(true);
+  wait.set_folders(LostUpdates::Folders::kTwoLost);
   EXPECT_TRUE(wait.hold_up(true, kStart + 1h));
+}
+
+TEST_F(ReplicaMarks, OnlyThoseOfEarlierGenerationsAreVoid) {
+  EXPECT_TRUE(wait.on_mark({.history = ClusterId{8}, .generation = 99}, kStart));
+  EXPECT_FALSE(wait.waits());
+  EXPECT_FALSE(wait.on_mark({.history = ClusterId{8}, .generation = 101}, kStart));
+  EXPECT_TRUE(wait.waits());
+  EXPECT_EQ(wait.highest_generation(), 101U);
+}
+
+TEST_F(ReplicaMarks, AFoundingVoidsNone) {
+  witness.peer.context.history.origin = History::Origin::kFounded;
+  EXPECT_FALSE(wait.on_mark({.history = ClusterId{8}, .generation = 99}, kStart));
 }
 
 }  // namespace

@@ -51,12 +51,12 @@ def found(site):
     return run("found", "--cluster", site / "cluster.toml").stdout
 
 
-def assert_waits(site, replica):
+def assert_waits(site, replica, advice="accept-loss"):
     def status():
         command = [PROGRAM, "status", "--cluster", site / "cluster.toml"]
         return subprocess.run(command, capture_output=True, text=True).stdout
 
-    eventually(lambda: replica.ready() or "tallycast found" in status())
+    eventually(lambda: replica.ready() or advice in status())
     assert replica.read([A])[0] == 503
 
 
@@ -91,7 +91,7 @@ def test_witnesses_that_all_lose_their_folders_do_not_count_from_zero(tmp_path, 
 def test_witnesses_on_other_addresses_begin_only_when_told_and_only_once(tmp_path, host, shards):
     site = init(tmp_path, host, "--shards", shards)
     with running(site) as replica:
-        assert_waits(site, replica)
+        assert_waits(site, replica, "tallycast found")
         assert "is founded" in found(site)
         eventually(replica.ready)
         replica.save({A: (700, 7)})
@@ -122,39 +122,51 @@ def test_a_power_cut_as_found_returns_leaves_a_cluster_that_starts(tmp_path, hos
         eventually(replica.ready)
 
 
-def test_the_tickets_are_gone_before_the_cluster_begins_so_found_may_be_cut_short(tmp_path, host):
+def test_witnesses_save_nothing_until_their_own_file_has_the_identity(tmp_path, host):
     site = init(tmp_path, host)
+    cut_short, operators = (shutil.copytree(site, tmp_path / name) for name in ("cut-short", "operators"))
     with running(site) as replica:
-        assert_waits(site, replica)
-        with subprocess.Popen([PROGRAM, "found", "--cluster", site / "cluster.toml"]) as command:
-            eventually(lambda: not list(site.glob("first-start-*")))
-            has_begun = any(tmp_path.glob("data/*/checkpoint"))
-            command.kill()
-        assert not has_begun
-        assert "accept-loss" in found(site)
-        subprocess.run([PROGRAM, "accept-loss", "--cluster", site / "cluster.toml"], capture_output=True)
+        for copy in (cut_short, operators):
+            assert "Copy that file" in found(copy)
+        assert_waits(site, replica, "no identity")
+        assert not list(tmp_path.glob("data/*/checkpoint"))
+        shutil.copy(operators / "cluster.toml", site)
         eventually(replica.ready)
-    assert_never_begins_again(site)
+        assert "when the cluster was founded" in eventually(run, "status", "--cluster", site / "cluster.toml").stdout
 
 
 @pytest.mark.parametrize("shards", [1, 2])
-def test_the_tickets_of_a_copy_do_not_found_a_cluster_whose_replica_has_run(tmp_path, host, shards):
+def test_a_copy_from_before_the_founding_does_not_found_again_though_no_disk_is_mounted(tmp_path, host, shards):
     site = init(tmp_path, host, "--shards", shards)
-    tickets = list(site.glob("first-start-*"))
-    with running_nodes(site) as nodes:
+    copy = shutil.copytree(site, tmp_path / "copy")
+    with running(site) as replica:
         found(site)
-        eventually(nodes[-1].ready)
-        witnesses = [node for node in nodes if node.role == "witness"][-3:]
-        for witness in witnesses:
-            kill(witness)
-            shutil.rmtree(tmp_path / f"data/witness-{witness.id}")
-        for witness in witnesses:
-            witness.start()
-        for ticket in tickets:
-            ticket.touch()
-        eventually(lambda: all("tallycast found" in str(node.get("/v1/status")["problems"]) for node in witnesses))
-        assert "nothing was changed" in found(site)
-        assert not any(witness.ready() for witness in witnesses) and not list(site.glob("first-start-*"))
+        eventually(replica.ready)
+    shutil.rmtree(tmp_path / "data")
+    with running(site) as replica:
+        assert "founded before" in found(copy)
+        assert_waits(site, replica)
+
+
+def test_such_a_copy_on_every_host_loses_nothing(tmp_path, host):
+    site = init(tmp_path, host)
+    unfounded = (site / "cluster.toml").read_text()
+    with running(site) as replica:
+        found(site)
+        eventually(replica.ready)
+        replica.save({A: (700, 7)})
+    (site / "cluster.toml").write_text(unfounded)
+    with running(site) as replica:
+        assert "founded before" in found(site)
+        eventually(replica.ready)
+        assert replica.totals([A]) == {A: (700, 7)}
+        eventually(lambda: any(file.stat().st_size for file in tmp_path.glob("data/*/marks")))
+    (site / "cluster.toml").write_text(unfounded)
+    for folder in tmp_path.glob("data/witness-*"):
+        shutil.rmtree(folder)
+    with running(site) as replica:
+        found(site)
+        assert_waits(site, replica)
 
 
 def test_witnesses_that_start_without_their_disks_wait_for_them_though_a_replica_runs(tmp_path):
@@ -163,7 +175,6 @@ def test_witnesses_that_start_without_their_disks_wait_for_them_though_a_replica
         witnesses = (first, second, third)
         eventually(lambda: all(node.ready() for node in (*witnesses, replica)))
         replica.save({A: (700, 7)})
-        eventually(lambda: not list(data.glob("*/first-start")))
         disks.mkdir()
         for witness in witnesses:
             kill(witness)
@@ -184,8 +195,7 @@ def test_witnesses_that_start_without_their_disks_wait_for_them_though_a_replica
 
 def test_a_file_that_an_earlier_init_left_unmarked_counts_as_founded(tmp_path, host):
     site = init(tmp_path, host)
-    for ticket in site.glob("first-start-*"):
-        ticket.unlink()
-    (site / "cluster.toml").write_text((site / "cluster.toml").read_text().replace("founded = true\n", ""))
+    (site / "cluster.toml").write_text((site / "cluster.toml").read_text().replace("version = 2", "version = 1"))
     with running(site) as replica:
         assert_waits(site, replica)
+        assert "nothing was changed" in found(site)

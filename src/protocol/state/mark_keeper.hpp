@@ -1,0 +1,80 @@
+// What a replica remembers of one shard's history, from one run to the next.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "protocol/state/timers.hpp"
+#include "protocol/wire/messages.hpp"
+
+namespace tallycast {
+
+/// Everything in a mark was once on the witnesses' disks, and stays there. So a mark of any age is safe to show, and
+/// storing it need hold nothing up.
+class MarkKeeper {
+ public:
+  /// Must not block.
+  using Store = std::function<void(const ReplicaMark&)>;
+
+  /// Before the machine runs. A replica with no folder never calls it.
+  void resume(const ReplicaMark& kept, Store store) {
+    mark_ = kept;
+    is_in_doubt_ = kept.history != ClusterId{};
+    store_ = std::move(store);
+  }
+
+  [[nodiscard]] const ReplicaMark& mark() const { return mark_; }
+  /// The mark is an earlier run's, and the witnesses have yet to show that they cover it.
+  [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
+
+  /// Two witnesses have taken a new life, which they do only if they cover the mark or have voided it.
+  void on_registered(const History& history) {
+    if (mark_.history != history.id) {
+      mark_ = {.history = history.id, .generation = history.generation};
+    }
+    is_in_doubt_ = false;
+  }
+
+  /// After on_registered(), for each receipt that counts. `saved` is how far the present life is saved, and `start` is
+  /// where a life with no update stands.
+  void on_receipt(std::size_t witness, const Saved& receipt, const Mark& saved, std::uint64_t start, Time now) {
+    if (saved.number <= start) {
+      return;
+    }
+    mark_.saved = saved;
+    Mark& acknowledged = mark_.acknowledged[witness];
+    const bool is_news = receipt.lives[witness] != mark_.lives[witness] || acknowledged.life != saved.life;
+    if (!is_news && now < look_due_[witness]) {
+      return;
+    }
+    const auto own = std::ranges::find(receipt.marks, saved.publisher, &Mark::publisher);
+    if (own == receipt.marks.end() || own->life != saved.life || own->number <= start) {
+      return;
+    }
+    mark_.lives[witness] = receipt.lives[witness];
+    acknowledged = own->number < saved.number ? *own : saved;
+    look_due_[witness] = now + timers::kHeartbeat;
+    if (is_news || now >= store_due_) {
+      store();
+      store_due_ = now + kStoreInterval;
+    }
+  }
+
+  void store() const {
+    if (store_ && !is_in_doubt_ && mark_.history != ClusterId{}) {
+      store_(mark_);
+    }
+  }
+
+ private:
+  static constexpr Duration kStoreInterval = std::chrono::seconds(1);
+
+  ReplicaMark mark_;
+  bool is_in_doubt_ = false;
+  Store store_;
+  std::array<Time, kWitnesses> look_due_{};
+  Time store_due_ = kLongAgo;
+};
+
+}  // namespace tallycast
