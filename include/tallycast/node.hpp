@@ -32,6 +32,18 @@ struct Weakness {
   std::optional<Counts> unseen;
 };
 
+/// How the present line of saved totals began.
+struct HistoryStatus {
+  /// Higher for each later history of the cluster.
+  std::uint64_t generation = 0;
+  /// "founded", "restored" or "loss_accepted". It is "unknown" for a history from before release 0.7.0.
+  std::string_view origin;
+  /// Unix time, or zero if it is not known.
+  std::uint64_t began_s = 0;
+  /// After a restore: which backup it was.
+  std::string backup;
+};
+
 struct NodeStatus {
   Role role{};
   std::uint16_t id = 0;
@@ -51,6 +63,8 @@ struct NodeStatus {
   double sure_multiple = 1.15;
   /// At a witness that is ready: the replicas that it has heard from lately.
   std::vector<std::uint16_t> heard_replicas;
+  /// At a witness, and for shard 0 at a replica, once the node knows it.
+  std::optional<HistoryStatus> history;
 
   /// Adds a problem that is also a weakness.
   void weaken(std::string_view cause, std::string_view problem, std::optional<Counts> unseen = {}) {
@@ -79,7 +93,9 @@ class Node {
 
   /// Witnesses wait when two of their folders are empty, damaged or old, since saved updates may be gone. This lets
   /// them go on with what they can still fetch. Replicas and aggregators that were running must then be restarted.
-  /// Returns false, and does nothing, at a node that is not waiting for that.
+  /// Witnesses that wait only to hear more replicas go on without them, and give nothing up.
+  /// Returns false, and does nothing, at a node that is not waiting, or while a running node holds totals that the
+  /// witnesses cannot fetch.
   bool accept_loss();
 
   /// Tells the running node of replicas that were added or retired. Throws Error, and changes nothing, unless the list

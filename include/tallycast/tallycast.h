@@ -68,6 +68,10 @@ const char* tallycast_last_error(void);
 /// contiguous range of keys, so the first and last key of a range give all its topics.
 tallycast_result tallycast_topic_of(const char* cluster_file, const char* variable, uint32_t key, uint32_t* topic);
 
+/// Begins a new cluster whose witnesses are all on this host, before they start: prepares their folders, and adds an
+/// identity to the file. A cluster that has begun before keeps its history, and the result is TALLYCAST_OK too.
+tallycast_result tallycast_found(const char* cluster_file);
+
 /// Joins the cluster as replica `id`, and starts the replica's thread. With NULL for `topics` it keeps the totals of
 /// every topic, and otherwise of the `topic_count` listed.
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count);

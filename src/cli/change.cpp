@@ -12,7 +12,6 @@
 #include "cli/text_output.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/service/configuration.hpp"
-#include "detector/service/first_start.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/node_report.hpp"
@@ -208,32 +207,6 @@ int reload(const std::filesystem::path& cluster, std::optional<service::NodeName
   require_own_folders(settings.cluster);
   return reload_nodes(settings, {.rules = settings.detects() ? service::RulesFile::load(settings).digest : ""},
                       excused);
-}
-
-int accept_loss(const std::filesystem::path& cluster) {
-  const Settings settings = Settings::load(cluster);
-  const std::vector<service::NodeName> witnesses = service::names_of(settings.cluster, Role::kWitness);
-  const std::vector<service::Answer> answers = service::operator_client(settings).ask_all(
-      witnesses, {.path = "/v1/accept-loss", .method = service::Method::kPost});
-  bool accepted = false;
-  for (const service::NodeName witness : witnesses) {
-    if (const service::Answer& answer = answers[witness.id]; !answer.ok()) {
-      fmt::print(stderr, "{}: {}\n", witness.to_string(), answer.error());
-    } else if (answer.body.at("accepted") == true) {
-      fmt::print("{} goes on in two seconds, without whatever no running node can bring back.\n", witness.to_string());
-      accepted = true;
-      service::FirstStart(settings).use_up(witness.id);
-    }
-  }
-  if (!accepted) {
-    throw Error(
-        "no witness is waiting for a loss to be accepted, or the running nodes hold different histories, so nothing "
-        "was changed; see `tallycast status`");
-  }
-  fmt::print(
-      "Restart nothing yet: a running replica or aggregator may hold the only copy of saved updates. Once saving has "
-      "resumed, `tallycast status` names any that must restart.\n");
-  return std::ranges::all_of(answers, &service::Answer::ok) ? 0 : 1;
 }
 
 ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list) {

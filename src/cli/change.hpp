@@ -17,9 +17,6 @@ int check(const std::filesystem::path& cluster);
 /// Has every node read its files again. The node `excused` need not be running.
 int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused = {});
 
-/// Lets the witnesses that wait because their folders are damaged go on without what is lost.
-int accept_loss(const std::filesystem::path& cluster);
-
 /// Those on the command line, and those in the prefix file `list` if there is one.
 ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);
 

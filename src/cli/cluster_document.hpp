@@ -20,7 +20,6 @@ class ClusterDocument {
   void set_shards(std::uint8_t shards);
   /// Replaces the variable of that name, or adds it. One with no keys is removed.
   void set_variable(const VariableSpec& variable);
-  void set_founded() { root_.insert_or_assign("founded", true); }
   void set_name(std::string_view name) { root_.insert_or_assign("name", name); }
   /// An empty name removes the key.
   void set_service_file(std::string_view key, std::string_view name);

@@ -25,8 +25,11 @@ class Workshop {
                     .replicas = {{.address = ports_.take_address()}},
                     .variables = of.variables,
                     .shards = of.shards,
-                    .name = of.name};
+                    .name = of.name,
+                    .identity = of.identity};
     cluster.tuning.counters_start = of.tuning.counters_start;
+    // The one replica here has no mark, and may start long after the first witness.
+    cluster.tuning.max_silent_share = 1;
     cluster.tuning.witness_retain_bytes = cluster.tuning.replica_retain_bytes;
     for (const NodeSpec& witness : of.witnesses) {
       cluster.witnesses.push_back({.address = ports_.take_address(), .data_dir = witness.data_dir});
@@ -35,7 +38,7 @@ class Workshop {
     for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
       nodes_.push_back(std::make_unique<Node>(cluster, Role::kWitness, id));
     }
-    // The witnesses would wait a second for a replica that says nothing.
+    // The witnesses wait to hear the replica.
     replica_ = std::make_unique<Replica>(cluster, 0);
     replica_->start();
     await([this] { return std::ranges::all_of(nodes_, [](const auto& node) { return node->status().ready; }); });

@@ -206,8 +206,4 @@ void replace_cluster_file(const std::filesystem::path& file, std::string_view te
   std::filesystem::rename(draft, file);
 }
 
-std::string founded_text(const std::filesystem::path& file) {
-  return (Section::parse(file).has("founded") ? "" : "founded = true\n") + read_text_file(file);
-}
-
 }  // namespace tallycast::cli

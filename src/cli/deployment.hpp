@@ -67,9 +67,6 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
 void replace_cluster_file(const std::filesystem::path& file, std::string_view text,
                           const std::function<void(const service::Settings&)>& accept = {});
 
-/// The text of a cluster file, with its comments, and `founded` set unless it has that key.
-std::string founded_text(const std::filesystem::path& file);
-
 /// Throws Error if the options give a new cluster rules that its nodes would refuse.
 void require_new_rules(const Cluster& cluster, const ingest::PrefixList& prefixes, const DeploymentOptions& options);
 

@@ -7,10 +7,10 @@
 
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
-#include "detector/service/first_start.hpp"
 #include "detector/service/http_client.hpp"
 #include "detector/service/rules_file.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/founding.hpp"
 #include "runtime/host_port.hpp"
 #include "runtime/sizing.hpp"
 
@@ -90,7 +90,10 @@ void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) 
       witness_hosts.emplace(name.id / kWitnesses, HostPort::parse(address).host);
     }
   }
-  fmt::print("Then run here, to begin the cluster: tallycast found --cluster {}\n", (dir / kClusterFileName).string());
+  if (cluster.identity.empty()) {
+    fmt::print("Then run here, to begin the cluster: tallycast found --cluster {}\n",
+               (dir / kClusterFileName).string());
+  }
   if (witness_hosts.size() < cluster.witnesses.size()) {
     fmt::print("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
   }
@@ -106,7 +109,6 @@ int init(const InitOptions& options) {
   }
   const ingest::PrefixList prefixes = ingest::read_prefix_file(options.deployment.prefixes);
   Cluster cluster = new_cluster(prefixes, options.deployment);
-  cluster.founded = true;
   std::map<std::string, unsigned> ports_used;
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
@@ -139,7 +141,11 @@ int init(const InitOptions& options) {
   }
   write_deployment(cluster, prefixes, deployment);
   const auto settings = service::Settings::load(dir / kClusterFileName);
-  service::FirstStart(settings).issue_tickets();
+  // Nodes on loopback can only run here. The usual data folder is left to the service manager, which makes it.
+  if (Cluster local = settings.cluster; cluster.witnesses.front().address.starts_with("127.") &&
+                                        options.data_dir != InitOptions().data_dir && found(local)) {
+    write_identity(settings.file, cluster.identity = local.identity);
+  }
   print_next_steps(cluster, dir);
   return 0;
 }

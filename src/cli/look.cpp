@@ -173,6 +173,25 @@ std::string render_time_base(const Json& base) {
                      by_hosts == 0 ? "" : fmt::format(" at {} of {} nodes", by_trips, by_trips + by_hosts));
 }
 
+/// Shards that began together share a line.
+std::string render_histories(const Json& nodes) {
+  std::set<std::string> lines;
+  for (const Json& node : nodes) {
+    if (const Json history = node.value("history", Json()); node.at("role") == "witness" && history.is_object()) {
+      const std::map<std::string, std::string> causes{
+          {"founded", "when the cluster was founded"},
+          {"restored", "with a restore of the backup " + history.at("backup").dump()},
+          {"loss_accepted", "when a loss was accepted"}};
+      const auto cause = causes.find(history.at("origin"));
+      lines.insert(
+          cause == causes.end() || history.at("began").is_null()
+              ? "The totals' history began at an unknown time.\n"
+              : fmt::format("The totals' history began at {}, {}.\n", history.value("began", ""), cause->second));
+    }
+  }
+  return fmt::to_string(fmt::join(lines, ""));
+}
+
 std::string render_cluster(const Json& answer, const Cluster& cluster) {
   Rows rows{{"NODE", "ADDRESS", "STATE", "DETECTION", "TOTALS"}};
   const std::vector<NodeName> names = service::names_of(cluster);
@@ -182,10 +201,10 @@ std::string render_cluster(const Json& answer, const Cluster& cluster) {
     rows.push_back({names[i].in_full(cluster), node.at("address"), node.at("state"),
                     detects ? node.at("detection").at("state") : "", detects ? describe_freshness(node, cluster) : ""});
   }
-  return fmt::format(
-      "{}\n{}{}{}", table("<<<<<", rows),
-      render_exporters(answer.at("nodes"), cluster) + render_time_base(answer.value("time_base", Json::object())),
-      render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
+  return fmt::format("{}\n{}{}{}", table("<<<<<", rows),
+                     render_histories(answer.at("nodes")) + render_exporters(answer.at("nodes"), cluster) +
+                         render_time_base(answer.value("time_base", Json::object())),
+                     render_sampling(answer.at("sampling")), render_problems(answer.at("problems")));
 }
 
 std::string render_node(const Json& node, const Cluster& cluster) {

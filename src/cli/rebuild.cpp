@@ -143,8 +143,10 @@ std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
     }
   }
   lock_witnesses();
+  if (old_.identity.empty()) {
+    throw Error(fmt::format("{} has no identity; use the file that `tallycast found` changed", file_.string()));
+  }
   require_stopped();
-  document_.set_founded();
   // Another host may still have folders of these names, from a command that was undone.
   document_.set_name(make_cluster_name());
   // Opening a folder writes to it, so the work is done on copies.
@@ -159,6 +161,8 @@ std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
     for (NodeSpec& witness : to.witnesses) {
       witness.data_dir = make_scratch(folder_of(witness));
     }
+    to.identity.clear();
+    found(to);
     return to;
   };
   return copy_totals(from, plan, make_target, fill);
@@ -175,10 +179,9 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
     fs::rename(built, folder_of(witness));
     const Folder placed(folder_of(witness));
     placed.sync();
-    placed.sync_ancestors();
+    sync_ancestors(placed.path());
   }
-  // Put back after its folders have been deleted, the old file must not begin a new cluster.
-  const std::string old_text = founded_text(file_);
+  const std::string old_text = read_text_file(file_);
   const std::string kept = place_to_keep(fmt::format("{}{}", file_.string(), kept_suffix), old_text);
   replace_file(kept, old_text);
   copy_access(file_, kept);

@@ -168,6 +168,13 @@ tallycast_result tallycast_topic_of(const char* cluster_file, const char* variab
   });
 }
 
+tallycast_result tallycast_found(const char* cluster_file) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    tallycast::found(given(cluster_file, "cluster_file"));
+    return TALLYCAST_OK;
+  });
+}
+
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count) {
   return guarded<tallycast_replica*>(nullptr, [&] {
     tallycast::ReplicaOptions options;

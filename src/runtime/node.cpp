@@ -7,6 +7,7 @@
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
+#include "runtime/founding.hpp"
 #include "runtime/restored_folder.hpp"
 
 namespace tallycast {
@@ -32,11 +33,12 @@ class WitnessDriver final : public Driver {
   WitnessDriver(const Cluster& cluster, std::uint16_t id)
       : Driver(cluster, Role::kWitness, id),
         disk_(settle_restore(spec().data_dir), [this] { wake(); }),
-        machine_(context(), disk_, Clock::now()) {}
+        machine_(context(), disk_, is_prepared(cluster, id), Clock::now()) {}
 
   bool accept_loss() {
     const auto held = lock();
-    return machine_.accept_loss(Clock::now());
+    const auto unix_s = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+    return machine_.accept_loss(static_cast<std::uint64_t>(unix_s), Clock::now());
   }
 
  private:

@@ -32,6 +32,12 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
       ticks_(cluster.variables, fast(), {[this] { wake(); }, [this](Time due) { return stand_in(due); }}),
       machine_(pointers_to(contexts()), *this, options.topics, Clock::now()) {
   machine_.tell_publishers([&](Publisher& publisher) { publisher.set_paused(options.holds_counts); });
+  if (!spec().data_dir.empty()) {
+    MarkFile& file = mark_file_.emplace(cluster, id, context().layout.digest());
+    for (Context& shard : contexts()) {
+      shard.marks.resume(file.mark(shard.shard()), std::bind_front(&MarkFile::store, &file, shard.shard()));
+    }
+  }
 }
 
 void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
@@ -176,6 +182,12 @@ bool ReplicaDriver::stop(Duration limit) {
   halt();
   held.lock();
   abandon_calls();
+  if (mark_file_) {
+    std::ranges::for_each(contexts(), &MarkKeeper::store, &Context::marks);
+    held.unlock();
+    mark_file_->close();
+    held.lock();
+  }
   // Packet threads may have gone on to the end.
   ticks_.end_tick(true);
   collect();
@@ -194,6 +206,9 @@ NodeStatus ReplicaDriver::status() {
     status.ready = false;
     status.problems.emplace_back(
         "This replica is stopping. It saves what it has counted, and what enters here is in no rate.");
+  }
+  if (std::string problem = mark_file_ ? mark_file_->problem() : ""; !problem.empty()) {
+    status.problems.push_back(std::move(problem));
   }
   // A replica that does not hear itself is the one that is cut off.
   const std::vector<std::uint16_t> silent = machine_.freshness(Clock::now()).silent_publishers;

@@ -8,6 +8,7 @@
 
 #include "protocol/shards/sharded_replica.hpp"
 #include "runtime/driver.hpp"
+#include "runtime/mark_file.hpp"
 #include "runtime/tick_source.hpp"
 #include "runtime/waiters.hpp"
 #include "tallycast/replica.hpp"
@@ -76,6 +77,8 @@ class ReplicaDriver final : public Driver, private Observer {
   bool is_frozen_ = false;
   /// The first thread has taken in its input since the last long read.
   bool has_thawed_ = true;
+  /// Only if the replica has a folder.
+  std::optional<MarkFile> mark_file_;
   TickSource ticks_;
   ShardedReplica machine_;
 };

@@ -25,6 +25,11 @@ def edit(file, old, new):
     file.write_text(file.read_text().replace(old, new))
 
 
+def as_version_1(file):
+    edit(file, "identity =", "#")
+    edit(file, "version = 2", "version = 1")
+
+
 def assert_waits_for_its_folders(cluster):
     with subprocess.Popen([PROGRAM, "up", "--dir", cluster.dir], stdout=subprocess.DEVNULL) as again:
         try:
@@ -54,7 +59,7 @@ def test_up_goes_on_using_folders_and_files_that_were_moved(stopped, resume, tmp
 @pytest.mark.parametrize("of_an_earlier_release", [False, True])
 def test_up_does_not_take_missing_folders_for_a_new_cluster(stopped, of_an_earlier_release):
     if of_an_earlier_release:
-        edit(stopped.file, "founded = true\n", "")
+        as_version_1(stopped.file)
         edit(stopped.file, 'name = "cluster-', "# ")
     for witness in stopped.witnesses:
         shutil.rmtree(witness.data_dir)
@@ -102,12 +107,12 @@ def test_a_second_rebuild_takes_no_leftover_and_keeps_the_way_back(stopped, resu
 
 
 def test_rebuilt_folders_must_be_there_and_can_be_gathered_once_they_have_run(stopped, resume, tmp_path):
-    edit(stopped.file, "founded = true\n", "")
+    as_version_1(stopped.file)
     stopped.run("reshard", "--shards", 2)
     again = resume(stopped.dir)
     again.stop()
     stopped.run("reshard", "--shards", 1, *gather(again, tmp_path / "gathered"))
-    assert tomllib.loads((stopped.dir / "cluster.toml.before-reshard").read_text())["founded"]
+    assert "nothing was changed" in run("found", "--cluster", stopped.dir / "cluster.toml.before-reshard").stdout
     assert_waits_for_its_folders(stopped)
 
 

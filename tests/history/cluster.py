@@ -19,7 +19,6 @@ from pathlib import Path
 from record import ALLOWED_KEY, CONFIRM_S, HOLD_S, LINGER_S, TOPICS, Recorder, prefix_of
 
 CLONE_NEWNET = 0x40000000
-FOUNDED = "founded = true\n"
 FIRST_SFLOW_PORT = 2000
 # A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
 ASKS_FOR_LIFE = "@th,232,8 20 @th,440,64 != 0"
@@ -109,10 +108,12 @@ def rules(limit_pps: int, lines: Path) -> str:
     return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
 
 
-def mark_founded(options: Namespace) -> None:
-    """Call once the cluster has run, as `up` does. Nodes that start later then have what a user's would."""
-    path = options.dir / "cluster/cluster.toml"
-    path.write_text(FOUNDED + path.read_text())
+async def found(program: str, file: Path) -> None:
+    """It waits for the witnesses to start. Those of a release that wrote version 1 begin by themselves."""
+    if "\nversion = 1\n" not in file.read_text():
+        command = await asyncio.create_subprocess_exec(program, "found", "--cluster", file, stdout=subprocess.DEVNULL)
+        if await command.wait() != 0:
+            raise TimeoutError
 
 
 def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node]:
@@ -126,7 +127,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"
     # It begins anew on empty disks, for which a founded cluster would wait.
-    text = path.read_text().replace(FOUNDED, "")
+    text = re.sub(r"(?m)^(identity|founded) = .*\n", "", path.read_text())
     for setting in [f"counters_start={options.counters_start}", *options.tune]:
         text, found = re.subn(rf"(?m)^{re.escape(setting.split('=')[0])} = .*$", setting, text)
         if not found:

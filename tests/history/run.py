@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from clients import Clients, ledger_stride, monotonic_of
-from cluster import Cluster, create, enter_private_network, mark_founded, replace_folder
+from cluster import Cluster, create, enter_private_network, found, replace_folder
 from detection_faults import DetectionFaults
 from faults import Faults
 from orders import give_forever
@@ -105,6 +105,8 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
     cluster = clients.cluster
     probes = Probes(clients, options.spray)
     faults = DetectionFaults(probes, options.seed)
+    await cluster.start(cluster.nodes)
+    await found(options.tallycast, options.dir / "cluster/cluster.toml")
     await faults.restore()
     for node in cluster.witnesses:
         await cluster.pause([node])
@@ -119,7 +121,6 @@ async def exercise(options: argparse.Namespace, clients: Clients) -> None:
         await faults.run("calm")
         if options.upgrade_from:
             await upgrade(options, faults)
-        mark_founded(options)
         tasks.append(group.create_task(give_forever(clients, options.seed)))
         await inject(options, faults)
         await faults.run("calm")

@@ -1,6 +1,7 @@
 #include "detector/service/node_report.hpp"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <limits>
@@ -157,6 +158,13 @@ Json to_json(const NodeReport& report) {
   }
   if (status.role == Role::kWitness) {
     json["heard_replicas"] = status.heard_replicas;
+  }
+  if (const std::optional<HistoryStatus>& history = status.history) {
+    const std::tm began = fmt::gmtime(static_cast<std::time_t>(history->began_s));
+    json["history"] = {{"generation", history->generation},
+                       {"origin", history->origin},
+                       {"began", history->began_s == 0 ? Json() : Json(fmt::format("{:%FT%TZ}", began))},
+                       {"backup", history->backup.empty() ? Json() : Json(history->backup)}};
   }
   if (report.freshness) {
     json.update(to_json(*report.freshness));

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "detector/service/back_off.hpp"
-#include "detector/service/first_start.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/monitor.hpp"
@@ -14,6 +13,7 @@
 #include "detector/service/signals.hpp"
 #include "detector/service/traffic_aggregator.hpp"
 #include "detector/service/traffic_replica.hpp"
+#include "runtime/founding.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -21,8 +21,7 @@ namespace {
 /// A switch, leaf or witness, or an aggregator that flags nothing.
 class PlainNode final : public NodeService {
  public:
-  PlainNode(const Settings& settings, NodeName name)
-      : cluster_(&settings.cluster), first_start_(settings), name_(name) {}
+  PlainNode(const Settings& settings, NodeName name) : cluster_(&settings.cluster), name_(name) {}
 
   void start() override {
     if (name_.role == Role::kAggregator) {
@@ -30,27 +29,29 @@ class PlainNode final : public NodeService {
       aggregator->start();
       node_ = std::move(aggregator);
     } else {
-      is_beginning_ = name_.role == Role::kWitness;
-      node_ = std::make_unique<Node>(is_beginning_ ? first_start_.begin(name_.id) : *cluster_, name_.role, name_.id);
-    }
-  }
-  void poll() override {
-    if (is_beginning_ && node_->status().ready) {
-      first_start_.end(name_.id);
-      is_beginning_ = false;
+      node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id);
     }
   }
   Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
   Routes routes() override {
     const auto accept = [this](const Request&) { return Response::json({{"accepted", node_->accept_loss()}}); };
-    return name_.role == Role::kWitness ? Routes{{"/v1/accept-loss", {Method::kPost, accept}}} : Routes{};
+    const auto prepare = [this](const Request& request) {
+      request.allow_only({});
+      try {
+        const bool prepared = prepare_witness(*cluster_, name_.id, request.body);
+        return Response::json({{"prepared", prepared}, {"identity", cluster_->identity}});
+      } catch (const Error& error) {
+        return Response::error(http_status::kConflict, error.what());
+      }
+    };
+    return name_.role == Role::kWitness
+               ? Routes{{"/v1/accept-loss", {Method::kPost, accept}}, {"/v1/found", {Method::kPost, prepare}}}
+               : Routes{};
   }
 
  private:
   const Cluster* cluster_;
-  FirstStart first_start_;
-  bool is_beginning_ = false;
   NodeName name_;
   std::unique_ptr<Node> node_;
 };
@@ -84,9 +85,9 @@ class RunningNode {
     server_.serve(settings, name, routes());
   }
 
-  /// True if a signal or its retirement asks the node to stop, false if it failed.
-  bool supervise(const Signals& signals, BackOff& back_off) {
-    while (!name_.in(roster_.get()->cluster).retired) {
+  /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
+  bool supervise(const Signals& signals, BackOff& back_off, const std::function<bool()>& is_done) {
+    while (!name_.in(roster_.get()->cluster).retired && !is_done()) {
       node_->poll();
       back_off.poll();
       const auto latest = monitor_->last();
@@ -213,7 +214,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
       return 0;
     }
   }
-  const Settings settings = Settings::load(cluster_file);
+  Settings settings = Settings::load(cluster_file);
   if (name.in(settings.cluster).retired) {
     log(name, "retired, so not starting");
     return 0;
@@ -223,7 +224,13 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
                           connection_limit()));
   }
   std::optional<RunningNode> node(std::in_place, settings, name, options);
-  const bool asked = node->supervise(signals, back_off);
+  IdentityWatch identity(cluster_file, name.role == Role::kWitness && settings.cluster.identity.empty());
+  bool asked = node->supervise(signals, back_off, [&identity] { return identity.poll(); });
+  if (identity.has_come()) {
+    node.reset();
+    settings = Settings::load(cluster_file);
+    asked = node.emplace(settings, name, options).supervise(signals, back_off, [] { return false; });
+  }
   const bool clean = asked && node->stop();
   node.reset();
   if (!asked) {

@@ -146,9 +146,11 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       break;
     case Kind::kPublished:
       context_->with<Published>(*frame, [&](const Published& question) {
-        if (role_of(from) == Role::kWitness && publisher_.life() != Life{}) {
-          const auto [made, saved] = publisher_.extent();
-          context_->send(from, Published{question.token, made, saved});
+        if (role_of(from) == Role::kWitness) {
+          const bool has_totals =
+              subscriber_ && caught_up() && !subscriber_->follower().ledger.partial() && !context_->is_outlived();
+          const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};
+          context_->send(from, Published{question.token, context_->marks.mark(), made, has_totals});
         }
       });
       break;
@@ -171,6 +173,11 @@ Bytes ReplicaMachine::find_unsaved(const UpdateId& id) const {
 void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time now) {
   if (admit(witness, receipt.lives)) {
     publisher_.on_saved(witness, receipt, now);
+    if (publisher_.life() != Life{}) {
+      const auto [made, saved] = publisher_.extent();
+      context_->marks.on_receipt(witness, receipt, {{made.publisher, made.life, saved}},
+                                 context_->cluster.tuning.counters_start, now);
+    }
     if (subscriber_) {
       subscriber_->on_saved(witness, receipt, now);
     }

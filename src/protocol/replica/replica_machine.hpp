@@ -41,7 +41,8 @@ class ReplicaMachine final : public Machine {
 
   /// Whether it may give totals and flags.
   [[nodiscard]] bool caught_up() const {
-    return (subscriber_ ? subscriber_->caught_up() : sums_ && sums_->caught_up()) && !publisher_.superseded();
+    return (subscriber_ ? subscriber_->caught_up() : sums_ && sums_->caught_up()) && !publisher_.superseded() &&
+           !context_->marks.is_in_doubt();
   }
   /// This never changes.
   [[nodiscard]] bool subscribed(Topic topic) const;

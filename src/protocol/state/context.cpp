@@ -149,8 +149,7 @@ bool Context::is_of_this_cluster(const Frame& frame, Time now) {
       (is_own || kind == Kind::kIdentity) && index_of(frame.sender()) < kWitnesses) {
     outlived_by_.at(index_of(frame.sender())) = !is_own;
   }
-  if (is_own || is_fabric(self) || is_fabric(frame.sender()) || kind == Kind::kIdentity ||
-      (kind == Kind::kPublished && cluster_id != ClusterId{} && !is_outlived())) {
+  if (is_own || is_fabric(self) || is_fabric(frame.sender()) || kind == Kind::kIdentity || kind == Kind::kPublished) {
     return true;
   }
   // These two questions change nothing, and the answers to either tell a starting node its cluster.
@@ -178,6 +177,9 @@ bool Context::is_of_this_cluster(const Frame& frame, Time now) {
 
 NodeStatus Context::status(Time now) const {
   NodeStatus status{.role = role_of(self), .id = id_of(self), .metrics = metrics.list()};
+  if (history.id != ClusterId{}) {
+    status.history = history.describe();
+  }
   if (now - other_layout_.at < kRefusalShown) {
     status.weaken(
         "other_variables",

@@ -12,6 +12,7 @@
 #include "protocol/state/counting_network.hpp"
 #include "protocol/state/layout.hpp"
 #include "protocol/state/machine.hpp"
+#include "protocol/state/mark_keeper.hpp"
 #include "protocol/state/metrics.hpp"
 #include "protocol/wire/history.hpp"
 #include "protocol/wire/messages.hpp"
@@ -103,6 +104,8 @@ class Context {
   ClusterId cluster_id{};
   /// The history that `cluster_id` names, at a witness and at a replica that has registered.
   History history;
+  /// At a replica.
+  MarkKeeper marks;
   /// Set by the runtime while datagrams arrive faster than the node gets through them. An answer that seems overdue is
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;

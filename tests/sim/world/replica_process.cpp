@@ -23,7 +23,9 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
   auto machine = std::make_unique<ShardedReplica>(contexts, observer, world.plan.topics[index_of(node)], local_now());
   replica_ = machine.get();
   calls_.emplace(replica_->map().whole());
-  for (const Context& own : main_.contexts) {
+  for (Context& own : main_.contexts) {
+    own.marks.resume(medium.marks[own.shard()],
+                     [this, shard = own.shard()](const ReplicaMark& mark) { medium.marks[shard] = mark; });
     follow(own.shard());
   }
   if (replica_->takes_sums()) {

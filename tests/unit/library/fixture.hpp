@@ -22,7 +22,9 @@ class Unstarted : public testing::Test {
     cluster = rig::on_loopback(cluster, ports, scratch.path);
   }
 
+  /// Founds the cluster the first time.
   void start_nodes() {
+    found(cluster);
     for (const Role role : {Role::kSwitch, Role::kWitness}) {
       for (std::size_t id = 0; id < cluster.nodes(role).size(); ++id) {
         nodes.push_back(std::make_unique<Node>(cluster, role, id));
