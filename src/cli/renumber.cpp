@@ -59,18 +59,18 @@ std::optional<Key> key_in(const PrefixTable& table, const std::optional<ingest::
   return prefix ? table.find(*prefix) : std::nullopt;
 }
 
-Move move_by_prefix(const PrefixTable& from, const PrefixTable& to) {
-  return [from, to](const VariableSpec& variable, Entry entry) -> std::optional<Entry> {
+Move move_by_prefix(const PrefixTable& from, const PrefixTable& to, bool has_run) {
+  return [from, to, has_run](const VariableSpec& variable, Entry entry) -> std::optional<Entry> {
     // A ban of release 0.2.0 names its prefix by the key.
     if (const auto named =
             variable.name == act::claims_variable().name ? act::key_named_by(entry.counts) : std::nullopt) {
       const std::optional<Key> key = key_in(to, from.prefix_of(*named));
-      if (!key) {
+      if (!key && !has_run) {
         throw Error(
             "release 0.2.0 has left a ban of a retired prefix. Start the cluster once, with its actions, and then "
             "renumber");
       }
-      return Entry{entry.key, act::with_key(entry.counts, *key)};
+      return key ? std::optional(Entry{entry.key, act::with_key(entry.counts, *key)}) : std::nullopt;
     }
     if (variable.name != ingest::kTrafficVariable) {
       return variable.name == ingest::kClaimsVariable ? std::nullopt : std::optional(entry);
@@ -107,7 +107,7 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
     document.set_variable({std::string(ingest::kClaimsVariable), 0});
     document.set_service_file("prefix_file", prefix_file_name(numbering));
     document.set_service_file("changes_file", "");
-    return move_by_prefix(*map.table(), next);
+    return move_by_prefix(*map.table(), next, !map.has_imported());
   };
   rebuild.build(plan, [](const Replica&) {});
   const std::filesystem::path prefix_file = home / prefix_file_name(numbering);

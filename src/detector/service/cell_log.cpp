@@ -95,9 +95,6 @@ bool CellLog::refresh(ControlRegister& from, Duration limit) {
 }
 
 Swap::Outcome CellLog::append(ControlRegister& to, Bytes more, Duration limit) {
-  if (bytes().size() + more.size() > kMostBytes) {
-    throw Error(fmt::format("the witnesses' record \"{}\" would pass its limit of {} MiB", name_, kMostBytes >> 20U));
-  }
   Head head = head_in(head_, name_);
   Buffer unsealed = std::exchange(head.tail, {});
   Writer(unsealed).append(more);

@@ -17,7 +17,6 @@ namespace tallycast::service {
 /// that is named after its digest, and is written before a head names it. So one swap appends any amount.
 class CellLog {
  public:
-  static constexpr std::size_t kMostBytes = std::size_t{32} << 20U;
   using Cells = std::vector<std::pair<std::string, Cell>>;
 
   explicit CellLog(std::string name) : name_(std::move(name)) {}
@@ -34,7 +33,7 @@ class CellLog {
   [[nodiscard]] bool refresh(ControlRegister& from, Duration limit);
   /// Has the next refresh fetch the head whatever its version. Versions recur if folders are put back by hand.
   void forget_head() { head_ = {}; }
-  /// Changes this copy only if the outcome is kDone. Throws Error if the log or the register would be too full.
+  /// Changes this copy only if the outcome is kDone. Throws Error if the register is full.
   [[nodiscard]] Swap::Outcome append(ControlRegister& to, Bytes more, Duration limit);
 
  private:

@@ -29,7 +29,7 @@ std::string local_prefixes(const Cluster& cluster);
 PrefixMap::Table known_prefixes(const Settings& settings);
 
 /// An aggregator meters all keys, and reaches only its own shard's witnesses. It reads another shard's prefix changes
-/// through a node that reaches those. It cannot change them.
+/// through a node that reaches those. No swap is ever answered.
 class RelayedRegister final : public ControlRegister {
  public:
   /// `roster` must outlive it.
@@ -37,7 +37,7 @@ class RelayedRegister final : public ControlRegister {
 
   std::optional<Cell> read(std::string_view name, const Cell& cached, Duration limit) override;
   Swap swap(std::string_view /*name*/, const Cell& /*expected*/, std::string /*value*/, Duration /*limit*/) override {
-    throw Error("an aggregator cannot change the prefixes of another shard; ask a replica");
+    return {};
   }
 
  private:

@@ -24,6 +24,8 @@ constexpr Duration kFollowEvery = 500ms;
 /// A replica holds a shard's counts back until it has read the shard once.
 constexpr Duration kRetryEvery = 50ms;
 constexpr Duration kReadLimit = 5s;
+/// Half of a register, so that its other users keep room.
+constexpr std::size_t kMostLogBytes = std::size_t{32} << 20U;
 
 struct CachedCell {
   Bytes name;
@@ -71,6 +73,11 @@ std::vector<KeyRange> ranges_of(const Cluster& cluster) {
 
 std::uint8_t shard_in(std::span<const KeyRange> ranges, Key key) {
   return static_cast<std::uint8_t>(std::ranges::upper_bound(ranges, raw(key), {}, &KeyRange::end) - ranges.begin());
+}
+
+std::string silence_of(std::uint8_t shard, std::size_t shards) {
+  return fmt::format("two witnesses{} must answer; see `tallycast status`",
+                     shards > 1 ? fmt::format(" of shard {}", shard) : "");
 }
 
 void append_records(const CellLog& log, std::vector<KeyRecord>& records) {
@@ -228,11 +235,11 @@ void PrefixMap::read_from(const Replica& replica, Duration limit) {
 }
 
 std::optional<CellLog> PrefixMap::fetch(std::uint8_t shard, Duration limit) {
-  auto [log, is_confirmed] = state()->shards[shard];
-  if (!is_confirmed) {
+  auto [log, was_read] = state()->shards[shard];
+  if (!was_read) {
     log.forget_head();
   }
-  if (log.refresh(host_.register_of(shard), limit) && (is_confirmed || import_file(shard, log, limit))) {
+  if (log.refresh(host_.register_of(shard), limit) && (was_read || import_file(shard, log, limit))) {
     return log;
   }
   return std::nullopt;
@@ -341,13 +348,33 @@ void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& aft
 
 // A new prefix takes the lowest free key. So two callers that add the same one meet in one shard, and one of them sees
 // the other's record. A shard that is full stays so, and concerns only the prefixes that it has.
-bool PrefixMap::concerns(std::uint8_t shard, std::span<const ingest::PrefixChange> changes) const {
-  const Table now = table();
-  const bool may_have_more = !is_confirmed(shard, *now) || !free_keys(shard).empty();
-  return std::ranges::any_of(changes, [&](const ingest::PrefixChange& change) {
-    const std::optional<Key> key = now->find(change.prefix);
-    return key ? ingest::holds(ranges_[shard], *key) : may_have_more;
-  });
+std::optional<std::uint8_t> PrefixMap::follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit) {
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    const Table now = table();
+    const bool may_have_more = !is_confirmed(shard, *now) || !free_keys(shard).empty();
+    const auto concerns_it = [&](const ingest::PrefixChange& change) {
+      const std::optional<Key> key = now->find(change.prefix);
+      return key ? ingest::holds(ranges_[shard], *key) : may_have_more;
+    };
+    if (std::ranges::any_of(changes, concerns_it) && !follow(shard, limit)) {
+      return shard;
+    }
+  }
+  return std::nullopt;
+}
+
+Swap::Outcome PrefixMap::commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records,
+                                Duration limit) {
+  std::erase_if(records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
+  Shard next = planned_by.shards[shard];
+  if (!next.is_confirmed) {
+    return Swap::Outcome::kConflict;
+  }
+  const Swap::Outcome outcome = next.log.append(host_.register_of(shard), KeyLog{std::move(records)}.encode(), limit);
+  if (outcome == Swap::Outcome::kDone) {
+    adopt({{shard, next.log}});
+  }
+  return outcome;
 }
 
 PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Check& check,
@@ -359,42 +386,33 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
   const auto fail = [&](Outcome::Kind kind, std::string cause) {
     return Outcome{may_have_changed ? kUnknown : kind, std::move(cause)};
   };
-  const auto silence = [&](std::uint8_t shard) {
-    return fail(kUnavailable, fmt::format("two witnesses{} must answer; see `tallycast status`",
-                                          ranges_.size() > 1 ? fmt::format(" of shard {}", shard) : ""));
-  };
   try {
     // Each round makes the changes of one shard, by a plan that is made afresh.
     for (unsigned unanswered = 0;;) {
-      for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
-        if (concerns(shard, changes) && !follow(shard, limit)) {
-          return silence(shard);
-        }
+      if (const std::optional<std::uint8_t> silent = follow_shards_of(changes, limit)) {
+        return fail(kUnavailable, silence_of(*silent, ranges_.size()));
       }
       const auto now = state();
-      KeyLog more{now->table->plan(changes)};
-      if (more.records.empty()) {
+      const std::vector<KeyRecord> records = now->table->plan(changes);
+      if (records.empty()) {
         return {kDone, "", changed};
       }
-      if (!may_have_changed) {
-        check(*now->table, now->table->with(more.records));
+      check(*now->table, now->table->with(records));
+      changed = std::max(changed, records.size());
+      const auto [lowest, highest] = std::ranges::minmax(records, {}, &KeyRecord::key);
+      const std::uint8_t shard = shard_in(ranges_, lowest.key);
+      if (now->shards[shard].log.bytes().size() + KeyLog{records}.encode().size() > kMostLogBytes) {
+        throw Error(
+            "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
       }
-      const std::size_t planned = more.records.size();
-      const std::uint8_t shard = shard_in(ranges_, std::ranges::min(more.records, {}, &KeyRecord::key).key);
-      std::erase_if(more.records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
-      auto [log, is_confirmed] = now->shards[shard];
-      const Swap::Outcome outcome =
-          is_confirmed ? log.append(host_.register_of(shard), more.encode(), limit) : Swap::Outcome::kConflict;
-      if (outcome != Swap::Outcome::kConflict && !std::exchange(may_have_changed, true)) {
-        changed = planned;
+      // Even a conflict may be with this very attempt.
+      may_have_changed = true;
+      const Swap::Outcome outcome = commit(*now, shard, records, limit);
+      if (outcome == Swap::Outcome::kDone && shard == shard_in(ranges_, highest.key)) {
+        return {kDone, "", changed};
       }
-      if (outcome == Swap::Outcome::kDone) {
-        adopt({{shard, log}});
-        if (more.records.size() == planned) {
-          return {kDone, "", changed};
-        }
-      } else if (outcome == Swap::Outcome::kUnknown && ++unanswered > 1) {
-        return silence(shard);
+      if (outcome == Swap::Outcome::kUnknown && ++unanswered > 1) {
+        return fail(kUnknown, silence_of(shard, ranges_.size()));
       }
     }
   } catch (const Error& error) {
@@ -437,8 +455,8 @@ std::string PrefixMap::cache() const {
 }
 
 CellLog::Cells PrefixMap::cells(std::uint8_t shard) const {
-  const auto [log, is_confirmed] = state()->shards.at(shard);
-  if (!is_confirmed) {
+  const auto [log, was_read] = state()->shards.at(shard);
+  if (!was_read) {
     throw Error("this node has not read the prefix changes from the witnesses");
   }
   return log.head().version == 0 ? CellLog::Cells() : log.cells();

@@ -106,7 +106,11 @@ class PrefixMap {
   void adopt(std::map<std::uint8_t, CellLog> logs);
   /// Writes the cache, and lists the presumed prefixes that have turned out to be lost.
   void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after) const;
-  [[nodiscard]] bool concerns(std::uint8_t shard, std::span<const ingest::PrefixChange> changes) const;
+  /// Returns the first of those shards that does not answer.
+  std::optional<std::uint8_t> follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit);
+  /// Appends those of the records that lie in the shard, if its log is still that of `planned_by`.
+  Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<ingest::KeyRecord> records,
+                       Duration limit);
   void run(std::uint8_t shard, const std::stop_token& stop);
 
   const Settings* settings_;
