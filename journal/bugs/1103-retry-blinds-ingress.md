@@ -1,6 +1,8 @@
 # 1103. After refused publishes, the next accepted ones blind the whole ingress
 
-Status: partly fixed
+Status: fixed
+
+In 0.7.0, [stated intervals](../intervals.md) ended what was left, as the `Refusals` tests can show. The rest of this file is from before that.
 
 ## Found by
 

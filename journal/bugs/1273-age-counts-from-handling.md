@@ -1,6 +1,8 @@
 # 1273. Publishes that waited piled up, though each gave its age
 
-Status: partly fixed
+Status: fixed
+
+In 0.7.0, [stated intervals](../intervals.md) ended what was left, as `test_nor_do_calls_that_the_network_has_held_up` can show. The rest of this file is from before that.
 
 ## Found by
 

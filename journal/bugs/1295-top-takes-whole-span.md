@@ -2,6 +2,8 @@
 
 Status: fixed
 
+In 0.7.0, [stated intervals](../intervals.md) ended what was left, as `Intervals.OfFiveSecondsShowAtTheirMeanRateInEverySurveyAndAmongThePeaks` can show. The rest of this file is from before that.
+
 ## Found by
 
 The outside check of clients and connectors, run by a model.

@@ -1,6 +1,8 @@
 # 144. Traffic under the limit was flagged as it moved during a stall
 
-Status: partly fixed
+Status: fixed
+
+In 0.7.0, [stated intervals](../intervals.md) ended what was left, as `Coverage.UnmarkedTrafficThatLeavesAnIngressDuringAShortStallIsNotFlagged` can show. The rest of this file is from before that.
 
 ## Found by
 

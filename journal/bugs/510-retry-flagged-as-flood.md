@@ -1,6 +1,8 @@
 # 510. Retrying refused publishes raises a false alert
 
-Status: partly fixed
+Status: fixed
+
+In 0.7.0, [stated intervals](../intervals.md) ended what was left, as `ARetryOfRefusedCountsIsNoFlood` can show. The rest of this file is from before that.
 
 ## Found by
 

@@ -112,3 +112,14 @@ def test_a_large_old_backlog_takes_no_date_from_the_calls_beside_it(up):
             done.set()
     eventually(lambda: publish(replica, B, 3000, times()) == 200 and replica.alerts())
     assert {alert["prefix"] for alert in replica.alerts()} == {B}
+
+
+def test_intervals_that_the_rules_allow_time_for_raise_only_the_sure_rate(up):
+    replica = up(replicas=1, rules=LIMIT + "detect_within_ms = 6000\n").replicas[0]
+
+    def is_full_at_a_higher_rate():
+        publish(replica, A, 1, times(0, 1))
+        detection = replica.get("/v1/status")["detection"]
+        return detection["state"] == "full" and 1500 < detection["sure"]["packets_per_s"] <= 2000
+
+    eventually(is_full_at_a_higher_rate)

@@ -175,7 +175,7 @@ def check_false_flags(runs: Runs) -> Iterator[Finding]:
     sent, old = floods(runs), defaultdict[int, list[Event]](list)
     for run, events in runs.items():
         for flag in (event for event in events if event["kind"] == "flag" and event["key"] not in sent):
-            # The first crowd has no dates, so only a replica that collects it on time can place it.
+            # The first crowd has no dates, so it truly passes when its thread adds it, which may be late.
             check, kind = (
                 ("P8 crowd with no dates", "late") if flag["key"] == FIRST_CROWD else ("P8 false flag", "breach")
             )

@@ -59,11 +59,14 @@ bool has_limit(const Rules& rules) {
          std::ranges::any_of(rules.sums, is_limited);
 }
 
-/// The multiple of the limit from which counts with this interval prove a flood. That lasts for as long as still lets
-/// it be flagged `within` that time, or else for as long as the shortest that is promised a flag.
-double sure_multiple(Duration window, Duration interval, Duration delay, Duration within) {
-  const Duration flood =
-      std::max(window + kShortestFlood - kPromisedWindow, within - (kPromisedFlag - kLate) - interval - delay);
+/// The sure rate is for the longest flood that can be flagged `within` that time, though its counts come `late`. If
+/// there is none, it is for the shortest that is promised a flag.
+Duration sure_length(Duration window, Duration late, Duration within) {
+  return std::max(window + kShortestFlood - kPromisedWindow, within - (kPromisedFlag - kLate) - late);
+}
+
+/// The multiple of the limit from which counts with this interval prove a flood of this length.
+double sure_multiple(Duration window, Duration interval, Duration delay, Duration flood) {
   // The span must hold an interval on each side of the flood, and runs on to the newest counts of any ingress.
   const double by_span = kSpanMargin * (flood + (2 * interval) + delay + kPromisedFlag + window) / flood;
   // A window within the flood loses up to an interval at each end.
@@ -145,11 +148,18 @@ Counts excess(const RuleTable& rules, double times) { return per_second(rules.ge
 
 void add_if_long(NodeStatus& status, const RateLimit& limit, Duration interval, Duration within, std::uint32_t sampling,
                  std::string_view whose, const Hindrance& more) {
-  const double times = more.thinning * sure_multiple(limit.window, interval, more.delay, within);
+  const Duration flood = sure_length(limit.window, interval + more.delay, within);
+  const double times = more.thinning * sure_multiple(limit.window, interval, more.delay, flood);
   // Samples cannot prove the weakest flood quickly, and whoever allows more time does not ask for that.
   if (times <= (sampling > 1 || within > kPromisedFlag ? 2 : kWeakestFlood)) {
     status.sure_multiple = std::max(status.sure_multiple, times);
     return;
+  }
+  // Samples must prove that much. Half of the flood is left for bad luck.
+  double for_noise = 1;
+  while (sampling > 1 && limit.rate != Rate{} &&
+         time_to_prove({limit.rate * times, kMaxWindow}, for_noise, sampling).value_or(Duration::max()) > flood / 2) {
+    for_noise *= kWeakestFlood;
   }
   status.weaken(
       "long_intervals",
@@ -158,11 +168,7 @@ void add_if_long(NodeStatus& status, const RateLimit& limit, Duration interval, 
           "large. Check exporter_hold_ms, the times of publishes and the host's load, or set detect_within_ms to five "
           "times the longest interval.",
           whose),
-      per_second(limit.rate * (times - 1)));
-}
-
-Counts excess_if_thinned(const Rate& limit, Duration tick) {
-  return per_second(limit * (sure_multiple(kPromisedWindow, tick, {}, kPromisedFlag) - 1));
+      per_second(limit.rate * ((times * for_noise) - 1)));
 }
 
 void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sampling) {

@@ -78,7 +78,5 @@ void add_if_long(NodeStatus& status, const RateLimit& limit, Duration interval, 
 
 /// For Weakness::unseen: what a rate must add to the general limit to be `times` as much.
 Counts excess(const RuleTable& rules, double times);
-/// The same, for counts that passed at unknown moments of `tick`.
-Counts excess_if_thinned(const Rate& limit, Duration tick);
 
 }  // namespace tallycast::detect

@@ -24,7 +24,6 @@ constexpr Duration kShortestRest = std::chrono::microseconds(50);
 /// With no traffic, sources are pulled so that they notice their silence.
 constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
 constexpr Duration kTendingInterval = std::chrono::milliseconds(500);
-constexpr Duration kPromisedFlag = std::chrono::milliseconds(50);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
@@ -222,16 +221,16 @@ void Inputs::await_question(const std::stop_token& stop, Time deadline) {
                     [this] { return tally_ && std::exchange(tally_->gates().has_question, false); });
 }
 
-void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
+void Inputs::report(NodeStatus& status, const RateLimit& limit, Duration within) const {
   std::uint64_t finished = 0;
   std::uint32_t sampling = 1;
-  Duration hold{};
+  Duration interval{};
   const std::scoped_lock lock(mutex_);
   const ingest::TrafficCounters counters = tally_ ? tally_->counters() : ingest::TrafficCounters{};
   for (const auto& source : sources_ | std::views::filter(is_open)) {
     finished += source->finished() ? 1 : 0;
     sampling = std::max(sampling, source->sampling());
-    hold = std::max(hold, source->interval(Clock::now()));
+    interval = std::max(interval, source->interval(Clock::now()));
     for (const auto& [cause, sentence] : source->troubles()) {
       const auto unseen = cause == ingest::kLongerHold ? std::optional(Counts{}) : std::nullopt;
       cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
@@ -240,20 +239,16 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit) const {
   if (!overlap_.empty()) {
     status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));
   }
-  // The meters learn of a batch only from its tracked samples, and it may have none until a flood comes.
-  if (hold > Duration{}) {
-    status.weaken("long_ticks",
-                  "An sFlow exporter seems to send in batches, so short floods there are thinned. Have it send samples "
-                  "without delay.",
-                  detect::excess_if_thinned(limit.rate, hold));
+  // The meters learn of an interval only from tracked samples, and there may be none until a flood comes.
+  if (interval > Duration{} && limit.rate != Rate{}) {
+    detect::add_if_long(status, limit, interval, within, sampling, "an sFlow exporter");
   }
-  if (sampling > 1 && limit.rate != Rate{} &&
-      time_to_prove(limit, 2, sampling).value_or(Duration::max()) > kPromisedFlag) {
+  if (sampling > 1 && limit.rate != Rate{} && time_to_prove(limit, 2, sampling).value_or(Duration::max()) > within) {
     status.weaken(
         "sparse_samples",
-        fmt::format("Samples of 1 in {} are too rare to prove a flood of twice the limit within 50 ms. To flag "
+        fmt::format("Samples of 1 in {} are too rare to prove a flood of twice the limit within {} ms. To flag "
                     "floods sooner, sample more often.",
-                    sampling),
+                    sampling, within / std::chrono::milliseconds(1)),
         Counts{});
   }
   std::ranges::copy(counters.metrics(), std::back_inserter(status.metrics));

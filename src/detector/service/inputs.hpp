@@ -56,8 +56,8 @@ class Inputs {
   /// Null for a replica with no input. Only after use().
   [[nodiscard]] const ingest::Sampler* sampler() const { return tally_ ? &tally_->sampler() : nullptr; }
   /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
-  /// prove.
-  void report(NodeStatus& status, const RateLimit& limit) const;
+  /// prove `within` that time.
+  void report(NodeStatus& status, const RateLimit& limit, Duration within) const;
 
  private:
   struct WaitingReplay {

@@ -65,8 +65,14 @@ class Site {
   /// A packet passes now.
   void pass(std::size_t ingress, double bytes) {
     Ingress& own = ingresses_[ingress % ingresses_.size()];
+    if (const double sample = 1500.0 * sampling; sampling > 1) {
+      bytes = sample * std::poisson_distribution<int>(bytes / sample)(noise);
+    }
     const Period stated = own.dating(now());
-    own.unreported[{stated.to, stated.from}] += {static_cast<std::uint64_t>(bytes), 1};
+    if (bytes > 0) {
+      own.unreported[{stated.to, stated.from}] +=
+          {static_cast<std::uint64_t>(bytes), static_cast<std::uint64_t>(bytes / 1500)};
+    }
   }
   void wait(Duration length) {
     for (detector.elapsed += length; next_tick_ <= now(); next_tick_ += Duration(10ms) / std::ssize(ingresses_)) {
@@ -94,6 +100,8 @@ class Site {
   }
 
   Rig detector;
+  std::uint32_t sampling = 1;
+  std::mt19937_64 noise;
 
  private:
   struct Ingress {
@@ -113,6 +121,7 @@ class Site {
          due = unreported.erase(due)) {
       signaller.add(0, std::array{Entry{kVictim, due->second}}, {due->first.second, due->first.first});
     }
+    signaller.note_sampled(0, sampling);
     signaller.end_tick({.count = 1, .common = detector.common}, next_tick_);
     for (const rig::Datagram& datagram : peer.take()) {
       detector.meter.receive(parse<Signal>(Frame(datagram.bytes).body()).value(),
@@ -159,6 +168,21 @@ TEST(Intervals, AShortFloodAtTheSureRateIsFlaggedOnceItsIntervalsHaveEnded) {
     site.carry(usual, draw(random, 3s, 4s));
     site.carry(site.sure(), 30ms, seed % 2 == 0 ? std::optional(random()) : std::nullopt);
     site.carry(usual, longest + 20ms);
+    ASSERT_EQ(site.detector.started.size(), 1U) << seed;
+  }
+}
+
+TEST(Intervals, OfSamplesFlagNothingAtTheLimitAndAShortFloodAtTheSureRate) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    Site site({held(1s, seed), in_batches(700ms)});
+    site.sampling = 64U << (seed % 9);
+    site.noise.seed(seed);
+    site.carry(seed % 4 == 0 ? 0.99 : 0.5, 10s);
+    ASSERT_THAT(site.detector.started, IsEmpty()) << seed;
+    const double sure = site.sure();
+    site.wait(5s);
+    site.carry(sure, 30ms);
+    site.wait(1020ms);
     ASSERT_EQ(site.detector.started.size(), 1U) << seed;
   }
 }

@@ -95,6 +95,12 @@ TEST_F(CApi, APublishGivesItsStamps) {
   EXPECT_TRUE(eventually(
       [&] { return tallycast_publish_dated(traffic, &entry, 1, UINT64_MAX, UINT64_MAX, 30'000) == TALLYCAST_OK; }));
   EXPECT_EQ(tallycast_last_acks(nullptr, 0), 1);
+  EXPECT_FALSE(tallycast_last_in_rates());
+  EXPECT_TRUE(eventually([&] {
+    const int64_t now = tallycast_now();
+    return tallycast_publish_between(traffic, &entry, 1, now - 1'000'000'000, now, 30'000) == TALLYCAST_OK &&
+           tallycast_last_in_rates();
+  }));
   EXPECT_EQ(tallycast_publish(traffic, nullptr, 1, 10), TALLYCAST_ERROR);
   EXPECT_EQ(tallycast_last_acks(nullptr, 0), 0);
   tallycast_close(replica, 0);
