@@ -248,7 +248,8 @@ NodeReport TrafficReplica::report() const {
   NodeReport report{.status = replica_.status()};
   NodeStatus& status = report.status;
   const auto files = detection_.configuration();
-  inputs_.report(status, {.rate = files->rules.policy.limit, .window = files->rules.window});
+  inputs_.report(status, {.rate = files->rules.policy.limit, .window = files->rules.window},
+                 files->rules.policy.detect_within);
   owners_.report(report);
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
