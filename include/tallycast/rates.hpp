@@ -184,7 +184,8 @@ struct SomeReplicas {
 
 /// How well the replicas' signals have reached a meter in the last second.
 struct SignalHealth {
-  /// The share of all ticks that did not come, or of one replica's if it loses far more than the rest.
+  /// The share of all ticks that did not come, or of one replica's if it loses far more than the rest. After a burst of
+  /// loss it is at least the share of a flood that one window may have lacked.
   double loss = 0;
   /// Nothing has come from these for 300 ms, or nothing in time, so their traffic is in no rate.
   SomeReplicas silent;

@@ -46,6 +46,18 @@ which woke every resting key. And a key whose rate the loss had thinned under it
 The rest is open: the flags of a big carpet take about 100 ms, and its meter still drops about half of the frames, so a lone flood is missed now and then. What is left to try is to take the aggregator's book of alerts off the meter's thread, to have the memory for a carpet's flags ready, and a meter whose keys are divided among several threads. Lists already go out in ranges of subjects, but sums,
 the survey and the health of the signals would have to be shared.
 
+## Misses under `full`
+
+A reading of the meter for 0.7.0 found two ways to miss a flood with nothing reported. `lost_signals` went by the mean of about a second, in which one lost tick is 1%, and the heads that are repeated were taken to bridge such a gap.
+
+- When all ingresses lose the same tick, a flood that is too thin at each to be in a head loses half of a window. With 64 simulated replicas, none flagged 1.15 times the limit, and the one that was asked reported nothing.
+- A head has room for eight records, so one lost tick of one ingress does the same to the rest of a carpet.
+
+A head now states the largest record that it leaves out, and each round tests its own loss against the mean. What either could have hidden is reported as `lost_signals` for a second. The floods are still missed.
+Adding it to the shortfall was rejected, because that would keep alerts from ending under lasting loss. `BurstLoss` in `tests/unit/detect` and `LostTicks` in `tests/sim` each fail without the fix.
+
+The benchmark does not record weaknesses, so its misses in `spray` and `big-carpet` have not been compared with `status` at full size.
+
 ## Test
 
 `tests/open` runs the first carpet of `big-carpet`, and expects it to fail. `Reception.TheMetersOwnPauseIsLatenessButNoSkew` fails without the change to skew. `Reception.TheHeadOfALostTickIsLatenessButNoSkew` and

@@ -124,11 +124,16 @@ struct TickLabel {
 
 /// The few largest records of a tick. They stand apart, so that they count once whichever copy comes.
 struct TickHead {
-  static constexpr std::size_t kFixedBytes = 19;
+  static constexpr std::size_t kFixedBytes = 23;
+  /// Each record has at least this share of its key's whole limit. Smaller ones are of floods that come through so many
+  /// ingresses that one lost tick costs next to nothing.
+  static constexpr float kLeastShare = 0.02F;
 
   TickLabel tick;
   std::vector<Slice> slices;
-  static void fields(auto& io, auto& m) { io(m.tick, m.slices); }
+  /// The share of the largest such record for which it has no room, or zero.
+  Single cut_share;
+  static void fields(auto& io, auto& m) { io(m.tick, m.slices, m.cut_share); }
 };
 
 /// The end of a tick on the common clock, as its sender has it. It is signed, so a recorded frame shows its true age.

@@ -30,10 +30,8 @@ constexpr std::size_t kFewestEntries = 16;
 constexpr std::size_t kClusterFrames = 20'000;
 /// The frames after these are not in order of size.
 constexpr std::size_t kOrderedFrames = 2;
-/// A head has up to this many records, each at least this part of the whole limit. Smaller ones are of floods that come
-/// through so many ingresses that a lost tick costs next to nothing.
+/// A head has up to this many records.
 constexpr std::size_t kHeadRecords = 8;
-constexpr float kHeadPart = 0.02F;
 /// A record has one set of shares for both counters. If theirs differ by more than this, each bin gets a record.
 constexpr float kMostShareError = 1.0F / 32;
 
@@ -177,11 +175,14 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   std::tie(signal_.totals, signal_.lasting) = variable.counts.totals();
 
   Head& own = variable.heads.at(ticks_ % variable.heads.size());
-  const auto is_large = [seconds](const Record& one) { return one.weight > kHeadPart * seconds; };
+  const auto is_large = [seconds](const Record& one) { return one.weight > TickHead::kLeastShare * seconds; };
   const std::size_t large = rest.size() - std::ranges::partition(rest, is_large).size();
   own.head.tick = signal_.tick;
   const std::size_t in_head = std::min(large, most_in_head(context_->cluster.tuning));
   put_largest_first(rest.first(large), in_head);
+  const std::span left_out = rest.subspan(in_head, large - in_head);
+  own.head.cut_share =
+      Single::of(left_out.empty() ? 0 : std::ranges::max(left_out, {}, &Record::weight).weight / seconds);
   lay_out(rest, in_head, names, own.records, own.head.slices);
   std::size_t taken = 0;
   std::size_t heads = 0;
@@ -274,9 +275,8 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
                   variable.limits);
     }
     for (const auto& [bins, amount] : across_bins) {
-      const KeyLimits::Scale& scale = variable.limits.scale_of(key);
-      records_.push_back({std::max(amount.bytes * scale.per_byte, amount.packets * scale.per_packet), bins,
-                          DatedCounts(key, amount.bytes, amount.packets, 0, 0).word()});
+      // Each weighs as much as its whole key, so that a key with many intervals lacks no more than the cut.
+      records_.push_back({one.weight, bins, DatedCounts(key, amount.bytes, amount.packets, 0, 0).word()});
     }
   }
   return (most_bins / kBinsInSlice) + variable.counts.dating().intervals;

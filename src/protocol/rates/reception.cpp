@@ -17,6 +17,8 @@ using std::chrono::microseconds;
 constexpr double kLossKept = 0.95;
 /// An ingress is lossy once it has lost this many standard deviations more than the others would have it lose.
 constexpr double kChanceOfLoss = 5;
+/// A third of what the weakest flood that is promised a flag can spare in a window.
+constexpr Duration kHarmlessBurst = 1ms;
 /// Two ticks of one ingress may overlap by this much. An overlap of 2.3 ms would flag 0.9 of the limit.
 constexpr Duration kMostOverlap = 1500us;
 /// No clock that is of any use is this far ahead, and such a slice would push the present out of the cells.
@@ -30,6 +32,13 @@ constexpr Duration kLongestSeen = timers::kTooOld - timers::kRound;
 /// It keeps the length of a gap from overflowing.
 constexpr std::uint64_t kMostSkipped = 100'000;
 constexpr std::uint64_t kLatestUs = std::uint64_t{1} << 52U;
+
+bool is_beyond_chance(double lost, double usual) { return lost > usual + (kChanceOfLoss * (std::sqrt(usual) + 1)); }
+
+/// How long the limit takes to bring as much as this share of it brings in `span`. No sum of these can overflow.
+Duration time_at_limit(double share, Duration span) {
+  return std::chrono::duration_cast<Duration>(std::min<std::chrono::duration<double>>(span * share, 1h));
+}
 
 Time common_end(const Signal& signal) { return Time(microseconds(std::min(signal.clock.end.time_us, kLatestUs))); }
 
@@ -91,7 +100,11 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
     note_dating(ingress, signal, arrival.now);
   }
   for (const TickHead& head : is_own ? std::span(signal.heads) : std::span<const TickHead>{}) {
+    const std::size_t before = pieces_.size();
     take(ingress, &Tick::heads, head.tick, head.slices, arrival);
+    if (const float cut = head.cut_share.value(); cut > 0 && head.tick.number < number && pieces_.size() > before) {
+      recent_.beyond_heads += time_at_limit(cut, microseconds(head.tick.span_us));
+    }
   }
   const std::size_t repeated = pieces_.size();
   take(ingress, &Tick::frames, signal.tick, is_own ? std::span(signal.slices) : std::span<const Slice>{}, arrival);
@@ -203,6 +216,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
 void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
   if (number < ingress.newest_heard) {
     ingress.lost -= 1;
+    recent_.lost -= 1;
     return;
   }
   const std::uint64_t skipped = std::min(number - std::exchange(ingress.newest_heard, number) - 1, kMostSkipped);
@@ -214,6 +228,8 @@ void Reception::hear(Ingress& ingress, std::uint64_t number, Time now) {
   const auto lost = static_cast<double>(now - std::exchange(ingress.heard, now) <= timers::kFastSilence ? skipped : 0);
   ingress.expected += lost + 1;
   ingress.lost += lost;
+  recent_.expected += lost + 1;
+  recent_.lost += lost;
 }
 
 void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
@@ -315,23 +331,38 @@ Reception::Review Reception::review(Time now) {
     }
   }
   review.current_to = current_to == kNever ? std::nullopt : std::optional(current_to);
-  review_loss(review);
+  review_loss(review, now);
   return review;
 }
 
-void Reception::review_loss(Review& review) {
+/// The mean of a second hides one tick that all ingresses have lost, though that takes half of a window.
+double Reception::review_burst(Time now) {
+  const Losses recent = std::exchange(recent_, {});
+  const bool is_burst = is_beyond_chance(recent.lost, mean_loss_ * recent.expected);
+  const Duration burst =
+      recent.beyond_heads + time_at_limit(is_burst ? recent.lost * TickHead::kLeastShare : 0, cluster_->tuning.tick);
+  // A window may lie in two reviews.
+  if (const Duration both = burst + std::exchange(last_burst_, burst); burst > Duration{} && both > kHarmlessBurst) {
+    burst_.note(both, now);
+  }
+  return 1.0 * burst_.worst(now) / (burst_.worst(now) + RateLimit{}.window);
+}
+
+void Reception::review_loss(Review& review, Time now) {
   double expected = 0;
   double lost = 0;
   for (const Ingress& ingress : ingresses_) {
     expected += ingress.expected;
     lost += ingress.lost;
   }
-  const double mean = review.health.loss = expected >= 1 ? std::clamp(lost / expected, 0.0, 1.0) : 0;
+  const double burst = review_burst(now);
+  const double mean = mean_loss_ = expected >= 1 ? std::clamp(lost / expected, 0.0, 1.0) : 0;
+  review.health.loss = std::max(mean, burst);
   review.mean_loss = static_cast<float>(mean);
   for (std::uint16_t index = 0; Ingress & ingress : ingresses_) {
     const double usual =
         std::max(lost - ingress.lost, 0.0) * ingress.expected / std::max(expected - ingress.expected, 1.0);
-    if (ingress.lost > usual + (kChanceOfLoss * (std::sqrt(usual) + 1))) {
+    if (is_beyond_chance(ingress.lost, usual)) {
       const double loss = ingress.lost / ingress.expected;
       review.lossy.push_back({index, static_cast<float>(loss)});
       review.health.lossy.add(index);

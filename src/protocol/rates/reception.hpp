@@ -126,7 +126,9 @@ class Reception {
   void hear(Ingress& ingress, std::uint64_t number, Time now);
   void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
             const SignalArrival& arrival);
-  void review_loss(Review& review);
+  void review_loss(Review& review, Time now);
+  /// The share of a flood that a recent burst of loss may have hidden, if the rest of it is just at its limit.
+  double review_burst(Time now);
   /// If the ingress follows another keeper than this node, the step that any node has lately made between two.
   Duration keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
   /// Gives the pieces their Piece::misdated, or widens their intervals by it.
@@ -138,6 +140,18 @@ class Reception {
   std::uint32_t variable_;
   std::vector<Ingress> ingresses_;
   std::vector<Piece> pieces_;
+  /// Of all ingresses, since the last review.
+  struct Losses {
+    double expected = 0;
+    double lost = 0;
+    /// What the heads of the lost ticks had no room for: as much, for any one key, as its limit allows in this time.
+    Duration beyond_heads{};
+  };
+  Losses recent_;
+  /// At the last review.
+  double mean_loss_ = 0;
+  Duration last_burst_{};
+  Trouble burst_;
   std::optional<Time> began_;
   std::optional<Time> reviewed_;
   /// Of any ingress, at the last review or since.
