@@ -60,7 +60,7 @@ error of 24 µs.
 
 ## What it cannot see
 
-- A synchronised host that is wrong by less than half its round trip is believed. So is a lopsided path with no synchronised hosts.
+- A host that is wrong by less than half its round trip, and by more than [its daemon's bound](safe-guest.md#the-hosts-clock-3005), is believed. So is a lopsided path with no synchronised hosts.
 - A one-way queue that never empties for 20 to 40 s becomes part of the path.
 - When a partition heals, the side with the lower term steps by what the two have drifted apart, for up to 100 ms unevenly.
 

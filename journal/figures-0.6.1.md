@@ -15,13 +15,13 @@ The [manual's figures](../docs/performance.md#kestrels-whole-load) are of d62106
 
 ## Seeds
 
-Of 51,000 fresh seeds from 93100000 on d621064, 3 fail, where 5 did on 0.6.0. None gave a wrong answer. None has been traced, or has a test.
+Of 51,000 fresh seeds from 93100000 on d621064, 3 fail, where 5 did on 0.6.0. None gave a wrong answer. Each was traced later on 644b0d9, and none loses data. None has a test.
 
-| failure | seed |
-| --- | --- |
-| A replica gets no acknowledgment in time. | 93143665 |
-| A replica has counts that are not saved after 1 s. | 93139262 |
-| A replica sends 1.3 times its usual datagrams during loss. | 93128305 |
+| failure | seed | cause |
+| --- | --- | --- |
+| A replica gets no acknowledgment in time. | 93143665 | Its link to a switch was cut 2 ms after it had published, and before the receipts came. It moved to the other switch, but asked the witnesses for a detour only 83 ms after the cut, and the checker allows 100. All three witnesses had the update. |
+| A replica has counts that are not saved after 1 s. | 93139262 | Witness 0 stalled 45 ms into the first start. Then all nodes lost power, and witness 2's disk was damaged. The witnesses reported two empty or damaged folders and waited, with equal vectors, and no replica gave totals. That is [bug 2604](bugs/2604-damage-in-the-first-start.md). |
+| A replica sends 1.3 times its usual datagrams during loss. | 93128305 | It takes the updates of three shards at 15% loss, and its two commonest kinds were requests for repairs. It is the excess of [bug 123](bugs/123-failing-seeds.md). |
 
 ## Other scenarios
 
