@@ -70,7 +70,7 @@ def publish(replica, prefix, packets, query):
     return replica.call(f"/v1/publish?{query}", json.dumps({"counts": counts}))[0]
 
 
-@pytest.mark.parametrize(("age_s", "span_s"), [(0, 10), (3, 10), (10**9, 0)])
+@pytest.mark.parametrize(("age_s", "span_s"), [(0, 10), (3, 10), (10**9, 0), (-600, 0)])
 def test_a_dated_backlog_is_no_flood_at_a_replica_that_refused_nothing(up, age_s, span_s):
     replica = up(replicas=1, rules=LIMIT).replicas[0]
     eventually(lambda: publish(replica, A, 3000, times(age_s, span_s)) == 200)
@@ -86,7 +86,6 @@ def test_a_dated_backlog_is_no_flood_at_a_replica_that_refused_nothing(up, age_s
         "from=2&to=1",
         "from=1&to=1&to=2",
         "span_ms=1",
-        times(-600),
     ]:
         assert publish(replica, A, 1, bad) == 400, bad
 

@@ -90,8 +90,8 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
   if (health.untimed.count > 0 && has_limit(rules.rules())) {
     status.weaken(
         "untimed_counts",
-        fmt::format("Counts are published with no times at {}, so they enter the totals but no rate. Have the "
-                    "client say when they passed.",
+        fmt::format("Counts are published with no usable times at {}, so they enter the totals but no rate. Have the "
+                    "client say when they passed, by a clock that is synchronised with that replica's.",
                     describe(health.untimed, name)),
         Counts{});
   }

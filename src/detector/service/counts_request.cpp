@@ -116,10 +116,8 @@ std::optional<Period> parse_passed(const Request& request, Time now, std::chrono
   if (passed.from > passed.to) {
     malformed("from must not be later than to");
   }
-  if (passed.to > now + std::chrono::seconds(1)) {
-    malformed("to is over a second ahead of this replica's clock; synchronise the clocks");
-  }
-  return passed;
+  // One of the two clocks is wrong, which must not keep the counts from the totals.
+  return passed.to > now + std::chrono::seconds(1) ? std::nullopt : std::optional(passed);
 }
 
 TotalsRequest parse_totals(const Request& request) {

@@ -25,7 +25,7 @@ struct PrefixCounts {
 std::vector<PrefixCounts> parse_publish(std::string_view body);
 
 /// The query of /v1/publish, which may give the Unix times between which the counts passed. A client's clock may be a
-/// little ahead, so the period may end up to a second after `now`.
+/// little ahead, so the period may end up to a second after `now`. Later times count as none.
 std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now);
 
 struct TotalsRequest {
