@@ -20,7 +20,7 @@ It checks the backup before it stops anything, and starts nothing after a failed
 
 ## Test
 
-`tests/cluster/test_guide_restore.py`.
+`tests/cluster/test_backup.py`, since [commands replaced the guide's functions](../backup-and-restore.md).
 
 ## Cost
 

@@ -20,7 +20,7 @@ It refuses a name that exists, follows links, stops at a failed step, and names 
 
 ## Test
 
-`tests/cluster/test_guide_restore.py`.
+`tests/cluster/test_backup.py`, since [commands replaced the guide's functions](../backup-and-restore.md).
 
 ## Cost
 

@@ -67,7 +67,15 @@ class Loop final : public Network {
   void await_reply(std::unique_lock<std::recursive_mutex>& held, const std::function<bool(Time until)>& wait,
                    Time overdue);
 
-  void send(NodeId to, Bytes datagram) override { outbox_.add(to, datagram); }
+  void send(NodeId to, Bytes datagram) override {
+    // A witness calls its own register too, and the kernel would hand that to the sending socket, which nobody reads.
+    if (role_of(to) == Role::kWitness && to == work_->contexts().front().self) [[unlikely]] {
+      strays_.emplace_back(to, Buffer(datagram.begin(), datagram.end()));
+      wake();
+    } else {
+      outbox_.add(to, datagram);
+    }
+  }
   void multicast(Fanout fanout) override { egress_.value().push(std::move(fanout), metrics()); }
 
  private:
@@ -101,7 +109,7 @@ class Loop final : public Network {
   /// The queues in which the last wait found nothing, and when it ended.
   Wakers empty_;
   Time looked_;
-  /// What guests have left for the thread.
+  /// What guests have left for the thread, and what the node has sent to itself.
   std::vector<std::pair<NodeId, Buffer>> strays_;
   bool has_listener_ = false;
   std::atomic<unsigned> awaited_replies_{0};

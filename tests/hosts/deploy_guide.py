@@ -56,7 +56,7 @@ def check_restore(operator, load):
     """It brings back what was saved before the backup, and nothing later."""
     later = {"counts": [{"prefix": PREFIXES[0], "bytes": 1, "packets": 1}]}
     before = wait_for(load.agreed_totals, "the replicas to agree")
-    for step in ("back_up", "restore"):
+    for step in ("backup", "restore"):
         Path(step).touch()
         await_file(operator, f"{step}.done")
         assert wait_for(load.agreed_totals, "the replicas to agree") == before
@@ -73,8 +73,8 @@ def main(program):
 
     guide = (HERE / "../../docs/deploy.md").read_text()
     script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))
-    script += "touch read; for step in back_up restore; do\n"
-    script += "until [ -e $step ]; do sleep 0.1; done; $step last; touch $step.done; done"
+    script += "touch read; for step in backup restore; do\n"
+    script += "until [ -e $step ]; do sleep 0.1; done; tallycast $step last; touch $step.done; done"
     environment = {**os.environ, "PATH": f"{HERE}/stand_ins:{os.environ['PATH']}", "LAYERS": f"{Path.cwd()}/layers"}
     operator = subprocess.Popen(["bash", "-euo", "pipefail", "-c", script], env=environment, stdin=subprocess.DEVNULL)
 

@@ -56,6 +56,13 @@ void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
 
 }  // namespace
 
+void append_totals(Buffer& image, std::uint32_t variable, std::span<const Entry> entries) {
+  for (Buffer block; !entries.empty(); block.clear()) {
+    entries = entries.subspan(encode_block(entries, kBlockBytes, block));
+    Writer{image}(Block{variable, block});
+  }
+}
+
 ImageBuilder::ImageBuilder(Ledger& ledger) : ledger_(&ledger) {
   std::vector<StreamRow> rows;
   for (const Stream& stream : ledger.streams.worth_telling()) {
@@ -77,11 +84,7 @@ ImageBuilder::ImageBuilder(Ledger& ledger) : ledger_(&ledger) {
 bool ImageBuilder::step() {
   entries_.clear();
   const bool more = ledger_->totals[variable_].read_frozen(kKeysPerStep, entries_);
-  Buffer block;
-  for (std::span<const Entry> rest = entries_; !rest.empty(); block.clear()) {
-    rest = rest.subspan(encode_block(rest, kBlockBytes, block));
-    Writer{image_}(Block{variable_, block});
-  }
+  append_totals(image_, variable_, entries_);
   variable_ += more ? 0 : 1;
   return variable_ == ledger_->totals.size();
 }

@@ -34,6 +34,9 @@ class ImageBuilder {
   std::vector<Entry> entries_;
 };
 
+/// Codes totals as they follow an image's list. The keys must rise.
+void append_totals(Buffer& image, std::uint32_t variable, std::span<const Entry> entries);
+
 /// The vector of an image that starts with these bytes, if they reach to its end.
 std::optional<std::vector<Mark>> vector_of(Bytes start);
 

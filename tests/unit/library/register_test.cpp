@@ -42,6 +42,8 @@ TEST_F(Cells, CallersOnSeveralNodesLoseNoChangeAndNeedNoSwitch) {
     threads.emplace_back(add_marks, caller);
   }
   threads.clear();
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  witness(0).reset();
   EXPECT_EQ(read(*witness(2), "marks").version, 20U);
   EXPECT_EQ(read(*replica, "marks").value.size(), 20U);
 }

@@ -1,0 +1,153 @@
+#include "cli/backup.hpp"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "detector/service/backup_api.hpp"
+#include "detector/service/http_client.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using service::Json;
+using service::NodeName;
+namespace calls = service::backup_calls;
+
+/// A witness takes a second to prove that it has all that was saved before the command began.
+constexpr Duration kProofPatience = 10s;
+constexpr Duration kPause = 100ms;
+constexpr std::size_t kMostAttempts = 5;
+
+struct Source {
+  NodeName node;
+  ClusterId history{};
+  /// As in Cut.
+  std::int64_t saved_ms = 0;
+};
+/// Those of one shard, the most recent first.
+using Sources = std::vector<Source>;
+
+std::int64_t unix_ms() { return absl::ToUnixMillis(absl::Now()); }
+
+service::Call call_of(const char* path, const Json& body, Duration timeout) {
+  return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
+}
+
+Sources find_sources(const service::Client& client, std::initializer_list<Role> roles, std::uint8_t shard) {
+  std::vector<NodeName> nodes = service::names_of(client.cluster());
+  std::erase_if(nodes, [&](NodeName node) {
+    return std::ranges::count(roles, node.role) == 0 || node.shard_in(client.cluster()).value_or(shard) != shard;
+  });
+  const std::int64_t asked_ms = unix_ms();
+  const std::vector<service::Answer> answers = client.ask_all(nodes, call_of(calls::kHoldings, Json::object(), 2s));
+  Sources sources;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const Json& held : answers[index].body.value("shards", Json::array())) {
+      if (const Json& age = held.at("age_ms"); held.at("shard") == shard) {
+        const std::int64_t saved_ms = age.is_null() ? 0 : asked_ms - age.get<std::int64_t>() - 1;
+        sources.push_back({nodes[index], held.at("history"), saved_ms});
+      }
+    }
+  }
+  std::ranges::stable_sort(sources, std::greater(), &Source::saved_ms);
+  return sources;
+}
+
+void require_one_history(const Sources& sources, const Cluster& cluster) {
+  if (const auto one = std::ranges::adjacent_find(sources, std::not_equal_to(), &Source::history);
+      one != sources.end()) {
+    throw Error(
+        fmt::format("{} and {} hold different histories. Stop whichever missed a restore or an accepted loss, and run "
+                    "this again",
+                    one[0].node.in_full(cluster), one[1].node.in_full(cluster)));
+  }
+}
+
+Cut fetch(const service::Client& client, const Source& source, std::uint8_t shard, bool from_register) {
+  const auto ask = [&](const char* path, const Json& body) {
+    service::Answer answer = client.ask(source.node, call_of(path, body, 120s));
+    return answer.ok() ? std::move(answer.body) : throw Error(answer.error());
+  };
+  const Json made = ask(calls::kCut, {{"shard", shard}, {"history", source.history}, {"from_register", from_register}});
+  Buffer bytes;
+  while (bytes.size() < made.at("bytes")) {
+    service::append_part(bytes, ask(calls::kCutPart, {{"id", made.at("id")}, {"offset", bytes.size()}}).at("part"));
+  }
+  Cut cut = parse<Cut>(bytes).value_or(Cut{});
+  if (!cut.fits(client.cluster(), shard)) {
+    throw Error("its cluster file has another name, or other variables or shards");
+  }
+  cut.saved_ms = source.saved_ms;
+  return cut;
+}
+
+Cut take_cut(const service::Client& client, std::uint8_t shard, std::int64_t began_ms) {
+  const Cluster& cluster = client.cluster();
+  Sources sources = find_sources(client, {Role::kWitness}, shard);
+  for (const Time limit = Clock::now() + kProofPatience;
+       sources.size() >= 2 && sources.front().saved_ms < began_ms && Clock::now() < limit;) {
+    std::this_thread::sleep_for(kPause);
+    sources = find_sources(client, {Role::kWitness}, shard);
+  }
+  const bool from_register = sources.size() >= 2;
+  if (!from_register) {
+    sources = find_sources(client, {Role::kAggregator, Role::kReplica}, shard);
+  }
+  require_one_history(sources, cluster);
+  sources.resize(std::min(sources.size(), kMostAttempts));
+  const std::string what = cluster.shards > 1 ? fmt::format("the totals of shard {}", shard) : "the totals";
+  std::string causes;
+  for (const Source& source : sources) {
+    try {
+      Cut cut = fetch(client, source, shard, from_register);
+      fmt::print("Took {} from {}{}.\n", what, source.node.to_string(),
+                 from_register ? "" : ", with no orders and no owners of exporters, as two witnesses are not ready");
+      return cut;
+    } catch (const Error& error) {
+      causes += fmt::format("; {}: {}", source.node.to_string(), error.what());
+    }
+  }
+  throw Error(fmt::format("no node can give {}{}", what,
+                          causes.empty() ? ": that takes two witnesses that are ready, or an aggregator or a replica "
+                                           "that has caught up on all topics. See `tallycast status`"
+                                         : causes));
+}
+
+std::int64_t saved_ms(const Backup& backup) { return std::ranges::min_element(backup, {}, &Cut::saved_ms)->saved_ms; }
+
+}  // namespace
+
+std::string time_of(const Backup& backup) {
+  return saved_ms(backup) == 0
+             ? "an unknown time"
+             : absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(saved_ms(backup)), absl::UTCTimeZone());
+}
+
+Backup take_backup(const Cluster& cluster) {
+  const service::Client client(cluster);
+  const std::int64_t began_ms = unix_ms();
+  Backup backup;
+  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
+    backup.push_back(take_cut(client, shard, began_ms));
+  }
+  return backup;
+}
+
+int backup(const std::filesystem::path& cluster_file, const std::filesystem::path& file) {
+  const Cluster cluster = service::Settings::load(cluster_file).cluster;
+  if (exists(symlink_status(file))) {
+    throw Error(fmt::format("{} exists already, and a backup replaces no file", file.string()));
+  }
+  const Backup backup = take_backup(cluster);
+  write_backup(file, backup);
+  const double age_s = static_cast<double>(unix_ms() - saved_ms(backup)) / 1000;
+  fmt::print("Wrote {}. It has all that was saved before {}{}.\n", file.string(), time_of(backup),
+             saved_ms(backup) == 0 ? "" : fmt::format(", {:.1f} s ago", age_s));
+  return 0;
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,283 @@
+#include "cli/restore.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "cli/backup.hpp"
+#include "cli/copy_totals.hpp"
+#include "detector/service/backup_api.hpp"
+#include "detector/service/http_client.hpp"
+#include "process/child.hpp"
+#include "runtime/folder.hpp"
+#include "runtime/host_port.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+namespace calls = service::backup_calls;
+using namespace std::chrono_literals;
+using service::Answer;
+using service::Json;
+using service::NodeName;
+
+constexpr Duration kPause = 50ms;
+constexpr Duration kCallLimit = 3s;
+/// For a witness that an earlier, killed run of this command has just told to start again.
+constexpr Duration kRestartPatience = 10s;
+
+/// Copies a witness's folder to `scratch`. It may be in an archive, as the guide of releases before 0.7.0 left it.
+fs::path unpack(const fs::path& from, const Cluster& cluster, std::size_t witness, const fs::path& scratch) {
+  const fs::path name = (cluster.witnesses[witness].data_dir / "").parent_path().filename();
+  const fs::path archive = from / fmt::format("witness@{}.tar", witness);
+  const auto command = exists(archive)
+                           ? std::vector<std::string>{"/usr/bin/env", "tar", "-xf", absolute(archive), "-C", scratch}
+                           : std::vector<std::string>{"/usr/bin/env", "cp", "-RLp", absolute(from / name), scratch};
+  if ((!exists(archive) && !exists(from / name)) || process::Child(command).wait(1h) != 0 ||
+      !exists(scratch / name / "checkpoint")) {
+    throw Error(fmt::format(
+        "neither {} nor {} is a whole copy of the folder of witness {}. If the cluster has been resharded or "
+        "renumbered since, first give all nodes its files from the time of the backup",
+        (from / name).string(), archive.string(), witness));
+  }
+  permissions(scratch / name, fs::perms::owner_all);
+  return scratch / name;
+}
+
+/// Opening a folder writes to it, so that is done to copies.
+Backup read_copies(const fs::path& from, Cluster cluster) {
+  std::string scratch = fs::temp_directory_path() / "tallycast-restore-XXXXXX";
+  checked(::mkdtemp(scratch.data()) == nullptr ? -1 : 0, "cannot make " + scratch);
+  const absl::Cleanup tidy = [&scratch] {
+    std::error_code ignored;
+    fs::remove_all(scratch, ignored);
+  };
+  auto copied = fs::file_time_type::max();
+  for (std::size_t witness = 0; witness < cluster.witnesses.size(); ++witness) {
+    cluster.witnesses[witness].data_dir = unpack(from, cluster, witness, scratch);
+    auto written = fs::file_time_type::min();
+    for (const fs::directory_entry& file : fs::directory_iterator(cluster.witnesses[witness].data_dir)) {
+      written = std::max(written, file.last_write_time());
+      permissions(file, fs::perms::owner_write, fs::perm_options::add);
+    }
+    copied = std::min(copied, written);
+  }
+  Backup backup = read_folders(cluster);
+  for (Cut& cut : backup) {
+    cut.saved_ms = std::chrono::file_clock::to_sys(copied).time_since_epoch() / 1ms;
+  }
+  return backup;
+}
+
+/// Only on its own host can a node's address be bound, and only while it is stopped.
+bool is_stopped_here(const NodeSpec& node) {
+  const sockaddr_in address = HostPort::parse(node.address).socket_address();
+  const Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  return ::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+History draw_history(std::uint64_t highest_generation, std::string_view backup) {
+  // The lowest ids stand for folders that have none.
+  constexpr std::uint32_t kLeastId = 256;
+  const std::uint64_t unix_s = std::chrono::system_clock::now().time_since_epoch() / 1s;
+  return {.id = ClusterId{std::max(std::random_device()(), kLeastId)},
+          .generation = std::max(unix_s, highest_generation + 1),
+          .began_s = unix_s,
+          .origin = History::Origin::kRestored,
+          .backup = {backup.begin(), backup.end()}};
+}
+
+/// Every run begins histories of its own, so it does not matter how far an earlier one got.
+class Restore {
+ public:
+  Restore(const Cluster& cluster, Backup backup) : cluster_(&cluster), client_(cluster), backup_(std::move(backup)) {}
+
+  void run(const fs::path& home) {
+    find_nodes();
+    keep_unsaved(home);
+    // No witness changes until all have the backup on their disks.
+    for (std::uint8_t shard = 0; shard < cluster_->shards; ++shard) {
+      const History history = draw_history(generation_, time_of(backup_));
+      histories_.push_back(history.id);
+      stage(shard, checkpoint_of(backup_[shard], history, cluster_->tuning));
+    }
+    std::ranges::for_each(stopped_, [this](NodeName witness) { install_checkpoint(witness.in(*cluster_).data_dir); });
+    if (const std::vector<NodeName> failed = move_over(running_, kCopyPatience); !failed.empty()) {
+      fail(failed);
+    }
+    // A witness names its history only once it has heard the others.
+    if (stopped_.empty()) {
+      require_new_histories();
+    }
+    // These go last, or they could join the old history again.
+    const std::vector<NodeName> silent = move_over(others_, kCopyPatience / 4);
+    fmt::print(
+        "Restored what was saved before {}. Each witness keeps its old files, if it had any, in a folder "
+        "before-restore-N.\n",
+        time_of(backup_));
+    if (!stopped_.empty()) {
+      fmt::print("Now start {}.\n", service::list(stopped_, *cluster_));
+    }
+    if (!silent.empty()) {
+      fmt::print("No answer came from {}. Restart any of those that runs, or the witnesses will refuse it.\n",
+                 service::list(silent, *cluster_));
+    }
+  }
+
+ private:
+  static service::Call call_of(const char* path, const Json& body, Duration timeout) {
+    return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
+  }
+  static std::uint64_t generation_of(const Answer& status) {
+    return status.body.value("history", Json::object()).value("generation", std::uint64_t{0});
+  }
+
+  void require_all(std::span<const NodeName> nodes, std::span<const Answer> answers, std::string_view outcome) const {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      if (!answers[index].ok()) {
+        throw Error(fmt::format("{}: {}. {}", nodes[index].in_full(*cluster_), answers[index].error(), outcome));
+      }
+    }
+  }
+
+  void find_nodes() {
+    const std::vector<NodeName> nodes = service::names_of(*cluster_);
+    const service::Call status{.path = "/v1/status", .timeout = kCallLimit};
+    std::vector<Answer> answers = client_.ask_all(nodes, status);
+    const Time began = Clock::now();
+    // One that is starting again lets go of its address for a moment.
+    const auto is_stopped = [&](NodeName node) {
+      return Clock::now() > began + 1s && is_stopped_here(node.in(*cluster_));
+    };
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const NodeName node = nodes[index];
+      Answer& answer = answers[index];
+      while (node.role == Role::kWitness && !answer.ok() && !is_stopped(node)) {
+        if (Clock::now() > began + kRestartPatience) {
+          require_all({&node, 1}, {&answer, 1},
+                      "Nothing was changed. Every witness must run, with an empty folder if it refuses its own");
+        }
+        std::this_thread::sleep_for(kPause);
+        answer = client_.ask(node, status);
+      }
+      generation_ = std::max(generation_, generation_of(answer));
+      if (node.role == Role::kWitness) {
+        (answer.ok() ? running_ : stopped_).push_back(node);
+        are_all_ready_ = are_all_ready_ && answer.body.value("ready", false);
+      } else if (node.role == Role::kReplica || node.role == Role::kAggregator) {
+        others_.push_back(node);
+        has_other_running_ = has_other_running_ || answer.ok();
+      }
+    }
+  }
+
+  /// If the witnesses have lost their folders, the nodes that are about to start again have the only copy of the
+  /// totals.
+  void keep_unsaved(const fs::path& home) const {
+    Backup held;
+    try {
+      held = are_all_ready_ || !has_other_running_ ? Backup{} : take_backup(*cluster_);
+    } catch (const Error& error) {
+      fmt::print("The running nodes' totals are not kept: {}.\n", error.what());
+    }
+    if (!held.empty() && !std::ranges::equal(held, backup_, {}, &Cut::totals, &Cut::totals)) {
+      fs::path file;
+      for (unsigned number = 1; file.empty() || exists(file); ++number) {
+        file = home / fmt::format("{}{}.backup", kBeforeRestore, number);
+      }
+      write_backup(file, held);
+      fmt::print("The running nodes had other totals than the backup. They are kept in {}.\n", file.string());
+    }
+  }
+
+  void stage(std::uint8_t shard, Bytes checkpoint) const {
+    const auto of_shard = [&](std::vector<NodeName> witnesses) {
+      std::erase_if(witnesses, [&](NodeName witness) { return witness.shard_in(*cluster_).value_or(0) != shard; });
+      return witnesses;
+    };
+    for (const NodeName witness : of_shard(stopped_)) {
+      stage_checkpoint(witness.in(*cluster_).data_dir, checkpoint);
+    }
+    const std::vector<NodeName> running = of_shard(running_);
+    for (std::size_t offset = 0; offset < checkpoint.size(); offset += service::kPartBytes) {
+      const Json part{{"history", histories_[shard]},
+                      {"bytes", checkpoint.size()},
+                      {"offset", offset},
+                      {"part", service::part_to_text(checkpoint, offset)}};
+      require_all(running, client_.ask_all(running, call_of(calls::kStage, part, kCopyPatience)),
+                  "Nothing was changed");
+    }
+  }
+
+  /// Has the nodes start again in the new histories, and returns those that are not seen to.
+  [[nodiscard]] std::vector<NodeName> move_over(std::vector<NodeName> nodes, Duration patience) const {
+    std::vector<NodeName> failed;
+    const auto keep_if = [&](const service::Call& call, const auto& keeps) {
+      const std::vector<Answer> answers = client_.ask_all(nodes, call);
+      std::erase_if(nodes, [&](const NodeName& node) { return !keeps(node, answers[&node - nodes.data()]); });
+    };
+    keep_if(call_of(calls::kJoin, {{"histories", histories_}}, kCallLimit), [&](NodeName node, const Answer& told) {
+      failed.insert(failed.end(), told.ok() ? 0 : 1, node);
+      return told.ok();
+    });
+    for (const Time limit = Clock::now() + patience; !nodes.empty() && Clock::now() < limit;) {
+      std::this_thread::sleep_for(kPause);
+      keep_if(call_of(calls::kHoldings, Json::object(), kCallLimit),
+              [](NodeName /*node*/, const Answer& state) { return state.body.value("restarting", true); });
+    }
+    failed.insert(failed.end(), nodes.begin(), nodes.end());
+    return failed;
+  }
+
+  /// A witness that was killed just after it had been told is back in the old history.
+  void require_new_histories() const {
+    const Time limit = Clock::now() + kRestartPatience;
+    for (const NodeName witness : running_) {
+      while (generation_of(client_.ask(witness, {.path = "/v1/status"})) <= generation_) {
+        if (Clock::now() > limit) {
+          fail({&witness, 1});
+        }
+        std::this_thread::sleep_for(kPause);
+      }
+    }
+  }
+
+  [[noreturn]] void fail(std::span<const NodeName> witnesses) const {
+    throw Error(fmt::format("{} did not start from the backup. See `tallycast status`, and run this again",
+                            service::list(witnesses, *cluster_)));
+  }
+
+  const Cluster* cluster_;
+  service::Client client_;
+  Backup backup_;
+  /// Witnesses that answer, and those that are stopped and on this host.
+  std::vector<NodeName> running_;
+  std::vector<NodeName> stopped_;
+  bool are_all_ready_ = true;
+  /// Replicas and aggregators.
+  std::vector<NodeName> others_;
+  bool has_other_running_ = false;
+  /// The highest that a node reports.
+  std::uint64_t generation_ = 0;
+  /// The new ones, by shard.
+  std::vector<ClusterId> histories_;
+};
+
+}  // namespace
+
+int restore(const fs::path& cluster_file, const fs::path& from) {
+  const Cluster cluster = service::Settings::load(cluster_file).cluster;
+  if (cluster.identity.empty()) {
+    throw Error(fmt::format("{} has no identity; use the file that `tallycast found` changed", cluster_file.string()));
+  }
+  Restore(cluster, is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster))
+      .run(absolute(cluster_file).parent_path());
+  return 0;
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,141 @@
+#include "runtime/holding.hpp"
+
+#include <algorithm>
+
+#include "protocol/aggregator/aggregator_machine.hpp"
+#include "protocol/shards/sharded_replica.hpp"
+#include "protocol/witness/witness_machine.hpp"
+#include "runtime/driver.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::uint32_t kKeysAtOnce = 16'384;
+
+/// Where one shard's totals are, which is in one of the two. Valid under the driver's lock.
+struct Holder {
+  const Context* context = nullptr;
+  std::optional<Duration> age;
+  const Ledger* ledger = nullptr;
+  SumsTaker* sums = nullptr;
+
+  void read(std::uint32_t variable, std::span<Counts> totals) const {
+    std::vector<Key> keys;
+    for (std::uint32_t key = 0; key < totals.size(); ++key) {
+      if (ledger != nullptr) {
+        totals[key] = ledger->totals[variable].get(Key{key});
+      } else if (keys.push_back(Key{key}); keys.size() == kKeysAtOnce || key + 1 == totals.size()) {
+        std::ranges::copy(sums->read_own(variable, keys).totals, totals.subspan(raw(keys.front())).begin());
+        keys.clear();
+      }
+    }
+  }
+};
+
+std::optional<Holder> holder_in(ReplicaMachine& replica, const Context& context, Time now) {
+  for (std::uint32_t topic = 0; topic < context.layout.topics(); ++topic) {
+    if (!replica.subscribed(Topic{topic}) || !replica.caught_up()) {
+      return std::nullopt;
+    }
+  }
+  const Subscriber* const subscriber = replica.subscriber();
+  return Holder{&context, replica.freshness(now).age, subscriber != nullptr ? &subscriber->follower().ledger : nullptr,
+                replica.sums()};
+}
+
+std::optional<Holder> holder_in(Loop::Work& work, std::uint8_t shard) {
+  const Time now = Clock::now();
+  const auto context = std::ranges::find(work.contexts(), shard, &Context::shard);
+  if (context == work.contexts().end() || context->is_outlived()) {
+    return std::nullopt;
+  }
+  if (auto* const witness = dynamic_cast<WitnessMachine*>(&work.machine());
+      witness != nullptr && witness->status(now).ready) {
+    // The other witness's vector may have been on its way for a round trip.
+    const Duration age = now - witness->covered_at() + timers::kLongestRoundTrip;
+    return Holder{&*context, witness->covered_at() == kLongAgo ? std::nullopt : std::optional(age), &witness->ledger()};
+  }
+  if (auto* const aggregator = dynamic_cast<AggregatorMachine*>(&work.machine());
+      aggregator != nullptr && aggregator->subscriber().caught_up()) {
+    return Holder{&*context, aggregator->subscriber().freshness(now).age, &aggregator->subscriber().follower().ledger};
+  }
+  auto* const replica = dynamic_cast<ShardedReplica*>(&work.machine());
+  return replica != nullptr ? holder_in(replica->shard(shard), *context, now) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Holding> holding_of(const Node& node, std::uint8_t shard) {
+  const auto held = driver_of(node).lock();
+  const std::optional<Holder> holder = holder_in(driver_of(node).exact_lane(), shard);
+  return holder ? std::optional(Holding{holder->context->cluster_id, holder->age}) : std::nullopt;
+}
+
+Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const VariableSpec&, Key)>& check) {
+  Driver& driver = driver_of(node);
+  const Cluster& cluster = std::as_const(driver).context().cluster;
+  // Touching fresh memory takes longer than the copy, so it is done before the node is held.
+  std::vector<std::vector<Counts>> totals;
+  for (const VariableSpec& variable : cluster.variables) {
+    const KeyRange keys = part_of(variable, shard, cluster.shards).keys;
+    totals.emplace_back(keys.end - keys.begin);
+  }
+  {
+    const auto held = driver.lock();
+    const std::optional<Holder> holder = holder_in(driver.exact_lane(), shard);
+    if (!holder) {
+      throw Error("it does not have all totals");
+    }
+    for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+      holder->read(variable, totals[variable]);
+    }
+  }
+  Cut cut = Cut::of(cluster, shard);
+  for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+    std::vector<Entry> entries;
+    for (std::uint32_t key = 0; key < totals[variable].size(); ++key) {
+      if (totals[variable][key] != Counts{}) {
+        entries.push_back({Key{key}, totals[variable][key]});
+      }
+    }
+    const VariableSpec& spec = cluster.variables[variable];
+    const std::uint32_t first = part_of(spec, shard, cluster.shards).keys.begin;
+    for (const Entry& entry : check ? entries : std::span<Entry>()) {
+      check(spec, Key{first + raw(entry.key)});
+    }
+    append_totals(cut.totals, variable, entries);
+  }
+  return cut;
+}
+
+bool add_register(Cut& cut, const Node& node, std::uint8_t shard, Duration limit) {
+  RegisterClient& client = driver_of(node).register_client(shard);
+  std::set<std::string> added;
+  // A cell may name others that were written before it, so the list is taken again until it has nothing new.
+  for (std::size_t known = SIZE_MAX; std::exchange(known, added.size()) != added.size();) {
+    const auto names = client.names(limit);
+    if (!names) {
+      return false;
+    }
+    for (const std::string& name : *names) {
+      const std::optional<Cell> cell = added.contains(name) ? Cell{} : client.read(name, {}, limit);
+      if (!cell) {
+        return false;
+      }
+      if (cell->version > 0) {
+        cut.add_cell(name, cell->version, cell->value);
+        added.insert(name);
+      }
+    }
+  }
+  return true;
+}
+
+std::vector<ClusterId> histories_of(const Node& node) {
+  const auto held = driver_of(node).lock();
+  std::vector<ClusterId> histories;
+  std::ranges::transform(driver_of(node).exact_lane().contexts(), std::back_inserter(histories), &Context::cluster_id);
+  return histories;
+}
+
+}  // namespace tallycast
