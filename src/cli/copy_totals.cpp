@@ -6,7 +6,10 @@
 #include <memory>
 #include <thread>
 
+#include "detector/service/prefix_map.hpp"
 #include "process/ports.hpp"
+#include "runtime/control_register.hpp"
+#include "runtime/holding.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -47,6 +50,12 @@ class Workshop {
 
   [[nodiscard]] const Replica& replica() const { return *replica_; }
 
+  [[nodiscard]] Cut cut(std::uint8_t shard) const {
+    Cut whole = cut_of(*replica_, shard);
+    await([&] { return add_register(whole, *replica_, shard, kCopyPatience); });
+    return whole;
+  }
+
   /// Calls `visit(variable, entries)` with the totals that are not zero, a few thousand at a time.
   void for_each_run(const auto& visit) const {
     for (const VariableSpec& variable : variables_) {
@@ -86,6 +95,11 @@ class Workshop {
       }
       return outcome == Outcome::kSaved;
     });
+  }
+
+  void save(std::string_view cell, const std::string& value) const {
+    const auto set = [&value](const Cell& now) { return now.value == value ? std::nullopt : std::optional(value); };
+    await([&] { return register_of(*replica_, 0).update(cell, {}, set, kCopyPatience).has_value(); });
   }
 
  private:
@@ -132,6 +146,12 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::
   };
   {
     const Workshop target(to);
+    // The prefixes' cells describe keys, so `fill` writes those anew. All others are in shard 0.
+    for (const Cut::NamedCell& cell : source.cut(0).cells) {
+      if (const std::string name(cell.name.begin(), cell.name.end()); !name.starts_with(service::kPrefixesName)) {
+        target.save(name, {cell.value.begin(), cell.value.end()});
+      }
+    }
     fill(target.replica());
     for_each_moved_run(
         [&](const VariableSpec& variable, std::span<const Entry> moved) { target.save(variable, moved); });
@@ -151,6 +171,15 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::
     throw Error("the new folders hold totals that the old ones do not");
   }
   return held;
+}
+
+Backup read_folders(const Cluster& cluster) {
+  const Workshop source(cluster);
+  Backup backup;
+  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
+    backup.push_back(source.cut(shard));
+  }
+  return backup;
 }
 
 }  // namespace tallycast::cli

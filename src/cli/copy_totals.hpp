@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "runtime/backup.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/replica.hpp"
 
@@ -12,6 +13,9 @@ namespace tallycast::cli {
 
 /// For any one step. The longest is a witness's recovery, which writes a whole checkpoint.
 inline constexpr Duration kCopyPatience = std::chrono::seconds(120);
+
+/// What the witnesses' folders hold. It writes to them, and throws as copy_totals().
+Backup read_folders(const Cluster& cluster);
 
 /// What a total of an old variable becomes in the new one of that name, if anything. No two may get the same key.
 using Move = std::function<std::optional<Entry>(const VariableSpec&, Entry)>;

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "bench/command.hpp"
+#include "cli/backup.hpp"
 #include "cli/change.hpp"
 #include "cli/demo.hpp"
 #include "cli/exporters.hpp"
@@ -18,6 +19,7 @@
 #include "cli/look.hpp"
 #include "cli/renumber.hpp"
 #include "cli/reshard.hpp"
+#include "cli/restore.hpp"
 #include "detector/act/command.hpp"
 #include "detector/act/exabgp_bridge.hpp"
 #include "detector/ingest/text.hpp"
@@ -275,6 +277,14 @@ class CommandLine {
                                                [this] { return reshard(look_.cluster, reshard_); });
     resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));
     add_rebuild_options(resharding, reshard_);
+    add_cluster_command(app_, "backup", "Write a running cluster's totals, prefixes and orders to a file",
+                        [this] { return backup(look_.cluster, backup_file_); })
+        .add_option("file", backup_file_, "It must not exist yet")
+        ->required();
+    add_cluster_command(app_, "restore", "Go back to a backup, and lose all that was saved since",
+                        [this] { return restore(look_.cluster, backup_file_); })
+        .add_option("file", backup_file_, "A backup, or a folder with copies of the witnesses' folders")
+        ->required();
     add_cluster_command(app_, "accept-loss", "Go on without the saved updates that two witnesses have lost",
                         [this] { return accept_loss(look_.cluster); });
   }
@@ -357,6 +367,7 @@ class CommandLine {
   std::vector<std::string> prefixes_;
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
+  std::filesystem::path backup_file_;
   std::optional<std::string> banned_;
   std::optional<double> exempt_s_;
   LimitsOptions limits_;

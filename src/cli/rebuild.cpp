@@ -42,7 +42,8 @@ std::string files_in(const fs::path& folder) {
 /// The new folders stay where the copies are gathered, under the names that the next copies will have.
 void refuse_leftover(const fs::path& folder, bool not_started) {
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (std::error_code unreadable; exists(entry.path() / "checkpoint", unreadable)) {
+    if (std::error_code unreadable; exists(entry.path() / "checkpoint", unreadable) &&
+                                    !entry.path().filename().string().starts_with(kBeforeRestore)) {
       throw Error(
           fmt::format("{} is a witness's folder inside another, so the outer one is an old copy. Copy the "
                       "witnesses' folders into an empty folder, and name that with --folders",

@@ -27,6 +27,8 @@ class Driver : protected Loop::Work {
 
   /// Whoever holds it may use the machine of the exact lane.
   [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return loop_.lock(); }
+  /// That machine and its contexts.
+  [[nodiscard]] Loop::Work& exact_lane() { return *this; }
   /// Runs `work` while both lanes stand still.
   virtual void exclusively(const std::function<void()>& work);
   /// Not at a witness.

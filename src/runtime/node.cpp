@@ -8,7 +8,6 @@
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
 #include "runtime/founding.hpp"
-#include "runtime/restored_folder.hpp"
 
 namespace tallycast {
 namespace {
@@ -32,7 +31,7 @@ class WitnessDriver final : public Driver {
  public:
   WitnessDriver(const Cluster& cluster, std::uint16_t id)
       : Driver(cluster, Role::kWitness, id),
-        disk_(settle_restore(spec().data_dir), [this] { wake(); }),
+        disk_(spec().data_dir, [this] { wake(); }),
         machine_(context(), disk_, is_prepared(cluster, id), Clock::now()) {}
 
   bool accept_loss() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "detector/service/back_off.hpp"
+#include "detector/service/backup_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_server.hpp"
 #include "detector/service/monitor.hpp"
@@ -77,6 +78,7 @@ class RunningNode {
         roster_(settings.cluster),
         node_(make_service(settings, roster_, name, options.replica)),
         reloader_(settings, name, roster_, *node_),
+        backups_(settings.cluster, name, *node_),
         server_(spec_->http) {
     node_->start();
     TestHooks::impair(node_->node(), options.impairment);
@@ -110,6 +112,7 @@ class RunningNode {
   }
 
   bool stop() { return node_->stop(); }
+  [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
 
  private:
   [[nodiscard]] NodeReport report() const {
@@ -161,6 +164,7 @@ class RunningNode {
 
   Routes routes() {
     Routes routes = node_->routes();
+    backups_.add_to(routes);
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };
     routes["/metrics"].handle = [this](const Request&) {
@@ -194,6 +198,7 @@ class RunningNode {
   Roster roster_;
   std::unique_ptr<NodeService> node_;
   Reloader reloader_;
+  BackupApi backups_;
   std::unique_ptr<Monitor> monitor_;
   SharedRun<Response> reloads_{[this] { return reload(); }};
   SharedRun<Response> surveys_{[this] { return Response::json(survey(Client(roster_.get()->cluster))); }};
@@ -224,12 +229,21 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
                           connection_limit()));
   }
   std::optional<RunningNode> node(std::in_place, settings, name, options);
-  IdentityWatch identity(cluster_file, name.role == Role::kWitness && settings.cluster.identity.empty());
-  bool asked = node->supervise(signals, back_off, [&identity] { return identity.poll(); });
-  if (identity.has_come()) {
+  bool asked = false;
+  // A node starts again in the same process when its cluster is founded or restored.
+  while (true) {
+    IdentityWatch identity(cluster_file, name.role == Role::kWitness && settings.cluster.identity.empty());
+    bool is_restored = false;
+    asked = node->supervise(signals, back_off, [&] { return (is_restored = node->is_restored()) || identity.poll(); });
+    if (!is_restored && !identity.has_come()) {
+      break;
+    }
     node.reset();
+    if (is_restored && name.role == Role::kWitness) {
+      install_checkpoint(name.in(settings.cluster).data_dir);
+    }
     settings = Settings::load(cluster_file);
-    asked = node.emplace(settings, name, options).supervise(signals, back_off, [] { return false; });
+    node.emplace(settings, name, options);
   }
   const bool clean = asked && node->stop();
   node.reset();

@@ -12,6 +12,8 @@
 
 namespace tallycast::service {
 
+class PrefixMap;
+
 /// What differs between roles. A constructor reads and checks the node's files, and sends nothing.
 class NodeService {
  public:
@@ -29,6 +31,8 @@ class NodeService {
   virtual void poll() {}
   /// Reads the rules and prefix changes again. An Error leaves the node as it was.
   virtual void reload() {}
+  /// Null at a node that knows nothing of prefixes.
+  [[nodiscard]] virtual const PrefixMap* prefixes() const { return nullptr; }
   /// False if counts may have been lost.
   virtual bool stop() { return true; }
 };

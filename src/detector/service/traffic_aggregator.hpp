@@ -23,6 +23,7 @@ class TrafficAggregator final : public NodeService {
 
   Routes routes() override;
   Node& node() override { return aggregator_; }
+  [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
   void start() override;
   [[nodiscard]] NodeReport report() const override;
   void reload() override;

@@ -29,6 +29,7 @@ class TrafficReplica final : public NodeService {
   [[nodiscard]] NodeReport report() const override;
   Routes routes() override;
   Node& node() override { return replica_; }
+  [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
   void start() override;
   void poll() override;
   void reload() override;
