@@ -16,10 +16,17 @@ When all three folders were lost, the witnesses refilled themselves from running
 
 Every run draws a new history, so a killed run leaves nothing that the next must understand.
 
+## Measured
+
+Each is one run of a build without link-time optimisation, on a busy machine. With 524,288 totals, the file has 4.6 MB, a backup takes 2.6 s and a restore 2.7 s. After 60 restores in a row that were each killed together with a witness, the next gave exact totals.
+Archives of the folders of release 0.6.1, with two shards and an added prefix, were restored whole. How long a witness stands still while its totals are copied was not measured.
+
 ## Wrong guesses
 
 - A checkpoint with totals and an empty vector would have looked complete to a new replica, which fetches only what a vector shows it to lack. The totals therefore pass for one update of a past life.
 - The first draft waited for the witnesses to be ready before it restarted the replicas. They cannot be until they have heard half of the replicas.
+- The first draft told only the nodes that had answered when the command began. One that was just restarting, after a killed run, stayed in the old history.
+- A witness's datagrams to itself went to its sending socket, which nobody reads. So its calls to the register worked only while both other witnesses ran.
 - Listing the cells once is not enough. The head of the prefixes may move on while it is read, and name a piece that the list lacks.
 
 ## Bugs that it ends

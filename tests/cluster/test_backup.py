@@ -9,8 +9,9 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, ROOT, V6, A, B, eventually, launch, run
+from harness import PATIENCE_S, PROGRAM, ROOT, V6, A, B, eventually, launch, need, run
 from test_actors import outputs  # noqa: F401
+from test_inputs import own_network  # noqa: F401
 
 FIRST = {A: (2**63 + 1, 7), B: (0, 0), V6: (1500, 1)}
 LATER = {B: (40, 1)}
@@ -215,3 +216,22 @@ def test_a_librarys_cluster_is_backed_up_and_restored_with_no_replica_running(tm
         for process in running:
             process.terminate()
         assert [process.wait(PATIENCE_S) for process in running] == [0] * len(nodes)
+
+
+def test_a_holder_whose_prefixes_are_older_than_its_totals_refuses(own_network, up, backup):  # noqa: F811
+    cluster = up(replicas=2)
+    writer, holder = cluster.replicas
+    cell_replies = f"udp dport {holder.url.rpartition(':')[2]} @th,232,8 33"
+    table = f"table ip stale {{ chain in {{ type filter hook input priority 0; {cell_replies} drop; }}; }}"
+    subprocess.run([need("nft"), table], check=True)
+    try:
+        added = "203.0.113.0/24"
+        cluster.run("prefixes", "add", added)
+        save(cluster, {added: (9, 9)})
+        save(cluster, LATER)
+        cluster.await_totals(LATER)
+        for node in (writer, *cluster.witnesses):
+            node.stop()
+    finally:
+        subprocess.run(["nft", "delete table ip stale"], check=True)
+    assert "a prefix that it has not heard of" in cluster.run("backup", backup, status=1).stderr

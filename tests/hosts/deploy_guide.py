@@ -84,6 +84,8 @@ def main(program):
     await_file(operator, "read")
     load.wait_for_saves([0, 1, 2])
     load.stop_and_check()
+    status = [program, "status", "--cluster=cluster/cluster.toml"]
+    wait_for(lambda: b"Refusing" not in subprocess.run(status, capture_output=True).stdout, "all to know the new host")
     check_restore(operator, load)
 
     owners = owners_of_nodes()
