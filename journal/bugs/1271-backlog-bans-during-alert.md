@@ -1,6 +1,8 @@
 # 1271. A backlog with true times got a host banned during the alert of a harmless burst
 
-Status: partly fixed
+Status: fixed
+
+Release 0.7.0 ended it, by [proving counts with the meters' dated sums](../true-records.md). What follows describes 0.6.1.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # 1422. A flood that a client reports every 3 s or more seldom is never banned
 
-Status: open
+Status: fixed
+
+Release 0.7.0 ended it, by [proving counts with the meters' dated sums](../true-records.md). What follows describes 0.6.1.
 
 ## Found by
 

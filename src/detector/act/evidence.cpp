@@ -165,13 +165,17 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
   double most = 0;
   Load load;
   Time begin = from;
+  Seconds weighted_lags{};
   for (const Span& span : spans) {
     load += span.load;
     begin = std::min(begin, span.begin);
+    weighted_lags += span.load.seconds_at(limit) * std::min(span.end - span.begin, kLongestLag);
     if (const double ahead = load.seconds_at(limit) - Seconds(span.end - from).count();
         ahead > most && span.end > from) {
       most = ahead;
-      highest = {span.end, {begin, span.end, load}, std::min(span.end - span.begin, kLongestLag)};
+      highest = {span.end,
+                 {begin, span.end, load},
+                 std::chrono::duration_cast<Duration>(weighted_lags / load.seconds_at(limit))};
     }
   }
   return highest;

@@ -66,7 +66,7 @@ class Evidence {
     Time last_over;
     /// The traffic that led up to that moment.
     Span lead;
-    /// How long that traffic took to become known.
+    /// How long that traffic took to become known, on average. Some ingresses may hold theirs far longer than others.
     Duration lag{};
   };
 

@@ -33,6 +33,7 @@ constexpr double kSurpriseOfHurry = 3;
 constexpr Duration kFindingsSettle = milliseconds(300);
 constexpr Duration kShortestLaterFlood = milliseconds(100);
 constexpr double kSurpriseOfLaterFlood = 8;
+constexpr double kShareOfBurst = 0.75;
 constexpr double kNegligibleShare = 0.05;
 /// Less than this much traffic at the limit, or a window's if that is shorter, explains no alert.
 constexpr Duration kLeastFlood = milliseconds(8);
@@ -423,18 +424,18 @@ std::span<const Sample> Inquiry::examine() {
       of_others += Load::of(packet);
     }
   }
+  had_record_ = had_record_ || !victims_.empty();
   victims_ = named;
-  const std::span<const Sample> other_flood = flood_in(others, limit);
-  has_other_flood_ = is_sure_flood(other_flood, limit);
-  // A burst that was too short for a proof has its victim too.
-  if (has_other_flood_ && !named.empty()) {
-    if (const Victim busiest = describe(other_flood, limit).victims.front(); busiest.share > 0.5) {
-      named.insert(busiest.address);
-    }
+  other_flood_ = had_wide_conviction_ ? std::optional(OtherFlood{}) : std::nullopt;
+  if (const std::span<const Sample> flood = flood_in(others, limit); had_record_ && is_sure_flood(flood, limit)) {
+    const auto [begin, end, load] = span_of(flood);
+    other_flood_ = {describe(flood, limit), load.rate_over(end - begin)};
+    // A burst that was too short for a proof has a victim too, but busy neighbours are none.
+    std::vector<Victim>& victims = other_flood_->findings.victims;
+    std::erase_if(victims, [](const Victim& victim) { return victim.share < kShareOfBurst; });
+    std::ranges::transform(victims, std::inserter(named, named.end()), &Victim::address);
   }
-  has_other_flood_ = has_other_flood_ || had_wide_conviction_;
-  has_only_victims_ =
-      !has_other_flood_ && of_others.seconds_at({of_all.bits.sum, of_all.packets.sum}) < kNegligibleShare;
+  has_only_victims_ = !other_flood_ && of_others.seconds_at({of_all.bits.sum, of_all.packets.sum}) < kNegligibleShare;
   findings_ = std::make_shared<const Findings>(describe(packets, limit, named));
   return packets;
 }

@@ -105,8 +105,14 @@ class Inquiry {
   [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
   /// A record that is over stays until make_room().
   [[nodiscard]] const std::map<ingest::Address, VictimRecord>& records() const { return records_; }
-  /// As of the last examine(): the attack was more than the floods that have records.
-  [[nodiscard]] bool has_other_flood() const { return has_other_flood_; }
+  /// Traffic over the limit beside the floods that have records.
+  struct OtherFlood {
+    Findings findings;
+    /// Empty if it came with no packets.
+    std::optional<detect::Rate> rate;
+  };
+  /// As of the last examine(), and only once there has been a record.
+  [[nodiscard]] const std::optional<OtherFlood>& other_flood() const { return other_flood_; }
   /// As of the last examine(): in both units, nearly all of the traffic was to addresses that have records.
   [[nodiscard]] bool has_only_victims() const { return has_only_victims_; }
   /// An address is well on its way to a proof, so the next look should come soon.
@@ -187,8 +193,9 @@ class Inquiry {
   std::map<ingest::Address, VictimRecord> records_;
   /// The addresses in the trace that have or had a record.
   std::set<ingest::Address> victims_;
+  bool had_record_ = false;
   bool had_wide_conviction_ = false;
-  bool has_other_flood_ = false;
+  std::optional<OtherFlood> other_flood_;
   bool has_only_victims_ = false;
   bool in_a_hurry_ = false;
   bool has_suspect_ = false;

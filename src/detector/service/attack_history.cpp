@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <functional>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -93,6 +94,11 @@ std::optional<std::vector<Json>> take_if_over(std::vector<Json>& reports, const 
 }
 
 Json merged(std::vector<Json> reports) {
+  // An actor that has proved no victim describes the victims' floods as the alert's.
+  const auto knows_victims = [](const Json& report) { return report.contains(kExplained); };
+  if (std::ranges::any_of(reports, knows_victims)) {
+    std::erase_if(reports, std::not_fn(knows_victims));
+  }
   for (const Json& other : std::views::drop(reports, 1)) {
     absorb(reports.front(), other);
   }

@@ -513,7 +513,8 @@ void AttackTracker::note_actions() {
   for (auto& [serial, attack] : cases_) {
     bool has_news = false;
     for (const ingest::Prefix& convicted : attack.convicted) {
-      has_news = add_actions(attack.actions, convicted, *bans) || has_news;
+      const bool is_wide = convicted.length() < convicted.address().width();
+      has_news = ((is_wide || attack.floods == 0) && add_actions(attack.actions, convicted, *bans)) || has_news;
     }
     for (auto& [prefix, victim] : attack.victims) {
       if (!attack.convicted.empty() && add_actions(victim.actions, prefix, *bans)) {
@@ -558,13 +559,18 @@ void AttackTracker::record(Case& attack) {
       history_.put(victim.serial, json);
     }
   }
-  if (history_.would_keep(attack.serial)) {
-    Json json = entry_for(alert, *attack.findings(), attack.actions);
-    if (attack.floods > 0) {
-      json[kExplained] = !attack.inquiry->has_other_flood();
-    }
-    history_.put(attack.serial, json);
+  if (!history_.would_keep(attack.serial)) {
+    return;
   }
+  if (attack.floods == 0) {
+    history_.put(attack.serial, entry_for(alert, *attack.findings(), attack.actions));
+    return;
+  }
+  const std::optional<act::Inquiry::OtherFlood>& other = attack.inquiry->other_flood();
+  alert.peak = other && other->rate ? *other->rate : alert.peak;
+  Json json = entry_for(alert, other ? other->findings : act::Findings{}, attack.actions);
+  json[kExplained] = !other;
+  history_.put(attack.serial, json);
 }
 
 std::optional<act::Findings> AttackTracker::findings(Subject subject, Time time) const {

@@ -86,7 +86,7 @@ class Scene {
     }
     inquiry.examine();
     findings = *inquiry.findings();
-    has_other_flood = inquiry.has_other_flood();
+    has_other_flood = inquiry.other_flood().has_value();
   }
 
   [[nodiscard]] std::vector<std::string> names() const {

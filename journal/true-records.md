@@ -1,0 +1,63 @@
+# Proofs and records that are true
+
+## The problem
+
+Outside checks of 0.6.1, run by models, found that what an actor proved or said of an attack could be false.
+
+| bug | what happened | cause |
+| --- | --- | --- |
+| [1271](bugs/1271-backlog-bans-during-alert.md), [1422](bugs/1422-seldom-reports-never-banned.md) | A backlog banned a host, and a flood that was reported every 3 s never did. | Counts with no packets were proved by the gains of the totals, which have no times. |
+| 3004 | With Flowspec, a host whose clients sent 0.9 of its limit was blackholed, or lost all UDP. | The rule was chosen when the ban was proved. A tenth of a second's worth of flood proves that ban, so the packets were nearly all the clients'. |
+| 3016, 3017, 3033 | A record or a ban's message gave another host's flood, or only the flood's tail. | A prefix had one description, of its last 2 s. |
+| 3018 | A sum's alert was logged as a ban, and named no victim. | Nobody asked the ingresses about sums. |
+| 3034, 3035 | The page called a refused order unknown, hid `"fresh": false`, and stopped at 100 bans. | |
+
+## Counts with no packets
+
+Each list of a meter has a dated sum for each subject. An alert keeps the last 1.5 s of them, and the actor puts them through the same proof as samples. The reading of totals, the guesses about
+backlogs, and the alert's `volume_s` are gone. Every aggregator counts the same traffic, so an alert takes its sums from one, and moves to another only at a sum that begins after all that it has.
+Evidence for each aggregator apart would also serve where the chosen one hears only some ingresses. It was not built, and there a proof comes later or not at all.
+
+A span of 3.02 s must pass four periods' allowance, so one report of 1.3 times the limit proves nothing. A case therefore stays open until its next report is due, and evidence keeps eight spans.
+In the unit test, 1.15 times the limit is proved by the fourth report or sooner, at 3, 10 and 60 s between reports, and 0.99 not in twelve.
+
+## Held samples
+
+The proof already counted a span only where all of it fitted. With a hold of 1 s, three things around it went wrong.
+
+- Eight hosts at twice the limit pass it together long before any does alone, so `ban_prefixes` would have banned their prefix. A spread flood now needs a proof that is one hold old, and leaves out the addresses that are over the limit by their arrival times.
+- A rate by arrival times is far too high for an exporter that sends batches. A ban's rate is now a lower bound over whole intervals. The price: ten times the limit was told as 1.6 times at the moment of its ban, and as 9 times in the ended record.
+- A flood seemed over between two batches if its latest span came from a prompt router. That restarted the choice of its rule, and twice the limit was not banned in 8 s. The simulated world found it, in 1 seed of 480. The lag is now the mean over the flood's traffic.
+
+With real processes, 1 in 200 and the default hold, one run banned ten times the limit 0.06 s after its alert and twice the limit 1.3 s after its alert, and neither of two hosts at 0.9.
+
+Only the start of a ban needs whole intervals. It is renewed while arrivals keep up with the limit, as before.
+
+## Flowspec
+
+| option | result |
+| --- | --- |
+| Keep the weak test for a kind (a surprise of 2) | Clients at 0.9 pass it by chance. It dropped bursty clients in 10 runs of 10 once evidence was kept longer; we did not trace why. |
+| Call a port heavy from some share of the traffic | Not built. Beside clients at 0.99, the flood has 1% when the ban is proved. |
+| Give each rule the ban's own proof, without the traffic of the four heaviest narrower rules | Chosen. It has no threshold, and the blackhole is just the widest rule. |
+
+Where no rule is proved after two periods and a hold, the narrowest one that is over the limit by estimate is taken. Estimated from 1,024 thinned packets, that dropped clients at 0.99 in at least 10 runs of 36.
+It now rests on all samples, and needs three deviations, or in the end a margin of 5%.
+
+The costs: kinds that pass the limit only together are blackholed after 3 to 7 s, where it took 1 s, and a short flood in which no kind passes the allowance gets no ban. We considered dropping the kind that is new.
+Under a hold the proof comes after the packets from before the flood are gone, so it was not built.
+
+## Records
+
+A trace is a sample of a whole flood in bounded memory. When it is full, neighbours in time merge, and one stands for each run. The alert has one, and so has each address that is proved, whether or not anything is banned.
+
+The history stores the alert's entry beside those of its victims, and a merged list hides it if they explain it. Letting the first victim take over the alert's entry would save a line, but actors can disagree on which was first.
+At first an entry that was not explained described the whole alert. In a prefix that is always over its limit, the victim and its ban then showed twice, which the script of bug 100 caught. It now describes only the rest.
+
+Two wrong guesses. Extending the trace to the end of the actor's sums blamed a 30 ms burst on a busy neighbour in about 1 seed of 100, because sums date an end coarsely. And an only victim was given the alert's peak,
+which was 52 kpps for a flood of 40 beside a neighbour; it now gets that only if it has 95% of the traffic.
+
+## The simulated world
+
+`sflow_to_routes_test.cpp` runs datagrams through the real dating, adder, meter, proofs, docket and three coordinators, with holds, batches, loss, repeats and a killed actor. It stands in for the sockets, the tick and
+the tracker's thread, and does not reach the history, the owners of exporters or ExaBGP. The samplers draw their own random numbers, so a seed repeats exactly only while they skip no packet.

@@ -1,0 +1,294 @@
+// Seeded worlds from sFlow datagrams to routes, in simulated time. The exporters' dating, the adders, the meter, the
+// alerts, the proofs and the actors are the real ones. This file stands in for the sockets, the ticks and the tracker.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "detector/act/docket.hpp"
+#include "detector/ingest/sflow_exporter.hpp"
+#include "detector/service/sample_exchange.hpp"
+#include "unit/act/actors.hpp"
+#include "unit/detect/rig.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using detect::kStart;
+using Seconds = std::chrono::duration<double>;
+
+constexpr double kLimit = 100'000;
+constexpr Duration kTick = 10ms;
+constexpr Duration kLook = 100ms;
+constexpr unsigned kHosts = 6;
+constexpr std::uint16_t kClientPort = 443;
+constexpr std::uint16_t kFloodPort = 123;
+constexpr Duration kFloodsEnd = 12s;
+/// The proof of a flood's end takes its exporters' hold and batch, and longer beside clients near the limit.
+constexpr Duration kWorldEnds = kFloodsEnd + kLinger + 13s;
+
+/// UDP to one host of 10.0.0.0/24.
+struct Flow {
+  unsigned host = 0;
+  std::uint16_t port = 0;
+  double times_limit = 0;
+  Duration from{};
+  Duration to{};
+};
+
+/// A router, the path from it, and the replica that counts its samples.
+class Ingress {
+ public:
+  struct Habits {
+    std::uint32_t sampling = 0;
+    /// It sends this often, and a sample may wait for as long as `hold` before that.
+    Duration batch{};
+    Duration hold{};
+    Duration most_delay{};
+    double loss = 0;
+    double repeats = 0;
+  };
+
+  Ingress(std::uint16_t id, const Habits& habits, const ingest::PrefixTable& table, std::mt19937& random)
+      : id_(id),
+        habits_(habits),
+        random_(&random),
+        options_{.hold = habits.hold},
+        tally_(ingest::Matcher(table), adder_) {}
+
+  /// Carries a share of each flow for one tick.
+  detect::Tick tick(std::span<const Flow> flows, double share, Time now) {
+    for (const Flow& flow : flows) {
+      const double mean = share * flow.times_limit * kLimit * Seconds(kTick).count() / habits_.sampling;
+      const bool is_on = now - kStart > flow.from && now - kStart <= flow.to;
+      for (int left = is_on ? std::poisson_distribution(mean)(*random_) : 0; left > 0; --left) {
+        // Half of a second's samples come out together, as late as the first of them may.
+        const bool is_held = habits_.hold > 0s && chance(0.5);
+        held_.emplace(is_held ? now + habits_.hold - (now - kStart) % habits_.hold - kTick : now, flow);
+      }
+    }
+    if ((now - kStart) % habits_.batch == 0s) {
+      send(now);
+    }
+    for (; !path_.empty() && path_.begin()->first <= now; path_.erase(path_.begin())) {
+      ingest::SflowArrival arrival{.datagram = ingest::parse_sflow(path_.begin()->second).value(), .time = now};
+      arrival.hash = ingest::hash_of(path_.begin()->second);
+      if (!tally_.recent_datagrams().exchange(arrival.hash, {})) {
+        exporter_.count(arrival, now, &gate_, unwrapper_, tally_);
+      }
+    }
+    tally_.flush();
+    tally_.sampler().end_tick(now, now);
+    detect::Tick tick{.ingress = id_,
+                      .begin = now - kTick,
+                      .end = now,
+                      .arrival = now,
+                      .sampling = habits_.sampling,
+                      .coarse_from = {}};
+    adder_.collect([&](std::span<const Entry> entries, std::optional<Period> period) {
+      for (const Entry& entry : period && period->from != Time{} ? entries : std::span<const Entry>()) {
+        tick.entries.push_back(entry);
+        tick.passed.emplace_back(period->from, std::min(period->to, now));
+      }
+    });
+    return tick;
+  }
+
+  [[nodiscard]] const ingest::Sampler& sampler() const { return tally_.sampler(); }
+
+ private:
+  bool chance(double share) { return std::bernoulli_distribution(share)(*random_); }
+
+  void send(Time now) {
+    constexpr std::ptrdiff_t kSamplesInDatagram = 8;
+    while (const auto count = static_cast<std::uint32_t>(
+               std::min(std::distance(held_.begin(), held_.upper_bound(now)), kSamplesInDatagram))) {
+      std::vector<std::uint8_t> bytes;
+      const auto put = [&bytes](std::initializer_list<std::uint32_t> words) {
+        for (const std::uint32_t word : words) {
+          for (const unsigned shift : {24, 16, 8, 0}) {
+            bytes.push_back(static_cast<std::uint8_t>(word >> shift));
+          }
+        }
+      };
+      put({5, 1, 0xC000'0201U + id_, 0, ++datagrams_, static_cast<std::uint32_t>((now - kStart + 3600s) / 1ms), count});
+      for (std::uint32_t i = 0; i < count; ++i) {
+        const Flow flow = held_.extract(held_.begin()).mapped();
+        ++samples_;
+        // A flow sample, and its one record of an IPv4 packet's fields.
+        put({1, 72, samples_, 1, habits_.sampling, samples_ * habits_.sampling, 0, 1, 2, 1});
+        put({3, 32, 100, 17, 0xC612'0000U + samples_, 0x0A00'0000U + flow.host, flow.port, 9, 0, 0});
+      }
+      for (int copies = (chance(habits_.loss) ? 0 : 1) + (chance(habits_.repeats) ? 1 : 0); copies > 0; --copies) {
+        path_.emplace(now + habits_.most_delay * static_cast<int>((*random_)() % 101) / 100, bytes);
+      }
+    }
+  }
+
+  std::uint16_t id_;
+  Habits habits_;
+  std::mt19937* random_;
+  std::multimap<Time, Flow> held_;
+  std::multimap<Time, std::vector<std::uint8_t>> path_;
+  std::uint32_t datagrams_ = 0;
+  std::uint32_t samples_ = 0;
+  ingest::SflowOptions options_;
+  ingest::SflowExporter exporter_{options_};
+  ingest::ExporterGate gate_{ingest::ExporterGate::State::kOpen, kStart};
+  ingest::Unwrapper unwrapper_{{}};
+  Adder adder_{1, 1U << 14U};
+  ingest::Tally tally_;
+};
+
+/// What one actor makes of the prefix's alert.
+class Study {
+ public:
+  Study(const Statutes& statutes, const detect::Alert& alert)
+      : alert_(alert),
+        inquiry_(statutes.table->prefix_of(Key{0}), statutes.terms_for(*statutes.table->prefix_of(Key{0})), alert) {
+    docket_.configure(statutes);
+  }
+
+  std::optional<std::vector<Verdict>> look(const std::deque<Ingress>& ingresses, Time now) {
+    cursors_.resize(ingresses.size());
+    for (std::size_t i = 0; i < ingresses.size(); ++i) {
+      const service::SampleCall call{static_cast<std::uint16_t>(i),
+                                     {{0, Key{0}, cursors_[i], now - 1s, 125ms, 256, 256}}};
+      const service::Json answer =
+          service::answer_queries(service::encode_queries(call.queries, now), &ingresses[i].sampler(), now);
+      const service::SampleReply reply = service::decode_reply(call, answer, now - 2ms, now).value();
+      cursors_[i] = reply.cursor;
+      inquiry_.hear(reply.testimonies.at(0).second);
+    }
+    const Inquiry::Look look{now, now, 2048};
+    for (const Conviction& conviction : inquiry_.judge(look)) {
+      docket_.enter(conviction, alert_, conviction.findings, now);
+    }
+    inquiry_.make_room(look);
+    return docket_.review(now);
+  }
+
+ private:
+  detect::Alert alert_;
+  Inquiry inquiry_;
+  Docket docket_;
+  std::vector<std::optional<std::int64_t>> cursors_;
+};
+
+class Site {
+ public:
+  explicit Site(unsigned seed) : random_(seed) {
+    actors_.config.exabgp.flowspec = one_of(false, true);
+    actors_.limit = kLimit;
+    actors_.allowed = policy_.allow = {victim(0)};
+    actors_.reload();
+    actors_.detector = [this](std::uint16_t id) { study(id); };
+    for (std::uint16_t id = 0, count = one_of(1, 2, 4); id < count; ++id) {
+      const Ingress::Habits habits{one_of(512U, 2048U), one_of(10ms, 50ms, 500ms), one_of(0s, 1s),
+                                   one_of(0ms, 30ms),   one_of(0.0, 0.05),         one_of(0.0, 0.2)};
+      ingresses_.emplace_back(id, habits, table_, random_);
+    }
+    for (unsigned host = 0; host < kHosts; ++host) {
+      flows_.push_back({host, kClientPort, one_of(0.05, 0.5, 0.9), 0s, kWorldEnds});
+      if (one_of(false, true)) {
+        flows_.push_back({host, kFloodPort, one_of(2.0, 10.0), kTick * (100 + random_() % 300), kFloodsEnd});
+        floods_.emplace(victim(host), flows_.back());
+      }
+    }
+  }
+
+  void run() {
+    const auto faulty = static_cast<std::uint16_t>(random_() % 3);
+    const Duration killed = kLook * (random_() % 100);
+    for (; now_ < kStart + kWorldEnds && !testing::Test::HasFailure(); now_ += kTick) {
+      for (Ingress& ingress : ingresses_) {
+        meter_.apply(ingress.tick(flows_, 1.0 / static_cast<double>(ingresses_.size()), now_));
+      }
+      if (now_ - kStart == killed) {
+        actors_.kill(faulty);
+        studies_.at(faulty).reset();
+      } else if (now_ - kStart == killed + 3s) {
+        actors_.heal();
+      }
+      if ((now_ - kStart) % kStep == 0s) {
+        actors_.run(kStep);
+        check_routes();
+      }
+    }
+  }
+
+ private:
+  template <typename Choice, typename... More>
+  Choice one_of(Choice first, More... more) {
+    return std::array<Choice, 1 + sizeof...(more)>{first, more...}.at(random_() % (1 + sizeof...(more)));
+  }
+
+  void study(std::uint16_t id) {
+    if (meter_.started.empty() || (now_ - kStart) % kLook != 0s) {
+      return;
+    }
+    std::optional<Study>& study = studies_.at(id);
+    if (!study) {
+      study.emplace(Statutes{&policy_, &actors_.config, &table_, 20ms}, meter_.started.back());
+    }
+    if (std::optional<std::vector<Verdict>> verdicts = study->look(ingresses_, now_)) {
+      for (Verdict& verdict : *verdicts) {
+        for (Time* time : {&verdict.proved_from, &verdict.until, &verdict.alert.started}) {
+          *time += actors_.clock(id) - now_;
+        }
+      }
+      actors_.at(id).want(std::move(*verdicts));
+    }
+  }
+
+  void check_routes() {
+    const Duration elapsed = now_ - kStart;
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      if (!actors_.actors.at(id).running) {
+        continue;
+      }
+      SCOPED_TRACE(fmt::format("actor {} after {} ms", id, elapsed / 1ms));
+      std::size_t banned = 0;
+      for (const auto& [route, name] : actors_.at(id).plan(actors_.clock(id)).routes) {
+        const auto flood = floods_.find(route.prefix);
+        ASSERT_TRUE(flood != floods_.end() && elapsed > flood->second.from)
+            << route.prefix.to_string() << " has no flood";
+        EXPECT_FALSE(policy_.allow.contains(route.prefix));
+        EXPECT_EQ(route.filter,
+                  actors_.config.exabgp.flowspec ? std::optional(TrafficKind{17, kFloodPort}) : std::nullopt);
+        EXPECT_LT(elapsed, kWorldEnds - 1s) << "the ban outlasts its flood";
+        ++banned;
+      }
+      if (elapsed == kFloodsEnd) {
+        EXPECT_EQ(banned, floods_.size() - floods_.count(victim(0)));
+      }
+    }
+  }
+
+  std::mt19937 random_;
+  Time now_ = kStart + kTick;
+  Policy policy_{.limit = {.packets_per_s = kLimit}};
+  ingest::PrefixTable table_{ingest::PrefixList(std::vector{Prefix::parse("10.0.0.0/24")})};
+  std::vector<Flow> flows_;
+  std::map<Prefix, Flow> floods_;
+  std::deque<Ingress> ingresses_;
+  detect::Rig meter_{{.rules = detect::rules_with(policy_.limit)}};
+  std::array<std::optional<Study>, 3> studies_;
+  World actors_;
+};
+
+TEST(SflowToRoutes, EachFloodedHostIsBannedWhileItsFloodLastsAndNoOtherEver) {
+  const unsigned seeds = seeds_or(8);
+  const auto first = static_cast<unsigned>(GTEST_FLAG_GET(random_seed)) * seeds;
+  for (unsigned seed = first; seed < first + seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Site(seed).run();
+  }
+}
+
+// The prompt router's samples once made the flood seem over between the batches of the others.
+TEST(SflowToRoutes, ThatHoldsWhereOneRouterOfFourIsPrompt) { Site(162).run(); }
+
+}  // namespace
+}  // namespace tallycast::act
