@@ -1,0 +1,90 @@
+"""An ingress misses a restore, after which its keys for some prefixes pass to others."""
+
+import signal
+
+import pytest
+from harness import A, eventually
+from test_keys import NEW, paused, problems
+from test_rules import exporting, flagged, rules
+
+KEPT, MOVED, *IDLE = NEW[:4]
+# It lies inside A.
+LOST = "192.0.2.128/25"
+# With two shards, the first has the key of KEPT, and MOVED has one in the second.
+SHAPES = [("--spare-keys", 5), ("--spare-keys", 5, "--shards", 2, "--aggregators", 1)]
+
+
+class Flood:
+    """Each call sends a burst of samples for all three prefixes that the ingress has added."""
+
+    def __init__(self, sample):
+        self.sample, self.samples = sample, 0
+
+    def __call__(self, condition):
+        for prefix in [KEPT, MOVED, LOST] * 10:
+            self.sample(prefix)
+        self.samples += 10
+        return condition()
+
+
+def restore_after(cluster, backup, leave):
+    cluster.run("prefixes", "add", KEPT)
+    cluster.run("backup", backup)
+    cluster.run("prefixes", "add", LOST, MOVED)
+    leave()
+    cluster.run("restore", backup)
+    eventually(cluster.replicas[1].ready)
+    cluster.run("prefixes", "add", *IDLE)
+    cluster.run("prefixes", "add", MOVED)
+
+
+def assert_flags_only_the_prefix_that_kept_its_key(flood, other):
+    eventually(flood, lambda: KEPT in flagged(other) and "keys of some added prefixes" in problems(other))
+    assert flagged(other) == {KEPT}
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+def test_an_ingress_that_was_off_during_a_restore_counts_nothing_under_another_prefix(up, tmp_path, shape):
+    cluster = up(*shape, replicas=2, rules=rules())
+    ingress, other = cluster.replicas
+    with exporting(cluster, rate=100) as sample:
+        restore_after(cluster, tmp_path / "backup", lambda: ingress.stop(signal.SIGTERM))
+        flood = Flood(sample)
+        with paused(cluster.witnesses):
+            ingress.start()
+            eventually(ingress.get, "/v1/status")
+            assert_flags_only_the_prefix_that_kept_its_key(flood, other)
+        eventually(flood, lambda: {A, MOVED} <= flagged(other))
+    sent = (flood.samples * 150_000, flood.samples * 100)
+    cluster.await_totals({KEPT: sent, MOVED: sent, A: sent, **{prefix: (0, 0) for prefix in IDLE}})
+    assert (ingress.data_dir / "lost-prefixes.txt").read_text() == f"{LOST}\n"
+    for node in cluster.replicas + cluster.aggregators:
+        shown = f"{node.get('/v1/peaks')} {node.get('/metrics')} {node.alerts()}"
+        assert not any(prefix in shown for prefix in IDLE)
+
+
+def test_an_ingress_that_a_restore_has_refused_flags_no_other_prefix(up, tmp_path):
+    cluster = up(replicas=2, rules=rules())
+    ingress, other = cluster.replicas
+    with exporting(cluster, rate=100) as sample:
+        try:
+            restore_after(cluster, tmp_path / "backup", ingress.pause)
+        finally:
+            ingress.send(signal.SIGCONT)
+        assert_flags_only_the_prefix_that_kept_its_key(Flood(sample), other)
+
+
+def test_a_restarted_replica_saves_its_counts_for_added_prefixes_with_no_aggregator(up):
+    cluster = up("--aggregators", 1, replicas=2)
+    ingress, other = cluster.replicas
+    with exporting(cluster, rate=1) as sample:
+        cluster.run("prefixes", "add", KEPT)
+        with paused(cluster.aggregators):
+            ingress.stop()
+            ingress.start()
+            eventually(ingress.get, "/v1/status")
+            sample(KEPT)
+            eventually(ingress.metric, "traffic_matched")
+            ingress.stop(signal.SIGTERM)
+    assert ingress.process.returncode == 0
+    cluster.await_totals({KEPT: (1500, 1)}, [other])
