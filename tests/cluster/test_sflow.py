@@ -64,7 +64,7 @@ class Router:
 
 @pytest.fixture
 def collecting(up, tmp_path):
-    """Starts three replicas that take sFlow and ban, and gives their collectors' addresses. The first states no hold."""
+    """Starts three replicas that take sFlow and ban, and gives their addresses. The first states no hold."""
     rules = f'version = 1\n[detect]\npps = {LIMIT}\n[actions]\njson_lines = "{tmp_path}/actions"\n'
     cluster = up(replicas=3, prefixes=[NET, LAST_NET], rules=rules)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as holder:

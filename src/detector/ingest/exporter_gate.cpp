@@ -66,9 +66,11 @@ ExporterGate::Aside ExporterGate::open(Time asked, std::optional<std::uint32_t> 
   if (asked < heard_.waited.from) {
     return {};
   }
-  if (std::exchange(heard_.state, State::kOpen) == State::kShut &&
-      !(counted_to_ms && *counted_to_ms < aside_from_ms_)) {
-    aside_.clear();
+  if (std::exchange(heard_.state, State::kOpen) == State::kShut) {
+    heard_.waited.to = heard_.last.value_or(heard_.waited.to);
+    if (!counted_to_ms || *counted_to_ms >= aside_from_ms_) {
+      aside_.clear();
+    }
   }
   return std::exchange(aside_, {});
 }

@@ -39,7 +39,7 @@ class ExporterGate {
   /// What has come to the gate.
   struct Heard {
     State state = State::kWaiting;
-    /// The latest wait, up to its last datagram.
+    /// The latest wait, up to its last datagram. Once the gate opens, that includes the time for which it was shut.
     Period waited;
     std::optional<Time> last;
     std::uint32_t highest_uptime_ms = 0;

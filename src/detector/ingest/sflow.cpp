@@ -19,8 +19,8 @@ constexpr std::uint32_t kIpv4Record = 3;
 constexpr std::uint32_t kIpv6Record = 4;
 
 constexpr std::size_t kChecksumBytes = 4;
-/// The device itself. Linux agents write it for the port that they cannot see. Higher values stand for a discard, or for
-/// several ports.
+/// The device itself. Linux agents write it for the port that they cannot see. Higher values stand for a discard, or
+/// for several ports.
 constexpr std::uint64_t kInternalPort = 0x3FFF'FFFF;
 
 /// Reads XDR. Past the end it gives zeros and empty spans, and stays failed.

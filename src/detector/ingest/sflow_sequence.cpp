@@ -44,8 +44,7 @@ bool SflowSequence::may_be_followed_by(const SflowDatagram& datagram, Time arriv
 }
 
 const SflowSequence::Gap* SflowSequence::gap_of(const SflowDatagram& datagram, Time arrival) const {
-  if (datagram.uptime_ms == uptime_ms_ &&
-      number_.value_or(0) - datagram.sequence > kLargestReordering) {
+  if (datagram.uptime_ms == uptime_ms_ && number_.value_or(0) - datagram.sequence > kLargestReordering) {
     return nullptr;
   }
   const auto found = std::ranges::find_if(gaps_, [&](const Gap& gap) {

@@ -38,6 +38,14 @@ std::string value_of(const OwnerRecords& records, const Cell& before) {
   return value;
 }
 
+std::optional<Time> last_heard(const OwnerRecord& record, const HeardExporters& heard) {
+  std::optional<Time> last;
+  for (const auto& [name, at_gate] : heard) {
+    last = record.has(name) ? std::max(last, at_gate.last) : last;
+  }
+  return last;
+}
+
 std::optional<std::uint32_t> highest_uptime(const OwnerRecord& record, const HeardExporters& heard) {
   std::optional<std::uint32_t> highest;
   for (const auto& [name, at_gate] : heard) {
@@ -142,10 +150,7 @@ void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, Owne
 }
 
 bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time now) const {
-  std::optional<Time> last;
-  for (const auto& [name, at_gate] : heard) {
-    last = record.has(name) ? std::max(last, at_gate.last) : last;
-  }
+  const std::optional<Time> last = last_heard(record, heard);
   const Duration quiet = now - last.value_or(started_);
   const bool wants = last && quiet < kWantLasts && !is_stopping_;
 

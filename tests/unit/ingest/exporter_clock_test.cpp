@@ -36,7 +36,7 @@ double proven(const std::vector<Dating>& intervals, Duration span) {
   for (int held = 0; const auto& [start, leaves] : edges) {
     most = std::max(most, held += leaves ? -1 : 1);
   }
-  return most * 1.0ms / span;
+  return std::chrono::duration<double, std::milli>(most) / span;
 }
 
 double highest(const std::vector<Dating>& intervals) {

@@ -293,6 +293,15 @@ TEST_F(SharedExporter, NeverCountsTwiceWhateverFails) {
   EXPECT_EQ(totals.back(), 1);
 }
 
+TEST(ExporterGate, MovesWhatWaitsToOtherKeysAndIgnoresAnAnswerFromBeforeItsWait) {
+  ExporterGate gate(State::kWaiting, Time{5s});
+  gate.set_aside(Key{1}, {100, 1});
+  gate.set_aside(Key{2}, {200, 2});
+  gate.move_keys([](Key key) { return key == Key{1} ? std::optional(Key{2}) : std::nullopt; });
+  EXPECT_TRUE(gate.open(Time{4s}, {}).empty());
+  EXPECT_TRUE(gate.open(Time{6s}, {}) == (ExporterGate::Aside{{Key{2}, {100, 1}}}));
+}
+
 TEST(OwnerRecords, ThatAreDamagedOrNewerAreRefused) {
   for (const char* text :
        {"{", "[]", R"({"version":2,"exporters":[]})", R"({"version":1,"exporters":[{"agent":"x"}]})"}) {
