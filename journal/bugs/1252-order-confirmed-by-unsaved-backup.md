@@ -26,3 +26,7 @@ tried with one witness running, and did not show: the restarted actor took no or
 ## Cost
 
 An order that rests on the backup waits for the witnesses' receipts. The time was not measured.
+
+## Ended in 0.7.0
+
+Only the register confirms an order: [orders-in-the-register.md](../orders-in-the-register.md). The test is `test_only_the_witnesses_confirm_an_order`.

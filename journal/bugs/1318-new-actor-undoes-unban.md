@@ -26,3 +26,7 @@ A new actor that finds a flood under an alert which it has had for longer waits 
 
 Such a flood is banned 1 s later. If the alert has run through an earlier, unbanned flood on the same address, and no wish is left, the
 present flood passes for that one.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

@@ -1,6 +1,6 @@
 # 1319. If every actor loses its folder, a flood's ban script is never undone
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -31,3 +31,7 @@ And it is only a part of a fix: no ban waits for the backup, so one that began j
 ## Test
 
 `open.1319` in `tests/open`, which is expected to fail.
+
+## Ended in 0.7.0
+
+The witnesses record a ban script before it runs: [orders-in-the-register.md](../orders-in-the-register.md). The test is `ScriptLog.ABanScriptIsUndoneThoughEveryFolderIsLost`.

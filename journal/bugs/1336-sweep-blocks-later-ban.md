@@ -32,3 +32,7 @@ In the finder's case the flood is now banned after 3.1 to 3.2 s, in 3 runs of 3.
 
 An actor that is cut off from the others and from an ingress may take an unban of all that lifts a ban which only they know. If it then sees that
 flood before it hears them, it bans it until it does. This follows from the code, and was not run.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

@@ -1,6 +1,6 @@
 # 1338. An unbanned flood is banned again if its sFlow is lost and its ingress restarts meanwhile
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -29,3 +29,7 @@ A restarted ingress cannot tell the two apart. It would have to keep each export
 ## Test
 
 The case `samples_lost_over_restart` of `tests/open/cases/unbans_misplaced.py` is expected to fail.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

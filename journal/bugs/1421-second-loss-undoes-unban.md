@@ -1,6 +1,6 @@
 # 1421. An unbanned flood is banned again after its sFlow is lost twice
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -31,3 +31,7 @@ That of 1335 still passes. The case `routers_return_in_turn` of `tests/open/case
 ## Cost
 
 None was seen.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

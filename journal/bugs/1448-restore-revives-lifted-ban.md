@@ -1,6 +1,6 @@
 # 1448. A restore brings a lifted ban back, though most actors have the unban on disk
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -22,3 +22,7 @@ None has been tried, for lack of time. After a restore, check `tallycast bans`.
 ## Test
 
 `tests/open/cases/restore_revives_ban.py` is expected to fail.
+
+## Ended in 0.7.0
+
+Bans that only a restored register knows are suspended: [orders-in-the-register.md](../orders-in-the-register.md). The test is `Orders.BansThatOnlyARestoredRegisterKnowsWaitForAnActorsCopyOrACommand`.

@@ -1,6 +1,6 @@
 # 1471. A fault at an ingress that never carried an unbanned flood keeps the next from being banned
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -29,3 +29,7 @@ None.
 ## Tried
 
 Nothing was tried for the pause, which was found too late. The actors would have to know which ingress carried each victim's traffic.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

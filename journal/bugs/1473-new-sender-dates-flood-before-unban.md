@@ -1,6 +1,6 @@
 # 1473. A flood from a new sFlow sender with no uptime passes for one that was unbanned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -29,3 +29,7 @@ None.
 ## Tried
 
 Nothing, since it was found too late. A proof would need both an earliest and a latest start.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

@@ -1,6 +1,6 @@
 # 1506. A very old folder of an actor can bring a lifted ban back
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -44,3 +44,7 @@ One more pass over the backup at a lone actor's start. It was not measured.
 
 Replacing old unbans by a sweep as soon as the backup is full was thought through, and not built. A write that was applied in part could hold the
 sweep without the bans that it must spare.
+
+## Ended in 0.7.0
+
+A vector of all orders seen takes the place of old unbans: [orders-in-the-register.md](../orders-in-the-register.md). The test is `Orders.AFolderOfAnyAgeRevivesNoBan`.

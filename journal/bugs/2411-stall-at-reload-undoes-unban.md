@@ -34,3 +34,7 @@ The four tests `Unbans.OneHoldsIf...` in `tests/unit/act/unbans_test.cpp`.
 ## Cost
 
 If a flood was not seen to end, and an ingress goes out of sight within 3 s of a reload, a flood that shows as that ingress returns passes for it.
+
+## Ended in 0.7.0
+
+An unban is now an exemption for a stated time, so nothing decides whether two floods are the same: [orders-in-the-register.md](../orders-in-the-register.md). `tests/unit/act/exemptions_test.cpp` and `tests/cluster/test_hidden_floods_slow.py` test that.

@@ -26,3 +26,7 @@ The record has the script's deadline. An opposite run that starts before then is
 
 One more run of the script after such a death. A script that outlives its actor and also overruns `timeout_ms` is not covered, since nobody is left to
 kill it. Under the shipped systemd unit it dies with the actor.
+
+## Ended in 0.7.0
+
+A watchdog ends a script at its timeout without its actor: [orders-in-the-register.md](../orders-in-the-register.md). The test is `Notifying.AScriptEndsAtItsTimeoutThoughItsActorLooksNoMore`.

@@ -151,10 +151,23 @@ def test_only_the_witnesses_confirm_an_order(up, out, actors):
     eventually(lambda: out.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
     assert not actor.get("/v1/bans")["fresh"]
     eventually(lambda: "only the actors keep them" in str(actor.get("/v1/status")["problems"]))
-    for node in cluster.witnesses:
+    for node in cluster.witnesses + cluster.replicas[actors:]:
         node.start()
     eventually(lambda: actor.metric("actions_backed_up") == 0)
     eventually(lambda: order(actor, "unban", HOST, request="lift"))
+
+
+def test_the_ban_script_of_a_flood_is_undone_though_every_actor_loses_its_folder(up, tmp_path, out):
+    text = out.rules("")
+    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", flow("192.0.2.7", 12_000, 0, 5)), rules=text)
+    eventually(out.told)
+    # The witnesses take this after the record of the script, which does not wait for them if they are slow.
+    eventually(lambda: order(cluster.replicas[0], "ban", "192.0.2.9", request="later"))
+    cluster.stop()
+    for replica in cluster.replicas:
+        shutil.rmtree(replica.data_dir)
+    up(rules=text)
+    eventually(lambda: "192.0.2.7 unban" in out.told())
 
 
 def test_a_second_bridge_and_a_log_that_cannot_be_made_are_named(up, tmp_path, out):

@@ -25,7 +25,7 @@ struct StoredOrder {
   static void fields(auto& io, auto& self) {
     auto& order = self.order;
     io(self.is_for_all, self.prefix, order.kind, order.id.run, order.id.number, order.request, order.earlier_request,
-       order.stamp, order.since, self.given_ns, order.dating, self.lasts_ns, order.extensions);
+       order.earlier_stamp, order.stamp, order.since, self.given_ns, order.dating, self.lasts_ns, order.extensions);
   }
 };
 
@@ -87,12 +87,14 @@ void OrderSet::merge_requests(const std::vector<Request>& more) {
 }
 
 // Actors that are apart may each take an attempt at one request. What has lifted one attempt has lifted all.
-bool OrderSet::has_lifted(const Order& order, const Order* own) const {
+bool OrderSet::has_undone_request(const Order& order, const Order* own) const {
   const Request* first = request(order.request);
-  const bool has_outlived_request =
-      first != nullptr && !first->was_refused && (own == nullptr || own->request != order.request);
-  return has_seen(order.id) ||
-         (has_outlived_request && (order.earlier_request == 0 || request(order.earlier_request) != nullptr));
+  return first != nullptr && !first->was_refused && (own == nullptr || own->request != order.request);
+}
+
+bool OrderSet::has_lifted(const Order& order, const Order* own) const {
+  const bool knows_earlier = order.earlier_request == 0 || request(order.earlier_request) != nullptr;
+  return has_seen(order.id) || (has_undone_request(order, own) && knows_earlier);
 }
 
 std::optional<Order> OrderSet::survivor(const Order* own, const OrderSet& other, const Order* theirs) const {
@@ -108,8 +110,12 @@ std::optional<Order> OrderSet::survivor(const Order* own, const OrderSet& other,
     return order;
   }
   // If neither knows of the other, neither was confirmed before the other was given, so either may count as the later.
-  const std::tuple own_rank(!other.has_lifted(*own, theirs), own->stamp, own->id);
-  return own_rank > std::tuple(!has_lifted(*theirs, own), theirs->stamp, theirs->id) ? *own : *theirs;
+  const auto rank = [](const Order& order, const OrderSet& rival, const Order* rivals) {
+    const bool is_undone = !rival.has_seen(order.id) && rival.has_undone_request(order, rivals);
+    return std::tuple(!rival.has_lifted(order, rivals), is_undone ? order.earlier_stamp : order.stamp, order.stamp,
+                      order.id);
+  };
+  return rank(*own, other, theirs) > rank(*theirs, *this, own) ? *own : *theirs;
 }
 
 bool OrderSet::merge(const OrderSet& other) {

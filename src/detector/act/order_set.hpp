@@ -46,10 +46,11 @@ struct Order {
   OrderId id;
   /// The digest of its request, or zero.
   std::uint64_t request = 0;
-  /// That of the ban whose place this ban took, and for which it stands too.
-  std::uint64_t earlier_request = 0;
   /// Above that of every order which its actor had seen.
   std::uint64_t stamp = 0;
+  /// Those two of the ban whose place this ban took. It stands for that one if its own request has been undone.
+  std::uint64_t earlier_request = 0;
+  std::uint64_t earlier_stamp = 0;
   /// The stamp at which the ban began.
   std::uint64_t since = 0;
   Time given;
@@ -112,7 +113,9 @@ class OrderSet {
   void change_kind(Order::Kind from, Order::Kind to);
   void apply_unban_of_all();
   void merge_requests(const std::vector<Request>& more);
-  /// Whether this copy, which has `own` for the same prefix, knows that the order is over.
+  /// Whether this copy, which has `own` for the same prefix, knows that the order's request is undone, or the order
+  /// over.
+  [[nodiscard]] bool has_undone_request(const Order& order, const Order* own) const;
   [[nodiscard]] bool has_lifted(const Order& order, const Order* own) const;
   /// Which of two copies' orders for one prefix stands. Either may be null.
   [[nodiscard]] std::optional<Order> survivor(const Order* own, const OrderSet& other, const Order* theirs) const;

@@ -111,8 +111,9 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
   const Record* wish = first_wish({prefix});
   const std::uint64_t since = wish == nullptr ? at : wish->since;
   give({prefix}, {.request = digest_of(command),
-                  .earlier_request = is_new ? 0 : old->request,
                   .stamp = at,
+                  .earlier_request = is_new ? 0 : old->request,
+                  .earlier_stamp = is_new ? 0 : old->stamp,
                   .since = is_new ? since : old->since,
                   .given = now});
   return {};

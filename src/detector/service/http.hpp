@@ -35,8 +35,6 @@ using Query = std::vector<std::pair<std::string, std::string>>;
 struct Request {
   Query query;
   std::string body;
-  /// How long it lay in this host's socket before it was read, to within a few milliseconds.
-  Duration waited{};
 
   /// Every value of a parameter, in order.
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;

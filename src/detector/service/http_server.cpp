@@ -60,13 +60,6 @@ int socket_of(MHD_Connection* connection) {
   return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
-Duration time_since_last_byte(MHD_Connection* connection) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket_of(connection), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(info.tcpi_last_data_recv);
-}
-
 std::uint32_t peer_of(MHD_Connection* connection) {
   const sockaddr* const peer = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
   return reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr;
@@ -187,7 +180,6 @@ class HttpServer::Daemon {
                                                                          : MHD_YES;
     }
     if (*part_size == 0) {
-      call->request.waited = time_since_last_byte(connection);
       return send(connection, *call, answer(*call));
     }
     if (!call->refusal && call->request.body.size() + *part_size > call->most_body_bytes) {

@@ -152,16 +152,24 @@ class Operator {
   std::vector<Given> given_;
 };
 
+void run(unsigned seed) {
+  SCOPED_TRACE(seed);
+  Operator who(seed);
+  for (int turn = 0; turn < 80; ++turn) {
+    ASSERT_NO_FATAL_FAILURE(who.take_turn());
+  }
+  who.heal_and_check();
+}
+
 TEST(Orders, UnderRandomFaultsTheLastConfirmedOneStands) {
-  for (unsigned seed = 0; seed < seeds_or(120); ++seed) {
-    SCOPED_TRACE(seed);
-    Operator who(seed);
-    for (int turn = 0; turn < 80; ++turn) {
-      ASSERT_NO_FATAL_FAILURE(who.take_turn());
-    }
-    ASSERT_NO_FATAL_FAILURE(who.heal_and_check());
+  // --gtest_random_seed chooses another batch of seeds.
+  const unsigned count = seeds_or(120);
+  for (unsigned seed = 0; seed < count; ++seed) {
+    run(GTEST_FLAG_GET(random_seed) * count + seed);
   }
 }
+
+TEST(Orders, SoItDoesAtTheSeedsThatHaveFoundBugs) { std::ranges::for_each(std::array{4160U, 10'531U, 26'314U}, run); }
 
 }  // namespace
 }  // namespace tallycast::act
