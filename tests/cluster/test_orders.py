@@ -12,7 +12,7 @@ import time
 import pytest
 from harness import PROGRAM, eventually
 from packets import stream, udp, write_pcap
-from test_actors import HOST, bans, outputs  # noqa: F401
+from test_actors import HOST, HOST_V6, bans, outputs  # noqa: F401
 from test_rules import rules
 
 NET = "192.0.2.0/24"
@@ -50,7 +50,7 @@ def test_an_actor_with_old_rules_bans_nothing_that_the_others_forbid(up, tmp_pat
     old.argv = [own if it == str(cluster.file) else it for it in old.argv]
     old.start()
     eventually(lambda: f"replica {stale} has other rules" in cluster.run("status").stdout)
-    eventually(lambda: len(old.get("/v1/peer/attacks")["attacks"]) == 2)
+    eventually(lambda: len({it["id"] for it in old.get("/v1/peer/attacks")["attacks"]}) == 2)
     assert "other rules" in order(old, "peer/ban", HOST)["warning"]
     # Long enough for it to prove both floods by its own rules.
     time.sleep(3)
@@ -168,6 +168,36 @@ def test_the_ban_script_of_a_flood_is_undone_though_every_actor_loses_its_folder
         shutil.rmtree(replica.data_dir)
     up(rules=text)
     eventually(lambda: "192.0.2.7 unban" in out.told())
+
+
+@pytest.mark.parametrize("folders_left", [1, 0])
+def test_a_restore_brings_no_lifted_ban_back(up, tmp_path, out, folders_left):
+    cluster = up(replicas=4, rules=out.rules("actors = [0, 1]"))
+    first, second = cluster.replicas[:2]
+    for prefix in (HOST, HOST_V6):
+        eventually(lambda: order(first, "ban", prefix, request="before"))
+    cluster.run("backup", tmp_path / "backup")
+    eventually(lambda: order(first, "unban", HOST, request="after"))
+    first.stop()
+    second.stop(signal.SIGTERM)
+    shutil.rmtree(first.data_dir)
+    # An actor reads the files of dead ones on its own host.
+    second.data_dir.rename(tmp_path / "elsewhere")
+    cluster.run("restore", tmp_path / "backup")
+    out.speaker.restart()
+    first.start()
+    suspended = eventually(lambda: first.get("/v1/bans")["suspended"])
+    assert [(ban["prefix"], ban["cause"]) for ban in suspended] == [(HOST, "restore"), (HOST_V6, "restore")]
+    eventually(lambda: "ban --suspended" in str(first.get("/v1/status")["problems"]))
+    assert bans(first) == {} and cluster.run("bans").stdout.count("is suspended") == 2
+    if folders_left:
+        (tmp_path / "elsewhere").rename(second.data_dir)
+        second.start()
+    else:
+        cluster.run("unban", HOST)
+        cluster.run("ban", "--suspended")
+    eventually(lambda: bans(first) == {HOST_V6: (True, True)} and not first.get("/v1/bans")["suspended"])
+    assert out.speaker.commands() == [("announce", HOST_V6)]
 
 
 def test_a_second_bridge_and_a_log_that_cannot_be_made_are_named(up, tmp_path, out):

@@ -163,6 +163,24 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   return message;
 }
 
+void Crew::merge(Message& message, Duration offset, Time now) {
+  if (message.orders) {
+    message.orders->shift(offset, Order::Dating::kSteadyClocks, now);
+    board_->merge(*message.orders);
+  }
+  // The sender leaves its orders out only for the life that has confirmed them.
+  if (is_actor() && message.is_caught_up && (message.orders || message.your_life == life_)) {
+    board_->mark_caught_up();
+  }
+  for (Record& record : message.records) {
+    shift(record, offset);
+    // One that has lapsed would go round the actors for ever, since each would take it for new.
+    if (!record.has_lapsed(now)) {
+      board_->merge(std::move(record), message.life);
+    }
+  }
+}
+
 bool Crew::hear(Message message, Time now, bool is_answer) {
   if (const auto known = peers_.find(message.from); known == peers_.end() || known->second.life != message.life) {
     if (!is_answer && known != peers_.end() && known->second.answered > now - std::max(takeover_, kLongPause)) {
@@ -178,21 +196,7 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
   const Duration since_last = std::max(message.sent + peer.offset - peer.heard, Duration::zero());
   peer.offset = std::min(peer.offset + since_last / kDriftDivisor, now - message.sent);
   wall_offset_ = std::max(wall_offset_, message.wall - now.time_since_epoch());
-  if (message.orders) {
-    message.orders->shift(peer.offset, Order::Dating::kSteadyClocks, now);
-    board_->merge(*message.orders);
-  }
-  // The sender leaves its orders out only for the life that has confirmed them.
-  if (is_actor() && message.is_caught_up && (message.orders || message.your_life == life_)) {
-    board_->mark_caught_up();
-  }
-  for (Record& record : message.records) {
-    shift(record, peer.offset);
-    // One that has lapsed would go round the actors for ever, since each would take it for new.
-    if (!record.has_lapsed(now)) {
-      board_->merge(std::move(record), message.life);
-    }
-  }
+  merge(message, peer.offset, now);
   // What it left out for an earlier life of this actor, this life lacks.
   const bool knows_me = message.your_life == life_;
   peer.answered = is_answer ? now : peer.answered;

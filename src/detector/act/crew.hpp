@@ -102,6 +102,8 @@ class Crew {
     Time planned_at;
   };
 
+  /// Moves the message's orders and records to the board. `offset` is as in Peer.
+  void merge(Message& message, Duration offset, Time now);
   [[nodiscard]] bool is_in_step(std::uint16_t actor, std::uint64_t serial) const;
   [[nodiscard]] bool answers(std::uint16_t actor, Time now) const;
   [[nodiscard]] bool is_replaced(Time now) const;
