@@ -1,5 +1,7 @@
 # Where a cluster's identity lives
 
+Since 0.7.0 no witness draws an identity: see [only commands make histories](histories-and-marks.md).
+
 ## The problem
 
 Release 0.2.0 knew a folder only by the digest of its variables, and a frame only by the key. Three failures followed, each

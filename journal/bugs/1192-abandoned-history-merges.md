@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Release 0.7.0 ends it: see [only commands make histories](../histories-and-marks.md). The rest of this page describes 0.6.1.
+
 ## Found by
 
 The outside check of the operator's tools, run by a model.

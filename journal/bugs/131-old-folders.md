@@ -1,6 +1,8 @@
 # 131. Old folders at two or three witnesses lose saved data in silence
 
-Status: partly fixed
+Status: fixed
+
+Release 0.7.0 ends it: see [only commands make histories](../histories-and-marks.md). The rest of this page describes 0.6.1.
 
 ## Found by
 

@@ -1,6 +1,8 @@
 # 2604. A disk that is damaged during the first start leaves all witnesses waiting
 
-Status: open
+Status: fixed
+
+Release 0.7.0 ends it: see [only commands make histories](../histories-and-marks.md). The rest of this page describes 0.6.1.
 
 ## Found by
 

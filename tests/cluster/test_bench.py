@@ -170,7 +170,10 @@ def test_a_fault_that_never_ends(scenario, do, role, count, live):
 
 
 def test_it_notices_when_saved_updates_are_really_lost(scenario):
-    report = bench(scenario(fault(1.5, "kill", "all", for_s=0.1, disk="empty"), seconds=2), status=1)
+    # With every mark gone, nothing shows that the witnesses' folders are old.
+    old = fault(1.5, "kill", "witness", count=3, for_s=0.1, disk="old")
+    unmarked = fault(1.5, "kill", "replica", count=4, for_s=0.1, disk="empty")
+    report = bench(scenario(old, unmarked, seconds=2), status=1)
     assert report["wrong_totals"] > 0 and report["converge_ms"] is None
 
 

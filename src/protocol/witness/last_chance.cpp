@@ -33,14 +33,18 @@ void LastChance::on_fetched() { fetch_rounds_left_ = kQuietRounds; }
 void LastChance::on_page(NodeId from, bool is_refused) {
   if (is_refused) {
     ++refusals_[from];
-  } else if (fits(from)) {
+  } else if (role_of(from) != Role::kWitness && holder()) {
+    // Witnesses that all lack the same updates go on trying each other's snapshots, so their pages show nothing.
     on_fetched();
   }
 }
 
 bool LastChance::fits(NodeId node) const { return !refusals_.contains(node) || refusals_.at(node) < kMostRefusals; }
 
-void LastChance::on_witness(std::size_t witness, Fetch fetch) {
+void LastChance::on_witness(std::size_t witness, Fetch fetch, bool is_ahead) {
+  if (is_ahead && fits(node_id(Role::kWitness, witness))) {
+    on_fetched();
+  }
   others_.at(witness) = fetch;
   if (acceptance_) {
     acceptance_->heard.at(witness) = true;

@@ -26,7 +26,8 @@ class LastChance {
   /// A page of a snapshot came. `is_refused` if it was the last, and the snapshot did not fit with this witness's
   /// totals.
   void on_page(NodeId from, bool is_refused);
-  void on_witness(std::size_t witness, Fetch fetch);
+  /// `is_ahead` if it has an update that this one lacks.
+  void on_witness(std::size_t witness, Fetch fetch, bool is_ahead);
 
   /// Returns the holder to ask for its vector, if any.
   std::optional<NodeId> next_round();

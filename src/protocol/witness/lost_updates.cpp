@@ -93,7 +93,8 @@ void LostUpdates::on_vector(NodeId from, const PeerVector& vector, Time now) {
     return;
   }
   const std::size_t witness = index_of(from);
-  last_chance.on_witness(witness, vector.witness.fetch);
+  const auto is_ahead = [&](const VectorRow& row) { return sign_of(row.applied, now).is_lacking(); };
+  last_chance.on_witness(witness, vector.witness.fetch, is_known() && std::ranges::any_of(vector.rows, is_ahead));
   long_lacking_.at(witness) = now - suspect_.at > 2 * timers::kLongestTimeout;
   for (const VectorRow& row : vector.rows) {
     Stream* const stream = ledger_->streams.find(row.applied);
@@ -186,8 +187,8 @@ std::optional<NodeId> LostUpdates::holder() const {
 
 std::optional<NodeId> LostUpdates::holder_elsewhere(Time now) const {
   // Its silence counts only for as long as it has been asked.
-  return std::min(now, ask_due_) - elsewhere_.second < timers::kHopeless ? std::optional(elsewhere_.first)
-                                                                         : std::nullopt;
+  const auto& [node, heard] = elsewhere_;
+  return heard != kLongAgo && std::min(now, ask_due_) - heard < timers::kHopeless ? std::optional(node) : std::nullopt;
 }
 
 bool LostUpdates::accept(Time now) {

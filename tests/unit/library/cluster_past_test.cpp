@@ -4,7 +4,9 @@
 #include <fstream>
 
 #include "protocol/wire/records.hpp"
+#include "runtime/cluster_file.hpp"
 #include "runtime/test_hooks.hpp"
+#include "tallycast/tallycast.h"
 #include "unit/library/folders.hpp"
 
 namespace tallycast {
@@ -94,6 +96,32 @@ TEST_F(ClusterPast, AFolderOfAnotherNameIsRefusedAndLeftAlone) {
     EXPECT_EQ(total(*join(1), 1), kOne);
     nodes.clear();
   }
+}
+
+TEST_F(ClusterPast, WitnessesOfAClusterThatNobodyHasFoundedWriteNothing) {
+  nodes.resize(cluster.switches.size() + kWitnesses);
+  for (std::size_t id = 0; id < kWitnesses; ++id) {
+    start_witness(id);
+  }
+  EXPECT_TRUE(says(0, "tallycast found"));
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_FALSE(witness(0)->status().ready || witness(0)->accept_loss());
+  EXPECT_TRUE(files(0, "").empty());
+}
+
+TEST_F(ClusterPast, AFileIsFoundedOnceHoweverOftenAProgramAsks) {
+  const fs::path file = scratch.path / "cluster.toml";
+  save_cluster(cluster, file);
+  ASSERT_EQ(tallycast_found(file.c_str()), TALLYCAST_OK);
+  cluster = load_cluster(file);
+  ASSERT_NE(cluster.identity, "");
+  run_and_save(1, kOne);
+  wipe_witnesses();
+  forget_marks();
+  EXPECT_FALSE(found(file));
+  cluster = load_cluster(file);
+  start_nodes();
+  expect_wait();
 }
 
 TEST_F(ClusterPast, EmptyFoldersOfAFoundedClusterWaitUntilAnyWitnessAcceptsTheLoss) {

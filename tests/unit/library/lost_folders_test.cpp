@@ -176,6 +176,19 @@ TEST_P(TwoFoldersOld, TheLossIsFoundOutThoughEveryReplicaHasRestarted) {
   EXPECT_EQ(packets(*replicas[1]), std::nullopt);
 }
 
+TEST_P(TwoFoldersOld, AMarkThatComesLateStopsTheWitnessesAndItsReplicaGivesNoTotals) {
+  start();
+  save_and_lose_folders();
+  std::ranges::for_each(replicas, [](const auto& replica) { replica->stop(0s); });
+  replicas = {};
+  start_witnesses();
+  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
+  Replica late(cluster, 0);
+  late.start();
+  ASSERT_TRUE(eventually([&] { return packets(late) || all_witnesses(&NodeStatus::needs_operator); }));
+  EXPECT_EQ(packets(late), std::nullopt);
+}
+
 /// Old copies look whole, so they are found out only through a replica that answers in time.
 class TwoFoldersEmptied : public TwoFoldersLost {};
 INSTANTIATE_TEST_SUITE_P(, TwoFoldersEmptied,

@@ -18,7 +18,7 @@ void run(LastChance& chance, int rounds, std::optional<Fetch> first, std::option
   for (; rounds > 0; --rounds) {
     for (std::size_t witness = 0; const std::optional<Fetch> word : {first, second}) {
       if (++witness; word) {
-        chance.on_witness(witness, *word);
+        chance.on_witness(witness, *word, false);
       }
     }
     chance.next_round();
@@ -48,6 +48,16 @@ TEST(AcceptedLoss, IsWithdrawnWhenAFetchBreaksOffAndCanThenBeGivenAgain) {
   EXPECT_FALSE(chance.is_accepted());
   chance.accept();
   run(chance, 20, Fetch::kBrokenOff);
+  EXPECT_TRUE(chance.is_over());
+}
+
+TEST(AcceptedLoss, IsNotHeldUpBySnapshotsThatBringNothing) {
+  LastChance chance;
+  chance.accept();
+  for (int round = 0; round < 20; ++round) {
+    chance.on_page(rig::witness(1), false);
+    run(chance, 1, Fetch::kNone);
+  }
   EXPECT_TRUE(chance.is_over());
 }
 

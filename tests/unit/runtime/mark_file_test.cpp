@@ -1,0 +1,59 @@
+// What a replica finds in its file of marks.
+#include "runtime/mark_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include "unit/runtime/support.hpp"
+
+namespace tallycast {
+namespace {
+
+class MarkFiles : public testing::Test {
+ protected:
+  MarkFiles() {
+    cluster.shards = kMaxShards;
+    cluster.replicas[0].data_dir = cluster.replicas[1].data_dir = scratch.path / "replica";
+  }
+  static ReplicaMark nth(std::uint64_t number) { return {ClusterId{7}, 100, {{0, Life{1}, number}}}; }
+  void store(const ReplicaMark& mark) const { MarkFile(cluster, 0, {}).store(kMaxShards - 1, mark); }
+  /// A slow disk may finish a write after the MarkFile has gone.
+  [[nodiscard]] bool holds(const ReplicaMark& mark) const {
+    return rig::eventually([&] { return MarkFile(cluster, 0, {}).mark(kMaxShards - 1) == mark; });
+  }
+
+  rig::Scratch scratch;
+  Cluster cluster = rig::small_cluster();
+};
+
+TEST_F(MarkFiles, ATornWriteLeavesTheMarkBeforeIt) {
+  for (const std::uint64_t number : {1, 2}) {
+    store(nth(number));
+    ASSERT_TRUE(holds(nth(number)));
+  }
+  Buffer bytes = rig::read_file(scratch.path / "replica/marks");
+  bytes.at(20) ^= 1U;
+  rig::write_file(scratch.path / "replica/marks", bytes);
+  EXPECT_TRUE(holds(nth(1)));
+}
+
+TEST_F(MarkFiles, ThoseOfAnotherReplicaLayoutOrClusterAreIgnored) {
+  store(nth(1));
+  ASSERT_TRUE(holds(nth(1)));
+  EXPECT_EQ(MarkFile(cluster, 1, {}).mark(kMaxShards - 1), ReplicaMark{});
+  EXPECT_EQ(MarkFile(cluster, 0, {1}).mark(kMaxShards - 1), ReplicaMark{});
+  cluster.name = "other";
+  EXPECT_EQ(MarkFile(cluster, 0, {}).mark(kMaxShards - 1), ReplicaMark{});
+}
+
+TEST_F(MarkFiles, AFailedWriteIsReportedUntilOneSucceeds) {
+  rig::write_file(scratch.path / "replica", {});
+  MarkFile file(cluster, 0, {});
+  file.store(0, nth(1));
+  ASSERT_TRUE(rig::eventually([&] { return !file.problem().empty(); }));
+  std::filesystem::remove(scratch.path / "replica");
+  file.store(0, nth(2));
+  EXPECT_TRUE(rig::eventually([&] { return file.problem().empty(); }));
+}
+
+}  // namespace
+}  // namespace tallycast
