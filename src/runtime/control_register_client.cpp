@@ -39,6 +39,7 @@ std::optional<Cell> RegisterClient::read(std::string_view name, const Cell& cach
   return result ? std::optional(cell_of(*result)) : std::nullopt;
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): it takes this for the exchange of two objects.
 Swap RegisterClient::swap(std::string_view name, const Cell& expected, std::string value, Duration limit) {
   using enum Proposer::Result::Outcome;
   require_within("name", name.size(), kMaxCellNameBytes);

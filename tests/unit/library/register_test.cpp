@@ -38,6 +38,7 @@ TEST_F(Cells, CallersOnSeveralNodesLoseNoChangeAndNeedNoSwitch) {
     }
   };
   std::vector<std::jthread> threads;
+  threads.reserve(callers.size());
   for (std::size_t caller = 0; caller < callers.size(); ++caller) {
     threads.emplace_back(add_marks, caller);
   }
