@@ -42,6 +42,8 @@ Three things were added to that textbook set.
 | 26314 | A retry replaced a confirmed ban. Then a folder returned in which its first attempt had been undone. | A ban also stands for the request that it replaced. |
 | 10531 | That fix gave an old, unconfirmed ban the stamp of the retry, and it overruled a confirmed unban. | It stands for that request with that request's stamp. |
 
+Seeds 0 to 59,999 then passed.
+
 It was a wrong guess that an actor could simply do nothing until it had read the register. `test_shard_down.py` showed that no flood was then banned after a restart with the first shard down.
 Now only bans by hand wait. The price is that a flood may be banned in its exemption, if the witnesses are away and no actor at hand has that exemption.
 

@@ -95,7 +95,7 @@ class Operator {
 
   bool read(std::uint16_t id) {
     const bool has_read = world_.exchange_orders(id);
-    is_restoring_ = is_restoring_ && !(has_read && id == kKeeper);
+    is_restoring_ = is_restoring_ && (!has_read || id != kKeeper);
     return has_read;
   }
 
@@ -108,7 +108,7 @@ class Operator {
       actor.paused = !actor.paused;
     } else if (event == 2) {
       actor.cut_off = !actor.cut_off;
-    } else if (event == 3 && !(restores_ && id == kKeeper)) {
+    } else if (event == 3 && (!restores_ || id != kKeeper)) {
       // It restarts on an old copy of its folder, or on none.
       std::swap(actor.disk, old_disks_.at(id));
       world_.start(id);
