@@ -44,7 +44,16 @@ So 1.15 times is sure only up to 1.3 ms. An exporter that samples every packet h
 
 ## What it costs
 
-On a busy machine, `meter_benchmark scenarios/kestrel.toml 100 150` took 25 to 33 ns a record before and 24 to 34 after, in two alternate runs of each.
+These are three alternate runs each of 644b0d9 and a9b3408, on 32 cores that ran nothing else. The first two rows are means from `meter_benchmark scenarios/kestrel.toml 100 200`, whose counts now pass at one moment of each tick.
+
+| | before | after |
+| --- | --- | --- |
+| The meter's ns a record | 36.0, 35.9, 35.2 | 36.0, 37.0, 35.5 |
+| Microseconds to make a signal | 44.3, 46.5, 44.1 | 42.8, 43.6, 43.8 |
+| `margins`: median flag, in ms | 24.7, 24.8, 24.7 | 24.6, 25.0, 24.8 |
+| `margins`: worst flag, in ms | 26.7, 27.1, 26.7 | 26.5, 28.5, 29.5 |
+
+No run of `smoke` or `margins` missed a flood or raised a false flag. The two slowest runs of `margins` also waited longest for the host's processors.
 
 At first long intervals cost 97 to 102 ns a record in that benchmark. Fetching the gate's buckets ahead, in huge pages, made it 19 to 28. A slice's header grew from 10 to 16 bytes, with the names of keys. Under the spray the sum of the cuts went from 0.099 to 0.0996, and over 0.1 is a weakness.
 

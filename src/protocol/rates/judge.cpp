@@ -67,7 +67,8 @@ Inexact& Judge::expect_evidence(Subject subject, const Profile& profile) {
   make_room(inexact_, max_tracks_ / kTracksOfProof, subject);
   Inexact& inexact = inexact_[subject];
   if (!inexact.proof) {
-    inexact = {kWarm, std::make_unique<Proof>(profile.limit.window)};
+    inexact.level = kWarm;
+    inexact.proof = std::make_unique<Proof>(profile.limit.window);
   }
   return inexact;
 }

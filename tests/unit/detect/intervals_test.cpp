@@ -54,7 +54,7 @@ std::vector<Dating> any_datings(std::mt19937_64& random, Duration longest) {
 /// Ingresses that date their packets each in its own way, and a detector that gets their signals.
 class Site {
  public:
-  explicit Site(std::vector<Dating> datings, DetectorOptions options = {.rules = rules_with({kLimit})})
+  explicit Site(std::vector<Dating> datings, const DetectorOptions& options = {.rules = rules_with({kLimit})})
       : detector(options), cluster_(rig::small_cluster(1000, 1, static_cast<std::uint16_t>(datings.size()))) {
     for (Dating& dating : datings) {
       KeyLimits limits(options.rules.limits(), 1000);
