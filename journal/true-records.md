@@ -61,3 +61,8 @@ which was 52 kpps for a flood of 40 beside a neighbour; it now gets that only if
 
 `sflow_to_routes_test.cpp` runs datagrams through the real dating, adder, meter, proofs, docket and three coordinators, with holds, batches, loss, repeats and a killed actor. It stands in for the sockets, the tick and
 the tracker's thread, and does not reach the history, the owners of exporters or ExaBGP. The samplers draw their own random numbers, so a seed repeats exactly only while they skip no packet.
+
+No seed gave a wrong route. Of about 1,000, three had no rule for twice the limit 8 s after it began. All had Flowspec, batches of 500 ms on top of the hold, and several floods of ten times the limit beside it.
+Giving each busy address an even share of an answer's packets ended seed 679 (20 passes of 20, from 0). Keeping packets for three more holds, which we had guessed was the cause, changed no seed's result, though the rule's proof
+now has the packets of the ban's. Seeds 733 and 911 still fail. In 911 the ban's own proof takes 6 to 7 s, we think because the sampler doubles its stride within a large batch, and the rule needs a batch or two more.
+That is late, and not wrong. After these changes 480 fresh seeds passed.

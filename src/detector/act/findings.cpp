@@ -113,7 +113,7 @@ void thin(std::vector<Sample>& samples, std::size_t most, const detect::Rate& li
   if (samples.size() <= most) {
     return;
   }
-  thread_local std::minstd_rand random(std::random_device{}());
+  static thread_local std::minstd_rand random(std::random_device{}());
   const auto chance = [] { return std::uniform_real_distribution<>()(random); };
   const auto weight_of = [unit = limit != detect::Rate{} ? limit : detect::Rate{.packets_per_s = 1}](const Sample& it) {
     return Load::of(it).seconds_at(unit);

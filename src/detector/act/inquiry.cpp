@@ -20,6 +20,7 @@ constexpr std::size_t kSamplesPerAddress = 8;
 constexpr Duration kLateAnswer = std::chrono::seconds(1);
 /// Samples older than this no longer describe the flood, unless there are hardly any others.
 constexpr Duration kSamplesLast = std::chrono::seconds(2);
+constexpr int kHoldsKept = 3;
 constexpr std::size_t kFewSamples = 64;
 /// Each record is described this often, or less often among many.
 constexpr Duration kRecordLasts = std::chrono::seconds(1);
@@ -369,7 +370,9 @@ void Inquiry::make_room(const Look& look) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
   std::erase_if(sums_, [&](const Span& sum) { return sum.end < look.now - kSamplesLast; });
-  const auto recent = std::ranges::lower_bound(samples_, look.now - kSamplesLast, {}, &Sample::time);
+  // A proof from held samples takes several holds, and the proof of a Flowspec rule needs the same packets.
+  const auto recent =
+      std::ranges::lower_bound(samples_, look.now - kSamplesLast - kHoldsKept * hold_, {}, &Sample::time);
   const std::size_t kept = std::min(std::max<std::size_t>(samples_.end() - recent, kFewSamples), look.room);
   if (terms_.may_ban_prefix && samples_.size() > kept) {
     keep_some(std::span(samples_).first(samples_.size() - kept));

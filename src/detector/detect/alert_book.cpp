@@ -83,6 +83,15 @@ bool AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport&
   return true;
 }
 
+bool AlertBook::take_shares(Active& active, const RatePeak& peak) {
+  if (peak.ingresses.empty() || active.unshared_s == 0) {
+    return false;
+  }
+  active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
+  active.alert.ingresses = active.carried.shares();
+  return true;
+}
+
 void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
                           Judgment& judgment) {
   if (rules.name_of(peak.subject) != peak.name) {
@@ -101,11 +110,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     }
     active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
     const bool has_sum = take_sum(active, peak, report);
-    const bool has_shares = is_over && !peak.ingresses.empty() && active.unshared_s > 0;
-    if (has_shares) {
-      active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
-      active.alert.ingresses = active.carried.shares();
-    }
+    const bool has_shares = is_over && take_shares(active, peak);
     if (const Rate top = highest(active.alert.peak, is_over ? peak.rate : Rate{});
         has_sum || has_shares || top != active.alert.peak) {
       active.alert.peak = top;

@@ -74,7 +74,8 @@ class AlertBook {
   using Book = std::map<Subject, Active>;
 
   void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
-  /// True if the alert has changed.
+  /// These two are true if the alert has changed.
+  static bool take_shares(Active& active, const RatePeak& peak);
   static bool take_sum(Active& active, const RatePeak& peak, const RateReport& report);
   [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
   /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.

@@ -24,8 +24,9 @@ using std::chrono::microseconds;
 
 constexpr unsigned kVersion = 4;
 constexpr std::size_t kMostSamplesOfKey = 1024;
-/// Each of the busiest addresses gets this many packets, so that the kind of a small flood shows beside a large one.
-constexpr std::size_t kSamplesForAddress = 8;
+/// Each of the busiest addresses gets an even share of the packets, which is at least this many, so that the kind of a
+/// small flood is proved beside a large one.
+constexpr std::size_t kSamplesForAddress = 16;
 constexpr std::size_t kCallsAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr Duration kLongestAge = std::chrono::hours(1);
@@ -168,10 +169,10 @@ std::string pack_samples(std::span<const Host> hosts, std::size_t of_all, std::s
   const auto part_of_quota = [&](std::size_t samples) {
     return 1 + quota * samples / std::max<std::size_t>(of_all, 1);
   };
-  const std::size_t apart = std::min(hosts.size(), quota / kSamplesForAddress / 2);
+  const std::size_t apart = std::min(hosts.size(), quota / kSamplesForAddress);
   std::string bytes;
   for (const Host& host : hosts.first(apart)) {
-    append_thinned(bytes, host.samples, std::max(kSamplesForAddress, part_of_quota(host.samples.size())), now);
+    append_thinned(bytes, host.samples, std::max(quota / apart, part_of_quota(host.samples.size())), now);
   }
   std::vector<const Sample*> rest;
   for (const Host& host : hosts.subspan(apart)) {

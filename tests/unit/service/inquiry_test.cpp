@@ -57,7 +57,7 @@ class Scene {
     std::vector<std::optional<std::int64_t>> cursors(ingresses);
     const Statutes statutes{&policy, &config, &table, window};
     const detect::Alert alert{.id = 1, .key = Key{0}, .rule = "default", .started = kZero + alert_at};
-    Inquiry inquiry(*table.prefix_of(Key{0}), statutes.terms_for(*table.prefix_of(Key{0})), alert);
+    Inquiry inquiry(table.prefix_of(Key{0}), statutes.terms_for(*table.prefix_of(Key{0})), alert);
     service::Canvass::Notes notes;
     docket.configure(statutes);
     Duration interval = 20ms;
