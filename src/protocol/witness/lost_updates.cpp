@@ -171,7 +171,8 @@ void LostUpdates::ask_all(Time now) {
 std::optional<Time> LostUpdates::hold_up(bool may_be_old, Time now) {
   const bool is_early = now < first_asked_.value_or(now) + kBriefWait;
   needs_replicas_ = may_be_old && !is_early && !has_heard_enough();
-  if (!(may_be_old && is_early && !unheard().empty()) && !needs_replicas_ && !waits()) {
+  const bool asks_briefly = may_be_old && is_early && !unheard().empty();
+  if (!asks_briefly && !needs_replicas_ && !waits()) {
     return std::nullopt;
   }
   first_asked_ = first_asked_.value_or(now);

@@ -229,7 +229,9 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   if (vector.witness.excuses && phase_ == Phase::kLearning) {
     lost_.excuse();
   }
-  excuses_ = excuses_ && !lost_.is_known() && !(counts && phase_ == Phase::kActive);
+  if (lost_.is_known() || (counts && phase_ == Phase::kActive)) {
+    excuses_ = false;
+  }
   // It has recovered since, and may now be the only one with something that the third has lost meanwhile.
   if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
     other.merge.reset();

@@ -56,7 +56,7 @@ void run_with_old_folders(Simulation& simulation) {
   simulation.await_recovery();
 
   // The third witness misses anything from nothing to all that follows the copies.
-  const Duration missed = dice.pick<Duration>({0ms, 0ms, 50ms, 500ms, kUntilMarked});
+  const auto missed = dice.pick<Duration>({0ms, 0ms, 50ms, 500ms, kUntilMarked});
   simulation.run_for(kUntilMarked - missed);
   if (missed > 0ms || dice.chance(0.7)) {
     hosts.kill(witness(2));
