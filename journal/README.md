@@ -15,13 +15,16 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [streams-and-topics](streams-and-topics.md) | A life has one stream for all topics, so that a whole vector fits in one receipt. |
 | [calls-in-order](calls-in-order.md) | Calls share an update only if they fit it whole, a long read lets ticks pass, and the spool is gone. |
 | [signatures](signatures.md) | Frames are signed with AES-GMAC under one shared key. |
-| [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Partly replaced** by the rules in thirty-seeds. |
+| [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Replaced** by histories-and-marks. |
 | [retiring-lives](retiring-lives.md) | A life that is saved to its end leaves all routine work, but is not forgotten. |
 | [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
 | [two-lost-disks](two-lost-disks.md) | After two lost disks, witnesses wait until every replica has answered and they hold all that it published, or an operator accepts the loss. |
 | [witness-memory](witness-memory.md) | A witness that cannot trim takes only what lets it trim, names its own lag, and writes vanished files again. |
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |
 | [changing-ingresses](changing-ingresses.md) | The list of replicas grows at its end while nodes run, and an id is never reused. |
+| [register](register.md) | The few things that must be agreed are cells at the witnesses, and the caller proposes. |
+| [histories-and-marks](histories-and-marks.md) | Only a command begins a history, and replicas' marks show when folders are old. |
+| [backup-and-restore](backup-and-restore.md) | A backup is one saved cut from any node that holds it, and a restore is one rename at each witness. |
 
 ## The fast lane
 
@@ -36,6 +39,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [clocks-that-disagree](clocks-that-disagree.md) | Traffic that may be misdated counts for less, so clocks that disagree cost a flag and raise none. |
 | [few-copies](few-copies.md) | Only replicas that lose frames get every repeat of a rise, and trunks need both ends' consent. |
 | [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
+| [intervals](intervals.md) | A count has a stated interval, and proves a rate only in spans that hold all of it. |
 
 ## Sums
 
@@ -94,11 +98,11 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [saying-when-blind](saying-when-blind.md) | Each weakness is reported by the part that knows it, with a bound on what a rate can lack. |
 | [traffic-sources](traffic-sources.md) | Sources were read at each tick, so that a backlog was not dated as a flood. **Partly replaced** by dating-inputs. |
 | [dating-inputs](dating-inputs.md) | Inputs have their own thread, sFlow is dated by its exporter's uptime, and a replica counts before the witnesses answer. |
-| [moving-traffic](moving-traffic.md) | sFlow is dated by each exporter's own pace, so that traffic may move between routers. Some backlogs cannot be told from floods. |
-| [counting-once](counting-once.md) | A packet that sFlow or two interfaces deliver twice counts once or is refused, and unreadable floods are reported. |
+| [moving-traffic](moving-traffic.md) | sFlow is dated by each exporter's own pace, so that traffic may move between routers. Some backlogs cannot be told from floods. **Replaced** by intervals and stating-sflow. |
+| [counting-once](counting-once.md) | A packet that sFlow or two interfaces deliver twice counts once or is refused, and unreadable floods are reported. **Partly replaced** by stating-sflow. |
 | [longest-prefix-match](longest-prefix-match.md) | Addresses are matched against disjoint ranges, 32 at a time. |
 | [prefix-list-loading](prefix-list-loading.md) | The prefix list is stored packed, since text loads too slowly. |
-| [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. |
+| [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. The claims were **replaced** by witnesses-assign-keys. |
 | [renumbering](renumbering.md) | A key never changes its prefix while the cluster runs, and a stopped cluster is renumbered to make room. |
 | [guessing-less](guessing-less.md) | An input that can be read in two ways is refused, and a mirror is known by what it has carried. |
 | [whom-to-ban](whom-to-ban.md) | An address is banned on proof of its own rate, from the samples of all ingresses. |
@@ -109,6 +113,10 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [rules-for-parts](rules-for-parts.md) | Part of a tracked prefix can be allowed but not limited, and a backlog in the totals proves nothing. |
 | [acting-once](acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
+| [stating-sflow](stating-sflow.md) | An exporter's hold is stated and not learned, and each exporter has one owner. |
+| [witnesses-assign-keys](witnesses-assign-keys.md) | The register says which key a prefix has, and signals name the added ones. |
+| [orders-in-the-register](orders-in-the-register.md) | Only the register confirms an order, and an unban is an exemption for a stated time. |
+| [true-records](true-records.md) | Bans rest on whole intervals, and each victim has a record of its whole attack. |
 
 ## The program
 
@@ -118,6 +126,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [local-cluster](local-cluster.md) | `up` holds blocks of ports outside the ephemeral range, so that a killed node gets its own back. |
 | [packaging](packaging.md) | The library is static, CPack packs the tested build, and the deployment guide is run as a test. |
 | [shared-library](shared-library.md) | C gets stamps and names, and a shared library that leaves `-ltallycast` as it was. |
+| [safe-guest](safe-guest.md) | The library takes no signals and fails cleanly after a fork. Clocks, captures and routes are trusted only on evidence. |
 | [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
 

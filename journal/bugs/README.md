@@ -9,7 +9,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 71 | [Totals split for good when the only holder of lost updates is cut off](71-totals-split-after-loss.md) | fixed |
 | 72 | [A full or frozen disk stops a replica](72-spool-stops-replica.md) | fixed |
 | 73 | [Twelve seeds of 100,000 fail, and witnesses keep too much memory](73-twelve-seeds.md) | partly fixed |
-| 74 | [A backlog of sFlow flags and bans a host under its limit](74-late-sflow-bans.md) | partly fixed |
+| 74 | [A backlog of sFlow flags and bans a host under its limit](74-late-sflow-bans.md) | fixed |
 | 75 | [An actor that returns with old rules bans by them](75-actor-with-old-rules.md) | fixed |
 | 76 | [One packet is counted by two inputs](76-counted-twice.md) | fixed |
 | 77 | [A rule covers only a part of a tracked prefix](77-rule-covers-part-of-prefix.md) | fixed |
@@ -57,7 +57,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 122 | [Counts added while the first thread was stuck seemed never to arrive](122-test-tore-its-own-tick.md) | fixed |
 | 123 | [Some simulated runs miss a flag or pass a bound on traffic](123-failing-seeds.md) | partly fixed |
 | 124 | [Floods were missed on starved hosts while the state was `full` (also 135)](124-floods-missed-while-full.md) | fixed |
-| 131 | [Old folders at two or three witnesses lose saved data in silence](131-old-folders.md) | partly fixed |
+| 131 | [Old folders at two or three witnesses lose saved data in silence](131-old-folders.md) | fixed |
 | 132 | [With one witness dead, restarting another stops all saving](132-restart-with-one-dead.md) | no fix possible |
 | 133 | [Large carpets and sprays miss floods (also 134 and 143)](133-carpets-and-sprays-miss-floods.md) | partly fixed |
 | 136 | [Unsigned stamps let someone on the path pass a late answer as fresh](136-unsigned-stamps.md) | fixed |
@@ -66,9 +66,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 140 | [A large cluster whose switches dropped datagrams collapsed for good](140-collapse-under-dropping-switches.md) | no longer shows |
 | 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | partly fixed |
 | 142 | [Totals take over a second to converge after heavy loss](142-slow-convergence-after-loss.md) | partly fixed |
-| 144 | [Traffic under the limit was flagged as it moved during a stall](144-moving-traffic-in-a-stall.md) | partly fixed |
+| 144 | [Traffic under the limit was flagged as it moved during a stall](144-moving-traffic-in-a-stall.md) | fixed |
 | 147 | [A stop can drop counts, and the destructor says nothing](147-stop-drops-counts.md) | fixed |
-| 148 | [Two diverged change files can spoil a key's claim](148-spoilt-claim.md) | partly fixed |
+| 148 | [Two diverged change files can spoil a key's claim](148-spoilt-claim.md) | fixed |
 | 149 | [A forked or restored process repeats its nonces](149-fork-repeats-nonces.md) | fixed |
 | 150 | [Memory grows with restarts](150-memory-grows-with-restarts.md) | open |
 | 151 | [A witness that needs a snapshot under load may never catch up](151-witness-snapshot-under-load.md) | partly fixed |
@@ -117,7 +117,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 507 | [A publish with a repeated field or a NUL was acknowledged and half dropped](507-repeated-field.md) | fixed |
 | 508 | [A meter with default options aborts the program](508-meter-without-callback.md) | fixed |
 | 509 | [A flood that comes by `publish` is unseen while saving is down](509-published-flood-unseen.md) | fixed |
-| 510 | [Retrying refused publishes raises a false alert](510-retry-flagged-as-flood.md) | partly fixed |
+| 510 | [Retrying refused publishes raises a false alert](510-retry-flagged-as-flood.md) | fixed |
 | 511 | [The manual's meter example crashes on return](511-meter-dies-before-replica.md) | fixed |
 | 512 | [A meter's complete list lacked a key that was over its limit](512-list-omits-key-over-limit.md) | fixed |
 | 513 | [A stopping replica passes for a working ingress](513-stopping-replica-passes-for-heard.md) | fixed |
@@ -227,7 +227,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1039 | [A replica that shared one port's samples with another dropped all of that router's](1039-shared-port-drops-whole-router.md) | fixed |
 | 1040 | [An ingress that restarted within 300 ms hid a flood, with `full`](1040-quick-ingress-restart-hides-flood.md) | fixed |
 | 1041 | [Counts fetched in `before_tick` land in one bin](1041-hook-counts-in-one-bin.md) | fixed |
-| 1042 | [With sFlow at two replicas, a restart or pause of one raised a false alert (also 1146 and 1150)](1042-twin-restart-false-alert.md) | partly fixed |
+| 1042 | [With sFlow at two replicas, a restart or pause of one raised a false alert (also 1146 and 1150)](1042-twin-restart-false-alert.md) | fixed |
 | 1051 | [After ExaBGP stalls, a ban replaces the operator's own route](1051-stalled-exabgp-loses-own-route.md) | fixed |
 | 1052 | [A reload that adds an actor undoes an unban](1052-new-actor-undoes-unban.md) | fixed |
 | 1053 | [A steep burst passes for a flood under a raised limit](1053-old-limit-bans-burst.md) | fixed |
@@ -252,7 +252,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1095 | [A labelled flood could choose not to be counted](1095-labelled-flood-hides-itself.md) | fixed |
 | 1101 | [A long local read never returns when the replica is stopped](1101-long-read-hangs-at-stop.md) | fixed |
 | 1102 | [A dead or restarted aggregator hid the blindness that the live ones reported](1102-dead-aggregator-hides-blindness.md) | fixed |
-| 1103 | [After refused publishes, the next accepted ones blind the whole ingress](1103-retry-blinds-ingress.md) | partly fixed |
+| 1103 | [After refused publishes, the next accepted ones blind the whole ingress](1103-retry-blinds-ingress.md) | fixed |
 | 1104 | [A dead shard's refusals hide floods that are published in a sound one](1104-dead-shard-hides-floods.md) | fixed |
 | 1121 | [A second `reshard` after an undo starts on the first attempt's folders](1121-redo-adopts-abandoned-folders.md) | fixed |
 | 1122 | [After an upgrade the unban script runs on the wrong host](1122-upgrade-unbans-on-wrong-host.md) | fixed |
@@ -299,9 +299,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1251 | [Removing an `allow` entry bans a finished flood if an actor has restarted](1251-allow-removed-after-restart.md) | fixed |
 | 1252 | [An order was confirmed by an unsaved write to the backup](1252-order-confirmed-by-unsaved-backup.md) | fixed |
 | 1253 | [Behind a proxy between nodes, an order that took effect gets 503](1253-proxy-turns-unknown-into-refused.md) | fixed |
-| 1271 | [A backlog with true times got a host banned during the alert of a harmless burst](1271-backlog-bans-during-alert.md) | partly fixed |
+| 1271 | [A backlog with true times got a host banned during the alert of a harmless burst](1271-backlog-bans-during-alert.md) | fixed |
 | 1272 | [Past 8,192 entries in a tick, calls lost their times](1272-dated-calls-lose-times.md) | fixed |
-| 1273 | [Publishes that waited piled up, though each gave its age](1273-age-counts-from-handling.md) | partly fixed |
+| 1273 | [Publishes that waited piled up, though each gave its age](1273-age-counts-from-handling.md) | fixed |
 | 1274 | [Spans of 20 to 100 ms hid short floods under a false sure rate](1274-spans-thin-floods-unreported.md) | fixed |
 | 1275 | [With the witnesses dead, a replica that takes some topics never gets what an aggregator has](1275-partial-replica-asks-no-aggregator.md) | fixed |
 | 1276 | [Retries with true times got innocent hosts banned after an outage](1276-dated-retries-ban-innocents.md) | fixed |
@@ -321,67 +321,67 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1311 | [`bans` and `attacks` give a cut-off replica's old view as the cluster's](1311-cut-off-actor-lists-old-bans.md) | fixed |
 | 1312 | [A replaced actor whose link returns makes the leader lift and renew a ban for good](1312-replaced-actor-returns.md) | fixed |
 | 1313 | [An actor that returns from a cut bans a flood that was unbanned meanwhile](1313-actor-back-from-cut-undoes-unban.md) | fixed |
-| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | partly fixed |
+| 1314 | [Three empty folders refuse the nodes that hold everything](1314-three-empty-folders-refuse-the-holders.md) | fixed |
 | 1315 | [An ingress that missed a restore stops all saving](1315-missed-restore-stops-saving.md) | fixed |
 | 1316 | [An ingress that missed a restore brings the abandoned history back](1316-missed-restore-merges-histories.md) | fixed |
 | 1317 | [Adding or retiring a prefix bans an unbanned flood again](1317-new-prefix-undoes-unban.md) | fixed |
 | 1318 | [A newly named actor bans a flood that had been unbanned](1318-new-actor-undoes-unban.md) | fixed |
-| 1319 | [If every actor loses its folder, a flood's ban script is never undone](1319-lost-folders-strand-script-ban.md) | open |
+| 1319 | [If every actor loses its folder, a flood's ban script is never undone](1319-lost-folders-strand-script-ban.md) | fixed |
 | 1331 | [An address's proof depended on its neighbours in the prefix (also 1332)](1331-neighbours-skew-proof.md) | fixed |
 | 1333 | [Floods of counts were banned late or never (also 1334)](1333-lumps-of-counts-banned-late.md) | fixed |
 | 1335 | [The next flood passed for an unbanned one that had been seen to end](1335-ended-flood-passes-for-hidden.md) | fixed |
 | 1336 | [With most actors away, an unban of all keeps a later flood from being banned](1336-sweep-blocks-later-ban.md) | fixed |
-| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | open |
-| 1338 | [An unbanned flood is banned again if its sFlow is lost and its ingress restarts meanwhile](1338-restart-forgets-lost-samples.md) | open |
+| 1337 | [An unbanned flood is banned again when its ingress dies and it moves](1337-moved-flood-banned-again.md) | fixed |
+| 1338 | [An unbanned flood is banned again if its sFlow is lost and its ingress restarts meanwhile](1338-restart-forgets-lost-samples.md) | fixed |
 | 1351 | [Three witnesses save onto their bare mount points](1351-refill-onto-bare-mount-points.md) | fixed |
 | 1352 | [After disks were mounted late, the cluster does not start after the next power cut](1352-late-mount-is-overwritten.md) | fixed |
 | 1353 | [If witness 0 restarts just after `found`, the cluster never begins](1353-restart-just-after-found.md) | fixed |
-| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | open |
+| 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | fixed |
 | 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | open |
 | 1356 | [Three empty folders take the identity of a replica that a restore had refused](1356-empty-folders-take-an-abandoned-identity.md) | fixed |
 | 1357 | [A restore by the new guide on release 0.5.1 stopped the next rolling upgrade](1357-restored-file-left-unread.md) | fixed |
 | 1371 | [A quiet router passes for one that batches, and a short flood is missed in silence](1371-quiet-router-taken-for-batcher.md) | fixed |
-| 1372 | [A flood that pulses once a second passes for an exporter's batches](1372-pulses-pass-for-batches.md) | partly fixed |
+| 1372 | [A flood that pulses once a second passes for an exporter's batches](1372-pulses-pass-for-batches.md) | fixed |
 | 1373 | [An ingress reads as blind if `mirror_from` names a router that mirrors elsewhere](1373-mirror-named-elsewhere.md) | fixed |
 | 1374 | [An actor that ran alone with old rules ended a flood's ban for good](1374-lone-actor-ends-bans.md) | fixed |
 | 1401 | [With sums, `read_local` can be behind an earlier `read`](1401-local-read-behind-read.md) | fixed |
 | 1402 | [Own totals converge late under loss when a second aggregator sends](1402-slow-convergence-after-takeover.md) | fixed |
-| 1421 | [An unbanned flood is banned again after its sFlow is lost twice](1421-second-loss-undoes-unban.md) | partly fixed |
-| 1422 | [A flood that a client reports every 3 s or more seldom is never banned](1422-seldom-reports-never-banned.md) | open |
+| 1421 | [An unbanned flood is banned again after its sFlow is lost twice](1421-second-loss-undoes-unban.md) | fixed |
+| 1422 | [A flood that a client reports every 3 s or more seldom is never banned](1422-seldom-reports-never-banned.md) | fixed |
 | 1423 | [One router's death crashed ExaBGP, and every router lost every route](1423-flush-crashes-exabgp.md) | fixed |
 | 1424 | [A C call from an `atexit` handler used freed memory](1424-c-call-at-exit.md) | fixed |
 | 1425 | [An actor that ran alone with an old, shorter linger ended a flood's ban for good](1425-lone-actor-with-old-linger.md) | fixed |
 | 1426 | [After an outage of the switches, a replica fetches whole rollups for good](1426-old-rollup-calls-for-wholes.md) | fixed |
 | 1441 | [The guide's `restore` went on after a failed step](1441-restore-goes-on-after-failure.md) | fixed |
 | 1442 | [The guide's `back_up` returned 0 for a backup that could not be restored](1442-bad-backup-returns-0.md) | fixed |
-| 1443 | [Tickets outlive the first start, so `found` later founds a cluster that has run](1443-tickets-outlive-the-first-start.md) | partly fixed |
+| 1443 | [Tickets outlive the first start, so `found` later founds a cluster that has run](1443-tickets-outlive-the-first-start.md) | fixed |
 | 1444 | [After an upgrade, the old bridge to ExaBGP ran on](1444-old-bridge-runs-on.md) | fixed |
-| 1445 | [An ingress that was off during a restore adds its traffic to another prefix's total](1445-ingress-off-during-a-restore.md) | open |
-| 1446 | [Late mounts leave old folders under the mount points, which later pass for the real ones](1446-old-folders-under-mount-points.md) | partly fixed |
+| 1445 | [An ingress that was off during a restore adds its traffic to another prefix's total](1445-ingress-off-during-a-restore.md) | fixed |
+| 1446 | [Late mounts leave old folders under the mount points, which later pass for the real ones](1446-old-folders-under-mount-points.md) | fixed |
 | 1447 | [`found` returns when only one witness has begun](1447-found-returns-too-early.md) | fixed |
-| 1448 | [A restore brings a lifted ban back, though most actors have the unban on disk](1448-restore-revives-lifted-ban.md) | open |
+| 1448 | [A restore brings a lifted ban back, though most actors have the unban on disk](1448-restore-revives-lifted-ban.md) | fixed |
 | 1451 | [An adder's later add is published before its earlier ones](1451-adds-overtake.md) | fixed |
 | 1452 | [`stop` gives up on a drain that advances](1452-stop-gives-up-on-last-counts.md) | fixed |
 | 1453 | [With sums, a replica catches up only to when it was made](1453-caught-up-from-construction.md) | fixed |
 | 1454 | [While no aggregator is current, reads stay with one that cannot answer](1454-reads-stay-with-dead-aggregator.md) | fixed |
 | 1461 | [A replica asks only the sender for a rollup's last pages, and then needs a whole rollup](1461-rollup-asked-of-one-source.md) | fixed |
 | 1462 | [After an overload, a publisher takes over half a second to get its fetched updates stamped](1462-slow-restamping.md) | fixed |
-| 1471 | [A fault at an ingress that never carried an unbanned flood keeps the next from being banned](1471-bystander-hides-next-flood.md) | partly fixed |
+| 1471 | [A fault at an ingress that never carried an unbanned flood keeps the next from being banned](1471-bystander-hides-next-flood.md) | fixed |
 | 1472 | [A short stall of an ingress kept the next flood from being banned](1472-stall-joins-two-floods.md) | fixed |
-| 1473 | [A flood from a new sFlow sender with no uptime passes for one that was unbanned](1473-new-sender-dates-flood-before-unban.md) | open |
+| 1473 | [A flood from a new sFlow sender with no uptime passes for one that was unbanned](1473-new-sender-dates-flood-before-unban.md) | fixed |
 | 1481 | [A restarted replica held back the counts of added prefixes unnamed, and lost them at a stop](1481-held-counts-unnamed-and-lost.md) | fixed |
 | 1482 | [An ingress with a longer change file counted for no added prefix](1482-longer-change-file-taken-for-conflict.md) | fixed |
 | 1491 | [An accepted loss in one shard stopped the counting of added prefixes in another](1491-loss-in-one-shard-stops-counting.md) | fixed |
 | 1492 | [An accepted loss lifted a ban in the middle of a flood](1492-accepted-loss-lifts-ban.md) | fixed |
 | 1494 | [`status` promised a refill from replicas that take sums](1494-refill-promised-from-sums.md) | fixed |
 | 1495 | [`status` promised a refill while a witness was of the release before](1495-refill-promised-beside-old-witness.md) | fixed |
-| 1496 | [A kill just after `accept-loss` forfeits the refill](1496-refill-cut-short.md) | open |
+| 1496 | [A kill just after `accept-loss` forfeits the refill](1496-refill-cut-short.md) | fixed |
 | 1501 | [Rules that ban nothing for a while undo an unban](1501-watching-undoes-unban.md) | fixed |
 | 1502 | [With 7,700 bans by hand, a lone actor confirms no unban](1502-full-backup-confirms-no-unban.md) | fixed |
 | 1503 | [After a route refresh a lifted ban stays on the router, in silence](1503-refresh-strands-lifted-route.md) | fixed |
 | 1504 | [An HTTP answer can take any time and any memory](1504-endless-http-answer.md) | fixed |
 | 1505 | [A restarted actor drops a victim's earlier Flowspec rules](1505-restart-drops-filters.md) | fixed |
-| 1506 | [A very old folder of an actor can bring a lifted ban back](1506-full-backup-forgets-unbans.md) | partly fixed |
+| 1506 | [A very old folder of an actor can bring a lifted ban back](1506-full-backup-forgets-unbans.md) | fixed |
 | 1507 | [Three calls accept unknown parameters](1507-unknown-parameters-accepted.md) | fixed |
 | 1508 | [A thousand probes at once can make a node seem stuck](1508-probes-starve-monitor.md) | fixed |
 | 1551 | [`status` promised a refill from a replica that takes only some topics](1551-refill-promised-from-partial-replica.md) | fixed |
@@ -408,7 +408,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2234 | [Rollups stay large for up to three seconds after a spray](2234-rollups-stay-large-after-spray.md) | open |
 | 2235 | [A replica whose room for early updates is full barely catches up on a path that reorders](2235-full-room-drops-the-next-update.md) | partly fixed |
 | 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | fixed |
-| 2311 | [After one stall of a sender with no clock, its next backlog got a host under its limit banned](2311-stall-spoils-pace.md) | partly fixed |
+| 2311 | [After one stall of a sender with no clock, its next backlog got a host under its limit banned](2311-stall-spoils-pace.md) | fixed |
 | 2312 | [The first flood at a router that had sent only seldom entered no rate for up to 250 ms](2312-first-flood-at-quiet-router-undated.md) | fixed |
 | 2401 | [An order that a silent actor may have is answered 503](2401-unanswered-order-called-refused.md) | fixed |
 | 2402 | [`check` passes a variable `actions` that is too small for the backup](2402-backup-with-too-few-keys.md) | fixed |
@@ -424,4 +424,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2601 | [`status` blames releases that work together](2601-releases-blamed-in-vain.md) | fixed |
 | 2602 | [A cluster that takes no actions cannot start with a small variable `actions`](2602-small-actions-variable-blocks-upgrade.md) | fixed |
 | 2603 | [`renumber` refuses the right change file after many returns](2603-renumber-refuses-the-right-file.md) | fixed |
-| 2604 | [A disk that is damaged during the first start leaves all witnesses waiting](2604-damage-in-the-first-start.md) | open |
+| 2604 | [A disk that is damaged during the first start leaves all witnesses waiting](2604-damage-in-the-first-start.md) | fixed |
+| 3025 | [An actor repeats a failed fsync, and trusts the second](3025-failed-fsync-repeated.md) | fixed |
+| 3028 | [An absolute HTTP target gets 404](3028-absolute-target-not-found.md) | fixed |
+| 3031 | [An unban can be undone with no disk lost](3031-two-stores-confirm-orders.md) | fixed |
