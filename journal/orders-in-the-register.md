@@ -60,6 +60,19 @@ So one `bash` waits in `read -t` inside the group.
 
 A signed call names the receiver's run, the caller's run and a number. The first call to each run is turned down with that run's name, and sent again.
 
+## What testing by others found
+
+| trigger | result | fix |
+| --- | --- | --- |
+| An actor is down during an unban, and is the first to start after a restore. | Its folder cleared the flag, and the lifted ban was announced again. | The plan was right. The set has the stamp of the last restore, and older bans wait for every actor, for a command, or for an actor that was at work until the restore. |
+| A reshard or a renumbering, with no actor's folder left. | The new history passed for a restore, and every ban was suspended. | The command writes the new history into the cell. |
+| A backup from before 0.7.0 is restored, with no actor's folder left. | The old variable put lifted bans back in force. | They are converted as suspended. |
+| An upgrade in which the file of added prefixes comes late. | Their bans were lifted for good, as untracked. | No ban is lifted while a key has no name. |
+| An unban with the text of an earlier one, and another time. | 200, and the end did not move. | 409. |
+
+An actor that runs through a restore, but was cut off from both the witnesses and its peers during an unban, still vouches for the ban that it has been enforcing.
+The ban ends once an actor that knows of the unban is up.
+
 ## The cost
 
 Each order sends, stores and parses the whole set, at about 100 bytes for each ban by hand. These are single runs with three actors, at a load of 40 to 80 on 32 cores, the new program without LTO:

@@ -49,7 +49,8 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
             const bool is_tracked = own && !settings->table->retired(*own);
             return statutes.terms_for(is_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
                 .flowspec;
-          }};
+          },
+          settings->table->is_confirmed() && settings->table->nameless_keys() == 0};
 }
 
 }  // namespace
@@ -67,7 +68,8 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
   coordinator_.configure(rules_of(settings_), Clock::now());
   // Release 0.3.0 has then run since the file was written, and knew nothing of it.
   file_.set_aside_for(old_notes_in(folder_));
-  auto [records, outputs, orders] = file_.read();
+  auto [records, outputs, orders, follows_orders] = file_.read();
+  coordinator_.set_follows_orders(follows_orders);
   board().merge(orders.value_or(OrderSet()));
   coordinator_.restore(std::move(records), std::move(outputs), Clock::now());
 }

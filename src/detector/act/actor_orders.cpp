@@ -159,11 +159,19 @@ bool Actions::Actor::upgrade(Lock& lock) {
   if ((!is_upgraded || !notes.empty()) && has_old_backup(settings->cluster)) {
     counters = read_old_backup(*replica_);
   }
+  const std::optional<HistoryStatus> history = replica_->status().history;
   lock.lock();
-  if (!counters) {
+  if (!counters || (!history && !counters->empty())) {
     return false;
   }
-  coordinator_.restore(backup.decode(*counters, notes, now, wall), {}, Clock::now());
+  std::vector<Record> records = backup.decode(*counters, notes, now, wall);
+  if (history && history->origin == "restored") {
+    OrderSet old = convert_old_orders(records);
+    old.suspend_bans(old.has_seen_any() ? old.latest_stamp() + 1 : 0);
+    board().merge(old);
+    std::erase_if(records, [](const Record& it) { return it.subject.kind == RecordKind::kOldOrder; });
+  }
+  coordinator_.restore(std::move(records), {}, Clock::now());
   if (!is_upgraded && coordinator_.has_work()) {
     board().change_orders([](OrderSet& orders) { orders.mark_upgraded(); });
   }

@@ -126,7 +126,8 @@ void Actions::Actor::write_board(Lock& lock) {
   const bool has_old_notes = has_old_notes_;
   auto [records, serial] = board().changes(after);
   BoardFile::Contents contents{std::move(records), coordinator_.outputs(),
-                               has_orders ? std::optional(board().orders()) : std::nullopt};
+                               has_orders ? std::optional(board().orders()) : std::nullopt,
+                               coordinator_.follows_orders()};
   std::string trouble;
   unlocked(lock, keeper_, [&] {
     bool is_written = false;

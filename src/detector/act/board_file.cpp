@@ -27,9 +27,17 @@ const std::string& this_boot() {
   return kBoot;
 }
 
+/// Unlike a process's id, it does not recur in a container.
+std::uint64_t this_process() {
+  static const auto kProcess = static_cast<std::uint64_t>(wall_now().count());
+  return kProcess;
+}
+
 /// A line is a message to the actor's next life.
-std::string line_for(std::vector<Record> records, const Outputs& outputs, std::optional<OrderSet> orders = {}) {
+std::string line_for(std::vector<Record> records, const Outputs& outputs, std::optional<OrderSet> orders = {},
+                     bool follows_orders = false) {
   Message message;
+  message.life = follows_orders ? this_process() : 0;
   message.orders = std::move(orders);
   message.sent = Clock::now();
   message.wall = wall_now();
@@ -79,6 +87,7 @@ BoardFile::Contents BoardFile::read() {
       if (message.orders) {
         records_ += message.orders->size();
         contents.orders = std::move(message.orders);
+        contents.follows_orders = message.life == this_process();
       }
     } catch (const UnknownVersion& error) {
       throw Error(fmt::format("cannot read {}: {}", path_.string(), error.what()));
@@ -103,9 +112,9 @@ bool BoardFile::needs_replacing(std::size_t records) const {
 }
 
 void BoardFile::replace(Contents contents) {
-  auto& [records, outputs, orders] = contents;
+  auto& [records, outputs, orders, follows_orders] = contents;
   const std::size_t size = records.size() + (orders ? orders->size() : 0);
-  std::string text = line_for({}, {}, std::move(orders));
+  std::string text = line_for({}, {}, std::move(orders), follows_orders);
   for (Record& record : records) {
     text += line_for({std::move(record)}, outputs);
   }
@@ -118,7 +127,7 @@ void BoardFile::replace(Contents contents) {
 }
 
 void BoardFile::append(Contents changes) {
-  auto& [records, outputs, orders] = changes;
+  auto& [records, outputs, orders, follows_orders] = changes;
   if (path_.empty()) {
     return;
   }
@@ -131,7 +140,8 @@ void BoardFile::append(Contents changes) {
   }
   records_ += records.size() + (orders ? orders->size() : 0);
   // The last write may have been cut short.
-  const std::string line = fmt::format("\n{}", line_for(std::move(records), outputs, std::move(orders)));
+  const std::string line =
+      fmt::format("\n{}", line_for(std::move(records), outputs, std::move(orders), follows_orders));
   if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
     const int code = written < 0 ? errno : ENOSPC;
     file_ = {};

@@ -20,6 +20,8 @@ class BoardFile {
     std::vector<Record> records;
     Outputs outputs;
     std::optional<OrderSet> orders;
+    /// As Coordinator's. It is read back only by the process that wrote it, in which a restore starts the node again.
+    bool follows_orders = false;
   };
   /// Empty if there is no file. It passes over damaged lines, such as the half line that a crash can leave, and over
   /// wishes whose age cannot be known.

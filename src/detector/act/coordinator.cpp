@@ -112,6 +112,7 @@ std::vector<std::string> Coordinator::step(Time now) {
   if (crew_.is_settled(now) && crew_.is_actor()) {
     state_wishes(now);
   }
+  settle_restore(now);
   complete_unban_of_all(now);
   follow_rules(now);
   if (crew_.leads()) {

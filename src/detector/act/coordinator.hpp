@@ -41,6 +41,8 @@ class Coordinator {
     std::string digest;
     /// Whether they let a wish have Flowspec rules.
     Upholds may_filter = [](const Record&) { return true; };
+    /// False while prefixes may be tracked that this actor does not know.
+    bool knows_all_prefixes = true;
   };
   /// A script to run or a line to write, and the record that says it was done.
   struct Notification {
@@ -92,6 +94,9 @@ class Coordinator {
   /// Its orders may be those of an old folder, so it neither enforces nor lifts their bans. Floods cannot wait for
   /// that.
   [[nodiscard]] bool lacks_orders() const { return crew_.is_actor() && !board_.is_caught_up(); }
+  /// It has had all orders, and has been at work ever since. A life that begins at once inherits that from the last.
+  [[nodiscard]] bool follows_orders() const;
+  void set_follows_orders(bool follows) { follows_orders_ = follows; }
   /// It has the orders or has waited for them, has heard from the others, and knows what those with other rules uphold.
   [[nodiscard]] bool may_act(Time now) const;
   /// The actors that have had other rules for longer than a reload takes.
@@ -157,6 +162,7 @@ class Coordinator {
   void give(const std::vector<std::optional<ingest::Prefix>>& prefixes, Order order);
   void drop_orders(const std::vector<ingest::Prefix>& prefixes);
   void complete_unban_of_all(Time now);
+  void settle_restore(Time now);
   void drop_old_exemptions(Time now);
   std::vector<std::string> lift_forbidden(Time now);
 
@@ -182,6 +188,7 @@ class Coordinator {
   std::uint16_t id_;
   std::uint64_t life_;
   std::uint64_t orders_given_ = 0;
+  bool follows_orders_ = false;
   Time born_;
   Time configured_;
   std::uint64_t last_stamp_ = 0;

@@ -37,10 +37,14 @@ struct StoredRun {
 struct StoredSet {
   static constexpr std::uint8_t kVersion = 1;
   bool is_upgraded = false;
+  std::uint64_t restored = 0;
+  std::uint64_t settled = 0;
   std::vector<OrderSet::Request> requests;
   std::vector<StoredRun> runs;
   std::vector<StoredOrder> orders;
-  static void fields(auto& io, auto& self) { io(self.is_upgraded, self.requests, self.runs, self.orders); }
+  static void fields(auto& io, auto& self) {
+    io(self.is_upgraded, self.restored, self.settled, self.requests, self.runs, self.orders);
+  }
 };
 
 }  // namespace
@@ -65,6 +69,20 @@ void OrderSet::change_kind(Order::Kind from, Order::Kind to) {
   for (auto& [prefix, order] : live_) {
     order.kind = order.kind == from ? to : order.kind;
   }
+}
+
+void OrderSet::suspend_bans(std::uint64_t stamp) {
+  change_kind(Order::Kind::kBan, Order::Kind::kSuspendedBan);
+  restored_ = stamp;
+}
+
+void OrderSet::resume_bans() {
+  change_kind(Order::Kind::kSuspendedBan, Order::Kind::kBan);
+  settle_restore();
+}
+
+bool OrderSet::is_suspended(const Order& order) const {
+  return order.kind == Order::Kind::kSuspendedBan || (order.is_ban() && is_restoring() && order.stamp < restored_);
 }
 
 void OrderSet::apply_unban_of_all() {
@@ -144,6 +162,8 @@ bool OrderSet::merge(const OrderSet& other) {
   merged.requests_ = requests_;
   merged.merge_requests(other.requests_);
   merged.is_upgraded_ = is_upgraded_ || other.is_upgraded_;
+  merged.restored_ = std::max(restored_, other.restored_);
+  merged.settled_ = std::max(settled_, other.settled_);
   std::swap(*this, merged);
   return *this != merged;
 }
@@ -177,7 +197,7 @@ bool OrderSet::has_seen(const OrderId& id) const {
 }
 
 std::uint64_t OrderSet::latest_stamp() const {
-  std::uint64_t stamp = unban_of_all_ ? unban_of_all_->stamp : 0;
+  std::uint64_t stamp = std::max(restored_, unban_of_all_ ? unban_of_all_->stamp : 0);
   for (const auto& [prefix, order] : live_) {
     stamp = std::max(stamp, order.stamp);
   }
@@ -188,7 +208,7 @@ std::uint64_t OrderSet::latest_stamp() const {
 }
 
 std::string OrderSet::encode() const {
-  StoredSet stored{.is_upgraded = is_upgraded_, .requests = requests_};
+  StoredSet stored{.is_upgraded = is_upgraded_, .restored = restored_, .settled = settled_, .requests = requests_};
   for (const auto& [run, number] : seen_) {
     stored.runs.push_back({{run, number}});
   }
@@ -205,6 +225,8 @@ OrderSet OrderSet::decode(std::string_view bytes) {
   auto stored = decode_stored<StoredSet>(bytes, "the orders");
   OrderSet set;
   set.is_upgraded_ = stored.is_upgraded;
+  set.restored_ = stored.restored;
+  set.settled_ = stored.settled;
   set.requests_ = std::move(stored.requests);
   for (const StoredRun& run : stored.runs) {
     set.seen_.emplace_hint(set.seen_.end(), run.last.run, run.last.number);

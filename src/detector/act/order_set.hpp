@@ -84,9 +84,13 @@ class OrderSet {
   void add(const std::optional<ingest::Prefix>& prefix, Order order);
   void add(std::vector<Request> requests);
   void lift(const ingest::Prefix& prefix) { live_.erase(prefix); }
-  void suspend_bans() { change_kind(Order::Kind::kBan, Order::Kind::kSuspendedBan); }
+  /// For a copy from a backup. `stamp` is above that of every order from before the restore. Until settle_restore(), no
+  /// such ban is in force even if a folder has it too, since that folder may have missed its unban.
+  void suspend_bans(std::uint64_t stamp);
+  /// Notes that no folder knows more than this copy.
+  void settle_restore() { settled_ = restored_; }
   /// They keep their ids, so an unban that comes to light later still lifts them.
-  void resume_bans() { change_kind(Order::Kind::kSuspendedBan, Order::Kind::kBan); }
+  void resume_bans();
   /// Notes that it has the orders which releases before 0.7.0 kept among the totals.
   void mark_upgraded() { is_upgraded_ = true; }
   /// True if this copy has changed.
@@ -101,6 +105,9 @@ class OrderSet {
   [[nodiscard]] bool has_seen(const OrderId& id) const;
   [[nodiscard]] bool has_seen_any() const { return !seen_.empty(); }
   [[nodiscard]] bool is_upgraded() const { return is_upgraded_; }
+  [[nodiscard]] bool is_restoring() const { return restored_ > settled_; }
+  [[nodiscard]] bool is_suspended(const Order& order) const;
+  [[nodiscard]] bool is_in_force(const Order& order) const { return order.is_ban() && !is_suspended(order); }
   [[nodiscard]] std::uint64_t latest_stamp() const;
   [[nodiscard]] std::size_t size() const { return live_.size() + seen_.size() + requests_.size(); }
   friend bool operator==(const OrderSet&, const OrderSet&) = default;
@@ -127,6 +134,9 @@ class OrderSet {
   /// The newest, in order of digest.
   std::vector<Request> requests_;
   bool is_upgraded_ = false;
+  /// The stamps of the last restore, and of the last that was settled.
+  std::uint64_t restored_ = 0;
+  std::uint64_t settled_ = 0;
 };
 
 }  // namespace tallycast::act

@@ -5,8 +5,6 @@
 namespace tallycast::act {
 namespace {
 
-constexpr std::string_view kCellName = "orders";
-
 struct StoredOrders {
   static constexpr std::uint8_t kVersion = 1;
   /// The history in which it was written. In any other, it has come from a backup.
@@ -16,7 +14,18 @@ struct StoredOrders {
   static void fields(auto& io, auto& self) { io(self.history, self.orders); }
 };
 
+StoredOrders stored_in(const Cell& cell) { return decode_stored<StoredOrders>(cell.value, "the witnesses' orders"); }
+
 }  // namespace
+
+std::string moved_orders(const Cell& cell, ClusterId history) {
+  if (cell.value.empty()) {
+    return {};
+  }
+  StoredOrders stored = stored_in(cell);
+  stored.history = stored.history == cell.history ? history : stored.history;
+  return encode_stored(stored);
+}
 
 std::optional<OrderSet> OrderStore::exchange(OrderSet own, Time now, Duration wall) {
   const Duration to_wall = wall - now.time_since_epoch();
@@ -26,12 +35,13 @@ std::optional<OrderSet> OrderStore::exchange(OrderSet own, Time now, Duration wa
     held = {};
     bool is_restored = false;
     if (!cell.value.empty()) {
-      const auto stored = decode_stored<StoredOrders>(cell.value, "the witnesses' orders");
+      const StoredOrders stored = stored_in(cell);
       held = OrderSet::decode({reinterpret_cast<const char*>(stored.orders.data()), stored.orders.size()});
       is_restored = stored.history != cell.history;
     }
     if (is_restored) {
-      held.suspend_bans();
+      const auto by_clock = static_cast<std::uint64_t>(wall / kStampUnit) << kIdBits;
+      held.suspend_bans(std::max({by_clock, held.latest_stamp(), own.latest_stamp()}) + 1);
     }
     if (!held.merge(own) && !is_restored) {
       return std::nullopt;
@@ -40,7 +50,7 @@ std::optional<OrderSet> OrderStore::exchange(OrderSet own, Time now, Duration wa
     return encode_stored(
         StoredOrders{cell.history, {reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()}});
   };
-  std::optional<Cell> cell = cells_->update(kCellName, cached_, merge, kRegisterLimit);
+  std::optional<Cell> cell = cells_->update(kOrdersCell, cached_, merge, kRegisterLimit);
   if (!cell) {
     return std::nullopt;
   }

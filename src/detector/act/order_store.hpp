@@ -2,6 +2,8 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "detector/act/order_set.hpp"
 #include "protocol/control/register.hpp"
@@ -10,6 +12,11 @@ namespace tallycast::act {
 
 /// How long an actor's call to the register may take.
 inline constexpr Duration kRegisterLimit = std::chrono::seconds(2);
+inline constexpr std::string_view kOrdersCell = "orders";
+
+/// That cell's value for a `history` that goes on from the end of the cell's own, and so is no restore. Throws Error if
+/// it cannot be read.
+std::string moved_orders(const Cell& cell, ClusterId history);
 
 class OrderStore {
  public:

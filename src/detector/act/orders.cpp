@@ -61,6 +61,10 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
             "this request was carried out, and then undone under the same text. A new order needs a new text"};
   }
   const Order* order = command.prefix ? orders.find(*command.prefix) : orders.last_unban_of_all();
+  if (!command.ban && order != nullptr && order->request == first.digest &&
+      order->lasts != command.exempt_for.value_or(kDefaultExemption)) {
+    return {kRefused, "this request was carried out with another time. A new order needs a new text"};
+  }
   const bool is_outdated = !command.ban && !command.prefix && !plan(now).called_for.empty();
   return {kDone, is_outdated ? "there have been new bans since this request was carried out" : "",
           !command.ban && is_exempt(order, now) ? std::optional(order->end()) : std::nullopt};
@@ -72,9 +76,8 @@ bool Coordinator::stands(const Command& command) const {
     const Order* order = orders.find(*command.prefix);
     return order != nullptr && order->request == digest_of(command);
   }
-  return std::ranges::none_of(std::views::values(orders.live()), [&](const Order& it) {
-    return command.ban ? it.kind == Order::Kind::kSuspendedBan : it.is_ban();
-  });
+  return std::ranges::none_of(std::views::values(orders.live()),
+                              [&](const Order& it) { return command.ban ? orders.is_suspended(it) : it.is_ban(); });
 }
 
 void Coordinator::give(const std::vector<std::optional<Prefix>>& prefixes, Order order) {
@@ -189,6 +192,19 @@ void Coordinator::complete_unban_of_all(Time now) {
   }
 }
 
+// Any one actor may be alone in knowing of an unban that the backup lacks, unless this one was there to hear of it.
+void Coordinator::settle_restore(Time now) {
+  const bool knows_all = follows_orders_ || (crew_.all_answer(now) && crew_.all_in_step(0, now));
+  if (board_.is_caught_up() && board_.orders().is_restoring() && knows_all) {
+    board_.change_orders([](OrderSet& orders) { orders.settle_restore(); });
+  }
+  follows_orders_ = follows_orders();
+}
+
+bool Coordinator::follows_orders() const {
+  return crew_.is_actor() && (follows_orders_ || (board_.is_caught_up() && !board_.orders().is_restoring()));
+}
+
 void Coordinator::drop_old_exemptions(Time now) {
   Time oldest_proof = now - rules_.config.linger - kLatestProof;
   for (const Subject& wish : plan(now).exempt) {
@@ -209,13 +225,13 @@ void Coordinator::drop_old_exemptions(Time now) {
 // be older than the ban, and so may those of an actor that knows the ban only from the register.
 std::vector<std::string> Coordinator::lift_forbidden(Time now) {
   std::vector<std::string> sentences;
-  if (!crew_.is_unanimous(now) || rules_.config.watch_only()) {
+  if (!crew_.is_unanimous(now) || rules_.config.watch_only() || !rules_.knows_all_prefixes) {
     return sentences;
   }
   std::vector<Prefix> forbidden;
   const std::set<Prefix>& upheld = plan(now).upheld;
   for (const auto& [prefix, order] : board_.orders().live()) {
-    if (order.kind != Order::Kind::kBan) {
+    if (!board_.orders().is_in_force(order)) {
       continue;
     }
     const bool is_from_register = order.dating == Order::Dating::kFromRegister;
@@ -236,7 +252,7 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
   std::vector<SuspendedBan> bans;
   const std::set<Prefix>& upheld = plan(now).upheld;
   for (const auto& [prefix, order] : board_.orders().live()) {
-    const bool is_restored = order.kind == Order::Kind::kSuspendedBan;
+    const bool is_restored = board_.orders().is_suspended(order);
     if (is_restored || (order.is_ban() && !upheld.contains(prefix))) {
       bans.push_back({prefix, time_of(order.since, now), is_restored});
     }

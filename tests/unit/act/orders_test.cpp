@@ -343,6 +343,7 @@ TEST(Orders, BansThatOnlyARestoredRegisterKnowsWaitForAnActorsCopyOrACommand) {
       world.run(2s);
       EXPECT_THAT(world.routes(0), ElementsAre(victim(1), victim(2)));
     }
+    start_empty(world, 1);
     world.start(2);
     world.run(5s);
     EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
@@ -350,6 +351,46 @@ TEST(Orders, BansThatOnlyARestoredRegisterKnowsWaitForAnActorsCopyOrACommand) {
     EXPECT_THAT(world.told[victim(1)], testing::EndsWith("u"));
     EXPECT_THAT(world.told[victim(2)], testing::EndsWith("b"));
   }
+}
+
+TEST(Orders, AfterARestoreAFolderThatMissedAnUnbanRevivesNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.ban(0, victim(2));
+  world.run(1s);
+  const MemoryRegister::Cells backup = world.cells.back_up();
+  world.ban(0, victim(3));
+  world.run(1s);
+  world.kill(0);
+  world.kill(1);
+  world.unban(2, victim(1));
+  world.unban(2, victim(3));
+  world.run(1s);
+  world.kill(2);
+  world.cells.restore(backup);
+  world.ever_announced.clear();
+  world.start(0);
+  world.start(1);
+  world.run(5s);
+  world.ban(0, victim(4));
+  world.run(1s);
+  EXPECT_THAT(world.ever_announced, ElementsAre(victim(4)));
+  EXPECT_THAT(suspended(world, 1), ElementsAre(victim(1), victim(2), victim(3)));
+  world.start(2);
+  world.run(5s);
+  EXPECT_THAT(world.ever_announced, ElementsAre(victim(2), victim(4)));
+  EXPECT_THAT(suspended(world, 0), IsEmpty());
+}
+
+TEST(Orders, AnotherTimeUnderTheSameTextIsRefused) {
+  World world;
+  world.ban(0, victim(1));
+  const auto unban_for = [&](Duration time) {
+    return world.at(0).carry_out({false, victim(1), "ticket", time}, true, world.clock(0)).outcome;
+  };
+  EXPECT_EQ(unban_for(60s), CommandResult::Outcome::kDone);
+  EXPECT_EQ(unban_for(7200s), CommandResult::Outcome::kRefused);
+  EXPECT_EQ(unban_for(60s), CommandResult::Outcome::kDone);
 }
 
 TEST(ScriptLog, ABanScriptIsUndoneThoughEveryFolderIsLost) {

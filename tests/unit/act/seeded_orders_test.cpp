@@ -65,7 +65,13 @@ class Operator {
     }
     world_.run(kStep * (1 + random_() % 15));
     if (is_at_work(id) && read(id) && !is_restoring_) {
-      oracle_.check(world_.routes(id));
+      std::vector<Prefix> bans = world_.routes(id);
+      // Until a restore is settled, a confirmed ban may be listed as suspended instead.
+      if (world_.at(id).board().orders().is_restoring()) {
+        std::ranges::transform(world_.at(id).suspended(world_.clock(id)), std::back_inserter(bans),
+                               &SuspendedBan::prefix);
+      }
+      oracle_.check(bans);
     }
   }
 
