@@ -86,7 +86,8 @@ groups:
       - alert: TallycastActionsFailing
         expr: >
           increase(tallycast_action_script_failures_total[5m]) + increase(tallycast_action_exabgp_failures_total[5m])
-          + increase(tallycast_action_refusals_total[5m]) + increase(tallycast_action_line_failures_total[5m]) > 0
+          + increase(tallycast_action_refusals_total[5m]) + increase(tallycast_action_line_failures_total[5m])
+          + increase(tallycast_action_sync_failures_total[5m]) > 0
         labels: {severity: page}
         annotations:
           summary: Replica {{ $labels.id }} could not act on an alert. `tallycast status` says why.

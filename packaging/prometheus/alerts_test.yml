@@ -85,6 +85,7 @@ tests:
       - {series: 'tallycast_action_line_failures_total{id="0"}', values: 0+10x4}
       - {series: 'tallycast_action_script_failures_total{id="0"}', values: 0x4}
       - {series: 'tallycast_action_exabgp_failures_total{id="0"}', values: 0x4}
+      - {series: 'tallycast_action_sync_failures_total{id="0"}', values: 0x4}
       - {series: 'tallycast_action_refusals_total{id="0"}', values: 0x4}
       - {series: 'tallycast_actions_overdue{id="0"}', values: 1x4}
     alert_rule_test:

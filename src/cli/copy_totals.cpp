@@ -6,6 +6,7 @@
 #include <memory>
 #include <thread>
 
+#include "detector/act/order_store.hpp"
 #include "detector/service/prefix_map.hpp"
 #include "process/ports.hpp"
 #include "runtime/control_register.hpp"
@@ -97,9 +98,14 @@ class Workshop {
     });
   }
 
-  void save(std::string_view cell, const std::string& value) const {
-    const auto set = [&value](const Cell& now) { return now.value == value ? std::nullopt : std::optional(value); };
-    await([&] { return register_of(*replica_, 0).update(cell, {}, set, kCopyPatience).has_value(); });
+  void copy_cell(std::string_view name, const Workshop& source) const {
+    std::optional<Cell> cell;
+    source.await([&] { return (cell = register_of(*source.replica_, 0).read(name, {}, kCopyPatience)).has_value(); });
+    const auto set = [&](const Cell& now) {
+      const std::string value = name == act::kOrdersCell ? act::moved_orders(*cell, now.history) : cell->value;
+      return now.value == value ? std::nullopt : std::optional(value);
+    };
+    await([&] { return register_of(*replica_, 0).update(name, {}, set, kCopyPatience).has_value(); });
   }
 
  private:
@@ -149,7 +155,7 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::
     // The prefixes' cells describe keys, so `fill` writes those anew. All others are in shard 0.
     for (const Cut::NamedCell& cell : source.cut(0).cells) {
       if (const std::string name(cell.name.begin(), cell.name.end()); !name.starts_with(service::kPrefixesName)) {
-        target.save(name, {cell.value.begin(), cell.value.end()});
+        target.copy_cell(name, source);
       }
     }
     fill(target.replica());

@@ -219,7 +219,7 @@ function banRow(ban) {
 function suspendedRow(ban) {
   const isRestored = ban.cause === "restore";
   const resume = asks("Resume", `Put the ban of ${ban.prefix} in force again?`, () => order("ban", ban.prefix));
-  const state = `suspended: ${isRestored ? "only a restored backup has it" : "the rules forbid it"}`;
+  const state = `suspended: ${isRestored ? "it may have been lifted before the restore" : "the rules forbid it"}`;
   const cells = [element("span", "", unbanButton(ban), " ", isRestored ? resume : ""), ban.prefix, "an operator", state];
   return keyed(`suspended ${ban.prefix}`, row("warn", ...cells, utc(ban.started) ?? "unknown", "when unbanned"));
 }
