@@ -50,6 +50,20 @@ Each is the command's time until all seven nodes used the change.
 
 The cache was then 7.2 MB. Each change builds the table, the rules and the matcher anew, which is why the last row is slow.
 
+## Found by a second reader
+
+| fault | mended by |
+| --- | --- |
+| A restore took away an added prefix whose group had a high limit. Its hosts were then banned at the enclosing prefix's limit. | A proof is upheld by the rule for the banned address, which is the tracked prefix's whenever the rules fit. |
+| A replica that missed a restore stays ready, with more changes than the others. So `prefixes add` counted it among those that use a change, and `check` took its list. | Both go by the history's generation. That is known only for replicas, and for the first shard. |
+| A list of four million prefixes ended in status 3 and "no answer", though it can never be sent. | The command refuses more than 32 MiB. |
+
+The same runs found three faults in the [orders](orders-in-the-register.md). A ban was lifted for good while its prefix waited for a later change file. With the actors' folders lost,
+resharding suspended every ban by hand, and a backup of an earlier release put lifted ones back in force.
+
+Each of 200 prefixes had a packet size of its own, so that a total with another's traffic would show. None did through rival adds, killed witnesses, restores that a replica and an aggregator missed,
+and a loss that was accepted in one of three shards. Two overlapping adds of 900,000 prefixes took 1,400,000 keys.
+
 ## What is left
 
 - A replica with an empty folder, which reaches neither a shard's witnesses nor another node, counts that shard's added prefixes for the enclosing ones.

@@ -133,9 +133,6 @@ class Restore {
   static service::Call call_of(const char* path, const Json& body, Duration timeout) {
     return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
   }
-  static std::uint64_t generation_of(const Answer& status) {
-    return status.body.value("history", Json::object()).value("generation", std::uint64_t{0});
-  }
 
   void require_all(std::span<const NodeName> nodes, std::span<const Answer> answers, std::string_view outcome) const {
     for (std::size_t index = 0; index < nodes.size(); ++index) {

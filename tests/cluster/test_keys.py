@@ -205,6 +205,9 @@ def test_a_change_may_be_longer_than_other_requests(up, tmp_path):
     cluster.await_totals({many[-1]: (1, 1)})
     for aggregator in cluster.aggregators:
         eventually(lambda: aggregator.get("/v1/status")["prefix_changes"] == len(many))
+    too_many = (f"2001:db8:ffff:ffff:ffff:ffff:f{index >> 12:03x}:f{index & 4095:03x}/128" for index in range(750_000))
+    (tmp_path / "many").write_text("\n".join(too_many))
+    assert "divide the list" in cluster.run("prefixes", "add", "--file", tmp_path / "many", status=1).stderr
 
 
 def assert_upgraded(cluster):

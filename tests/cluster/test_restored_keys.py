@@ -4,6 +4,7 @@ import signal
 
 import pytest
 from harness import A, eventually
+from test_actors import bans, outputs  # noqa: F401
 from test_keys import NEW, paused, problems
 from test_rules import exporting, flagged, rules
 
@@ -74,6 +75,17 @@ def test_an_ingress_that_a_restore_has_refused_flags_no_other_prefix(up, tmp_pat
         assert_flags_only_the_prefix_that_kept_its_key(Flood(sample), other)
 
 
+def test_an_ingress_that_a_restore_has_refused_is_not_said_to_use_a_change(up, tmp_path):
+    cluster = up(replicas=2)
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("prefixes", "add", *IDLE)
+    with paused(cluster.replicas[1:]):
+        cluster.run("restore", tmp_path / "backup")
+    eventually(lambda: cluster.replicas[0].ready() and "refuse this node" in problems(cluster.replicas[1]))
+    assert "1 of 2 replicas use them" in cluster.run("prefixes", "add", KEPT).stdout
+    assert "4,095" in cluster.run("check").stdout
+
+
 def test_a_restarted_replica_saves_its_counts_for_added_prefixes_with_no_aggregator(up):
     cluster = up("--aggregators", 1, replicas=2)
     ingress, other = cluster.replicas
@@ -88,3 +100,25 @@ def test_a_restarted_replica_saves_its_counts_for_added_prefixes_with_no_aggrega
             ingress.stop(signal.SIGTERM)
     assert ingress.process.returncode == 0
     cluster.await_totals({KEPT: (1500, 1)}, [other])
+
+
+def test_a_host_keeps_its_groups_limit_when_a_restore_takes_its_prefix_away(up, tmp_path, outputs):  # noqa: F811
+    busy, flooded = "192.0.2.64/26", "192.0.2.128/26"
+    cluster = up(replicas=1, rules=outputs.rules("linger_ms = 60000"))
+    actor = cluster.replicas[0]
+    with exporting(cluster, rate=100) as sample:
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("prefixes", "add", busy, flooded)
+        with open(tmp_path / "rules.toml", "a") as file:
+            for prefix, pps in {busy: 100_000_000, flooded: 3000}.items():
+                file.write(f'[[group]]\nname = "{prefix}"\nprefixes = ["{prefix}"]\npps = {pps}\n')
+        cluster.run("reload")
+        cluster.run("restore", tmp_path / "backup")
+
+        def banned_in_flood():
+            for prefix in [busy, busy, flooded, A] * 10:
+                sample(prefix)
+            return set(bans(actor))
+
+        eventually(lambda: banned_in_flood() >= {"192.0.2.0/32", "192.0.2.128/32"})
+        assert "192.0.2.64/32" not in banned_in_flood()

@@ -77,9 +77,8 @@ bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const dete
   if (refusal_of(prefix)) {
     return false;
   }
-  const std::optional<Key> own = table->find(prefix);
-  const Prefix tracked = own && !table->retired(*own) ? prefix : tracked_around(prefix, *table).value_or(prefix);
-  const Allowance allowance = terms_for(tracked).allowance;
+  // It goes by the address, since a restore may have taken away the tracked prefix that a group's limit is for.
+  const Allowance allowance = terms_for(prefix).allowance;
   // A ban of release 0.4.0 has no allowance.
   if (passed == Allowance{} || passed.covers(allowance)) {
     return true;

@@ -43,6 +43,11 @@ struct Answer {
   [[nodiscard]] std::string error() const { return body.value("error", ""); }
 };
 
+/// Of the history that an answer to /v1/status names, or zero.
+inline std::uint64_t generation_of(const Answer& status) {
+  return status.body.value("history", Json::object()).value("generation", std::uint64_t{0});
+}
+
 /// Usable from any thread. `cluster` must outlive it.
 class Client {
  public:

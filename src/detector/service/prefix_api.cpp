@@ -73,13 +73,13 @@ Response relay(const Node& node, const Request& request) {
       {{"history", raw(cell->history)}, {"version", cell->version}, {"value", absl::Base64Escape(cell->value)}});
 }
 
-/// Of the one among them that has read the most. Nothing if none answers.
+/// Of the one among them that has read the most of the latest history. Nothing if none answers.
 std::optional<std::string> borrow_cache(const Client& client, std::span<const NodeName> nodes, Duration limit) {
   const std::string variables = ClusterDigests::of(client.cluster()).variables;
   const std::vector<Answer> answers = client.ask_all(nodes, {.path = "/v1/status", .timeout = limit});
   const auto rank = [&](const Answer& answer) {
-    return std::tuple(answer.body.value("variables", "") == variables, answer.body.value("ready", false),
-                      answer.body.value("prefix_changes", std::size_t{0}));
+    return std::tuple(answer.body.value("variables", "") == variables, generation_of(answer),
+                      answer.body.value("ready", false), answer.body.value("prefix_changes", std::size_t{0}));
   };
   const auto best = std::ranges::max_element(answers, {}, rank);
   if (best == answers.end() || !std::get<0>(rank(*best))) {
