@@ -14,6 +14,7 @@
 #include "detector/service/configuration.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_client.hpp"
+#include "detector/service/http_server.hpp"
 #include "detector/service/node_report.hpp"
 #include "detector/service/prefix_api.hpp"
 #include "detector/service/rules_file.hpp"
@@ -107,15 +108,21 @@ bool runs_here(const NodeSpec& node) {
   return node.address.starts_with("127.") || exists(node.data_dir, absent);
 }
 
-/// Those that answer, and run this numbering of the cluster. The ones that are ready come first.
+/// Those that answer, and run this numbering and the latest history of the cluster. The ones that are ready come first.
 std::vector<service::NodeName> running_followers(const Settings& settings) {
   const std::string variables = service::ClusterDigests::of(settings.cluster).variables;
   const std::vector<service::NodeName> nodes = service::followers_of(settings.cluster);
   const auto answers = service::operator_client(settings).ask_all(nodes, {.path = "/v1/status"});
+  std::uint64_t latest = 0;
+  for (const service::Answer& answer : answers) {
+    latest = std::max(latest, service::generation_of(answer));
+  }
   std::vector<service::NodeName> running;
   for (const bool ready : {true, false}) {
     for (std::size_t i = 0; i < nodes.size(); ++i) {
-      if (answers[i].body.value("variables", "") == variables && answers[i].body.value("ready", false) == ready) {
+      const bool is_refused = ready && nodes[i].role == Role::kReplica && service::generation_of(answers[i]) < latest;
+      if (!is_refused && answers[i].body.value("variables", "") == variables &&
+          answers[i].body.value("ready", false) == ready) {
         running.push_back(nodes[i]);
       }
     }
@@ -230,6 +237,10 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   for (std::size_t i = 0; i < prefixes.size(); ++i) {
     body +=
         fmt::format("{} {}\n", kind == ingest::PrefixChange::Kind::kAdd ? "add" : "retire", prefixes[i].to_string());
+  }
+  if (body.size() > service::kMaxSignedBodyBytes) {
+    throw Error(fmt::format("nothing was changed, because one change can have {} MiB of text at most; divide the list",
+                            service::kMaxSignedBodyBytes >> 20U));
   }
   const Settings settings = Settings::load(cluster);
   settings.require_detector();
