@@ -55,10 +55,13 @@ class Connection:
             self.streams[1].close()
         self.streams = None
 
+    def begin(self, status: int) -> Event:
+        return {"replica": self.node.id, "life": self.life, "t0": time.monotonic(), "status": status}
+
     async def call(self, path: str, body: str = "") -> tuple[Event, Event]:
         """Gives the call's facts and its answer. The node acted between `t0` and `t1`."""
         await self.open()
-        facts = {"replica": self.node.id, "life": self.life, "t0": time.monotonic(), "status": NOT_SENT}
+        facts = self.begin(NOT_SENT)
         answer = b""
         if self.streams:
             reader, writer = self.streams
@@ -126,9 +129,14 @@ class Clients:
         counts = [{"prefix": prefix_of(each), "bytes": size, "packets": 1} for each in (key, twin_of(key))]
         counts += [{"prefix": prefix_of(each), "bytes": n * packet_bytes(each), "packets": n} for each, n in shared]
         now = time.time()
-        facts, answer = await connection.call(f"/v1/publish?from={now}&to={now}", json.dumps({"counts": counts}))
-        acks = [[ack["epoch"], ack["topic"], ack["sequence"]] for ack in answer.get("acks", [])]
-        self.recorder.add("publish", **facts, key=key, bytes=size, shared=shared, acks=acks)
+        # If the run is cut short during the call, the node may have counted it, and a read may have shown that.
+        facts, acks = connection.begin(NO_ANSWER), []
+        try:
+            facts, answer = await connection.call(f"/v1/publish?from={now}&to={now}", json.dumps({"counts": counts}))
+            acks = [[ack["epoch"], ack["topic"], ack["sequence"]] for ack in answer.get("acks", [])]
+        finally:
+            facts.setdefault("t1", time.monotonic())
+            self.recorder.add("publish", **facts, key=key, bytes=size, shared=shared, acks=acks)
         self.saved[key] += bool(acks)
 
     def some_keys(self) -> list[int]:

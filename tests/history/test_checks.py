@@ -1,11 +1,15 @@
 """Each check must pass a right history, and catch one that was doctored to break its promise."""
 
+import asyncio
 import unittest
 from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
+from unittest.mock import Mock
 
 from bans import BY_HAND
+from clients import Clients, Connection
+from exactness import UNKNOWN
 from record import (
     ALLOWED_KEY,
     CROWD_KEY,
@@ -323,6 +327,26 @@ class DoctoredHistories(unittest.TestCase):
                     edit(history)
                 found = {f"{finding.kind} {finding.check}" for finding in find(history.__getitem__)}
                 self.assertEqual(found, {expected} - {""})
+
+
+class Recording(unittest.IsolatedAsyncioTestCase):
+    async def test_a_publish_that_the_end_of_the_run_cuts_short_is_recorded_as_unknown(self) -> None:
+        async def cut_short(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            await reader.readline()
+            call.cancel()
+            writer.close()
+
+        async with await asyncio.start_server(cut_short, "127.0.0.1", 0) as server:
+            replica = Mock(id=0, life=1, port=server.sockets[0].getsockname()[1])
+            cluster, connection = Mock(replicas=[replica]), Connection(replica, "token")
+            call = asyncio.create_task(Clients(cluster, "token", range(OLD, NEW), 1, 1).publish(connection, OLD))
+            with self.assertRaises(asyncio.CancelledError):
+                await call
+            connection.close()
+        cluster.recorder.add.assert_called_once()
+        recorded = cluster.recorder.add.call_args.kwargs
+        self.assertIn(recorded["status"], UNKNOWN)
+        self.assertLessEqual(recorded["t0"], recorded["t1"])
 
 
 if __name__ == "__main__":
