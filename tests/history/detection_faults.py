@@ -189,7 +189,7 @@ class DetectionFaults(Faults):
                     nodes, stopped_s
                 )
                 await probes.flood(during, cluster.replicas, 1.15, 30, ended, timed=False, owed=False)
-                await probes.await_recovery(during)
+                await probes.await_recovery(during, has_crowd=False)
         await probes.resume()
 
     async def wake(self, nodes: list[Node], after_s: float) -> None:

@@ -195,8 +195,11 @@ class Probes:
             fresh = bool(answer and answer["fresh"])
         self.cluster.recorder.add("other_shard", during=during, t=began, key=key, fresh=fresh)
 
-    async def await_recovery(self, during: str) -> None:
-        """Asks each replica until it says that all is normal, and that its alerts have ended."""
+    async def await_recovery(self, during: str, has_crowd: bool = True) -> None:
+        """Asks each replica until it says that all is normal, and that its alerts have ended.
+
+        Under these rules that vouches only for twice the limit, so the weakest flood of P8 is then tried.
+        """
         began = time.monotonic()
 
         async def ask(node: Node) -> Event:
@@ -208,6 +211,8 @@ class Probes:
         answers = await asyncio.gather(*map(ask, self.cluster.replicas))
         waits = await self.scheduling.ask("waits_at", time.monotonic())
         self.cluster.recorder.add("recovery", during=during, t=began, answers=answers, waits=waits)
+        if has_crowd:  # Or its first samples would reach back over the silence.
+            await self.flood(f"{during}, once all is normal", self.cluster.replicas, 1.15, 30)
 
     async def count_spray(self, polls: list[Event]) -> None:
         replica = self.clients.random.choice(self.cluster.replicas)

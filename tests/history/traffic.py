@@ -22,6 +22,7 @@ from record import CROWD_KEY, PACKET_BYTES, SPRAY_KEYS, WANDERING_KEY, Event, ad
 SLOT_S = 0.001
 PACKETS_AT_LIMIT = 20  # In each datagram of a flood.
 CROWD_SHARE = 0.9
+UNTRACKED = 0xC0000202  # Its samples make no update, so the cluster can still come to rest.
 
 # A spray's datagram has one packet for each key of one batch, so one key of each batch counts all the datagrams.
 BATCH_KEYS = 100
@@ -116,6 +117,8 @@ class Sender:
         self.random = random.Random(0)
         self.exporters = [Exporter(first_agent + replica) for replica in self.replicas]
         self.wanderers = [Exporter(first_agent + replicas + replica) for replica in self.replicas]
+        self.idle: list[list[Exporter]] = []
+        self.idle_turns = itertools.cycle(self.replicas)
         with contextlib.suppress(PermissionError):  # Or on a busy machine, few floods would be on pace.
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
 
@@ -126,6 +129,14 @@ class Sender:
         if self.batches_per_slot:
             self.send(zip(self.random.choices(self.batches, k=self.batches_per_slot), self.ingresses))
             self.sprayed.append((time.monotonic(), self.sprayed[-1][1] + self.batches_per_slot))
+        if self.idle:
+            self.keep_alive()
+
+    def keep_alive(self) -> None:
+        """A replica with a silent exporter calls itself blind for a day, which would excuse every late flag."""
+        rest = datagram([UNTRACKED])
+        turns = itertools.islice(self.idle_turns, min(self.count, len(self.replicas)))
+        self.send_stamped((exporters[to].stamp(rest), to) for to in turns for exporters in self.idle)
 
     def send(self, datagrams: Iterable[tuple[bytes, int]]) -> None:
         self.send_stamped((self.exporters[replica].stamp(rest), replica) for rest, replica in datagrams)
@@ -139,11 +150,11 @@ class Sender:
 
     def begin_spray(self, samples_per_s: float) -> None:
         self.batches_per_slot = max(1, round(samples_per_s * SLOT_S / BATCH_KEYS))
-        self.sprayed = [(time.monotonic(), 0)]
+        self.sprayed, self.idle = [(time.monotonic(), 0)], []
 
     def end_spray(self) -> list[tuple[float, int]]:
         """Gives some moments, and the number of datagrams that had been sent by each."""
-        self.batches_per_slot = 0
+        self.batches_per_slot, self.idle = 0, [self.exporters]
         return self.sprayed[::20] + self.sprayed[-1:]
 
     def flood(self, key: int, shares: dict[int, float], slots: int, replicas: list[int], sampling: int) -> Event:
@@ -157,7 +168,7 @@ class Sender:
 
     def wander(self, slots: int, turn_slots: int, held: range, speed: int) -> None:
         """A second crowd, which goes to one ingress after another. It waits during the `held` slots, and catches up."""
-        queue = collections.deque[tuple[bytes, int]]()
+        queue, self.idle = collections.deque[tuple[bytes, int]](), []
         for slot in itertools.takewhile(lambda slot: slot < slots or queue, itertools.count()):
             self.next_slot()
             ingress = slot // turn_slots % len(self.replicas)
@@ -165,6 +176,7 @@ class Sender:
                 samples = round(CROWD_SHARE * PACKETS_AT_LIMIT)
                 queue.append((self.wanderers[ingress].datagram(address_of(WANDERING_KEY) | 1, samples), ingress))
             self.send_stamped(queue.popleft() for _ in range(min(len(queue), self.count * speed * (slot not in held))))
+        self.idle = [self.wanderers]
 
 
 class Scheduling:
