@@ -2,6 +2,7 @@ set(python python3 -B)
 
 add_test(NAME history.checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_checks.py)
 add_test(NAME history.library_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_library_checks.py)
+add_test(NAME history.operation_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_operation_checks.py)
 
 # Small enough for two cores. The counters pass 2^32 at once.
 set(timed_run ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --tallycast $<TARGET_FILE:tallycast>
@@ -28,7 +29,10 @@ add_test(
           aggregators_split,rollups_overtake_reads,every_aggregator_down,every_switch_down,spray_and_clean_stop)
 add_test(NAME history.shards COMMAND ${run} --aggregators 1 --shards 2 --leaves 0 --faults
                                      two_witnesses_down,saved_then_disks_lost,mixture)
-set_tests_properties(history.faults history.links history.detection history.sums history.shards
+add_test(NAME history.operations
+         COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/operations.py --tallycast $<TARGET_FILE:tallycast> --replicas 3
+                 --rate 100 --faults saved_then_disks_lost,restore_missed,two_old_all_killed)
+set_tests_properties(history.faults history.links history.detection history.sums history.shards history.operations
                      PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
 
 add_executable(history_client embedded/api.cpp embedded/main.cpp)

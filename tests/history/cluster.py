@@ -102,7 +102,8 @@ def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
 def rules(limit_pps: int, lines: Path) -> str:
     allowed = json.dumps([prefix_of(ALLOWED_KEY)])
     detect = f"window_ms = 20\npps = {limit_pps}\nhold_ms = {HOLD_S * 1000}\nallow = {allowed}"
-    # An uptime gives intervals of a few ms, with which no node promises 50 ms. The checks demand that all the same.
+    # An uptime gives intervals of a few ms. By default that is a standing weakness, which would excuse any late flag.
+    # This changes only what `status` says, and the checks still demand 50 ms.
     detect += "\ndetect_within_ms = 55"
     actions = f"json_lines = {json.dumps(str(lines))}\nconfirm_ms = {CONFIRM_S * 1000}\nlinger_ms = {LINGER_S * 1000}"
     return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
@@ -116,13 +117,13 @@ async def found(program: str, file: Path) -> None:
             raise TimeoutError
 
 
-def create(options: Namespace, prefixes: list[str], limit_pps: int) -> list[Node]:
+def create(options: Namespace, prefixes: list[str], limit_pps: int, spare_keys: int = 0) -> list[Node]:
     """Lets `up` write a cluster, then tunes it, gives each replica an sFlow port, and empties the disks."""
     prefix_file, rules_file = options.dir / "prefixes.txt", options.dir / "rules.toml"
     prefix_file.write_text("\n".join(prefixes) + "\n")
     rules_file.write_text(rules(limit_pps, options.dir / "actions.jsonl"))
     passed = ("replicas", "switches", "leaves", "aggregators", "shards", "loss", *["takes"] * bool(options.takes))
-    shape = [f"--topics={TOPICS}", "--spare-keys=0", f"--registers={options.registers * options.shards}"]
+    shape = [f"--topics={TOPICS}", f"--spare-keys={spare_keys}", f"--registers={options.registers * options.shards}"]
     shape += [f"--{name}={getattr(options, name)}" for name in passed]
     with up(options, *shape, "--prefixes", prefix_file, "--rules", rules_file) as nodes:
         path = options.dir / "cluster/cluster.toml"

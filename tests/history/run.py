@@ -9,6 +9,7 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 
 from clients import Clients, ledger_stride, monotonic_of
@@ -17,7 +18,7 @@ from detection_faults import DetectionFaults
 from faults import Faults
 from orders import give_forever
 from probes import Probes
-from record import FIRST_FLOOD_KEY, MOST_KEYS, TOPICS, VERSION, Recorder, open_history, prefix_of
+from record import FIRST_FLOOD_KEY, MOST_KEYS, TOPICS, VERSION, History, Recorder, open_history, prefix_of
 from report import report
 from traffic import limit_pps
 
@@ -159,10 +160,14 @@ async def record(options: argparse.Namespace) -> None:
         recorder.flush()
 
 
-def main() -> int:
-    options = parse_options()
+def record_and_check(
+    options: argparse.Namespace,
+    run: Callable[[argparse.Namespace], Coroutine[None, None, None]],
+    check: Callable[[History], int],
+) -> int:
+    """Gives the exit status."""
     if options.check:
-        return report(open_history(options.check / "history"), options.no_deadlines)
+        return check(open_history(options.check / "history"))
     if not enter_private_network():
         print("Skipped: this needs nft, and the right to make a network namespace.")
         return SKIPPED
@@ -171,13 +176,18 @@ def main() -> int:
     options.dir = Path(tempfile.mkdtemp(prefix="history-")) if temporary else options.dir.resolve()
     options.dir.mkdir(parents=True, exist_ok=True)
     options.tallycast = shutil.copy(options.tallycast, options.dir)  # A rebuild must not change the run.
-    asyncio.run(record(options))
-    failed = report(open_history(options.dir / "history"), options.no_deadlines)
+    asyncio.run(run(options))
+    failed = check(open_history(options.dir / "history"))
     if temporary and not failed:
         shutil.rmtree(options.dir)
     else:
         print(f"The history and the logs are in {options.dir}")
     return failed
+
+
+def main() -> int:
+    options = parse_options()
+    return record_and_check(options, record, lambda history: report(history, options.no_deadlines))
 
 
 if __name__ == "__main__":
