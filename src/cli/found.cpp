@@ -17,6 +17,8 @@ using service::Answer;
 using service::NodeName;
 
 constexpr auto kPatience = 60s;
+/// A witness syncs a file and every folder above it.
+constexpr auto kTimeToPrepare = 20s;
 /// Witnesses that share the file see it change in a fraction of this.
 constexpr auto kTimeToBegin = 3s;
 constexpr auto kPause = 50ms;
@@ -70,8 +72,8 @@ int found(const std::filesystem::path& cluster) {
   }
   const Witnesses witnesses(settings);
   const std::string identity = make_identity();
-  const std::vector<Answer> answers =
-      witnesses.insist({.path = "/v1/found", .method = service::Method::kPost, .body = identity}, kPatience);
+  const std::vector<Answer> answers = witnesses.insist(
+      {.path = "/v1/found", .method = service::Method::kPost, .body = identity, .timeout = kTimeToPrepare}, kPatience);
   if (const std::string failures = witnesses.failures(answers); !failures.empty()) {
     throw Error("the cluster is not founded; start every witness, and run this again" + failures);
   }

@@ -87,9 +87,9 @@ std::string read_secret_file(const std::filesystem::path& file) {
 }
 
 void replace_file(const std::filesystem::path& file, std::string_view contents, Readers readers) {
-  const std::string draft = fmt::format("{}.{}.new", file.string(), ::getpid());
+  const std::string draft = fmt::format("{}.{}.new", file.string(), ::gettid());
   const mode_t mode = readers == Readers::kOwnerOnly ? 0600 : 0644;
-  // A killed process may have had the same id, as is usual in containers.
+  // A thread of a killed process may have had the same id, as is usual in containers.
   ::unlink(draft.c_str());
   const int opened = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   const File out(opened < 0 ? nullptr : ::fdopen(opened, "w"), &std::fclose);

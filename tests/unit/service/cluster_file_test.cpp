@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <thread>
+
 namespace tallycast {
 namespace {
 
@@ -109,6 +111,17 @@ TEST_F(ClusterFileTest, TheDeepestNestingThatIsAllowedLoads) {
   }
   save_cluster(cluster, file, fmt::format("[application]\n{} = {}\n", key, value));
   EXPECT_EQ(load_cluster(file).key, cluster.key);
+}
+
+TEST_F(ClusterFileTest, ThreadsThatReplaceOneFileEachLeaveItWhole) {
+  const auto replace_often = [this] {
+    for (int turn = 0; turn < 10; ++turn) {
+      replace_file(file, "whole");
+      EXPECT_EQ(read_text_file(file), "whole");
+    }
+  };
+  const std::jthread other(replace_often);
+  replace_often();
 }
 
 }  // namespace
