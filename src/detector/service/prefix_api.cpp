@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "detector/act/json_input.hpp"
 #include "detector/ingest/lines.hpp"
 #include "detector/ingest/text.hpp"
 #include "runtime/control_register.hpp"
@@ -61,8 +62,8 @@ std::string unescaped(const Json& text) {
   return bytes;
 }
 
-Response relay(const Node& node, const Request& request) {
-  const Json asked = Json::parse(request.body);
+Response relay(const Node& node, const Request& request) try {
+  const Json asked = act::parse_json<Json>(request.body);
   const Cell cached{ClusterId{asked.at("history").get<std::underlying_type_t<ClusterId>>()}, asked.at("version")};
   const std::optional<Cell> cell =
       register_of(node, asked.at("shard")).read(asked.at("name").get<std::string>(), cached, kRelayLimit);
@@ -71,6 +72,8 @@ Response relay(const Node& node, const Request& request) {
   }
   return Response::json(
       {{"history", raw(cell->history)}, {"version", cell->version}, {"value", absl::Base64Escape(cell->value)}});
+} catch (const Json::exception& error) {
+  throw HttpError(http_status::kMalformed, error.what());
 }
 
 /// Of the one among them that has read the most of the latest history. Nothing if none answers.
