@@ -117,11 +117,18 @@ def states_after(order: Event, t0: float, t1: float) -> set[str]:
 
 
 def check_orders(history: History) -> Iterator[Finding]:
-    """The actors keep their folders through each rewind, so that undoes no order."""
-    orders = by_prefix(history("order"))
+    """The actors keep their folders through each rewind, so that undoes no order.
+
+    It may suspend any ban that was ever ordered until all actors are up, as they are by the next survey.
+    """
+    orders, surveys = by_prefix(history("order")), [survey["t0"] for survey in history("survey")]
+    unsure = [(r["t0"], min((t for t in surveys if t > r["t1"]), default=math.inf)) for r in history("rewind")]
     for answer in history("fresh_bans"):
         t0, t1 = answer["t0"], answer["t1"]
+        may_suspend = any(begin < t1 and t0 < end for begin, end in unsure)
         for prefix, state in answer["states"].items():
+            if state == "suspended" and may_suspend and any(order["verb"] == "ban" for order in orders[prefix]):
+                continue
             if not any(state in states_after(order, t0, t1) for order in may_be_last(orders[prefix], t0, t1, [])):
                 yield Finding("P11 order stands", t0, f"{prefix} is {state} at replica {answer['replica']}")
 
@@ -138,7 +145,8 @@ def check_progress(history: History) -> Iterator[Finding]:
         yield Finding("P10 recovers", stall["t"], f"the whole cluster confirmed none of {stall['kinds']}")
     idle = [kind for kind in ("publish", "change", "order") if all(c["outcome"] != "confirmed" for c in history(kind))]
     if idle or not list(history("end")):
-        yield Finding("makes progress", math.inf, f"the run did not finish, or confirmed none of {idle}")
+        last = max(event["t"] for event in history("node"))
+        yield Finding("makes progress", last, f"the run did not finish, or confirmed none of {idle}")
 
 
 def without_lost_cells(history: History) -> History:
