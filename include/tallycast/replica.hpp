@@ -124,6 +124,8 @@ class Variable {
   /// Gives the counts that adders have taken, and that are not yet published, the keys that `move` returns. Those for
   /// which it returns no key in range are dropped. It must not throw, and no adder may be in use meanwhile.
   void move_held(const std::function<std::optional<Key>(Key)>& move) const;
+  /// Takes these out of the same counts, as far as they are there. No adder may be in use meanwhile.
+  void withdraw_held(std::span<const Entry> entries) const;
 
   /// Puts the counts into the next tick, after those of earlier calls. Refused at once while the replica is not
   /// registered, has a full window of unsaved updates, has one that no switch answers or that has been unsaved for 1 s,

@@ -1,5 +1,6 @@
 #include "tallycast/replica.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -54,7 +55,29 @@ void Variable::set_limits(const Limits& limits) const {
   driver_->ticks().set_limits(index_, KeyLimits(limits, keys()));
 }
 
-void Variable::move_held(const std::function<std::optional<Key>(Key)>& move) const { driver_->move_held(index_, move); }
+void Variable::move_held(const std::function<std::optional<Key>(Key)>& move) const {
+  driver_->revise_held(index_, [&](const Entry& held) {
+    const std::optional<Key> key = move(held.key);
+    return key ? Entry{*key, held.counts} : Entry{};
+  });
+}
+
+void Variable::withdraw_held(std::span<const Entry> entries) const {
+  if (entries.empty()) {
+    return;
+  }
+  absl::flat_hash_map<Key, Counts> withdrawn;
+  for (const auto& [key, counts] : entries) {
+    withdrawn[key] += counts;
+  }
+  driver_->revise_held(index_, [&](Entry held) {
+    if (const auto found = withdrawn.find(held.key); found != withdrawn.end()) {
+      held.counts.bytes -= std::min(held.counts.bytes, found->second.bytes);
+      held.counts.packets -= std::min(held.counts.packets, found->second.packets);
+    }
+    return held;
+  });
+}
 
 void Variable::note_sampled(std::uint32_t packets) const { driver_->ticks().note_sampled(index_, packets); }
 

@@ -131,21 +131,21 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
   return Reading(machine_.freshness(shards, now), std::move(totals), now);
 }
 
-void ReplicaDriver::move_held(std::uint32_t variable, const std::function<std::optional<Key>(Key)>& move) {
+void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise) {
   const auto held = lock();
   ticks_.end_tick();
   collect();
   const ShardMap& map = machine_.map();
-  std::vector<Entry> moved;
+  std::vector<Entry> revised;
   for (std::uint8_t shard = 0; shard < map.shards(); ++shard) {
     for (const Entry& entry : machine_.shard(shard).publisher().take_back(variable)) {
-      const std::optional<Key> key = move(map.whole_key(shard, variable, entry.key));
-      if (key && raw(*key) < map.whole().variables()[variable].keys) {
-        moved.push_back({*key, entry.counts});
+      const Entry next = revise({map.whole_key(shard, variable, entry.key), entry.counts});
+      if (next.counts != Counts{} && raw(next.key) < map.whole().variables()[variable].keys) {
+        revised.push_back(next);
       }
     }
   }
-  machine_.add(variable, moved);
+  machine_.add(variable, revised);
 }
 
 void ReplicaDriver::exclusively(const std::function<void()>& work) {

@@ -27,7 +27,8 @@ class ReplicaDriver final : public Driver, private Observer {
   /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
   std::optional<WholeAnswer> read_sums(std::uint32_t variable, std::span<const Key> keys);
   std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys);
-  void move_held(std::uint32_t variable, const std::function<std::optional<Key>(Key)>& move);
+  /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.
+  void revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise);
   void exclusively(const std::function<void()>& work) override;
   /// Starts the thread, unless the replica has been stopped.
   void begin();

@@ -67,15 +67,20 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Worth worth) {
 }
 
 void Tally::set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate) {
-  const Key key = packet.kind == Packet::Kind::kIp ? key_of(packet.destination) : kNoKey;
+  const bool is_ip = packet.kind == Packet::Kind::kIp;
+  const Key key = is_ip ? key_of(packet.destination) : kNoKey;
+  const Key kept_as = is_ip && early_ ? early_->stand_in(packet.destination, key).value_or(key) : key;
   const Counts counts{std::uint64_t{packet.ip_bytes} * rate, rate};
-  if (key != kNoKey) {
-    gate.set_aside(key, counts);
+  if (kept_as != kNoKey) {
+    gate.set_aside(kept_as, counts);
   }
   if (gate.state() == ExporterGate::State::kShut) {
     ++counters_.left_to_owner;
-  } else if (key == kNoKey) {
+  } else if (kept_as == kNoKey) {
     count(packet, rate);
+  } else if (key == kNoKey) {
+    ++counters_.unmatched;
+    counters_.unmatched_bytes += counts.bytes;
   } else {
     ++counters_.matched;
     counters_.matched_sum += counts;
@@ -84,10 +89,25 @@ void Tally::set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& ga
 
 void Tally::add_untimed(const ExporterGate::Aside& counts) {
   for (const auto& [key, some] : counts) {
-    date({});
-    traffic_->add(key, some);
+    if (const std::optional<Address> address = address_of(key)) {
+      add_untimed(*address, some);
+    } else {
+      date({});
+      traffic_->add(key, some);
+    }
   }
 }
+
+void Tally::add_untimed(const Address& address, Counts counts) {
+  const Key key = key_of(address);
+  date({});
+  traffic_->add(key, counts);
+  if (early_) {
+    early_->note(address, key, counts);
+  }
+}
+
+std::optional<Address> Tally::address_of(Key key) const { return early_ ? early_->address_of(key) : std::nullopt; }
 
 void Tally::flush() {
   for (Batch& batch : batches_) {
@@ -112,6 +132,9 @@ void Tally::flush(Batch& batch) {
     if (rate > 1 && keys[i] != kNoKey && !is_spared && note_sampled_) {
       note_sampled_(static_cast<std::uint32_t>(rate));
     }
+    if (early_) [[unlikely]] {
+      early_->note(batch.addresses[i], keys[i], batch.counts[i]);
+    }
     // The adder refuses kNoKey.
     if ((is_spared ? spared_ : traffic_)->add(keys[i], batch.counts[i])) {
       ++counters_.matched;
@@ -125,7 +148,38 @@ void Tally::flush(Batch& batch) {
 
 Matcher Tally::replace(Matcher matcher) {
   flush();
-  return std::exchange(matcher_, std::move(matcher));
+  std::swap(matcher_, matcher);
+  for (const auto& [address, key, counts] : early_ ? early_->take() : std::vector<EarlyTraffic::Destination>()) {
+    add_untimed(address, counts);
+  }
+  return matcher;
+}
+
+void Tally::follow(const PrefixTable& table) {
+  flush();
+  if (!table.is_confirmed()) {
+    (early_ ? *early_ : early_.emplace(table)).follow(table);
+  } else if (early_) {
+    for (auto& [name, gate] : gates_) {
+      gate.move_keys([this](Key kept_as) {
+        const std::optional<Address> address = address_of(kept_as);
+        const Key key = address ? key_of(*address) : kept_as;
+        return key == kNoKey ? std::nullopt : std::optional(key);
+      });
+    }
+    early_.reset();
+  }
+}
+
+std::vector<Entry> Tally::early_counts() {
+  flush();
+  return early_ ? early_->held() : std::vector<Entry>();
+}
+
+void Tally::move_aside(const std::function<std::optional<Key>(Key)>& move) {
+  for (auto& [name, gate] : gates_) {
+    gate.move_keys([&](Key key) { return address_of(key) ? key : move(key); });
+  }
 }
 
 }  // namespace tallycast::ingest

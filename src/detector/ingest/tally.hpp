@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "detector/ingest/both_ways.hpp"
+#include "detector/ingest/early_traffic.hpp"
 #include "detector/ingest/exporter_gate.hpp"
 #include "detector/ingest/matcher.hpp"
 #include "detector/ingest/packet.hpp"
@@ -105,7 +106,7 @@ struct SampleStamp {
 };
 
 /// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
-/// may share it. Counting takes no lock, allocates nothing and makes no system call.
+/// may share it. Counting takes no lock and makes no system call. Once the table is confirmed, it allocates nothing.
 class Tally {
  public:
   /// `note_sampled` is told how many packets a sample stands for, before the adder gets it.
@@ -130,7 +131,13 @@ class Tally {
   [[nodiscard]] Key key_of(const Address& address) const { return matcher_.match(address); }
   [[nodiscard]] bool tracks(const Address& address) const { return key_of(address) != kNoKey; }
   /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
+  /// It adds the early counts again by their addresses, so withdraw early_counts() from the variable first.
   Matcher replace(Matcher matcher);
+  /// Tells it the matcher's table. What it counts for unconfirmed keys, or for none, is *early*.
+  void follow(const PrefixTable& table);
+  [[nodiscard]] std::vector<Entry> early_counts();
+  /// As ExporterGate::move_keys, for every gate. Early counts go by their addresses instead.
+  void move_aside(const std::function<std::optional<Key>(Key)>& move);
 
   /// What all sources have seen lately, so that none counts it again.
   [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
@@ -154,6 +161,8 @@ class Tally {
   };
   void redate(const Dating& dating);
   void flush(Batch& batch);
+  void add_untimed(const Address& address, Counts counts);
+  [[nodiscard]] std::optional<Address> address_of(Key key) const;
 
   Matcher matcher_;
   Adder* traffic_;
@@ -166,6 +175,8 @@ class Tally {
   RecentHashes<SampleStamp> recent_samples_;
   RecentHashes<std::monostate> recent_datagrams_;
   ExporterGates gates_;
+  /// Empty once the whole table is confirmed.
+  std::optional<EarlyTraffic> early_;
   BothWays both_ways_;
   Sampler sampler_;
 };

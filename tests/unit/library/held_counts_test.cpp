@@ -26,6 +26,20 @@ TEST_F(HeldKeys, TheirCountsAreNamedAsHeldAndAreSavedUnderTheKeysThatTheyMoveTo)
   EXPECT_EQ(total(*reader, 3), Counts{});
 }
 
+TEST_F(HeldKeys, APartOfTheirCountsCanBeWithdrawn) {
+  const auto reader = join(1);
+  const auto holder = join(0, {.holds_counts = true});
+  const Variable traffic = holder->variable("traffic");
+  Adder& adder = traffic.make_adder();
+  adder.add(Key{1}, {500, 5});
+  adder.add(Key{2}, {200, 2});
+  traffic.withdraw_held(std::vector<Entry>{{Key{1}, {100, 1}}, {Key{2}, {900, 9}}, {Key{1}, {100, 1}}});
+  holder->release(0);
+  EXPECT_TRUE(holder->stop(std::chrono::seconds(30)));
+  EXPECT_TRUE(eventually([&] { return total(*reader, 1) == Counts{300, 3}; }));
+  EXPECT_EQ(total(*reader, 2), Counts{});
+}
+
 TEST_F(HeldKeys, AStopDoesNotCallThemSaved) {
   const auto holder = join(0, {.holds_counts = true});
   holder->variable("traffic").make_adder().add(Key{1}, {100, 1});
