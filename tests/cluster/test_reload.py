@@ -39,6 +39,14 @@ def test_a_reload_names_what_needs_a_restart(up, name, old, new, part, nodes):
     assert "reload" not in cluster.run("status").stdout
 
 
+def test_a_reload_names_a_dead_ingress_and_does_not_wait_for_it(up):
+    cluster = up()
+    cluster.replicas[2].stop()
+    replace_in(cluster.dir / "rules.toml", "pps = 0", "pps = 1000")
+    assert "replica 2" in cluster.run("reload", status=1).stderr
+    eventually(lambda: cluster.replicas[0].save({A: (10**8, 10**6)}) and cluster.replicas[0].alerts())
+
+
 def test_new_rules_apply_even_if_another_change_needs_a_restart(up):
     cluster = up()
     replica = cluster.replicas[0]
