@@ -32,13 +32,12 @@ Twins counted first and settled later, and a holder that is cut off cannot be to
 | --- | --- | --- |
 | What is one exporter? | An agent address, with the source addresses whose uptimes began together | The agent alone drops routers from one template (88). The pair alone doubles a router that has another source address for each collector. Prints need every owner of that agent alive. |
 | How many cells? | 64, by agent | One for each exporter lets a forger fill the register, whose names are never freed. A single one has 400 replicas contend at the first start. |
-| Who claims? | Every replica. Only those whose address others accept wait for the answer. | Only those. Then a second collector that is added while the first runs on its old file would find no owner. |
+| Who claims? | Every replica. All wait for the answer if another takes sFlow. | Only those that wait. Then a second collector that is added while the first runs on its old file would find no owner. |
 | What of counts that waited? | They count if the record was new or already this replica's, or if they are all newer than the last uptime that the old owner heard. | Counting them whenever the claim succeeds doubles what an owner counted before it released. |
 | When is the folder trusted? | After the witnesses have had 0.5 s, or 5 s for a shared exporter. A pause of a second counts as a start. | At once, which doubles the first moments after every forced move. |
 
 The price: a dead owner's exporter is not counted until an operator acts, and a router can no longer split its ports among replicas (1039). Both are reported.
 Two routers with one agent address behind one source address, that send to different replicas pass for one router. That is reported unless their ports and uptimes are the same too.
-A router with no uptime and two source addresses counts twice, as it did.
 
 ## Runs
 
@@ -55,5 +54,17 @@ I first drew a flat list of runs, each with its own health. A quiet router then 
 ## The rest
 
 - **3009.** Linux writes 0x3FFFFFFF for the port that it cannot see. That, and every other value that names no single port, now means unknown. Such a router counts once, and is reported as `sflow_both_ways` like any that gives no inputs.
-- **3010.** A merged packet over 9,216 bytes is certain. One of two to six segments looks like a jumbo frame, so the operator states `exporter_mtu`.
+- **3010.** A merged packet over 9,216 bytes is certain. One of two to six segments looks like a jumbo frame, so the operator states `exporter_mtu`. It is 1,500 by default, since with no default such a flood passed under `full`.
 - **3022.** The pool was compared in units of the last sample's rate, which understates chance 6 times for rates of 200 and 8,000. It now uses the port's largest. A sampler that has not been heard yet can still cause a report, which its first sample withdraws.
+
+## What a tester found
+
+| trigger | before | now |
+| --- | --- | --- |
+| Eight inputs each list another source address of the same 40 routers. | No gate waited. First claims counted 1,166 samples for 720, and a restart with no witnesses 9,920 for 1,240. | Every gate waits if another replica takes sFlow. Both are exact. |
+| An agent restarts to add a second collector, which it reaches from another address. | The owner listed the new start after 5 s. By then the other replica had made a second record, and both counted for good, in silence. | A new start makes the owner's gate wait, so the register orders the two. If the other came first, the owner joins that record. Only a record that was made for this start is joined, so routers that lose power together stay apart. |
+| A router with no usable uptime has two source addresses. | It counted twice. | It is one router until `--separate`, and that is reported. |
+| An agent restarts to point at another replica. | Its new uptime was below the highest that the owner had heard, so each move lost about 3.3 s. | A run that the owner never listed counts whole. |
+| pmacct 1.7's `sfprobe`, on loopback | `blind` with `sflow_late`, and once ten times the limit took 3.2 s. It reads its whole seconds only after each batch, so a datagram just before the quickest does not bound the phase. | The phase is always in doubt by a whole tick, which lengthens a busy exporter's intervals by one. A repeated uptime may be a hold old. Bounding the phase by the pause before a burst still left 3 s undated in two of eight traces, since its timer sends without reading the clock. |
+
+The gap at a handover stays. A cut by uptime or number would double or drop samples wherever a router packs or samples differently for each collector, so it is an assumption in the promises.

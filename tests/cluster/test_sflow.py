@@ -205,6 +205,16 @@ def test_a_new_router_waits_for_the_witnesses_and_then_counts_once_from_its_star
     assert flagged(cluster.replicas[0]) == set()
 
 
+def test_a_router_that_restarts_to_send_to_a_second_replica_from_another_address_counts_once(collecting):
+    cluster, collectors = collecting
+    with Router(1, collectors[1:2]).playing(LAST, 0.3):
+        await_owner(cluster, 1, at=[1])
+    ways = [Router(1, [collectors[id]], sender=f"127.0.0.{id}", older_ms=60_000) for id in (2, 1)]
+    with ways[0].playing(HOST, 0.7), ways[1].playing(HOST, 0.7):
+        eventually(lambda: any("--separate" in " ".join(status(cluster, id)["problems"]) for id in (1, 2)))
+    assert flagged(cluster.replicas[0]) == set()
+
+
 def test_routers_with_one_agent_address_at_two_replicas_add_up(collecting):
     cluster, collectors = collecting
     first, second = Router(1, collectors[1:2]), Router(1, collectors[2:], sender="127.0.0.9", older_ms=60_000)

@@ -30,7 +30,6 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
     highest_ = milliseconds(uptime_ms);
     advanced_ = arrived_ = spell_began_ = arrival;
     boot_ = arrival - highest_;
-    dated_boot_ = boot_ - least_step_;
     uptime_ = uptime_ms == 0 ? Uptime::kUnusable : Uptime::kUntried;
   }
   arrival = std::max(arrival, arrived_);
@@ -45,8 +44,9 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
   }
   longest_stand_ = std::max(longest_stand_, arrival - advanced_);
   const Time apparent_boot = arrival - uptime;
-  silence_before_quickest_ = apparent_boot < boot_ ? arrival - previous_arrival : silence_before_quickest_;
-  const bool is_late = follow_delay(apparent_boot, arrival);
+  // An agent that queues its samples, as pmacct does, may read its clock only once for each batch.
+  const Duration staleness = step == Duration::zero() ? std::min(hold(), rounding()) : Duration{};
+  const bool is_late = follow_delay(apparent_boot, arrival, staleness);
 
   const bool is_usable = uptime_ == Uptime::kUsable;
   Verdict verdict{.sent = is_usable ? boot_ + uptime : arrival, .is_late = is_late && is_usable};
@@ -54,7 +54,7 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
     const Duration gap = std::max(uptime_between(*previous_ms, uptime_ms), Duration::zero());
     const Time previous = std::min(verdict.sent - gap - blur(), previous_arrival);
     const Dating dating = Dating::between(previous - hold(), arrival);
-    if (admit(dating, verdict.sent - uptime - boot_doubt(), apparent_boot)) {
+    if (admit(dating, verdict.sent - uptime - rounding(), apparent_boot)) {
       verdict.dating = dating;
     }
   }
@@ -69,10 +69,10 @@ void ExporterClock::advance(Duration step, Time arrival) {
   boot_ += (arrival - std::exchange(advanced_, arrival)) / kDrift;
 }
 
-bool ExporterClock::follow_delay(Time apparent_boot, Time arrival) {
+bool ExporterClock::follow_delay(Time apparent_boot, Time arrival, Duration staleness) {
   boot_ = std::min(boot_, apparent_boot);
   delay_ = apparent_boot - boot_;
-  const bool is_late = delay_ > least_step_ + kLate;
+  const bool is_late = delay_ > least_step_ + staleness + kLate;
   if (std::exchange(is_late_, is_late) != is_late) {
     spell_began_ = arrival;
     spell_delay_ = delay_;
@@ -80,7 +80,7 @@ bool ExporterClock::follow_delay(Time apparent_boot, Time arrival) {
   if (is_late && uptime_ == Uptime::kUntried) {
     uptime_ = Uptime::kUnusable;
   } else if (arrival - spell_began_ >= kLongSpell) {
-    uptime_ = delay_ - spell_delay_ > least_step_ + kLate ? Uptime::kUnusable : Uptime::kUsable;
+    uptime_ = delay_ - spell_delay_ > least_step_ + staleness + kLate ? Uptime::kUnusable : Uptime::kUsable;
     if (is_late) {
       boot_ = apparent_boot;
       spell_began_ = arrival;
@@ -110,14 +110,10 @@ Duration ExporterClock::rounding() const {
   return common_step_ == Duration::zero() ? Duration{} : least_step_ - kFinestStep;
 }
 
-Duration ExporterClock::boot_doubt() const {
-  return uptime_ == Uptime::kUsable ? std::min(rounding(), silence_before_quickest_) : rounding();
-}
-
 // A quiet exporter's steps are all long, however fine its uptime is, so the least of them would overstate this.
 Duration ExporterClock::shortest_interval() const {
   const Duration shown = std::min(rounding(), std::max({common_step_, longest_stand_, kFinestStep}) - kFinestStep);
-  return hold() + (2 * shown) + std::min(boot_doubt(), shown);
+  return hold() + (3 * shown);
 }
 
 std::optional<Time> ExporterClock::settled_boot() const {

@@ -43,9 +43,10 @@ class ExporterClock {
 
   [[nodiscard]] Duration hold() const { return declared_hold_.value_or(kStandardHold); }
   [[nodiscard]] bool is_untried() const { return uptime_ == Uptime::kUntried; }
-  [[nodiscard]] bool dates_nothing() const { return uptime_ == Uptime::kUnusable && !declared_hold_; }
-  /// How much earlier an interval begins, because the uptime may be coarse.
-  [[nodiscard]] Duration blur() const { return rounding() + boot_doubt(); }
+  [[nodiscard]] bool is_unusable() const { return uptime_ == Uptime::kUnusable; }
+  [[nodiscard]] bool dates_nothing() const { return is_unusable() && !declared_hold_; }
+  /// How much earlier an interval begins, because its uptime and that of the quickest datagram may be coarse.
+  [[nodiscard]] Duration blur() const { return 2 * rounding(); }
   /// How long the intervals of a flood are, however often it fills a datagram.
   [[nodiscard]] Duration shortest_interval() const;
   /// Of the latest datagram, beyond that of the quickest.
@@ -56,11 +57,9 @@ class ExporterClock {
  private:
   /// How far an uptime may be behind the moment at which its datagram left.
   [[nodiscard]] Duration rounding() const;
-  /// How far that of the quickest datagram may have been.
-  [[nodiscard]] Duration boot_doubt() const;
   void advance(Duration step, Time arrival);
-  /// True if the datagram is late.
-  bool follow_delay(Time apparent_boot, Time arrival);
+  /// True if the datagram is late, even if its uptime was read `staleness` before it left.
+  bool follow_delay(Time apparent_boot, Time arrival, Duration staleness);
   /// True if the interval presses no span of uptime into a shorter one. `boot` is the time on which it rests.
   bool admit(const Dating& dating, Time boot, Time apparent_boot);
 
@@ -72,7 +71,6 @@ class ExporterClock {
   Time advanced_;
   Time arrived_;
   Time boot_;
-  Duration silence_before_quickest_ = Duration::max();
   /// The uptime ticks at least as often as the first, and seems to tick as seldom as the longer of the others.
   Duration least_step_ = std::chrono::seconds(1);
   Duration common_step_{};
@@ -85,8 +83,8 @@ class ExporterClock {
   /// The latest boot on which recent intervals rest, and their end.
   Time dated_boot_;
   Time dated_until_;
-  /// That boot has proved too late, and no interval has lain clear of them yet.
-  bool overlaps_ = false;
+  /// That boot is unknown or has proved too late, and no interval has lain clear of them yet.
+  bool overlaps_ = true;
 };
 
 }  // namespace tallycast::ingest

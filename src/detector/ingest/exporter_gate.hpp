@@ -36,6 +36,15 @@ class ExporterGate {
   };
   using Aside = absl::flat_hash_map<Key, Counts>;
 
+  /// What is known of a datagram's run.
+  struct Run {
+    /// None of its samples has come before.
+    bool is_new = false;
+    bool lacks_uptime = false;
+    /// As ExporterClock's.
+    std::optional<Time> settled_boot;
+  };
+
   /// What has come to the gate.
   struct Heard {
     State state = State::kWaiting;
@@ -47,14 +56,17 @@ class ExporterGate {
     std::vector<Time> boots;
     /// The latest that comes from an uptime which has kept time.
     std::optional<Time> settled_boot;
+    /// That of a run which was first heard shortly before all the counts that are set aside.
+    std::optional<Time> aside_boot;
+    bool lacks_uptime = false;
     /// For each data source, its latest spell of samples.
     absl::flat_hash_map<std::uint64_t, Period> ports;
   };
 
   ExporterGate(State state, Time now) : heard_{.state = state, .waited = {now, now}} {}
 
-  /// For each datagram with flow samples. `settled_boot` is ExporterClock's.
-  void hear(const SflowDatagram& datagram, Time arrival, std::optional<Time> settled_boot);
+  /// For each datagram with flow samples. True if it is the first since a start that was not known.
+  bool hear(const SflowDatagram& datagram, Time arrival, const Run& run);
   [[nodiscard]] const Heard& heard() const { return heard_; }
   [[nodiscard]] State state() const { return heard_.state; }
   /// For each sample, unless it is open.
@@ -67,8 +79,8 @@ class ExporterGate {
   void doubt(Time now);
   void shut();
   /// This replica owned the exporter at `asked`. Returns the counts set aside that no other can have counted.
-  /// `counted_to_ms` is the highest uptime that the previous owner heard, if that is known.
-  Aside open(Time asked, std::optional<std::uint32_t> counted_to_ms);
+  /// The previous owner heard no uptime from `unheard_from_ms` on, if that is known.
+  Aside open(Time asked, std::optional<std::uint64_t> unheard_from_ms);
 
  private:
   Heard heard_;
@@ -76,6 +88,7 @@ class ExporterGate {
   /// When the first of those came, and the lowest uptime among them.
   Time aside_since_;
   std::uint32_t aside_from_ms_ = 0;
+  Time run_began_;
 };
 
 struct ExporterGates : std::map<ExporterName, ExporterGate> {

@@ -28,8 +28,6 @@ constexpr Duration kLongestDatagram = milliseconds(10);
 constexpr int kUndatedFading = 16;
 /// The usual size of a sampled header.
 constexpr std::uint32_t kUsualHeaderBytes = 128;
-constexpr std::uint32_t kUsualMtu = 1500;
-constexpr std::uint32_t kJumboMtu = 9216;
 /// Tags, labels and a link's own tunnel may add this much to a frame.
 constexpr std::uint32_t kWrappingBytes = 128;
 
@@ -113,7 +111,12 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     return begins_run;
   }
   const ExporterClock::Verdict verdict = date(run, arrival, place.previous_ms, now);
-  gate->hear(datagram, arrival.time, run.clock.settled_boot());
+  const ExporterGate::Run known{run.datagram_count == 1, run.clock.is_unusable(), run.clock.settled_boot()};
+  // A router that has restarted may now send to another replica too, from an address that nobody knows as its own.
+  if (gate->hear(datagram, arrival.time, known) && options_->is_contested) {
+    gate->doubt(now);
+    tally.gates().has_question = true;
+  }
 
   const std::uint64_t agent = datagram.agent.address.hash();
   Legibility::Frames kinds{.malformed = datagram.lacking};
@@ -195,10 +198,8 @@ void SflowExporter::follow_length(FlowSample& sample, Time now) {
   }
   // Only the exporter's own word counts here, since anyone can write a length into an IP header.
   const std::uint32_t bytes = sample.frame_bytes != 0 ? sample.frame_bytes : sample.packet.stated_bytes;
-  if (bytes > options_->mtu.value_or(kJumboMtu) + kWrappingBytes) {
+  if (bytes > options_->mtu + kWrappingBytes) {
     merged_.note(now);
-  } else if (!options_->mtu && bytes > kUsualMtu + kWrappingBytes) {
-    jumbo_.note(now);
   }
 }
 
@@ -287,13 +288,10 @@ void SflowExporter::add_losses(const std::string& name, Time now, std::vector<Tr
     add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.");
   }
   if (merged_.at(now)) {
-    add("input_offload",
-        "samples packets that are longer than its links carry, so receive offload has merged them, and several count "
-        "as one. Turn that off at its ports, as with ethtool -K PORT gro off lro off.");
-  } else if (jumbo_.at(now)) {
-    add("",
-        "samples packets of over 1,500 bytes. If its links carry those, set exporter_mtu in its [[input]]. If not, "
-        "receive offload merges packets there, and several count as one.");
+    add("input_offload", fmt::format("samples packets of over {} bytes. If its links carry those, raise exporter_mtu "
+                                     "in its [[input]]. If not, receive offload merges packets, and several count as "
+                                     "one: turn that off at its ports, as with ethtool -K PORT gro off lro off.",
+                                     options_->mtu));
   }
 }
 

@@ -117,7 +117,6 @@ class SflowExporter {
   Duration needed_hold_{};
   Lately held_longer_;
   Lately merged_;
-  Lately jumbo_;
   Lately counted_twice_;
   Lately counted_half_;
 };

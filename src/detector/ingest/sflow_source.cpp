@@ -59,17 +59,14 @@ Address address_of(const sockaddr_in6& sender) {
   return IN6_IS_ADDR_V4MAPPED(&sender.sin6_addr) ? ipv4_at(bytes, 12) : ipv6_at(bytes, 0);
 }
 
-bool covers(std::span<const Prefix> prefixes, const Address& address) {
-  return std::ranges::any_of(prefixes, [&](const Prefix& prefix) { return prefix.contains(address); });
-}
-
 class SflowSource final : public Source {
  public:
   SflowSource(const SflowOptions& options, const addrinfo& local)
       : Source("sFlow on " + options.listen, options.inside),
         socket_(::socket(local.ai_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
         options_(options),
-        allowed_(options.accepted()) {
+        allowed_(options.exporters.empty() ? std::vector{Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")}
+                                           : options.exporters) {
     const int on = 1;
     if (socket_.fd() < 0 ||
         ::setsockopt(socket_.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
@@ -165,7 +162,7 @@ class SflowSource final : public Source {
       notice_pause(arrival, tally.gates());
     }
     const Address& sender = socket.address;
-    if (!covers(allowed_, sender)) {
+    if (std::ranges::none_of(allowed_, [&](const Prefix& prefix) { return prefix.contains(sender); })) {
       ++tally.counters().refused;
       last_refused_ = sender;
       return;
@@ -240,19 +237,18 @@ class SflowSource final : public Source {
       return &found->second;
     }
     using enum ExporterGate::State;
-    const ExporterGate::State state = covers(options_.contested, name.sender) ? kWaiting : kOpen;
+    const ExporterGate::State state = options_.is_contested ? kWaiting : kOpen;
     gates.has_question = true;
     return gates.size() < kMostGates ? &gates.try_emplace(name, state, now).first->second : nullptr;
   }
 
   /// An operator may have taken exporters from a replica that stood still. `time` is one at which it runs again.
   void notice_pause(Time time, ExporterGates& gates) {
-    if (time - std::exchange(ran_, std::max(ran_.value_or(time), time)).value_or(time) > kPause) {
+    if (time - std::exchange(ran_, std::max(ran_.value_or(time), time)).value_or(time) > kPause &&
+        options_.is_contested) {
       for (auto& [name, gate] : gates) {
-        if (covers(options_.contested, name.sender)) {
-          gate.doubt(time);
-          gates.has_question = true;
-        }
+        gate.doubt(time);
+        gates.has_question = true;
       }
     }
   }

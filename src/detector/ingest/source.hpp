@@ -141,15 +141,11 @@ struct SflowOptions {
   /// standard's second.
   std::optional<Duration> hold;
   Mirror inside;
-  /// The largest packet that the sampled links carry, if the operator has said.
-  std::optional<std::uint16_t> mtu;
-  /// The addresses that other replicas accept too. Their samples wait at their gates until someone opens those.
-  std::vector<Prefix> contested;
-
-  /// `exporters`, or what stands in for an empty list.
-  [[nodiscard]] std::vector<Prefix> accepted() const {
-    return exporters.empty() ? std::vector{Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")} : exporters;
-  }
+  /// The largest packet that the sampled links carry.
+  std::uint16_t mtu = 1500;
+  /// Other replicas take sFlow too, and may get the same routers' from other addresses. So samples wait at their gates
+  /// until someone opens those.
+  bool is_contested = false;
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.

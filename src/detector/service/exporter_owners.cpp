@@ -186,9 +186,9 @@ HeardExporters ExporterOwners::heard(std::size_t cell) {
   return heard;
 }
 
-void ExporterOwners::open(const ExporterName& name, Time asked, std::optional<std::uint32_t> counted_to_ms) {
+void ExporterOwners::open(const ExporterName& name, Time asked, std::optional<std::uint64_t> unheard_from_ms) {
   inputs_->with_tally([&](ingest::Tally& tally) {
-    tally.add_untimed(tally.gates().try_emplace(name, State::kOpen, asked).first->second.open(asked, counted_to_ms));
+    tally.add_untimed(tally.gates().try_emplace(name, State::kOpen, asked).first->second.open(asked, unheard_from_ms));
   });
 }
 

@@ -38,7 +38,7 @@ class ExporterOwners final : private Ownership::Host {
 
  private:
   [[nodiscard]] HeardExporters heard(std::size_t cell) override;
-  void open(const ingest::ExporterName& name, Time asked, std::optional<std::uint32_t> counted_to_ms) override;
+  void open(const ingest::ExporterName& name, Time asked, std::optional<std::uint64_t> unheard_from_ms) override;
   void shut(const ingest::ExporterName& name) override;
   void keep(const OwnerRecords& owned) override;
   [[nodiscard]] bool is_retired(std::uint16_t replica) const override;

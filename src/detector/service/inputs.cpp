@@ -27,17 +27,13 @@ constexpr Duration kTendingInterval = std::chrono::milliseconds(500);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
-std::vector<ingest::Prefix> accepted_by_others(const Settings& settings, std::uint16_t id) {
+bool others_take_sflow(const Settings& settings, std::uint16_t id) {
   const auto is_other = [&](std::uint32_t reader) {
     return reader != id && !settings.cluster.replicas[reader].retired;
   };
-  std::vector<ingest::Prefix> accepted;
-  for (const InputSpec& input : settings.inputs) {
-    if (input.sflow && std::ranges::any_of(input.replicas, is_other)) {
-      std::ranges::copy(input.sflow->accepted(), std::back_inserter(accepted));
-    }
-  }
-  return accepted;
+  return std::ranges::any_of(settings.inputs, [&](const InputSpec& input) {
+    return input.sflow && std::ranges::any_of(input.replicas, is_other);
+  });
 }
 
 }  // namespace
@@ -57,7 +53,7 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replic
     }
     if (input.sflow) {
       ingest::SflowOptions options = *input.sflow;
-      options.contested = accepted_by_others(settings, id);
+      options.is_contested = others_take_sflow(settings, id);
       sources_.push_back(ingest::open_sflow(options));
     } else if (input.pcap.empty()) {
       interfaces_.emplace(sources_.size(), input);

@@ -36,11 +36,12 @@ std::string encode(const OwnerRecords& records) {
     list.push_back({{"agent", record.agent},
                     {"senders", record.senders},
                     {"boots_ms", record.boots_ms},
+                    {"lacks_uptime", record.lacks_uptime},
                     {"owner", or_null(record.owner)},
                     {"heir", or_null(record.heir)},
                     {"wanted_by", record.wanted_by},
                     {"counted", record.counted},
-                    {"counted_to_ms", or_null(record.counted_to_ms)}});
+                    {"unheard_from_ms", or_null(record.unheard_from_ms)}});
   }
   return to_text({{"version", kVersion}, {"exporters", std::move(list)}});
 }
@@ -59,11 +60,12 @@ OwnerRecords decode_owners(std::string_view text) try {
     entry.at("agent").get_to(record.agent);
     entry.at("senders").get_to(record.senders);
     entry.at("boots_ms").get_to(record.boots_ms);
+    entry.at("lacks_uptime").get_to(record.lacks_uptime);
     record.owner = unless_null<std::uint16_t>(entry.at("owner"));
     record.heir = unless_null<std::uint16_t>(entry.at("heir"));
     entry.at("wanted_by").get_to(record.wanted_by);
     entry.at("counted").get_to(record.counted);
-    record.counted_to_ms = unless_null<std::uint32_t>(entry.at("counted_to_ms"));
+    record.unheard_from_ms = unless_null<std::uint64_t>(entry.at("unheard_from_ms"));
   }
   return records;
 } catch (const Json::exception& error) {

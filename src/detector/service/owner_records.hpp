@@ -20,6 +20,8 @@ struct OwnerRecord {
   std::set<ingest::Address> senders;
   /// When its sub-agents started, in Unix milliseconds. A new sender with one of these is the same router.
   std::vector<std::int64_t> boots_ms;
+  /// Its uptime shows no start, so any new sender with its agent is taken for the same router.
+  bool lacks_uptime = false;
   /// A replica writes only its own id here, and only where there is none.
   std::optional<std::uint16_t> owner;
   /// The owner is to release it, and only this replica may then take it.
@@ -28,16 +30,16 @@ struct OwnerRecord {
   std::set<std::uint16_t> wanted_by;
   /// While there are such: the data sources that the owner hears from each sender.
   std::map<ingest::Address, std::set<std::uint64_t>> counted;
-  /// Set by an owner that released it for its silence: the highest uptime that it heard.
-  std::optional<std::uint32_t> counted_to_ms;
+  /// Set by an owner that released it for its silence: it heard no uptime from this one on.
+  std::optional<std::uint64_t> unheard_from_ms;
 
   [[nodiscard]] bool has(const ingest::ExporterName& name) const {
     return agent == name.agent && senders.contains(name.sender);
   }
-  void release(std::optional<std::uint32_t> heard_to_ms = {}) {
+  void release(std::optional<std::uint64_t> from_ms = {}) {
     owner.reset();
     counted.clear();
-    counted_to_ms = heard_to_ms;
+    unheard_from_ms = from_ms;
   }
   friend bool operator==(const OwnerRecord&, const OwnerRecord&) = default;
 };

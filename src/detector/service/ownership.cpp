@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <span>
 #include <utility>
 
 namespace tallycast::service {
@@ -46,17 +47,36 @@ std::optional<Time> last_heard(const OwnerRecord& record, const HeardExporters& 
   return last;
 }
 
-std::optional<std::uint32_t> highest_uptime(const OwnerRecord& record, const HeardExporters& heard) {
-  std::optional<std::uint32_t> highest;
+std::optional<std::uint64_t> unheard_from(const OwnerRecord& record, const HeardExporters& heard) {
+  std::optional<std::uint64_t> from;
   for (const auto& [name, at_gate] : heard) {
-    highest = record.has(name) && at_gate.last ? std::max(highest.value_or(0), at_gate.highest_uptime_ms) : highest;
+    if (record.has(name) && at_gate.last) {
+      from = std::max(from.value_or(0), std::uint64_t{at_gate.highest_uptime_ms} + 1);
+    }
   }
-  return highest;
+  return from;
 }
 
-bool has_boot(const Ownership::Host& host, const OwnerRecord& record, Time boot, Duration within) {
+bool has_boot(const Ownership::Host& host, std::span<const std::int64_t> boots_ms, Time boot,
+              Duration within = kSameRouter) {
   const std::int64_t ms = host.unix_ms(boot);
-  return std::ranges::any_of(record.boots_ms, [&](std::int64_t known) { return std::abs(known - ms) <= within / 1ms; });
+  return std::ranges::any_of(boots_ms, [&](std::int64_t known) { return std::abs(known - ms) <= within / 1ms; });
+}
+
+/// True if `other` was made for a start that `record` has yet to list. Routers that only restart together stay apart.
+bool is_restart_of(const Ownership::Host& host, const OwnerRecord& record, const Heard& heard,
+                   const OwnerRecord& other) {
+  return other.agent == record.agent && !other.boots_ms.empty() && std::ranges::any_of(heard.boots, [&](Time boot) {
+           return !has_boot(host, record.boots_ms, boot) && has_boot(host, std::span(other.boots_ms).last(1), boot);
+         });
+}
+
+/// True if all that is set aside is from runs that no owner has listed.
+bool is_all_unheard(const Ownership::Host& host, const OwnerRecord& record, const HeardExporters& heard) {
+  return !record.lacks_uptime && std::ranges::all_of(heard, [&](const auto& gate) {
+    const std::optional<Time> boot = gate.second.aside_boot;
+    return !record.has(gate.first) || !gate.second.last || (boot && !has_boot(host, record.boots_ms, *boot));
+  });
 }
 
 }  // namespace
@@ -102,7 +122,7 @@ bool Ownership::settle(std::size_t cell, Time now) {
       known.due = std::min(known.due, now + (record.wanted_by.empty() ? kPoll : kSharedPoll));
     }
     for (const ingest::Address& sender : record.owner == id_ ? record.senders : std::set<ingest::Address>()) {
-      host_->open({record.agent, sender}, now, record.counted_to_ms);
+      host_->open({record.agent, sender}, now, record.unheard_from_ms);
     }
   }
   keep(cell, known.records);
@@ -138,12 +158,20 @@ OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, co
 }
 
 void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, OwnerRecords& records) const {
-  if (std::ranges::any_of(records, [&](const OwnerRecord& record) { return record.has(name); })) {
+  const auto own = std::ranges::find_if(records, [&](const OwnerRecord& record) { return record.has(name); });
+  if (own != records.end()) {
+    const auto newer = std::ranges::find_if(records, [&](const OwnerRecord& other) {
+      return own->owner == id_ && other.owner != id_ && is_restart_of(*host_, *own, heard, other);
+    });
+    if (newer != records.end()) {
+      newer->senders.merge(own->senders);
+    }
     return;
   }
   const auto same = std::ranges::find_if(records, [&](const OwnerRecord& record) {
-    return record.agent == name.agent &&
-           std::ranges::any_of(heard.boots, [&](Time boot) { return has_boot(*host_, record, boot, kSameRouter); });
+    return record.agent == name.agent && (record.lacks_uptime || std::ranges::any_of(heard.boots, [&](Time boot) {
+                                            return has_boot(*host_, record.boots_ms, boot);
+                                          }));
   });
   (same != records.end() ? *same : records.emplace_back(OwnerRecord{.agent = name.agent, .owner = id_}))
       .senders.insert(name.sender);
@@ -163,15 +191,19 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
   }
   if (!record.owner && (record.heir ? record.heir == id_ : wants)) {
     record.owner = id_;
+    if (record.unheard_from_ms && is_all_unheard(*host_, record, heard)) {
+      record.unheard_from_ms = 0;
+    }
   } else if (record.owner == id_) {
     const bool is_wanted = !record.wanted_by.empty();
     const bool has_left = is_wanted && quiet >= kReleasedAfter;
-    if (!is_wanted && !record.heir && quiet > ingest::kExporterRemembered) {
+    if (record.senders.empty() || (!is_wanted && !record.heir && quiet > ingest::kExporterRemembered)) {
       record.release();
       return false;
     }
     if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
-      record.release(has_left ? highest_uptime(record, heard) : std::nullopt);
+      describe(record, heard, now);
+      record.release(has_left ? unheard_from(record, heard) : std::nullopt);
     }
   }
   if (record.owner == id_) {
@@ -189,8 +221,9 @@ void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time 
     if (!record.has(name)) {
       continue;
     }
+    record.lacks_uptime = at_gate.last ? at_gate.lacks_uptime : record.lacks_uptime;
     for (const Time boot : at_gate.boots) {
-      if (!has_boot(*host_, record, boot, kBootDrift)) {
+      if (!has_boot(*host_, record.boots_ms, boot, kBootDrift)) {
         record.boots_ms.insert(record.boots_ms.begin(), host_->unix_ms(boot));
         record.boots_ms.resize(std::min(record.boots_ms.size(), kMostBoots * record.senders.size()));
       }
@@ -231,7 +264,7 @@ bool order_move(ControlRegister& cells, const ingest::ExporterName& name, std::u
       }
       record->senders.erase(name.sender);
       record->heir = record->heir == heir ? std::nullopt : record->heir;
-      records.push_back({.agent = name.agent, .senders = {name.sender}, .heir = heir});
+      records.push_back({.agent = name.agent, .senders = {name.sender}, .boots_ms = record->boots_ms, .heir = heir});
     } else {
       record->heir = heir;
       if (move == Move::kForce && record->owner.value_or(heir) != heir) {
@@ -247,8 +280,7 @@ bool order_move(ControlRegister& cells, const ingest::ExporterName& name, std::u
 bool owner_lacks_some(const Ownership::Host& host, const OwnerRecord& record, const ingest::Address& sender,
                       const Heard& heard, Time now) {
   // Two routers may share both addresses, as behind a relay.
-  if (heard.settled_boot && heard.last > now - kPortMissed &&
-      !has_boot(host, record, *heard.settled_boot, kSameRouter)) {
+  if (heard.settled_boot && heard.last > now - kPortMissed && !has_boot(host, record.boots_ms, *heard.settled_boot)) {
     return true;
   }
   const auto counted = record.counted.find(sender);

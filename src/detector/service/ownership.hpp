@@ -27,7 +27,7 @@ class Ownership {
     /// The gates whose agents belong to this cell.
     [[nodiscard]] virtual HeardExporters heard(std::size_t cell) = 0;
     /// As ExporterGate's. The first makes the gate if there is none.
-    virtual void open(const ingest::ExporterName& name, Time asked, std::optional<std::uint32_t> counted_to_ms) = 0;
+    virtual void open(const ingest::ExporterName& name, Time asked, std::optional<std::uint64_t> unheard_from_ms) = 0;
     virtual void shut(const ingest::ExporterName& name) = 0;
     /// Stores what the next run is to be given as `kept`.
     virtual void keep(const OwnerRecords& owned) = 0;

@@ -80,7 +80,7 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
     if (section.read("exporter_hold_ms", input.sflow->hold); input.sflow->hold > ingest::kLongestHold) {
       section.fail("exporter_hold_ms", "must be at most 60000");
     }
-    if (section.read("exporter_mtu", input.sflow->mtu); input.sflow->mtu.value_or(1280) < 1280) {
+    if (section.read("exporter_mtu", input.sflow->mtu); input.sflow->mtu < 1280) {
       section.fail("exporter_mtu", "must be at least 1280");
     }
   } else if (section.has("pcap")) {

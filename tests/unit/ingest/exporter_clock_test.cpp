@@ -140,6 +140,21 @@ TEST(ExporterClock, NoBacklogReadsAsMoreThanItWas) {
   }
 }
 
+// As pmacct 1.7 sends: in bursts, which come more often in a flood, and whose last datagram alone has a fresh uptime.
+TEST(ExporterClock, BurstsWithAStaleWholeSecondAreNotLateAndTheirFloodIsDated) {
+  const auto period = [](int taken) { return taken < kMs - 2000 ? 1000 : 50; };
+  const Path path = [=](int taken) { return in_batches(period(taken), 200)(taken); };
+  for (int phase = 0; phase < 1000; phase += 111) {
+    SCOPED_TRACE(phase);
+    const Uptime uptime = [=](int taken) { return in_steps(1000)(taken + 1 - ((taken + 1) % period(taken)) + phase); };
+    const Outcome outcome = run(path, uptime, kUndeclared);
+    expect_harmless(outcome);
+    EXPECT_FALSE(outcome.was_late);
+  }
+  const Uptime uptime = [](int taken) { return in_steps(1000)((taken + 1) / 630 * 630); };
+  EXPECT_FALSE(run(in_batches(630, 200), uptime, kUndeclared).was_late);
+}
+
 TEST(ExporterClock, NorOneThatBuildsAndDrainsWithinAWholeSecondAtAnyPhase) {
   const Path brief = [](int ms) { return ms < 2400 ? std::max(ms, 2 * ms - 2100) : held(2400, 2700, 30)(ms); };
   for (int phase = 0; phase < 1000; phase += 111) {

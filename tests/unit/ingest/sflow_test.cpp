@@ -685,7 +685,7 @@ TEST_F(SflowRuns, AndTheSamplesOfBothHaveTimes) {
 
 TEST_F(SflowRuns, WhatWaitsForItsOwnerEntersOnlyTheTotalsAndOnlyThere) {
   source.reset();
-  options.contested = {Prefix::parse("127.0.0.0/8")};
+  options.is_contested = true;
   source = listen();
   const Descriptor other = socket_at(2);
   Probe own{.uptime_ms = 900'000};
@@ -714,7 +714,7 @@ TEST_F(SflowExport, NamesAnExporterWithNoUptimeUnlessAHoldIsDeclared) {
 }
 
 TEST_F(SflowExport, NamesAnExporterThatSamplesMergedPackets) {
-  const auto troubles_after = [&](const Buffer& record, std::optional<std::uint16_t> mtu = {}) {
+  const auto troubles_after = [&](const Buffer& record, std::uint16_t mtu = SflowOptions().mtu) {
     source.reset();
     options.mtu = mtu;
     source = listen();
@@ -724,8 +724,9 @@ TEST_F(SflowExport, NamesAnExporterThatSamplesMergedPackets) {
   for (const Buffer& record : {cut_record(56'058, 56'040), cut_record(180'000, 0), ipv4_record(20'000)}) {
     EXPECT_THAT(troubles_after(record), ElementsAre(StartsWith("input_offload")));
   }
-  EXPECT_THAT(troubles_after(cut_record(2858, 2840), 1500), ElementsAre(StartsWith("input_offload")));
-  EXPECT_THAT(troubles_after(cut_record(9018, 9000)), ElementsAre(testing::ContainsRegex("^: .*set exporter_mtu")));
+  EXPECT_THAT(troubles_after(cut_record(2858, 2840)), ElementsAre(StartsWith("input_offload")));
+  EXPECT_THAT(troubles_after(cut_record(9018, 9000)),
+              ElementsAre(testing::ContainsRegex("^input_offload: .*raise exporter_mtu")));
   EXPECT_THAT(troubles_after(cut_record(9018, 9000), 9000), ElementsAre());
   EXPECT_THAT(troubles_after(cut_record(1518, 65'535)), ElementsAre()) << "only the packet's sender says so";
 }

@@ -34,7 +34,10 @@ class Collector final : public Ownership::Host {
 
   void take(const ingest::SflowDatagram& datagram, Key key, Time now) {
     ExporterGate& gate = gates_.try_emplace(name, State::kWaiting, now).first->second;
-    gate.hear(datagram, now, boot);
+    const bool is_new = std::exchange(last_boot_, boot) != boot || !gate.heard().last;
+    if (gate.hear(datagram, now, {is_new, !has_uptime, has_uptime ? std::optional(boot) : std::nullopt})) {
+      gate.doubt(now);
+    }
     if (gate.state() == State::kOpen) {
       ++totals_->at(raw(key));
     } else {
@@ -63,9 +66,9 @@ class Collector final : public Ownership::Host {
     }
     return cell == owner_cell_of(kAgent) ? heard : HeardExporters();
   }
-  void open(const ExporterName& exporter, Time asked, std::optional<std::uint32_t> counted_to_ms) override {
+  void open(const ExporterName& exporter, Time asked, std::optional<std::uint64_t> unheard_from_ms) override {
     for (const auto& [key, counts] :
-         gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, counted_to_ms)) {
+         gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, unheard_from_ms)) {
       ++totals_->at(raw(key));
     }
   }
@@ -83,6 +86,7 @@ class Collector final : public Ownership::Host {
   bool hears = true;
   std::uint64_t port = 1;
   Time boot{100s};
+  bool has_uptime = true;
   std::optional<std::uint16_t> retired;
   OwnerRecords kept;
   /// Empty while it is dead.
@@ -93,6 +97,7 @@ class Collector final : public Ownership::Host {
   MemoryRegister* cells_;
   std::vector<int>* totals_;
   ingest::ExporterGates gates_;
+  Time last_boot_;
 };
 
 class SharedExporter : public testing::Test {
@@ -110,7 +115,8 @@ class SharedExporter : public testing::Test {
       totals.push_back(0);
       for (Collector* const at : {&first, &second}) {
         if (at->ownership && at->hears) {
-          at->take({.uptime_ms = static_cast<std::uint32_t>((now - at->boot) / 1ms), .samples = {{.source = at->port}}},
+          at->take({.uptime_ms = static_cast<std::uint32_t>(at->has_uptime ? (now - at->boot) / 1ms : 0),
+                    .samples = {{.source = at->port}}},
                    Key{static_cast<std::uint32_t>(totals.size() - 1)}, now);
         }
       }
@@ -251,6 +257,49 @@ TEST_F(SharedExporter, AnotherRouterWithItsAgentAddressHasItsOwnOwner) {
   second.name = kOtherAddress;
   second.boot += 1min;
   run(expected_twice = 5s);
+}
+
+TEST_F(SharedExporter, TwoSuchRoutersStayApartWhenTheyRestartTogether) {
+  second.name = kOtherAddress;
+  second.boot += 1min;
+  run(5s);
+  first.boot = second.boot = now;
+  run(5s);
+  expected_twice = 10s;
+}
+
+TEST_F(SharedExporter, CountsOnceIfItRestartsWithAnotherAddressWhileItsOwnerIsAway) {
+  second.name = kOtherAddress;
+  second.hears = false;
+  run(5s);
+  first.ownership.reset();
+  first.boot = second.boot = now;
+  second.hears = true;
+  run(5s);
+  first.start(now);
+  run(5s);
+  EXPECT_EQ(counted(1), 15s);
+  EXPECT_TRUE(first.kept.empty());
+}
+
+TEST_F(SharedExporter, WithNoUptimeAnotherAddressIsTheSameRouterAndThatIsNoticed) {
+  first.has_uptime = second.has_uptime = second.hears = false;
+  second.name = kOtherAddress;
+  run(10s);
+  second.hears = true;
+  run(5s);
+  EXPECT_EQ(counted(1), 15s);
+  EXPECT_TRUE(second.finds_owner_lacking(now));
+}
+
+TEST_F(SharedExporter, LosesNoCountWhenItIsRestartedToPointAtAnotherReplica) {
+  for (const bool to_first : {true, false, true, false}) {
+    first.boot = second.boot = now;
+    first.hears = to_first;
+    second.hears = !to_first;
+    run(6s);
+    EXPECT_EQ(counted(0), 0s);
+  }
 }
 
 TEST_F(SharedExporter, NeverCountsTwiceWhateverFails) {
