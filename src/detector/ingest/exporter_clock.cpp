@@ -44,8 +44,9 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
   }
   longest_stand_ = std::max(longest_stand_, arrival - advanced_);
   const Time apparent_boot = arrival - uptime;
-  // An agent that queues its samples, as pmacct does, may read its clock only once for each batch.
-  const Duration staleness = step == Duration::zero() ? std::min(hold(), rounding()) : Duration{};
+  // An agent that queues its samples, as pmacct does, may read its clock only once for each batch. But an uptime
+  // that came late is no less late when it comes again.
+  const Duration staleness = step == Duration::zero() && !is_late_ ? std::min(hold(), rounding()) : Duration{};
   const bool is_late = follow_delay(apparent_boot, arrival, staleness);
 
   const bool is_usable = uptime_ == Uptime::kUsable;
