@@ -67,4 +67,21 @@ I first drew a flat list of runs, each with its own health. A quiet router then 
 | An agent restarts to point at another replica. | Its new uptime was below the highest that the owner had heard, so each move lost about 3.3 s. | A run that the owner never listed counts whole. |
 | pmacct 1.7's `sfprobe`, on loopback | `blind` with `sflow_late`, and once ten times the limit took 3.2 s. It reads its whole seconds only after each batch, so a datagram just before the quickest does not bound the phase. | The phase is always in doubt by a whole tick, which lengthens a busy exporter's intervals by one. A repeated uptime may be a hold old. Bounding the phase by the pause before a burst still left 3 s undated in two of eight traces, since its timer sends without reading the clock. |
 
-The gap at a handover stays. A cut by uptime or number would double or drop samples wherever a router packs or samples differently for each collector, so it is an assumption in the promises.
+Allowing for that stale uptime at first broke the recovery from a path that grows by 2 s: the repeats of a late second passed for punctual, so no spell lasted. A repeat of a late uptime is now late.
+
+## The cut at a handover
+
+The old owner shut its gate, and the new one opened at its next poll. That lost up to 0.25 s of samples at each move or clean stop, and 3 s when a router stopped sending to its owner alone.
+A new owner with a slower path also counted again what was still on its way.
+
+| option | verdict |
+| --- | --- |
+| Call the gap an assumption. | That was the first draft. It holds only for a router that sends different datagrams to each collector. |
+| Cut by uptime or by number. | It doubles samples wherever a router packs them differently for each collector. |
+| Announce a cut in the future, so that the new owner dates all its samples. | On paper only. A clean stop must wait for it, and a slow heir still loses counts. |
+| Name the last datagram of each run, with a hash of its bytes. | Chosen. The heir keeps its last 10 s of datagrams, up to 16,384. Only if it has the very same one does it count those that follow. It skips any that come later from before the cut. |
+
+The owner reads its cut after it has shut the gate, and forgets it on seeing another owner, so no cut is from an earlier tenure.
+In `ownership_test.cpp`, 20 moves between replicas whose paths differ by a second count every sample once. Three moves and a clean stop of real processes now give the exact total, and did not before.
+
+Where the datagrams differ, nothing shows which of one replica's samples the other has, so the gap stays as an assumption in the promises.

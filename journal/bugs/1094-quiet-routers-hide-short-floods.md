@@ -24,4 +24,4 @@ Only the keys whose records reach back are dated so.
 
 ## Cost
 
-An exporter's first datagram is still taken to reach back a minute, so the sure rate is very high for [a second](1601-first-batch-raises-sure-rate.md) after it.
+Until 0.7.0, an exporter's first datagram was taken to reach back a minute, which [raised the sure rate](1601-first-batch-raises-sure-rate.md).

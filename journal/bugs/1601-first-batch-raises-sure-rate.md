@@ -20,7 +20,11 @@ A reach of a minute is remembered apart from the others, and so for a second.
 
 ## Test
 
-`Batches.TheFirstOfAnExporterRaisesTheSureRateForOnlyASecond`.
+Since 0.7.0 a first datagram [has no interval](../stating-sflow.md), so the cause is gone. `ExporterClock.AnIntervalRunsFromOneHoldBeforeThePreviousDatagramToTheArrival` demands that, and that the second has an ordinary one.
+
+`Batches.ALongOneRaisesTheSureRateUntilAnotherIsOverdue` replaced `Batches.TheFirstOfAnExporterRaisesTheSureRateForOnlyASecond`, and demands the opposite of a long interval.
+A model that wrote neither found it right, and as strict. An interval of a minute is now stated and not guessed, so its sender may be holding another, and a lower sure rate would be false for that long.
+The test has the same two bounds on the rate, and still pins the fall to 1.5 s.
 
 ## Cost
 

@@ -184,6 +184,22 @@ def test_a_router_that_sends_to_two_replicas_has_one_owner_whatever_becomes_of_t
     assert "gets no sFlow from 0.0.0.1" in cluster.run("exporters", "move", "0.0.0.1", 0, status=1).stderr
 
 
+def test_a_router_that_is_moved_and_then_passed_on_by_a_clean_stop_counts_exactly(collecting):
+    cluster, collectors = collecting
+    router = Router(1, collectors[1:2])
+    with router.playing(HOST, 0.3):
+        await_owner(cluster, 1, at=[1])
+        router.collectors = collectors[1:]
+        await_owner(cluster, 1, at=[2])
+        for heir in (2, 1, 2):
+            cluster.run("exporters", "move", "0.0.0.1", heir)
+            await_owner(cluster, heir, at=[1, 2])
+        cluster.replicas[2].stop(signal.SIGTERM)
+        await_owner(cluster, 1, at=[1])
+    eventually(lambda: counted(cluster) == router.samples)
+    assert flagged(cluster.replicas[0]) == set()
+
+
 def test_a_new_router_waits_for_the_witnesses_and_then_counts_once_from_its_start(collecting):
     cluster, collectors = collecting
     for witness in cluster.witnesses[1:]:

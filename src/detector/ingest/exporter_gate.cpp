@@ -7,8 +7,6 @@
 namespace tallycast::ingest {
 namespace {
 
-/// An owner that no longer hears an exporter has released it by then.
-constexpr Duration kHandoverLasts = std::chrono::seconds(10);
 constexpr Duration kLongestGapInSpell = std::chrono::seconds(30);
 constexpr Duration kSameBoot = std::chrono::seconds(1);
 constexpr std::size_t kMostBoots = 16;
@@ -16,7 +14,14 @@ constexpr std::size_t kMostPorts = 4096;
 
 }  // namespace
 
-bool ExporterGate::hear(const SflowDatagram& datagram, Time arrival, const Run& run) {
+bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run) {
+  const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, datagram.uptime_ms, hash};
+  lags_ = arrival - inherited_ < kHandoverLasts && is_behind(mark, inherited_cut_);
+  trail_.hear(run.identity, mark, arrival);
+  if (state() == State::kOpen) {
+    trail_.forget_counts();
+  }
+
   // Its owner is sought at once, so the first datagram has to do.
   const std::optional<Time> boot =
       run.is_new ? arrival - std::chrono::milliseconds(datagram.uptime_ms) : run.settled_boot;
@@ -56,12 +61,14 @@ bool ExporterGate::hear(const SflowDatagram& datagram, Time arrival, const Run& 
   return is_unknown && run.is_new;
 }
 
+void ExporterGate::set_aside(Key key, Counts counts) {
+  aside_[key] += counts;
+  trail_.keep(key, counts);
+}
+
 void ExporterGate::move_keys(const std::function<std::optional<Key>(Key)>& move) {
-  for (const auto& [key, counts] : std::exchange(aside_, {})) {
-    if (const std::optional<Key> moved = move(key)) {
-      set_aside(*moved, counts);
-    }
-  }
+  ingest::move_keys(aside_, move);
+  trail_.move_keys(move);
 }
 
 void ExporterGate::doubt(Time now) {
@@ -71,18 +78,31 @@ void ExporterGate::doubt(Time now) {
   }
 }
 
-void ExporterGate::shut() { heard_.state = State::kShut; }
+Cut ExporterGate::shut(bool was_own) {
+  const bool was_shut = std::exchange(heard_.state, State::kShut) == State::kShut;
+  if (!was_own) {
+    own_cut_.clear();
+  } else if (!was_shut) {
+    own_cut_ = trail_.cut();
+  }
+  return own_cut_;
+}
 
-ExporterGate::Aside ExporterGate::open(Time asked, std::optional<std::uint64_t> unheard_from_ms) {
+ExporterGate::Aside ExporterGate::open(Time asked, const Handover& handover) {
   if (asked < heard_.waited.from) {
     return {};
   }
   if (std::exchange(heard_.state, State::kOpen) == State::kShut) {
     heard_.waited.to = heard_.last.value_or(heard_.waited.to);
-    if (!unheard_from_ms || *unheard_from_ms > aside_from_ms_) {
+    if (!handover.unheard_from_ms || *handover.unheard_from_ms > aside_from_ms_) {
       aside_.clear();
     }
+    trail_.add_counts_after(handover.cut, aside_.empty() ? Time::max() : aside_since_, aside_);
+    // Nothing is still on its way from before a silence.
+    inherited_cut_ = handover.unheard_from_ms ? Cut() : handover.cut;
+    inherited_ = asked;
   }
+  trail_.forget_counts();
   return std::exchange(aside_, {});
 }
 

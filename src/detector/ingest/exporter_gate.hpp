@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "detector/ingest/exporter_trail.hpp"
 #include "detector/ingest/sflow.hpp"
 #include "tallycast/types.hpp"
 
@@ -34,15 +35,24 @@ class ExporterGate {
     /// Another replica owns it, or has until now.
     kShut,
   };
-  using Aside = absl::flat_hash_map<Key, Counts>;
+  using Aside = KeyCounts;
 
   /// What is known of a datagram's run.
   struct Run {
+    const void* identity = nullptr;
     /// None of its samples has come before.
     bool is_new = false;
     bool lacks_uptime = false;
     /// As ExporterClock's.
     std::optional<Time> settled_boot;
+  };
+
+  /// What the previous owner has said of its end.
+  struct Handover {
+    /// If it released the exporter for its silence: it heard no uptime from this one on.
+    std::optional<std::uint64_t> unheard_from_ms;
+    Cut cut;
+    friend bool operator==(const Handover&, const Handover&) = default;
   };
 
   /// What has come to the gate.
@@ -65,22 +75,24 @@ class ExporterGate {
 
   ExporterGate(State state, Time now) : heard_{.state = state, .waited = {now, now}} {}
 
-  /// For each datagram with flow samples. True if it is the first since a start that was not known.
-  bool hear(const SflowDatagram& datagram, Time arrival, const Run& run);
+  /// For each datagram with flow samples, and SflowArrival's `hash`. True if it is the first since an unknown start.
+  bool hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run);
+  /// That datagram reached the previous owner sooner, and has been counted there.
+  [[nodiscard]] bool lags() const { return lags_; }
   [[nodiscard]] const Heard& heard() const { return heard_; }
   [[nodiscard]] State state() const { return heard_.state; }
   /// For each sample, unless it is open.
-  void set_aside(Key key, Counts counts) { aside_[key] += counts; }
+  void set_aside(Key key, Counts counts);
   [[nodiscard]] bool holds_counts() const { return state() == State::kWaiting && !aside_.empty(); }
   /// Gives the counts that are set aside other keys, or none to drop them.
   void move_keys(const std::function<std::optional<Key>(Key)>& move);
 
   /// The exporter may have been taken from this replica before `now`, so an open gate waits again.
   void doubt(Time now);
-  void shut();
+  /// Gives where this replica stopped counting, if it has owned the exporter ever since.
+  Cut shut(bool was_own);
   /// This replica owned the exporter at `asked`. Returns the counts set aside that no other can have counted.
-  /// The previous owner heard no uptime from `unheard_from_ms` on, if that is known.
-  Aside open(Time asked, std::optional<std::uint64_t> unheard_from_ms);
+  Aside open(Time asked, const Handover& handover);
 
  private:
   Heard heard_;
@@ -89,6 +101,12 @@ class ExporterGate {
   Time aside_since_;
   std::uint32_t aside_from_ms_ = 0;
   Time run_began_;
+  ExporterTrail trail_;
+  Cut own_cut_;
+  /// The previous owner's, for as long as datagrams from before it may come.
+  Cut inherited_cut_;
+  Time inherited_;
+  bool lags_ = false;
 };
 
 struct ExporterGates : std::map<ExporterName, ExporterGate> {

@@ -111,9 +111,9 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     return begins_run;
   }
   const ExporterClock::Verdict verdict = date(run, arrival, place.previous_ms, now);
-  const ExporterGate::Run known{run.datagram_count == 1, run.clock.is_unusable(), run.clock.settled_boot()};
+  const ExporterGate::Run known{&run, run.datagram_count == 1, run.clock.is_unusable(), run.clock.settled_boot()};
   // A router that has restarted may now send to another replica too, from an address that nobody knows as its own.
-  if (gate->hear(datagram, arrival.time, known) && options_->is_contested) {
+  if (gate->hear(datagram, arrival.hash, arrival.time, known) && options_->is_contested) {
     gate->doubt(now);
     tally.gates().has_question = true;
   }
@@ -135,7 +135,9 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     }
     const Worth worth = worth_of(agent + (2 * arrival.sender.address.hash()), sample, now, tally);
     repeats = repeats || !worth.counts;
-    if (gate->state() == ExporterGate::State::kOpen) {
+    if (gate->lags()) {
+      ++tally.counters().left_to_owner;
+    } else if (gate->state() == ExporterGate::State::kOpen) {
       tally.date(verdict.dating);
       tally.count(sample.packet, sample.rate, worth);
     } else if (worth.counts) {

@@ -186,18 +186,20 @@ HeardExporters ExporterOwners::heard(std::size_t cell) {
   return heard;
 }
 
-void ExporterOwners::open(const ExporterName& name, Time asked, std::optional<std::uint64_t> unheard_from_ms) {
+void ExporterOwners::open(const ExporterName& name, Time asked, const ExporterGate::Handover& handover) {
   inputs_->with_tally([&](ingest::Tally& tally) {
-    tally.add_untimed(tally.gates().try_emplace(name, State::kOpen, asked).first->second.open(asked, unheard_from_ms));
+    tally.add_untimed(tally.gates().try_emplace(name, State::kOpen, asked).first->second.open(asked, handover));
   });
 }
 
-void ExporterOwners::shut(const ExporterName& name) {
+ingest::Cut ExporterOwners::shut(const ExporterName& name, bool was_own) {
+  ingest::Cut cut;
   inputs_->with_tally([&](ingest::Tally& tally) {
     if (const auto gate = tally.gates().find(name); gate != tally.gates().end()) {
-      gate->second.shut();
+      cut = gate->second.shut(was_own);
     }
   });
+  return cut;
 }
 
 void ExporterOwners::keep(const OwnerRecords& owned) {

@@ -38,8 +38,8 @@ class ExporterOwners final : private Ownership::Host {
 
  private:
   [[nodiscard]] HeardExporters heard(std::size_t cell) override;
-  void open(const ingest::ExporterName& name, Time asked, std::optional<std::uint64_t> unheard_from_ms) override;
-  void shut(const ingest::ExporterName& name) override;
+  void open(const ingest::ExporterName& name, Time asked, const ingest::ExporterGate::Handover& handover) override;
+  ingest::Cut shut(const ingest::ExporterName& name, bool was_own) override;
   void keep(const OwnerRecords& owned) override;
   [[nodiscard]] bool is_retired(std::uint16_t replica) const override;
   [[nodiscard]] std::int64_t unix_ms(Time time) const override;

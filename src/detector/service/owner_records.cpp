@@ -11,6 +11,16 @@ struct nlohmann::adl_serializer<tallycast::ingest::Address> {
   }
 };
 
+template <>
+struct nlohmann::adl_serializer<tallycast::ingest::DatagramMark> {
+  static void to_json(ordered_json& json, const tallycast::ingest::DatagramMark& mark) {
+    json = {mark.sub_agent, mark.sequence, mark.uptime_ms, mark.hash};
+  }
+  static void from_json(const ordered_json& json, tallycast::ingest::DatagramMark& mark) {
+    mark = {json.at(0), json.at(1), json.at(2), json.at(3)};
+  }
+};
+
 namespace tallycast::service {
 namespace {
 
@@ -41,7 +51,8 @@ std::string encode(const OwnerRecords& records) {
                     {"heir", or_null(record.heir)},
                     {"wanted_by", record.wanted_by},
                     {"counted", record.counted},
-                    {"unheard_from_ms", or_null(record.unheard_from_ms)}});
+                    {"unheard_from_ms", or_null(record.handover.unheard_from_ms)},
+                    {"cut", record.handover.cut}});
   }
   return to_text({{"version", kVersion}, {"exporters", std::move(list)}});
 }
@@ -65,7 +76,8 @@ OwnerRecords decode_owners(std::string_view text) try {
     record.heir = unless_null<std::uint16_t>(entry.at("heir"));
     entry.at("wanted_by").get_to(record.wanted_by);
     entry.at("counted").get_to(record.counted);
-    record.unheard_from_ms = unless_null<std::uint64_t>(entry.at("unheard_from_ms"));
+    record.handover.unheard_from_ms = unless_null<std::uint64_t>(entry.at("unheard_from_ms"));
+    entry.at("cut").get_to(record.handover.cut);
   }
   return records;
 } catch (const Json::exception& error) {

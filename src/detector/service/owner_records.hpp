@@ -30,16 +30,16 @@ struct OwnerRecord {
   std::set<std::uint16_t> wanted_by;
   /// While there are such: the data sources that the owner hears from each sender.
   std::map<ingest::Address, std::set<std::uint64_t>> counted;
-  /// Set by an owner that released it for its silence: it heard no uptime from this one on.
-  std::optional<std::uint64_t> unheard_from_ms;
+  /// Set by the owner that last released it.
+  ingest::ExporterGate::Handover handover;
 
   [[nodiscard]] bool has(const ingest::ExporterName& name) const {
     return agent == name.agent && senders.contains(name.sender);
   }
-  void release(std::optional<std::uint64_t> from_ms = {}) {
+  void release(std::optional<std::uint64_t> unheard_from_ms = {}) {
     owner.reset();
     counted.clear();
-    unheard_from_ms = from_ms;
+    handover = {.unheard_from_ms = unheard_from_ms};
   }
   friend bool operator==(const OwnerRecord&, const OwnerRecord&) = default;
 };

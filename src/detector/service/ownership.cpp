@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <span>
 #include <utility>
 
@@ -122,7 +123,7 @@ bool Ownership::settle(std::size_t cell, Time now) {
       known.due = std::min(known.due, now + (record.wanted_by.empty() ? kPoll : kSharedPoll));
     }
     for (const ingest::Address& sender : record.owner == id_ ? record.senders : std::set<ingest::Address>()) {
-      host_->open({record.agent, sender}, now, record.unheard_from_ms);
+      host_->open({record.agent, sender}, now, record.handover);
     }
   }
   keep(cell, known.records);
@@ -138,22 +139,31 @@ OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, co
       enter(name, at_gate, records);
     }
   }
-  OwnerRecords revised;
-  std::vector<ingest::ExporterName> others;
+  std::vector<bool> stays;
+  std::vector<std::size_t> others;
   OwnerRecords& meanwhile = known_.at(cell).records = before;
   for (std::size_t i = 0; i < records.size(); ++i) {
     OwnerRecord& record = records[i];
-    if (revise(record, heard, now)) {
-      revised.push_back(record);
-    }
+    stays.push_back(revise(record, heard, now));
     if (i < before.size() && (before[i].owner != id_ || record.owner != id_)) {
       meanwhile[i].owner = record.owner == id_ ? std::nullopt : record.owner;
-      std::ranges::for_each(record.senders, [&](const auto& sender) { others.push_back({record.agent, sender}); });
+      others.push_back(i);
     }
   }
   // The host may open the gates of what it keeps.
   keep(cell, meanwhile);
-  std::ranges::for_each(others, [this](const ingest::ExporterName& name) { host_->shut(name); });
+  for (const std::size_t i : others) {
+    for (const ingest::Address& sender : records[i].senders) {
+      const ingest::Cut cut = host_->shut({records[i].agent, sender}, before[i].owner == id_);
+      std::ranges::copy(cut, std::back_inserter(records[i].handover.cut));
+    }
+  }
+  OwnerRecords revised;
+  for (std::size_t i = 0; i < records.size(); ++i) {
+    if (stays[i]) {
+      revised.push_back(std::move(records[i]));
+    }
+  }
   return revised;
 }
 
@@ -191,20 +201,15 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
   }
   if (!record.owner && (record.heir ? record.heir == id_ : wants)) {
     record.owner = id_;
-    if (record.unheard_from_ms && is_all_unheard(*host_, record, heard)) {
-      record.unheard_from_ms = 0;
+    if (record.handover.unheard_from_ms && is_all_unheard(*host_, record, heard)) {
+      record.handover.unheard_from_ms = 0;
     }
   } else if (record.owner == id_) {
-    const bool is_wanted = !record.wanted_by.empty();
-    const bool has_left = is_wanted && quiet >= kReleasedAfter;
-    if (record.senders.empty() || (!is_wanted && !record.heir && quiet > ingest::kExporterRemembered)) {
+    if (record.senders.empty() || (record.wanted_by.empty() && !record.heir && quiet > ingest::kExporterRemembered)) {
       record.release();
       return false;
     }
-    if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
-      describe(record, heard, now);
-      record.release(has_left ? unheard_from(record, heard) : std::nullopt);
-    }
+    release_if_due(record, heard, quiet, now);
   }
   if (record.owner == id_) {
     record.heir.reset();
@@ -213,6 +218,15 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
     record.wanted_by.insert(id_);
   }
   return true;
+}
+
+void Ownership::release_if_due(OwnerRecord& record, const HeardExporters& heard, Duration quiet, Time now) const {
+  const bool is_wanted = !record.wanted_by.empty();
+  const bool has_left = is_wanted && quiet >= kReleasedAfter;
+  if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
+    describe(record, heard, now);
+    record.release(has_left ? unheard_from(record, heard) : std::nullopt);
+  }
 }
 
 void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time now) const {

@@ -27,8 +27,8 @@ class Ownership {
     /// The gates whose agents belong to this cell.
     [[nodiscard]] virtual HeardExporters heard(std::size_t cell) = 0;
     /// As ExporterGate's. The first makes the gate if there is none.
-    virtual void open(const ingest::ExporterName& name, Time asked, std::optional<std::uint64_t> unheard_from_ms) = 0;
-    virtual void shut(const ingest::ExporterName& name) = 0;
+    virtual void open(const ingest::ExporterName& name, Time asked, const ingest::ExporterGate::Handover& handover) = 0;
+    virtual ingest::Cut shut(const ingest::ExporterName& name, bool was_own) = 0;
     /// Stores what the next run is to be given as `kept`.
     virtual void keep(const OwnerRecords& owned) = 0;
     [[nodiscard]] virtual bool is_retired(std::uint16_t replica) const = 0;
@@ -62,6 +62,7 @@ class Ownership {
   void enter(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard, OwnerRecords& records) const;
   /// False if the record is to be removed.
   [[nodiscard]] bool revise(OwnerRecord& record, const HeardExporters& heard, Time now) const;
+  void release_if_due(OwnerRecord& record, const HeardExporters& heard, Duration quiet, Time now) const;
   void describe(OwnerRecord& record, const HeardExporters& heard, Time now) const;
   void keep(std::size_t cell, const OwnerRecords& records);
 

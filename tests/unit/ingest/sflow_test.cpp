@@ -696,7 +696,7 @@ TEST_F(SflowRuns, WhatWaitsForItsOwnerEntersOnlyTheTotalsAndOnlyThere) {
 
   ExporterGates& gates = meter.tally().gates();
   meter.tally().add_untimed(gates.begin()->second.open(now, {}));
-  gates.rbegin()->second.shut();
+  gates.rbegin()->second.shut(false);
   play(others, 7, &other);
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 100U);
   EXPECT_THAT(meter.passed(), ElementsAre(std::pair(Period{}, 100)));

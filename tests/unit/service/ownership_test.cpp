@@ -32,11 +32,19 @@ class Collector final : public Ownership::Host {
     ownership.emplace(id_, *cells_, *this, kept, now);
   }
 
-  void take(const ingest::SflowDatagram& datagram, Key key, Time now) {
+  /// The datagram that the router sent at `sent`.
+  void take(Key key, Time sent, Time now) {
+    const ingest::SflowDatagram datagram{.sequence = raw(key) + 1,
+                                         .uptime_ms = static_cast<std::uint32_t>(has_uptime ? (sent - boot) / 1ms : 0),
+                                         .samples = {{.source = port}}};
     ExporterGate& gate = gates_.try_emplace(name, State::kWaiting, now).first->second;
     const bool is_new = std::exchange(last_boot_, boot) != boot || !gate.heard().last;
-    if (gate.hear(datagram, now, {is_new, !has_uptime, has_uptime ? std::optional(boot) : std::nullopt})) {
+    if (gate.hear(datagram, packing + datagram.sequence, now,
+                  {this, is_new, !has_uptime, has_uptime ? std::optional(boot) : std::nullopt})) {
       gate.doubt(now);
+    }
+    if (gate.lags()) {
+      return;
     }
     if (gate.state() == State::kOpen) {
       ++totals_->at(raw(key));
@@ -66,16 +74,14 @@ class Collector final : public Ownership::Host {
     }
     return cell == owner_cell_of(kAgent) ? heard : HeardExporters();
   }
-  void open(const ExporterName& exporter, Time asked, std::optional<std::uint64_t> unheard_from_ms) override {
+  void open(const ExporterName& exporter, Time asked, const ExporterGate::Handover& handover) override {
     for (const auto& [key, counts] :
-         gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, unheard_from_ms)) {
+         gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, handover)) {
       ++totals_->at(raw(key));
     }
   }
-  void shut(const ExporterName& exporter) override {
-    if (gates_.contains(exporter)) {
-      gates_.at(exporter).shut();
-    }
+  ingest::Cut shut(const ExporterName& exporter, bool was_own) override {
+    return gates_.contains(exporter) ? gates_.at(exporter).shut(was_own) : ingest::Cut();
   }
   void keep(const OwnerRecords& owned) override { kept = decode_owners(encode(owned)); }
   [[nodiscard]] bool is_retired(std::uint16_t replica) const override { return retired == replica; }
@@ -87,6 +93,10 @@ class Collector final : public Ownership::Host {
   std::uint64_t port = 1;
   Time boot{100s};
   bool has_uptime = true;
+  /// By how many datagrams its way is slower.
+  std::uint32_t lag = 0;
+  /// The same at two replicas if they get the same bytes.
+  std::uint64_t packing = 0;
   std::optional<std::uint16_t> retired;
   OwnerRecords kept;
   /// Empty while it is dead.
@@ -114,10 +124,8 @@ class SharedExporter : public testing::Test {
       now += kGap;
       totals.push_back(0);
       for (Collector* const at : {&first, &second}) {
-        if (at->ownership && at->hears) {
-          at->take({.uptime_ms = static_cast<std::uint32_t>(at->has_uptime ? (now - at->boot) / 1ms : 0),
-                    .samples = {{.source = at->port}}},
-                   Key{static_cast<std::uint32_t>(totals.size() - 1)}, now);
+        if (at->ownership && at->hears && totals.size() > at->lag) {
+          at->take(Key{static_cast<std::uint32_t>(totals.size() - 1 - at->lag)}, now - (at->lag * kGap), now);
         }
       }
       for (Collector* const at : {&first, &second}) {
@@ -181,7 +189,7 @@ TEST_F(SharedExporter, PassesOnWhenItsOwnerStopsCleanly) {
   run(5s);
   first.start(now);
   run(5s);
-  EXPECT_LE(counted(0), 250ms);
+  EXPECT_EQ(counted(0), 0s);
 }
 
 TEST_F(SharedExporter, ButNotIfNobodyElseHearsIt) {
@@ -205,7 +213,7 @@ TEST_F(SharedExporter, MovesByCommandOnlyOnceItsOwnerHasStoppedCounting) {
   run(2s);
   ASSERT_TRUE(order_move(cells, kRouter, 2, Move::kAsk));
   run(5s);
-  EXPECT_LE(counted(0), 250ms);
+  EXPECT_EQ(counted(0), 0s);
   EXPECT_EQ(second.kept.size(), 1U);
 
   second.ownership.reset();
@@ -218,6 +226,36 @@ TEST_F(SharedExporter, MovesByCommandOnlyOnceItsOwnerHasStoppedCounting) {
   second.start(now);
   run(5s);
   EXPECT_TRUE(second.kept.empty());
+}
+
+TEST_F(SharedExporter, MovesExactlyAtAnyPhaseToAndFromAReplicaThatHearsItLate) {
+  second.lag = 20;
+  run(3s);
+  for (int move = 0; move < 20; ++move) {
+    ASSERT_TRUE(order_move(cells, kRouter, 2 - (move % 2), Move::kAsk));
+    run(4s + (move * kGap));
+    EXPECT_EQ((move % 2 == 0 ? second : first).kept.size(), 1U);
+  }
+  EXPECT_EQ(counted(0), 0s);
+}
+
+TEST_F(SharedExporter, LosesNoCountWheneverItStopsSendingToItsOwnerAlone) {
+  for (int turn = 0; turn < 24; ++turn) {
+    first.hears = second.hears = true;
+    run(1s * turn + 1s);
+    (turn % 2 == 0 ? first : second).hears = false;
+    run(5s);
+    EXPECT_EQ(counted(0), 0s) << turn;
+  }
+}
+
+TEST_F(SharedExporter, IsNotCutByItsNumbersIfEachReplicaGetsOtherDatagrams) {
+  second.packing = 1'000'000;
+  run(2s);
+  first.hears = false;
+  run(5s);
+  EXPECT_GE(counted(0), 3s);
+  EXPECT_LE(counted(0), 3500ms);
 }
 
 TEST_F(SharedExporter, PassesOnWhenItsOwnerIsRetired) {
