@@ -84,6 +84,9 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
     const std::scoped_lock lock(mutex_);
     between();
+    if (tally_) {
+      tally_->follow(table);
+    }
     return;
   }
   // The new matcher is built, and the old one freed, while the thread runs on.
@@ -91,13 +94,15 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   const bool starts_sparing = spared_ == nullptr && !allowed.empty();
   spared_ = starts_sparing ? &traffic_.make_adder() : spared_;
   const std::scoped_lock lock(mutex_);
-  between();
   const bool is_first = !tally_;
+  traffic_.withdraw_held(is_first ? std::vector<Entry>() : tally_->early_counts());
+  between();
   if (tally_) {
     matcher = tally_->replace(matcher);
   } else {
     tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
   }
+  tally_->follow(table);
   if (starts_sparing) {
     tally_->spare_in(*spared_);
   }
@@ -207,7 +212,7 @@ void Inputs::with_tally(const std::function<void(ingest::Tally&)>& work) {
 
 void Inputs::move_waiting(const std::function<std::optional<Key>(Key)>& move) {
   if (tally_) {
-    std::ranges::for_each(tally_->gates(), [&](auto& gate) { gate.second.move_keys(move); });
+    tally_->move_aside(move);
   }
 }
 
