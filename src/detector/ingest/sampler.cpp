@@ -15,7 +15,9 @@ constexpr std::size_t kKept = 32'768;
 /// out the rest.
 constexpr Duration kStrideLasts = std::chrono::milliseconds(10);
 constexpr std::size_t kSamplesPerStride = 512;
-constexpr std::size_t kMostStaged = 8192;
+/// Exporters send in batches what is sparse already, so they may save up this many samples between two.
+constexpr std::size_t kMostSaved = 8192;
+constexpr std::size_t kMostStaged = 2 * kMostSaved;
 
 /// An exporter that parses packets itself sends no header, so this one is made of the fields that it does send.
 void write_bare_header(const Packet& packet, Sample& sample) {
@@ -55,7 +57,8 @@ Sampler::Sampler() : random_(std::random_device()()) { staged_.reserve(kMostStag
 Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
   const std::uint64_t stride = stride_;
   offered_ += stride;
-  stride_ *= ++taken_ % kSamplesPerStride == 0 ? 2 : 1;
+  taken_ = 1 + (rate > 1 ? taken_ : std::max(taken_, kMostSaved));
+  stride_ *= taken_ > kMostSaved && taken_ % kSamplesPerStride == 0 ? 2 : 1;
   draw_skip();
   if (staged_.size() == kMostStaged) {
     return nullptr;
@@ -82,8 +85,10 @@ void Sampler::end_tick(Time began, Time ended) {
   if (began - stride_chosen_ >= kStrideLasts) {
     const double wanted =
         std::chrono::duration<double>(began - std::exchange(stride_chosen_, began)).count() * kSamplesPerSecond;
-    stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / wanted);
-    taken_ = 0;
+    const auto spent = static_cast<double>(std::min(taken_, kMostSaved));
+    const double room = wanted + kMostSaved - spent;
+    stride_ = 1 + static_cast<std::uint64_t>(static_cast<double>(std::exchange(offered_, 0)) / room);
+    taken_ = static_cast<std::size_t>(std::max(spent - wanted, 0.0));
     draw_skip();
   }
   for (Sample& sample : staged_) {
