@@ -17,6 +17,8 @@ constexpr double kMostHidden = 0.6;
 
 /// Longer than the time between two lists, or between two looks of an actor.
 constexpr Duration kSumsLast = std::chrono::milliseconds(1500);
+/// Two sources list the same traffic within this time of each other.
+constexpr Duration kListsApart = std::chrono::milliseconds(300);
 
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
@@ -58,14 +60,26 @@ bool AlertBook::is_news(const RatePeak& peak, Time now) const {
 bool AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport& report) {
   Counter& counter = active.counter;
   const DatedSum& sum = peak.passed;
+  const auto take_over = [&] {
+    counter = {report.source, counter.made, counter.counted_to, counter.counted_to, peak.last_over.value_or(Time{})};
+  };
+  // A source that hears only some ingresses goes on listing sums, but they lack the flood.
+  if (report.source == counter.source && peak.last_over > counter.last_over) {
+    counter.last_over = *peak.last_over;
+    counter.doubted.reset();
+  } else if (report.source != counter.source && peak.last_over > counter.last_over + kListsApart) {
+    counter.doubted = counter.doubted.value_or(*peak.last_over);
+    if (peak.last_over > *counter.doubted + kListsApart) {
+      take_over();
+    }
+  }
   // The network may repeat a list.
   if (sum.empty() || !report.coverage || report.coverage->made <= counter.made + kJoint) {
     return false;
   }
   if (report.source != counter.source && report.coverage->made > counter.made + kSumsLast &&
       sum.from >= counter.counted_to) {
-    counter.source = report.source;
-    counter.took_over = counter.counted_to;
+    take_over();
   }
   if (report.source != counter.source || sum.from < counter.took_over) {
     return false;

@@ -56,6 +56,9 @@ class AlertBook {
     /// Its sums ended by the first of these times, and those of the source before it by the second.
     Time counted_to;
     Time took_over;
+    /// When it last saw the rate over the limit, and since when only others have.
+    Time last_over;
+    std::optional<Time> doubted;
   };
   struct Active {
     Alert alert;

@@ -25,7 +25,7 @@ class MeteredAlert : public testing::Test {
           .rate = rate,
           .proven = rate,
           .at = now,
-          .last_over = now,
+          .last_over = exceeds(rate, kPacketLimit.rate) ? std::optional(now) : std::nullopt,
           .samples = 1,
           .ingresses = {{ingress, 1}},
           .passed = {now - kBetweenLists, now, 0, per_s * std::chrono::duration<double>(kBetweenLists).count()}};
@@ -64,6 +64,17 @@ TEST_F(MeteredAlert, AnotherMeterTakesOverFromOneThatFallsSilent) {
   flood({0, 1}, 4, 20'000, 2s);
   EXPECT_GE(alert().metered.count, 32U);
   EXPECT_LE(alert().metered.count, 40U);
+}
+
+TEST_F(MeteredAlert, OrFromOneThatNoLongerHearsTheFloodsIngress) {
+  flood({0, 1}, 4, 20'000, 1s);
+  for (int list = 0; list < 15; ++list) {
+    flood({0}, 5, 5000, kBetweenLists);
+    now -= kBetweenLists;
+    flood({1}, 4, 20'000, kBetweenLists);
+  }
+  EXPECT_EQ(alert().metered.recent.front().packets, 4000);
+  EXPECT_LE(alert().metered.count, 20U);
 }
 
 }  // namespace
