@@ -15,8 +15,9 @@ namespace {
 using ingest::Sample;
 
 constexpr Duration kLeastPatience = std::chrono::seconds(1);
-/// An estimate that is still within its noise after so many times the patience is taken as it is, with a margin.
-constexpr int kMostPatiences = 3;
+/// An estimate that is still within its noise after so many times the patience is taken as it is.
+constexpr int kMostPatiences = 4;
+/// A kind that is over the limit by less than this is not worth waiting for, since it may as well be the clients.
 constexpr double kMarginOfEstimate = 1.05;
 constexpr double kDeviationsOfEstimate = 3;
 constexpr std::size_t kMostPackets = 1024;
@@ -108,10 +109,28 @@ std::optional<TrafficKind> proved_rule(const std::vector<Packet>& packets, const
   return std::nullopt;
 }
 
+/// The narrowest rule for over half of the traffic that passed twice the allowance, which is more than clients send.
+std::optional<TrafficKind> majority_rule(std::span<const Packet> packets, const Evidence& all,
+                                         const Allowance& allowance) {
+  const std::optional<Time> since = all.proof_since({allowance.limit * 2, allowance.period});
+  if (!since) {
+    return std::nullopt;
+  }
+  const auto is_of_proof = [&](const Packet& packet) { return packet.span.begin >= *since; };
+  const auto whole = loads_on(FilterChoice::kRungs - 1, packets, allowance.limit, is_of_proof);
+  for (std::size_t rung = 0; rung < FilterChoice::kRungs && !whole.empty(); ++rung) {
+    const auto [rule, load] = loads_on(rung, packets, allowance.limit, is_of_proof).front();
+    if (2 * load.seconds_at(allowance.limit) > whole.front().second.seconds_at(allowance.limit)) {
+      return rule;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 FilterChoice::FilterChoice(const Allowance& allowance, std::span<const Sample> packets, Time now)
-    : allowance_(allowance), patience_(std::max(2 * allowance.period, kLeastPatience) + usual_interval(packets)) {
+    : allowance_(allowance), patience_(std::max(allowance.period, kLeastPatience) + usual_interval(packets)) {
   std::ranges::for_each(packets, [this](const Sample& packet) { hear(packet); });
   rest_proved_ = now;
   // Where there is only one kind, the proof of the ban is that of its rule.
@@ -146,6 +165,7 @@ void FilterChoice::drop(const TrafficKind& rule) {
   filters_ = joined_filters(filters_.empty() ? std::vector{rule} : filters_, std::vector(rule.protocol ? 1 : 0, rule));
   is_blackhole_ = filters_.empty();
   rest_ = {};
+  last_resort_.reset();
   rest_proved_.reset();
   since_proof_ = {};
   std::ranges::for_each(std::exchange(packets_, {}), [this](const Sample& packet) { hear(packet); });
@@ -154,20 +174,19 @@ void FilterChoice::drop(const TrafficKind& rule) {
 std::optional<TrafficKind> FilterChoice::estimated_rule(Time now) const {
   // After a short flood, clients that are near the limit keep the victim's from seeming over for a good while.
   Evidence later = rest_;
-  later.forget(*rest_proved_ + patience_ / 2);
-  if (now - *rest_proved_ < patience_ || packets_.empty() || !later.proof_since(allowance_)) {
+  later.forget(*rest_proved_ + patience_ * 3 / 4);
+  if (now - *rest_proved_ < patience_ || packets_.empty() ||
+      !later.proof_since({allowance_.limit, allowance_.period / 4})) {
     return std::nullopt;
   }
   const bool is_final = now - *rest_proved_ > kMostPatiences * patience_;
   const double deviations = is_final ? 0 : kDeviationsOfEstimate;
   const std::chrono::duration<double> length = std::ranges::max(packets_, {}, &Sample::time).time - *rest_proved_;
-  const auto is_over = [&](const Load& load) {
-    return load.seconds_at(allowance_.limit) > length.count() * (is_final ? kMarginOfEstimate : 1);
-  };
+  const auto times_limit = [&](const Load& load) { return load.seconds_at(allowance_.limit) / length.count(); };
   for (const std::map<TrafficKind, Load>& sums : since_proof_) {
     const auto loads = heaviest_first(sums, allowance_.limit);
-    if (!loads.empty() && is_over(loads[0].second.moved_by(deviations))) {
-      return is_over(loads[0].second.moved_by(-deviations)) ? std::optional(loads[0].first) : std::nullopt;
+    if (!loads.empty() && times_limit(loads[0].second.moved_by(deviations)) > kMarginOfEstimate) {
+      return times_limit(loads[0].second.moved_by(-deviations)) > 1 ? std::optional(loads[0].first) : std::nullopt;
     }
   }
   return std::nullopt;
@@ -178,15 +197,24 @@ void FilterChoice::review(Time now) {
   rest_.trim(allowance_, now);
   while (is_open() || rest_.proof_since(allowance_)) {
     rest_proved_ = rest_proved_.value_or(now);
-    std::optional<TrafficKind> rule = proved_rule(parsed(packets_), allowance_);
+    const std::vector<Packet> packets = parsed(packets_);
+    std::optional<TrafficKind> rule = proved_rule(packets, allowance_);
     rule = rule ? rule : estimated_rule(now);
     if (!rule) {
+      const std::optional<TrafficKind> majority = majority_rule(packets, rest_, allowance_);
+      last_resort_ = majority ? majority : last_resort_;
       return;
     }
     drop(*rule);
   }
   rest_proved_.reset();
   since_proof_ = {};
+}
+
+void FilterChoice::conclude() {
+  if (const std::optional<TrafficKind> rule = last_resort_) {
+    drop(*rule);
+  }
 }
 
 }  // namespace tallycast::act

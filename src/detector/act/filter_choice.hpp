@@ -28,6 +28,8 @@ class FilterChoice {
   void hear(const ingest::Sample& packet);
   /// Call it whenever the victim's flood has moved on.
   void review(Time now);
+  /// The flood is over, so waiting would show no more. Without this, pulses of light kinds would never be dropped.
+  void conclude();
 
   /// It waits to learn which kind is the attack.
   [[nodiscard]] bool is_open() const { return filters_.empty() && !is_blackhole_; }
@@ -51,6 +53,8 @@ class FilterChoice {
   std::optional<Time> rest_proved_;
   /// What the heaviest rules of each width would have dropped since then.
   std::array<std::map<TrafficKind, Load>, kRungs> since_proof_;
+  /// What to drop if the flood ends before a rule is proved.
+  std::optional<TrafficKind> last_resort_;
 };
 
 }  // namespace tallycast::act

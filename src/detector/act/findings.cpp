@@ -21,6 +21,9 @@ constexpr std::size_t kSamplesForRate = 16;
 constexpr double kLeastShownField = 0.02;
 constexpr double kSurpriseOfVictim = 2;
 constexpr Duration kShortestOnset = std::chrono::milliseconds(20);
+/// Samples that arrive closer together than this may be one batch.
+constexpr Duration kLongestBatch = std::chrono::milliseconds(50);
+constexpr int kFewestBatches = 3;
 constexpr double kLeftByThinning = 0.75;
 constexpr double kNearlyAll = 0.9;
 /// A sample with no time reaches an actor with a longer interval than this.
@@ -202,7 +205,30 @@ std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_un
   if (timed.size() < kSamplesForRate) {
     return std::nullopt;
   }
-  return load_of(timed).rate_over(timed.back().time - std::min(flood.front().time, span_of(timed).begin));
+  const Time begin = flood.front().time;
+  const Time end = timed.back().time;
+  // A backlog that was read late began before the first tick, so it counts only in a span that holds it.
+  std::vector<Span> spans;
+  std::ranges::transform(timed, std::back_inserter(spans), Span::of);
+  std::ranges::sort(spans, std::greater(), &Span::begin);
+  detect::Rate least;
+  Load load;
+  for (const Span& span : spans) {
+    least = highest(least, (load += span.load).rate_over(end - std::min(begin, span.begin)));
+  }
+  // A few batches do not show how long their traffic took.
+  const auto is_pause = [&](Time one, Time next) { return next - one > (end - begin) / kFewestBatches; };
+  if (end - begin < kLongestBatch || is_pause(begin, timed.front().time) ||
+      std::ranges::adjacent_find(timed, is_pause, &Sample::time) != timed.end()) {
+    return least;
+  }
+  // A batch can hold traffic from before the first arrival, so the lighter half gives the rate.
+  const auto middle = std::ranges::upper_bound(timed, begin + (end - begin) / 2, {}, &Sample::time);
+  const detect::Rate early = load_of({timed.begin(), std::ranges::upper_bound(timed, middle->time, {}, &Sample::time)})
+                                 .rate_over(middle->time - begin);
+  const detect::Rate late =
+      load_of({middle, timed.end()}).rate_over(end - (middle == timed.begin() ? begin : std::prev(middle)->time));
+  return highest(least, early.packets_per_s < late.packets_per_s ? early : late);
 }
 
 Findings describe(std::span<const Sample> flood, const detect::Rate& limit, const std::set<Address>& victims) {

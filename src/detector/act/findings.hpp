@@ -47,8 +47,8 @@ std::span<const ingest::Sample> since_onset(std::span<const ingest::Sample> samp
 
 /// The flood's traffic, and about when it passed.
 Span span_of(std::span<const ingest::Sample> flood);
-/// Over a span that holds the samples' intervals. Leaves out what came after `heard_until`, since some ingress's share
-/// of that is missing. Empty if too little is left.
+/// An estimate by the samples' arrivals, and at least the rate over a span that holds their intervals. Leaves out what
+/// came after `heard_until`, since some ingress's share of that is missing. Empty if too little is left.
 std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time heard_until);
 /// Where no `victims` are known, it names the busiest addresses.
 Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit,

@@ -40,7 +40,7 @@ struct VictimRecord {
   Time last_over;
   /// It has been calm for the rule's hold time.
   bool is_over = false;
-  /// When it was proved, and at its highest. Both are lower bounds.
+  /// When it was proved, and at its highest. Both are estimates.
   detect::Rate rate;
   detect::Rate peak;
   detect::IngressLoads ingresses;

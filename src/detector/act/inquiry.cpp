@@ -211,6 +211,9 @@ void Inquiry::describe_victims(Time now) {
       const std::span<const Sample> packets = record.trace.packets();
       record.findings = std::make_shared<const Findings>(packets.empty() ? Findings{{{address, 1}}}
                                                                          : describe(packets, terms_.allowance.limit));
+      if (!packets.empty()) {
+        record.peak = highest(record.peak, rate_of(packets, heard_until_).value_or(record.peak));
+      }
       record.described = now;
     }
   }
@@ -328,6 +331,10 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
     return;
   }
   suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, terms_.allowance.limit, now);
+  if (suspect.choice && !suspect.conviction->lasting) {
+    suspect.choice->conclude();
+    suspect.conviction->filters = suspect.choice->filters();
+  }
   if (!suspect.choice || !suspect.choice->is_open()) {
     convictions.push_back(*suspect.conviction);
   }
@@ -370,6 +377,12 @@ void Inquiry::make_room(const Look& look) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
   std::erase_if(sums_, [&](const Span& sum) { return sum.end < look.now - kSamplesLast; });
+  // A victim has packets of its own by now, so it makes room for lighter floods, whose proofs take longer.
+  if (is_settled_ && samples_.size() > look.room) {
+    const auto newer = samples_.end() - static_cast<std::ptrdiff_t>(look.room / 8);
+    samples_.erase(
+        std::remove_if(samples_.begin(), newer, [&](const Sample& it) { return is_victim(it.destination()); }), newer);
+  }
   // A proof from held samples takes several holds, and the proof of a Flowspec rule needs the same packets.
   const auto recent =
       std::ranges::lower_bound(samples_, look.now - kSamplesLast - kHoldsKept * hold_, {}, &Sample::time);

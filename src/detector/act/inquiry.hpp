@@ -115,6 +115,8 @@ class Inquiry {
   [[nodiscard]] const std::optional<OtherFlood>& other_flood() const { return other_flood_; }
   /// As of the last examine(): in both units, nearly all of the traffic was to addresses that have records.
   [[nodiscard]] bool has_only_victims() const { return has_only_victims_; }
+  /// The samples' intervals are longer than the rule's window, so the meters understate the rate.
+  [[nodiscard]] bool has_held_samples() const { return hold_ > terms_.window; }
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
   /// Whether the address has a flood that is proved.

@@ -405,6 +405,9 @@ bool AttackTracker::keep_victims(Case& attack, Time now) {
       victim = {history_.next_serial()};
       ++attack.floods;
     }
+    if (attack.inquiry->has_held_samples()) {
+      attack.alert.peak = highest(attack.alert.peak, flood.peak);
+    }
     victim.alert = flood.applied_to(attack.alert);
     victim.alert.last_over = flood.last_over;
     victim.alert.ended.reset();

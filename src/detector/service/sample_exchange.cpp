@@ -127,15 +127,16 @@ std::vector<Host> hosts_in(const std::vector<Sample>& samples) {
 /// Exact sums of the samples, so that the call adds no noise to the evidence. Samples that waited long are kept apart,
 /// or they would stretch the spans of the others.
 std::string pack_shares(std::span<const Host> hosts, std::size_t quota, Duration slice, Time now) {
-  std::map<std::tuple<std::optional<Address>, Duration::rep, int>, act::Span> spans;
+  std::map<std::tuple<std::optional<Address>, Duration::rep, std::uint64_t>, act::Span> spans;
   for (const Host& host : hosts) {
     const std::optional<Address> address = spans.size() < quota ? std::optional(host.address) : std::nullopt;
     for (const Sample* sample : host.samples | std::views::filter(is_dated)) {
       const auto waited = static_cast<std::uint64_t>((sample->time - sample->since) / slice);
-      act::Span& span = spans
-                            .try_emplace({address, (now - sample->time) / slice, std::bit_width(waited)},
-                                         act::Span{sample->since, sample->time})
-                            .first->second;
+      act::Span& span =
+          spans
+              .try_emplace({address, (now - sample->time) / slice, waited - waited % std::bit_floor(waited / 4 + 1)},
+                           act::Span{sample->since, sample->time})
+              .first->second;
       span.begin = std::min(span.begin, sample->since);
       span.end = std::max(span.end, sample->time);
       span.load += act::Load::of(*sample);

@@ -307,6 +307,47 @@ TEST(Inquiry, UnderAStatedHoldFloodsAreStillBannedAndNamedAndANeighbourNearTheLi
   }
 }
 
+TEST(Inquiry, UnderAStatedHoldABanAndItsRecordHaveTheFloodsRate) {
+  for (const Duration batch : {kTick, Duration(500ms)}) {
+    for (const double per_s : {30e3, 100e3, 200e3}) {
+      Scene scene;
+      scene.sampling = 8;
+      scene.hold = 1s;
+      scene.batch = batch;
+      scene.flows = {{7, 7, per_s, 2s, 4s}};
+      scene.run(2020ms, 8s);
+      const double told = scene.banned.at(kVictim).verdict.rate.packets_per_s;
+      // One batch does not show how long its traffic took.
+      EXPECT_GT(told, batch == kTick ? 0.8 * per_s : 10'000);
+      EXPECT_LT(told, 1.2 * per_s);
+      EXPECT_NEAR(scene.records.begin()->second.peak.packets_per_s, per_s, 0.2 * per_s);
+    }
+  }
+}
+
+TEST(Inquiry, ABacklogThatIsReadLateDoesNotRaiseTheRate) {
+  constexpr Time kStalledUntil = kZero + 300ms;
+  std::vector<ingest::Sample> flood{{.since = kZero, .time = kStalledUntil, .packets = 12}};
+  for (Time passed = kZero + 1ms; passed <= kZero + 1300ms; passed += 1ms) {
+    flood.push_back({.since = passed - 1ms, .time = std::max(passed, kStalledUntil + 1ms), .packets = 12});
+  }
+  EXPECT_NEAR(rate_of(flood, Time::max()).value().packets_per_s, 12'000, 120);
+}
+
+TEST(Inquiry, ClientsNearTheLimitDoNotKeepABanAlive) {
+  for (const Duration batch : {kTick, Duration(1s), Duration(3s)}) {
+    Scene scene;
+    scene.config.linger = 2s;
+    scene.sampling = 32;
+    scene.hold = 1s;
+    scene.batch = batch;
+    scene.flows = {{7, 7, 9000, 0s, 20s, kHttps}, {7, 7, 100'000, 1s, 3s}};
+    scene.run(1s, 20s);
+    EXPECT_LT(scene.banned.at(kVictim).lifted.value(), 7s + 2 * batch);
+    EXPECT_EQ(scene.banned.at(kVictim).times, 1);
+  }
+}
+
 TEST(Inquiry, UnderAStatedHoldAFewVictimsAreToldFromASpreadFlood) {
   for (const Duration batch : {kTick, Duration(1s)}) {
     for (const unsigned hosts : {8, 64}) {
@@ -610,9 +651,46 @@ TEST(Inquiry, AFloodOfTooManyKindsOrOfNoKnownKindIsBlackholed) {
 
 TEST(Inquiry, KindsThatPassTheLimitOnlyTogetherAreNotToldApart) {
   for (const double clients : {9000, 9900}) {
-    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 8s, kHttps}, {7, 7, 4000, 0s, 8s, kNtp}}), IsEmpty());
+    EXPECT_THAT(filters_for({{7, 7, clients, 0s, 2s, kHttps}, {7, 7, 4000, 0s, 2s, kNtp}}), IsEmpty());
   }
   EXPECT_THAT(filters_for({{7, 7, 11'500, 0s, 2s, kNtp}}), ElementsAre(TrafficKind{17, 123}));
+}
+
+TEST(Inquiry, AShortFloodOfSeveralLightKindsGetsARuleButABurstBesideBusyClientsGetsNone) {
+  for (const Duration length : {100ms, 700ms, 1500ms}) {
+    Scene scene;
+    scene.config.exabgp.flowspec = true;
+    scene.flows = {{7, 7, 9000, 0s, 5s, kHttps}};
+    for (const int port : {19, 53, 123, 389}) {
+      scene.flows.push_back({7, 7, 8000, 1s, 1s + length, {17, 0, static_cast<std::uint16_t>(port), 9}});
+    }
+    scene.run(1010ms, 5s);
+    ASSERT_EQ(scene.banned.size(), length > 100ms ? 1U : 0U);
+    for (const auto& [name, ban] : scene.banned) {
+      EXPECT_THAT(ban.verdict.filters, ElementsAre(TrafficKind{17}));
+    }
+  }
+}
+
+TEST(Inquiry, AShortFloodOfOneKindNeverCostsBusyClientsTheirTraffic) {
+  const auto first_seed = static_cast<unsigned>(GTEST_FLAG_GET(random_seed)) * 24;
+  for (unsigned seed = first_seed; seed < first_seed + 24; ++seed) {
+    std::mt19937 random(seed);
+    const auto one_of = [&](auto... choices) { return std::array{choices...}.at(random() % sizeof...(choices)); };
+    Scene scene(seed);
+    scene.config.exabgp.flowspec = true;
+    scene.policy.limit = kHighLimit;
+    scene.ingresses = 2;
+    scene.sampling = one_of(100, 1000, 4096);
+    scene.hold = one_of(0s, 1s);
+    scene.batch = one_of(10ms, 10ms, 500ms);
+    const Duration length = kTick * (5 + random() % 200);
+    scene.flows = {{7, 7, 90e3, 0s, 10s, kHttps}, {7, 7, one_of(200e3, 400e3, 2e6), 3s, 3s + length}};
+    scene.run(one_of(0s, 3s), 10s);
+    for (const auto& [name, ban] : scene.banned) {
+      EXPECT_THAT(ban.verdict.filters, ElementsAre(TrafficKind{17, 123})) << seed;
+    }
+  }
 }
 
 TEST(Inquiry, AVictimInABusyPrefixIsNamedAndALaterFloodIsANewOne) {

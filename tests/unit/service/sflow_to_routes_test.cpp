@@ -290,5 +290,10 @@ TEST(SflowToRoutes, EachFloodedHostIsBannedWhileItsFloodLastsAndNoOtherEver) {
 // The prompt router's samples once made the flood seem over between the batches of the others.
 TEST(SflowToRoutes, ThatHoldsWhereOneRouterOfFourIsPrompt) { Site(162).run(); }
 
+TEST(SflowToRoutes, ThatHoldsForASmallFloodInTheBatchesOfLargeOnes) {
+  Site(733).run();
+  Site(911).run();
+}
+
 }  // namespace
 }  // namespace tallycast::act
