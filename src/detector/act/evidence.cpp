@@ -175,7 +175,8 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
       most = ahead;
       highest = {span.end,
                  {begin, span.end, load},
-                 std::chrono::duration_cast<Duration>(weighted_lags / load.seconds_at(limit))};
+                 std::chrono::duration_cast<Duration>(weighted_lags / load.seconds_at(limit)),
+                 load.seconds_at(limit)};
     }
   }
   return highest;
@@ -191,7 +192,11 @@ bool Evidence::follow(const Allowance& allowance, std::optional<Flood>& flood) {
   }
   // Each span moves the flood on once, or an old flood would be proved again and again.
   forget(next->last_over);
-  next->last_over = std::max(next->last_over, flood ? flood->last_over : Time::min());
+  if (flood) {
+    next->last_over = std::max(next->last_over, flood->last_over);
+    next->volume += flood->volume;
+    next->lag += std::chrono::duration_cast<Duration>((flood->lag - next->lag) * (flood->volume / next->volume));
+  }
   flood = next;
   return true;
 }

@@ -66,8 +66,11 @@ class Evidence {
     Time last_over;
     /// The traffic that led up to that moment.
     Span lead;
-    /// How long that traffic took to become known, on average. Some ingresses may hold theirs far longer than others.
+    /// How long all its traffic took to become known, on average. Some ingresses may hold theirs far longer than
+    /// others.
     Duration lag{};
+    /// That traffic, in seconds at the limit.
+    double volume = 0;
   };
 
   /// Spans are widened to multiples of `grain`, so that those of many ingresses share their memory.

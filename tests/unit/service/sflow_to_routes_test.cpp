@@ -288,7 +288,10 @@ TEST(SflowToRoutes, EachFloodedHostIsBannedWhileItsFloodLastsAndNoOtherEver) {
 }
 
 // The prompt router's samples once made the flood seem over between the batches of the others.
-TEST(SflowToRoutes, ThatHoldsWhereOneRouterOfFourIsPrompt) { Site(162).run(); }
+TEST(SflowToRoutes, ThatHoldsWhereOnlyOneRouterIsPrompt) {
+  Site(162).run();
+  Site(11'351).run();
+}
 
 TEST(SflowToRoutes, ThatHoldsForASmallFloodInTheBatchesOfLargeOnes) {
   Site(733).run();
