@@ -40,9 +40,9 @@ std::string flags_match(std::uint8_t flags) {
 /// A word of a rule, in the same form whether it is from a command or from ExaBGP's list.
 std::string plain_word(std::string_view word) {
   static const std::map<std::string_view, std::string_view> kSame{
-      {"icmp", "1"},   {"igmp", "2"},   {"tcp", "6"},     {"egp", "8"},       {"udp", "17"},  {"rsvp", "46"},
-      {"gre", "47"},   {"esp", "50"},   {"ah", "51"},     {"ospf", "89"},     {"ipip", "94"}, {"pim", "103"},
-      {"sctp", "132"}, {"unknown", ""}, {"protocol", ""}, {"next-header", ""}};
+      {"icmp", "1"},   {"igmp", "2"},   {"tcp", "6"},     {"egp", "8"},   {"udp", "17"},      {"rsvp", "46"},
+      {"gre", "47"},   {"esp", "50"},   {"ah", "51"},     {"ospf", "89"}, {"ipip", "94"},     {"pim", "103"},
+      {"sctp", "132"}, {"unknown", ""}, {"protocol", ""}, {"type", ""},   {"next-header", ""}};
   word.remove_prefix(word.starts_with('=') ? 1 : 0);
   const auto same = kSame.find(word);
   return same != kSame.end() ? std::string(same->second) : absl::StrReplaceAll(std::string(word), {{"urgent", "urg"}});

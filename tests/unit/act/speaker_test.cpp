@@ -351,6 +351,9 @@ TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
   expect("2001:db8::7", TrafficKind{.protocol = 17, .fragment = true},
          "ipv6 flow flow destination-ipv6 2001:db8::7/128/0 next-header =udp fragment [ is-fragment first-fragment ] "
          "extended-community rate-limit:0");
+  expect("10.0.0.2", TrafficKind{.protocol = 99},
+         "ipv4 flow flow destination-ipv4 10.0.0.2/32 protocol =unknown protocol type 99 "
+         "extended-community rate-limit:0");
   for (const char* odd : {"", "/", "a /", "flow /", "a 1.2.3.4/32 next-hop"}) {
     EXPECT_NO_THROW(listing_of(odd));
   }
