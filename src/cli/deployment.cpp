@@ -113,8 +113,7 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
   }
   cluster.variables = {
       {std::string(service::kTrafficVariable), table.keys(),
-       std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards), table.schema()},
-      act::claims_variable()};
+       std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards), table.schema()}};
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
 }

@@ -101,8 +101,4 @@ std::string ActionConfig::script_trouble() const {
   return can_run ? "" : fmt::format("the script {} is missing or not executable", script.path.string());
 }
 
-VariableSpec claims_variable() {
-  return {.name = "actions", .keys = 2 * kMostBansByHand, .topics = 1, .schema = "action records, version 1"};
-}
-
 }  // namespace tallycast::act

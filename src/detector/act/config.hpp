@@ -70,7 +70,4 @@ struct ActionConfig {
   [[nodiscard]] std::string script_trouble() const;
 };
 
-/// The variable in which releases before 0.7.0 backed up the orders. It is only read, to upgrade them.
-VariableSpec claims_variable();
-
 }  // namespace tallycast::act

@@ -14,7 +14,7 @@
 namespace tallycast::act {
 namespace {
 
-constexpr std::uint32_t kKeys = 2 * kMostBansByHand;
+constexpr std::uint32_t kKeys = 16'384;
 
 // bytes:   an IPv4 address, a key or a group's hash (32), prefix length (8), version (24)
 // packets: packets a second (32), check (16), the bits below (16)
@@ -241,14 +241,14 @@ std::vector<Counts> read_old_notes(const std::filesystem::path& folder) {
 }
 
 bool has_old_backup(const Cluster& cluster) {
-  const auto found = std::ranges::find(cluster.variables, claims_variable().name, &VariableSpec::name);
+  const auto found = std::ranges::find(cluster.variables, kOldVariable, &VariableSpec::name);
   return found != cluster.variables.end() && found->keys >= kKeys;
 }
 
 std::optional<std::vector<Counts>> read_old_backup(const Replica& replica) {
   std::vector<Key> keys(kKeys);
   std::ranges::generate(keys, [key = 0U]() mutable { return Key{key++}; });
-  const std::optional<Reading> reading = replica.variable(claims_variable().name).read(keys);
+  const std::optional<Reading> reading = replica.variable(kOldVariable).read(keys);
   if (!reading) {
     return std::nullopt;
   }

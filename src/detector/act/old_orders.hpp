@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "detector/act/board.hpp"
@@ -12,6 +13,8 @@
 #include "tallycast/replica.hpp"
 
 namespace tallycast::act {
+
+inline constexpr std::string_view kOldVariable = "actions";
 
 /// The orders among the records. Each prefix counts as a run whose orders are numbered by their stamps, so the latest
 /// stands, whichever actor converts which file, and whenever it does.

@@ -14,7 +14,7 @@ namespace {
 constexpr auto kStopLimit = std::chrono::seconds(10);
 constexpr auto kRefusalShown = std::chrono::seconds(3);
 
-/// A partial subscriber still needs the small variables in which replicas record claims.
+/// A partial subscriber still needs the small variables of a cluster from before 0.7.0, to upgrade them.
 ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, ReplicaOptions options) {
   if (options.topics && options.topics->empty() && settings.cluster.replicas[id].takes != Takes::kSums) {
     throw Error(R"(a replica with no totals could flag nothing, unless it has takes = "sums")");
