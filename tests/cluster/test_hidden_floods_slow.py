@@ -102,6 +102,51 @@ def test_an_unban_holds_through_lost_sflow(site, out):
         holds_through(cluster, out, lambda: setattr(exporter, "send", len), lambda: delattr(exporter, "send"))
 
 
+def test_an_unban_holds_through_a_restart_of_an_ingress_whose_sflow_is_lost(site, out):
+    def hide():
+        exporter.send = len
+        time.sleep(4)
+        cluster.replicas[3].restart()
+
+    cluster, exporter = site(3)
+    with flooding(exporter):
+        holds_through(cluster, out, hide, lambda: delattr(exporter, "send"))
+
+
+def test_an_unban_holds_while_two_routers_lose_their_sflow_and_return_in_turn(site, out):
+    def hide():
+        first.send = len
+        time.sleep(5)
+        second.send = len
+
+    def show():
+        del first.send
+        time.sleep(1)
+        del second.send
+
+    cluster, first, second = site(2, 3)
+    with flooding(first), flooding(second):
+        holds_through(cluster, out, hide, show)
+
+
+@pytest.mark.parametrize("stalls", [True, False])
+def test_a_busy_neighbour_and_its_ingress_do_not_prolong_an_exemption(site, out, stalls):
+    cluster, bystander, carrier = site(2, 3)
+    with bystander.running({lambda i: udp(f"192.0.2.{100 + i % 100}", 53, source=i): 3000}, 10):
+        cluster.run("ban", HOST)
+        eventually(out.told)
+        cluster.run("unban", HOST, "--for", 2)
+        if stalls:
+            cluster.replicas[2].pause()
+            time.sleep(1.5)
+            cluster.replicas[2].send(signal.SIGCONT)
+        time.sleep(2.5)
+        began = time.monotonic()
+        with flooding(carrier):
+            eventually(lambda: out.told() == [*UNBANNED, "192.0.2.7 ban"])
+            assert time.monotonic() - began < 10
+
+
 @pytest.mark.parametrize("change", ['pps = 2000\nallow = ["192.0.2.0/24"]', "pps = 900000"], ids=["allow", "limit"])
 def test_an_unban_holds_through_rules_that_let_its_flood_pass(site, out, tmp_path, change):
     def reload(line):
