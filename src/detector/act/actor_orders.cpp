@@ -181,14 +181,17 @@ bool Actions::Actor::upgrade(Lock& lock) {
 }
 
 // The first exchange only reads, since the board must have an earlier run's entries before this run's replace them.
+// The last comes after the last script, or the next run would repeat that unban.
 void Actions::Actor::keep_script_log() {
   ScriptLogStore store(register_of(*replica_, 0), id_);
   ScriptLog& log = coordinator_.script_log();
   Lock lock(mutex_);
-  for (bool has_read = false; !stopping_;) {
+  for (bool has_read = false, is_last = false; !is_last;) {
+    is_last = stopped_;
     const Time tried = Clock::now();
     std::optional<ScriptLogStore::Entries> all;
-    if ((crew().is_actor() && coordinator_.has_work()) || !log.is_saved()) {
+    if (stopping_ ? has_read && troubles_.script_log.empty() && !log.is_saved()
+                  : (crew().is_actor() && coordinator_.has_work()) || !log.is_saved()) {
       const std::uint64_t revision = log.revision();
       const auto own = has_read ? std::optional(log.entries()) : std::nullopt;
       std::vector<std::uint16_t> silent;
@@ -204,7 +207,7 @@ void Actions::Actor::keep_script_log() {
       }
     }
     changed_.wait_until(lock, tried + (all ? 2 * kPollInterval : kLongestStep),
-                        [&] { return stopping_ || (all && !log.is_saved()); });
+                        [&] { return stopped_ || (all && !log.is_saved()); });
   }
 }
 

@@ -77,6 +77,14 @@ std::uint64_t Coordinator::unbanned_at(const Record& told) const {
 }
 
 void Coordinator::log_scripts(Time now) {
+  // An unban of an earlier life may have a later stamp than this life's ban, if a folder was lost and a clock is wrong.
+  for (const Subject& script : script_log_.held()) {
+    if (const Record* told = board_.find(script); told != nullptr && !told->is_held_by(id_)) {
+      Record held = *told;
+      held.history[id_] |= 1U;
+      board_.merge(std::move(held));
+    }
+  }
   plan(now);
   std::vector<Subject> scripts = crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<Subject>();
   std::erase_if(scripts, [&](const Subject& script) { return !may_tell(script, now); });
@@ -98,6 +106,9 @@ void Coordinator::recall_scripts(const std::vector<ScriptLog::Entry>& entries, c
         (std::ranges::count(silent, entry.host) != 0 || std::ranges::count(crew_.actors(), entry.host) == 0);
     if (entry.host == id_ ? is_first : is_gone) {
       board_.merge(entry.added_to(board_.find(entry.script)));
+    }
+    if (entry.host == id_ && is_first) {
+      script_log_.hold(entry.script);
     }
   }
   log_scripts(now);
@@ -215,7 +226,9 @@ void Coordinator::seal(Notification& notification, Time now) {
     record.unseen_until = unseen > now ? unseen : std::nullopt;
   }
   lifting_.erase(record.subject);
-  if (!record.on) {
+  if (record.on) {
+    script_log_.hold(record.subject);
+  } else {
     lifting_.insert(record.subject);
   }
   const bool holds = record.on || record.is_held_by(id_);
@@ -270,8 +283,14 @@ std::vector<Coordinator::Notification> Coordinator::scripts(const std::set<Subje
 
 void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time now) {
   const bool has_lifted = lifting_.erase(subject) != 0 && has_succeeded;
+  if (has_lifted) {
+    script_log_.release(subject);
+  }
   if (const Record* told = board_.find(subject); told != nullptr && told->runner == id_) {
     const bool is_given_up = !told->on && unbanned_at(*told) > told->since && unbanned_at(*told) < told->stamp;
+    if (is_given_up) {
+      script_log_.release(subject);
+    }
     // It keeps the time of the start, so that it overrules no run that another actor has made meanwhile.
     Record ended = *told;
     ++ended.stamp;

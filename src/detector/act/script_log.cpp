@@ -53,6 +53,11 @@ void ScriptLog::follow(std::vector<Subject> scripts, const std::function<std::ui
   }
 }
 
+void ScriptLog::release(const Subject& script) {
+  held_.erase(script);
+  revision_ += slots_.erase(script);
+}
+
 std::vector<ScriptLog::Entry> ScriptLog::entries() const {
   std::vector<Entry> entries;
   entries.reserve(slots_.size());

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "detector/act/board.hpp"
@@ -33,6 +34,11 @@ class ScriptLog {
 
   /// `scripts` are the bans that this host holds or is about to run, in any order. New ones get a new stamp.
   void follow(std::vector<Subject> scripts, const std::function<std::uint64_t()>& stamp, Time now);
+  /// This host may have run the ban script, and only the end of its own unban script releases it. A ban after that gets
+  /// a new entry, or that unban would pass for its end.
+  void hold(const Subject& script) { held_.insert(script); }
+  void release(const Subject& script);
+  [[nodiscard]] const std::set<Subject>& held() const { return held_; }
   [[nodiscard]] std::vector<Entry> entries() const;
   /// It rises with each change of entries().
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
@@ -53,6 +59,7 @@ class ScriptLog {
 
   std::uint16_t host_;
   std::map<Subject, Slot> slots_;
+  std::set<Subject> held_;
   std::uint64_t revision_ = 0;
   std::uint64_t saved_ = 0;
 };

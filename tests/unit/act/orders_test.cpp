@@ -409,6 +409,26 @@ TEST(ScriptLog, ABanScriptIsUndoneThoughEveryFolderIsLost) {
   }
 }
 
+TEST(ScriptLog, SoIsOneThatCameStraightAfterAnUnbanThoughTheOthersHeardOnlyOfThat) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.scripts_end = false;
+  world.unban(0, victim(1));
+  world.run(1s);
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.at(0).script_ended(std::exchange(world.actors[0].scripts, {}).at(0), true, world.clock(0));
+  world.at(1).crew().hear(world.at(0).crew().message_for(1, world.clock(0)), world.clock(1));
+  world.actors[0].cut_off = world.scripts_end = true;
+  world.run(2 * kStep);
+  ASSERT_EQ(world.told_at[0][victim(1)], "bub");
+  world.unban(1, victim(1));
+  start_empty(world, 0);
+  world.run(30s);
+  EXPECT_EQ(world.told_at[0][victim(1)], "bubu");
+}
+
 TEST(ScriptLog, ABanScriptWaitsOnlyBrieflyForTheWitnesses) {
   World world;
   world.actors[0].link = MemoryRegister::Link::kDown;
