@@ -84,7 +84,7 @@ class Coordinator {
   CommandResult carry_out(const Command& command, bool knows_all, Time now);
   /// Whether no other order has taken the place of a command that was carried out.
   [[nodiscard]] bool stands(const Command& command) const;
-  /// Both are in order of prefix. Bans that these rules forbid are suspended until all actors have the rules.
+  /// Both are in order of prefix. Bans that any actor's rules forbid are suspended until all have the same rules.
   std::vector<SuspendedBan> suspended(Time now);
   std::vector<Exemption> exemptions(Time now);
 

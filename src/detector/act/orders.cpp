@@ -250,10 +250,11 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
 
 std::vector<SuspendedBan> Coordinator::suspended(Time now) {
   std::vector<SuspendedBan> bans;
-  const std::set<Prefix>& upheld = plan(now).upheld;
+  const Plan& present = plan(now);
   for (const auto& [prefix, order] : board_.orders().live()) {
     const bool is_restored = board_.orders().is_suspended(order);
-    if (is_restored || (order.is_ban() && !upheld.contains(prefix))) {
+    const bool is_allowed = lacks_orders() ? present.upheld.contains(prefix) : present.bans.contains({prefix});
+    if (is_restored || (order.is_ban() && !is_allowed)) {
       bans.push_back({prefix, time_of(order.since, now), is_restored});
     }
   }

@@ -103,7 +103,9 @@ Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& disse
     return std::ranges::none_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); });
   };
   for (const auto& [prefix, order] : board.orders().live()) {
-    if (board.orders().is_in_force(order) && basis.may_ban(prefix) && uphold(prefix) && !basis.withholds_bans_by_hand) {
+    // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
+    const bool is_upheld = order.is_ban() && basis.may_ban(prefix) && uphold(prefix);
+    if (is_upheld && board.orders().is_in_force(order) && !basis.withholds_bans_by_hand) {
       plan.bans[{prefix}] = {.by_hand = true, .blackhole = true, .since = order.since};
     }
   }

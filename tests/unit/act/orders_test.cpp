@@ -382,6 +382,31 @@ TEST(Orders, AfterARestoreAFolderThatMissedAnUnbanRevivesNoBan) {
   EXPECT_THAT(suspended(world, 0), IsEmpty());
 }
 
+TEST(Orders, AnActorWithOtherRulesThatHearsOfARestoreFirstWithdrawsNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.limit = 1200;
+  world.configure(1);
+  world.kill(2);
+  world.run(2s);
+  world.cells.restore(world.cells.back_up());
+  start_empty(world, 1);
+  world.exchange_orders(1);
+  world.run(2s);
+  EXPECT_EQ(world.told[victim(1)], "b");
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+}
+
+TEST(Orders, ABanThatAnotherActorsRulesForbidIsListedAsSuspended) {
+  World world;
+  world.ban(0, victim(1));
+  world.allowed = {victim(1)};
+  world.configure(1);
+  world.run(1s);
+  EXPECT_THAT(world.at(0).bans(world.clock(0)), IsEmpty());
+  EXPECT_THAT(suspended(world, 0), ElementsAre(victim(1)));
+}
+
 TEST(Orders, AnotherTimeUnderTheSameTextIsRefused) {
   World world;
   world.ban(0, victim(1));
