@@ -1,10 +1,12 @@
 """An ingress misses a restore, after which its keys for some prefixes pass to others."""
 
 import signal
+import subprocess
 
 import pytest
-from harness import A, eventually
+from harness import A, eventually, need
 from test_actors import bans, outputs  # noqa: F401
+from test_inputs import own_network  # noqa: F401
 from test_keys import NEW, paused, problems
 from test_rules import exporting, flagged, rules
 
@@ -122,3 +124,17 @@ def test_a_host_keeps_its_groups_limit_when_a_restore_takes_its_prefix_away(up, 
 
         eventually(lambda: banned_in_flood() >= {"192.0.2.0/32", "192.0.2.128/32"})
         assert "192.0.2.64/32" not in banned_in_flood()
+
+
+@pytest.mark.parametrize("role", ["replicas", "aggregators"])
+def test_a_node_lists_no_alerts_before_it_has_the_witnesses_prefixes(own_network, up, role):  # noqa: F811
+    node = getattr(up("--aggregators", 1), role)[0]
+    node.stop()
+    cell_replies = f"udp dport {node.url.rpartition(':')[2]} @th,232,8 33"
+    table = f"table ip deaf {{ chain in {{ type filter hook input priority 0; {cell_replies} drop; }}; }}"
+    subprocess.run([need("nft"), table], check=True)
+    node.start()
+    eventually(node.fresh)
+    assert node.call("/v1/alerts")[0] == 503
+    subprocess.run(["nft", "delete table ip deaf"], check=True)
+    assert eventually(node.get, "/v1/alerts")["alerts"] == []

@@ -8,22 +8,24 @@ namespace tallycast::service {
 TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id)
     : settings_(&settings),
       roster_(&roster),
+      shard_(NodeName{Role::kAggregator, id}.shard_in(settings.cluster).value_or(0)),
       aggregator_(settings.cluster, id),
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kAggregator, id})),
-      detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
-                 {.freshness = [this] { return aggregator_.freshness(); },
-                  .serving = [this] { return aggregator_.caught_up(); },
-                  .peers = {.roster = &roster,
-                            .silent_publishers = [this] { return aggregator_.freshness().silent_publishers; }},
-                  .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
+      detection_(
+          Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
+          {.freshness = [this] { return aggregator_.freshness(); },
+           .serving = [this] { return aggregator_.caught_up() && prefixes_.is_confirmed(shard_, *prefixes_.table()); },
+           .peers = {.roster = &roster,
+                     .silent_publishers = [this] { return aggregator_.freshness().silent_publishers; }},
+           .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
   aggregator_.watch(kTrafficVariable).set_step(kNoEntries);
   detection_.detector().attach(aggregator_);
   for (std::uint8_t shard = 0; shard < settings.cluster.shards; ++shard) {
     relays_.emplace_back(roster, shard);
   }
   const NodeName self{Role::kAggregator, id};
-  const auto reach = [this, own = self.shard_in(settings.cluster).value_or(0)](std::uint8_t shard) -> ControlRegister& {
-    return shard == own ? register_of(aggregator_, shard) : relays_[shard];
+  const auto reach = [this](std::uint8_t shard) -> ControlRegister& {
+    return shard == shard_ ? register_of(aggregator_, shard) : relays_[shard];
   };
   prefixes_.connect(
       {.register_of = reach, .use = std::bind_front(&TrafficAggregator::use, this), .log = std::bind_front(log, self)},

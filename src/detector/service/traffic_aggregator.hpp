@@ -34,6 +34,7 @@ class TrafficAggregator final : public NodeService {
 
   const Settings* settings_;
   const Roster* roster_;
+  std::uint8_t shard_;
   Aggregator aggregator_;
   /// By shard.
   std::deque<RelayedRegister> relays_;

@@ -45,7 +45,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, s
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kReplica, id})),
       detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
                  {.freshness = [this] { return freshness(); },
-                  .serving = [this] { return replica_.caught_up_in_any_shard(); },
+                  .serving = [this] { return is_serving(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
       counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }) {
@@ -142,6 +142,14 @@ void TrafficReplica::use(Configuration next) {
       replica_.release(shard);
     }
   }
+}
+
+bool TrafficReplica::is_serving() const {
+  bool has_prefixes = false;
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    has_prefixes = has_prefixes || prefixes_.is_confirmed(shard, *prefixes_.table());
+  }
+  return has_prefixes && replica_.caught_up_in_any_shard();
 }
 
 std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() const {

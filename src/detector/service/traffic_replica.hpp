@@ -42,6 +42,8 @@ class TrafficReplica final : public NodeService {
   [[nodiscard]] Freshness freshness() const;
   /// Counts, flags and acts by it from now on, and publishes in the shards whose keys it has confirmed.
   void use(Configuration next);
+  /// Until it has the witnesses' prefixes, its lists may lack the floods at added ones.
+  [[nodiscard]] bool is_serving() const;
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
   Response publish(const Request& request);
   void note_refusal();
