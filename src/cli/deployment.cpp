@@ -111,9 +111,9 @@ Cluster new_cluster(const ingest::PrefixList& prefixes, const DeploymentOptions&
   if (table.keys() < shards) {
     throw Error(fmt::format("{} shards need at least as many prefixes and spare keys", shards));
   }
-  cluster.variables = {
-      {std::string(service::kTrafficVariable), table.keys(),
-       std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards), table.schema()}};
+  cluster.variables = {{std::string(service::kTrafficVariable), table.keys(),
+                        std::max<std::uint32_t>(topics_with_spares(options.topics.value_or(1), table), shards),
+                        table.schema()}};
   cluster.tuning.registers = options.registers.value_or(cluster.tuning.registers);
   return cluster;
 }

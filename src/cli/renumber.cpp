@@ -62,8 +62,7 @@ std::optional<Key> key_in(const PrefixTable& table, const std::optional<ingest::
 Move move_by_prefix(const PrefixTable& from, const PrefixTable& to, bool has_run) {
   return [from, to, has_run](const VariableSpec& variable, Entry entry) -> std::optional<Entry> {
     // A ban of release 0.2.0 names its prefix by the key.
-    if (const auto named =
-            variable.name == act::kOldVariable ? act::key_named_by(entry.counts) : std::nullopt) {
+    if (const auto named = variable.name == act::kOldVariable ? act::key_named_by(entry.counts) : std::nullopt) {
       const std::optional<Key> key = key_in(to, from.prefix_of(*named));
       if (!key && !has_run) {
         throw Error(
