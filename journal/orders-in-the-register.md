@@ -48,7 +48,7 @@ It was a wrong guess that an actor could simply do nothing until it had read the
 Now only bans by hand wait. The price is that a flood may be banned in its exemption, if the witnesses are away and no actor at hand has that exemption.
 
 Old orders convert with each prefix as a run of its own, numbered by stamp. So files and the old variable can be converted at any actor, in any order, any number of times.
-The variable stays in the layout, and is only read.
+The variable stays in the layout of an old cluster, and is only read. A new cluster has none.
 
 ## Scripts and calls
 
@@ -69,9 +69,16 @@ A signed call names the receiver's run, the caller's run and a number. The first
 | A backup from before 0.7.0 is restored, with no actor's folder left. | The old variable put lifted bans back in force. | They are converted as suspended. |
 | An upgrade in which the file of added prefixes comes late. | Their bans were lifted for good, as untracked. | No ban is lifted while a key has no name. |
 | An unban with the text of an earlier one, and another time. | 200, and the end did not move. | 409. |
+| A ban script starts straight after an unban script, the others hear only of the unban's end, and the host loses its folder. | The log's entry was the first ban's, so that unban passed for its end, and the host kept its ban. | The end of an unban script removes the entry, and the next ban gets a new one. |
+| A host loses its folder, and bans with a clock that is behind (seeds 2605 and 8149 of the first 16,000 of `seeded_scripts_test.cpp`). | An unban of its earlier life had the later stamp, with the same result. | A host holds what it ran or finds in the log until its own unban ends, whatever the stamps say. The price is one more unban if it is killed before the log is written. A stop writes it. |
+| A restore, while an actor has other prefixes or rules. | A fresh list had none of 15 bans. An actor upheld no ban that it had as suspended, and a ban that only another's rules forbade was in no list. | Suspended bans are upheld, and every ban that is out of force is listed. |
+| A restore that is not yet settled. | A fresh list lacked orders that only another actor had. | No list is fresh until then. |
 
 An actor that runs through a restore, but was cut off from both the witnesses and its peers during an unban, still vouches for the ban that it has been enforcing.
 The ban ends once an actor that knows of the unban is up.
+
+On real processes, six clients gave about 2,200 orders and read about 2,000 fresh lists in four runs of 30 s, while actors were killed, paused and given old or empty folders, and witnesses
+were killed and paused. No answer was wrong, and every host undid its bans. That found none of the faults above.
 
 ## The cost
 

@@ -190,6 +190,7 @@ def test_a_restore_brings_no_lifted_ban_back(up, tmp_path, out, folders_left):
     assert [(ban["prefix"], ban["cause"]) for ban in suspended] == [(HOST, "restore"), (HOST_V6, "restore")]
     eventually(lambda: "ban --suspended" in str(first.get("/v1/status")["problems"]))
     assert bans(first) == {} and cluster.run("bans").stdout.count("is suspended") == 2
+    assert not first.get("/v1/bans")["fresh"]
     if folders_left:
         (tmp_path / "elsewhere").rename(second.data_dir)
         second.start()
@@ -198,6 +199,7 @@ def test_a_restore_brings_no_lifted_ban_back(up, tmp_path, out, folders_left):
         cluster.run("ban", "--suspended")
     eventually(lambda: bans(first) == {HOST_V6: (True, True)} and not first.get("/v1/bans")["suspended"])
     assert out.speaker.commands() == [("announce", HOST_V6)]
+    eventually(lambda: first.get("/v1/bans")["fresh"])
 
 
 def test_a_second_bridge_and_a_log_that_cannot_be_made_are_named(up, tmp_path, out):

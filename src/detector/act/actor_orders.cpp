@@ -63,7 +63,9 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
 
 std::optional<BanList> Actions::Actor::list() {
   Lock lock(mutex_);
-  const bool is_fresh = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience);
+  // After a restore, another actor may be alone in having a confirmed order.
+  const bool is_fresh = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience) &&
+                        !board().orders().is_restoring();
   if (!crew().is_actor() || !may_act()) {
     return std::nullopt;
   }

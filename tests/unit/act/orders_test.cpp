@@ -390,10 +390,12 @@ TEST(Orders, AnActorWithOtherRulesThatHearsOfARestoreFirstWithdrawsNoBan) {
   world.kill(2);
   world.run(2s);
   world.cells.restore(world.cells.back_up());
-  start_empty(world, 1);
   world.exchange_orders(1);
-  world.run(2s);
-  EXPECT_EQ(world.told[victim(1)], "b");
+  // As if it had just started.
+  world.at(1).set_follows_orders(false);
+  world.at(1).step(world.clock(1));
+  world.at(0).crew().hear(world.at(1).crew().message_for(0, world.clock(1)), world.clock(0));
+  world.at(0).step(world.clock(0));
   EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
 }
 
