@@ -318,6 +318,16 @@ TEST_P(SignalRules, LossIsReported) {
   sim.await_full_detection();
 }
 
+// The ingresses take turns to lose one tick in twelve.
+TEST_P(SignalRules, SteadyLossIsReportedThoughItHasNoBurst) {
+  Watched sim(busy(plan_for(4), 5));
+  sim.fabric.drop(signals() & [&](const Packet& packet) {
+    const std::int64_t tick = sim.world.now().time_since_epoch() / 10ms;
+    return packet.from == replica_id(static_cast<std::size_t>(tick / 3 % 4)) && tick % 3 == 0;
+  });
+  sim.require_cause(kR0, "lost_signals");
+}
+
 TEST_P(SignalRules, CutsThatCouldHideAFloodAreReported) {
   Plan plan = plan_for(4);
   plan.cluster.variables[0].keys = 100'000;

@@ -22,6 +22,8 @@ mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 rate
        "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
 mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
 mutant(loss_unreported LossIsReported P9 rates/reception.cpp "ingress.lost += lost;" "")
+edit(loss_unreported rates/reception.cpp "recent_.lost += lost;" "")
+mutant(steady_loss_unreported SteadyLossIsReportedThoughItHasNoBurst P9 rates/reception.cpp "ingress.lost += lost;" "")
 mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
 mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
 mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.late.worst(now)" "{}")
