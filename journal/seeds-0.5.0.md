@@ -53,3 +53,5 @@ The other seeds of this release are beside their cures, in [cell-meter](cell-met
 [fresh-seeds](fresh-seeds.md) and [stricter-simulator](stricter-simulator.md).
 
 `Receipts.NoneWaitsForAnIdlePublisher` bounds a mean of eight seeds at 7.3 ms. Four sets of eight gave 6.97 to 7.31 ms before any of these changes, so a change that only shifts the draws can fail it.
+In 0.7.0, 40 seeds gave 6.4 to 8.7 ms, and 39 gave 6.3 to 8.4 ms in a build that never holds a receipt. So the spread does not come from holding. The test now bounds the time from a sync's end to its receipt at 0.1 ms.
+That is 0.037 to 0.049 ms over 24 seeds, and at least 0.96 ms over 19 if receipts do wait for idle publishers.

@@ -9,14 +9,15 @@ struct Receipted {
   double per_tick = 0;
   /// From an update's first sending until the switch sends the replica its second receipt.
   double mean_wait_ms = 0;
+  /// From the end of a witness's last sync until it first names an update in a receipt.
+  double mean_hold_ms = 0;
 };
 
 /// 400 replicas that only publish, of which every `nth` has counts at every tick.
-Receipted measure(std::uint16_t nth, std::uint64_t seed = 1) {
+Receipted measure(std::uint16_t nth) {
   constexpr std::size_t kReplicas = 400;
   constexpr int kTicks = 30;
   Plan plan = small_plan(kReplicas);
-  plan.seed = seed;
   plan.cluster.tuning.registers = 1024;
   plan.cluster.tuning.spread_over_switches = true;
   plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{8} << 20U;
@@ -31,10 +32,20 @@ Receipted measure(std::uint16_t nth, std::uint64_t seed = 1) {
   double receipts = 0;
   double waited_ms = 0;
   double saved = 0;
+  double held_ms = 0;
+  std::set<std::pair<UpdateId, NodeId>> named;
+  std::map<NodeId, Time> seen_syncing;
   std::map<UpdateId, std::pair<Time, std::set<NodeId>>> sent;
   sim.fabric.drop([&](const Packet& packet) {
     if (const std::optional<Update> update = Update::open(packet.frame()); update && is_fabric(packet.to)) {
       sent.try_emplace(update->header.id, sim.world.now(), std::set<NodeId>{});
+    } else if (packet.frame().kind() == Kind::kSaved && seen_syncing.contains(packet.from)) {
+      const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
+      for (const Mark& mark : receipt.marks) {
+        if (sent.contains(mark) && named.emplace(mark, packet.from).second) {
+          held_ms += to_ms(sim.world.now() - seen_syncing[packet.from]);
+        }
+      }
     } else if (packet.frame().kind() == Kind::kSaved && role_of(packet.to) == Role::kReplica) {
       ++receipts;
       const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
@@ -49,8 +60,14 @@ Receipted measure(std::uint16_t nth, std::uint64_t seed = 1) {
     }
     return false;
   });
-  sim.run_for(kTicks * Tuning{}.tick);
-  return {receipts / kReplicas / kTicks, waited_ms / saved};
+  for (const Time end = sim.world.now() + (kTicks * Tuning{}.tick); sim.world.now() < end; sim.run_for(20us)) {
+    for (const NodeId witness : {kW0, kW1, kW2}) {
+      if (sim.hosts.process(witness).disk()->syncing()) {
+        seen_syncing[witness] = sim.world.now();
+      }
+    }
+  }
+  return {receipts / kReplicas / kTicks, waited_ms / saved, held_ms / static_cast<double>(named.size())};
 }
 
 /// A receipt after every sync makes 4.1 a tick, after 8.1 ms.
@@ -60,15 +77,7 @@ TEST(Receipts, EachWitnessSendsABlockOneATick) {
   EXPECT_LT(found.mean_wait_ms, 9.5);
 }
 
-/// One run's wait is from 6.5 to 8.1 ms, by how its ticks happen to lie among the syncs.
-TEST(Receipts, NoneWaitsForAnIdlePublisher) {
-  constexpr std::uint64_t kRuns = 8;
-  double wait_ms = 0;
-  for (std::uint64_t seed = 1; seed <= kRuns; ++seed) {
-    wait_ms += measure(20, seed).mean_wait_ms / kRuns;
-  }
-  EXPECT_LT(wait_ms, 7.3);
-}
+TEST(Receipts, NoneWaitsForAnIdlePublisher) { EXPECT_LT(measure(20).mean_hold_ms, 0.1); }
 
 }  // namespace
 }  // namespace tallycast::sim
