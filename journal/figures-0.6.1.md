@@ -56,3 +56,4 @@ Eight returns to normal were late on starved cores. These are the most MiB in ea
 
 A first try with the same seed, on cores that builds were filling, ended after 230 s because a replica did not answer as ready in time. Calls to every node, and the checker's own timers, had stood still for 20 s and more.
 The checker also reported a read of 371 packets where 370 calls were on record. The read came 18 ms before the run was cut short, and a call in flight is not recorded then, which would explain it. Neither was traced further.
+The checker now records such a call with an unknown outcome, and a test shows that it did not before.

@@ -18,7 +18,8 @@ The tail is fetched one request at a time, from a window of 16 updates, and any 
 
 A far replica begins with 128 updates, and waits one timeout once the end of the answer has come. In the simulator six seeds went from 0.8 to 1.3 s to 0.5 to 0.7 s.
 The finder's script takes 1.4 to 1.5 s, and still fails. There a replica that takes updates needs 1.3 s too, which was not looked into.
-A lost request still cost two timeouts and the wait for the next vector. It is now repeated after one. Of the seeds 101 to 160, three took over a second before that, and one does now (1.1 s).
+A lost request still cost two timeouts and the wait for the next vector. It is now repeated after one. Of the seeds 101 to 160, three took over a second before that, and one did after it (1.1 s).
+On 0.7.0, the seeds 101 to 180 take 0.5 to 0.88 s. The times lie in steps of about one round trip, so other draws may still take over a second.
 
 ## Test
 
