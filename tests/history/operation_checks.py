@@ -149,30 +149,8 @@ def check_progress(history: History) -> Iterator[Finding]:
         yield Finding("makes progress", last, f"the run did not finish, or confirmed none of {idle}")
 
 
-def without_lost_cells(history: History) -> History:
-    """With several disks lost, the register may lack its last changes, and their prefixes' totals go with them."""
-    losses = list(history("loss"))
-
-    def in_doubt(call: Event) -> bool:
-        return call["outcome"] == "confirmed" and any(loss["since"] < call["t1"] < loss["t0"] + 1 for loss in losses)
-
-    doubtful = {change["prefix"] for change in history("change") if in_doubt(change)}
-
-    def events(kind: str) -> Iterator[Event]:
-        for event in history(kind):
-            rests_on_cell = kind in ("change", "order") or (kind == "publish" and event["prefix"] in doubtful)
-            yield {**event, "outcome": "unknown"} if rests_on_cell and in_doubt(event) else event
-
-    return events
-
-
 def find(history: History) -> list[Finding]:
-    def run_checks(on: History) -> list[Finding]:
-        return [each for check in (check_reads, check_surveys, check_orders, check_progress) for each in check(on)]
-
-    found = run_checks(history)
-    certain = set(found and run_checks(without_lost_cells(history)))
-    return [finding if finding in certain else finding._replace(kind="excused") for finding in found]
+    return [each for check in (check_reads, check_surveys, check_orders, check_progress) for each in check(history)]
 
 
 def report(history: History) -> int:

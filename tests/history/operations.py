@@ -160,14 +160,14 @@ class Operations(Strikes):
         """More than the promises cover, so the cluster may refuse until the operator follows the guide."""
         cluster, losers = self.cluster, self.shuffled(self.cluster.witnesses)[:count]
         async with self.operators.at_rest():
-            since, backup = time.monotonic(), await self.back_up()
+            backup = await self.back_up()
             await cluster.pause(losers)
             for witness in losers:
                 replace_folder(witness.backup, witness.data)
             await cluster.start(losers)
         await self.operators.await_progress()
         await asyncio.sleep(MARK_S)
-        loss = {"what": f"{count} {disk}{', all killed' * all_killed}", "since": since, "t0": time.monotonic()}
+        loss = {"what": f"{count} {disk}{', all killed' * all_killed}", "t0": time.monotonic()}
         await cluster.stop(cluster.nodes if all_killed else losers)
         for witness in losers:
             replace_folder(witness.data.with_suffix(".real"), witness.data)
@@ -179,8 +179,17 @@ class Operations(Strikes):
         finally:
             self.recorder.add("loss", **loss, t1=time.monotonic(), end=end)
 
+    async def recovers(self, witness: Node) -> bool:
+        """Waits until it has, or says that it lacks changes that only a backup takes from running nodes."""
+        async with asyncio.timeout(PATIENCE_S):
+            while not (status := (await self.clients.call(witness, "/v1/status"))[1]).get("ready"):
+                if any("last changes of prefixes" in problem for problem in status.get("problems", [])):
+                    return False
+                await asyncio.sleep(0.1)
+        return True
+
     async def mend(self, losers: list[Node], all_killed: bool, backup: Event, nothing_left: bool) -> str:
-        if not all_killed and not nothing_left:
+        if not all_killed and not nothing_left and await self.recovers(losers[0]):
             await self.heal()
             await self.kill(self.cluster.replicas[: self.random.randrange(2)])  # It knows only what the witnesses tell.
             return "by itself"

@@ -60,7 +60,7 @@ RIGHT = [
 ]
 LATER = publish(15, 8)
 RESTORE = ("rewind", {"kept_before": 10, "lost_after": 12, "t0": 20, "t1": 22})
-LOSS = ("loss", {"since": 10, "t0": 18, "t1": 25})
+LOSS = ("loss", {"t0": 18, "t1": 25})
 RESTART = node(19, "start", life=2)
 
 KEPT, UNDONE = "breach P6 saved is kept", "breach P1 refused or undone"
@@ -99,11 +99,7 @@ CASES: dict[str, tuple[str, list[Entry]]] = {
     "a publish after a restore is lost": (KEPT, [RESTORE, publish(23, 8), read(24, 1)]),
     "old folders give a refusal": ("", [LATER, LOSS, RESTART, read(20, 0, status=503), node(21, "crash", code=1)]),
     "old folders give old totals": (KEPT, [LATER, LOSS, RESTART, read(20, 1, life=2, age_ms=None)]),
-    "lost folders cost the last change": (
-        "excused prefix change stands",
-        [change(15, "retire"), LOSS, survey(30, view(1, True))],
-    ),
-    "lost folders cost an older change": (CHANGE, [change(8, "retire"), LOSS, survey(30, view(1, True))]),
+    "lost folders cost a change": (CHANGE, [change(15, "retire"), LOSS, survey(30, view(1, True))]),
     "a healed cluster takes no change": ("breach P10 recovers", [("stall", {"t": 30, "kinds": ["change"]})]),
     "a node exits with no cause": ("breach stays up", [LOSS, node(30, "crash", code=1)]),
     "a node crashes on a lost folder": ("breach stays up", [LOSS, node(21, "crash", code=-6)]),
