@@ -27,6 +27,7 @@ there are, a full docket drops floods that are over, and the history has a threa
 `test_carpet_slow.py`, and `Agenda.*` in `attacks_test.cpp`. In the original case the actor levelled off at 392 MiB, against 1,151 and
 growing. The original script for the later flood demands a ban within 5 s, and gets it after 7 s with or without the carpet. That script is wrong:
 its exporter's uptime counts datagrams, and so runs at 0.15 of the true pace. With a true uptime, the ban comes within 4 s after the carpet, and 3 s without.
+Those times are from before exporters had a stated hold. The script now passes with `exporter_hold_ms = 0`, and with a true uptime and the default hold [its ban takes 10 s](../true-records.md#the-simulated-world).
 
 ## Cost
 
