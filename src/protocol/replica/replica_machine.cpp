@@ -145,14 +145,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kPublished:
-      context_->with<Published>(*frame, [&](const Published& question) {
-        if (role_of(from) == Role::kWitness) {
-          const bool has_totals =
-              subscriber_ && caught_up() && !subscriber_->follower().ledger.partial() && !context_->is_outlived();
-          const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};
-          context_->send(from, Published{question.token, context_->marks.mark(), made, has_totals});
-        }
-      });
+      context_->with<Published>(*frame, [&](const Published& question) { on_published(from, question); });
       break;
     case Kind::kRepairRequest:
       repair_server().serve(from, *frame, std::bind_front(&ReplicaMachine::find_unsaved, this), now);
@@ -162,6 +155,15 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
         sums_->receive(from, *frame, now);
       }
       break;
+  }
+}
+
+void ReplicaMachine::on_published(NodeId from, const Published& question) {
+  if (role_of(from) == Role::kWitness) {
+    const bool has_totals =
+        subscriber_ && caught_up() && !subscriber_->follower().ledger.partial() && !context_->is_outlived();
+    const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};
+    context_->send(from, Published{question.token, context_->marks.mark(), made, has_totals});
   }
 }
 

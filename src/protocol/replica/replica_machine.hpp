@@ -9,6 +9,7 @@
 #include "protocol/replica/subscriber.hpp"
 #include "protocol/sums/sums_taker.hpp"
 #include "protocol/sync/heard_lives.hpp"
+#include "protocol/wire/identity.hpp"
 
 namespace tallycast {
 
@@ -59,6 +60,7 @@ class ReplicaMachine final : public Machine {
   bool admit(std::size_t witness, const WitnessLives& named);
   Time watch_receipts(Time now);
   void take_own(Time now);
+  void on_published(NodeId from, const Published& question);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
 
   Context* context_;
