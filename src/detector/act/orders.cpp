@@ -61,13 +61,15 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
             "this request was carried out, and then undone under the same text. A new order needs a new text"};
   }
   const Order* order = command.prefix ? orders.find(*command.prefix) : orders.last_unban_of_all();
-  if (!command.ban && order != nullptr && order->request == first.digest &&
-      order->lasts != command.exempt_for.value_or(kDefaultExemption)) {
-    return {kRefused, "this request was carried out with another time. A new order needs a new text"};
+  std::optional<Time> exempt_until;
+  if (!command.ban && order != nullptr) {
+    if (order->request == first.digest && order->lasts != command.exempt_for.value_or(kDefaultExemption)) {
+      return {kRefused, "this request was carried out with another time. A new order needs a new text"};
+    }
+    exempt_until = is_exempt(order, now) ? std::optional(order->end()) : std::nullopt;
   }
   const bool is_outdated = !command.ban && !command.prefix && !plan(now).called_for.empty();
-  return {kDone, is_outdated ? "there have been new bans since this request was carried out" : "",
-          !command.ban && is_exempt(order, now) ? std::optional(order->end()) : std::nullopt};
+  return {kDone, is_outdated ? "there have been new bans since this request was carried out" : "", exempt_until};
 }
 
 bool Coordinator::stands(const Command& command) const {
