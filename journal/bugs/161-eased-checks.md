@@ -27,7 +27,7 @@ Each was eased after a failing run.
 | 167 | Scripts use the default of `spread_over_switches`. | `NoStallRaisesWhatANodeSends` keeps it off. With it on, the replicas once sent 148 Hellos against a bound of 146 while every witness was deaf. That is not traced. |
 | 168 | Scenarios at any delay owe flags, and scripts demand them within 50 ms at 10 ms from a switch. | Answers beyond 3 ms owe no freshness, and seeds keep their radius, because they demand fresh answers. |
 | 169 | `history.deadlines` runs alone in the release build, and judges times. A starved host passes only if the replica that was late, or missed the flood, reported a weakness. Every such replica is asked. | The runs that share the machine or have a sanitizer judge no times. `long_overload` and `brief_stops` are too long for `ctest`. |
-| 170 | No change. | P8 needs hosts that keep up, so a test of a time must run alone. The rate of 15,804 packets a second for 12,000 is still not traced. |
+| 170 | No change. | P8 needs hosts that keep up, so a test of a time must run alone. The rate of 15,804 packets a second for 12,000 has a likely cause, found by reading: a backlog that was read late counted in a span that began after it, so a stall of 300 ms made a second read as 1.3 times. `Inquiry.ABacklogThatIsReadLateDoesNotRaiseTheRate` covers its fix. |
 | 172 | A host whose only leaf dies behind a narrow link must still flag a flood in time. | It cannot be fresh until the leaf is back, because the link has no room for a stream to each replica. |
 | 173 | The coordinator has its 600 random runs. | Rates that are over 650 ms old prove nothing, so an alert cannot end on them, and P10 reaches only to 500 ms. Only unit tests have a victim behind an exporter that sends in batches. |
 
