@@ -69,6 +69,9 @@ I first drew a flat list of runs, each with its own health. A quiet router then 
 
 Allowing for that stale uptime at first broke the recovery from a path that grows by 2 s: the repeats of a late second passed for punctual, so no spell lasted. A repeat of a late uptime is now late.
 
+A history check then flagged 0.9 of the limit at 1.01 to 1.15, as a backlog of 1.2 s ended at six exporters. The allowance for a slow uptime moved each boot later by about 12 ms while only delayed datagrams came,
+so intervals began after their traffic had passed, and those of different exporters were laid on each other. Intervals now rest on a boot that moves only while datagrams are punctual, and is at most 39 ms behind.
+
 ## The cut at a handover
 
 The old owner shut its gate, and the new one opened at its next poll. That lost up to 0.25 s of samples at each move or clean stop, and 3 s when a router stopped sending to its owner alone.

@@ -29,7 +29,7 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
     highest_ms_ = uptime_ms;
     highest_ = milliseconds(uptime_ms);
     advanced_ = arrived_ = spell_began_ = arrival;
-    boot_ = arrival - highest_;
+    boot_ = sure_boot_ = arrival - highest_;
     uptime_ = uptime_ms == 0 ? Uptime::kUnusable : Uptime::kUntried;
   }
   arrival = std::max(arrival, arrived_);
@@ -49,13 +49,17 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
   const Duration staleness = step == Duration::zero() && !is_late_ ? std::min(hold(), rounding()) : Duration{};
   const bool is_late = follow_delay(apparent_boot, arrival, staleness);
 
+  sure_boot_ += delay_ <= least_step_ ? (arrival - previous_arrival) / kDrift : Duration{};
+  sure_boot_ = std::clamp(sure_boot_, boot_ - (kLongSpell / kDrift), boot_);
+
   const bool is_usable = uptime_ == Uptime::kUsable;
   Verdict verdict{.sent = is_usable ? boot_ + uptime : arrival, .is_late = is_late && is_usable};
   if (previous_ms && uptime_ != Uptime::kUntried && !dates_nothing()) {
     const Duration gap = std::max(uptime_between(*previous_ms, uptime_ms), Duration::zero());
-    const Time previous = std::min(verdict.sent - gap - blur(), previous_arrival);
+    const Time earliest = is_usable ? sure_boot_ + uptime : arrival;
+    const Time previous = std::min(earliest - gap - blur(), previous_arrival);
     const Dating dating = Dating::between(previous - hold(), arrival);
-    if (admit(dating, verdict.sent - uptime - rounding(), apparent_boot)) {
+    if (admit(dating, earliest - uptime - rounding(), apparent_boot)) {
       verdict.dating = dating;
     }
   }

@@ -71,6 +71,8 @@ class ExporterClock {
   Time advanced_;
   Time arrived_;
   Time boot_;
+  /// That creeps later, in case the uptime is slow. This follows it only while datagrams are punctual.
+  Time sure_boot_;
   /// The uptime ticks at least as often as the first, and seems to tick as seldom as the longer of the others.
   Duration least_step_ = std::chrono::seconds(1);
   Duration common_step_{};

@@ -140,6 +140,19 @@ TEST(ExporterClock, NoBacklogReadsAsMoreThanItWas) {
   }
 }
 
+// Otherwise the backlogs of several exporters would be laid on each other as they end.
+TEST(ExporterClock, NoIntervalOfABacklogBeginsAfterItsTrafficPassed) {
+  for (const Path& path : {held(1000, 2200, 5), held(1000, 1200, 2), held(1000, 4000, 50)}) {
+    ExporterClock clock(0s);
+    clock.date(7000, {}, at(0));
+    for (std::uint32_t sent = 1; sent < 6000; ++sent) {
+      const Dating dating = clock.date(7000 + sent, 6999 + sent, at(path(static_cast<int>(sent)))).dating;
+      ASSERT_NE(dating, Dating{}) << sent;
+      ASSERT_LE(dating.from, at(sent - 0.9)) << sent;
+    }
+  }
+}
+
 // As pmacct 1.7 sends: in bursts, which come more often in a flood, and whose last datagram alone has a fresh uptime.
 TEST(ExporterClock, BurstsWithAStaleWholeSecondAreNotLateAndTheirFloodIsDated) {
   const auto period = [](int taken) { return taken < kMs - 2000 ? 1000 : 50; };
