@@ -34,6 +34,20 @@ The caller's own thread runs the proposer's timers, so an idle node pays one com
 - After a lost race a call reads first, and the first version then reported a conflict even if the version was still the expected one. Real threads did not show it, since `update` simply tried again. The seeds did at once.
 - A witness served only values that someone had read in the last three seconds, so recovery from an empty disk could wait for ever. The test on real disks passed because it was quicker than that. Two of the first 150 seeds showed it.
 
-## Not covered
+## Two lost disks
 
-With two disks lost at once, the totals can come back from replicas, but the cells come only from the third disk. It lacks a change only if that witness missed it.
+At first the cells then came only from the third disk, while the totals came back from replicas. An outside check reproduced it: stop witness 2, add a prefix, save 9 bytes for it, and empty the other two folders.
+The witnesses recovered, and the next prefix that was added had a fresh total of 9. A witness that missed a change while it ran also never got it.
+
+| option | verdict |
+| --- | --- |
+| Always wait after two lost disks | Not built. It would end the recovery that needs no operator. |
+| A mark lists the version of each cell | Not built. There may be 8,192 cells, and a mark must fit a datagram. |
+| A mark has the sum of all versions | Not built. An unfinished change can hide a lost one, and its undoing looks like a loss. |
+| A mark has each witness's count of votes, and witnesses copy from each other all the time | Chosen. It takes 24 bytes. |
+
+A vote that only wrote a state again counts too, and the first version waited for those. A replica now raises its mark only for a version that is new to its run. The counts are compared only during a recovery. A mark that comes later shows old folders by its saved update, which moves with every heartbeat.
+With `COUNTS` the model has the counts and the copying between restarts. It finds no failure in 4.7 million states with one restart, and fails if counts travel without cells, or if a new life's count begins before its recovery.
+
+After `accept-loss` the key still has its total. So in a history that began with that or with a restore, a new prefix records the total of its key as its origin.
+A `reshard` in between begins a founded history, which does not look.

@@ -11,6 +11,7 @@
  *   CALLERS    2 or 3
  *   FAULTS     how many restarts there are, up to 3. Each time the witness may come back with an old or empty disk,
  *              unless another is still recovering from that.
+ *   COUNTS     witnesses count their votes, and copy from each other at any time
  *   NO_...     switches one rule off, and the search must then fail
  */
 
@@ -25,6 +26,18 @@
 #define BALLOT(lives, c) (4 * (lives) + (c) + 1)
 #endif
 #define CALLER(ballot) ((ballot) % 4 - 1)
+
+#ifdef COUNTS
+/* By witness: its life, and then the number of its votes in that life. */
+typedef Counts { byte by[3] }
+Counts counts[3], counts_on_disk[3], counts_absent[3];
+Counts mark[CALLERS];    /* each witness's count when it voted for that caller */
+#define START(w) (4 * (LIFE(W(w).lives, w) >> (2 * (w))))
+#define RAISE(count, to) count = ((to) > count -> (to) : count)
+#define ASSIGN(to, from) to.by[0] = from.by[0]; to.by[1] = from.by[1]; to.by[2] = from.by[2]
+#define TAKE_COUNTS(w, p) for (a : 0 .. 2) { RAISE(counts[w].by[a], counts[p].by[a]) }
+#define REACHES(x, c, w) (mark[c].by[w] && counts[x].by[w] >= mark[c].by[w])
+#endif
 
 typedef Witness {
   byte lives;     /* two bits for each witness */
@@ -55,6 +68,8 @@ byte a, b;               /* scratch, zero between steps */
 
 /* Of any two values that callers are told, the one with the higher ballot holds all changes of the other. */
 bool linear = true;
+/* A witness that has reached either count of a finished change has that change. So it alone can vouch for a mark. */
+bool covered = true;
 
 inline check() {
   for (a : 0 .. CALLERS - 1) {
@@ -63,6 +78,13 @@ inline check() {
                COVERS(caller[a].value, caller[b].value);
       assert(linear)
     }
+#ifdef COUNTS
+    for (b : 0 .. 2) {
+      covered = !TWO(caller[a].votes) || !(REACHES(b, a, 0) || REACHES(b, a, 1) || REACHES(b, a, 2)) ||
+                COVERS(VALUE(W(b).accepted), caller[a].value);
+      assert(covered)
+    }
+#endif
   }
   a = 0; b = 0
 }
@@ -96,11 +118,24 @@ inline prepare(w, c) {
   fi
 }
 
+inline sync(w) {
+#ifdef COUNTS
+  ASSIGN(counts_on_disk[w], counts[w]);
+#endif
+  W(w).disk = W(w).accepted
+}
+
 inline vote(w, c) {
   printf("witness %d accepts the value of caller %d\n", w, c);
   W(w).accepted = caller[c].ballot;
+#ifdef COUNTS
+  if
+  :: !mark[c].by[w] -> counts[w].by[w]++; mark[c].by[w] = counts[w].by[w]
+  :: else
+  fi;
+#endif
 #ifndef NO_SYNC_BEFORE_VOTE
-  W(w).disk = W(w).accepted;
+  sync(w);
 #endif
   caller[c].votes = caller[c].votes | BIT(w)
 }
@@ -110,6 +145,12 @@ inline restart(w) {
   W(w).lives = W(w).lives + BIT(2 * w);
   W(w).promised = 0;
   W(w).accepted = W(w).disk;
+#ifdef COUNTS
+  ASSIGN(counts[w], counts_on_disk[w]);
+#endif
+#ifdef NO_RECOVERY_BEFORE_COUNT
+  RAISE(counts[w].by[w], START(w));
+#endif
   W(w).unmerged = 7;
   faults++
 }
@@ -118,6 +159,9 @@ inline restart(w) {
 inline swap_disk(w) {
   printf("witness %d gets another disk\n", w);
   a = W(w).disk; W(w).disk = absent[w]; absent[w] = a;
+#ifdef COUNTS
+  ASSIGN(counts[w], counts_absent[w]); ASSIGN(counts_absent[w], counts_on_disk[w]); ASSIGN(counts_on_disk[w], counts[w]);
+#endif
   damaged = w
 }
 
@@ -129,6 +173,26 @@ inline learn(to, from, whose) {
   fi
 }
 
+inline copy(w, p) {
+#ifndef NO_COPYING
+  W(w).accepted = (W(p).accepted > W(w).accepted -> W(p).accepted : W(w).accepted);
+#endif
+#ifdef COUNTS
+  TAKE_COUNTS(w, p);
+#endif
+  skip
+}
+
+inline catch_up(w, p) {
+  printf("witness %d catches up with witness %d\n", w, p);
+#ifdef NO_CELLS_WITH_COUNTS
+  TAKE_COUNTS(w, p);
+#else
+  copy(w, p);
+#endif
+  sync(w)
+}
+
 /* The peer answers even while it is starting too, and only once it knows the new life. */
 inline merge(w, p) {
   printf("witness %d copies from witness %d\n", w, p);
@@ -136,9 +200,7 @@ inline merge(w, p) {
   learn(p, w, w);
 #endif
   for (a : 0 .. 2) { learn(w, p, a) }
-#ifndef NO_COPYING
-  W(w).accepted = (W(p).accepted > W(w).accepted -> W(p).accepted : W(w).accepted);
-#endif
+  copy(w, p);
 #ifdef NO_BOTH_PEERS
   W(w).unmerged = BIT(w)
 #else
@@ -148,7 +210,10 @@ inline merge(w, p) {
 
 inline activate(w) {
   printf("witness %d is active\n", w);
-  W(w).disk = W(w).accepted;
+#ifdef COUNTS
+  RAISE(counts[w].by[w], START(w));
+#endif
+  sync(w);
   W(w).unmerged = 0;
 #ifdef NO_COPY_FLAG
   if
@@ -164,7 +229,14 @@ inline activate(w) {
   :: STEP(c < CALLERS && caller[c % CALLERS].ballot == BALLOT(W(w).lives, c) && MAY_TAKE(w, BALLOT(W(w).lives, c)), \
           vote(w, c % CALLERS))
 
+#ifdef COUNTS
+#define CATCH_UP(w, p) :: STEP(true, catch_up(w, p))
+#else
+#define CATCH_UP(w, p)
+#endif
+
 #define ACTIONS(w, p, q) \
+  CATCH_UP(w, p) CATCH_UP(w, q) \
   WITH_CALLER(w, 0) WITH_CALLER(w, 1) WITH_CALLER(w, 2) \
   :: STEP(W(w).unmerged & BIT(p), merge(w, p)) \
   :: STEP(W(w).unmerged & BIT(q), merge(w, q)) \

@@ -138,4 +138,11 @@ std::vector<ClusterId> histories_of(const Node& node) {
   return histories;
 }
 
+bool may_follow_loss(const Node& node) {
+  const auto held = driver_of(node).lock();
+  return std::ranges::any_of(driver_of(node).exact_lane().contexts(), [](const Context& shard) {
+    return shard.history.origin == History::Origin::kLossAccepted || shard.history.origin == History::Origin::kRestored;
+  });
+}
+
 }  // namespace tallycast

@@ -25,5 +25,7 @@ bool add_register(Cut& cut, const Node& node, std::uint8_t shard, Duration limit
 
 /// By the node's shards. Zero where it has none yet.
 std::vector<ClusterId> histories_of(const Node& node);
+/// Whether an accepted loss may lie behind any of those, since it began with one or with a restore.
+bool may_follow_loss(const Node& node);
 
 }  // namespace tallycast

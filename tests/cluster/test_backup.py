@@ -4,12 +4,13 @@ import os
 import random
 import secrets
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, ROOT, V6, A, B, eventually, launch, need, run
+from harness import PATIENCE_S, PROGRAM, ROOT, V6, A, B, eventually, is_sanitized, launch, need, run
 from test_actors import outputs  # noqa: F401
 from test_inputs import own_network  # noqa: F401
 
@@ -84,6 +85,39 @@ def test_with_all_folders_lost_any_running_holder_gives_the_totals(up, backup, h
     cluster.run("restore", backup)
     for node in others:
         node.start()
+    assert_works_from(cluster, totals)
+
+
+def test_hundreds_of_streams_come_back_from_an_aggregator_though_a_witness_stalls(up, backup):
+    cluster = up("--aggregators", 1, replicas=8)
+    lives = 3 if is_sanitized() else 25
+    for _ in range(lives - 1):
+        for replica in cluster.replicas:
+            eventually(lambda: replica.publish({V6: (1, 1)})[0] != 503)
+        for replica in cluster.replicas:
+            replica.stop()
+            replica.start()
+    totals = {V6: (8 * (lives - 1),) * 2}
+    cluster.await_totals(totals)
+    for replica in cluster.replicas:
+        replica.stop()
+    lose_folders(cluster)
+    for witness in cluster.witnesses:
+        eventually(lambda: "such as aggregator 0" in " ".join(witness.get("/v1/status")["problems"]))
+    assert "still holds totals" in cluster.run("accept-loss", status=1).stderr
+    cluster.run("backup", backup)
+
+    stalled = cluster.witnesses[1]
+    restore = subprocess.Popen([PROGRAM, "restore", backup, "--cluster", cluster.file])
+    while not any(stalled.data_dir.glob("checkpoint*")) and restore.poll() is None:
+        time.sleep(0.0005)
+    stalled.pause()
+    time.sleep(2.5)
+    stalled.send(signal.SIGCONT)
+    if restore.wait(3 * PATIENCE_S) != 0:
+        cluster.run("restore", backup)
+    for replica in cluster.replicas:
+        replica.start()
     assert_works_from(cluster, totals)
 
 

@@ -42,7 +42,9 @@ class Caller final : public Network {
   Caller(World& world, NodeId node, ClusterId history, std::map<std::string, CellRecord>& records)
       : world_(&world), records_(&records), context_(world.plan.cluster, node, *this, world.dice.seed()) {
     context_.cluster_id = history;
+    context_.marks.on_registered({.id = history});
   }
+  [[nodiscard]] const ReplicaMark& mark() const { return context_.marks.mark(); }
 
   /// Gives up the call under way, as when its time is over. With no `bytes` it only reads.
   void call(const std::string& name, std::size_t bytes = 0) {
@@ -117,6 +119,14 @@ class RegisterScript : public Script {
     callers[caller].call("a", bytes);
     return run_until([&] { return !callers[caller].is_busy(); }, limit);
   }
+  /// Each replica remembers what the caller at its address has been told, as if the two were one process.
+  void pass_marks_on() {
+    for (const NodeId replica : hosts.nodes(Role::kReplica)) {
+      if (const ReplicaMark& mark = callers.at(index_of(replica)).mark(); hosts.process(replica).running()) {
+        hosts.replica(replica).marks().on_votes(mark.history, mark.votes);
+      }
+    }
+  }
   /// Keeps callers from these witnesses, in place of the last ones.
   void hide(const std::set<NodeId>& witnesses) {
     fabric.lift_all();
@@ -146,7 +156,15 @@ Match accepts() {
   };
 }
 
+/// Without these, a witness copies cells only when it starts.
+Match announcements() {
+  return [](const Packet& packet) {
+    return packet.frame().kind() == Kind::kCellReply && parse<CellReply>(packet.frame().body()).value().token == 0;
+  };
+}
+
 void keep_calling(RegisterScript& sim, Caller& caller, Time end) {
+  sim.pass_marks_on();
   Dice& dice = sim.world.dice;
   if (!caller.is_busy() || dice.chance(0.02)) {
     const std::string name = dice.pick({"a", "a", "b"});
@@ -187,9 +205,11 @@ TEST_P(RegisterRules, CallsAreLinearizableUnderEveryFault) {
 TEST_P(RegisterRules, AnEmptyDiskCopiesTheCellsBeforeItVotes) {
   RegisterScript sim(GetParam());
   sim.hide({kW2});
+  sim.fabric.drop(announcements());
   ASSERT_TRUE(sim.call(0, 8));
   sim.run_for(2 * ValueExchange::kKept);
   sim.hide({kW1});
+  sim.fabric.drop(announcements());
   const Fabric::RuleId pages = sim.fabric.drop(of_kind({Kind::kValuePage}));
   sim.restart(kW0, Fate::kEmpty);
   EXPECT_FALSE(sim.call(1));
@@ -214,6 +234,7 @@ TEST_P(RegisterRules, AChangeIsDoneOnlyOnTwoDisks) {
 TEST_P(RegisterRules, ARestartVoidsTheBallotsUnderWay) {
   RegisterScript sim(GetParam());
   sim.hide({kW2});
+  sim.fabric.drop(announcements());
   const Fabric::RuleId first = sim.fabric.drop(accepts() & from({kR0}));
   ASSERT_FALSE(sim.call(0, 8, 5ms));
   // Witness 1 promises the second ballot, and forgets that. Only witness 0 has accepted it.
@@ -231,6 +252,7 @@ TEST_P(RegisterRules, ARestartVoidsTheBallotsUnderWay) {
 
 TEST_P(RegisterRules, ACopyIsNoVote) {
   RegisterScript sim(GetParam());
+  sim.fabric.drop(announcements());
   sim.fabric.drop(accepts() & from({kR0}) & ~to({kW0}));
   ASSERT_FALSE(sim.call(0, 8, 10ms));
   sim.fabric.drop(of_kind({Kind::kCellRequest}) & from({kR0}));
@@ -245,6 +267,44 @@ TEST_P(RegisterRules, ACopyIsNoVote) {
   sim.restart(kW1, Fate::kOld);
   sim.fabric.drop(of_kind({Kind::kCellRequest}) & from({kR2}) & to({kW2}));
   EXPECT_TRUE(sim.call(2));
+}
+
+TEST_P(RegisterRules, TwoLostDisksLeaveEveryChangeOrNoAnswer) {
+  for (const bool are_empty : {false, true}) {
+    for (const bool is_told : {false, true}) {
+      RegisterScript sim(GetParam());
+      const std::array old{sim.hosts.process(kW0).medium, sim.hosts.process(kW1).medium};
+      sim.hide({kW2});
+      if (!is_told) {
+        sim.fabric.drop(announcements() & to({kW2}));
+      }
+      ASSERT_TRUE(sim.call(0, 8));
+      sim.pass_marks_on();
+      sim.run_for(20ms);
+      for (const NodeId witness : {kW0, kW1}) {
+        sim.hosts.kill(witness);
+        sim.hosts.folder(witness) = are_empty ? Medium{} : old.at(index_of(witness));
+        sim.hosts.start(witness);
+      }
+      EXPECT_EQ(sim.call(1, 0, 2s), is_told);
+      EXPECT_NE(sim.hosts.process(kW0).status().needs_operator, is_told);
+    }
+  }
+}
+
+TEST_P(RegisterRules, VotesThatChangedNothingMayBeLost) {
+  RegisterScript sim(GetParam());
+  ASSERT_TRUE(sim.call(0, 8));
+  sim.restart(kW0, Fate::kEmpty);
+  sim.hosts.kill(kW2);
+  ASSERT_TRUE(sim.call(0));
+  sim.pass_marks_on();
+  for (const NodeId witness : {kW0, kW1}) {
+    sim.hosts.kill(witness);
+    sim.hosts.folder(witness) = {};
+  }
+  sim.heal();
+  EXPECT_TRUE(sim.call(1, 0, 2s));
 }
 
 TEST(RegisterCost, AnUnchangedCellTakesOneRoundTripAndNoDisk) {

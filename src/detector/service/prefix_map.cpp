@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <fstream>
+#include <ranges>
 #include <set>
 
 #include "protocol/shards/shard_map.hpp"
 #include "protocol/wire/sha256.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/control_register.hpp"
+#include "runtime/holding.hpp"
 #include "runtime/thread.hpp"
 
 namespace tallycast::service {
@@ -96,7 +98,7 @@ std::vector<Counts> read_current(const Variable& variable, std::span<const Key> 
       std::ranges::copy(reading->even_if_stale(), std::back_inserter(totals));
       answered = now;
     } else if (now > answered + kReadLimit) {
-      throw Error("the totals that the file of prefix changes must be checked against cannot be read yet");
+      throw Error("the totals that the prefix changes must be checked against cannot be read yet");
     } else {
       std::this_thread::sleep_for(2ms);
     }
@@ -113,10 +115,12 @@ std::string cached_prefixes(const std::filesystem::path& folder) {
 }
 
 PrefixMap::Host PrefixMap::Host::of(const Replica& replica) {
-  return {[&replica](std::uint8_t shard) -> ControlRegister& { return tallycast::register_of(replica, shard); },
-          [&replica](std::string_view variable, std::span<const Key> keys) {
-            return read_current(replica.variable(variable), keys);
-          }};
+  return {.register_of = [&replica](std::uint8_t shard) -> ControlRegister& {
+            return tallycast::register_of(replica, shard);
+          },
+          .read = [&replica](std::string_view variable,
+                             std::span<const Key> keys) { return read_current(replica.variable(variable), keys); },
+          .may_follow_loss = [&replica] { return tallycast::may_follow_loss(replica); }};
 }
 
 PrefixMap::PrefixMap(const Settings& settings, PrefixTable base, std::string_view cache)
@@ -363,9 +367,18 @@ std::optional<std::uint8_t> PrefixMap::follow_shards_of(std::span<const ingest::
   return std::nullopt;
 }
 
+void PrefixMap::set_origins(const PrefixTable& before, std::span<KeyRecord> records) const {
+  auto added = records | std::views::filter([&](const KeyRecord& record) { return !before.record_of(record.key); });
+  std::vector<Key> keys;
+  std::ranges::transform(added, std::back_inserter(keys), &KeyRecord::key);
+  const std::vector<Counts> totals = host_.read(kTrafficVariable, keys);
+  for (auto total = totals.begin(); KeyRecord & record : added) {
+    record.counts = *total++;
+  }
+}
+
 Swap::Outcome PrefixMap::commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records,
                                 Duration limit) {
-  std::erase_if(records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
   Shard next = planned_by.shards[shard];
   if (!next.is_confirmed) {
     return Swap::Outcome::kConflict;
@@ -393,7 +406,7 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
         return fail(kUnavailable, silence_of(*silent, ranges_.size()));
       }
       const auto now = state();
-      const std::vector<KeyRecord> records = now->table->plan(changes);
+      std::vector<KeyRecord> records = now->table->plan(changes);
       if (records.empty()) {
         return {kDone, "", changed};
       }
@@ -404,6 +417,10 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
       if (now->shards[shard].log.bytes().size() + KeyLog{records}.encode().size() > kMostLogBytes) {
         throw Error(
             "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
+      }
+      std::erase_if(records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
+      if (host_.may_follow_loss()) {
+        set_origins(*now->table, records);
       }
       // Even a conflict may be with this very attempt.
       may_have_changed = true;

@@ -32,6 +32,8 @@ class PrefixMap {
     /// Gets each new table before table() gives it, one call at a time.
     std::function<void(const Table&)> use = [](const Table&) {};
     std::function<void(std::string_view)> log = [](std::string_view) {};
+    /// Whether a free key may have the total of a prefix whose record was lost.
+    std::function<bool()> may_follow_loss = [] { return false; };
 
     /// The replica must outlive it.
     static Host of(const Replica& replica);
@@ -108,7 +110,9 @@ class PrefixMap {
   void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after) const;
   /// Returns the first of those shards that does not answer.
   std::optional<std::uint8_t> follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit);
-  /// Appends those of the records that lie in the shard, if its log is still that of `planned_by`.
+  /// Has each key that is new since `before` count from its present total.
+  void set_origins(const ingest::PrefixTable& before, std::span<ingest::KeyRecord> records) const;
+  /// Appends the records, which lie in the shard, if its log is still that of `planned_by`.
   Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<ingest::KeyRecord> records,
                        Duration limit);
   void run(std::uint8_t shard, const std::stop_token& stop);

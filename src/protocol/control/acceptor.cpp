@@ -1,6 +1,7 @@
 #include "protocol/control/acceptor.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "protocol/control/register.hpp"
 
@@ -15,6 +16,11 @@ constexpr std::size_t kCopiedAtOnce = 32;
 /// Calls that were all promised the last room may all use it.
 constexpr std::size_t kAcceptSlack = 2;
 static_assert(kAcceptSlack * kMaxCells * (kMaxCellNameBytes + sizeof(Proposal)) < kMaxCellBytes, "a list must fit");
+/// For each cell. Every announcement of news makes two witnesses fetch the whole list.
+constexpr Duration kListPause = std::chrono::microseconds(200);
+
+/// The life's count, without its random bits.
+constexpr std::uint64_t votes_at_start_of(Life life) { return raw(life) - (raw(life) % raw(life_after(Life{}, 0))); }
 
 }  // namespace
 
@@ -25,16 +31,22 @@ void Acceptor::merge(Life life) {
   life_ = life;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     if (witness != index_of(context_->self)) {
-      sources_[witness] = {context_->make_token()};
+      sources_[witness] = {.token = context_->make_token(), .is_needed = true};
     }
   }
+}
+
+bool Acceptor::has_merged() const {
+  return std::ranges::none_of(sources_, [](const auto& source) { return source.second.is_needed; });
 }
 
 void Acceptor::receive(NodeId from, const Frame& frame, Time now) {
   if (frame.kind() == Kind::kCellRequest) {
     context_->with<CellRequest>(frame, [&](const CellRequest& request) { on_request(from, request, now); });
   } else if (frame.kind() == Kind::kCellReply && role_of(from) == Role::kWitness) {
-    context_->with<CellReply>(frame, [&](const CellReply& reply) { on_list(index_of(from), reply, now); });
+    context_->with<CellReply>(frame, [&](const CellReply& reply) {
+      reply.token == 0 ? on_announced(index_of(from), reply.votes) : on_list(index_of(from), reply, now);
+    });
   } else {
     values_.receive(from, frame, now);
   }
@@ -68,6 +80,7 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
       values_.offer(cell.value, now);
     }
     reply.accepted.value = list.id();
+    reply.votes = cells_->votes();
     return reply;
   }
   Proposal proposal = request.proposal;
@@ -88,6 +101,8 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
         return std::nullopt;
       }
       cells_->put(name, {proposal, *value});
+      const std::size_t self = index_of(context_->self);
+      cells_->raise_votes(self, std::max(cells_->votes().at(self), votes_at_start_of(life_)) + 1);
     }
   }
   const StoredCell& cell = cells_->find(name);
@@ -98,13 +113,40 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
   reply.round = promised.round;
   reply.accepted = cell.accepted;
   reply.is_copy = cell.is_copy;
+  reply.votes = cells_->votes_on_disk();
   return reply;
+}
+
+void Acceptor::announce(Time now) {
+  const Duration for_list = kListPause * static_cast<std::int64_t>(cells_->all().size());
+  const bool is_news = announced_ != cells_->votes_on_disk() && now >= announced_at_ + for_list;
+  if (!is_news && now < announced_at_ + timers::kHeartbeat) {
+    return;
+  }
+  announced_ = cells_->votes_on_disk();
+  announced_at_ = now;
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (witness != index_of(context_->self)) {
+      context_->send(acceptor_at(witness).node, CellReply{.votes = announced_}, acceptor_at(witness).topic());
+    }
+  }
+}
+
+void Acceptor::on_announced(std::size_t witness, const Votes& votes) {
+  if (std::ranges::equal(votes, cells_->votes(), std::less_equal())) {
+    return;
+  }
+  if (Source& source = sources_[witness]; !source.list_id) {
+    source.token = source.token != 0 ? source.token : context_->make_token();
+    source.ask_due = kLongAgo;
+  }
 }
 
 void Acceptor::on_list(std::size_t witness, const CellReply& reply, Time now) {
   const auto found = sources_.find(witness);
   if (found != sources_.end() && reply.token == found->second.token && !found->second.list_id &&
-      reply.lives.at(index_of(context_->self)) == life_) {
+      (!found->second.is_needed || reply.lives.at(index_of(context_->self)) == life_)) {
+    found->second.votes = reply.votes;
     found->second.list_id = reply.accepted.value;
     found->second.timeout = timeout_after(reply, now);
     found->second.ask_due = kNever;
@@ -116,7 +158,7 @@ bool Acceptor::copy_from(Endpoint witness, Source& source, Time now) {
     if (now >= source.ask_due) {
       const CellRequest request{.token = source.token, .sent_ns = now.time_since_epoch().count(), .step = Step::kList};
       context_->send(witness.node, request, witness.topic());
-      source.ask_due = now + source.timeout;
+      source.ask_due = source.is_needed ? now + source.timeout : kNever;
     }
     return false;
   }
@@ -138,12 +180,25 @@ bool Acceptor::copy_from(Endpoint witness, Source& source, Time now) {
     }
   }
   if (has_stalled) {
-    source = {context_->make_token(), now + source.timeout};
+    source = {.token = context_->make_token(), .ask_due = now + source.timeout, .is_needed = source.is_needed};
   }
-  return source.list && source.left.empty();
+  if (!source.list || !source.left.empty()) {
+    return false;
+  }
+  for (std::size_t voter = 0; voter < kWitnesses; ++voter) {
+    cells_->raise_votes(voter, source.votes.at(voter));
+  }
+  return true;
 }
 
 Time Acceptor::poll(bool may_vote, Time now) {
+  if (!cells_->all().empty()) {
+    if (may_vote) {
+      // Its recovery has brought back whatever its earlier lives had helped to decide.
+      cells_->raise_votes(index_of(context_->self), votes_at_start_of(life_));
+    }
+    announce(now);
+  }
   std::erase_if(waiting_, [&](const auto& entry) {
     const Waiting& waiting = entry.second;
     const Endpoint sender{entry.first.first, waiting.request.sender};

@@ -20,7 +20,7 @@ class Acceptor {
 
   /// Begins to copy what both other witnesses hold once they know this life, and so refuse all earlier ballots.
   void merge(Life life);
-  [[nodiscard]] bool has_merged() const { return sources_.empty(); }
+  [[nodiscard]] bool has_merged() const;
 
   /// Ignores the kinds that are not its own.
   void receive(NodeId from, const Frame& frame, Time now);
@@ -41,12 +41,18 @@ class Acceptor {
     Duration timeout = timers::kAssumedRoundTrip;
     std::optional<ValueId> list_id;
     std::optional<CellValue> list;
+    Votes votes{};
     /// What is left of the list, into which the names point.
     std::vector<ListedCell> left;
+    /// The recovery waits for it. Otherwise its list is asked for only when it announces votes.
+    bool is_needed = false;
   };
 
   void on_request(NodeId from, const CellRequest& request, Time now);
   void on_list(std::size_t witness, const CellReply& reply, Time now);
+  /// Lets the others copy the changes that they have missed, so that any one disk soon has all.
+  void announce(Time now);
+  void on_announced(std::size_t witness, const Votes& votes);
   /// Safe to repeat. Gives nothing while the request must wait.
   std::optional<CellReply> vote(NodeId from, const Waiting& waiting, Time now);
   std::optional<CellValue> fetch(Endpoint source, std::string_view name, const ValueId& id, Duration timeout, Time now);
@@ -62,6 +68,8 @@ class Acceptor {
   /// By sender and token.
   std::map<std::pair<NodeId, std::uint64_t>, Waiting> waiting_;
   Life life_{};
+  Votes announced_{};
+  Time announced_at_ = kLongAgo;
   /// By witness.
   std::map<std::size_t, Source> sources_;
 };

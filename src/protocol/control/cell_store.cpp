@@ -1,5 +1,7 @@
 #include "protocol/control/cell_store.hpp"
 
+#include <functional>
+#include <numeric>
 #include <utility>
 
 #include "protocol/control/register.hpp"
@@ -57,7 +59,20 @@ Buffer CellStore::list() const {
   return listed.empty() ? Buffer{} : serialize(listed);
 }
 
+void CellStore::raise_votes(std::size_t witness, std::uint64_t votes) {
+  votes_.at(witness) = std::max(votes_.at(witness), votes);
+}
+
+bool CellStore::lacks(const Votes& seen) const {
+  return std::inner_product(votes_.begin(), votes_.end(), seen.begin(), 0, std::plus(), std::less()) > 1;
+}
+
 bool CellStore::load(Bytes record) {
+  // A cell's record is longer.
+  if (const std::optional<Votes> votes = record.size() == sizeof(Votes) ? parse<Votes>(record) : std::nullopt) {
+    votes_ = written_votes_ = synced_votes_ = std::max(votes_, *votes);
+    return true;
+  }
   const std::optional<CellRecord> cell = parse<CellRecord>(record);
   if (!cell) {
     return false;
@@ -76,13 +91,24 @@ void CellStore::write_all(Buffer& file) const {
   for (const auto& [name, cell] : cells_) {
     append_cell(file, name, cell);
   }
+  if (votes_ != Votes{}) {
+    append_record(file, RecordType::kCell, serialize(votes_));
+  }
 }
 
 void CellStore::write_changes(Buffer& file) {
   for (const std::string& name : std::exchange(changed_, {})) {
     append_cell(file, name, find(name));
   }
+  if (std::exchange(written_votes_, votes_) != votes_) {
+    append_record(file, RecordType::kCell, serialize(votes_));
+  }
   written_ = made_;
+}
+
+void CellStore::on_synced() {
+  synced_ = written_;
+  synced_votes_ = written_votes_;
 }
 
 }  // namespace tallycast

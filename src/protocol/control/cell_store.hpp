@@ -12,7 +12,7 @@ namespace tallycast {
 struct StoredCell {
   Proposal accepted;
   CellValue value;
-  /// It was taken from another witness in recovery, so it is no vote: a higher ballot may lie on a disk that is hidden.
+  /// It was taken from another witness, so it is no vote: a higher ballot may lie on a disk that is hidden.
   bool is_copy = false;
   /// The store's count of changes, when this one was made.
   std::uint64_t change = 0;
@@ -30,14 +30,24 @@ class CellStore {
   /// Every cell, as a list of ListedCell. With no cells it is empty, and so need not be fetched.
   [[nodiscard]] Buffer list() const;
 
+  /// The store holds the outcome of each witness's votes up to these.
+  [[nodiscard]] const Votes& votes() const { return votes_; }
+  [[nodiscard]] const Votes& votes_on_disk() const { return synced_votes_; }
+  /// Only after the cells that justify it have been put.
+  void raise_votes(std::size_t witness, std::uint64_t votes);
+  /// For a damaged folder, in which they may have outlasted the cells.
+  void forget_votes() { votes_ = written_votes_ = synced_votes_ = {}; }
+  /// Whether it may lack a change that was done by these votes. Each took two witnesses, so it may lag behind one.
+  [[nodiscard]] bool lacks(const Votes& seen) const;
+
   /// Takes the payload of a record, in any order. Returns false if it is malformed.
   bool load(Bytes record);
-  /// Appends a record for each cell.
+  /// Appends a record for each cell, and then one for the votes, which a torn write thus cannot overstate.
   void write_all(Buffer& file) const;
-  [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
+  [[nodiscard]] bool has_changes() const { return !changed_.empty() || votes_ != written_votes_; }
   /// The same for those that have changed since the last call. Call on_synced() when they are on disk.
   void write_changes(Buffer& file);
-  void on_synced() { synced_ = written_; }
+  void on_synced();
   [[nodiscard]] bool is_on_disk(const StoredCell& cell) const { return cell.change <= synced_; }
 
  private:
@@ -51,6 +61,9 @@ class CellStore {
   std::uint64_t made_ = 0;
   std::uint64_t written_ = 0;
   std::uint64_t synced_ = 0;
+  Votes votes_{};
+  Votes written_votes_{};
+  Votes synced_votes_{};
 };
 
 }  // namespace tallycast

@@ -91,8 +91,10 @@ struct CellReply {
   Proposal accepted;
   /// As in StoredCell.
   bool is_copy = false;
+  /// Those on the sender's disk, or those that its list holds. With the token 0 it is all that the reply says.
+  Votes votes{};
   static void fields(auto& io, auto& m) {
-    io(m.token, m.sent_ns, m.lives, m.is_refused, m.is_full, m.round, m.accepted, m.is_copy);
+    io(m.token, m.sent_ns, m.lives, m.is_refused, m.is_full, m.round, m.accepted, m.is_copy, m.votes);
   }
 };
 

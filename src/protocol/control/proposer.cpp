@@ -212,8 +212,24 @@ void Proposer::fetch_value(Call& call, Time now) {
   }
   const Proposal& chosen = call.reply(call.quorum[0]).accepted;
   call.result.version = chosen.version;
+  mark(call);
   call.result.outcome = chosen.author == call.id ? Result::Outcome::kChanged : Result::Outcome::kRead;
   call.stage = Stage::kDone;
+}
+
+/// Only once for each version. Later votes for it change nothing, and witnesses that lost only those need not wait.
+void Proposer::mark(const Call& call) {
+  MarkKeeper& marks = context_->marks;
+  const std::pair state(call.result.history, call.result.version);
+  if (call.result.version == 0 || marks.mark().history != call.result.history || marks.is_in_doubt() ||
+      std::exchange(marked_[call.name], state) == state) {
+    return;
+  }
+  Votes votes{};
+  for (const std::size_t witness : call.quorum) {
+    votes.at(witness) = call.reply(witness).votes.at(witness);
+  }
+  marks.on_votes(call.result.history, votes);
 }
 
 void Proposer::fetch_lists(Call& call, Time now) {

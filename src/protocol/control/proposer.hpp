@@ -84,6 +84,7 @@ class Proposer {
   void without_quorum(Call& call, Time now);
   std::optional<CellValue> fetch(Call& call, std::size_t witness, Time now);
   void fetch_value(Call& call, Time now);
+  void mark(const Call& call);
   void fetch_lists(Call& call, Time now);
   /// Of the second nearest witness.
   [[nodiscard]] Duration timeout() const;
@@ -91,6 +92,8 @@ class Proposer {
   Context* context_;
   ValueExchange values_;
   std::map<CallId, Call> calls_;
+  /// By cell: the history and version that the node's mark covers.
+  std::map<std::string, std::pair<ClusterId, std::uint64_t>> marked_;
   /// The highest that it has used or heard of.
   std::uint64_t round_ = 0;
   std::array<Duration, kWitnesses> timeouts_{};

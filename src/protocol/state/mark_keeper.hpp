@@ -61,6 +61,14 @@ class MarkKeeper {
     }
   }
 
+  /// For each answer of the register, with the votes of the two witnesses that gave it.
+  void on_votes(ClusterId history, Votes votes) {
+    std::ranges::transform(votes, mark_.votes, votes.begin(), std::ranges::max);
+    if (history == mark_.history && !is_in_doubt_ && std::exchange(mark_.votes, votes) != votes) {
+      store();
+    }
+  }
+
   void store() const {
     if (store_ && !is_in_doubt_ && mark_.history != ClusterId{}) {
       store_(mark_);

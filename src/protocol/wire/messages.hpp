@@ -24,6 +24,9 @@ struct Mark : UpdateId {
 /// The latest life of each witness that the sender knows.
 using WitnessLives = std::array<Life, kWitnesses>;
 
+/// By witness: how far it had got with its votes in the register. A later life of it starts above all earlier ones.
+using Votes = std::array<std::uint64_t, kWitnesses>;
+
 /// What a replica remembers of a shard's history. Witnesses that lack any of it have old folders.
 struct ReplicaMark {
   /// None if the replica remembers nothing.
@@ -35,8 +38,10 @@ struct ReplicaMark {
   WitnessLives lives{};
   /// By witness: a saved update of its own for which that witness has given a receipt.
   std::array<Mark, kWitnesses> acknowledged{};
+  /// The highest in the register's answers to it.
+  Votes votes{};
   bool operator==(const ReplicaMark&) const = default;
-  static void fields(auto& io, auto& m) { io(m.history, m.generation, m.saved, m.lives, m.acknowledged); }
+  static void fields(auto& io, auto& m) { io(m.history, m.generation, m.saved, m.lives, m.acknowledged, m.votes); }
 };
 
 /// Starts an update's body. One block of entries fills the rest.

@@ -207,7 +207,11 @@ void require_fit(const Format& format, const Cluster& cluster, std::size_t witne
 FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, CellStore& cells,
                            Time now) {
   FolderReader reader(context, ledger, lives, cells, now);
-  return reader.result(disk.read([&reader](Bytes file) { reader.read(file); }));
+  FolderContents found = reader.result(disk.read([&reader](Bytes file) { reader.read(file); }));
+  if (found.state != FolderState::kWhole) {
+    cells.forget_votes();
+  }
+  return found;
 }
 
 }  // namespace tallycast

@@ -52,8 +52,9 @@ void LostUpdates::on_published(NodeId from, ClusterId history, const Published& 
   if (role_of(from) == Role::kReplica) {
     on_mark(answer.mark, now);
     if (Answer& kept = answers_[index_of(from)]; kept.made.stream == nullptr) {
-      kept = {answer.mark.history == context_->cluster_id ? sign_of(answer.mark.saved, now) : Sign{},
-              history == context_->cluster_id ? sign_of(answer.made, now) : Sign{}};
+      const ReplicaMark mark = answer.mark.history == context_->cluster_id ? answer.mark : ReplicaMark{};
+      kept = {sign_of(mark.saved, now), history == context_->cluster_id ? sign_of(answer.made, now) : Sign{},
+              mark.votes};
     }
   }
   if (answer.has_totals && history == context_->cluster_id) {
@@ -111,9 +112,14 @@ bool LostUpdates::is_suspected() const {
   return proved_ || (suspect_.is_lacking() && std::ranges::count(long_lacking_, true) == kWitnesses - 1);
 }
 
+bool LostUpdates::lacks_cells() const {
+  return std::ranges::any_of(answers_, [this](const auto& answer) { return cells_->lacks(answer.second.votes); });
+}
+
 bool LostUpdates::is_missing() const {
   // An update may have been on two disks, and so in an answer, before its publisher heard of that.
-  return suspect_.is_lacking() || std::ranges::any_of(answers_ | std::views::values, [this](const Answer& answer) {
+  return suspect_.is_lacking() || lacks_cells() ||
+         std::ranges::any_of(answers_ | std::views::values, [this](const Answer& answer) {
            return answer.saved.is_lacking() || (is_known() && answer.made.is_lacking());
          });
 }
@@ -228,11 +234,15 @@ std::string LostUpdates::advice(Time now) const {
   if (const std::optional<NodeId> node = holder()) {
     return fmt::format("{}The updates are being fetched from {}.", text, context_->name_of_node(*node));
   }
+  constexpr std::string_view kCells =
+      "The last changes of prefixes, orders or exporters' owners are missing. `tallycast backup` takes the totals and "
+      "prefixes from a running node. ";
   const std::optional<NodeId> last = last_chance.holder();
   return fmt::format(
-      "{}{}{}{} A backup goes back with `tallycast restore`. Only when nothing can bring the updates back, give them "
+      "{}{}{}{}{} A backup goes back with `tallycast restore`. Only when nothing can bring the updates back, give them "
       "up with `tallycast accept-loss`.",
-      text, last ? fmt::format("Fetching them from {} has broken off. ", context_->name_of_node(*last)) : "",
+      text, lacks_cells() ? kCells : "",
+      last ? fmt::format("Fetching them from {} has broken off. ", context_->name_of_node(*last)) : "",
       silent.empty() ? "" : names + " has not said what it had published. If it still runs, reconnect it. ", kMount);
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/control/cell_store.hpp"
 #include "protocol/state/ledger.hpp"
 #include "protocol/sync/vectors.hpp"
 #include "protocol/witness/last_chance.hpp"
@@ -27,8 +28,8 @@ class LostUpdates {
   enum class Folders : std::uint8_t { kSound, kProvedOld, kTwoLost, kAllBlank };
 
   /// All must outlive it.
-  LostUpdates(Context& context, Ledger& ledger, VectorExchange& vectors)
-      : context_(&context), ledger_(&ledger), vectors_(&vectors), token_(context.make_token()) {}
+  LostUpdates(Context& context, Ledger& ledger, VectorExchange& vectors, const CellStore& cells)
+      : context_(&context), ledger_(&ledger), vectors_(&vectors), cells_(&cells), token_(context.make_token()) {}
 
   /// Asks a replica or an aggregator what it remembers.
   void ask(NodeId node);
@@ -83,11 +84,13 @@ class LostUpdates {
     Sign saved;
     /// No stream if the replica has restarted.
     Sign made;
+    Votes votes{};
   };
 
   Sign sign_of(const Mark& mark, Time now);
   void suspect(const Sign& sign);
   [[nodiscard]] std::vector<std::uint16_t> unheard() const;
+  [[nodiscard]] bool lacks_cells() const;
   [[nodiscard]] bool has_heard_enough() const;
   [[nodiscard]] std::optional<NodeId> holder_elsewhere(Time now) const;
   void ask_all(Time now);
@@ -95,6 +98,7 @@ class LostUpdates {
   Context* context_;
   Ledger* ledger_;
   VectorExchange* vectors_;
+  const CellStore* cells_;
   std::uint64_t token_;
   /// By replica: its first answer from a life that had published, or else its last.
   std::map<std::uint16_t, Answer> answers_;

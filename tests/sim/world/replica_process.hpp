@@ -37,6 +37,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   /// From its own memory, even if a client would be refused it. Only where it keeps totals.
   [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
+  [[nodiscard]] MarkKeeper& marks() { return context().marks; }
   [[nodiscard]] const Flags& flags() const { return flags_; }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const;

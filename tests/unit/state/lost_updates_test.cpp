@@ -87,7 +87,8 @@ class ReplicaMarks : public testing::Test {
 
   rig::Holder witness{rig::small_cluster()};
   VectorExchange vectors{witness.peer.context, witness.ledger.streams};
-  LostUpdates wait{witness.peer.context, witness.ledger, vectors};
+  CellStore cells;
+  LostUpdates wait{witness.peer.context, witness.ledger, vectors, cells};
 };
 
 TEST_F(ReplicaMarks, TheFarthestReplicaHasTimeToShowOne) {

@@ -1,0 +1,76 @@
+"""Changes of the register that are on none of the witnesses' disks."""
+
+import shutil
+import signal
+
+import pytest
+from harness import eventually
+
+LOST, NEXT = "203.0.113.0/25", "203.0.113.128/25"
+
+
+def start(nodes):
+    for node in nodes:
+        node.start()
+
+
+def await_ready(nodes):
+    for node in nodes:
+        eventually(node.ready)
+
+
+def await_refusal(cluster):
+    eventually(lambda: "The last changes of prefixes" in " ".join(cluster.run("status", status=1).stdout.split()))
+    assert not any(witness.ready() for witness in cluster.witnesses)
+
+
+@pytest.mark.parametrize("way_out", ["restore", "accept-loss"])
+def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, tmp_path, way_out):
+    cluster = up()
+    cluster.witnesses[2].stop()
+    cluster.run("prefixes", "add", LOST)
+    eventually(lambda: cluster.replicas[0].publish({LOST: (9, 9)})[0] != 503)
+    cluster.await_totals({LOST: (9, 9)})
+    for witness in cluster.witnesses[:2]:
+        witness.stop()
+        shutil.rmtree(witness.data_dir)
+    start(cluster.witnesses)
+    await_refusal(cluster)
+
+    if way_out == "restore":
+        cluster.run("backup", tmp_path / "backup")
+        cluster.run("restore", tmp_path / "backup")
+    else:
+        cluster.run("accept-loss")
+        await_ready(cluster.witnesses)
+        for replica in cluster.replicas:
+            replica.restart()
+    await_ready(cluster.nodes)
+    cluster.run("prefixes", "add", NEXT)
+    eventually(lambda: cluster.replicas[0].publish({NEXT: (1, 1)})[0] != 503)
+    cluster.await_totals({NEXT: (1, 1), **({LOST: (9, 9)} if way_out == "restore" else {})})
+
+
+def test_three_folders_that_lack_only_a_prefix_are_refused_after_a_power_cut(up):
+    cluster = up()
+    for witness in cluster.witnesses:
+        witness.pause()
+        shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old"))
+        witness.send(signal.SIGCONT)
+    cluster.run("prefixes", "add", LOST)
+
+    def swap_folders(away, back):
+        for witness in cluster.witnesses:
+            witness.stop()
+            witness.data_dir.rename(witness.data_dir.with_suffix(away))
+            witness.data_dir.with_suffix(back).rename(witness.data_dir)
+
+    swap_folders(".true", ".old")
+    for replica in cluster.replicas:
+        replica.stop()
+    start([*cluster.witnesses, *cluster.replicas])
+    await_refusal(cluster)
+    swap_folders(".old", ".true")
+    start(cluster.witnesses)
+    await_ready(cluster.nodes)
+    cluster.await_totals({LOST: (0, 0)})
