@@ -27,6 +27,7 @@ Archives of the folders of release 0.6.1, with two shards and an added prefix, w
 - The first draft waited for the witnesses to be ready before it restarted the replicas. They cannot be until they have heard half of the replicas.
 - The first draft told only the nodes that had answered when the command began. One that was just restarting, after a killed run, stayed in the old history.
 - A witness's datagrams to itself went to its sending socket, which nobody reads. So its calls to the register worked only while both other witnesses ran.
+- The command locked a stopped witness's folder only for the rename. Of two restores at once, one installed what the other had staged, and reported its own backup. It now holds the folders throughout.
 - Listing the cells once is not enough. The head of the prefixes may move on while it is read, and name a piece that the list lacks.
 
 ## Bugs that it ends

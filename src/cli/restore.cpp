@@ -99,6 +99,11 @@ class Restore {
 
   void run(const fs::path& home) {
     find_nodes();
+    std::vector<Folder> held;
+    held.reserve(stopped_.size());
+    for (const NodeName witness : stopped_) {
+      held.push_back(hold_folder(witness.in(*cluster_).data_dir));
+    }
     keep_unsaved(home);
     // No witness changes until all have the backup on their disks.
     for (std::uint8_t shard = 0; shard < cluster_->shards; ++shard) {
@@ -106,7 +111,7 @@ class Restore {
       histories_.push_back(history.id);
       stage(shard, checkpoint_of(backup_[shard], history, cluster_->tuning));
     }
-    std::ranges::for_each(stopped_, [this](NodeName witness) { install_checkpoint(witness.in(*cluster_).data_dir); });
+    std::ranges::for_each(held, install_checkpoint);
     if (const std::vector<NodeName> failed = move_over(running_, kCopyPatience); !failed.empty()) {
       fail(failed);
     }

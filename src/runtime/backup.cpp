@@ -9,7 +9,6 @@
 #include "protocol/state/image.hpp"
 #include "protocol/wire/records.hpp"
 #include "runtime/cluster_file.hpp"
-#include "runtime/folder.hpp"
 
 namespace tallycast {
 namespace {
@@ -20,6 +19,14 @@ constexpr std::string_view kMagic = "tallycast backup";
 constexpr std::uint32_t kBackupVersion = 1;
 
 void write_private(const fs::path& file, Bytes bytes) { replace_file(file, name_text(bytes), Readers::kOwnerOnly); }
+
+/// What root makes must belong to the witness's user.
+void make_if_missing(const fs::path& folder) {
+  if (!exists(folder)) {
+    make_folder(folder);
+    copy_access(canonical(folder).parent_path(), folder);
+  }
+}
 
 /// Without its checksum.
 Buffer read_checked(const fs::path& file) {
@@ -111,19 +118,20 @@ Buffer checkpoint_of(const Cut& cut, const History& history, const Tuning& tunin
 
 fs::path staged_checkpoint(const fs::path& folder) { return folder / "checkpoint.restored"; }
 
+Folder hold_folder(const fs::path& folder) {
+  make_if_missing(folder);
+  return Folder(folder);
+}
+
 void stage_checkpoint(const fs::path& folder, Bytes checkpoint) {
-  // What root makes must belong to the witness's user.
-  if (!exists(folder)) {
-    make_folder(folder);
-    copy_access(canonical(folder).parent_path(), folder);
-  }
+  make_if_missing(folder);
   write_private(staged_checkpoint(folder), checkpoint);
   copy_access(folder, staged_checkpoint(folder));
   permissions(staged_checkpoint(folder), fs::perms::owner_read | fs::perms::owner_write);
 }
 
-void install_checkpoint(const fs::path& folder) {
-  const Folder locked(folder);
+void install_checkpoint(const Folder& locked) {
+  const fs::path& folder = locked.path();
   std::vector<fs::path> old;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (const std::string name = entry.path().filename();

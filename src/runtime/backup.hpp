@@ -8,6 +8,7 @@
 
 #include "protocol/wire/history.hpp"
 #include "protocol/wire/sha256.hpp"
+#include "runtime/folder.hpp"
 
 namespace tallycast {
 
@@ -54,9 +55,11 @@ inline constexpr std::string_view kBeforeRestore = "before-restore-";
 
 /// Where a restore puts that checkpoint in a witness's folder, until all witnesses have it.
 std::filesystem::path staged_checkpoint(const std::filesystem::path& folder);
+/// Keeps a stopped witness, and any other restore, out of its folder, which may be missing. Throws Error.
+Folder hold_folder(const std::filesystem::path& folder);
 /// The witness may be running. Throws Error.
 void stage_checkpoint(const std::filesystem::path& folder, Bytes checkpoint);
 /// Gives a stopped witness the staged checkpoint, by one rename. Its old files stay in a folder inside its own.
-void install_checkpoint(const std::filesystem::path& folder);
+void install_checkpoint(const Folder& locked);
 
 }  // namespace tallycast

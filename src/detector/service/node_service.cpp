@@ -240,7 +240,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     }
     node.reset();
     if (is_restored && name.role == Role::kWitness) {
-      install_checkpoint(name.in(settings.cluster).data_dir);
+      install_checkpoint(Folder(name.in(settings.cluster).data_dir));
     }
     settings = Settings::load(cluster_file);
     node.emplace(settings, name, options);
