@@ -50,4 +50,4 @@ A vote that only wrote a state again counts too, and the first version waited fo
 With `COUNTS` the model has the counts and the copying between restarts. It finds no failure in 4.7 million states with one restart, and fails if counts travel without cells, or if a new life's count begins before its recovery.
 
 After `accept-loss` the key still has its total. So in a history that began with that or with a restore, a new prefix records the total of its key as its origin.
-A `reshard` in between begins a founded history, which does not look.
+A `reshard` in between begins a founded history, which does not look, so it leaves such totals behind.

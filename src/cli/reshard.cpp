@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "detector/service/prefix_map.hpp"
+#include "runtime/holding.hpp"
 
 namespace tallycast::cli {
 
@@ -31,8 +32,12 @@ int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& opt
       prefixes->read_from(source, kCopyPatience);
       rebuild.document().set_variable({std::string(ingest::kClaimsVariable), 0});
     }
-    return [&](const VariableSpec& variable, Entry entry) {
-      return prefixes && variable.name == ingest::kClaimsVariable ? std::nullopt : std::optional(entry);
+    // The total of a prefix whose record was lost would pass to the next one that gets its key.
+    const service::PrefixMap::Table after_loss = prefixes && may_follow_loss(source) ? prefixes->table() : nullptr;
+    return [&, after_loss](const VariableSpec& variable, Entry entry) {
+      const bool is_orphan = after_loss && variable.name == ingest::kTrafficVariable &&
+                             raw(entry.key) >= after_loss->base_keys() && !after_loss->record_of(entry.key);
+      return is_orphan || (prefixes && variable.name == ingest::kClaimsVariable) ? std::nullopt : std::optional(entry);
     };
   };
   const std::uint64_t keys = rebuild.build(plan, [&](const Replica& target) {

@@ -19,13 +19,27 @@ def await_ready(nodes):
         eventually(node.ready)
 
 
+def copy_folders(cluster):
+    for witness in cluster.witnesses:
+        witness.pause()
+        shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old"))
+        witness.send(signal.SIGCONT)
+
+
+def swap_folders(cluster, away, back):
+    for witness in cluster.witnesses:
+        witness.stop()
+        witness.data_dir.rename(witness.data_dir.with_suffix(away))
+        witness.data_dir.with_suffix(back).rename(witness.data_dir)
+
+
 def await_refusal(cluster):
     eventually(lambda: "The last changes of prefixes" in " ".join(cluster.run("status", status=1).stdout.split()))
     assert not any(witness.ready() for witness in cluster.witnesses)
 
 
-@pytest.mark.parametrize("way_out", ["restore", "accept-loss"])
-def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, tmp_path, way_out):
+@pytest.mark.parametrize("way_out", ["restore", "accept-loss", "accept-loss and reshard"])
+def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, resume, tmp_path, way_out):
     cluster = up()
     cluster.witnesses[2].stop()
     cluster.run("prefixes", "add", LOST)
@@ -45,6 +59,10 @@ def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up
         await_ready(cluster.witnesses)
         for replica in cluster.replicas:
             replica.restart()
+    if "reshard" in way_out:
+        cluster.stop()
+        cluster.run("reshard", "--shards", 2)
+        cluster = resume(cluster.dir)
     await_ready(cluster.nodes)
     cluster.run("prefixes", "add", NEXT)
     eventually(lambda: cluster.replicas[0].publish({NEXT: (1, 1)})[0] != 503)
@@ -53,24 +71,30 @@ def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up
 
 def test_three_folders_that_lack_only_a_prefix_are_refused_after_a_power_cut(up):
     cluster = up()
-    for witness in cluster.witnesses:
-        witness.pause()
-        shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old"))
-        witness.send(signal.SIGCONT)
+    copy_folders(cluster)
     cluster.run("prefixes", "add", LOST)
-
-    def swap_folders(away, back):
-        for witness in cluster.witnesses:
-            witness.stop()
-            witness.data_dir.rename(witness.data_dir.with_suffix(away))
-            witness.data_dir.with_suffix(back).rename(witness.data_dir)
-
-    swap_folders(".true", ".old")
+    swap_folders(cluster, ".true", ".old")
     for replica in cluster.replicas:
         replica.stop()
     start([*cluster.witnesses, *cluster.replicas])
     await_refusal(cluster)
-    swap_folders(".old", ".true")
+    swap_folders(cluster, ".old", ".true")
     start(cluster.witnesses)
     await_ready(cluster.nodes)
     cluster.await_totals({LOST: (0, 0)})
+
+
+def test_three_old_folders_under_running_replicas_do_not_get_the_totals_back_without_their_prefix(up, tmp_path):
+    cluster = up()
+    copy_folders(cluster)
+    cluster.run("prefixes", "add", LOST)
+    eventually(lambda: cluster.replicas[0].publish({LOST: (9, 9)})[0] != 503)
+    cluster.await_totals({LOST: (9, 9)})
+    swap_folders(cluster, ".true", ".old")
+    start(cluster.witnesses)
+    await_refusal(cluster)
+    cluster.run("backup", tmp_path / "backup")
+    cluster.run("restore", tmp_path / "backup")
+    await_ready(cluster.nodes)
+    cluster.run("prefixes", "add", NEXT)
+    cluster.await_totals({LOST: (9, 9), NEXT: (0, 0)})

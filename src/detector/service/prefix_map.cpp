@@ -400,12 +400,19 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
     return Outcome{may_have_changed ? kUnknown : kind, std::move(cause)};
   };
   try {
+    std::shared_ptr<const State> planned_by;
+    Time news_due;
     // Each round makes the changes of one shard, by a plan that is made afresh.
     for (unsigned unanswered = 0;;) {
       if (const std::optional<std::uint8_t> silent = follow_shards_of(changes, limit)) {
         return fail(kUnavailable, silence_of(*silent, ranges_.size()));
       }
       const auto now = state();
+      if (std::exchange(planned_by, now) != now) {
+        news_due = Clock::now() + (2 * limit);
+      } else if (Clock::now() > news_due) {
+        throw Error("the witnesses lack prefix changes that this replica has. Check that their folders are not old");
+      }
       std::vector<KeyRecord> records = now->table->plan(changes);
       if (records.empty()) {
         return {kDone, "", changed};

@@ -117,6 +117,18 @@ TEST_F(PrefixMaps, TheCacheHoldsForEachShardUntilItsWitnessesAnswer) {
   EXPECT_EQ(node(cached_prefixes(folder))->table()->records(), late->table()->records());
 }
 
+TEST_F(PrefixMaps, AChangeEndsThoughTheRegisterHasGoneBackInItsHistory) {
+  const auto map = node();
+  ASSERT_EQ(change(*map, adding(1)), kDone);
+  std::destroy_at(registers.data());
+  std::construct_at(registers.data());
+  const Changes removal{{ingest::PrefixChange::Kind::kRetire, nth(1)}};
+  EXPECT_THAT(map->change(
+                     removal, [](const auto&, const auto&) {}, kLimit / 100)
+                  .cause,
+              testing::HasSubstr("lack prefix changes"));
+}
+
 TEST_F(PrefixMaps, ADamagedCacheIsPassedOver) {
   ASSERT_EQ(change(*node(), adding(1)), kDone);
   std::string cache = cached_prefixes(folder);
