@@ -45,7 +45,7 @@ only rounds in which both other witnesses were heard with nothing to fetch. A fe
 
 ## What went wrong on the way
 
-- A folder that was prepared and never used asked no replica, so that a new cluster starts at once. The new simulator trial put a copy of such a folder beside two others, and 19 of 150 seeds lost updates. Only three such folders together skip the wait now, and 1,800 seeds passed.
+- A folder that was prepared and never used asked no replica, so that a new cluster starts at once. The new simulator trial put a copy of such a folder beside two others, and 19 of 150 seeds lost updates. Then only three such folders together skipped the wait, and 1,800 seeds passed. That was still 1443: on copies of all three, a replica with no mark was told that its counts were saved, in folders that then had to be thrown away. Waiting at every founding was built too, and held up each library program that starts one of three replicas. So the wait is skipped only by a process that took part in the founding, which no copy of a folder can claim.
 - Any snapshot page counted as a fetch. Three witnesses that lack the same updates try each other's snapshots for ever, so an accepted loss never took effect. The script of bug 204 showed it. A witness now counts as a source only while its vector is ahead.
 - `reshard` started its private witnesses before its replica, and took their wait for a refusal.
 - The design was meant to delete code. The tickets, the refill and `covered` went, but marks, their file and the stricter acceptance added about 450 lines more than that.
@@ -53,6 +53,5 @@ only rounds in which both other witnesses were heard with nothing to fetch. A fe
 ## What is left
 
 - If every disk goes back, or the copies are less than a second older than the crash, the cluster equals its own past. docs/promises.md states that assumption.
-- Three folders that were prepared and never used wait for no replica. Replicas with marks are refused, and stop the witnesses within about a second. One with no mark can save in that time.
 - The check for forked folders stays, since replicas need not have folders.
 - The model was written after the first draft of the code, and found nothing new. It has 694,406 states with three harmed folders, and breaks without any one of six rules. It leaves out accepted losses and the marks' age, which the simulator covers.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <mutex>
+#include <set>
 
 #include "protocol/state/timers.hpp"
 #include "runtime/cluster_file.hpp"
@@ -15,6 +17,17 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kLongestIdentity = 64;
+
+/// The witnesses that this process has prepared, each with the identity. No disk may hold this, or a copy would too.
+struct Prepared {
+  std::mutex mutex;
+  std::set<std::pair<std::uint16_t, std::string>> witnesses;
+};
+
+Prepared& prepared_here() {
+  static Prepared prepared;
+  return prepared;
+}
 
 bool holds_data(const std::filesystem::path& folder) {
   return std::ranges::any_of(std::filesystem::directory_iterator(folder), [](const auto& file) {
@@ -58,15 +71,21 @@ bool prepare_witness(const Cluster& cluster, std::uint16_t witness, const std::s
   }
   replace_file(folder / kFoundingFile, identity + "\n");
   sync_ancestors(folder / kFoundingFile);
+  const std::scoped_lock lock(prepared_here().mutex);
+  prepared_here().witnesses.emplace(witness, identity);
   return true;
 } catch (const std::filesystem::filesystem_error& error) {
   throw Error(error.what());
 }
 
-bool is_prepared(const Cluster& cluster, std::uint16_t witness) {
+Founding take_founding(const Cluster& cluster, std::uint16_t witness) {
   const std::filesystem::path file = cluster.witnesses.at(witness).data_dir / kFoundingFile;
   std::error_code unreadable;
-  return exists(file, unreadable) && read_text_file(file) == cluster.identity + "\n";
+  if (!exists(file, unreadable) || read_text_file(file) != cluster.identity + "\n") {
+    return Founding::kNone;
+  }
+  const std::scoped_lock lock(prepared_here().mutex);
+  return prepared_here().witnesses.erase({witness, cluster.identity}) > 0 ? Founding::kSeen : Founding::kRead;
 }
 
 void write_identity(const std::filesystem::path& cluster_file, const std::string& identity) {

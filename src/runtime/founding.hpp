@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "protocol/witness/identity_check.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast {
@@ -11,8 +12,8 @@ namespace tallycast {
 /// Holds the identity, from prepare_witness() until the folder's first checkpoint.
 inline constexpr const char* kFoundingFile = "founding";
 
-/// Whether the witness's folder was prepared for the cluster's identity, and has had no checkpoint since.
-bool is_prepared(const Cluster& cluster, std::uint16_t witness);
+/// For a witness that starts. Only its first start with the identity gets kSeen.
+Founding take_founding(const Cluster& cluster, std::uint16_t witness);
 
 /// Adds the identity to a cluster file that has none, and keeps the rest of its text. Throws Error.
 void write_identity(const std::filesystem::path& cluster_file, const std::string& identity);

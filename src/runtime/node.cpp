@@ -32,7 +32,7 @@ class WitnessDriver final : public Driver {
   WitnessDriver(const Cluster& cluster, std::uint16_t id)
       : Driver(cluster, Role::kWitness, id),
         disk_(spec().data_dir, [this] { wake(); }),
-        machine_(context(), disk_, is_prepared(cluster, id), Clock::now()) {}
+        machine_(context(), disk_, take_founding(cluster, id), Clock::now()) {}
 
   bool accept_loss() {
     const auto held = lock();

@@ -1,6 +1,7 @@
 """A cluster from `init` begins on empty folders once, and never again."""
 
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -199,3 +200,30 @@ def test_a_file_that_an_earlier_init_left_unmarked_counts_as_founded(tmp_path, h
     with running(site) as replica:
         assert_waits(site, replica)
         assert "nothing was changed" in found(site)
+
+
+def test_copies_of_folders_that_were_prepared_and_never_used_do_not_count_from_zero(up):
+    cluster = up(replicas=3)
+    cluster.replicas[0].save({A: (700, 7)})
+    newcomer, *others = reversed(cluster.replicas)
+    identity = tomllib.loads(cluster.file.read_text())["identity"]
+    for node in (*cluster.witnesses, *cluster.replicas):
+        node.stop(signal.SIGTERM)
+    shutil.rmtree(newcomer.data_dir)
+    for witness in cluster.witnesses:
+        witness.data_dir.rename(witness.data_dir.with_suffix(".true"))
+        witness.data_dir.mkdir()
+        (witness.data_dir / "founding").write_text(f"{identity}\n")
+    for node in (newcomer, *cluster.witnesses):
+        node.start()
+    eventually(lambda: newcomer.ready() or "does not answer. Start" in str(cluster.witnesses[0].get("/v1/status")))
+    assert newcomer.publish({A: (1, 1)})[0] == 503
+    for replica in others:
+        replica.start()
+    eventually(lambda: "saved updates may be lost" in " ".join(cluster.run("status", status=1).stdout.split()))
+    for witness in cluster.witnesses:
+        witness.stop()
+        shutil.rmtree(witness.data_dir)
+        witness.data_dir.with_suffix(".true").rename(witness.data_dir)
+        witness.start()
+    cluster.await_totals({A: (700, 7)})

@@ -78,7 +78,7 @@ class Machines {
     for (std::size_t index = 0; index < kWitnesses; ++index) {
       Member& member = members.emplace_back(cluster, witness(index));
       Writer(member.disk.file).append(index == 0 ? file : Bytes{});
-      member.machine = std::make_unique<WitnessMachine>(member.peer.context, member.disk, true, now);
+      member.machine = std::make_unique<WitnessMachine>(member.peer.context, member.disk, Founding::kSeen, now);
     }
     const std::array<std::optional<std::vector<Topic>>, 3> topics{std::nullopt, {{Topic{1}}}, std::vector<Topic>{}};
     for (std::size_t index = 0; index < topics.size(); ++index) {

@@ -120,7 +120,7 @@ class ShardedWorld final : private Observer {
     Context& first = member.contexts.front();
     const Role role = role_of(first.self);
     if (role == Role::kWitness) {
-      member.machine = &member.make<WitnessMachine>(first, member.make<rig::InstantDisk>(), true, now_);
+      member.machine = &member.make<WitnessMachine>(first, member.make<rig::InstantDisk>(), Founding::kSeen, now_);
     } else if (role == Role::kAggregator) {
       member.sums = &member.make<SumsMachine>(
           member.make<Context>(first.cluster, first.self, member.wire, Seed{first.shard(), 1, 2, 3}));

@@ -51,7 +51,7 @@ bool may_follow(const Identity& from, const Identity& to) {
 }  // namespace
 
 IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const KnownLives& lives,
-                             const FolderContents& found, bool is_new)
+                             const FolderContents& found, Founding founding)
     : context_(&context),
       streams_(&streams),
       own_{.token = context.make_token(),
@@ -59,11 +59,12 @@ IdentityCheck::IdentityCheck(Context& context, const Streams& streams, const Kno
            .settled = found.state == FolderState::kWhole,
            .later = found.later_cluster},
       life_found_(lives.all().at(index_of(context.self))),
-      lost_(!own_.settled) {
+      lost_(!own_.settled),
+      saw_founding_(founding == Founding::kSeen) {
   for (const Stream& stream : streams.all()) {
     streams_found_[&stream] = stream.through;
   }
-  if (is_new && found.state == FolderState::kEmpty) {
+  if (founding != Founding::kNone && found.state == FolderState::kEmpty) {
     own_.history = founding_of(context);
     lost_ = false;
     return;

@@ -12,13 +12,23 @@
 
 namespace tallycast {
 
+/// What a witness knows of the `found` that prepared its folder.
+enum class Founding : std::uint8_t {
+  /// There was none, or the folder has had a checkpoint since.
+  kNone,
+  /// Only the folder tells of it, and that may be a copy from before the first start.
+  kRead,
+  /// This very process took part in it.
+  kSeen,
+};
+
 /// No witness ever makes up a history. It takes the one in its folder, or that of the other two if its folder has none.
 /// Data passes from one history to another only when an operator accepts a loss.
 class IdentityCheck {
  public:
-  /// The streams must outlive it. `is_new` says that `found` prepared the folder, which has had no checkpoint since.
+  /// The streams must outlive it.
   IdentityCheck(Context& context, const Streams& streams, const KnownLives& lives, const FolderContents& found,
-                bool is_new);
+                Founding founding);
 
   /// From then on the context has the history. Before, the witness must take, serve and write nothing.
   /// Until the witness begins a checkpoint, this may turn false again.
@@ -30,7 +40,7 @@ class IdentityCheck {
   /// No folder has a history, so the witnesses talk under a stand-in that is never written.
   [[nodiscard]] bool is_blank() const;
   /// A command has only just begun the history, so no replica can remember it.
-  [[nodiscard]] bool is_beginning() const { return own_.renewing || (are_all_new_ && !lost_); }
+  [[nodiscard]] bool is_beginning() const { return own_.renewing || (saw_founding_ && are_all_new_ && !lost_); }
   /// Both other witnesses hold the data of another history, and no restore that was cut short can explain it.
   [[nodiscard]] bool is_foreign() const;
 
@@ -69,6 +79,7 @@ class IdentityCheck {
   std::optional<Life> life_found_;
   absl::flat_hash_map<const Stream*, std::uint64_t> streams_found_;
   bool lost_;
+  bool saw_founding_;
   bool are_all_new_ = false;
   Time ask_due_ = kLongAgo;
 };

@@ -27,14 +27,14 @@ constexpr Duration kStillRegistering = 100ms;
 
 }  // namespace
 
-WitnessMachine::WitnessMachine(Context& context, Disk& disk, bool is_new, Time now)
+WitnessMachine::WitnessMachine(Context& context, Disk& disk, Founding founding, Time now)
     : context_(&context),
       self_(index_of(context.self)),
       link_(context, Interest::kAllTopics, {}),
       follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}),
       log_(context, disk, follower_, lives_, cells_),
       receipts_(context, link_, follower_.ledger.streams, lives_),
-      identity_(context, follower_.ledger.streams, lives_, log_.replay(now), is_new) {}
+      identity_(context, follower_.ledger.streams, lives_, log_.replay(now), founding) {}
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
   split_trunk(datagram, [&](Bytes frame) {

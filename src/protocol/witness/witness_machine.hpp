@@ -20,8 +20,8 @@ namespace tallycast {
 
 class WitnessMachine final : public Machine, private Follower::Host {
  public:
-  /// Reads the disk. The context and disk must outlive it. `is_new` is as for IdentityCheck.
-  WitnessMachine(Context& context, Disk& disk, bool is_new, Time now);
+  /// Reads the disk. The context and disk must outlive it.
+  WitnessMachine(Context& context, Disk& disk, Founding founding, Time now);
 
   void anticipate(Bytes train, std::size_t segment) const override { ledger().anticipate(train, segment); }
   void receive(NodeId from, Bytes datagram, Time now) override;

@@ -42,10 +42,6 @@ void run_with_old_folders(Simulation& simulation) {
       hidden[nth] = dice.chance(0.8) ? hosts.process(witness(nth)).medium : hidden[nth];
     }
   }
-  // Three that have never been used are a new cluster, which waits for no replica.
-  if (std::ranges::count(hidden, true, &Medium::is_new) == kWitnesses) {
-    hidden[0] = {};
-  }
   const auto swap_folders = [&] {
     for (std::size_t nth = 0; nth < hidden.size(); ++nth) {
       hosts.kill(witness(nth));

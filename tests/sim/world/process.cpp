@@ -42,7 +42,10 @@ class WitnessProcess final : public Process {
   WitnessProcess(World& world, NodeId node, Medium files)
       : Process(world, node, std::move(files)),
         disk_(medium, world.scheduler, world.dice, world.plan, [this] { main_.wake(world_->now()); }) {
-    auto machine = std::make_unique<WitnessMachine>(context(), disk_, medium.is_new, local_now());
+    // The cluster is founded as the world begins.
+    const Founding founding = world.now() == Time{} ? Founding::kSeen : Founding::kRead;
+    auto machine =
+        std::make_unique<WitnessMachine>(context(), disk_, medium.is_new ? founding : Founding::kNone, local_now());
     machine_ = machine.get();
     ledger_ = &machine->ledger();
     audit_ledger(context(), *ledger_);
