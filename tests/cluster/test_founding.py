@@ -52,6 +52,15 @@ def found(site):
     return run("found", "--cluster", site / "cluster.toml").stdout
 
 
+def preloading(tmp_path, function):
+    """The environment of a node in which this C function takes the place of the system's."""
+    if is_sanitized():
+        pytest.skip("a sanitizer must be the first library")
+    library, source = tmp_path / "preloaded.so", f"#include <unistd.h>\n{function}"
+    subprocess.run([need("cc"), "-shared", "-fPIC", "-xc", "-o", library, "-"], input=source, text=True, check=True)
+    return {"LD_PRELOAD": str(library)}
+
+
 def assert_waits(site, replica, advice="accept-loss"):
     def status():
         command = [PROGRAM, "status", "--cluster", site / "cluster.toml"]
@@ -109,17 +118,24 @@ def test_a_cluster_begins_though_a_witness_restarts_as_soon_as_it_is_founded(tmp
 
 
 def test_a_power_cut_as_found_returns_leaves_a_cluster_that_starts(tmp_path, host):
-    if is_sanitized():
-        pytest.skip("a sanitizer must be the first library")
-    site, slow = init(tmp_path, host), tmp_path / "slow.so"
-    source = "#include <unistd.h>\nint fdatasync(int fd) { usleep(300000); return fsync(fd); }"
-    subprocess.run([need("cc"), "-shared", "-fPIC", "-xc", "-o", slow, "-"], input=source, text=True, check=True)
+    slow = preloading(tmp_path, "int fdatasync(int fd) { usleep(300000); return fsync(fd); }")
+    site = init(tmp_path, host)
     with running_nodes(site) as (*_, second, third, _):
         for witness in (second, third):
             kill(witness)
-            witness.start(environment={"LD_PRELOAD": str(slow)})
+            witness.start(environment=slow)
         assert "is founded" in found(site)
     with running(site) as replica:
+        eventually(replica.ready)
+
+
+def test_found_waits_for_a_slow_disk(tmp_path, host):
+    slow = preloading(tmp_path, "int fsync(int fd) { usleep(200000); return fdatasync(fd); }")
+    site = init(tmp_path, host)
+    with running_nodes(site) as (*_, third, replica):
+        kill(third)
+        third.start(environment=slow)
+        assert "is founded" in found(site)
         eventually(replica.ready)
 
 
