@@ -214,11 +214,10 @@ bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
   if (!log) {
     return false;
   }
-  const Cell& cached = before->shards[shard].log.head();
-  const bool was_stale = !before->shards[shard].is_confirmed && cached.version != 0 && cached != log->head();
+  const bool is_first = !before->shards[shard].is_confirmed;
   std::map<std::uint8_t, CellLog> logs{{shard, *std::move(log)}};
-  // A prefix that has lost its key here may have one in another shard, where its held counts belong.
-  for (std::uint8_t other = 0; was_stale && other < settings_->cluster.shards; ++other) {
+  // Counts that are held for this shard may belong to a prefix whose key is in another.
+  for (std::uint8_t other = 0; is_first && other < settings_->cluster.shards; ++other) {
     if (other != shard && !before->shards[other].is_confirmed) {
       if (std::optional<CellLog> also = fetch(other, kFollowEvery)) {
         logs.emplace(other, *std::move(also));
