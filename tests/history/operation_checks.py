@@ -109,8 +109,8 @@ def states_after(order: Event, t0: float, t1: float) -> set[str]:
     if not order:
         return {"free"}
     done = math.inf if order["outcome"] == "unknown" else order["t1"]
-    if order["verb"] == "ban":  # It cancels an exemption at once, and is listed when the other actors uphold it.
-        return {"by hand", *["free"] * (t0 < done)}
+    if order["verb"] == "ban":  # It cancels an exemption at once, and is in force when the other actors uphold it.
+        return {"by hand", *["free", "suspended"] * (t0 < done)}
     lasts = order["for_ms"] / 1000
     exempt = lasts > 0 and t0 < done + lasts + EXPIRY_S
     return {*["exempt"] * exempt, *["free"] * (t1 > order["t0"] + lasts - CLOCK_S)}

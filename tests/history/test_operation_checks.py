@@ -90,6 +90,7 @@ CASES: dict[str, tuple[str, list[Entry]]] = {
     "a restore revives a ban": (ORDER, [order(15, "unban"), RESTORE, listed(23, "by hand")]),
     "a restore suspends a ban for a while": ("", [RESTORE, listed(23, "suspended"), survey(30, view(1, True))]),
     "a ban stays suspended": (ORDER, [RESTORE, survey(30, view(1, True)), listed(31, "suspended")]),
+    "a ban is suspended until it is confirmed": ("", [listed(6.05, "suspended")]),
     "a ban is suspended for no cause": (ORDER, [listed(8, "suspended")]),
     "a restore hides a ban": (ORDER, [RESTORE, listed(21, "free")]),
     "a restore goes back to its backup": ("", [LATER, read(16, 9), RESTORE, read(21, 9), read(23, 1)]),
