@@ -97,6 +97,7 @@ class Clients:
         self.used: list[list[int]] = [[] for _ in range(count)]
         self.gap_s = count / rate
         self.publishing = True
+        self.states_times = True  # Releases before 0.7.0 refuse them.
         self.in_flight = 0
         self.seen_alerts: set[tuple[int, int, int]] = set()
         self.watched: list[Node] = []  # Replicas in trouble, which are read more often.
@@ -128,11 +129,11 @@ class Clients:
             shared += [(each, 1 + self.random.getrandbits(self.random.choice(widths))) for each in keys]
         counts = [{"prefix": prefix_of(each), "bytes": size, "packets": 1} for each in (key, twin_of(key))]
         counts += [{"prefix": prefix_of(each), "bytes": n * packet_bytes(each), "packets": n} for each, n in shared]
-        now = time.time()
+        query = f"?from={(now := time.time())}&to={now}" * self.states_times
         # If the run is cut short during the call, the node may have counted it, and a read may have shown that.
         facts, acks = connection.begin(NO_ANSWER), []
         try:
-            facts, answer = await connection.call(f"/v1/publish?from={now}&to={now}", json.dumps({"counts": counts}))
+            facts, answer = await connection.call(f"/v1/publish{query}", json.dumps({"counts": counts}))
             acks = [[ack["epoch"], ack["topic"], ack["sequence"]] for ack in answer.get("acks", [])]
         finally:
             facts.setdefault("t1", time.monotonic())

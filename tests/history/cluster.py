@@ -102,11 +102,18 @@ def up(options: Namespace, *arguments: object) -> Iterator[list[Node]]:
 def rules(limit_pps: int, lines: Path) -> str:
     allowed = json.dumps([prefix_of(ALLOWED_KEY)])
     detect = f"window_ms = 20\npps = {limit_pps}\nhold_ms = {HOLD_S * 1000}\nallow = {allowed}"
-    # An uptime gives intervals of a few ms. By default that is a standing weakness, which would excuse any late flag.
-    # This changes only what `status` says, and the checks still demand 50 ms.
-    detect += "\ndetect_within_ms = 55"
     actions = f"json_lines = {json.dumps(str(lines))}\nconfirm_ms = {CONFIRM_S * 1000}\nlinger_ms = {LINGER_S * 1000}"
     return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
+
+
+def state_intervals(folder: Path) -> None:
+    """Adds the keys that releases before 0.7.0 refuse."""
+    cluster = folder / "cluster/cluster.toml"
+    cluster.write_text(re.sub(r"(?m)^sflow = .*\n", r"\g<0>exporter_hold_ms = 0\n", cluster.read_text()))
+    # An uptime gives intervals of a few ms. By default that is a standing weakness, which would excuse any late flag.
+    # This changes only what `status` says, and the checks still demand 50 ms.
+    file = folder / "rules.toml"
+    file.write_text(file.read_text().replace("[detect]\n", "[detect]\ndetect_within_ms = 55\n"))
 
 
 async def found(program: str, file: Path) -> None:
@@ -135,12 +142,13 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int, spare_keys: 
             text = text.replace("[tuning]\n", f"[tuning]\n{setting}\n")
     for replica in range(options.replicas):
         text += f'\n[[input]]\nreplicas = [{replica}]\nsflow = "127.0.0.1:{FIRST_SFLOW_PORT + replica}"\n'
-        text += "exporter_hold_ms = 0\n"
     for node in nodes:
         if options.leaf_hosts and options.leaves and node.role in ("leaf", "replica"):
             host = f"127.0.1.{1 + node.id % options.leaves}"
             text = text.replace(f'address = "127.0.0.1:{node.port}"', f'address = "{host}:{node.port}"')
     path.write_text(text)
+    if not options.upgrade_from:
+        state_intervals(options.dir)
     for node in nodes:
         replace_folder(node.data, None)
     return nodes

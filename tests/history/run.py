@@ -13,7 +13,7 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 
 from clients import Clients, ledger_stride, monotonic_of
-from cluster import Cluster, create, enter_private_network, found, replace_folder
+from cluster import Cluster, create, enter_private_network, found, replace_folder, state_intervals
 from detection_faults import DetectionFaults
 from faults import Faults
 from orders import give_forever
@@ -95,6 +95,8 @@ async def upgrade(options: argparse.Namespace, faults: Faults) -> None:
     await faults.settle("before the upgrade")
     for nodes in (cluster.replicas, cluster.nodes):
         await cluster.stop(nodes, signal.SIGTERM)
+    state_intervals(options.dir)
+    faults.clients.states_times = True
     for node in cluster.nodes:
         node.argv[0] = options.tallycast
     cluster.recorder.add("fault", name="upgrade", t0=time.monotonic(), t1=time.monotonic())
@@ -104,6 +106,7 @@ async def upgrade(options: argparse.Namespace, faults: Faults) -> None:
 
 async def exercise(options: argparse.Namespace, clients: Clients) -> None:
     cluster = clients.cluster
+    clients.states_times = not options.upgrade_from
     probes = Probes(clients, options.spray)
     faults = DetectionFaults(probes, options.seed)
     await cluster.start(cluster.nodes)
