@@ -64,9 +64,30 @@ resharding suspended every ban by hand, and a backup of an earlier release put l
 Each of 200 prefixes had a packet size of its own, so that a total with another's traffic would show. None did through rival adds, killed witnesses, restores that a replica and an aggregator missed,
 and a loss that was accepted in one of three shards. Two overlapping adds of 900,000 prefixes took 1,400,000 keys.
 
+## Counts from before the first read
+
+Holding counts back by key was not enough. A replica started on an empty folder while the witnesses and the other replica were paused, and got ten packets. Four for an added /25 were saved
+under its /24, three for an added prefix with nothing around it were lost, and two for a retired prefix were saved under it. A folder from before the changes does the same, since a key's counts cannot be split.
+
+| option | verdict |
+| --- | --- |
+| Count nothing until the first read | Floods would go unseen while the witnesses are down, and the other prefixes' counts would be lost. |
+| Wait briefly for the witnesses, or borrow a copy at every start | That shortens the window, and does not close it. |
+| Drop the held counts of the keys that turn out to have changed | It loses the enclosing prefix's own traffic. |
+| **Keep the counts by address too, withdraw them at the first read, and add them again** | It is exact up to a bound. Once the table is confirmed it costs one branch for each packet. |
+
+Samples that wait for an exporter's owner are set aside under a key that stands for their address. The first read of any shard now also asks the others, for up to half a second each.
+Otherwise the /24's shard could publish its counts a moment before the /25's was read.
+
+Bugs 1491 and 1492 were tried again with real processes, in one and two shards and with and without aggregators. After `accept-loss` the refused replicas kept the ban, banned a second
+flood at another added prefix, and saved every packet in the other shard. `tests/cluster/test_unread_keys.py` has both checks.
+
+That test first sent its flood from the thread that also stopped nodes and asked for their status, and with a load of 150 on 32 cores it saw an unban in 2 runs of 16. We took that for a pause of the flood, and did not measure the pause.
+With a thread of its own for the flood, and the same linger, it passed 24 runs of 24 at a load of about 240.
+
 ## What is left
 
-- A replica with an empty folder, which reaches neither a shard's witnesses nor another node, counts that shard's added prefixes for the enclosing ones.
+- A starting replica whose copy lacks an added prefix still counts it for the enclosing one past 131,072 addresses, or while only the enclosing one's shard answers.
 - If all three of a shard's folders are lost and no backup is taken from a running node, its added prefixes go with its totals. Each node lists them in `lost-prefixes.txt`.
 - Keys that 0.3.0 reused keep an origin, which answers subtract. Whether the totals still hold it is now judged once, at the import. If that cannot be told, the prefix starts from zero.
 - Old files that differ only in what they retire leave no claims, so the first to be imported holds.
