@@ -85,6 +85,23 @@ With these fixed, 20,000 seeds pass, and the test suite runs 200. A second test 
 and kills or reconfigures actors, bridges, speakers and the router, three faults at a time. In 39 seeds of 8 such rounds, the
 router held what `bans` said after at most 15.4 s, which is a lease running out.
 
+## An unban that outran its cause
+
+On a very busy machine, a leader that was killed inside its unban line was followed by a second ban in 2 of 25 runs, and in 2
+of 56 on an earlier commit. We suspected a follower's old proof. The files showed that both followers had ended their wishes
+in time. The leader had ended its own too, but only in memory. The note of its line reached the file without that, so the next
+leader saw an unban beside a wish that had 1.8 s of its grace left, and banned again.
+
+| Option | Outcome |
+| --- | --- |
+| A line waits until the others have its cause, as a withdrawal does | Not built. It does nothing for an actor that is alone, or for the two cases below. |
+| No ban begins once the linger is over | Not built. With a linger that is shorter than the delay of the evidence, nothing would ever be banned. |
+| **A wish has no grace if its proof began before the last unban** | The scripted kill gives one ban, where it gave two. |
+| **A note has the actor's own wish too** | This is for the mirror case, a ban's note with no wish, which the next leader would lift during the flood. We found that by reading, and no run has shown it. |
+
+The third option also ended two cases that need no kill, and that scripted tests showed. An actor that wakes from a pause may hold a
+verdict that is newer than its lapsed wish. And a slow actor may prove a flood for the first time after the others have lifted its ban.
+
 ## What it cost
 
 I expected this to be smaller than what it replaces, and it is not: about 3,850 lines against 2,932. The coordinator, with

@@ -172,10 +172,8 @@ bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Coordinator::No
       break;
     }
     bool is_done = false;
-    unlocked(lock, hand, [&] {
-      is_done = notifier_.perform(notification, {notes.fd(), BoardFile::note(notification.record, notification.output)},
-                                  Clock::now());
-    });
+    const Write note{notes.fd(), BoardFile::note(notification.record, notification.output, board(), id_)};
+    unlocked(lock, hand, [&] { is_done = notifier_.perform(notification, note, Clock::now()); });
     // An output that is out of the rules may be gone for good, and must not hold the present one up.
     if (is_done || notification.is_former) {
       has_acted = true;

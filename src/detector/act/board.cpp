@@ -43,6 +43,7 @@ void Board::merge(Record record, std::uint64_t source) {
   }
   const auto [found, is_new] = slots_.try_emplace(record.subject);
   Slot& slot = found->second;
+  const bool was_off = !is_new && !slot.record.on;
   if (!is_new) {
     const Record offered = std::exchange(record, joined(slot.record, record));
     if (same(record, slot.record)) {
@@ -54,7 +55,10 @@ void Board::merge(Record record, std::uint64_t source) {
   by_serial_.erase(slot.serial);
   by_serial_.emplace(++serial_, record.subject);
   slot = {std::move(record), serial_, source};
-  revision_ += kind == RecordKind::kWish ? 1 : 0;
+  // An unban shortens the wishes that it leaves behind.
+  const bool moves_wishes =
+      (was_off || !slot.record.on) && std::ranges::any_of(of(RecordKind::kWish, found->first.target), &Record::on);
+  revision_ += kind == RecordKind::kWish || moves_wishes ? 1 : 0;
 }
 
 void Board::merge(const OrderSet& orders) {

@@ -53,7 +53,7 @@ struct Record {
   bool on = false;
   /// The stamp at which the ban began, or the first of these runs of a script.
   std::uint64_t since = 0;
-  /// The start of the newest traffic that proves a wish.
+  /// The start of the newest traffic that proves a wish, or when an output was told.
   Time at;
   /// When a wish's ban began.
   Time began;

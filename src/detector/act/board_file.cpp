@@ -159,8 +159,14 @@ Descriptor BoardFile::open_for_notes() const try {
   return {};
 }
 
-std::string BoardFile::note(const Record& record, const std::filesystem::path& output) {
-  return fmt::format("\n{}", line_for({record}, output.empty() ? Outputs() : Outputs{{record.subject.name, output}}));
+std::string BoardFile::note(const Record& record, const std::filesystem::path& output, const Board& board,
+                            std::uint16_t actor) {
+  std::vector records{record};
+  if (const Record* wish = board.find({RecordKind::kWish, record.subject.target, {}, actor})) {
+    records.push_back(*wish);
+  }
+  return fmt::format("\n{}",
+                     line_for(std::move(records), output.empty() ? Outputs() : Outputs{{record.subject.name, output}}));
 }
 
 void BoardFile::remove() {

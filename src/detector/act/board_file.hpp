@@ -34,9 +34,11 @@ class BoardFile {
   void replace(Contents contents);
   void append(Contents changes);
   /// For a write that must be made together with another: the file, or none if it cannot be opened, and the line that
-  /// appends a record. Any thread may call them.
+  /// appends a record. Any thread may call them. The line is ahead of the rest of the file, so it also has the actor's
+  /// wish for the same target, without which its reader would undo the action.
   [[nodiscard]] Descriptor open_for_notes() const;
-  [[nodiscard]] static std::string note(const Record& record, const std::filesystem::path& output);
+  [[nodiscard]] static std::string note(const Record& record, const std::filesystem::path& output, const Board& board,
+                                        std::uint16_t actor);
   void remove();
   /// Makes what was written outlast a loss of power.
   void sync();

@@ -24,6 +24,12 @@ constexpr std::size_t kMostWishesWritten = 512;
 
 Target target_of(const Verdict& verdict) { return {verdict.prefix, verdict.prefix ? "" : verdict.alert.rule}; }
 
+/// Whether the record, which may be null, tells of an unban that came after the traffic on which the wish rests.
+bool has_lifted(const Record* told, const Record& wish) {
+  // A sum has no proof and no linger, so its verdict's time is when it was last seen.
+  return told != nullptr && !told->on && told->at >= (wish.subject.target.prefix ? wish.at : wish.until - kGrace);
+}
+
 }  // namespace
 
 void Coordinator::configure(Rules rules, Time now) {
@@ -204,11 +210,17 @@ bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const
          std::chrono::abs(wish.until - old.until) > std::max(kLeastRenewal, (old.until - now) / 8);
 }
 
-// After a reload, the actors that are alive first get to renew the wishes of floods that go on.
+// After a reload, the actors that are alive first get to renew the wishes of floods that go on. The grace is there to
+// keep a ban, and must not bring one back: an unban may be known where the end of a wish is not.
 Time Coordinator::end_of(const Record& wish) const {
+  const Target& target = wish.subject.target;
+  const bool is_lifted = has_lifted(board_.find({RecordKind::kScript, target, {}, 0, script_}), wish) ||
+                         has_lifted(board_.find({RecordKind::kBanLine, target, {}, 0, json_lines_}), wish);
   const Time renewed_by = wish.lingers ? kLongAgo : configured_;
-  return wish.last_over ? std::min(wish.until, std::max(*wish.last_over + rules_.config.linger, renewed_by) + kGrace)
-                        : wish.until;
+  const Time end = wish.last_over
+                       ? std::min(wish.until, std::max(*wish.last_over + rules_.config.linger, renewed_by) + kGrace)
+                       : wish.until;
+  return is_lifted ? end - kGrace : end;
 }
 
 // Otherwise the next reload or restart would bring them back. Rules that may be old end no ban for good.
@@ -259,7 +271,7 @@ void Coordinator::state_wishes(Time now) {
   std::size_t written = 0;
   for (const Verdict& verdict : verdicts_) {
     Record wish = wish_for(verdict, now);
-    if (wish.until <= now || rules_.config.watch_only()) {
+    if (end_of(wish) <= now || rules_.config.watch_only()) {
       continue;
     }
     const Record* old = before.erase(wish.subject.target) == 0 ? nullptr : board_.find(wish.subject);

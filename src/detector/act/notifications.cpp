@@ -210,6 +210,7 @@ std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kin
 void Coordinator::seal(Notification& notification, Time now) {
   Record& record = notification.record;
   record.stamp = stamp(now);
+  record.at = now;
   record.since = record.since == 0 ? record.stamp : record.since;
   record.action =
       action_id(record, board_.find(record.subject), record.on ? plan_.bans.at(record.subject.target).since : 0);

@@ -230,6 +230,73 @@ TEST(Notifications, AShorterLingerThatOneActorHasAloneEndsABanOnceAndNotForGood)
   }
 }
 
+TEST(Notifications, TheWishOfALeaderThatDiedAsItUnbannedBansNothingAgain) {
+  for (const bool returns : {false, true}) {
+    World world;
+    world.actors[1].blind = world.actors[2].blind = true;
+    world.floods = {victim(1)};
+    world.run(2s);
+    world.floods.clear();
+    world.run(kLinger - 1s);
+    // Of what follows, only the note of the unban is kept.
+    World::Disk disk = world.actors[0].disk;
+    world.actors[0].cut_off = true;
+    world.run(1s + 4 * kStep);
+    ASSERT_EQ(world.told[victim(1)], "bu");
+    Record note = *world.at(0).board().of(RecordKind::kScript).begin();
+    world.kill(0);
+    disk.records.push_back(note);
+    world.actors[0].disk = disk;
+    if (returns) {
+      world.start(0);
+    } else {
+      shift(note, world.clock(1) - world.clock(0));
+      world.at(1).restore({note}, {}, world.clock(1));
+    }
+    world.run(10s);
+    EXPECT_EQ(world.told[victim(1)], "bu") << returns;
+  }
+}
+
+TEST(Notifications, AFloodThatIsOverIsNotBannedAgainByAnActorThatWakesWithItsVerdict) {
+  // Its wish is renewed only now and then, so it may lapse before the verdict's grace does.
+  for (Duration flood = 2s; flood <= 3s; flood += 250ms) {
+    for (Duration pause = kLinger + 2s; pause <= kLinger + kGrace; pause += 250ms) {
+      World world;
+      world.floods = {victim(1)};
+      world.run(flood);
+      world.floods.clear();
+      world.actors[1].paused = true;
+      world.run(pause);
+      // The thread that would take the verdict back is slower than the one that steps.
+      world.detector = [](std::uint16_t) {};
+      world.actors[1].paused = false;
+      world.run(10s);
+      EXPECT_EQ(world.told[victim(1)], "bu") << flood / 1ms << " " << pause / 1ms;
+    }
+  }
+}
+
+TEST(Notifications, AfterAnUnbanAProofWhoseLingerIsOverBansOnlyIfItsTrafficCameLater) {
+  for (const bool is_new : {false, true}) {
+    World world;
+    world.floods = {victim(1)};
+    world.run(1s);
+    world.floods.clear();
+    const Time ended = world.clock(1);
+    world.run(kLinger + 1s);
+    ASSERT_EQ(world.told[victim(1)], "bu");
+    // A docket gives such a verdict while it cannot yet tell that the flood has ended.
+    world.detector = [](std::uint16_t) {};
+    world.at(1).want({{.prefix = victim(1),
+                       .passed = world.actors[1].allowance,
+                       .proved_from = is_new ? world.clock(1) - 500ms : ended,
+                       .until = world.clock(1) - kStep}});
+    world.run(10s);
+    EXPECT_EQ(world.told[victim(1)], is_new ? "bubu" : "bu");
+  }
+}
+
 TEST(Notifications, AWishThatOneLeaderEndedAndAnotherAmendedIsEndedInEitherOrder) {
   const Subject wish{RecordKind::kWish, {victim(1)}};
   for (const bool first : {false, true}) {

@@ -54,6 +54,16 @@ TEST(BoardFile, KeepsRecordsAndTheirTimesAroundAHalfLine) {
   EXPECT_LT(std::chrono::abs(records[0].until - (Clock::now() + 60s)), 30s);
 }
 
+TEST(BoardFile, TheNoteOfAnActionHasTheWishThatItRestsOn) {
+  const Folder folder;
+  Board board;
+  board.merge(wish("10.0.0.1"));
+  board.merge(wish("10.0.0.2"));
+  const Record told{.subject = {RecordKind::kBanLine, {ingest::Prefix::parse("10.0.0.1")}}, .stamp = 8, .on = true};
+  std::ofstream(folder / "bans") << BoardFile::note(told, "", board, 0);
+  EXPECT_THAT(describe(BoardFile(folder / "").read().records), ElementsAre("3 on 10.0.0.1/32", "1 on 10.0.0.1/32"));
+}
+
 TEST(BoardFile, AWallClockThatWasSetBackProlongsNoBan) {
   const Folder folder;
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
