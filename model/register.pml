@@ -12,6 +12,8 @@
  *   FAULTS     how many restarts there are, up to 3. Each time the witness may come back with an old or empty disk,
  *              unless another is still recovering from that.
  *   COUNTS     witnesses count their votes, and copy from each other at any time
+ *   TWO_LOST   two disks may be emptied at once. Callers run on, and give back what they were told. One that has not
+ *              been told by then gets no answer that was under way.
  *   NO_...     switches one rule off, and the search must then fail
  */
 
@@ -61,6 +63,8 @@ Caller caller[CALLERS];
 byte absent[3];          /* what each witness's disk held when it was last emptied */
 byte damaged = NOBODY;
 byte faults;
+byte lost;               /* the witnesses that have yet to recover from the loss of two disks */
+byte owed[3];            /* for each of those: the callers that it has yet to hear */
 byte a, b;               /* scratch, zero between steps */
 
 #define W(w) witness[w]
@@ -152,6 +156,7 @@ inline restart(w) {
   RAISE(counts[w].by[w], START(w));
 #endif
   W(w).unmerged = 7;
+  owed[w] = (lost & BIT(w) -> BIT(CALLERS) - 1 : 0);
   faults++
 }
 
@@ -208,6 +213,22 @@ inline merge(w, p) {
 #endif
 }
 
+inline lose_two(p, q) {
+  printf("witnesses %d and %d lose their disks\n", p, q);
+  W(p).disk = 0; W(q).disk = 0;
+  lost = BIT(p) | BIT(q);
+  restart(p); restart(q);
+  for (a : 0 .. CALLERS - 1) { caller[a].votes = (TWO(caller[a].votes) -> caller[a].votes : 0) }
+}
+
+inline take_back(w, c) {
+  printf("witness %d takes back what caller %d was told\n", w, c);
+#ifndef NO_TAKING_BACK
+  W(w).accepted = (TWO(caller[c].votes) && caller[c].ballot > W(w).accepted -> caller[c].ballot : W(w).accepted);
+#endif
+  owed[w] = owed[w] & ~BIT(c)
+}
+
 inline activate(w) {
   printf("witness %d is active\n", w);
 #ifdef COUNTS
@@ -215,6 +236,7 @@ inline activate(w) {
 #endif
   sync(w);
   W(w).unmerged = 0;
+  lost = lost & ~BIT(w);
 #ifdef NO_COPY_FLAG
   if
   :: W(w).accepted -> caller[CALLER(W(w).accepted)].votes = caller[CALLER(W(w).accepted)].votes | BIT(w)
@@ -227,7 +249,14 @@ inline activate(w) {
 #define WITH_CALLER(w, c) \
   :: STEP(c < CALLERS && !caller[c % CALLERS].ballot && MAY_TAKE(w, BALLOT(W(w).lives, c)), prepare(w, c % CALLERS)) \
   :: STEP(c < CALLERS && caller[c % CALLERS].ballot == BALLOT(W(w).lives, c) && MAY_TAKE(w, BALLOT(W(w).lives, c)), \
-          vote(w, c % CALLERS))
+          vote(w, c % CALLERS)) \
+  :: STEP(owed[w] & BIT(c), take_back(w, c % CALLERS))
+
+#ifdef TWO_LOST
+#define LOSE_TWO(p, q) :: STEP(faults + 2 <= FAULTS && damaged == NOBODY, lose_two(p, q))
+#else
+#define LOSE_TWO(p, q)
+#endif
 
 #ifdef COUNTS
 #define CATCH_UP(w, p) :: STEP(true, catch_up(w, p))
@@ -236,13 +265,13 @@ inline activate(w) {
 #endif
 
 #define ACTIONS(w, p, q) \
-  CATCH_UP(w, p) CATCH_UP(w, q) \
+  CATCH_UP(w, p) CATCH_UP(w, q) LOSE_TWO(p, q) \
   WITH_CALLER(w, 0) WITH_CALLER(w, 1) WITH_CALLER(w, 2) \
   :: STEP(W(w).unmerged & BIT(p), merge(w, p)) \
   :: STEP(W(w).unmerged & BIT(q), merge(w, q)) \
-  :: STEP(W(w).unmerged == BIT(w), activate(w)) \
+  :: STEP(W(w).unmerged == BIT(w) && !owed[w], activate(w)) \
   :: STEP(faults < FAULTS, restart(w)) \
-  :: STEP(faults < FAULTS && (damaged == NOBODY || damaged == w), swap_disk(w); restart(w))
+  :: STEP(faults < FAULTS && (damaged == NOBODY || damaged == w) && COVERS(BIT(w), lost), swap_disk(w); restart(w))
 
 active proctype cluster() {
   do

@@ -38,18 +38,51 @@ def await_refusal(cluster):
     assert not any(witness.ready() for witness in cluster.witnesses)
 
 
-@pytest.mark.parametrize("way_out", ["restore", "accept-loss", "accept-loss and reshard"])
-def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, resume, tmp_path, way_out):
-    cluster = up()
-    cluster.witnesses[2].stop()
+def add_and_count(cluster):
     cluster.run("prefixes", "add", LOST)
     eventually(lambda: cluster.replicas[0].publish({LOST: (9, 9)})[0] != 503)
     cluster.await_totals({LOST: (9, 9)})
+
+
+def lose_two_folders(cluster):
     for witness in cluster.witnesses[:2]:
         witness.stop()
         shutil.rmtree(witness.data_dir)
     start(cluster.witnesses)
+
+
+def lose_the_prefix(cluster):
+    """A replica gives back only what its present run was told, and cannot say that this is all."""
+    cluster.witnesses[2].stop()
+    add_and_count(cluster)
+    cluster.replicas[0].restart()
+    eventually(lambda: cluster.replicas[0].publish({LOST: (0, 0)})[0] != 503)
+    cluster.await_totals({LOST: (9, 9)})
+    lose_two_folders(cluster)
     await_refusal(cluster)
+
+
+def check_prefix_is_back(cluster):
+    await_ready(cluster.nodes)
+    for replica in cluster.replicas:
+        replica.restart()
+    await_ready(cluster.nodes)
+    cluster.run("prefixes", "add", NEXT)
+    cluster.await_totals({LOST: (9, 9), NEXT: (0, 0)})
+
+
+def test_running_replicas_give_back_the_prefix_that_two_lost_folders_had(up):
+    cluster = up()
+    cluster.witnesses[2].stop()
+    add_and_count(cluster)
+    lose_two_folders(cluster)
+    check_prefix_is_back(cluster)
+
+
+@pytest.mark.parametrize("way_out", ["restore", "accept-loss", "accept-loss and reshard"])
+def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, resume, tmp_path, way_out):
+    cluster = up()
+    lose_the_prefix(cluster)
 
     if way_out == "restore":
         cluster.run("backup", tmp_path / "backup")
@@ -84,17 +117,10 @@ def test_three_folders_that_lack_only_a_prefix_are_refused_after_a_power_cut(up)
     cluster.await_totals({LOST: (0, 0)})
 
 
-def test_three_old_folders_under_running_replicas_do_not_get_the_totals_back_without_their_prefix(up, tmp_path):
+def test_three_old_folders_under_running_replicas_get_the_totals_back_with_their_prefix(up):
     cluster = up()
     copy_folders(cluster)
-    cluster.run("prefixes", "add", LOST)
-    eventually(lambda: cluster.replicas[0].publish({LOST: (9, 9)})[0] != 503)
-    cluster.await_totals({LOST: (9, 9)})
+    add_and_count(cluster)
     swap_folders(cluster, ".true", ".old")
     start(cluster.witnesses)
-    await_refusal(cluster)
-    cluster.run("backup", tmp_path / "backup")
-    cluster.run("restore", tmp_path / "backup")
-    await_ready(cluster.nodes)
-    cluster.run("prefixes", "add", NEXT)
-    cluster.await_totals({LOST: (9, 9), NEXT: (0, 0)})
+    check_prefix_is_back(cluster)

@@ -63,6 +63,12 @@ class Caller final : public Network {
     call_ = proposer_.call(name, cached[name].value, change_);
     poll();
   }
+  /// Only its mark is left.
+  void restart() {
+    proposer_ = Proposer(context_);
+    cached.clear();
+    call_ = 0;
+  }
   [[nodiscard]] bool is_busy() const { return call_ != 0; }
   void receive(const Packet& packet) {
     proposer_.receive(packet.from, packet.bytes, world_->now());
@@ -125,6 +131,15 @@ class RegisterScript : public Script {
       if (const ReplicaMark& mark = callers.at(index_of(replica)).mark(); hosts.process(replica).running()) {
         hosts.replica(replica).marks().on_votes(mark.history, mark.votes);
       }
+    }
+  }
+  /// The first two witnesses start again with these folders.
+  void replace_folders(const std::array<Medium, 2>& folders) {
+    pass_marks_on();
+    for (const NodeId witness : {kW0, kW1}) {
+      hosts.kill(witness);
+      hosts.folder(witness) = folders.at(index_of(witness));
+      hosts.start(witness);
     }
   }
   /// Keeps callers from these witnesses, in place of the last ones.
@@ -270,26 +285,41 @@ TEST_P(RegisterRules, ACopyIsNoVote) {
 }
 
 TEST_P(RegisterRules, TwoLostDisksLeaveEveryChangeOrNoAnswer) {
+  enum class Holder : std::uint8_t { kThirdDisk, kWriter, kNobody };
   for (const bool are_empty : {false, true}) {
-    for (const bool is_told : {false, true}) {
+    for (const Holder holder : {Holder::kThirdDisk, Holder::kWriter, Holder::kNobody}) {
       RegisterScript sim(GetParam());
       const std::array old{sim.hosts.process(kW0).medium, sim.hosts.process(kW1).medium};
+      ASSERT_TRUE(sim.call(2, 8) && sim.call(0));
       sim.hide({kW2});
-      if (!is_told) {
+      if (holder != Holder::kThirdDisk) {
         sim.fabric.drop(announcements() & to({kW2}));
       }
-      ASSERT_TRUE(sim.call(0, 8));
-      sim.pass_marks_on();
+      ASSERT_TRUE(sim.call(0, 5000));
       sim.run_for(20ms);
-      for (const NodeId witness : {kW0, kW1}) {
-        sim.hosts.kill(witness);
-        sim.hosts.folder(witness) = are_empty ? Medium{} : old.at(index_of(witness));
-        sim.hosts.start(witness);
+      if (holder != Holder::kWriter) {
+        sim.callers[0].restart();
       }
-      EXPECT_EQ(sim.call(1, 0, 2s), is_told);
-      EXPECT_NE(sim.hosts.process(kW0).status().needs_operator, is_told);
+      sim.replace_folders(are_empty ? std::array<Medium, 2>{} : old);
+      EXPECT_EQ(sim.call(1, 0, 2s), holder != Holder::kNobody);
+      EXPECT_EQ(sim.hosts.process(kW0).status().needs_operator, holder == Holder::kNobody);
     }
   }
+}
+
+TEST_P(RegisterRules, EachReplicaGivesBackItsOwnCells) {
+  RegisterScript sim(GetParam());
+  sim.hosts.kill(kW2);
+  sim.callers[1].call("b", 8);
+  ASSERT_TRUE(sim.call(0, 8) && sim.run_until([&] { return !sim.callers[1].is_busy(); }, 1s));
+  const Fabric::RuleId pages = sim.fabric.drop(of_kind({Kind::kValuePage}) & from({kR1}));
+  sim.replace_folders({});
+  sim.hosts.start(kW2);
+  EXPECT_FALSE(sim.call(2, 0, 2s));
+  sim.fabric.lift(pages);
+  EXPECT_TRUE(sim.call(2, 0, 2s) && sim.call(2, 8));
+  sim.callers[2].call("b");
+  EXPECT_TRUE(sim.run_until([&] { return !sim.callers[2].is_busy(); }, 1s));
 }
 
 TEST_P(RegisterRules, VotesThatChangedNothingMayBeLost) {

@@ -22,6 +22,11 @@ constexpr Duration kListPause = std::chrono::microseconds(200);
 /// The life's count, without its random bits.
 constexpr std::uint64_t votes_at_start_of(Life life) { return raw(life) - (raw(life) % raw(life_after(Life{}, 0))); }
 
+template <typename Counts>
+bool reaches(const Counts& counts, const Counts& goal) {
+  return std::ranges::equal(counts, goal, std::greater_equal());
+}
+
 }  // namespace
 
 Acceptor::Acceptor(Context& context, CellStore& cells, const KnownLives& lives)
@@ -31,7 +36,7 @@ void Acceptor::merge(Life life) {
   life_ = life;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     if (witness != index_of(context_->self)) {
-      sources_[witness] = {.token = context_->make_token(), .is_needed = true};
+      sources_[acceptor_at(witness)] = {.token = context_->make_token(), .is_needed = true};
     }
   }
 }
@@ -43,9 +48,14 @@ bool Acceptor::has_merged() const {
 void Acceptor::receive(NodeId from, const Frame& frame, Time now) {
   if (frame.kind() == Kind::kCellRequest) {
     context_->with<CellRequest>(frame, [&](const CellRequest& request) { on_request(from, request, now); });
-  } else if (frame.kind() == Kind::kCellReply && role_of(from) == Role::kWitness) {
+  } else if (frame.kind() == Kind::kCellReply) {
     context_->with<CellReply>(frame, [&](const CellReply& reply) {
-      reply.token == 0 ? on_announced(index_of(from), reply.votes) : on_list(index_of(from), reply, now);
+      const Endpoint holder{from, role_of(from) == Role::kWitness ? Party::kAcceptor : Party::kProposer};
+      if (reply.token != 0) {
+        on_list(holder, reply, now);
+      } else if (holder.party == Party::kAcceptor && !reaches(cells_->votes(), reply.votes)) {
+        ask_once(holder);
+      }
     });
   } else {
     values_.receive(from, frame, now);
@@ -74,12 +84,7 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
   // The time spent waiting here is no part of the round trip.
   reply.sent_ns = static_cast<std::int64_t>(static_cast<std::uint64_t>(reply.sent_ns) + (now - asked).count());
   if (request.step == Step::kList) {
-    const CellValue list(cells_->list());
-    values_.offer(list, now);
-    for (const auto& [listed, cell] : cells_->all()) {
-      values_.offer(cell.value, now);
-    }
-    reply.accepted.value = list.id();
+    reply.accepted.value = values_.offer_all(*cells_, now);
     reply.votes = cells_->votes();
     return reply;
   }
@@ -132,63 +137,78 @@ void Acceptor::announce(Time now) {
   }
 }
 
-void Acceptor::on_announced(std::size_t witness, const Votes& votes) {
-  if (std::ranges::equal(votes, cells_->votes(), std::less_equal())) {
-    return;
+void Acceptor::take_back(NodeId replica, Votes& seen) {
+  if (const auto taken = taken_back_.extract(replica); taken && reaches(taken.mapped().first, seen)) {
+    seen = taken.mapped().second;
+  } else {
+    ask_once({replica, Party::kProposer});
   }
-  if (Source& source = sources_[witness]; !source.list_id) {
+}
+
+void Acceptor::ask_once(Endpoint holder) {
+  if (Source& source = sources_[holder]; !source.list_id) {
     source.token = source.token != 0 ? source.token : context_->make_token();
     source.ask_due = kLongAgo;
   }
 }
 
-void Acceptor::on_list(std::size_t witness, const CellReply& reply, Time now) {
-  const auto found = sources_.find(witness);
+void Acceptor::on_list(Endpoint from, const CellReply& reply, Time now) {
+  // A state from lives that all three folders have forgotten would outrank every ballot to come.
+  if (from.party == Party::kProposer && !reaches(lives_->all(), reply.lives)) {
+    return;
+  }
+  const auto found = sources_.find(from);
   if (found != sources_.end() && reply.token == found->second.token && !found->second.list_id &&
       (!found->second.is_needed || reply.lives.at(index_of(context_->self)) == life_)) {
     found->second.votes = reply.votes;
+    found->second.inherited = reply.inherited;
     found->second.list_id = reply.accepted.value;
     found->second.timeout = timeout_after(reply, now);
     found->second.ask_due = kNever;
   }
 }
 
-bool Acceptor::copy_from(Endpoint witness, Source& source, Time now) {
+bool Acceptor::copy_from(Endpoint holder, Source& source, Time now) {
   if (!source.list_id) {
     if (now >= source.ask_due) {
       const CellRequest request{.token = source.token, .sent_ns = now.time_since_epoch().count(), .step = Step::kList};
-      context_->send(witness.node, request, witness.topic());
+      context_->send(holder.node, request, holder.topic());
       source.ask_due = source.is_needed ? now + source.timeout : kNever;
     }
     return false;
   }
   if (!source.list) {
-    source.list = values_.fetch(witness, *source.list_id, source.timeout, now);
+    source.list = values_.fetch(holder, *source.list_id, source.timeout, now);
     Reader(source.list ? source.list->bytes() : Bytes{})(source.left);
   }
-  bool has_stalled = values_.has_stalled(witness, *source.list_id, now);
+  bool has_stalled = values_.has_stalled(holder, *source.list_id, now);
   // From the end, so that erasing moves only the few that are awaited.
   for (std::size_t awaited = 0; awaited < std::min(source.left.size(), kCopiedAtOnce);) {
     const auto cell = source.left.end() - 1 - static_cast<std::ptrdiff_t>(awaited);
     if (const std::string_view name = name_text(cell->name); cell->accepted <= cells_->find(name).accepted) {
       source.left.erase(cell);
-    } else if (const auto value = fetch(witness, name, cell->accepted.value, source.timeout, now)) {
+    } else if (const auto value = fetch(holder, name, cell->accepted.value, source.timeout, now)) {
       cells_->put(name, {.accepted = cell->accepted, .value = *value, .is_copy = true});
     } else {
-      has_stalled = has_stalled || values_.has_stalled(witness, cell->accepted.value, now);
+      has_stalled = has_stalled || values_.has_stalled(holder, cell->accepted.value, now);
       ++awaited;
     }
   }
   if (has_stalled) {
     source = {.token = context_->make_token(), .ask_due = now + source.timeout, .is_needed = source.is_needed};
   }
-  if (!source.list || !source.left.empty()) {
-    return false;
+  return source.list && source.left.empty();
+}
+
+void Acceptor::on_copied(Endpoint holder, const Source& source) {
+  // A replica has only the cells that it has asked for, so its counts do not pass on.
+  if (holder.party == Party::kProposer) {
+    taken_back_[holder.node] = {source.votes, source.inherited};
+    return;
   }
   for (std::size_t voter = 0; voter < kWitnesses; ++voter) {
     cells_->raise_votes(voter, source.votes.at(voter));
   }
-  return true;
 }
 
 Time Acceptor::poll(bool may_vote, Time now) {
@@ -212,7 +232,10 @@ Time Acceptor::poll(bool may_vote, Time now) {
   });
   Time next = kNever;
   for (auto source = sources_.begin(); source != sources_.end();) {
-    const bool is_done = copy_from(acceptor_at(source->first), source->second, now);
+    const bool is_done = copy_from(source->first, source->second, now);
+    if (is_done) {
+      on_copied(source->first, source->second);
+    }
     next = std::min(next, is_done ? now + kAtLeisure : source->second.ask_due);
     source = is_done ? sources_.erase(source) : std::next(source);
   }

@@ -22,6 +22,12 @@ class Acceptor {
   void merge(Life life);
   [[nodiscard]] bool has_merged() const;
 
+  /// Whether a change that a replica was told of by these votes may be missing.
+  [[nodiscard]] bool lacks(const Votes& seen) const { return cells_->lacks(seen); }
+  /// Copies what the replica's present run was told. Once it has, `seen` falls to the votes of the earlier runs. Call
+  /// it again until then.
+  void take_back(NodeId replica, Votes& seen);
+
   /// Ignores the kinds that are not its own.
   void receive(NodeId from, const Frame& frame, Time now);
   /// It may vote only while the witness has recovered, suspects no loss, and has on disk all the lives that it knows.
@@ -34,7 +40,7 @@ class Acceptor {
     std::string name;
     Time asked;
   };
-  /// Another witness, whose cells are being copied.
+  /// Another witness or a replica, whose cells are being copied.
   struct Source {
     std::uint64_t token = 0;
     Time ask_due = kLongAgo;
@@ -42,22 +48,24 @@ class Acceptor {
     std::optional<ValueId> list_id;
     std::optional<CellValue> list;
     Votes votes{};
+    Votes inherited{};
     /// What is left of the list, into which the names point.
     std::vector<ListedCell> left;
-    /// The recovery waits for it. Otherwise its list is asked for only when it announces votes.
+    /// The recovery waits for it. Otherwise each ask_once() asks for its list once.
     bool is_needed = false;
   };
 
   void on_request(NodeId from, const CellRequest& request, Time now);
-  void on_list(std::size_t witness, const CellReply& reply, Time now);
+  void on_list(Endpoint from, const CellReply& reply, Time now);
   /// Lets the others copy the changes that they have missed, so that any one disk soon has all.
   void announce(Time now);
-  void on_announced(std::size_t witness, const Votes& votes);
+  void ask_once(Endpoint holder);
   /// Safe to repeat. Gives nothing while the request must wait.
   std::optional<CellReply> vote(NodeId from, const Waiting& waiting, Time now);
   std::optional<CellValue> fetch(Endpoint source, std::string_view name, const ValueId& id, Duration timeout, Time now);
   /// Returns true when nothing is left.
-  bool copy_from(Endpoint witness, Source& source, Time now);
+  bool copy_from(Endpoint holder, Source& source, Time now);
+  void on_copied(Endpoint holder, const Source& source);
 
   Context* context_;
   CellStore* cells_;
@@ -70,8 +78,9 @@ class Acceptor {
   Life life_{};
   Votes announced_{};
   Time announced_at_ = kLongAgo;
-  /// By witness.
-  std::map<std::size_t, Source> sources_;
+  std::map<Endpoint, Source> sources_;
+  /// By replica: the votes of its mark when its list was made, and the inherited ones.
+  std::map<NodeId, std::pair<Votes, Votes>> taken_back_;
 };
 
 }  // namespace tallycast

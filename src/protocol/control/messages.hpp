@@ -22,7 +22,7 @@ constexpr Endpoint acceptor_at(std::size_t witness) { return {node_id(Role::kWit
 /// Nothing in the datagram need be valid.
 inline bool is_for_proposer(Bytes datagram) {
   const Frame frame(datagram);
-  return datagram.size() >= kHeaderBytes && frame.kind() >= Kind::kCellReply && frame.kind() <= Kind::kValuePage &&
+  return datagram.size() >= kHeaderBytes && frame.kind() >= Kind::kCellRequest && frame.kind() <= Kind::kValuePage &&
          raw(frame.topic()) == raw(Party::kProposer);
 }
 
@@ -62,7 +62,7 @@ struct CellRequest {
     /// The acceptor puts the lives that it knows into the ballot. The value is the one for which room is wanted.
     kPrepare,
     kAccept,
-    /// The reply's value is a list of ListedCell.
+    /// The reply's value is a list of ListedCell. A proposer lists what it has been told.
     kList,
   };
   std::uint64_t token = 0;
@@ -93,8 +93,10 @@ struct CellReply {
   bool is_copy = false;
   /// Those on the sender's disk, or those that its list holds. With the token 0 it is all that the reply says.
   Votes votes{};
+  /// From a proposer, whose `votes` are its mark's: those of its earlier runs, which its list does not stand for.
+  Votes inherited{};
   static void fields(auto& io, auto& m) {
-    io(m.token, m.sent_ns, m.lives, m.is_refused, m.is_full, m.round, m.accepted, m.is_copy, m.votes);
+    io(m.token, m.sent_ns, m.lives, m.is_refused, m.is_full, m.round, m.accepted, m.is_copy, m.votes, m.inherited);
   }
 };
 

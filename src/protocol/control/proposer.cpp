@@ -38,6 +38,8 @@ void Proposer::receive(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (frame && frame->kind() == Kind::kCellReply && role_of(from) == Role::kWitness && index_of(from) < kWitnesses) {
     context_->with<CellReply>(*frame, [&](const CellReply& reply) { on_reply(index_of(from), reply, now); });
+  } else if (frame && frame->kind() == Kind::kCellRequest && role_of(from) == Role::kWitness) {
+    context_->with<CellRequest>(*frame, [&](const CellRequest& asked) { give_back({from, asked.sender}, asked, now); });
   } else if (frame) {
     values_.receive(from, *frame, now);
   }
@@ -212,24 +214,59 @@ void Proposer::fetch_value(Call& call, Time now) {
   }
   const Proposal& chosen = call.reply(call.quorum[0]).accepted;
   call.result.version = chosen.version;
-  mark(call);
+  remember(call);
   call.result.outcome = chosen.author == call.id ? Result::Outcome::kChanged : Result::Outcome::kRead;
   call.stage = Stage::kDone;
 }
 
-/// Only once for each version. Later votes for it change nothing, and witnesses that lost only those need not wait.
-void Proposer::mark(const Call& call) {
+void Proposer::follow_history() {
+  if (std::exchange(history_, context_->cluster_id) != history_) {
+    const ReplicaMark& mark = context_->marks.mark();
+    told_ = {};
+    marked_.clear();
+    inherited_ = mark.history == history_ ? mark.votes : Votes{};
+  }
+}
+
+void Proposer::remember(const Call& call) {
+  follow_history();
+  if (call.result.version == 0 || call.result.history != history_ || role_of(context_->self) != Role::kReplica) {
+    return;
+  }
+  if (const Proposal& chosen = call.reply(call.quorum[0]).accepted; chosen > told_.find(call.name).accepted) {
+    told_.put(call.name, {chosen, call.result.value});
+  }
+  // Only once for each version. Later votes for it change nothing, and witnesses that lost only those need not wait.
   MarkKeeper& marks = context_->marks;
-  const std::pair state(call.result.history, call.result.version);
-  if (call.result.version == 0 || marks.mark().history != call.result.history || marks.is_in_doubt() ||
-      std::exchange(marked_[call.name], state) == state) {
+  if (marks.mark().history != history_ || marks.is_in_doubt() ||
+      std::exchange(marked_[call.name], call.result.version) == call.result.version) {
     return;
   }
   Votes votes{};
   for (const std::size_t witness : call.quorum) {
     votes.at(witness) = call.reply(witness).votes.at(witness);
   }
-  marks.on_votes(call.result.history, votes);
+  marks.on_votes(history_, votes);
+}
+
+void Proposer::give_back(Endpoint witness, const CellRequest& request, Time now) {
+  follow_history();
+  const ReplicaMark& mark = context_->marks.mark();
+  if (request.step != Step::kList || mark.history != history_) {
+    return;
+  }
+  // An answer from a lost disk must not finish a call that the list lacks.
+  for (auto& [id, call] : calls_) {
+    if (call.stage == Stage::kAsking || call.stage == Stage::kFetching) {
+      back_off(call, now);
+    }
+  }
+  CellReply reply{.token = request.token, .sent_ns = request.sent_ns, .votes = mark.votes, .inherited = inherited_};
+  reply.accepted.value = values_.offer_all(told_, now);
+  for (const auto& [name, cell] : told_.all()) {
+    std::ranges::transform(reply.lives, cell.accepted.ballot.lives, reply.lives.begin(), std::ranges::max);
+  }
+  context_->send(witness.node, reply, witness.topic());
 }
 
 void Proposer::fetch_lists(Call& call, Time now) {

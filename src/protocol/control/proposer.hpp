@@ -84,7 +84,9 @@ class Proposer {
   void without_quorum(Call& call, Time now);
   std::optional<CellValue> fetch(Call& call, std::size_t witness, Time now);
   void fetch_value(Call& call, Time now);
-  void mark(const Call& call);
+  void follow_history();
+  void remember(const Call& call);
+  void give_back(Endpoint witness, const CellRequest& request, Time now);
   void fetch_lists(Call& call, Time now);
   /// Of the second nearest witness.
   [[nodiscard]] Duration timeout() const;
@@ -92,8 +94,14 @@ class Proposer {
   Context* context_;
   ValueExchange values_;
   std::map<CallId, Call> calls_;
-  /// By cell: the history and version that the node's mark covers.
-  std::map<std::string, std::pair<ClusterId, std::uint64_t>> marked_;
+  /// The next three belong to it.
+  ClusterId history_{};
+  /// The last state of each cell that a replica has been told. Witnesses that have lost it take it back.
+  CellStore told_;
+  /// By cell: the version that the node's mark covers.
+  std::map<std::string, std::uint64_t> marked_;
+  /// The mark's votes before this run was told anything.
+  Votes inherited_{};
   /// The highest that it has used or heard of.
   std::uint64_t round_ = 0;
   std::array<Duration, kWitnesses> timeouts_{};

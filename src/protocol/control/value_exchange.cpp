@@ -34,6 +34,15 @@ void ValueExchange::offer(const CellValue& value, Time now) {
   bytes_ += offered_.insert_or_assign(value.id(), Offered{value, now}).second ? value.id().bytes : 0;
 }
 
+ValueId ValueExchange::offer_all(const CellStore& cells, Time now) {
+  const CellValue list(cells.list());
+  offer(list, now);
+  for (const auto& [name, cell] : cells.all()) {
+    offer(cell.value, now);
+  }
+  return list.id();
+}
+
 std::optional<CellValue> ValueExchange::fetch(Endpoint source, const ValueId& id, Duration timeout, Time now) {
   if (id == ValueId{}) {
     return CellValue();

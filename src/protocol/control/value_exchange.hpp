@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "protocol/control/value.hpp"
+#include "protocol/control/cell_store.hpp"
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
 #include "protocol/state/timers.hpp"
@@ -23,6 +23,8 @@ class ValueExchange {
 
   /// Lets others fetch the value.
   void offer(const CellValue& value, Time now);
+  /// The same for every cell, and for their list, which it names.
+  ValueId offer_all(const CellStore& cells, Time now);
   /// Call before each poll() until it gives the value. `timeout` is how long an answer from `source` may take.
   std::optional<CellValue> fetch(Endpoint source, const ValueId& id, Duration timeout, Time now);
   /// The source has died, or has dropped the value.

@@ -164,9 +164,12 @@ void LostUpdates::ask_all(Time now) {
       ledger_->want(*sign.stream, sign.number, std::nullopt, now);
     }
   };
-  for (const Answer& answer : answers_ | std::views::values) {
+  for (auto& [replica, answer] : answers_) {
     want(answer.saved);
     want(answer.made);
+    if (cells_->lacks(answer.votes)) {
+      cells_->take_back(node_id(Role::kReplica, replica), answer.votes);
+    }
   }
   want(suspect_);
   if (const std::optional<NodeId> holder = last_chance.next_round()) {

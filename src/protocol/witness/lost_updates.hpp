@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/control/cell_store.hpp"
+#include "protocol/control/acceptor.hpp"
 #include "protocol/state/ledger.hpp"
 #include "protocol/sync/vectors.hpp"
 #include "protocol/witness/last_chance.hpp"
@@ -28,7 +28,7 @@ class LostUpdates {
   enum class Folders : std::uint8_t { kSound, kProvedOld, kTwoLost, kAllBlank };
 
   /// All must outlive it.
-  LostUpdates(Context& context, Ledger& ledger, VectorExchange& vectors, const CellStore& cells)
+  LostUpdates(Context& context, Ledger& ledger, VectorExchange& vectors, Acceptor& cells)
       : context_(&context), ledger_(&ledger), vectors_(&vectors), cells_(&cells), token_(context.make_token()) {}
 
   /// Asks a replica or an aggregator what it remembers.
@@ -98,7 +98,7 @@ class LostUpdates {
   Context* context_;
   Ledger* ledger_;
   VectorExchange* vectors_;
-  const CellStore* cells_;
+  Acceptor* cells_;
   std::uint64_t token_;
   /// By replica: its first answer from a life that had published, or else its last.
   std::map<std::uint16_t, Answer> answers_;

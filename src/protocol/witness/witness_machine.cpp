@@ -305,7 +305,7 @@ void WitnessMachine::recover_again() {
 /// What was missing from one history is not missing from the next.
 void WitnessMachine::follow_identity() {
   if (const ClusterId left = std::exchange(history_, context_->cluster_id); left != ClusterId{} && left != history_) {
-    lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors, cells_);
+    lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors, acceptor_);
     std::ranges::for_each(follower_.ledger.lagging, [this](Stream* stream) { follower_.ledger.give_up(*stream); });
     recover_again();
   }
@@ -355,7 +355,7 @@ void WitnessMachine::merge(Time now) {
     recover_again();
   } else if (has_merged) {
     log_.demand_checkpoint();
-    lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors, cells_);
+    lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors, acceptor_);
     phase_ = Phase::kStoring;
     merged_at_ = now;
   }

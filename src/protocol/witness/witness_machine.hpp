@@ -110,7 +110,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Log log_;
   Receipts receipts_;
   DiskReports disk_reports_{*context_};
-  LostUpdates lost_{*context_, follower_.ledger, follower_.vectors, cells_};
+  LostUpdates lost_{*context_, follower_.ledger, follower_.vectors, acceptor_};
   Phase phase_ = Phase::kLearning;
   /// Making it replays the log, which calls on_applied().
   IdentityCheck identity_;

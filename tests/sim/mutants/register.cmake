@@ -1,7 +1,7 @@
 # The register.
 
 mutant(votes_before_copying AnEmptyDiskCopiesTheCellsBeforeItVotes register control/acceptor.cpp
-       "sources_[witness] = {.token = context_->make_token(), .is_needed = true};" "")
+       "sources_[acceptor_at(witness)] = {.token = context_->make_token(), .is_needed = true};" "")
 mutant(votes_before_syncing AChangeIsDoneOnlyOnTwoDisks register control/acceptor.cpp
        "if (!cells_->is_on_disk(cell)) {" "if (false) {")
 mutant(ballots_outlive_restarts ARestartVoidsTheBallotsUnderWay register control/acceptor.cpp
@@ -9,3 +9,5 @@ mutant(ballots_outlive_restarts ARestartVoidsTheBallotsUnderWay register control
 edit(ballots_outlive_restarts control/acceptor.cpp "proposal.ballot.lives != lives_->all() ||" "")
 mutant(copies_vote ACopyIsNoVote register control/acceptor.cpp ".is_copy = true" ".is_copy = false")
 mutant(votes_unchecked TwoLostDisksLeaveEveryChangeOrNoAnswer register witness/lost_updates.cpp "lacks_cells() ||" "")
+mutant(earlier_runs_given_back TwoLostDisksLeaveEveryChangeOrNoAnswer register control/acceptor.cpp
+       "seen = taken.mapped().second;" "seen = {};")

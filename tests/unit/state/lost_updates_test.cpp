@@ -88,7 +88,9 @@ class ReplicaMarks : public testing::Test {
   rig::Holder witness{rig::small_cluster()};
   VectorExchange vectors{witness.peer.context, witness.ledger.streams};
   CellStore cells;
-  LostUpdates wait{witness.peer.context, witness.ledger, vectors, cells};
+  KnownLives lives;
+  Acceptor acceptor{witness.peer.context, cells, lives};
+  LostUpdates wait{witness.peer.context, witness.ledger, vectors, acceptor};
 };
 
 TEST_F(ReplicaMarks, TheFarthestReplicaHasTimeToShowOne) {
