@@ -62,6 +62,6 @@ The counts made the history checker's `two_disks_lost` fail (seed 8153). With th
 | A change needs all three disks | Not built. One dead witness would stop all orders. |
 | A replica keeps the chosen proposals that it was told, and a witness copies them with the code that copies from a witness | Chosen. A chosen proposal is safe to copy at any time. It costs a replica one more copy of the cells that it reads. |
 
-A replica's counts do not pass to the witness, since it has only some cells. The witness instead lowers what it demands for that replica to the counts of its earlier runs. So a replica that has restarted since a lost change still makes them wait, even if it has read the cell again: nothing says which cells its mark stood for.
+A replica's counts do not pass to the witness, since it has only some cells. The witness instead lowers what it demands for that replica to the counts of its earlier runs. So a replica that has restarted since a lost change still makes them wait, even if it has read the cell again and gives it back: nothing says which cells its mark stood for.
 With `TWO_LOST` the model finds no failure in 0.9 million states, or in 17 million with one more restart, and fails without the taking back. Its first version let a third disk go while one of the two had not recovered, which the program treats as two lost disks again.
 It assumes that no answer of a lost disk is still under way. The program voids a replica's calls when it is asked for its cells, but it is asked only if its mark is not reached.

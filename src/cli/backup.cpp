@@ -27,6 +27,8 @@ struct Source {
   ClusterId history{};
   /// As in Cut.
   std::int64_t saved_ms = 0;
+  /// As any of the nodes says, since an aggregator does not know.
+  bool may_follow_loss = false;
 };
 /// Those of one shard, the most recent first.
 using Sources = std::vector<Source>;
@@ -44,12 +46,14 @@ Sources find_sources(const service::Client& client, std::initializer_list<Role> 
   });
   const std::int64_t asked_ms = unix_ms();
   const std::vector<service::Answer> answers = client.ask_all(nodes, call_of(calls::kHoldings, Json::object(), 2s));
+  const bool may_follow_loss =
+      std::ranges::any_of(answers, [](const auto& answer) { return answer.body.value("may_follow_loss", false); });
   Sources sources;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     for (const Json& held : answers[index].body.value("shards", Json::array())) {
       if (const Json& age = held.at("age_ms"); held.at("shard") == shard) {
         const std::int64_t saved_ms = age.is_null() ? 0 : asked_ms - age.get<std::int64_t>() - 1;
-        sources.push_back({nodes[index], held.at("history"), saved_ms});
+        sources.push_back({nodes[index], held.at("history"), saved_ms, may_follow_loss});
       }
     }
   }
@@ -67,12 +71,16 @@ void require_one_history(const Sources& sources, const Cluster& cluster) {
   }
 }
 
-Cut fetch(const service::Client& client, const Source& source, std::uint8_t shard, bool from_register) {
+Cut fetch(const service::Client& client, const Source& source, std::uint8_t shard, bool from_register,
+          bool takes_nameless) {
   const auto ask = [&](const char* path, const Json& body) {
     service::Answer answer = client.ask(source.node, call_of(path, body, 120s));
     return answer.ok() ? std::move(answer.body) : throw Error(answer.error());
   };
-  const Json made = ask(calls::kCut, {{"shard", shard}, {"history", source.history}, {"from_register", from_register}});
+  const Json made = ask(calls::kCut, {{"shard", shard},
+                                      {"history", source.history},
+                                      {"from_register", from_register},
+                                      {"takes_nameless", takes_nameless}});
   Buffer bytes;
   while (bytes.size() < made.at("bytes")) {
     service::append_part(bytes, ask(calls::kCutPart, {{"id", made.at("id")}, {"offset", bytes.size()}}).at("part"));
@@ -101,14 +109,21 @@ Cut take_cut(const service::Client& client, std::uint8_t shard, std::int64_t beg
   sources.resize(std::min(sources.size(), kMostAttempts));
   const std::string what = cluster.shards > 1 ? fmt::format("the totals of shard {}", shard) : "the totals";
   std::string causes;
-  for (const Source& source : sources) {
-    try {
-      Cut cut = fetch(client, source, shard, from_register);
-      fmt::print("Took {} from {}{}.\n", what, source.node.to_string(),
-                 from_register ? "" : ", with no orders and no owners of exporters, as two witnesses are not ready");
-      return cut;
-    } catch (const Error& error) {
-      causes += fmt::format("; {}: {}", source.node.to_string(), error.what());
+  // After a loss a total may have no prefix anywhere. A node that has them all still goes first.
+  for (const bool takes_nameless : {false, true}) {
+    for (const Source& source : sources) {
+      if (takes_nameless && (from_register || !source.may_follow_loss)) {
+        continue;
+      }
+      try {
+        Cut cut = fetch(client, source, shard, from_register, takes_nameless);
+        fmt::print("Took {} from {}{}.{}\n", what, source.node.to_string(),
+                   from_register ? "" : ", with no orders and no owners of exporters, as two witnesses are not ready",
+                   takes_nameless ? " Some may belong to no prefix that it knows, as after `accept-loss`." : "");
+        return cut;
+      } catch (const Error& error) {
+        causes += fmt::format("; {}: {}", source.node.to_string(), error.what());
+      }
     }
   }
   throw Error(fmt::format("no node can give {}{}", what,

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import eventually
+from harness import A, eventually
 
 LOST, NEXT = "203.0.113.0/25", "203.0.113.128/25"
 
@@ -51,15 +51,24 @@ def lose_two_folders(cluster):
     start(cluster.witnesses)
 
 
-def lose_the_prefix(cluster):
-    """A replica gives back only what its present run was told, and cannot say that this is all."""
+def lose_the_prefix(up):
+    """Only the aggregator runs on. It has the total, and gives no cells back."""
+    cluster = up("--aggregators", 1)
     cluster.witnesses[2].stop()
     add_and_count(cluster)
-    cluster.replicas[0].restart()
-    eventually(lambda: cluster.replicas[0].publish({LOST: (0, 0)})[0] != 503)
-    cluster.await_totals({LOST: (9, 9)})
+    for replica in cluster.replicas:
+        replica.stop()
     lose_two_folders(cluster)
+    start(cluster.replicas)
     await_refusal(cluster)
+    return cluster
+
+
+def accept_loss(cluster):
+    cluster.run("accept-loss")
+    await_ready(cluster.witnesses)
+    for node in (*cluster.aggregators, *cluster.replicas):
+        node.restart()
 
 
 def check_prefix_is_back(cluster):
@@ -81,17 +90,13 @@ def test_running_replicas_give_back_the_prefix_that_two_lost_folders_had(up):
 
 @pytest.mark.parametrize("way_out", ["restore", "accept-loss", "accept-loss and reshard"])
 def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, resume, tmp_path, way_out):
-    cluster = up()
-    lose_the_prefix(cluster)
+    cluster = lose_the_prefix(up)
 
     if way_out == "restore":
         cluster.run("backup", tmp_path / "backup")
         cluster.run("restore", tmp_path / "backup")
     else:
-        cluster.run("accept-loss")
-        await_ready(cluster.witnesses)
-        for replica in cluster.replicas:
-            replica.restart()
+        accept_loss(cluster)
     if "reshard" in way_out:
         cluster.stop()
         cluster.run("reshard", "--shards", 2)
@@ -100,6 +105,23 @@ def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up
     cluster.run("prefixes", "add", NEXT)
     eventually(lambda: cluster.replicas[0].publish({NEXT: (1, 1)})[0] != 503)
     cluster.await_totals({NEXT: (1, 1), **({LOST: (9, 9)} if way_out == "restore" else {})})
+
+
+def test_the_total_of_a_prefix_that_was_given_up_stops_no_backup(up, tmp_path):
+    cluster = lose_the_prefix(up)
+    accept_loss(cluster)
+    await_ready(cluster.nodes)
+    eventually(lambda: cluster.replicas[0].publish({A: (5, 5)})[0] != 503)
+    cluster.await_totals({A: (5, 5)})
+    for witness in cluster.witnesses:
+        witness.stop()
+        shutil.rmtree(witness.data_dir)
+    start(cluster.witnesses)
+    assert "belong to no prefix" in cluster.run("backup", tmp_path / "backup").stdout
+    cluster.run("restore", tmp_path / "backup")
+    await_ready(cluster.nodes)
+    cluster.run("prefixes", "add", NEXT)
+    cluster.await_totals({A: (5, 5), NEXT: (0, 0)})
 
 
 def test_three_folders_that_lack_only_a_prefix_are_refused_after_a_power_cut(up):

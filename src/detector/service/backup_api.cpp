@@ -57,12 +57,12 @@ Json BackupApi::holdings(const Json& /*call*/) {
       shards.push_back({{"shard", shard}, {"history", held->history}, {"age_ms", milliseconds_json(held->age)}});
     }
   }
-  return {{"shards", shards}, {"restarting", must_restart()}};
+  return {{"shards", shards}, {"restarting", must_restart()}, {"may_follow_loss", may_follow_loss(service_->node())}};
 }
 
-/// A key that had a total and no prefix would pass to the next prefix that is added, with its total.
-Cut BackupApi::cut_with_cache(std::uint8_t shard) const {
-  const std::vector<Key> free = service_->prefixes()->free_keys(shard);
+/// A total with no prefix shows that the copy of the prefixes is old, unless the prefix was given up with a loss.
+Cut BackupApi::cut_with_cache(std::uint8_t shard, bool takes_nameless) const {
+  const std::vector<Key> free = takes_nameless ? std::vector<Key>() : service_->prefixes()->free_keys(shard);
   Cut cut = cut_of(service_->node(), shard, [&free](const VariableSpec& variable, Key key) {
     if (std::ranges::binary_search(free, key) && variable.name == kTrafficVariable) {
       throw Error("it has the total of a prefix that it has not heard of");
@@ -80,7 +80,8 @@ Json BackupApi::cut(const Json& call) {
     throw Error(fmt::format("it has no shard {}", shard));
   }
   const bool from_register = call.at("from_register");
-  Cut cut = from_register || service_->prefixes() == nullptr ? cut_of(service_->node(), shard) : cut_with_cache(shard);
+  Cut cut = from_register || service_->prefixes() == nullptr ? cut_of(service_->node(), shard)
+                                                             : cut_with_cache(shard, call.at("takes_nameless"));
   if (from_register && !add_register(cut, service_->node(), shard, kRegisterLimit)) {
     throw Error("two witnesses do not answer it");
   }

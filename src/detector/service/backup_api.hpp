@@ -46,7 +46,7 @@ class BackupApi {
   };
 
   Json holdings(const Json& call);
-  [[nodiscard]] Cut cut_with_cache(std::uint8_t shard) const;
+  [[nodiscard]] Cut cut_with_cache(std::uint8_t shard, bool takes_nameless) const;
   Json cut(const Json& call);
   Json cut_part(const Json& call);
   Json stage(const Json& call);
