@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "protocol/fast/key_names.hpp"
@@ -30,11 +31,17 @@ class KeyLimits {
   KeyLimits(const Limits& limits, std::uint32_t keys);
 
   [[nodiscard]] const Scale& scale_of(Key key) const { return scales_[scale_of_.empty() ? 0 : scale_of_[raw(key)]]; }
-  /// For how many seconds the key's limit would have to last to bring these counts, by whichever counter gives more.
-  [[nodiscard]] float weight(const Entry& entry) const {
-    const Scale& scale = scale_of(entry.key);
-    return std::max(static_cast<float>(entry.counts.bytes) * scale.per_byte,
-                    static_cast<float>(entry.counts.packets) * scale.per_packet);
+  /// Calls `take` with each entry's position and weight. That is for how many seconds the key's limit would have to
+  /// last to bring its counts, by whichever counter gives more.
+  void weigh(std::span<const Entry> entries, const auto& take) const {
+    const Scale general = scales_.front();
+    const bool is_general = scale_of_.empty();
+    for (std::uint32_t position = 0; position < entries.size(); ++position) {
+      const auto& [key, counts] = entries[position];
+      const Scale scale = is_general ? general : scales_[scale_of_[raw(key)]];
+      take(position, std::max(static_cast<float>(counts.bytes) * scale.per_byte,
+                              static_cast<float>(counts.packets) * scale.per_packet));
+    }
   }
   /// The rate at which a key that no group names weighs one second in each second.
   [[nodiscard]] Rate general() const { return {8.0 / scales_.front().per_byte, 1.0 / scales_.front().per_packet}; }

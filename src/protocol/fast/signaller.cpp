@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/fast/largest_first.hpp"
 #include "protocol/state/invariant.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "tallycast/rates.hpp"
@@ -40,6 +41,13 @@ std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(durat
 float in_seconds(Duration duration) { return std::chrono::duration<float>(duration).count(); }
 
 std::uint32_t in_parts(float share) { return static_cast<std::uint32_t>((share * DatedCounts::kParts) + 0.499F); }
+
+/// The record of what passed so many bins before the last of a slice.
+std::uint64_t in_one_bin(Key key, Amount amount, std::size_t back) {
+  return DatedCounts(key, amount.bytes, amount.packets, back == 2 ? DatedCounts::kParts : 0,
+                     back >= 1 ? DatedCounts::kParts : 0)
+      .word();
+}
 
 std::size_t size_of(const TickHead& head) {
   std::size_t size = TickHead::kFixedBytes;
@@ -159,8 +167,8 @@ void Signaller::end_tick(const Ways& ways, Time now) {
 void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames) {
   const KeyLimits& limits = variable.limits;
   const float seconds = in_seconds(context_->cluster.tuning.tick);
-  const float unwanted = choose(entries, limits, most_frames);
-  const std::size_t slices = make_records(variable, entries);
+  const auto [chosen, unwanted] = choice_.choose(entries, limits, terms(most_frames), variable.likely_cut);
+  const std::size_t slices = make_records(variable, entries, chosen);
   const KeyNames& names = limits.names();
   const auto is_named = [&names](const Record& one) { return names.of(DatedCounts(one.word).key()) != 0; };
   const auto named = static_cast<std::size_t>(names.empty() ? 0 : std::ranges::count_if(records_, is_named));
@@ -232,42 +240,28 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   }
 }
 
-float Signaller::choose(std::span<const Entry> entries, const KeyLimits& limits, std::size_t most_frames) {
-  ranked_.resize(entries.size());
-  const float level = kWantedPart * share_;
-  std::size_t wanted = 0;
-  std::size_t heavy = 0;
-  std::size_t others = entries.size();
-  float unwanted = 0;
-  // With no branches: the wanted ones fill it from the front, and the others from the back.
-  for (std::uint32_t position = 0; position < entries.size(); ++position) {
-    const float weight = limits.weight(entries[position]);
-    const std::size_t is_wanted = weight > level ? 1 : 0;
-    ranked_[wanted] = ranked_[others - 1] = {weight, position};
-    unwanted = std::max(unwanted, weight * static_cast<float>(1 - is_wanted));
-    wanted += is_wanted;
-    heavy += weight > kHeavyPart * share_ ? 1 : 0;
-    others -= 1 - is_wanted;
-  }
+Choice::Terms Signaller::terms(std::size_t most_frames) const {
   const std::size_t in_frame = room_for_slices(context_->cluster.tuning) / DatedCounts::kBytes;
-  const std::size_t fewest = std::max(kSurveyEntries / context_->cluster.replicas.size(), kFewestEntries);
-  const std::size_t most = kHeadRecords + std::min(heavy + (2 * in_frame), most_frames * in_frame);
-  const std::size_t count = std::min({std::max(wanted, fewest), most, entries.size()});
-  if (count != wanted) {
-    const auto at = [this](std::size_t position) { return ranked_.begin() + static_cast<std::ptrdiff_t>(position); };
-    std::ranges::nth_element(at(count < wanted ? 0 : wanted), at(count), count < wanted ? at(wanted) : ranked_.end(),
-                             std::greater<>(), &Ranked::weight);
-    unwanted = count == entries.size() ? 0 : ranked_[count].weight;
-  }
-  ranked_.resize(count);
-  return unwanted;
+  return {.wanted = kWantedPart * share_,
+          .heavy = kHeavyPart * share_,
+          .fewest = std::max(kSurveyEntries / context_->cluster.replicas.size(), kFewestEntries),
+          .most_light = kHeadRecords + (2 * in_frame),
+          .most = kHeadRecords + (most_frames * in_frame)};
 }
 
-std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries) {
+std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries,
+                                    std::span<const Choice::Ranked> chosen) {
   std::size_t most_bins = kBinsInSlice;
   records_.clear();
-  for (const Ranked& one : ranked_) {
-    const Key key = entries[one.position].key;
+  for (const Choice::Ranked& one : chosen) {
+    const auto& [key, counts] = entries[one.position];
+    if (const std::optional<std::uint16_t> bin = variable.counts.only_bin(one.position); bin && one.weight > 0) {
+      const std::size_t back = *bin % kBinsInSlice;
+      const Amount all{static_cast<float>(counts.bytes), static_cast<float>(counts.packets)};
+      most_bins = std::max(most_bins, *bin - back + kBinsInSlice);
+      records_.push_back({one.weight, {.newest = static_cast<std::uint16_t>(*bin - back)}, in_one_bin(key, all, back)});
+      continue;
+    }
     const auto [by_bin, across_bins] = variable.counts.split(one.position);
     most_bins = std::max(most_bins, by_bin.size());
     for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
@@ -301,9 +295,7 @@ void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amo
       (is_uneven(first) || is_uneven(first_two))) {
     for (std::uint32_t back = 0; back < kBinsInSlice; ++back) {
       if (const Amount& bin = bins[back]; bin.bytes + bin.packets > 0) {
-        const DatedCounts whole(key, bin.bytes, bin.packets, back == 2 ? DatedCounts::kParts : 0,
-                                back >= 1 ? DatedCounts::kParts : 0);
-        records_.push_back({weight, slice, whole.word()});
+        records_.push_back({weight, slice, in_one_bin(key, bin, back)});
       }
     }
     return;
@@ -312,13 +304,6 @@ void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amo
   const DatedCounts record(key, all.bytes, all.packets, in_parts(first.*counter / all.*counter),
                            in_parts(first_two.*counter / all.*counter));
   records_.push_back({weight, slice, record.word()});
-}
-
-void Signaller::put_largest_first(std::span<Record> records, std::size_t count) {
-  if (count > 0) {
-    std::ranges::nth_element(records, records.begin() + static_cast<std::ptrdiff_t>(count), std::greater<>(),
-                             &Record::weight);
-  }
 }
 
 void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,

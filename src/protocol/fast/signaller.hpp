@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/fast/choice.hpp"
 #include "protocol/fast/key_limits.hpp"
 #include "protocol/fast/link.hpp"
 #include "protocol/tick/tick_dater.hpp"
@@ -23,7 +24,7 @@ class Signaller {
   /// adds as a spray brings.
   void make_room(std::uint32_t variable, std::size_t adds) {
     variables_[variable].counts.make_room(adds);
-    ranked_.resize(std::max(ranked_.size(), adds));
+    choice_.make_room(adds);
   }
   /// Only for counts that the replica has accepted, and for each once. They passed at unknown moments of the period,
   /// which must end by the tick's end.
@@ -67,11 +68,8 @@ class Signaller {
     /// By the tick's number.
     std::array<Head, kTicksRepeated + 1> heads;
     std::span<const Entry> ended;
-  };
-  /// An entry's weight, and its position among the tick's.
-  struct Ranked {
-    float weight = 0;
-    std::uint32_t position = 0;
+    /// For Choice::choose.
+    float likely_cut = 0;
   };
 
   /// Whether a signal of the tick with this number must carry it.
@@ -79,14 +77,11 @@ class Signaller {
   static bool is_busy(const Variable& variable, std::uint64_t tick);
   /// Appends the frames of one variable.
   void encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames);
-  /// Fills `ranked_` with the entries that are worth sending, and returns the weight of the largest of the others.
-  float choose(std::span<const Entry> entries, const KeyLimits& limits, std::size_t most_frames);
-  /// Fills `records_` for the entries in `ranked_`, and returns the most slices that they can need.
-  std::size_t make_records(Variable& variable, std::span<const Entry> entries);
+  [[nodiscard]] Choice::Terms terms(std::size_t most_frames) const;
+  /// Fills `records_` for the chosen entries, and returns the most slices that they can need.
+  std::size_t make_records(Variable& variable, std::span<const Entry> entries, std::span<const Choice::Ranked> chosen);
   /// Appends the records of one key in one slice, whose bins are given newest first.
   void add_records(Key key, TickCounts::Bins slice, std::span<const TickCounts::Amount> bins, const KeyLimits& limits);
-  /// The largest of the others comes next.
-  static void put_largest_first(std::span<Record> records, std::size_t count);
   /// Takes `count` off the front of `rest`, and lays them out as slices.
   void lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
                std::vector<Slice>& slices) const;
@@ -107,7 +102,7 @@ class Signaller {
 
   /// Scratch space, kept for the sake of its memory.
   Signal signal_;
-  std::vector<Ranked> ranked_;
+  Choice choice_;
   std::vector<Record> records_;
   Buffer laid_out_;
   std::array<Buffer, kMostSignalFrames> frames_;

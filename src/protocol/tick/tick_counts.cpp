@@ -11,6 +11,7 @@ namespace {
 
 /// A long interval is widened by up to this part of it, so that those of one tick share few slices.
 constexpr std::uint64_t kWidenedPart = 32;
+static_assert(kMaxKeys + kMostSums <= 1U << AddWords::kKeyBits);
 static_assert(kMaxInterval / kBin * (kWidenedPart + 2) / kWidenedPart <= UINT16_MAX);
 
 TickCounts::Bins bins_of(const Period& passed, const BinGrid& grid) {
@@ -39,11 +40,10 @@ void TickCounts::add(std::span<const Entry> entries, Period passed, Lanes lanes,
   if (runs_.empty() || runs_.back().passed != passed || runs_.back().lanes != lanes) {
     runs_.push_back({passed, lanes});
   }
-  gathered_.add(entries);
+  adds_.add(entries, static_cast<std::uint32_t>(runs_.size() - 1));
   if (groups.size() > 0) {
     add_to_sums(entries, groups);
   }
-  run_of_.resize(gathered_.adds().size(), static_cast<std::uint32_t>(runs_.size() - 1));
 }
 
 void TickCounts::add_to_sums(std::span<const Entry> entries, const SumGroups& groups) {
@@ -57,7 +57,8 @@ void TickCounts::add_to_sums(std::span<const Entry> entries, const SumGroups& gr
     }
   }
   for (const std::uint32_t sum : touched_sums_) {
-    gathered_.add({Key{keys_ + sum}, std::exchange(sums_[sum], {})});
+    adds_.add(std::array{Entry{Key{keys_ + sum}, std::exchange(sums_[sum], {})}},
+              static_cast<std::uint32_t>(runs_.size() - 1));
   }
   touched_sums_.clear();
 }
@@ -75,7 +76,19 @@ std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
   }
   std::ranges::sort(intervals_);
   dating_.intervals = intervals_.size() - std::ranges::unique(intervals_).size();
-  return summed_ = gathered_.sum();
+  return summed_ = adds_.sum();
+}
+
+std::optional<std::uint16_t> TickCounts::only_bin(std::size_t nth) const {
+  const std::span<const AddWords::Word> words = adds_.of_sum(nth);
+  const auto bins_of_word = [this](AddWords::Word word) { return runs_[adds_.open(word).tag].bins; };
+  const Bins bins = bins_of_word(words.front());
+  for (const AddWords::Word word : words.subspan(1)) {
+    if (bins_of_word(word) != bins) {
+      return std::nullopt;
+    }
+  }
+  return bins.count == 1 ? std::optional(bins.newest) : std::nullopt;
 }
 
 TickCounts::Split TickCounts::split(std::size_t nth) {
@@ -90,18 +103,21 @@ TickCounts::Split TickCounts::split(std::size_t nth) {
     return (found != across_bins_.end() && found->first == bins ? found : across_bins_.insert(found, {bins, {}}))
         ->second;
   };
-  gathered_.for_each_add(nth, [&](std::uint32_t position) {
-    if (const Bins bins = runs_[run_of_[position]].bins; bins.count > 0) {
-      const Counts& counts = gathered_.adds()[position].counts;
+  for (const AddWords::Word word : adds_.of_sum(nth)) {
+    const auto [counts, run] = adds_.open(word);
+    if (const Bins bins = runs_[run].bins; bins.count > 0) {
       Amount& amount = place_of(bins);
       amount.bytes += static_cast<float>(counts.bytes);
       amount.packets += static_cast<float>(counts.packets);
     }
-  });
+  }
   return {std::span(bins_).first((used_bins_ + kBinsInSlice - 1) / kBinsInSlice * kBinsInSlice), across_bins_};
 }
 
 std::span<const Entry> TickCounts::of_keys() const {
+  if (summed_.empty() || raw(summed_.back().key) < keys_) {
+    return summed_;
+  }
   return {summed_.begin(), std::ranges::lower_bound(summed_, Key{keys_}, {}, &Entry::key)};
 }
 
@@ -115,9 +131,10 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
   double bytes = 0;
   double packets = 0;
   double in_bin = 0;
-  for (std::size_t position = 0; position < run_of_.size(); ++position) {
-    const auto& [key, counts] = gathered_.adds()[position];
-    if (const Run& run = runs_[run_of_[position]]; raw(key) < keys_ && is_brief(run)) {
+  for (const AddWords::Word word : adds_.all()) {
+    const Key key = AddWords::key_of(word);
+    const auto [counts, tag] = adds_.open(word);
+    if (const Run& run = runs_[tag]; raw(key) < keys_ && is_brief(run)) {
       brief += counts;
     } else if (raw(key) < keys_ && run.bins.count > 0) {
       bytes += static_cast<double>(counts.bytes);
@@ -134,17 +151,17 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
 std::span<const Entry> TickCounts::take() {
   std::span<const Entry> taken = of_keys();
   if (std::ranges::count(runs_, Lanes::kFastOnly, &Run::lanes) > 0) {
-    for (std::size_t position = 0; position < run_of_.size(); ++position) {
-      if (const Entry& add = gathered_.adds()[position];
-          runs_[run_of_[position]].lanes == Lanes::kBoth && raw(add.key) < keys_) {
-        exact_.add(add);
+    for (const AddWords::Word word : adds_.all()) {
+      const Key key = AddWords::key_of(word);
+      if (const auto [counts, run] = adds_.open(word); runs_[run].lanes == Lanes::kBoth && raw(key) < keys_) {
+        exact_.add(std::array{Entry{key, counts}});
       }
     }
-    taken = exact_.take();
+    taken = exact_.sum();
+    exact_.clear();
   }
-  gathered_.clear();
+  adds_.clear();
   runs_.clear();
-  run_of_.clear();
   summed_ = {};
   return taken;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -9,7 +10,7 @@
 #include "protocol/fast/signal.hpp"
 #include "protocol/fast/sum_groups.hpp"
 #include "protocol/fast/timers.hpp"
-#include "protocol/tick/gatherer.hpp"
+#include "protocol/tick/add_words.hpp"
 
 namespace tallycast {
 
@@ -59,19 +60,16 @@ class TickCounts {
 
   explicit TickCounts(std::uint32_t keys) : keys_(keys) {}
 
-  /// As Gatherer::make_room. Only while it is empty.
-  void make_room(std::size_t adds) {
-    gathered_.make_room(adds);
-    run_of_.resize(adds);
-    run_of_.clear();
-  }
+  void make_room(std::size_t adds) { adds_.make_room(adds); }
   /// Also adds them to their groups' sums, whose keys follow the variable's.
   void add(std::span<const Entry> entries, Period passed, Lanes lanes, const SumGroups& groups);
-  [[nodiscard]] bool empty() const { return gathered_.empty(); }
+  [[nodiscard]] bool empty() const { return adds_.empty(); }
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
-  /// What the nth of those had. It is valid until the next call.
+  /// The bin in which all of the nth of those passed, if there is one. That is usual, and far cheaper than split().
+  [[nodiscard]] std::optional<std::uint16_t> only_bin(std::size_t nth) const;
+  /// What the nth had. It is valid until the next call.
   Split split(std::size_t nth);
   [[nodiscard]] const Dating& dating() const { return dating_; }
   /// Those of the variable's own keys.
@@ -93,10 +91,9 @@ class TickCounts {
   void add_to_sums(std::span<const Entry> entries, const SumGroups& groups);
 
   std::uint32_t keys_;
-  Gatherer gathered_;
+  /// An add's tag is a position in `runs_`.
+  AddWords adds_;
   std::vector<Run> runs_;
-  /// By add: a position in `runs_`.
-  std::vector<std::uint32_t> run_of_;
   std::span<const Entry> summed_;
   Dating dating_;
 
@@ -107,7 +104,7 @@ class TickCounts {
   std::size_t used_bins_ = 0;
   std::vector<std::pair<Bins, Amount>> across_bins_;
   std::vector<Bins> intervals_;
-  Gatherer exact_;
+  AddWords exact_;
 };
 
 }  // namespace tallycast

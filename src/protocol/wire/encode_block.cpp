@@ -1,3 +1,4 @@
+// Coding a block: one pass counts the entries' widths, one plan follows from those, and one pass writes each group.
 #include <algorithm>
 #include <array>
 
@@ -14,109 +15,164 @@ using block::width;
 constexpr std::size_t kWidths = 65;
 /// Each group also costs its reader some time, so it must save at least this much.
 constexpr std::size_t kGroupPenaltyBytes = 16;
+/// Writing goes so far past the end.
+constexpr std::size_t kSpareBytes = 8;
 
-struct Plan {
-  block::Header header;
-  /// Lightest first. An entry belongs to the first group that is wide enough for its bytes.
-  std::array<Group, kWidths> groups{};
-  std::size_t group_count = 0;
-  std::size_t bytes = 0;
+/// The entries that may go into a block, by the width of their bytes.
+struct Census {
+  std::size_t size = 0;
+  std::array<std::uint16_t, kWidths> counts{};
+  /// Every bit that their packets have.
+  std::array<std::uint64_t, kWidths> packets{};
+  /// By entry.
+  std::array<std::uint8_t, kMaxBlockEntries> widths;
+
+  [[nodiscard]] Group of_width(std::size_t bits) const {
+    return {counts[bits], static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(width(packets[bits]))};
+  }
 };
 
-/// Finds the cheapest way to cut the entries, sorted by the width of their bytes, into groups.
-Plan make_plan(std::span<const Entry> entries) {
-  Plan plan{.header = {raw(entries.front().key), raw(entries.back().key) - raw(entries.front().key)}};
-  std::array<std::uint16_t, kWidths> counts{};
-  std::array<std::uint64_t, kWidths> packets{};
-  for (const Entry& entry : entries) {
-    ++counts[width(entry.counts.bytes)];
-    packets[width(entry.counts.bytes)] |= entry.counts.packets;
+struct Plan {
+  /// Lightest first. An entry belongs to the first group that is wide enough for its bytes. A group may be empty.
+  std::array<Group, kWidths> groups;
+  std::size_t size = 0;
+  std::array<std::uint8_t, kWidths> group_of_width;
+};
+
+/// Takes entries until they could not fit even if no bit were wasted.
+TALLYCAST_CLONES void take_census(std::span<const Entry> entries, std::size_t room, Census& census) {
+  std::size_t size = 0;
+  std::uint32_t last_key = raw(entries.front().key);
+  for (std::size_t bits = 0; size < entries.size() && bits < 8 * room; ++size) {
+    const auto [key, counts] = entries[size];
+    const unsigned own = width(counts.bytes);
+    census.widths[size] = static_cast<std::uint8_t>(own);
+    ++census.counts[own];
+    census.packets[own] |= counts.packets;
+    bits += own + width(counts.packets) + width(raw(key) - last_key);
+    last_key = raw(key);
   }
-  /// The best plan for this class and all heavier ones.
-  struct Class {
-    Group own;
-    Group first_group;
-    std::size_t next = 0;
-    std::size_t cost = 0;
-  };
-  std::array<Class, kWidths + 1> classes{};
-  std::size_t used = 0;
-  for (std::size_t bits = 0; bits < kWidths; ++bits) {
-    if (counts[bits] > 0) {
-      classes[used++].own = {counts[bits], static_cast<std::uint8_t>(bits),
-                             static_cast<std::uint8_t>(width(packets[bits]))};
-    }
-  }
-  for (std::size_t first = used; first-- > 0;) {
-    Group group;
-    classes[first].cost = SIZE_MAX;
-    for (std::size_t last = first; last < used; ++last) {
-      const Group& own = classes[last].own;
-      group = {static_cast<std::uint16_t>(group.count + own.count), own.bytes_bits,
-               std::max(group.packets_bits, own.packets_bits)};
-      const std::size_t cost = Shape(group, plan.header.span).bytes() + kGroupPenaltyBytes + classes[last + 1].cost;
-      if (cost < classes[first].cost) {
-        classes[first] = {classes[first].own, group, last + 1, cost};
-      }
-    }
-  }
-  for (std::size_t at = 0; at < used; at = classes[at].next) {
-    plan.groups[plan.group_count++] = classes[at].first_group;
-  }
-  plan.bytes = block::Header::kBytes + classes[0].cost - (plan.group_count * kGroupPenaltyBytes);
-  return plan;
+  census.size = size;
 }
 
-/// ORs values into zeroed bytes that have at least 8 to spare after them.
-class BitWriter {
- public:
-  explicit BitWriter(std::uint8_t* to = nullptr) : to_(to) {}
+Group joined(const Group& lighter, const Group& heavier) {
+  return {static_cast<std::uint16_t>(lighter.count + heavier.count), heavier.bytes_bits,
+          std::max(lighter.packets_bits, heavier.packets_bits)};
+}
 
-  void put(std::uint64_t value, unsigned bits) {
-    pending_ |= __uint128_t{value} << (filled_ % 64);
-    filled_ += bits;
-    if (filled_ >= 64) {
-      flush();
-      to_ += 8;
-      pending_ >>= 64U;
-      filled_ -= 64;
+/// Finds the cheapest way to cut the widths into groups.
+void choose_groups(const Census& census, std::uint32_t span, Plan& plan) {
+  std::array<Group, kWidths + 1> classes;
+  std::size_t used = 0;
+  for (std::size_t bits = 0; bits < kWidths; ++bits) {
+    if (census.counts[bits] > 0) {
+      classes[used++] = census.of_width(bits);
     }
   }
-  void flush() { store<8>(to_, load<8>(to_) | static_cast<std::uint64_t>(pending_)); }
+  // For a class and all heavier ones: their least cost, above 8 bits that say where their second group begins.
+  std::array<std::uint32_t, kWidths + 1> best;
+  best[used] = 0;
+  for (std::size_t first = used; first-- > 0;) {
+    Group group;
+    std::size_t least = UINT32_MAX;
+    for (std::size_t end = first + 1; end <= used; ++end) {
+      group = joined(group, classes[end - 1]);
+      least = std::min(least, ((Shape(group, span).bytes() + kGroupPenaltyBytes + (best[end] >> 8U)) << 8U) | end);
+    }
+    best[first] = static_cast<std::uint32_t>(least);
+  }
+  for (std::size_t first = 0; first < used; ++plan.size) {
+    Group& group = plan.groups[plan.size];
+    for (const std::size_t end = best[first] % 256; first < end; ++first) {
+      group = joined(group, classes[first]);
+      plan.group_of_width[classes[first].bytes_bits] = static_cast<std::uint8_t>(plan.size);
+    }
+  }
+}
+
+std::size_t bytes_of(const Plan& plan, std::uint32_t span) {
+  std::size_t bytes = block::Header::kBytes;
+  for (const Group& group : std::span(plan.groups).first(plan.size)) {
+    bytes += group.count > 0 ? Shape(group, span).bytes() : 0;
+  }
+  return bytes;
+}
+
+/// Leaves out the entries from `size` on, and narrows the groups to what is left.
+void shorten(std::size_t size, Census& census, Plan& plan) {
+  while (census.size > size) {
+    --census.counts[census.widths[--census.size]];
+  }
+  const std::size_t widest = plan.groups[plan.size - 1].bytes_bits;
+  std::fill_n(plan.groups.begin(), plan.size, Group{});
+  std::size_t last = 0;
+  for (std::size_t bits = 0; bits <= widest; ++bits) {
+    if (census.counts[bits] > 0) {
+      last = plan.group_of_width[bits];
+      plan.groups[last] = joined(plan.groups[last], census.of_width(bits));
+    }
+  }
+  plan.size = last + 1;
+}
+
+class BitWriter {
+ public:
+  static constexpr unsigned kMostAtOnce = 56;
+
+  explicit BitWriter(std::uint8_t* to) : to_(to) {}
+
+  void put(std::uint64_t value, unsigned bits) {
+    pending_ |= value << filled_;
+    store<8>(to_, pending_);
+    filled_ += bits;
+    to_ += filled_ / 8;
+    pending_ >>= filled_ & ~7U;
+    filled_ %= 8;
+  }
+  void put_wide(std::uint64_t value, unsigned bits) {
+    put(value & UINT32_MAX, std::min(bits, 32U));
+    put(value >> 32U, bits - std::min(bits, 32U));
+  }
 
  private:
   std::uint8_t* to_;
-  __uint128_t pending_ = 0;
+  std::uint64_t pending_ = 0;
   unsigned filled_ = 0;
 };
 
-/// Writes the entries whose bytes are wider than `lighter` and fit the group.
-void write_group(std::span<const Entry> entries, const block::Header& header, const Group& group, int lighter,
-                 Buffer& out) {
-  std::array<std::uint16_t, kMaxBlockEntries + 1> members;
-  std::size_t count = 0;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    const auto bits = static_cast<int>(width(entries[index].counts.bytes));
-    members[count] = static_cast<std::uint16_t>(index);
-    count += static_cast<std::size_t>(bits > lighter) & static_cast<std::size_t>(bits <= group.bytes_bits);
-  }
+/// Writes the entries at the positions in `members`, and returns where they end.
+TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const std::uint16_t* members, block::Header header,
+                                           Group group, std::uint8_t* to) {
   const Shape shape(group, header.span);
-  Writer{out}(group);
-  const std::size_t start = out.size();
-  out.resize(start + shape.bytes() + 16);
-  BitWriter records(&out[start]);
-  std::uint8_t* const bitmap = &out[start + shape.record_bytes];
-  for (std::size_t nth = 0; nth < count; ++nth) {
-    const Entry& entry = entries[members[nth]];
-    const std::uint32_t offset = raw(entry.key) - header.first_key;
-    records.put(offset & block::mask(shape.low_bits), shape.low_bits);
-    records.put(entry.counts.bytes, group.bytes_bits);
-    records.put(entry.counts.packets, group.packets_bits);
+  store<2>(to, group.count);
+  to[2] = group.bytes_bits;
+  to[3] = group.packets_bits;
+  to += Group::kBytes;
+  BitWriter records(to);
+  // The high parts of the keys are under twice their number.
+  std::array<std::uint64_t, 3 * kMaxBlockEntries / 64> bitmap{};
+  std::uint64_t word = 0;
+  std::size_t word_at = 0;
+  const std::uint64_t low_mask = block::mask(shape.low_bits);
+  for (std::size_t nth = 0; nth < group.count; ++nth) {
+    const auto [key, counts] = entries[members[nth]];
+    const std::uint64_t offset = raw(key) - header.first_key;
+    if (shape.record_bits <= BitWriter::kMostAtOnce) {
+      records.put((offset & low_mask) | ((counts.bytes | (counts.packets << group.bytes_bits)) << shape.low_bits),
+                  shape.record_bits);
+    } else {
+      records.put(offset & low_mask, shape.low_bits);
+      records.put_wide(counts.bytes, group.bytes_bits);
+      records.put_wide(counts.packets, group.packets_bits);
+    }
     const std::size_t bit = (offset >> shape.low_bits) + nth;
-    bitmap[bit / 8] |= 1U << (bit % 8);
+    // Reading the word back would make each entry wait for the last.
+    word = (word & (0 - static_cast<std::uint64_t>(bit / 64 == word_at))) | (std::uint64_t{1} << (bit % 64));
+    word_at = bit / 64;
+    bitmap[word_at] = word;
   }
-  records.flush();
-  out.resize(start + shape.record_bytes + shape.bitmap_bytes);
+  std::memcpy(to + shape.record_bytes, bitmap.data(), shape.bitmap_bytes);
+  return to + shape.record_bytes + shape.bitmap_bytes;
 }
 
 }  // namespace
@@ -125,20 +181,38 @@ std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffe
   if (entries.empty()) {
     return 0;
   }
-  entries = entries.first(std::min({entries.size(), kMaxBlockEntries, room / 2}));
-  Plan plan = make_plan(entries);
-  while (plan.bytes > room) {
-    entries = entries.first(std::max<std::size_t>(1, entries.size() * room / plan.bytes));
-    plan = make_plan(entries);
+  Census census;
+  take_census(entries.first(std::min({entries.size(), kMaxBlockEntries, room / 2})), room, census);
+  const auto span = [&] { return raw(entries[census.size - 1].key) - raw(entries.front().key); };
+  Plan plan;
+  choose_groups(census, span(), plan);
+  std::size_t bytes = bytes_of(plan, span());
+  for (; bytes > room; bytes = bytes_of(plan, span())) {
+    shorten(std::max<std::size_t>(1, census.size * room / bytes), census, plan);
   }
-  out.reserve(std::bit_ceil(out.size() + plan.bytes + 32));
-  Writer{out}(plan.header);
-  int lighter = -1;
-  for (const Group& group : std::span(plan.groups).first(plan.group_count)) {
-    write_group(entries, plan.header, group, lighter, out);
-    lighter = group.bytes_bits;
+
+  std::array<std::uint16_t, kMaxBlockEntries> members;
+  std::array<std::uint16_t, kWidths> ends;
+  for (std::size_t index = 0, start = 0; index < plan.size; start += plan.groups[index++].count) {
+    ends[index] = static_cast<std::uint16_t>(start);
   }
-  return entries.size();
+  for (std::size_t index = 0; index < census.size; ++index) {
+    members[ends[plan.group_of_width[census.widths[index]]]++] = static_cast<std::uint16_t>(index);
+  }
+
+  const block::Header header{raw(entries.front().key), span()};
+  const std::size_t end = out.size() + bytes;
+  out.reserve(std::bit_ceil(end + kSpareBytes));
+  Writer{out}(header);
+  out.resize(end + kSpareBytes);
+  std::uint8_t* to = &out[end - bytes + block::Header::kBytes];
+  for (std::size_t index = 0; index < plan.size; ++index) {
+    if (const Group& group = plan.groups[index]; group.count > 0) {
+      to = write_group(entries.data(), &members[ends[index] - group.count], header, group, to);
+    }
+  }
+  out.resize(end);
+  return census.size;
 }
 
 }  // namespace tallycast

@@ -3,6 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+#include <tuple>
+
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -26,12 +29,44 @@ TEST(Gatherer, MatchesAMapAsTicksGrowAndShrink) {
   Gatherer gatherer;
   for (int tick = 0; tick < 1000 && !HasFailure(); ++tick) {
     SCOPED_TRACE(tick);
-    // Each width of key takes its own number of sorting passes, from none to four.
-    const auto key_bits = static_cast<unsigned>(random.below(33));
-    std::vector<Entry> entries(random.wide(12));
+    // Each width of key takes its own number of sorting passes, from none to five.
+    const auto key_bits = static_cast<unsigned>(random.below(AddWords::kKeyBits + 1));
+    std::vector<Entry> entries(random.wide(tick % 50 == 0 ? 15 : 12));
     std::ranges::generate(
         entries, [&] { return Entry{static_cast<Key>(random.wide(key_bits)), {random.wide(), random.wide()}}; });
     expect_sums(gatherer, entries);
+  }
+}
+
+TEST(AddWords, KeepEachAddAndItsTagOnBothSidesOfEveryWidth) {
+  using Add = std::tuple<std::uint64_t, std::uint64_t, std::uint32_t>;
+  rig::Random random(2);
+  const auto near_a_power = [&random](unsigned most) {
+    return (std::uint64_t{1} << random.below(most)) - random.below(2);
+  };
+  AddWords words;
+  for (int tick = 0; tick < 300; ++tick, words.clear()) {
+    std::map<Key, std::multiset<Add>> added;
+    const std::uint64_t keys = 1 + random.wide(AddWords::kKeyBits);
+    for (std::uint64_t left = random.wide(11); left > 0; --left) {
+      const Entry entry{static_cast<Key>(random.below(keys)), {near_a_power(32), near_a_power(16)}};
+      const auto tag = static_cast<std::uint32_t>(near_a_power(11));
+      words.add(std::array{entry}, tag);
+      added[entry.key].emplace(entry.counts.bytes, entry.counts.packets, tag);
+    }
+    const std::span<const Entry> sums = words.sum();
+    ASSERT_EQ(sums.size(), added.size());
+    for (std::size_t nth = 0; nth < sums.size(); ++nth) {
+      std::multiset<Add> kept;
+      Counts sum;
+      for (const AddWords::Word word : words.of_sum(nth)) {
+        const auto [counts, tag] = words.open(word);
+        kept.emplace(counts.bytes, counts.packets, tag);
+        sum += counts;
+      }
+      ASSERT_EQ(kept, added.at(sums[nth].key));
+      ASSERT_EQ(sum, sums[nth].counts);
+    }
   }
 }
 

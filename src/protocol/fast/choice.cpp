@@ -1,0 +1,60 @@
+#include "protocol/fast/choice.hpp"
+
+#include <bit>
+
+#include "protocol/fast/largest_first.hpp"
+#include "protocol/wire/instructions.hpp"
+
+namespace tallycast {
+namespace {
+
+/// The next tick's cut is seldom under this part of the last.
+constexpr float kLikelyPart = 0.85F;
+
+struct Sifted {
+  /// How many are above the sieve, and above the two levels of the terms.
+  std::size_t kept = 0;
+  std::size_t wanted = 0;
+  std::size_t heavy = 0;
+  float largest_dropped = 0;
+};
+
+/// Keeps those above the sieve, with no branch to guess. Weights are not negative, so their bits are in their order.
+TALLYCAST_CLONES Sifted sift(std::span<const Entry> entries, const KeyLimits& limits, const Choice::Terms& terms,
+                             float sieve, Choice::Ranked* kept) {
+  const auto bits = [](float weight) { return std::bit_cast<std::int32_t>(weight); };
+  const std::int32_t wanted = bits(terms.wanted);
+  const std::int32_t heavy = bits(terms.heavy);
+  Sifted sifted;
+  std::int32_t dropped = 0;
+  limits.weigh(entries, [&](std::uint32_t position, float weight) {
+    const std::int32_t is_kept = bits(weight) > bits(sieve) ? 1 : 0;
+    kept[sifted.kept] = {weight, position};
+    sifted.kept += static_cast<std::size_t>(is_kept);
+    sifted.wanted += bits(weight) > wanted ? 1 : 0;
+    sifted.heavy += bits(weight) > heavy ? 1 : 0;
+    dropped = std::max(dropped, bits(weight) & (is_kept - 1));
+  });
+  sifted.largest_dropped = std::bit_cast<float>(dropped);
+  return sifted;
+}
+
+}  // namespace
+
+Choice::Result Choice::choose(std::span<const Entry> entries, const KeyLimits& limits, const Terms& terms,
+                              float& likely_cut) {
+  make_room(entries.size());
+  Sifted sifted = sift(entries, limits, terms, likely_cut, ranked_.data());
+  const std::size_t count =
+      std::min({std::max(sifted.wanted, terms.fewest), sifted.heavy + terms.most_light, terms.most, entries.size()});
+  if (sifted.kept < count) {
+    sifted = sift(entries, limits, terms, count <= sifted.wanted ? terms.wanted : -1, ranked_.data());
+  }
+  const std::span kept = std::span(ranked_).first(sifted.kept);
+  put_largest_first(kept, count);
+  const float cut = count < kept.size() ? kept[count].weight : sifted.largest_dropped;
+  likely_cut = count == sifted.wanted ? terms.wanted : kLikelyPart * cut;
+  return {kept.first(count), cut};
+}
+
+}  // namespace tallycast

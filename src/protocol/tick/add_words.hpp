@@ -1,0 +1,86 @@
+// A tick's adds as words of 8 bytes, which one sort brings together by key.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "tallycast/types.hpp"
+
+namespace tallycast {
+
+/// Every replica does this for every tick with cold caches, so the bytes that it touches are most of its cost. It has
+/// no hash table, and takes no memory once its arrays have grown.
+class AddWords {
+ public:
+  /// From the top: a key, a tag, bytes and packets. If those do not fit, the tag is kWide, and the rest is a position
+  /// in `wide_`.
+  using Word = std::uint64_t;
+  static constexpr unsigned kKeyBits = 27;
+
+  struct Add {
+    Counts counts;
+    std::uint32_t tag = 0;
+  };
+
+  /// Takes the memory for this many adds, and touches it.
+  void make_room(std::size_t adds);
+  /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small.
+  void add(std::span<const Entry> entries, std::uint32_t tag = 0);
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  void clear() {
+    size_ = 0;
+    any_ = 0;
+    wide_.clear();
+  }
+
+  /// One entry for each key, in key order. They stay valid until the next call.
+  std::span<const Entry> sum();
+  [[nodiscard]] std::span<const Word> all() const { return {words_.data(), size_}; }
+  /// After sum(): those that went into its nth entry.
+  [[nodiscard]] std::span<const Word> of_sum(std::size_t nth) const;
+
+  static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
+  [[nodiscard]] Add open(Word word) const {
+    const auto tag = static_cast<std::uint32_t>(word >> kTagAt) & kWide;
+    const Word rest = word % (Word{1} << kTagAt);
+    if (tag == kWide) [[unlikely]] {
+      return wide_[rest];
+    }
+    return {{rest >> kBytesAt, rest % (Word{1} << kBytesAt)}, tag};
+  }
+
+ private:
+  static constexpr unsigned kBytesAt = 10;
+  static constexpr unsigned kTagAt = 29;
+  static constexpr unsigned kKeyAt = 64 - kKeyBits;
+  static constexpr std::uint32_t kWide = (1U << (kKeyAt - kTagAt)) - 1;
+
+  Word put_aside(Add add);
+  void sort();
+
+  /// These two only grow. The sums' memory is also the sort's second array.
+  std::vector<Word> words_;
+  std::vector<Entry> sums_;
+  std::vector<Add> wide_;
+  std::size_t size_ = 0;
+  std::size_t sum_count_ = 0;
+  /// Every bit that any word has.
+  Word any_ = 0;
+};
+
+inline std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) const {
+  const Key key = sums_[nth].key;
+  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
+  const Word* first = &words_[nth];
+  for (std::size_t places = size_ - sum_count_ + 1; places > 1; places -= places / 2) {
+    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
+  }
+  const Word* end = first + 1;
+  while (end != words_.data() + size_ && key_of(*end) == key) {
+    ++end;
+  }
+  return {first, end};
+}
+
+}  // namespace tallycast
