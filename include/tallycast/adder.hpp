@@ -42,7 +42,7 @@ class Adder {
     if (raw(key) >= keys_) [[unlikely]] {
       return false;
     }
-    if (!push({key, counts})) [[unlikely]] {
+    if (!push(key, counts)) [[unlikely]] {
       overflow(key, counts);
     }
     return true;
@@ -71,16 +71,20 @@ class Adder {
   class Overflow;
   static constexpr Duration kSameMoment = std::chrono::microseconds(50);
 
-  bool push(const Entry& entry) noexcept {
+  /// It takes no Entry, which would be built on the stack. Reading that back would stall for longer than the rest
+  /// takes.
+  bool push(Key key, Counts counts) noexcept {
     const std::size_t head = head_.load(std::memory_order_relaxed);
     if (head == end_) [[unlikely]] {
-      return push_slowly(entry);
+      return push_slowly(key, counts);
     }
-    queue_[head & mask_] = entry;
+    Entry& entry = queue_[head & mask_];
+    entry.key = key;
+    entry.counts = counts;
     head_.store(head + 1, std::memory_order_release);
     return true;
   }
-  bool push_slowly(const Entry& entry) noexcept;
+  bool push_slowly(Key key, Counts counts) noexcept;
   void overflow(Key key, Counts counts) noexcept;
 
   std::uint32_t keys_;

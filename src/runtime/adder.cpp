@@ -182,7 +182,7 @@ void Adder::mark(Time from, Time to) noexcept {
   end_ = head_.load(std::memory_order_relaxed);
 }
 
-bool Adder::push_slowly(const Entry& entry) noexcept {
+bool Adder::push_slowly(Key key, Counts counts) noexcept {
   std::size_t head = head_.load(std::memory_order_relaxed);
   const auto find_room = [&] {
     end_ = tail_.load(std::memory_order_acquire) + queue_.size();
@@ -200,7 +200,7 @@ bool Adder::push_slowly(const Entry& entry) noexcept {
     queue_[head++ & mask_] = {kMark,
                               {std::bit_cast<std::uint64_t>(marked_->from), std::bit_cast<std::uint64_t>(marked_->to)}};
   }
-  queue_[head & mask_] = entry;
+  queue_[head & mask_] = {key, counts};
   head_.store(head + 1, std::memory_order_release);
   return true;
 }
@@ -217,7 +217,7 @@ bool Adder::add(std::span<const Entry> entries) noexcept {
     if (count > 0) {
       std::ranges::copy(entries.first(count), &queue_[head & mask_]);
       head_.store(head + count, std::memory_order_release);
-    } else if (!push(entries.front())) {
+    } else if (!push(entries.front().key, entries.front().counts)) {
       overflow_->add(entries, marked_);
       break;
     }

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "protocol/fast/largest_first.hpp"
 #include "protocol/wire/instructions.hpp"
 
 namespace tallycast {
@@ -42,7 +41,7 @@ TALLYCAST_CLONES Sifted sift(std::span<const Entry> entries, const KeyLimits& li
 }  // namespace
 
 Choice::Result Choice::choose(std::span<const Entry> entries, const KeyLimits& limits, const Terms& terms,
-                              float& likely_cut) {
+                              float& likely_cut, Selector& selector) {
   make_room(entries.size());
   Sifted sifted = sift(entries, limits, terms, likely_cut, ranked_.data());
   const std::size_t count =
@@ -51,7 +50,7 @@ Choice::Result Choice::choose(std::span<const Entry> entries, const KeyLimits& l
     sifted = sift(entries, limits, terms, count <= sifted.wanted ? terms.wanted : -1, ranked_.data());
   }
   const std::span kept = std::span(ranked_).first(sifted.kept);
-  put_largest_first(kept, count);
+  selector.put_largest_first(kept, count);
   const float cut = count < kept.size() ? kept[count].weight : sifted.largest_dropped;
   likely_cut = count == sifted.wanted ? terms.wanted : kLikelyPart * cut;
   return {kept.first(count), cut};

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/fast/key_limits.hpp"
+#include "protocol/fast/selector.hpp"
 
 namespace tallycast {
 
@@ -35,7 +36,8 @@ class Choice {
 
   void make_room(std::size_t entries) { ranked_.resize(std::max(ranked_.size(), entries)); }
   /// `likely_cut` is carried from one tick of a variable to the next. A wrong one costs time and changes no result.
-  Result choose(std::span<const Entry> entries, const KeyLimits& limits, const Terms& terms, float& likely_cut);
+  Result choose(std::span<const Entry> entries, const KeyLimits& limits, const Terms& terms, float& likely_cut,
+                Selector& selector);
 
  private:
   std::vector<Ranked> ranked_;

@@ -7,7 +7,6 @@
 #include <tuple>
 #include <utility>
 
-#include "protocol/fast/largest_first.hpp"
 #include "protocol/state/invariant.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "tallycast/rates.hpp"
@@ -167,7 +166,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
 void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames) {
   const KeyLimits& limits = variable.limits;
   const float seconds = in_seconds(context_->cluster.tuning.tick);
-  const auto [chosen, unwanted] = choice_.choose(entries, limits, terms(most_frames), variable.likely_cut);
+  const auto [chosen, unwanted] = choice_.choose(entries, limits, terms(most_frames), variable.likely_cut, selector_);
   const std::size_t slices = make_records(variable, entries, chosen);
   const KeyNames& names = limits.names();
   const auto is_named = [&names](const Record& one) { return names.of(DatedCounts(one.word).key()) != 0; };
@@ -187,7 +186,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   const std::size_t large = rest.size() - std::ranges::partition(rest, is_large).size();
   own.head.tick = signal_.tick;
   const std::size_t in_head = std::min(large, most_in_head(context_->cluster.tuning));
-  put_largest_first(rest.first(large), in_head);
+  selector_.put_largest_first(rest.first(large), in_head);
   const std::span left_out = rest.subspan(in_head, large - in_head);
   own.head.cut_share =
       Single::of(left_out.empty() ? 0 : std::ranges::max(left_out, {}, &Record::weight).weight / seconds);
@@ -215,13 +214,13 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
       const auto heavy =
           std::ranges::count_if(rest, [this](const Record& one) { return one.weight > kHeavyPart * share_; });
       sure_to_go = std::min(static_cast<std::size_t>(heavy), (most_frames - kOrderedFrames) * count);
-      put_largest_first(rest, sure_to_go);
+      selector_.put_largest_first(rest, sure_to_go);
     }
     // Records that all leave need no order, and until the last of them the cut stays as it was.
     const bool is_ordered = sure_to_go <= count;
     sure_to_go -= std::min(sure_to_go, count);
     if (is_ordered) {
-      put_largest_first(rest, std::min(count, rest.size()));
+      selector_.put_largest_first(rest, std::min(count, rest.size()));
     }
     lay_out(rest, std::min(count, rest.size()), names, laid_out_, signal_.slices);
     next = is_ordered ? std::max(unwanted, rest.empty() ? 0 : rest.front().weight) : next;
@@ -255,11 +254,13 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
   records_.clear();
   for (const Choice::Ranked& one : chosen) {
     const auto& [key, counts] = entries[one.position];
-    if (const std::optional<std::uint16_t> bin = variable.counts.only_bin(one.position); bin && one.weight > 0) {
-      const std::size_t back = *bin % kBinsInSlice;
-      const Amount all{static_cast<float>(counts.bytes), static_cast<float>(counts.packets)};
-      most_bins = std::max(most_bins, *bin - back + kBinsInSlice);
-      records_.push_back({one.weight, {.newest = static_cast<std::uint16_t>(*bin - back)}, in_one_bin(key, all, back)});
+    if (const auto [bins, newest] = variable.counts.common_bins(one.position); bins == 1 && one.weight > 0) {
+      const std::size_t back = newest % kBinsInSlice;
+      most_bins = std::max(most_bins, newest - back + kBinsInSlice);
+      Record& record = records_.emplace_back();
+      record.weight = one.weight;
+      record.slice.newest = static_cast<std::uint16_t>(newest - back);
+      record.word = in_one_bin(key, {static_cast<float>(counts.bytes), static_cast<float>(counts.packets)}, back);
       continue;
     }
     const auto [by_bin, across_bins] = variable.counts.split(one.position);

@@ -25,6 +25,7 @@ class Signaller {
   void make_room(std::uint32_t variable, std::size_t adds) {
     variables_[variable].counts.make_room(adds);
     choice_.make_room(adds);
+    selector_.make_room(adds);
   }
   /// Only for counts that the replica has accepted, and for each once. They passed at unknown moments of the period,
   /// which must end by the tick's end.
@@ -103,6 +104,7 @@ class Signaller {
   /// Scratch space, kept for the sake of its memory.
   Signal signal_;
   Choice choice_;
+  Selector selector_;
   std::vector<Record> records_;
   Buffer laid_out_;
   std::array<Buffer, kMostSignalFrames> frames_;

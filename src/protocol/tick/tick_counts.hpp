@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -67,8 +66,8 @@ class TickCounts {
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
-  /// The bin in which all of the nth of those passed, if there is one. That is usual, and far cheaper than split().
-  [[nodiscard]] std::optional<std::uint16_t> only_bin(std::size_t nth) const;
+  /// The bins that all adds of the nth of those have, or none if they differ. It is far cheaper than split().
+  [[nodiscard]] Bins common_bins(std::size_t nth) const;
   /// What the nth had. It is valid until the next call.
   Split split(std::size_t nth);
   [[nodiscard]] const Dating& dating() const { return dating_; }

@@ -1,6 +1,7 @@
 // Coding a block: one pass counts the entries' widths, one plan follows from those, and one pass writes each group.
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "protocol/wire/block_layout.hpp"
 #include "protocol/wire/entries.hpp"
@@ -140,9 +141,14 @@ class BitWriter {
   unsigned filled_ = 0;
 };
 
-/// Writes the entries at the positions in `members`, and returns where they end.
-TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const std::uint16_t* members, block::Header header,
-                                           Group group, std::uint8_t* to) {
+/// Writes the entries whose bytes have at least `least_bits` and fit the group, and returns where they end.
+TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const Census& census, unsigned least_bits,
+                                           block::Header header, Group group, std::uint8_t* to) {
+  std::array<std::uint16_t, kMaxBlockEntries> members;
+  for (std::size_t index = 0, count = 0; count < group.count; ++index) {
+    members[count] = static_cast<std::uint16_t>(index);
+    count += census.widths[index] - least_bits <= group.bytes_bits - least_bits ? 1 : 0;
+  }
   const Shape shape(group, header.span);
   store<2>(to, group.count);
   to[2] = group.bytes_bits;
@@ -191,24 +197,16 @@ std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffe
     shorten(std::max<std::size_t>(1, census.size * room / bytes), census, plan);
   }
 
-  std::array<std::uint16_t, kMaxBlockEntries> members;
-  std::array<std::uint16_t, kWidths> ends;
-  for (std::size_t index = 0, start = 0; index < plan.size; start += plan.groups[index++].count) {
-    ends[index] = static_cast<std::uint16_t>(start);
-  }
-  for (std::size_t index = 0; index < census.size; ++index) {
-    members[ends[plan.group_of_width[census.widths[index]]]++] = static_cast<std::uint16_t>(index);
-  }
-
   const block::Header header{raw(entries.front().key), span()};
   const std::size_t end = out.size() + bytes;
   out.reserve(std::bit_ceil(end + kSpareBytes));
   Writer{out}(header);
   out.resize(end + kSpareBytes);
   std::uint8_t* to = &out[end - bytes + block::Header::kBytes];
-  for (std::size_t index = 0; index < plan.size; ++index) {
-    if (const Group& group = plan.groups[index]; group.count > 0) {
-      to = write_group(entries.data(), &members[ends[index] - group.count], header, group, to);
+  unsigned least_bits = 0;
+  for (const Group& group : std::span(plan.groups).first(plan.size)) {
+    if (group.count > 0) {
+      to = write_group(entries.data(), census, std::exchange(least_bits, group.bytes_bits + 1), header, group, to);
     }
   }
   out.resize(end);

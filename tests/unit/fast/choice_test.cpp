@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "protocol/fast/largest_first.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -24,6 +23,7 @@ TEST(Choice, TakesTheHeaviestAndStatesTheTrueCutWhateverTheLastTickWas) {
   const Choice::Terms terms{.wanted = 1000, .heavy = 6000, .fewest = 16, .most_light = 100, .most = 300};
   rig::Random random(1);
   Choice choice;
+  Selector selector;
   float likely_cut = 0;
   for (int tick = 0; tick < 3000; ++tick) {
     std::vector<Entry> entries(random.wide(11));
@@ -40,7 +40,7 @@ TEST(Choice, TakesTheHeaviestAndStatesTheTrueCutWhateverTheLastTickWas) {
     const std::size_t count = std::min({std::max(above(terms.wanted), terms.fewest),
                                         above(terms.heavy) + terms.most_light, terms.most, entries.size()});
 
-    const auto [chosen, cut] = choice.choose(entries, limits, terms, likely_cut);
+    const auto [chosen, cut] = choice.choose(entries, limits, terms, likely_cut, selector);
     ASSERT_EQ(cut, count < expected.size() ? expected[count] : 0) << tick;
     expected.resize(count);
     ASSERT_EQ(sorted_weights(chosen), expected) << tick;
@@ -52,7 +52,7 @@ TEST(Choice, TakesTheHeaviestAndStatesTheTrueCutWhateverTheLastTickWas) {
   }
 }
 
-TEST(LargestFirst, HoldsForEqualWeightsAndForOrdersThatGiveBadPivots) {
+TEST(Selector, PutsTheLargestFirstAndTheNextAfterThemAmongEqualWeightsToo) {
   constexpr std::uint32_t kSize = 500;
   const std::array<std::uint32_t (*)(std::uint32_t), 5> orders{
       [](std::uint32_t) { return 7U; }, [](std::uint32_t at) { return at % 3; }, [](std::uint32_t at) { return at; },
@@ -63,7 +63,7 @@ TEST(LargestFirst, HoldsForEqualWeightsAndForOrdersThatGiveBadPivots) {
       std::ranges::generate(items,
                             [&, at = 0U]() mutable { return Choice::Ranked{static_cast<float>(weight_at(at++))}; });
       const std::vector<float> expected = sorted_weights(items);
-      put_largest_first(std::span(items), count);
+      Selector().put_largest_first(std::span(items), count);
       ASSERT_EQ(sorted_weights(items), expected);
       ASSERT_TRUE(std::ranges::equal(sorted_weights(std::span(items).first(count)), std::span(expected).first(count)));
       ASSERT_EQ(items[count].weight, expected[count]);
