@@ -11,7 +11,8 @@ Feeder::Feeder(const Scenario& scenario, Replica& replica, const Variable& varia
       tape_(record.orders.tape_path.str(), scenario.ticks()),
       added_(scenario.cluster.shards),
       inlet_(replica, variable, tape_.adder_queue(),
-             [this](Time due, Time now) { before_tick(record_.since_start(due), record_.since_start(now)); }) {}
+             // Both are cold, and with a pointer to each the two misses overlap.
+             [this, &record](Time due, Time now) { before_tick(record.since_start(due), record.since_start(now)); }) {}
 
 void Feeder::before_tick(Duration due, Duration now) {
   const std::span<const Feed> feeds = record_.feeds.items();
@@ -24,6 +25,11 @@ void Feeder::before_tick(Duration due, Duration now) {
 
 // Counting from `due` keeps a tick that is a little late from taking its successor's traffic too.
 void Feeder::feed(Duration due, Duration now) {
+  for (std::size_t shard = 0; shard < added_.size(); ++shard) {
+    StreamRecord& stream = record_.streams.at(shard);
+    __builtin_prefetch(std::to_address(stream.fed.items().end()));
+    __builtin_prefetch(std::to_address(stream.updates.items().end()));
+  }
   const std::int64_t passed = (due / kTick) + ((now - due) / kTick);
   Feed feed{due, now, static_cast<std::uint32_t>(std::clamp<std::int64_t>(passed, 0, scenario_.ticks()))};
   if (const std::span<const Feed> feeds = record_.feeds.items(); !feeds.empty()) {

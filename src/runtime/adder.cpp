@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/state/pages.hpp"
+#include "protocol/state/prefetch.hpp"
 #include "protocol/wire/small_counts.hpp"
 #include "runtime/fork.hpp"
 
@@ -227,6 +228,7 @@ bool Adder::add(std::span<const Entry> entries) noexcept {
 }
 
 void Adder::collect(const Take& take) {
+  prefetch_all(std::span(overflow_.get(), 1));
   const auto collect_queue = [&] {
     const std::size_t head = head_.load(std::memory_order_acquire);
     for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head;) {

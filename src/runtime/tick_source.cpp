@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
+#include "protocol/state/prefetch.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
@@ -114,6 +115,16 @@ bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entr
   return true;
 }
 
+void TickSource::anticipate() const {
+  prefetch_all(std::span(hooks_));
+  for (const Variable& variable : variables_) {
+    __builtin_prefetch(&variable.sampling);
+  }
+  for (const Source& source : sources_) {
+    prefetch_all(std::span(source.adder.get(), 1));
+  }
+}
+
 bool TickSource::has_undated() const {
   return !waits_ && !stopped_ &&
          !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->is_marked(); });
@@ -133,10 +144,12 @@ void TickSource::collect_undated(Time now) {
 void TickSource::collect(Source& source) {
   const Time last = std::exchange(source.collected, Clock::now());
   Time now = source.collected;
-  source.adder->collect([&](std::span<const Entry> entries, std::optional<Period> passed) {
+  const auto take = [&](std::span<const Entry> entries, std::optional<Period> passed) {
     now = passed && passed->to <= now ? now : Clock::now();
     ticker_->signaller().add(source.variable, entries, until(now, passed.value_or(Period{last, now})));
-  });
+  };
+  // A copy of it would be allocated.
+  source.adder->collect(std::cref(take));
 }
 
 void TickSource::call_hooks(Time due, Time now) {

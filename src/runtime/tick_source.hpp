@@ -77,6 +77,7 @@ class TickSource final : private Ticker::Host {
   };
 
   void on_due(Time due, Time now) override;
+  void anticipate() const override;
   [[nodiscard]] bool has_undated() const override;
   void collect_undated(Time now) override;
 

@@ -35,6 +35,7 @@ class Choice {
   };
 
   void make_room(std::size_t entries) { ranked_.resize(std::max(ranked_.size(), entries)); }
+  void anticipate() const { __builtin_prefetch(ranked_.data()); }
   /// `likely_cut` is carried from one tick of a variable to the next. A wrong one costs time and changes no result.
   Result choose(std::span<const Entry> entries, const KeyLimits& limits, const Terms& terms, float& likely_cut,
                 Selector& selector);

@@ -30,6 +30,7 @@ class KeyLimits {
   /// Throws Error for a figure that is negative or not finite, and for a key that is out of range.
   KeyLimits(const Limits& limits, std::uint32_t keys);
 
+  void anticipate() const { __builtin_prefetch(scales_.data()); }
   [[nodiscard]] const Scale& scale_of(Key key) const { return scales_[scale_of_.empty() ? 0 : scale_of_[raw(key)]]; }
   /// Calls `take` with each entry's position and weight. That is for how many seconds the key's limit would have to
   /// last to bring its counts, by whichever counter gives more.

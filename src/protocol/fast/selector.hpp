@@ -17,6 +17,7 @@ namespace tallycast {
 class Selector {
  public:
   void make_room(std::size_t items) { weights_.resize(std::max(weights_.size(), items)); }
+  void anticipate() const { __builtin_prefetch(weights_.data()); }
 
   /// Puts the `count` with the largest `weight` first, in no order, and the largest of the others next. No weight may
   /// be negative.

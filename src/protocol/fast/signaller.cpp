@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "protocol/state/invariant.hpp"
+#include "protocol/state/prefetch.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "tallycast/rates.hpp"
 
@@ -74,6 +75,23 @@ Signaller::Signaller(Context& context, Time now)
     : context_(&context), run_(static_cast<std::uint32_t>(context.random()) | 1U), span_begin_(now) {
   for (const VariableSpec& variable : context.cluster.variables) {
     variables_.push_back({TickCounts(variable.keys)});
+  }
+}
+
+void Signaller::anticipate() const {
+  prefetch_all(std::span(&context_->cluster.tuning, 1));
+  __builtin_prefetch(&context_->cluster.replicas);
+  choice_.anticipate();
+  selector_.anticipate();
+  __builtin_prefetch(signal_.slices.data());
+  __builtin_prefetch(records_.data());
+  __builtin_prefetch(laid_out_.data());
+  prefetch_all(std::span(frames_.front()));
+  for (const Variable& variable : variables_) {
+    __builtin_prefetch(&variable.heads);
+    __builtin_prefetch(&variable.ended);
+    variable.counts.anticipate();
+    variable.limits.anticipate();
   }
 }
 
@@ -191,16 +209,9 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   own.head.cut_share =
       Single::of(left_out.empty() ? 0 : std::ranges::max(left_out, {}, &Record::weight).weight / seconds);
   lay_out(rest, in_head, names, own.records, own.head.slices);
+  lend_heads(variable);
   std::size_t taken = 0;
-  std::size_t heads = 0;
-  for (std::size_t later = 1; later <= variable.heads.size(); ++later) {
-    if (const Head& head = variable.heads.at((ticks_ + later) % variable.heads.size()); is_repeated(head, ticks_)) {
-      signal_.heads.resize(std::max(signal_.heads.size(), heads + 1));
-      signal_.heads[heads++] = head.head;
-      taken += size_of(head.head);
-    }
-  }
-  signal_.heads.resize(heads);
+  std::ranges::for_each(signal_.heads, [&taken](const TickHead& head) { taken += size_of(head); });
 
   std::size_t sure_to_go = 0;
   float next = 0;
@@ -231,12 +242,25 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
     append();
     goes_on = !rest.empty() && rest.front().weight > (signal_.rank == 0 ? kSecondFramePart : kHeavyPart) * share_ &&
               signal_.rank + 1U < most_frames;
-    if (goes_on) {
-      signal_.heads.clear();
-      signal_.totals = {};
-      signal_.lasting = {};
+    take_back_heads(variable);
+    signal_.totals = {};
+    signal_.lasting = {};
+  }
+}
+
+void Signaller::lend_heads(Variable& variable) {
+  for (std::size_t later = 1; later <= variable.heads.size(); ++later) {
+    if (Head& head = variable.heads.at((ticks_ + later) % variable.heads.size()); is_repeated(head, ticks_)) {
+      signal_.heads.push_back(std::move(head.head));
     }
   }
+}
+
+void Signaller::take_back_heads(Variable& variable) {
+  for (TickHead& head : signal_.heads) {
+    variable.heads.at(head.tick.number % variable.heads.size()).head = std::move(head);
+  }
+  signal_.heads.clear();
 }
 
 Choice::Terms Signaller::terms(std::size_t most_frames) const {

@@ -27,6 +27,8 @@ class Signaller {
     choice_.make_room(adds);
     selector_.make_room(adds);
   }
+  /// Each thing that a tick touches is cold. Asked for together, they take little longer than one.
+  void anticipate() const;
   /// Only for counts that the replica has accepted, and for each once. They passed at unknown moments of the period,
   /// which must end by the tick's end.
   void add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes = Lanes::kBoth);
@@ -86,6 +88,9 @@ class Signaller {
   /// Takes `count` off the front of `rest`, and lays them out as slices.
   void lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
                std::vector<Slice>& slices) const;
+  /// Moves the heads that this tick repeats into `signal_`, oldest first, or back. They keep their memory.
+  void lend_heads(Variable& variable);
+  void take_back_heads(Variable& variable);
   void append();
 
   Context* context_;

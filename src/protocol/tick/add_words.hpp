@@ -25,6 +25,10 @@ class AddWords {
 
   /// Takes the memory for this many adds, and touches it.
   void make_room(std::size_t adds);
+  void anticipate() const {
+    __builtin_prefetch(words_.data());
+    __builtin_prefetch(sums_.data());
+  }
   /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small.
   void add(std::span<const Entry> entries, std::uint32_t tag = 0);
   [[nodiscard]] bool empty() const { return size_ == 0; }

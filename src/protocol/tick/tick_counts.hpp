@@ -60,6 +60,10 @@ class TickCounts {
   explicit TickCounts(std::uint32_t keys) : keys_(keys) {}
 
   void make_room(std::size_t adds) { adds_.make_room(adds); }
+  void anticipate() const {
+    adds_.anticipate();
+    __builtin_prefetch(runs_.data());
+  }
   /// Also adds them to their groups' sums, whose keys follow the variable's.
   void add(std::span<const Entry> entries, Period passed, Lanes lanes, const SumGroups& groups);
   [[nodiscard]] bool empty() const { return adds_.empty(); }

@@ -44,6 +44,8 @@ Time Ticker::poll(Time now) {
     return now;
   }
   if (now >= due_) {
+    host_->anticipate();
+    signaller_.anticipate();
     host_->on_due(std::exchange(due_, kNever), now);
   } else if (now >= bin_ends_) {
     host_->collect_undated(now);

@@ -14,6 +14,8 @@ class Ticker final : public Machine {
    public:
     /// It must add the tick's counts and call end_tick, now or soon. Until then it is not called again.
     virtual void on_due(Time due, Time now) = 0;
+    /// A tick is about to be due. The host may ask for the memory that it will need.
+    virtual void anticipate() const {}
     /// Counts that come with no time must be collected at the end of each bin, which is what dates them.
     [[nodiscard]] virtual bool has_undated() const { return false; }
     virtual void collect_undated(Time /*now*/) {}

@@ -144,12 +144,12 @@ class BitWriter {
 /// Writes the entries whose bytes have at least `least_bits` and fit the group, and returns where they end.
 TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const Census& census, unsigned least_bits,
                                            block::Header header, Group group, std::uint8_t* to) {
+  const Shape shape(group, header.span);
   std::array<std::uint16_t, kMaxBlockEntries> members;
   for (std::size_t index = 0, count = 0; count < group.count; ++index) {
     members[count] = static_cast<std::uint16_t>(index);
     count += census.widths[index] - least_bits <= group.bytes_bits - least_bits ? 1 : 0;
   }
-  const Shape shape(group, header.span);
   store<2>(to, group.count);
   to[2] = group.bytes_bits;
   to[3] = group.packets_bits;
