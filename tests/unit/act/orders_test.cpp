@@ -100,6 +100,21 @@ TEST(Orders, LiftingAllReachesBansThatTheActorHasNotHeardOfWhateverItsClock) {
   EXPECT_THAT(world.routes(1), ElementsAre(victim(3), victim(4)));
 }
 
+TEST(Orders, ANewBanIsSuspendedOnlyUntilActorsWithOtherRulesUpholdIt) {
+  for (const bool rules_differ : {false, true}) {
+    World world;
+    world.limit += rules_differ ? 1 : 0;
+    world.configure(1);
+    world.run(1s);
+    world.ban(0, victim(1));
+    EXPECT_EQ(suspended(world, 0).size(), rules_differ ? 1U : 0U);
+    EXPECT_EQ(world.routes(0).size(), rules_differ ? 0U : 1U);
+    world.run(1s);
+    EXPECT_THAT(suspended(world, 0), IsEmpty());
+    EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+  }
+}
+
 TEST(Orders, RulesThatNotEveryActorHasOnlySuspendABan) {
   World world;
   world.ban(1, victim(1));
