@@ -64,4 +64,6 @@ The counts made the history checker's `two_disks_lost` fail (seed 8153). With th
 
 A replica's counts do not pass to the witness, since it has only some cells. The witness instead lowers what it demands for that replica to the counts of its earlier runs. So a replica that has restarted since a lost change still makes them wait, even if it has read the cell again and gives it back: nothing says which cells its mark stood for.
 With `TWO_LOST` the model finds no failure in 0.9 million states, or in 17 million with one more restart, and fails without the taking back. Its first version let a third disk go while one of the two had not recovered, which the program treats as two lost disks again.
-It assumes that no answer of a lost disk is still under way. The program voids a replica's calls when it is asked for its cells, but it is asked only if its mark is not reached.
+It assumes that no answer of a lost disk is still under way. At first the program voided a replica's calls only when it was asked for its cells, which it is only if its mark is not reached.
+So a replica could show a mark that the witnesses reached, and then finish a change from delayed answers, whose version was given out a second time. The question for the mark now voids them, once for each run of a witness.
+A call that begins after that cannot have that witness's old disk among its two. Comparing lives would not do, since a witness asks before it has chosen one. The test is `LateAnswersOfLostDisksFinishNoCall`.

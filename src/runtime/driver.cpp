@@ -192,6 +192,9 @@ void Driver::pass_on(NodeId from, Bytes datagram) {
   } else if (is_for_proposer(datagram) && registers_.contains(Frame::shard_of(datagram))) {
     registers_.at(Frame::shard_of(datagram)).receive(from, datagram);
   } else {
+    if (Proposer::overhears(datagram) && registers_.contains(Frame::shard_of(datagram))) {
+      registers_.at(Frame::shard_of(datagram)).receive(from, datagram);
+    }
     machine().receive(from, datagram, Clock::now());
   }
 }

@@ -109,7 +109,8 @@ class RegisterScript : public Script {
       history_ = packet.frame().kind() == Kind::kProgress ? packet.frame().cluster() : history_;
       pages += packet.frame().kind() == Kind::kValuePage ? 1 : 0;
       requests += packet.frame().kind() == Kind::kCellRequest ? 1 : 0;
-      if (is_for_proposer(packet.bytes)) {
+      const bool is_overheard = Proposer::overhears(packet.bytes) && role_of(packet.to) == Role::kReplica;
+      if (is_for_proposer(packet.bytes) || (is_overheard && !callers.empty())) {
         callers.at(index_of(packet.to)).receive(packet);
       }
       return is_for_proposer(packet.bytes);
@@ -304,6 +305,33 @@ TEST_P(RegisterRules, TwoLostDisksLeaveEveryChangeOrNoAnswer) {
       EXPECT_EQ(sim.call(1, 0, 2s), holder != Holder::kNobody);
       EXPECT_EQ(sim.hosts.process(kW0).status().needs_operator, holder == Holder::kNobody);
     }
+  }
+}
+
+TEST_P(RegisterRules, LateAnswersOfLostDisksFinishNoCall) {
+  for (const bool are_empty : {false, true}) {
+    RegisterScript sim(GetParam());
+    ASSERT_TRUE(sim.call(0, 8));
+    sim.run_for(50ms);
+    const std::array old{sim.hosts.process(kW0).medium, sim.hosts.process(kW1).medium};
+    sim.hide({kW2});
+    sim.fabric.drop(announcements() & to({kW2}));
+    const Match second_version = [](const Packet& packet) {
+      return packet.frame().kind() == Kind::kCellReply &&
+             parse<CellReply>(packet.frame().body()).value().accepted.version == 2;
+    };
+    const Fabric::RuleId answers = sim.fabric.hold(second_version & to({kR0}));
+    ASSERT_FALSE(sim.call(0, 8, 100ms));
+    sim.fabric.drop(of_kind({Kind::kCellRequest}) & from({kR0}));
+    sim.replace_folders(are_empty ? std::array<Medium, 2>{} : old);
+    ASSERT_TRUE(sim.call(1, 0, 2s));
+    ASSERT_EQ(sim.callers[1].cached["a"].version, 1U);
+    sim.fabric.lift(answers);
+    sim.run_for(50ms);
+    EXPECT_TRUE(sim.callers[0].is_busy());
+    ASSERT_TRUE(sim.call(1, 8));
+    sim.fabric.lift_all();
+    EXPECT_TRUE(sim.run_until([&] { return !sim.callers[0].is_busy(); }, 2s));
   }
 }
 

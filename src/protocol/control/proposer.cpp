@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/wire/identity.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -40,8 +42,23 @@ void Proposer::receive(NodeId from, Bytes datagram, Time now) {
     context_->with<CellReply>(*frame, [&](const CellReply& reply) { on_reply(index_of(from), reply, now); });
   } else if (frame && frame->kind() == Kind::kCellRequest && role_of(from) == Role::kWitness) {
     context_->with<CellRequest>(*frame, [&](const CellRequest& asked) { give_back({from, asked.sender}, asked, now); });
+  } else if (frame && frame->kind() == Kind::kPublished && role_of(from) == Role::kWitness) {
+    context_->with<Published>(*frame, [&](const Published& asked) { on_mark_asked(from, asked.token, now); });
   } else if (frame) {
     values_.receive(from, *frame, now);
+  }
+}
+
+/// The witness will go by the mark as it is now, so no answer of its earlier runs, whose disk may be lost, may finish a
+/// call. A run has one token, and may ask more often than a call could finish.
+void Proposer::on_mark_asked(NodeId witness, std::uint64_t token, Time now) {
+  if (std::exchange(mark_asked_[witness], token) == token) {
+    return;
+  }
+  for (auto& [id, call] : calls_) {
+    if (call.stage == Stage::kAsking || call.stage == Stage::kFetching) {
+      back_off(call, now);
+    }
   }
 }
 
@@ -254,12 +271,6 @@ void Proposer::give_back(Endpoint witness, const CellRequest& request, Time now)
   const ReplicaMark& mark = context_->marks.mark();
   if (request.step != Step::kList || mark.history != history_) {
     return;
-  }
-  // An answer from a lost disk must not finish a call that the list lacks.
-  for (auto& [id, call] : calls_) {
-    if (call.stage == Stage::kAsking || call.stage == Stage::kFetching) {
-      back_off(call, now);
-    }
   }
   CellReply reply{.token = request.token, .sent_ns = request.sent_ns, .votes = mark.votes, .inherited = inherited_};
   reply.accepted.value = values_.offer_all(told_, now);

@@ -42,6 +42,10 @@ class Proposer {
   /// Forgets the call. It has a result only if it was done.
   std::optional<Result> end(CallId id);
 
+  /// Whether receive() must get this datagram too, before the node's machine does. Nothing in it need be valid.
+  static bool overhears(Bytes datagram) {
+    return datagram.size() >= kHeaderBytes && Frame(datagram).kind() == Kind::kPublished;
+  }
   /// Poll after these, and after beginning a call.
   void receive(NodeId from, Bytes datagram, Time now);
   Time poll(Time now);
@@ -75,6 +79,7 @@ class Proposer {
   };
 
   void on_reply(std::size_t witness, const CellReply& reply, Time now);
+  void on_mark_asked(NodeId witness, std::uint64_t token, Time now);
   void advance(Call& call, Time now);
   void begin(Call& call, Step step, Time now);
   void ask(Call& call, Time now);
@@ -102,6 +107,8 @@ class Proposer {
   std::map<std::string, std::uint64_t> marked_;
   /// The mark's votes before this run was told anything.
   Votes inherited_{};
+  /// By witness: the token with which it last asked for the mark.
+  std::map<NodeId, std::uint64_t> mark_asked_;
   /// The highest that it has used or heard of.
   std::uint64_t round_ = 0;
   std::array<Duration, kWitnesses> timeouts_{};

@@ -11,3 +11,5 @@ mutant(copies_vote ACopyIsNoVote register control/acceptor.cpp ".is_copy = true"
 mutant(votes_unchecked TwoLostDisksLeaveEveryChangeOrNoAnswer register witness/lost_updates.cpp "lacks_cells() ||" "")
 mutant(earlier_runs_given_back TwoLostDisksLeaveEveryChangeOrNoAnswer register control/acceptor.cpp
        "seen = taken.mapped().second;" "seen = {};")
+mutant(late_answers_count LateAnswersOfLostDisksFinishNoCall register control/proposer.cpp
+       "std::exchange(mark_asked_[witness], token) == token" "true")
