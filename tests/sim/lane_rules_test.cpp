@@ -90,6 +90,20 @@ TEST_P(LaneRules, AnyAggregatorAndAnySwitchMayDieAtOnce) {
   }
 }
 
+TEST_P(LaneRules, AReplicaThatIsCutOffFromOneSwitchDozesAndRisesStillWakeIt) {
+  for (std::size_t dead = 0; dead < 6; ++dead) {
+    Quiet sim(2);
+    for (const NodeId node : {node_id(Role::kAggregator, dead % 3), switch_id(dead / 3)}) {
+      sim.service.doubt(node);
+    }
+    sim.hosts.kill(node_id(Role::kAggregator, dead % 3));
+    sim.fabric.drop(from({switch_id(dead / 3)}) & to({kR0}));
+    sim.run_for(2 * timers::kFastSilence);
+    EXPECT_TRUE(sim.hosts.replica(kR0).thread(Thread::Lane::kFast).machine().dozes());
+    EXPECT_GT(sim.count_in_flood(Key{1}, from({switch_id(1 - (dead / 3))}) & to({kR0}) & of_kind({Kind::kRates})), 0U);
+  }
+}
+
 TEST_P(LaneRules, AReplicaWhoseTwoSwitchesDieTurnsToTheOthers) {
   Quiet sim(5);
   for (const NodeId node : {kS0, kS1}) {

@@ -34,7 +34,8 @@ class FastLane final : public Machine {
 
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  [[nodiscard]] bool dozes() const override { return link_.is_sound(); }
+  /// A silent switch does not keep it awake, since rises wake it through either one.
+  [[nodiscard]] bool dozes() const override { return !link_.is_lossy(); }
   [[nodiscard]] NodeStatus status(Time now) const override;
 
  private:

@@ -191,14 +191,14 @@ Time FastLink::poll(Time now) {
   };
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
                           std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
-  const bool is_lossy = now < lossy_until_ || !hears_a_switch(now);
-  const std::uint8_t feeds = is_lossy || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
+  is_lossy_ = now < lossy_until_ || !hears_a_switch(now);
+  const std::uint8_t feeds = is_lossy_ || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
   // Rates are light without their repeats, so they come straight from the switches, and from the leaves only in need.
   const std::uint8_t direct = has_leaves ? feeds & kRateFeed : feeds;
   const std::span pair = std::span(switches_).first(std::min(switches_.size(), kWays));
   const bool pair_answers =
       std::ranges::all_of(pair, [now](const Source& own) { return now - own.heard <= kMissedBeat; });
-  is_sound_ = pair_answers && !is_lossy;
+  is_sound_ = pair_answers && !is_lossy_;
   greet(pair_answers && (direct & kSignalFeed) == 0 ? pair : switches_, direct);
   if (now >= due_) {
     greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);

@@ -47,6 +47,9 @@ class FastLink {
   [[nodiscard]] bool hears_a_switch(Time now) const;
   /// As of the last Hellos, both of its switches answer and nothing is lost. So it needs no spare copy of anything.
   [[nodiscard]] bool is_sound() const { return is_sound_; }
+  /// As of the last Hellos, it has lost an answer lately, or hears no switch. So any copy of a rise may be its only
+  /// one.
+  [[nodiscard]] bool is_lossy() const { return is_lossy_; }
 
  private:
   struct Source {
@@ -88,6 +91,7 @@ class FastLink {
   /// When its Hellos were last late, which is no loss.
   Time paused_until_ = kLongAgo;
   bool is_sound_ = false;
+  bool is_lossy_ = true;
   CommonClock clock_;
   /// The last keeper whose switch was seen to restart.
   std::uint32_t ended_keeper_ = 0;
