@@ -24,6 +24,8 @@ constexpr Duration kFreshLook = 100us;
 /// It adds to the age of a replica's own totals, and to the time that they take to converge.
 constexpr Duration kLongestNap = 40ms;
 constexpr Duration kShortestNap = 20ms;
+/// A stand-in comes once a tick, and ends a nap at the one that is nearest to its end.
+constexpr Duration kHalfTick = Tuning{}.tick / 2;
 /// When a sender hurries.
 constexpr std::size_t kMostRollupBytesInMicrosecond = 100;
 
@@ -91,7 +93,7 @@ void Loop::run(const std::stop_token& stop) {
     }
     receive();
     work_->before_poll();
-    const Time now = latest_ = Clock::now();
+    const Time now = polled_ = latest_ = Clock::now();
     const Time delayed =
         socket_->impairer().release(now, [&](const Delivery& delivery) { deliver(delivery, now); }, is_fast() ? 1 : 0);
     const Time due = machine.poll(now);
@@ -104,7 +106,8 @@ void Loop::run(const std::stop_token& stop) {
     }
     flush();
     const Wakers watched = wakers(dozing);
-    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0;
+    // While there is a stand-in, it keeps the time of the naps. If it stalls, that is seen after the longest wait.
+    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0 && now - stood_in_ > nap_;
     const bool unfinished = unfinished_;
     held.unlock();
     if (rest > Duration{}) {
@@ -164,11 +167,28 @@ void Loop::stand_in(const std::function<void(Time)>& work) {
   if (unfinished_) {
     return;
   }
-  work(latest_ = Clock::now());
+  work(stood_in_ = latest_ = Clock::now());
   flush();
-  if (!work_->dozes()) {
+  const bool ends_nap = has_rollups && stood_in_ - polled_ > nap_ - kHalfTick;
+  if (!work_->dozes() || (ends_nap && !take_turn_as_guest())) {
     wake();
   }
+}
+
+bool Loop::take_turn_as_guest() {
+  if (!work_->polls_lightly()) {
+    return false;
+  }
+  receive_as_guest(Queue::kRollups);
+  if (!has_listener_ && awaited_replies_ == 0) {
+    receive_as_guest(Queue::kReplies);
+  }
+  if (unfinished_ || !strays_.empty() || !work_->polls_lightly()) {
+    return false;
+  }
+  const Time due = work_->machine().poll(polled_ = latest_ = Clock::now());
+  flush();
+  return due == kNever && work_->dozes();
 }
 
 void Loop::listen(std::unique_lock<std::recursive_mutex>& held, const std::function<bool()>& is_done, Time until) {
@@ -221,7 +241,7 @@ void Loop::receive_as_guest(Queue queue) {
       }
     });
   }
-  unfinished_ = unfinished_ || (queue == Queue::kCanWait && deliveries.size() == Inbox::kBatch);
+  unfinished_ = unfinished_ || (queue != Queue::kReplies && deliveries.size() == Inbox::kBatch);
   if (!strays_.empty()) {
     wake();
   }

@@ -30,6 +30,8 @@ class Loop final : public Network {
     virtual bool dozes() { return false; }
     /// Whether another thread may take the turn of a tick.
     virtual bool takes_stand_in() { return false; }
+    /// Whether that thread may poll the machine too, which must then be short and call nothing that could wait.
+    virtual bool polls_lightly() { return false; }
     /// While this holds, a turn is only before_poll, and input waits in the socket.
     virtual bool is_frozen() { return false; }
     /// Takes a datagram of the other lane. A network card may join datagrams of both into one train.
@@ -58,7 +60,7 @@ class Loop final : public Network {
 
   /// Waking the thread costs more than most of its turns, so these three let a thread that is awake stand in for it.
   /// Has the caller take in what can wait, and then calls `work`, all without waiting for anything. It does not call it
-  /// if the loop is busy, or has more to do than that.
+  /// if the loop is busy, or has more to do than that. At the end of each nap the caller takes the thread's turn too.
   void stand_in(const std::function<void(Time now)>& work);
   /// Waits for replies and takes them in, until `is_done` or `until`. It lets go of the lock meanwhile. Only one caller
   /// at a time listens, and any other returns at once.
@@ -90,6 +92,8 @@ class Loop final : public Network {
   void receive();
   /// Returns true if it had to leave some.
   bool receive(Queue queue, Time& limit);
+  /// For a stand-in. False if the turn needs the thread after all.
+  bool take_turn_as_guest();
   /// For another thread: one batch. Kinds that do not belong in the queue are left for the loop's own.
   void receive_as_guest(Queue queue);
   /// When the machine is to take a delivery as having come.
@@ -117,6 +121,9 @@ class Loop final : public Network {
   bool unfinished_ = false;
   /// The latest time that the machine has been given.
   Time latest_ = kLongAgo;
+  /// When another thread last stood in, and when any last polled the machine.
+  Time stood_in_ = kLongAgo;
+  Time polled_ = kLongAgo;
   mutable std::recursive_mutex mutex_;
   std::atomic<std::thread::id> own_thread_;
   std::jthread thread_;

@@ -44,6 +44,7 @@ class ReplicaDriver final : public Driver, private Observer {
   bool dozes() override { return machine_.dozes() && std::ranges::all_of(waiters_, &Waiters::empty) && !stopping_; }
   bool is_frozen() override { return is_frozen_; }
   bool takes_stand_in() override;
+  bool polls_lightly() override { return !observes_rates_ && machine_.polls_lightly(); }
   bool stand_in(Time due);
   void before_poll() override;
   void on_tick(Time due, Time now) override;

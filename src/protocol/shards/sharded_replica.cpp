@@ -144,6 +144,11 @@ bool ShardedReplica::holds_nothing() {
   return std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().holds_nothing(); });
 }
 
+bool ShardedReplica::polls_lightly() {
+  return takes_sums_ &&
+         std::ranges::all_of(machines_, [](ReplicaMachine& machine) { return machine.sums()->polls_lightly(); });
+}
+
 bool ShardedReplica::superseded() {
   return std::ranges::any_of(machines_, [](ReplicaMachine& machine) { return machine.publisher().superseded(); });
 }

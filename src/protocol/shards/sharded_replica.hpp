@@ -53,6 +53,8 @@ class ShardedReplica final : public Multiplexer {
   void poll_ticks(bool runs_timers, Time now);
   /// Whether the next tick has only its own counts to publish.
   [[nodiscard]] bool holds_nothing();
+  /// As SumsTaker::polls_lightly, in every shard.
+  [[nodiscard]] bool polls_lightly();
 
   [[nodiscard]] const ShardMap& map() const { return view_.map(); }
   [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return machines_[shard]; }

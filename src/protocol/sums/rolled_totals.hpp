@@ -36,6 +36,8 @@ class RolledTotals {
   void read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals);
   /// Folds the segments whose turn has come. Call at least once a tick.
   void work(Time now);
+  /// Whether that takes only a few segments, however late it is.
+  [[nodiscard]] bool folds_little() const;
 
  private:
   struct Adopted {
@@ -46,6 +48,8 @@ class RolledTotals {
     std::vector<std::uint32_t> first_page;
   };
 
+  /// Between two segments, while there is a rollup to fold.
+  [[nodiscard]] Duration pause() const;
   /// Up to the rollup with this number.
   void fold(std::size_t segment, std::uint64_t end);
   [[nodiscard]] std::uint64_t end() const { return dropped_ + adopted_.size(); }

@@ -37,6 +37,8 @@ class RollupIntake {
   /// unless another is coming.
   Time poll(Duration timeout, bool is_starved, Time now);
 
+  /// The next poll adopts nothing.
+  [[nodiscard]] bool is_settled() const { return !unsettled_; }
   /// When it last adopted a rollup, or got a page of an ordinary one.
   [[nodiscard]] Time heard_at() const { return std::max(adopted_at_, page_at_); }
   /// No rollup that it knows of leads on from its vector.

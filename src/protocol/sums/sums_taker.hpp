@@ -37,6 +37,10 @@ class SumsTaker {
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   /// It awaits pages or updates that it has asked for.
   [[nodiscard]] bool is_fetching() const { return is_fetching_; }
+  /// The next poll is short, and changes no total that can be read, so it does not call Observer::on_rollup.
+  [[nodiscard]] bool polls_lightly() const {
+    return !intake_ || (has_told_catch_up_ && intake_->is_settled() && !tail_->has_news() && totals_->folds_little());
+  }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   /// These two describe its own totals.
   [[nodiscard]] Freshness freshness(Time now) const {

@@ -28,6 +28,8 @@ class Tail {
   /// Adds those whose turn has come, in their publishers' order. Returns nothing if there were none, and otherwise
   /// whether they had any counts.
   std::optional<bool> advance(Time now);
+  /// Whether advance() may find any.
+  [[nodiscard]] bool has_news() const { return has_news_; }
   /// Forgets those that still wait for their turn.
   void drop_early();
   /// Call when the rolled vector has moved.

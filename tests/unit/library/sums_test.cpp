@@ -177,6 +177,44 @@ TEST_F(Sums, CallsThatNeedEveryUpdateAreRefused) {
   EXPECT_THAT([&] { (void)replica.variable("traffic").watch(); }, ThrowsMessage<Error>(HasSubstr("takes sums")));
 }
 
+TEST_F(Sums, NoRollupIsObservedOnTheThreadThatSendsTheSignals) {
+  struct Prompt final : Observer {
+    [[nodiscard]] bool works_with_sums() const override { return true; }
+    [[nodiscard]] bool is_prompt() const override { return true; }
+    void on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) override {
+      EXPECT_NE(std::this_thread::get_id(), signalling.load());
+      ++rollups;
+    }
+    std::atomic<std::thread::id> signalling;
+    std::atomic<int> rollups = 0;
+  } observer;
+  Replica replica(cluster, 0);
+  replica.before_tick([&](Time, Time) { observer.signalling = std::this_thread::get_id(); });
+  replica.observe(observer);
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return observer.rollups >= 7; }));
+  replica.stop({});
+}
+
+TEST_F(Sums, OwnTotalsGoOnWhileTheThreadThatSendsTheSignalsIsStuck) {
+  const auto writer = join(1);
+  std::atomic<bool> sticks = false;
+  Replica replica(cluster, 0);
+  replica.before_tick([&](Time, Time) { sticks.wait(true); });
+  replica.start();
+  save(*writer, 7, {100, 1});
+  EXPECT_TRUE(eventually([&] { return own(replica, 7) == Counts{100, 1}; }));
+  // By the next rollup, that thread has taken over the first one's turns.
+  save(*writer, 7, {100, 1});
+  EXPECT_TRUE(eventually([&] { return own(replica, 7) == Counts{200, 2}; }));
+  sticks = true;
+  save(*writer, 7, {100, 1});
+  EXPECT_TRUE(eventually([&] { return own(replica, 7) == Counts{300, 3}; }));
+  sticks = false;
+  sticks.notify_all();
+  replica.stop({});
+}
+
 TEST_F(Sums, AReadThatHoldsTheReplicasLockDoesNotWait) {
   const auto replica = join(0);
   std::optional<Reading> reading;
