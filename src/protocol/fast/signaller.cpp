@@ -278,7 +278,7 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
   records_.clear();
   for (const Choice::Ranked& one : chosen) {
     const auto& [key, counts] = entries[one.position];
-    if (const auto [bins, newest] = variable.counts.common_bins(one.position); bins == 1 && one.weight > 0) {
+    if (const auto [bins, newest] = variable.counts.bins_if_lone(one.position); bins == 1 && one.weight > 0) {
       const std::size_t back = newest % kBinsInSlice;
       most_bins = std::max(most_bins, newest - back + kBinsInSlice);
       Record& record = records_.emplace_back();

@@ -68,6 +68,7 @@ TALLYCAST_CLONES void sort_words(std::uint8_t* words, std::uint8_t* spare, std::
 void AddWords::make_room(std::size_t adds) {
   with_room(words_, adds);
   with_room(sums_, adds);
+  with_room(lone_tags_, adds);
 }
 
 void AddWords::add(std::span<const Entry> entries, std::uint32_t tag) {
@@ -103,6 +104,7 @@ void AddWords::sort() {
 
 std::span<const Entry> AddWords::sum() {
   Entry* const sums = with_room(sums_, size_);
+  Tag* const lone_tags = with_room(lone_tags_, size_);
   prefetch_all(std::span(sums, std::min(size_, kMostFetched)));
   sort();
   std::size_t count = 0;
@@ -115,9 +117,24 @@ std::span<const Entry> AddWords::sum() {
     count += is_new;
     so_far = {(so_far.bytes & (is_new - 1)) + counts.bytes, (so_far.packets & (is_new - 1)) + counts.packets};
     sums[count - 1] = {last_key, so_far};
+    lone_tags[count - 1] = static_cast<Tag>(tag_of(word) | (is_new - 1));
   }
   sum_count_ = count;
   return {sums, count};
+}
+
+std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) const {
+  const Key key = sums_[nth].key;
+  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
+  const Word* first = &words_[nth];
+  for (std::size_t places = size_ - sum_count_ + 1; places > 1; places -= places / 2) {
+    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
+  }
+  const Word* end = first + 1;
+  while (end != words_.data() + size_ && key_of(*end) == key) {
+    ++end;
+  }
+  return {first, end};
 }
 
 }  // namespace tallycast

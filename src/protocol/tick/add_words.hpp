@@ -17,6 +17,7 @@ class AddWords {
   /// in `wide_`.
   using Word = std::uint64_t;
   static constexpr unsigned kKeyBits = 27;
+  static constexpr std::uint32_t kWide = UINT8_MAX;
 
   struct Add {
     Counts counts;
@@ -28,6 +29,7 @@ class AddWords {
   void anticipate() const {
     __builtin_prefetch(words_.data());
     __builtin_prefetch(sums_.data());
+    __builtin_prefetch(lone_tags_.data());
   }
   /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small.
   void add(std::span<const Entry> entries, std::uint32_t tag = 0);
@@ -41,12 +43,14 @@ class AddWords {
   /// One entry for each key, in key order. They stay valid until the next call.
   std::span<const Entry> sum();
   [[nodiscard]] std::span<const Word> all() const { return {words_.data(), size_}; }
+  /// After sum(): the tag of the add that made its nth entry, if that was one narrow word. Otherwise kWide.
+  [[nodiscard]] std::uint32_t lone_tag(std::size_t nth) const { return static_cast<std::uint32_t>(lone_tags_[nth]); }
   /// After sum(): those that went into its nth entry.
   [[nodiscard]] std::span<const Word> of_sum(std::size_t nth) const;
 
   static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
   [[nodiscard]] Add open(Word word) const {
-    const auto tag = static_cast<std::uint32_t>(word >> kTagAt) & kWide;
+    const std::uint32_t tag = tag_of(word);
     const Word rest = word % (Word{1} << kTagAt);
     if (tag == kWide) [[unlikely]] {
       return wide_[rest];
@@ -58,33 +62,24 @@ class AddWords {
   static constexpr unsigned kBytesAt = 10;
   static constexpr unsigned kTagAt = 29;
   static constexpr unsigned kKeyAt = 64 - kKeyBits;
-  static constexpr std::uint32_t kWide = (1U << (kKeyAt - kTagAt)) - 1;
+  static_assert(kWide + 1 == 1U << (kKeyAt - kTagAt));
 
+  /// A store of a plain byte could change any member, for all that the compiler knows.
+  enum class Tag : std::uint8_t {};
+
+  static std::uint32_t tag_of(Word word) { return static_cast<std::uint32_t>(word >> kTagAt) & kWide; }
   Word put_aside(Add add);
   void sort();
 
-  /// These two only grow. The sums' memory is also the sort's second array.
+  /// These three only grow. The sums' memory is also the sort's second array.
   std::vector<Word> words_;
   std::vector<Entry> sums_;
+  std::vector<Tag> lone_tags_;
   std::vector<Add> wide_;
   std::size_t size_ = 0;
   std::size_t sum_count_ = 0;
   /// Every bit that any word has.
   Word any_ = 0;
 };
-
-inline std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) const {
-  const Key key = sums_[nth].key;
-  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
-  const Word* first = &words_[nth];
-  for (std::size_t places = size_ - sum_count_ + 1; places > 1; places -= places / 2) {
-    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
-  }
-  const Word* end = first + 1;
-  while (end != words_.data() + size_ && key_of(*end) == key) {
-    ++end;
-  }
-  return {first, end};
-}
 
 }  // namespace tallycast

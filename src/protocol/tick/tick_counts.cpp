@@ -79,18 +79,6 @@ std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
   return summed_ = adds_.sum();
 }
 
-TickCounts::Bins TickCounts::common_bins(std::size_t nth) const {
-  const std::span<const AddWords::Word> words = adds_.of_sum(nth);
-  const auto bins_of_word = [this](AddWords::Word word) { return runs_[adds_.open(word).tag].bins; };
-  const Bins bins = bins_of_word(words.front());
-  for (const AddWords::Word word : words.subspan(1)) {
-    if (bins_of_word(word) != bins) {
-      return {};
-    }
-  }
-  return bins;
-}
-
 TickCounts::Split TickCounts::split(std::size_t nth) {
   std::fill_n(bins_.begin(), std::exchange(used_bins_, 0), Amount{});
   across_bins_.clear();

@@ -70,8 +70,11 @@ class TickCounts {
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
-  /// The bins that all adds of the nth of those have, or none if they differ. It is far cheaper than split().
-  [[nodiscard]] Bins common_bins(std::size_t nth) const;
+  /// The bins of the nth of those, if it is one small add, and otherwise none. It is far cheaper than split().
+  [[nodiscard]] Bins bins_if_lone(std::size_t nth) const {
+    const std::uint32_t run = adds_.lone_tag(nth);
+    return run == AddWords::kWide ? Bins{} : runs_[run].bins;
+  }
   /// What the nth had. It is valid until the next call.
   Split split(std::size_t nth);
   [[nodiscard]] const Dating& dating() const { return dating_; }

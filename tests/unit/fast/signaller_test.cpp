@@ -212,6 +212,23 @@ TEST_F(Signals, DateCountsByWhenTheyPassedAndLeaveOutWhatIsTooOld) {
   EXPECT_TRUE(std::ranges::equal(signaller.ended(0), std::array{Entry{Key{7}, {183'000, 183}}}));
 }
 
+TEST_F(Signals, DateALoneAddAsTheyDateSeveralHoweverManyMarksATickHas) {
+  const auto passed = [this](std::uint32_t key) { return start + 9ms - (key * 1ms); };
+  for (std::uint32_t key = 0; key < 600; ++key) {
+    const Period at{passed(key), passed(key)};
+    signaller.add(0, std::array{Entry{Key{key}, {200'000, 200}}}, at);
+    const Entry half{Key{1000 + key}, {100'000, 100}};
+    signaller.add(0, std::array{half, half}, at);
+  }
+  const Heard heard = tick();
+  for (std::uint32_t key = 0; key < 600; ++key) {
+    const auto& bins = heard.bins.at(Key{key});
+    ASSERT_EQ(bins, heard.bins.at(Key{1000 + key}));
+    ASSERT_EQ(bins.size(), 1U);
+    ASSERT_TRUE(is_near(bins.at(passed(key) - (passed(key).time_since_epoch() % kBin))[0], 200'000));
+  }
+}
+
 TEST_F(Signals, StateAllOfAnIntervalAndLittleMore) {
   for (Duration length = 6ms; length < kMaxInterval * 5 / 4; length = length * 5 / 4) {
     const Period passed{now - std::min(length, kMaxInterval), now};
