@@ -142,7 +142,7 @@ void Egress::send_fast(Sender& sender) {
 }
 
 void Egress::run(Sender& sender, const std::stop_token& stop) {
-  prefer_this_thread(sender.index == 0 ? Urgency::kSwitch : Urgency::kRealTimeFirst);
+  prefer_this_thread(port_senders_ == 0 ? Urgency::kSwitch : Urgency::kRealTimeFirst);
   const auto has_work = [&sender] {
     return !std::ranges::all_of(sender.fast, &EgressQueue::empty) ||
            !std::ranges::all_of(sender.exact, &EgressQueue::empty);

@@ -42,8 +42,9 @@ class EgressQueue {
 
 /// Each port has one thread for each lane, which keeps the frames of a class in order.
 ///
-/// Replicas and leaves are divided among the port senders, which run in real time. Any other port, and every port if
-/// there are no such senders, gets the fast lane from the caller and the exact lane from one ordinary thread.
+/// Replicas and leaves are divided among the port senders. Any other port gets the fast lane from the caller and the
+/// exact lane from sender 0. So does every port if there are no port senders, and sender 0 then keeps out of real time,
+/// where it could starve a small host.
 class Egress {
  public:
   /// The socket must outlive it.
@@ -73,7 +74,6 @@ class Egress {
     std::jthread thread;
   };
 
-  /// Zero is the ordinary thread.
   [[nodiscard]] std::size_t sender_of(NodeId port) const;
   void run(Sender& sender, const std::stop_token& stop);
   /// Empties the first class that has any. These two take the sender's lock.
