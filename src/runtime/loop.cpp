@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/control/messages.hpp"
+#include "protocol/control/proposer.hpp"
 #include "protocol/fast/timers.hpp"
 #include "runtime/thread.hpp"
 
@@ -318,7 +318,8 @@ void Loop::deliver(const Delivery& delivery, Time now) {
     ++counts.datagrams_received;
     counts.received_rollups += datagram.size() >= kHeaderBytes && Frame(datagram).kind() == Kind::kRollup ? 1 : 0;
     counts.bytes_received += datagram.size() + kNetworkOverhead;
-    if (Frame::is_for_fast_lane(datagram) == is_fast() && !is_for_proposer(datagram)) [[likely]] {
+    if (Frame::is_for_fast_lane(datagram) == is_fast() && !is_for_proposer(datagram) && !Proposer::overhears(datagram))
+        [[likely]] {
       target.receive(from, datagram, now);
     } else {
       work_->pass_on(from, datagram);
