@@ -17,6 +17,8 @@ namespace {
 constexpr int kSocketBufferBytes = 16 << 20;
 constexpr std::size_t kLargestReceive = 65'536;
 constexpr std::size_t kMostMessages = 1024;
+/// Padding adds at most one part in this many to a train.
+constexpr std::size_t kPaddedPart = 16;
 constexpr int kExpeditedForwarding = 46 << 2;
 /// The highest that needs no privilege.
 constexpr int kInteractivePriority = 6;
@@ -269,14 +271,32 @@ std::size_t SendBatch::send(int flags) {
   return refused;
 }
 
+bool Outbox::extend(std::size_t size, bool is_update) {
+  Run& run = runs_.back();
+  const std::size_t count = (run.size + run.segment - 1) / run.segment;
+  const std::size_t segment = std::max(run.segment, size);
+  const std::size_t padding = (count * segment) - run.size;
+  const bool may_pad = is_update && run.has_only_updates;
+  if (count >= Train::most_datagrams(segment) || padding > (may_pad ? segment / kPaddedPart : 0)) {
+    return false;
+  }
+  const std::size_t begin = bytes_.size() - run.size;
+  bytes_.resize(bytes_.size() + padding);
+  for (std::size_t index = count; segment > run.segment && index-- > 0;) {
+    std::uint8_t* const place = &bytes_[begin + (index * segment)];
+    std::memmove(place, &bytes_[begin + (index * run.segment)], run.segment);
+    std::fill(place + run.segment, place + segment, 0);
+  }
+  run = {run.to, run.shard, count * segment, segment, may_pad};
+  return true;
+}
+
 void Outbox::add(NodeId to, Bytes datagram) {
   const std::uint8_t shard = Frame::shard_of(datagram);
-  const auto joins = [&](const Run& run) {
-    return run.to == to && run.shard == shard && run.size % run.segment == 0 && datagram.size() <= run.segment &&
-           run.size / run.segment < Train::most_datagrams(run.segment);
-  };
-  if (runs_.empty() || !joins(runs_.back())) {
-    runs_.push_back({to, shard, 0, datagram.size()});
+  const std::optional<Frame> frame = Frame::open(datagram);
+  const bool is_update = frame && frame->kind() == Kind::kUpdate;
+  if (runs_.empty() || runs_.back().to != to || runs_.back().shard != shard || !extend(datagram.size(), is_update)) {
+    runs_.push_back({to, shard, 0, datagram.size(), is_update});
   }
   runs_.back().size += datagram.size();
   Writer(bytes_).append(datagram);

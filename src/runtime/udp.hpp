@@ -126,7 +126,7 @@ class SendBatch {
   std::vector<Parts> parts_;
 };
 
-/// Collects single datagrams, and joins those that can share a train.
+/// Collects single datagrams, and joins those that can share a train. It pads updates that are nearly of one size.
 class Outbox {
  public:
   explicit Outbox(const Socket& socket, Queue lane = Queue::kUrgent)
@@ -142,7 +142,11 @@ class Outbox {
     std::uint8_t shard = 0;
     std::size_t size = 0;
     std::size_t segment = 0;
+    bool has_only_updates = false;
   };
+
+  /// Makes the last run ready for another datagram, if it can take it.
+  bool extend(std::size_t size, bool is_update);
 
   Descriptor sender_;
   SendBatch batch_;

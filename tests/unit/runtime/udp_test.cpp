@@ -64,6 +64,29 @@ class Udp : public testing::Test {
 
 TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whole(sender, receiver); }
 
+TEST_F(Udp, UpdatesOfNearlyOneSizeArePaddedIntoOneTrain) {
+  rig::Random random(1);
+  Outbox outbox(sender);
+  std::vector<Buffer> expected;
+  const auto add = [&](Kind kind, std::size_t size, std::size_t padded) {
+    Buffer& frame = expected.emplace_back(random.bytes(size));
+    Frame::set_shape(frame.data(), kind, size);
+    Frame::set_scope(frame.data(), {}, kAnyNode, 0);
+    outbox.add(replica(0), frame);
+    frame.resize(padded);
+  };
+  for (const std::size_t size : {1450, 1440, 1460, 1455}) {
+    add(Kind::kUpdate, size, 1460);
+  }
+  add(Kind::kUpdate, 360, 360);
+  // Each of these would need too much padding before it, or is no update.
+  add(Kind::kUpdate, 350, 350);
+  add(Kind::kUpdate, 700, 700);
+  add(Kind::kRepair, 710, 710);
+  ASSERT_EQ(outbox.flush(), 0U);
+  EXPECT_EQ(receive(receiver, expected.size()), expected);
+}
+
 TEST_F(Udp, TheFastLaneHasASocketOfItsOwn) {
   Outbox outbox(sender, Queue::kFast);
   Inbox inbox(receiver);
