@@ -161,6 +161,7 @@ void Actions::Actor::ask_for_step() {
 void Actions::Actor::hear(Message message, bool is_answer) {
   const std::uint64_t serial = board().serial();
   const bool is_news = crew().hear(std::move(message), Clock::now(), is_answer);
+  has_heard_orders_ = has_heard_orders_ || board().orders_serial() > serial;
   if (is_news || board().serial() != serial) {
     ask_for_step();
   }

@@ -119,6 +119,8 @@ class Actions::Actor {
   /// The start of the last exchange of orders that succeeded. Each side has all that the other had then.
   Time read_at_ = kLongAgo;
   Time read_wanted_at_ = kLongAgo;
+  /// Another actor has passed on new orders since the last exchange began.
+  bool has_heard_orders_ = false;
   std::size_t bans_saved_ = 0;
   bool has_upgraded_ = false;
   /// The board has the notes of release 0.3.0, whose file can go once the board is synced.

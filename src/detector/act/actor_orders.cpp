@@ -120,10 +120,15 @@ void Actions::Actor::keep_orders() {
   while (!stopping_) {
     const std::uint64_t serial = board().orders_serial();
     const Time tried = Clock::now();
+    has_heard_orders_ = false;
     const bool has_read = crew().is_actor() && exchange_orders(lock, store);
-    changed_.wait_until(lock, tried + (has_read ? kPollInterval : kLongestStep), [&] {
-      return stopping_ || (has_read && (read_wanted_at_ > read_at_ || board().orders_serial() != serial));
-    });
+    const auto is_asked = [&] { return stopping_ || (has_read && read_wanted_at_ > read_at_); };
+    changed_.wait_until(lock, tried + (has_read ? kPollInterval : kLongestStep),
+                        [&] { return is_asked() || (has_read && board().orders_serial() != serial); });
+    // The actor that took an order is saving it, and writers that race for a cell set each other back.
+    if (has_read && has_heard_orders_) {
+      changed_.wait_until(lock, tried + kSavePatience, is_asked);
+    }
   }
 }
 

@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <span>
+#include <utility>
 
 #include "detector/act/json_input.hpp"
+#include "detector/act/stored.hpp"
 #include "detector/ingest/text.hpp"
 
 namespace tallycast::act {
@@ -134,6 +136,33 @@ Record record_in(const Json& json) {
   return record;
 }
 
+struct StoredRoutes {
+  static constexpr std::uint8_t kVersion = 1;
+  std::vector<std::uint64_t> ids;
+  static void fields(auto& io, auto& self) { io(self.ids); }
+};
+
+// The fields that grow with the bans are in Base64 and come first, where they are written and read without the JSON
+// library. That works a byte at a time, and would take most of the time of an order.
+std::string packed_field(std::string_view name, const std::string& bytes) {
+  return fmt::format(R"("{}":")", name) + absl::Base64Escape(bytes) + "\",";
+}
+
+std::string unpacked(std::string_view text) {
+  std::string bytes;
+  return absl::Base64Unescape({text.data(), text.size()}, &bytes) ? bytes : "";
+}
+
+/// Removes the field if it is the first of `fields`, and returns its bytes.
+std::optional<std::string> take_packed_field(std::string_view name, std::string_view& fields) {
+  const std::string head = fmt::format(R"("{}":")", name);
+  const std::size_t end = fields.starts_with(head) ? fields.find('"', head.size()) : std::string_view::npos;
+  if (end == std::string_view::npos || !fields.substr(end).starts_with("\",")) {
+    return std::nullopt;
+  }
+  return unpacked(std::exchange(fields, fields.substr(end + 2)).substr(head.size(), end - head.size()));
+}
+
 }  // namespace
 
 std::string encode(const Message& message) {
@@ -147,7 +176,6 @@ std::string encode(const Message& message) {
             {"willing", message.standing.willing},
             {"leads", message.standing.leads},
             {"speaks", message.standing.speaks},
-            {"accepted", message.standing.accepted},
             {"rules", message.standing.rules},
             {"your_life", message.your_life},
             {"your_serial", message.your_serial},
@@ -158,9 +186,6 @@ std::string encode(const Message& message) {
             {"caught_up", message.is_caught_up},
             {"more", message.more},
             {"records", std::move(records)}};
-  if (message.orders) {
-    json["orders"] = absl::Base64Escape(message.orders->encode());
-  }
   if (message.boot) {
     json["boot"] = *message.boot;
   }
@@ -171,11 +196,22 @@ std::string encode(const Message& message) {
     std::ranges::transform(*message.standing.upheld, std::back_inserter(json["upheld"] = Json::array()),
                            &ingest::Prefix::to_string);
   }
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  std::string text = "{";
+  if (const std::set<std::uint64_t>& ids = message.standing.accepted; !ids.empty()) {
+    text += packed_field("routes", encode_stored(StoredRoutes{{ids.begin(), ids.end()}}));
+  }
+  if (message.orders) {
+    text += packed_field("orders", message.orders->encode());
+  }
+  return std::move(text.append(json.dump(-1, ' ', false, Json::error_handler_t::replace), 1)) + "\n";
 }
 
 Message decode(std::string_view text) try {
-  const Json json = parse_json<Json>(text);
+  const std::string_view brace = text.substr(0, 1);
+  text.remove_prefix(brace.size());
+  const std::optional<std::string> routes = take_packed_field("routes", text);
+  std::optional<std::string> orders = take_packed_field("orders", text);
+  const Json json = parse_json<Json>(std::string(brace).append(text));
   if (json.at("version") != kVersion && json.at("version") != 2 && json.at("version") != 1) {
     throw UnknownVersion(
         fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(), kVersion));
@@ -184,8 +220,8 @@ Message decode(std::string_view text) try {
                   .life = json.at("life"),
                   .sent = time_in(json.at("sent")),
                   .wall = time_in(json, "wall").value_or(Time()).time_since_epoch(),
-                  .standing = {json.at("willing"), json.at("leads"), json.at("speaks"), json.at("accepted"),
-                               json.value("rules", "")},
+                  .standing = {json.at("willing"), json.at("leads"), json.at("speaks"),
+                               json.value("accepted", std::set<std::uint64_t>()), json.value("rules", "")},
                   .your_life = json.at("your_life"),
                   .your_serial = json.at("your_serial"),
                   .your_judged = json.value("your_judged", std::uint64_t{0}),
@@ -199,9 +235,16 @@ Message decode(std::string_view text) try {
       message.records.push_back(record_in(record));
     }
   }
-  if (const auto orders = json.find("orders"); orders != json.end()) {
-    std::string bytes;
-    message.orders = OrderSet::decode(absl::Base64Unescape(orders->get<std::string>(), &bytes) ? bytes : "");
+  if (routes) {
+    const std::vector<std::uint64_t> ids = decode_stored<StoredRoutes>(*routes, "the routes").ids;
+    message.standing.accepted.insert(ids.begin(), ids.end());
+  }
+  // A tool may have put the fields of a file in another order.
+  if (json.contains("orders")) {
+    orders = unpacked(json.at("orders").get<std::string>());
+  }
+  if (orders) {
+    message.orders = OrderSet::decode(*orders);
   }
   if (json.contains("boot")) {
     message.boot = json.at("boot");

@@ -10,6 +10,7 @@
 #include "detector/act/alert_json.hpp"
 #include "detector/act/json_input.hpp"
 #include "detector/ingest/text.hpp"
+#include "detector/service/unparsed_answer.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -91,7 +92,7 @@ Response carry_out(act::Actions& actions, const act::Command& command) {
 
 Response exchange(const Actor& at, const Request& request) try {
   if (std::optional<std::string> answer = at.actions->exchange(request.body)) {
-    return {http_status::kOk, std::move(*answer)};
+    return {http_status::kOk, std::move(*answer), kUnparsedType};
   }
   throw HttpError(http_status::kUnavailable, "it is not an actor at work");
 } catch (const Error& error) {
@@ -133,7 +134,7 @@ act::Actions::Call call_to_actors(Peers peers) {
   return [peers = std::move(peers)](std::uint16_t replica, const std::string& text) {
     const Answer answer =
         peers.ask({Role::kReplica, replica}, {.path = "/v1/peer/board", .method = Method::kPost, .body = text});
-    return answer.ok() ? std::optional(to_text(answer.body)) : std::nullopt;
+    return answer.ok() ? std::optional(answer.body.value(kUnparsedField, "")) : std::nullopt;
   };
 }
 

@@ -8,6 +8,7 @@
 #include "detector/act/json_input.hpp"
 #include "detector/service/bounded_client.hpp"
 #include "detector/service/call_signature.hpp"
+#include "detector/service/unparsed_answer.hpp"
 #include "runtime/host_port.hpp"
 
 namespace tallycast::service {
@@ -86,6 +87,9 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
     return answer;
   }
   const Time midway = sent + (Clock::now() - sent) / 2;
+  if (signature && result->get_header_value("Content-Type") == kUnparsedType) {
+    return {status, {{kUnparsedField, result->body}}, midway};
+  }
   Json body = act::parse_json_or_null<Json>(result->body);
   if (!body.is_object()) {
     return lost(fmt::format("{} answered {} without JSON", address, result->status), http_status::kInternal);

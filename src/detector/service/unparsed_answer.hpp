@@ -1,0 +1,10 @@
+// How a node answers another with a text that the caller decodes itself.
+#pragma once
+
+namespace tallycast::service {
+
+/// The client does not parse an answer of this content type, and puts all of it into this field of the body.
+inline constexpr const char* kUnparsedType = "application/octet-stream";
+inline constexpr const char* kUnparsedField = "unparsed";
+
+}  // namespace tallycast::service
