@@ -147,33 +147,38 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   Message message{.from = id_, .life = life_, .sent = now, .wall = wall(now), .standing = own_};
   message.heeds_you = std::ranges::count(actors_, peer) != 0;
   std::optional<std::uint64_t> skipped;
+  std::uint64_t orders_given = 0;
   if (const auto found = peers_.find(peer); found != peers_.end()) {
     skipped = message.your_life = found->second.life;
     message.your_serial = found->second.taken;
     message.your_judged = upheld_revision_ == board_->revision() ? found->second.taken : found->second.judged_here;
     message.after = found->second.given;
+    orders_given = std::max(message.after, found->second.has_orders_of);
     message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : std::optional(upheld_);
   }
   std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
   message.more = message.up_to < board_->serial();
-  if (board_->orders_serial() > message.after) {
+  if (board_->orders_serial() > orders_given) {
     message.orders = board_->orders();
   }
   message.is_caught_up = board_->is_caught_up();
   return message;
 }
 
-void Crew::merge(Message& message, Duration offset, Time now) {
+void Crew::merge(Message& message, Peer& sender, Time now) {
   if (message.orders) {
-    message.orders->shift(offset, Order::Dating::kSteadyClocks, now);
+    message.orders->shift(sender.offset, Order::Dating::kSteadyClocks, now);
     board_->merge(*message.orders);
+    if (!message.orders->merge(board_->orders())) {
+      sender.has_orders_of = board_->orders_serial();
+    }
   }
-  // The sender leaves its orders out only for the life that has confirmed them.
+  // The sender leaves its orders out only for a life that is known to have them.
   if (is_actor() && message.is_caught_up && (message.orders || message.your_life == life_)) {
     board_->mark_caught_up();
   }
   for (Record& record : message.records) {
-    shift(record, offset);
+    shift(record, sender.offset);
     // One that has lapsed would go round the actors for ever, since each would take it for new.
     if (!record.has_lapsed(now)) {
       board_->merge(std::move(record), message.life);
@@ -196,7 +201,7 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
   const Duration since_last = std::max(message.sent + peer.offset - peer.heard, Duration::zero());
   peer.offset = std::min(peer.offset + since_last / kDriftDivisor, now - message.sent);
   wall_offset_ = std::max(wall_offset_, message.wall - now.time_since_epoch());
-  merge(message, peer.offset, now);
+  merge(message, peer, now);
   // What it left out for an earlier life of this actor, this life lacks.
   const bool knows_me = message.your_life == life_;
   peer.answered = is_answer ? now : peer.answered;

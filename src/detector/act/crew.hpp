@@ -88,6 +88,8 @@ class Crew {
     /// How far each has the other's board.
     std::uint64_t taken = 0;
     std::uint64_t given = 0;
+    /// This board's orders_serial() when the peer last sent orders that lacked nothing of this board's.
+    std::uint64_t has_orders_of = 0;
     /// How far each had the other's board when it judged which bans it upholds.
     std::uint64_t judged_here = 0;
     std::uint64_t judged_there = 0;
@@ -102,8 +104,8 @@ class Crew {
     Time planned_at;
   };
 
-  /// Moves the message's orders and records to the board. `offset` is as in Peer.
-  void merge(Message& message, Duration offset, Time now);
+  /// Moves the message's orders and records to the board.
+  void merge(Message& message, Peer& sender, Time now);
   [[nodiscard]] bool is_in_step(std::uint16_t actor, std::uint64_t serial) const;
   [[nodiscard]] bool answers(std::uint16_t actor, Time now) const;
   [[nodiscard]] bool is_replaced(Time now) const;

@@ -144,8 +144,11 @@ struct StoredRoutes {
 
 // The fields that grow with the bans are in Base64 and come first, where they are written and read without the JSON
 // library. That works a byte at a time, and would take most of the time of an order.
-std::string packed_field(std::string_view name, const std::string& bytes) {
-  return fmt::format(R"("{}":")", name) + absl::Base64Escape(bytes) + "\",";
+void add_packed_field(std::string_view name, const std::string& bytes, std::size_t room_after, std::string& text) {
+  const std::string packed = absl::Base64Escape(bytes);
+  fmt::format_to(std::back_inserter(text), R"("{}":")", name);
+  text.reserve(text.size() + packed.size() + 2 + room_after);
+  text.append(packed).append("\",");
 }
 
 std::string unpacked(std::string_view text) {
@@ -196,14 +199,16 @@ std::string encode(const Message& message) {
     std::ranges::transform(*message.standing.upheld, std::back_inserter(json["upheld"] = Json::array()),
                            &ingest::Prefix::to_string);
   }
+  const std::string rest = json.dump(-1, ' ', false, Json::error_handler_t::replace).substr(1) + "\n";
   std::string text = "{";
   if (const std::set<std::uint64_t>& ids = message.standing.accepted; !ids.empty()) {
-    text += packed_field("routes", encode_stored(StoredRoutes{{ids.begin(), ids.end()}}));
+    add_packed_field("routes", encode_stored(StoredRoutes{{ids.begin(), ids.end()}}), rest.size(), text);
   }
   if (message.orders) {
-    text += packed_field("orders", message.orders->encode());
+    add_packed_field("orders", message.orders->encode(), rest.size(), text);
   }
-  return std::move(text.append(json.dump(-1, ' ', false, Json::error_handler_t::replace), 1)) + "\n";
+  text += rest;
+  return text;
 }
 
 Message decode(std::string_view text) try {

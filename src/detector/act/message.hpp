@@ -56,7 +56,7 @@ struct Message {
   std::uint64_t up_to = 0;
   bool more = false;
   std::vector<Record> records;
-  /// All of the sender's, if they have changed after the first of those serials.
+  /// All of the sender's, if they have changed after the first of those serials and the receiver may lack some.
   std::optional<OrderSet> orders;
   /// As Board::is_caught_up().
   bool is_caught_up = false;
