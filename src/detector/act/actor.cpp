@@ -277,7 +277,10 @@ void Actions::Actor::keep_calling(std::size_t rank) {
     return is_wanted && crew().is_stepping(Clock::now()) ? std::optional(crew().actors()[rank]) : std::nullopt;
   };
   for (bool answered = true, is_last = false; !is_last;) {
-    changed_.wait_for(lock, pace(), [&] { return stopped_ || (answered && callee() && crew().has_news(*callee())); });
+    changed_.wait_for(lock, pace(), [&] {
+      const std::optional<std::uint16_t> peer = answered ? callee() : std::nullopt;
+      return stopped_ || (peer && crew().has_news(*peer));
+    });
     is_last = stopped_;
     if (const std::optional<std::uint16_t> peer = callee()) {
       const Message message = crew().message_for(*peer, Clock::now());
