@@ -45,7 +45,7 @@ TALLYCAST_CLONES void take_census(std::span<const Entry> entries, std::size_t ro
   std::size_t size = 0;
   std::uint32_t last_key = raw(entries.front().key);
   for (std::size_t bits = 0; size < entries.size() && bits < 8 * room; ++size) {
-    const auto [key, counts] = entries[size];
+    const auto& [key, counts] = entries[size];
     const unsigned own = width(counts.bytes);
     census.widths[size] = static_cast<std::uint8_t>(own);
     ++census.counts[own];
@@ -155,23 +155,29 @@ TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const Census& c
   to[3] = group.packets_bits;
   to += Group::kBytes;
   BitWriter records(to);
-  // The high parts of the keys are under twice their number.
-  std::array<std::uint64_t, 3 * kMaxBlockEntries / 64> bitmap{};
-  std::uint64_t word = 0;
-  std::size_t word_at = 0;
   const std::uint64_t low_mask = block::mask(shape.low_bits);
-  for (std::size_t nth = 0; nth < group.count; ++nth) {
-    const auto [key, counts] = entries[members[nth]];
-    const std::uint64_t offset = raw(key) - header.first_key;
-    if (shape.record_bits <= BitWriter::kMostAtOnce) {
-      records.put((offset & low_mask) | ((counts.bytes | (counts.packets << group.bytes_bits)) << shape.low_bits),
+  const std::span<const std::uint16_t> own = std::span(members).first(group.count);
+  // Each loop is small enough to keep all that it needs in registers.
+  if (shape.record_bits <= BitWriter::kMostAtOnce) {
+    for (const std::uint16_t index : own) {
+      const auto& [key, counts] = entries[index];
+      records.put(((raw(key) - header.first_key) & low_mask) |
+                      ((counts.bytes | (counts.packets << group.bytes_bits)) << shape.low_bits),
                   shape.record_bits);
-    } else {
-      records.put(offset & low_mask, shape.low_bits);
+    }
+  } else {
+    for (const std::uint16_t index : own) {
+      const auto& [key, counts] = entries[index];
+      records.put((raw(key) - header.first_key) & low_mask, shape.low_bits);
       records.put_wide(counts.bytes, group.bytes_bits);
       records.put_wide(counts.packets, group.packets_bits);
     }
-    const std::size_t bit = (offset >> shape.low_bits) + nth;
+  }
+  // The high parts of the keys are under twice their number.
+  std::array<std::uint64_t, 3 * kMaxBlockEntries / 64> bitmap{};
+  std::uint64_t word = 0;
+  for (std::size_t nth = 0, word_at = 0; nth < own.size(); ++nth) {
+    const std::size_t bit = (std::size_t{raw(entries[own[nth]].key) - header.first_key} >> shape.low_bits) + nth;
     // Reading the word back would make each entry wait for the last.
     word = (word & (0 - static_cast<std::uint64_t>(bit / 64 == word_at))) | (std::uint64_t{1} << (bit % 64));
     word_at = bit / 64;
