@@ -23,9 +23,9 @@ Code that did not change varied by up to 40% between those runs. In the run of t
 | A key with one add makes its record directly, and is not split by bins. Its add was found by a binary search. | 11.0 | 7.5 |
 | The sum notes that add's run, so there is no search. The sum itself rose by up to 0.7. | 5.7 | 2.4 |
 | `Adder::add` writes the fields into the queue. It had built the entry on the stack, and stalled on reading it back. | 9.2 | 6.2 |
-| The tick asks for its objects together, at its start. This row is the functions in which those misses fell, with the asking. | 6.6 | 4.3 |
+| The tick asks for its objects together, at its start. This row is the functions in which those misses fell, with the asking. | 6.6 | 4.3, and 5.3 in a later run |
 | The benchmark's hook has a pointer of its own to the record, so that two misses overlap. | 7.3 | 4.2 |
-| Collecting an adder allocated a `std::function`, and repeating a head copied its slices. Both are gone. | 3.2 | 0 |
+| Collecting an adder allocated a `std::function`, and repeating a head copied its slices. Both calls are gone. | 3.2 | |
 
 The coder now counts widths once and plans once for each block, and shortens a block by taking entries out of the counts. It had planned again for each length that it tried. Records of up to 56 bits are written
 at once. Alone and warm, it took 9.5 ns an entry at best, then 7.0, and 5.8 once records and bitmap had a loop each. The worst runs were 16.6, 12.7 and 10.8. Blocks are 0.1% larger.
