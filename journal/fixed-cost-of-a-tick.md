@@ -35,6 +35,15 @@ one batch of pages and polls the whole machine. It wakes the first thread instea
 observer gets a new call in real time, and the turn is bounded. While this goes on, the first thread has no timer but its longest wait of 500 ms, after which it notices a fast thread that is stuck.
 The cost is that a rise may wait for such a turn. Flag p99 was 16.6 to 18.8 ms in the busy runs, with both builds in each.
 
+More work in real time might starve the services, so we also ran all of `kestrel-200` on 16 cores for 7 s, in turn with and without. The publishers still had their windows, and every run overloaded.
+
+| light turns | million entries saved a second | fresh | a replica's cores | flag p99, ms |
+| --- | --- | --- | --- | --- |
+| With | 18.1 and 18.5 | 0.69 and 0.77 | 0.036 and 0.034 | 62, for no traced reason, and 18.9 |
+| Without | 11.3 and 8.9 | 0.05 and 0.00 | 0.041 and 0.038 | 25.9 and 18.3 |
+
+Any address can send to the sockets for rollups and replies. So a stranger can now cost the fast thread something, but only one batch from each in 40 ms.
+
 **Dozing with a dead switch.** A replica stayed awake for every list and spare copy while one of its switches was silent, just when the other had all the work. No promise rested on that, since any two aggregators
 wake it through either switch. Only loss keeps it awake now.
 

@@ -52,7 +52,7 @@ constexpr Queue queue_of(Kind kind) {
 }
 
 /// For SO_ATTACH_REUSEPORT_CBPF, on the first `queues` sockets. Only `fast_peers` reach those that the fast thread
-/// reads. It runs in real time, and would let a stranger take its core.
+/// waits for. It runs in real time, and would let a stranger take its core.
 std::vector<sock_filter> steering_program(std::size_t queues, std::span<const sockaddr_in> fast_peers);
 /// The same for SwitchQueues.
 std::vector<sock_filter> switch_steering_program(std::span<const sockaddr_in> peers);
