@@ -88,3 +88,17 @@ The owner reads its cut after it has shut the gate, and forgets it on seeing ano
 In `ownership_test.cpp`, 20 moves between replicas whose paths differ by a second count every sample once. Three moves and a clean stop of real processes now give the exact total, and did not before.
 
 Where the datagrams differ, nothing shows which of one replica's samples the other has, so the gap stays as an assumption in the promises.
+
+### Late datagrams and restarts
+
+That first cut went by sub-agent, and told a late datagram from a restart by an uptime at most 3 s behind. A reading found that one with no uptime, a later one, or any from over 64 sub-agents counted twice.
+A restart within 10 s left two marks for one sub-agent, and so lost the gap. A datagram that the cut had overtaken was dropped by both replicas.
+
+| option | verdict |
+| --- | --- |
+| The heir keeps a number for each sub-agent. | Not built. A router that restarts would go uncounted until its numbers passed the cut. |
+| The cut lists its holes. | Not built. A hole may be a datagram that an earlier owner counted, or that came from another address. |
+| The cut divides a run's numbers between the two owners, and a mark belongs to the heir's run that gets the same datagram. | Chosen. The old owner counts its own stragglers, and a restart is simply another run. A mark that has not been met bars whatever may precede it, and that is reported. |
+
+The hope for less code was wrong: the trail grew by half, nearly all for marks that are not met. Writing it showed one more double count, by a slow heir that gave the exporter back before it had reached the cut. It now passes that mark on.
+An overtaken datagram is still lost if the old owner has stopped by the time that it comes. The tests are `Handover.*` in `ownership_test.cpp`.

@@ -15,9 +15,9 @@ constexpr std::size_t kMostPorts = 4096;
 }  // namespace
 
 bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run) {
-  const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, datagram.uptime_ms, hash};
-  lags_ = arrival - inherited_ < kHandoverLasts && is_behind(mark, inherited_cut_);
-  trail_.hear(run.identity, mark, arrival);
+  const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, run.lacks_uptime ? 0 : datagram.uptime_ms, hash};
+  side_ = trail_.hear(run.identity, run.is_new, mark, arrival);
+  heard_.left_out = trail_.left_out();
   if (state() == State::kOpen) {
     trail_.forget_counts();
   }
@@ -83,7 +83,7 @@ Cut ExporterGate::shut(bool was_own) {
   if (!was_own) {
     own_cut_.clear();
   } else if (!was_shut) {
-    own_cut_ = trail_.cut();
+    own_cut_ = trail_.cut(heard_.last.value_or(Time{}));
   }
   return own_cut_;
 }
@@ -97,10 +97,11 @@ ExporterGate::Aside ExporterGate::open(Time asked, const Handover& handover) {
     if (!handover.unheard_from_ms || *handover.unheard_from_ms > aside_from_ms_) {
       aside_.clear();
     }
-    trail_.add_counts_after(handover.cut, aside_.empty() ? Time::max() : aside_since_, aside_);
-    // Nothing is still on its way from before a silence.
-    inherited_cut_ = handover.unheard_from_ms ? Cut() : handover.cut;
-    inherited_ = asked;
+    trail_.inherit(handover.cut, asked, aside_.empty() ? Time::max() : aside_since_, aside_);
+    if (handover.unheard_from_ms == 0) {
+      trail_.forget_unmet();
+    }
+    heard_.left_out = trail_.left_out();
   }
   trail_.forget_counts();
   return std::exchange(aside_, {});

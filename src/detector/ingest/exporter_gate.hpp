@@ -69,6 +69,8 @@ class ExporterGate {
     /// That of a run which was first heard shortly before all the counts that are set aside.
     std::optional<Time> aside_boot;
     bool lacks_uptime = false;
+    /// As ExporterTrail's.
+    std::optional<Time> left_out;
     /// For each data source, its latest spell of samples.
     absl::flat_hash_map<std::uint64_t, Period> ports;
   };
@@ -77,11 +79,13 @@ class ExporterGate {
 
   /// For each datagram with flow samples, and SflowArrival's `hash`. True if it is the first since an unknown start.
   bool hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run);
-  /// That datagram reached the previous owner sooner, and has been counted there.
-  [[nodiscard]] bool lags() const { return lags_; }
+  /// That datagram is an earlier owner's.
+  [[nodiscard]] bool lags() const { return side_ == ExporterTrail::Side::kBeforeInherited; }
+  /// Otherwise: it counts here at once.
+  [[nodiscard]] bool passes() const { return state() == State::kOpen || side_ == ExporterTrail::Side::kBeforeOwn; }
   [[nodiscard]] const Heard& heard() const { return heard_; }
   [[nodiscard]] State state() const { return heard_.state; }
-  /// For each sample, unless it is open.
+  /// For each sample, unless it passes.
   void set_aside(Key key, Counts counts);
   [[nodiscard]] bool holds_counts() const { return state() == State::kWaiting && !aside_.empty(); }
   /// Gives the counts that are set aside other keys, or none to drop them.
@@ -103,10 +107,7 @@ class ExporterGate {
   Time run_began_;
   ExporterTrail trail_;
   Cut own_cut_;
-  /// The previous owner's, for as long as datagrams from before it may come.
-  Cut inherited_cut_;
-  Time inherited_;
-  bool lags_ = false;
+  ExporterTrail::Side side_ = ExporterTrail::Side::kAfter;
 };
 
 struct ExporterGates : std::map<ExporterName, ExporterGate> {

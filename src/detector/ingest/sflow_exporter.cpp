@@ -137,7 +137,7 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     repeats = repeats || !worth.counts;
     if (gate->lags()) {
       ++tally.counters().left_to_owner;
-    } else if (gate->state() == ExporterGate::State::kOpen) {
+    } else if (gate->passes()) {
       tally.date(verdict.dating);
       tally.count(sample.packet, sample.rate, worth);
     } else if (worth.counts) {

@@ -28,6 +28,7 @@ constexpr Duration kSharedPatience = 5s;
 /// A shorter wait delays no flag past its time.
 constexpr Duration kHarmlessWait = 50ms;
 constexpr Duration kShown = 2s;
+constexpr Duration kLossShown = 10s;
 constexpr Duration kHandoverLimit = 5s;
 constexpr std::size_t kMostTroubles = 10;
 
@@ -237,6 +238,10 @@ std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterG
                ? ""
                : "may send to other replicas too, so its samples raise no alert, and its counts are held back, until "
                  "two witnesses say which replica owns it.";
+  }
+  if (heard.left_out && now - *heard.left_out < kLossShown) {
+    return "has changed its owner, and nothing shows where the last one stopped, so some samples from around then may "
+           "be in no total. Have it send the same numbered datagrams to each replica.";
   }
   if (heard.state == State::kOpen) {
     return heard.waited.to - heard.waited.from < kHarmlessWait || now - heard.waited.to > kShown

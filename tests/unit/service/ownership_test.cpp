@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <limits>
 #include <random>
 
 #include "../control/memory_register.hpp"
@@ -29,24 +30,29 @@ class Collector final : public Ownership::Host {
 
   void start(Time now) {
     gates_.clear();
+    runs_.clear();
     ownership.emplace(id_, *cells_, *this, kept, now);
   }
 
   /// The datagram that the router sent at `sent`.
   void take(Key key, Time sent, Time now) {
-    const ingest::SflowDatagram datagram{.sequence = raw(key) + 1,
-                                         .uptime_ms = static_cast<std::uint32_t>(has_uptime ? (sent - boot) / 1ms : 0),
+    const std::uint32_t sub_agent = raw(key) % sub_agents;
+    const bool has_restarted = raw(key) >= restarts_at;
+    const Time began = has_restarted ? sent - (50ms * (raw(key) - restarts_at + 1)) : boot;
+    const ingest::SflowDatagram datagram{.agent = {.sub_agent = sub_agent},
+                                         .sequence = ((raw(key) - (has_restarted ? restarts_at : 0)) / sub_agents) + 1,
+                                         .uptime_ms = static_cast<std::uint32_t>(has_uptime ? (sent - began) / 1ms : 0),
                                          .samples = {{.source = port}}};
     ExporterGate& gate = gates_.try_emplace(name, State::kWaiting, now).first->second;
-    const bool is_new = std::exchange(last_boot_, boot) != boot || !gate.heard().last;
-    if (gate.hear(datagram, packing + datagram.sequence, now,
-                  {this, is_new, !has_uptime, has_uptime ? std::optional(boot) : std::nullopt})) {
+    const auto [run, is_new] = runs_.emplace(sub_agent, began);
+    if (gate.hear(datagram, packing + raw(key) + 1, now,
+                  {&*run, is_new, !has_uptime, has_uptime ? std::optional(began) : std::nullopt})) {
       gate.doubt(now);
     }
     if (gate.lags()) {
       return;
     }
-    if (gate.state() == State::kOpen) {
+    if (gate.passes()) {
       ++totals_->at(raw(key));
     } else {
       gate.set_aside(key, {1, 1});
@@ -66,6 +72,8 @@ class Collector final : public Ownership::Host {
     return owner_lacks_some(*this, ownership->records(owner_cell_of(kAgent)).at(0), name.sender,
                             gates_.at(name).heard(), now);
   }
+
+  [[nodiscard]] bool reports_loss() const { return gates_.at(name).heard().left_out.has_value(); }
 
   HeardExporters heard(std::size_t cell) override {
     HeardExporters heard;
@@ -93,6 +101,11 @@ class Collector final : public Ownership::Host {
   std::uint64_t port = 1;
   Time boot{100s};
   bool has_uptime = true;
+  std::uint32_t sub_agents = 1;
+  /// The first datagram of a run that begins its numbers anew.
+  std::uint32_t restarts_at = std::numeric_limits<std::uint32_t>::max();
+  /// This datagram does not come in its turn.
+  std::optional<Key> delayed;
   /// By how many datagrams its way is slower.
   std::uint32_t lag = 0;
   /// The same at two replicas if they get the same bytes.
@@ -107,7 +120,7 @@ class Collector final : public Ownership::Host {
   MemoryRegister* cells_;
   std::vector<int>* totals_;
   ingest::ExporterGates gates_;
-  Time last_boot_;
+  std::set<std::pair<std::uint32_t, Time>> runs_;
 };
 
 class SharedExporter : public testing::Test {
@@ -124,8 +137,9 @@ class SharedExporter : public testing::Test {
       now += kGap;
       totals.push_back(0);
       for (Collector* const at : {&first, &second}) {
-        if (at->ownership && at->hears && totals.size() > at->lag) {
-          at->take(Key{static_cast<std::uint32_t>(totals.size() - 1 - at->lag)}, now - (at->lag * kGap), now);
+        const Key key{next() - 1 - at->lag};
+        if (at->ownership && at->hears && next() > at->lag && key != at->delayed) {
+          at->take(key, now - (at->lag * kGap), now);
         }
       }
       for (Collector* const at : {&first, &second}) {
@@ -134,6 +148,19 @@ class SharedExporter : public testing::Test {
         }
       }
     }
+  }
+
+  [[nodiscard]] std::uint32_t next() const { return static_cast<std::uint32_t>(totals.size()); }
+  /// Until the owner has released it.
+  void move(Collector& from, std::uint16_t to) {
+    ASSERT_TRUE(order_move(cells, kRouter, to, Move::kAsk));
+    from.ownership->settle(owner_cell_of(kAgent), now);
+    ASSERT_TRUE(from.kept.empty());
+  }
+  /// Each of the datagrams has counted once, but for those that are still on their way.
+  void expect_exact() {
+    EXPECT_EQ(std::count(totals.begin(), totals.end() - second.lag, 1), next() - second.lag);
+    EXPECT_FALSE(second.reports_loss());
   }
 
   /// For how long its samples have counted so many times.
@@ -206,6 +233,7 @@ TEST_F(SharedExporter, LosesNoCountWhenItIsPointedAtAnotherReplicaAndBack) {
     second.hears = !to_first;
     run(6s);
     EXPECT_EQ(counted(0), 0s);
+    EXPECT_FALSE((to_first ? first : second).reports_loss());
   }
 }
 
@@ -239,6 +267,134 @@ TEST_F(SharedExporter, MovesExactlyAtAnyPhaseToAndFromAReplicaThatHearsItLate) {
   EXPECT_EQ(counted(0), 0s);
 }
 
+class Handover : public SharedExporter, public testing::WithParamInterface<bool> {
+ protected:
+  Handover() { first.has_uptime = second.has_uptime = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutUptime, Handover, testing::Bool());
+
+TEST_P(Handover, IsExactOverAPathThatIsEightSecondsSlower) {
+  second.lag = 160;
+  run(20s);
+  move(first, 2);
+  run(20s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactOverSuchAPathWhenTheOwnerAloneStopsHearing) {
+  second.lag = 160;
+  run(30s);
+  first.hears = false;
+  run(20s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactWhenTheSlowHeirGivesItBackAtOnce) {
+  second.lag = 40;
+  run(5s);
+  move(first, 2);
+  run(500ms);
+  move(second, 1);
+  run(5s);
+  expect_exact();
+}
+
+TEST_P(Handover, LeavesAnOvertakenDatagramToTheOldOwnerHoweverLateItIs) {
+  run(2s);
+  for (const Duration lateness : {100ms, 30'000ms}) {
+    const Key late{next()};
+    first.delayed = second.delayed = late;
+    const Time sent = now + kGap;
+    run(200ms);
+    move(first, 2);
+    run(lateness);
+    first.take(late, sent, now);
+    EXPECT_EQ(totals.at(raw(late)), 1);
+    second.take(late, sent, now);
+    run(1s);
+    move(second, 1);
+    run(2s);
+    expect_exact();
+  }
+}
+
+TEST_P(Handover, CountsADatagramThatOvertakesTheCut) {
+  run(2s);
+  const Key last{next()};
+  second.delayed = last;
+  run(kGap);
+  const Time sent = now;
+  move(first, 2);
+  cells.set_link(Link::kDown);
+  run(200ms);
+  second.take(last, sent, now);
+  cells.set_link(Link::kUp);
+  run(2s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactAroundARestartOfTheRouter) {
+  run(20s);
+  first.restarts_at = second.restarts_at = next();
+  run(2s);
+  first.hears = false;
+  run(15s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactIfTheRouterRestartsBetweenTheOwners) {
+  run(20s);
+  first.restarts_at = second.restarts_at = next() + 2;
+  move(first, 2);
+  cells.set_link(Link::kDown);
+  run(1s);
+  cells.set_link(Link::kUp);
+  run(5s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactWithAHundredSubAgents) {
+  first.sub_agents = second.sub_agents = 100;
+  second.lag = 20;
+  run(12s);
+  move(first, 2);
+  run(12s);
+  expect_exact();
+}
+
+TEST_P(Handover, ReportsItsLossIfTheCutsDatagramIsLost) {
+  run(2s);
+  second.delayed = Key{next()};
+  run(kGap);
+  first.hears = false;
+  run(5s);
+  EXPECT_GT(counted(0), 0s);
+  EXPECT_EQ(totals.back(), 1);
+  EXPECT_TRUE(second.reports_loss());
+}
+
+TEST_P(Handover, ReportsItsLossAndDoublesNothingWithTooManySubAgents) {
+  first.sub_agents = second.sub_agents = 1000;
+  second.lag = 20;
+  run(55s);
+  move(first, 2);
+  run(12s);
+  EXPECT_EQ(totals.at(next() - 1 - second.lag), 1);
+  EXPECT_TRUE(second.reports_loss());
+}
+
+TEST_F(SharedExporter, ReportsItsLossAfterMoreDatagramsThanAreKept) {
+  run(2s);
+  move(first, 2);
+  for (int datagram = 0; datagram < 20'000; ++datagram) {
+    totals.push_back(0);
+    second.take(Key{next() - 1}, now, now);
+  }
+  run(2s);
+  EXPECT_GT(counted(0), 0s);
+  EXPECT_TRUE(second.reports_loss());
+}
+
 TEST_F(SharedExporter, LosesNoCountWheneverItStopsSendingToItsOwnerAlone) {
   for (int turn = 0; turn < 24; ++turn) {
     first.hears = second.hears = true;
@@ -256,6 +412,7 @@ TEST_F(SharedExporter, IsNotCutByItsNumbersIfEachReplicaGetsOtherDatagrams) {
   run(5s);
   EXPECT_GE(counted(0), 3s);
   EXPECT_LE(counted(0), 3500ms);
+  EXPECT_TRUE(second.reports_loss());
 }
 
 TEST_F(SharedExporter, PassesOnWhenItsOwnerIsRetired) {
