@@ -90,3 +90,14 @@ Each order sends, stores and parses the whole set, at about 100 bytes for each b
 | Bans from 16 clients | 7,900 in 132 s | 3,900 in 103 s. 7,900 were not done in 170 s. |
 
 Sending only what a peer's vector lacks would cure most of that, and was not built. The vector grows by 16 bytes for each run of an actor that takes an order, and never shrinks.
+
+Under the thread sanitizer on four cores, 1,200 orders from 32 clients got 504, and a profile showed that the register was a small part of that. Half of the time went on the actors' messages:
+the JSON library read the orders' Base64 a byte at a time, twice for a call and four times for an answer. Every actor also wrote each order to the register at once, so three writers raced for the cell.
+These are single runs of that test, on a busy machine, with its cores taken by real-time priority. Each row adds to the one above.
+
+| Change | Four cores | Two cores |
+| --- | --- | --- |
+| None | 504 among the bans, after 203 s of CPU time | not run |
+| The orders and routes bypass the JSON library, the HTTP client leaves the answer unparsed, and an actor that has heard of an order waits before it writes. These were not timed apart. | All done in 35 s, with 124 s of CPU time | not run |
+| No orders go back to an actor that has just sent them all. | 30 s | 504 |
+| The actor that waits offers the orders that it had before the wait, which are saved by then, so it seldom writes. | not run | All done in 46 s. The slowest exchange with the register took 1.06 s. |

@@ -120,21 +120,23 @@ void Actions::Actor::keep_orders() {
   while (!stopping_) {
     const std::uint64_t serial = board().orders_serial();
     const Time tried = Clock::now();
-    has_heard_orders_ = false;
     const bool has_read = crew().is_actor() && exchange_orders(lock, store);
-    const auto is_asked = [&] { return stopping_ || (has_read && read_wanted_at_ > read_at_); };
-    changed_.wait_until(lock, tried + (has_read ? kPollInterval : kLongestStep),
-                        [&] { return is_asked() || (has_read && board().orders_serial() != serial); });
-    // The actor that took an order is saving it, and writers that race for a cell set each other back.
-    if (has_read && has_heard_orders_) {
-      changed_.wait_until(lock, tried + kSavePatience, is_asked);
-    }
+    changed_.wait_until(lock, tried + (has_read ? kPollInterval : kLongestStep), [&] {
+      return stopping_ || (has_read && (read_wanted_at_ > read_at_ || board().orders_serial() != serial));
+    });
   }
 }
 
 bool Actions::Actor::exchange_orders(Lock& lock, OrderStore& store) {
-  const Time start = Clock::now();
   OrderSet own = board().orders();
+  // The actor that took an order is saving it, and writers that race for a cell set each other back. So this one offers
+  // what it has heard only after a while, unless a caller waits.
+  const auto is_asked = [this] { return stopping_ || read_wanted_at_ > read_at_; };
+  if (std::exchange(has_heard_orders_, false) && !is_asked() &&
+      changed_.wait_until(lock, std::max(read_at_ + kSavePatience, Clock::now()), is_asked)) {
+    own = board().orders();
+  }
+  const Time start = Clock::now();
   const std::optional<OrderSet> held = ask_witnesses(lock, troubles_.orders, [&] {
     return store.exchange(std::move(own), Clock::now(), std::chrono::system_clock::now().time_since_epoch());
   });
