@@ -213,5 +213,19 @@ TEST(OrderSet, ItPassesOnTheFieldsOfLaterReleasesAndRefusesDamage) {
   EXPECT_THAT([&] { OrderSet::decode(bytes); }, testing::ThrowsMessage<Error>(HasSubstr("version 2")));
 }
 
+TEST(Message, ItCarriesRoutesAndOrdersAndIsRefusedWhenCutShort) {
+  OrderSet orders;
+  orders.add(ingest::Prefix::parse("192.0.2.7/32"), {.id = {1, 1}});
+  Message message;
+  message.standing.accepted = {7, UINT64_MAX};
+  message.orders = orders;
+  const std::string text = encode(message);
+  EXPECT_THAT(decode(text).standing.accepted, ElementsAre(7, UINT64_MAX));
+  EXPECT_EQ(decode(text).orders, orders);
+  for (std::size_t size = 0; size + 1 < text.size(); ++size) {
+    EXPECT_THROW(decode(text.substr(0, size)), Error);
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::act
