@@ -28,7 +28,8 @@ Time SwitchPipeline::poll(Time now) {
   const Time rises_due = relay_.send_rises(now);
   if (now >= batch_ends_) {
     const Time relay_due = relay_.poll(now);
-    if (batches_left_ == 0 || --batches_left_ == 0) {
+    batches_left_ -= batches_left_ > 0 ? 1 : 0;
+    if (batches_left_ == 0) {
       const Time shards_due = shards_.poll(now);
       if (!std::exchange(has_input_, false)) {
         return std::min(relay_due, shards_due);
