@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <memory>
 #include <utility>
 
 #include "runtime/founding.hpp"
@@ -20,6 +21,12 @@ constexpr const char* kCheckpoint = "checkpoint";
 constexpr const char* kNewCheckpoint = "checkpoint.new";
 /// Holds the name of the last segment, whose deletion no other file would show.
 constexpr const char* kLastLog = "last-log";
+/// The file of a segment that a checkpoint has replaced, until the next segment takes it. It is never read.
+constexpr const char* kSpare = "spare-log";
+/// The largest sector of common devices, which is also an alignment that direct writes accept.
+constexpr std::size_t kBlock = 4096;
+/// The memory for a larger write, as after a stall, is given back.
+constexpr std::size_t kUsualWrite = std::size_t{8} << 20U;
 /// How soon a witness that has nothing to write finds that its files are gone.
 constexpr std::chrono::milliseconds kIdleCheck{100};
 
@@ -49,10 +56,20 @@ bool is_of_removal(const std::exception& error) {
                            : dynamic_cast<const Vanished*>(&error) != nullptr;
 }
 
+/// Returns whether anything changed. Some file systems have no direct writes.
+bool set_direct(const Descriptor& file, bool direct) {
+  const int flags = fcntl(file.fd(), F_GETFL);
+  return flags >= 0 && ((flags & O_DIRECT) != 0) != direct && fcntl(file.fd(), F_SETFL, flags ^ O_DIRECT) == 0;
+}
+
 void write_and_sync(const Descriptor& file, Bytes bytes) {
   while (!bytes.empty()) {
     // On a network or FUSE file system, one of the host program's signals can interrupt these.
     const ssize_t written = TEMP_FAILURE_RETRY(write(file.fd(), bytes.data(), bytes.size()));
+    // Others refuse only the write, or want larger blocks.
+    if (written < 0 && errno == EINVAL && set_direct(file, false)) {
+      continue;
+    }
     bytes = bytes.subspan(static_cast<std::size_t>(checked(written, "cannot write")));
   }
   checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync");
@@ -108,16 +125,17 @@ FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()
   sync_ancestors(path_);
 }
 
-void FileDisk::remember(const std::filesystem::path& path, const Descriptor& file) {
+void FileDisk::remember(const std::filesystem::path& path, const Descriptor& file, std::size_t least_size) {
   struct stat found{};
   checked(fstat(file.fd(), &found), "cannot stat");
   const std::scoped_lock lock(files_mutex_);
-  files_[path] = {found.st_ino, found.st_size};
+  files_[path] = {found.st_ino, least_size};
 }
 
-void FileDisk::forget(const std::filesystem::path& path) {
+std::optional<std::int64_t> FileDisk::forget(const std::filesystem::path& path) {
   const std::scoped_lock lock(files_mutex_);
-  files_.erase(path);
+  const auto known = files_.extract(path);
+  return known ? std::optional(known.mapped().second) : std::nullopt;
 }
 
 bool FileDisk::check() {
@@ -180,6 +198,7 @@ void FileDisk::run_and_check(const std::function<void()>& job) {
 void FileDisk::next_segment() {
   const std::scoped_lock lock(files_mutex_);
   ++segment_;
+  segment_bytes_ = 0;
   if (lost_.exchange(false)) {
     files_.clear();
     reopens_ = true;
@@ -197,17 +216,18 @@ std::vector<std::uint64_t> FileDisk::segments() const {
   return found;
 }
 
-bool FileDisk::read(const std::function<void(Bytes file)>& take) {
+bool FileDisk::read(const std::function<void(Bytes file, Ending ending)>& take) {
   {
     const std::scoped_lock lock(files_mutex_);
     found_ = stamp_of(path_ / kCheckpoint);
   }
   Buffer file;
   bool whole = !exists(path_ / kCheckpoint) || folder_->read(kCheckpoint, file);
-  take(file);
+  take(file, Ending::kClean);
   for (const std::uint64_t segment : segments()) {
     whole = folder_->read(segment_name(segment), file) && whole;
-    take(file);
+    const Ending ending = unframe_log(file, segment);
+    take(file, ending);
     segment_ = segment + 1;
   }
   const bool names_last = exists(path_ / kLastLog) && folder_->read(kLastLog, file);
@@ -217,27 +237,69 @@ bool FileDisk::read(const std::function<void(Bytes file)>& take) {
 void FileDisk::append(Buffer& records) {
   records_.clear();
   records_.swap(records);
-  log_writer_.start([this, segment = segment_] { run_and_check([&] { write_log(segment); }); });
+  const LogPlace place{segment_, segment_bytes_};
+  segment_bytes_ += framed_size(records_.size(), kBlock);
+  log_writer_.start([this, place] { run_and_check([&] { write_log(place); }); });
 }
 
-void FileDisk::write_log(std::uint64_t segment) {
+void FileDisk::open_segment(std::uint64_t segment) {
+  const std::string name = segment_name(segment);
+  log_path_ = path_ / name;
+  std::unique_lock lock(files_mutex_);
+  const std::string spare = std::exchange(spare_, {});
+  lock.unlock();
+  const bool recycles = !spare.empty() && spare == stamp_of(path_ / kSpare) && !exists(log_path_);
+  if (recycles) {
+    std::filesystem::rename(path_ / kSpare, log_path_);
+  }
+  log_ = folder_->open(name, recycles ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL);
+  set_direct(log_, true);
+  const Descriptor last = folder_->open(kLastLog, O_WRONLY | O_CREAT);
+  // Until this, a power cut could give a recycled file its old name back, under which a write would look like damage.
+  folder_->sync();
+  write_and_sync(last, Buffer(name.begin(), name.end()));
+}
+
+void FileDisk::write_log(LogPlace place) {
   if (std::exchange(reopens_, false)) {
     folder_.emplace(path_);
     sync_ancestors(path_);
   }
-  if (std::exchange(open_segment_, segment) != segment) {
-    const std::string name = segment_name(segment);
-    log_path_ = path_ / name;
-    log_ = folder_->open(name, O_WRONLY | O_CREAT | O_EXCL);
-    const Descriptor last = folder_->open(kLastLog, O_WRONLY | O_CREAT);
-    folder_->sync();
-    write_and_sync(last, Buffer(name.begin(), name.end()));
+  if (place.offset == 0) {
+    open_segment(place.segment);
   }
+  const std::size_t size = framed_size(records_.size(), kBlock);
+  blocks_.resize(std::max(blocks_.size(), size + kBlock));
+  void* start = blocks_.data();
+  std::size_t room = blocks_.size();
+  const std::span blocks(static_cast<std::uint8_t*>(std::align(kBlock, size, start, room)), size);
+  frame_write(records_, place, blocks);
   // The write could hide that the file was cut short.
   if (!check()) {
-    write_and_sync(log_, records_);
-    remember(log_path_, log_);
+    write_and_sync(log_, blocks);
+    remember(log_path_, log_, place.offset + size);
   }
+  if (size > kUsualWrite) {
+    blocks_ = Buffer();
+  }
+}
+
+void FileDisk::retire(std::uint64_t segment) {
+  const std::filesystem::path file = path_ / segment_name(segment);
+  const std::optional<std::int64_t> used = forget(file);
+  struct stat found{};
+  // Another link is somebody's copy of the folder.
+  if (!used || stat(file.c_str(), &found) != 0 || found.st_nlink != 1) {
+    std::filesystem::remove(file);
+    return;
+  }
+  std::filesystem::rename(file, path_ / kSpare);
+  // One long segment must not take its room for good.
+  if (found.st_size > 2 * *used) {
+    std::filesystem::resize_file(path_ / kSpare, static_cast<std::uintmax_t>(*used));
+  }
+  const std::scoped_lock lock(files_mutex_);
+  spare_ = stamp_of(path_ / kSpare);
 }
 
 void FileDisk::checkpoint(Buffer file) {
@@ -262,7 +324,7 @@ void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
     const std::scoped_lock lock(files_mutex_);
     found_ = written_;
   }
-  remember(path_ / kCheckpoint, written);
+  remember(path_ / kCheckpoint, written, file.size());
   folder_->sync();
   // From here on, a folder that loses its files must not pass for a new one.
   if (std::filesystem::remove(path_ / kFoundingFile)) {
@@ -270,8 +332,7 @@ void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
   }
   for (const std::uint64_t segment : segments()) {
     if (segment < first_kept) {
-      forget(path_ / segment_name(segment));
-      std::filesystem::remove(path_ / segment_name(segment));
+      retire(segment);
     }
   }
 }

@@ -9,20 +9,22 @@
 #include <optional>
 #include <thread>
 
-#include "protocol/state/machine.hpp"
+#include "protocol/witness/log_file.hpp"
 #include "runtime/folder.hpp"
 
 namespace tallycast {
 
 /// The log and the checkpoint each have a thread, so that a large checkpoint delays no acknowledgment.
+/// A segment is written past the page cache, into the file of an earlier one, so that a sync has no metadata to commit.
 class FileDisk final : public Disk {
  public:
   /// `wake` is called, from another thread, whenever a write ends.
   FileDisk(const std::filesystem::path& path, const std::function<void()>& wake);
 
-  bool read(const std::function<void(Bytes file)>& take) override;
+  bool read(const std::function<void(Bytes file, Ending ending)>& take) override;
   void append(Buffer& records) override;
   [[nodiscard]] bool syncing() const override { return log_writer_.busy(); }
+  [[nodiscard]] std::size_t segment_bytes() const override { return segment_bytes_; }
   void next_segment() override;
   void checkpoint(Buffer file) override;
   [[nodiscard]] bool checkpointing() const override { return checkpoint_writer_.busy(); }
@@ -54,7 +56,10 @@ class FileDisk final : public Disk {
   };
 
   [[nodiscard]] std::vector<std::uint64_t> segments() const;
-  void write_log(std::uint64_t segment);
+  void open_segment(std::uint64_t segment);
+  void write_log(LogPlace place);
+  /// Deletes a segment, or keeps its file as the spare.
+  void retire(std::uint64_t segment);
   void write_checkpoint(Bytes file, std::uint64_t first_kept);
   /// A job that fails because the files are gone is no failure of the disk.
   void run_and_check(const std::function<void()>& job);
@@ -63,8 +68,9 @@ class FileDisk final : public Disk {
   /// Returns whether someone else has put a checkpoint here.
   bool is_replaced();
   void require_own();
-  void remember(const std::filesystem::path& path, const Descriptor& file);
-  void forget(const std::filesystem::path& path);
+  void remember(const std::filesystem::path& path, const Descriptor& file, std::size_t least_size);
+  /// Returns the least size, if the file was remembered.
+  std::optional<std::int64_t> forget(const std::filesystem::path& path);
 
   std::filesystem::path path_;
   /// Opened anew after files were lost, since the folder itself may have gone.
@@ -76,15 +82,18 @@ class FileDisk final : public Disk {
   std::optional<std::string> found_;
   /// The identity of the checkpoint that was written last, which may be about to take the place of the other.
   std::string written_;
+  /// The spare, as stamp_of() has it. Only a file that this run wrote is used again: no other's numbers are known.
+  std::string spare_;
   std::mutex files_mutex_;
   std::atomic<bool> replaced_{false};
   std::atomic<bool> lost_{false};
   std::uint64_t segment_ = 1;
+  std::size_t segment_bytes_ = 0;
   // The log's thread has these while it is busy.
   Buffer records_;
+  Buffer blocks_;
   Descriptor log_;
   std::filesystem::path log_path_;
-  std::uint64_t open_segment_ = 0;
 
   Worker log_writer_;
   Worker checkpoint_writer_;

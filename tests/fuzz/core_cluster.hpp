@@ -38,20 +38,22 @@ struct Step {
 /// Starts with one log, and finishes every write at once.
 class InstantDisk final : public Disk {
  public:
-  bool read(const std::function<void(Bytes file)>& take) override {
-    take({});
-    take(file);
+  bool read(const std::function<void(Bytes file, Ending ending)>& take) override {
+    take({}, Ending::kClean);
+    take(file, Ending::kClean);
     return true;
   }
-  void append(Buffer& records) override { records.clear(); }
+  void append(Buffer& records) override { written += std::exchange(records, {}).size(); }
   [[nodiscard]] bool syncing() const override { return false; }
-  void next_segment() override {}
+  [[nodiscard]] std::size_t segment_bytes() const override { return written; }
+  void next_segment() override { written = 0; }
   void checkpoint(Buffer /*file*/) override {}
   [[nodiscard]] bool checkpointing() const override { return false; }
   [[nodiscard]] bool has_lost_files() const override { return false; }
   [[nodiscard]] std::string failure() const override { return {}; }
 
   Buffer file;
+  std::size_t written = 0;
 };
 
 /// Every run is the same until its input differs, so a corpus can hold the tokens and lives that the nodes will choose.

@@ -56,19 +56,30 @@ class Network {
   virtual ~Network() = default;
 };
 
+/// What follows the records that could be read from a file.
+enum class Ending : std::uint8_t {
+  kClean,
+  /// A write that may never have ended.
+  kTorn,
+  /// A write that was durable, and is no longer whole.
+  kDamaged,
+};
+
 /// A witness's folder: one checkpoint, and the segments of log written since. No call waits for the device.
 /// When a sync or a checkpoint ends, the machine is polled.
 class Disk {
  public:
   /// At start: passes the checkpoint, empty if there is none, and then each segment in order. Appends go to a new one.
   /// Returns false if the device could not read all of a file, or if the last segment has been deleted.
-  virtual bool read(const std::function<void(Bytes file)>& take) = 0;
+  virtual bool read(const std::function<void(Bytes file, Ending ending)>& take) = 0;
   /// Appends and syncs. Only while not syncing(). Leaves `records` empty.
   virtual void append(Buffer& records) = 0;
   [[nodiscard]] virtual bool syncing() const = 0;
+  /// The room that the appends to this segment take, which is more than their records.
+  [[nodiscard]] virtual std::size_t segment_bytes() const = 0;
   /// Later appends go to a new segment. Only while not syncing() or checkpointing().
   virtual void next_segment() = 0;
-  /// Replaces the checkpoint atomically, and then deletes the segments before the current one.
+  /// Replaces the checkpoint atomically, and then drops the segments before the current one.
   virtual void checkpoint(Buffer file) = 0;
   [[nodiscard]] virtual bool checkpointing() const = 0;
   /// A file has been deleted, replaced or cut short since it was written, so no write that has ended since counts. The

@@ -29,6 +29,8 @@ enum class RecordType : std::uint8_t {
   kSynced,
   /// One cell of the register.
   kCell,
+  /// Starts each write to a log. See witness/log_file.hpp.
+  kWrite,
 };
 
 struct Format {
@@ -57,9 +59,10 @@ struct Format {
   }
 };
 
-/// What was durable before this record was written. It tells damage to saved data from a write that a crash tore.
+/// What was durable before this record was written.
 struct Synced {
-  /// Of this file.
+  /// Of this file, in versions 2 to 4. It tells damage to saved data from a write that a crash tore. Later it is zero,
+  /// since a file may hold such records of an earlier log.
   std::uint64_t bytes = 0;
   /// Whether the folder has had a checkpoint. Only its own witness's flag is read.
   WitnessSet checkpointed{};

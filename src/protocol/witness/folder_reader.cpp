@@ -25,7 +25,7 @@ class FolderReader {
   FolderReader(Context& context, Ledger& ledger, KnownLives& lives, CellStore& cells, Time now)
       : context_(&context), ledger_(&ledger), lives_(&lives), cells_(&cells), now_(now) {}
 
-  void read(Bytes file) {
+  void read(Bytes file, Ending ending) {
     is_checkpoint_ = files_++ == 0;
     // A restore that was cut short leaves the logs of the history before it.
     if (Bytes start = file;
@@ -43,8 +43,9 @@ class FolderReader {
         return;
       }
     }
+    lost_records_ = lost_records_ || ending == Ending::kDamaged;
     // A segment may end in zeros that were written ahead of its records.
-    if (std::ranges::any_of(rest, std::identity{})) {
+    if (ending != Ending::kClean || std::ranges::any_of(rest, std::identity{})) {
       ++context_->metrics.damaged_files;
       judge_damage(file.size() - rest.size(), rest);
     }
@@ -102,6 +103,8 @@ class FolderReader {
         break;
       case RecordType::kSynced:
         take_synced(parse<Synced>(record.payload).value_or(Synced{}));
+        break;
+      case RecordType::kWrite:
         break;
     }
     return true;
@@ -207,7 +210,7 @@ void require_fit(const Format& format, const Cluster& cluster, std::size_t witne
 FolderContents read_folder(Context& context, Disk& disk, Ledger& ledger, KnownLives& lives, CellStore& cells,
                            Time now) {
   FolderReader reader(context, ledger, lives, cells, now);
-  FolderContents found = reader.result(disk.read([&reader](Bytes file) { reader.read(file); }));
+  FolderContents found = reader.result(disk.read([&reader](Bytes file, Ending ending) { reader.read(file, ending); }));
   if (found.state != FolderState::kWhole) {
     cells.forget_votes();
   }

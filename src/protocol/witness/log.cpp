@@ -77,7 +77,7 @@ bool Log::overwhelmed() const {
 }
 
 bool Log::has_work() const {
-  return !pending_.empty() || cells_->has_changes() || trim_is_urgent_ || segment_bytes_ == 0 ||
+  return !pending_.empty() || cells_->has_changes() || trim_is_urgent_ || disk_->segment_bytes() == 0 ||
          cluster_logged_ != context_->cluster_id || lives_logged_ < follower_->ledger.streams.all().size() ||
          lives_on_disk_ != lives_->all() || (!unsynced_.empty() && !awaits_checkpoint_);
 }
@@ -182,15 +182,14 @@ void Log::log_trim() {
 }
 
 void Log::write() {
-  if (std::exchange(cluster_logged_, context_->cluster_id) != context_->cluster_id || segment_bytes_ == 0) {
+  if (std::exchange(cluster_logged_, context_->cluster_id) != context_->cluster_id || disk_->segment_bytes() == 0) {
     Buffer start;
     start_file(start);
     pending_.insert(pending_.begin(), start.begin(), start.end());
   }
   record_.clear();
-  Writer{record_}(Synced{segment_bytes_, checkpointed_});
+  Writer{record_}(Synced{.checkpointed = checkpointed_});
   append_record(pending_, RecordType::kSynced, record_);
-  segment_bytes_ += pending_.size();
   disk_->append(pending_);
 }
 
@@ -210,8 +209,8 @@ void Log::end_sync(std::vector<Stream*>& synced) {
 }
 
 void Log::begin_segment() {
+  segment_ += disk_->segment_bytes() > 0 ? 1 : 0;
   disk_->next_segment();
-  segment_ += std::exchange(segment_bytes_, 0) > 0 ? 1 : 0;
   segment_on_disk_ = false;
   has_trim_ = false;
 }
@@ -242,7 +241,7 @@ void Log::advance_checkpoint(Time now) {
   const std::size_t limit =
       std::max(context_->cluster.tuning.witness_log_bytes, 2 * image_bytes_) * (7 + (2 * index_of(context_->self))) / 9;
   if (stage_ == Stage::kIdle && !sync_ &&
-      (awaits_checkpoint_ || segment_bytes_ > limit * (now - trimmed_at_ > kTrimInterval ? kLongestLog : 1))) {
+      (awaits_checkpoint_ || disk_->segment_bytes() > limit * (now - trimmed_at_ > kTrimInterval ? kLongestLog : 1))) {
     begin_segment();
     stage_ = Stage::kWaiting;
   }

@@ -94,7 +94,6 @@ class Log {
   Time seal_due_ = kNever;
   /// See Format::log.
   std::uint64_t segment_ = 1;
-  std::size_t segment_bytes_ = 0;
   bool segment_on_disk_ = false;
   ClusterId cluster_logged_{};
   WitnessSet checkpointed_{};

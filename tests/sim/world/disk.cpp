@@ -1,11 +1,13 @@
 #include "sim/world/disk.hpp"
 
+#include "protocol/witness/log_file.hpp"
+
 namespace tallycast::sim {
 
 std::size_t Medium::log_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [number, segment] : segments) {
-    bytes += segment.size();
+  for (const auto& [number, size] : written) {
+    bytes += size;
   }
   return bytes;
 }
@@ -32,10 +34,11 @@ SimulatedDisk::SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, c
                              std::function<void()> wake)
     : medium_(&medium), scheduler_(&scheduler), dice_(&dice), plan_(&plan), wake_(std::move(wake)) {}
 
-bool SimulatedDisk::read(const std::function<void(Bytes file)>& take) {
-  take(medium_->checkpoint);
-  for (const auto& [number, segment] : medium_->segments) {
-    take(segment);
+bool SimulatedDisk::read(const std::function<void(Bytes file, Ending ending)>& take) {
+  take(medium_->checkpoint, Ending::kClean);
+  for (auto [number, segment] : medium_->segments) {
+    const Ending ending = unframe_log(segment, number);
+    take(segment, ending);
     segment_ = number + 1;
   }
   return true;
@@ -77,11 +80,25 @@ void SimulatedDisk::append(Buffer& records) {
   if (std::exchange(syncing_, true)) {
     throw Violation("P6", "a witness appends during a sync");
   }
-  records_ = std::exchange(records, {});
-  when_written(time_to_write(records_.size(), plan_->longest_sync / 8, plan_->longest_sync), [this] {
-    Writer(medium_->segments[segment_]).append(records_);
+  blocks_.resize(framed_size(records.size(), kBlock));
+  frame_write(records, {segment_, segment_bytes_}, blocks_);
+  records.clear();
+  segment_bytes_ += blocks_.size();
+  when_written(time_to_write(blocks_.size(), plan_->longest_sync / 8, plan_->longest_sync), [this] {
+    std::ranges::copy(blocks_, &file_for_write()[segment_bytes_ - blocks_.size()]);
     syncing_ = false;
   });
+}
+
+Buffer& SimulatedDisk::file_for_write() {
+  const auto [found, is_new] = medium_->segments.try_emplace(segment_);
+  Buffer& file = found->second;
+  if (is_new) {
+    file.swap(spare_);
+  }
+  file.resize(std::max(file.size(), segment_bytes_));
+  medium_->written[segment_] = segment_bytes_;
+  return file;
 }
 
 void SimulatedDisk::next_segment() {
@@ -89,6 +106,7 @@ void SimulatedDisk::next_segment() {
     throw Violation("P6", "a witness starts a segment during a write");
   }
   ++segment_;
+  segment_bytes_ = 0;
   lost_files_ = false;
 }
 
@@ -99,20 +117,48 @@ void SimulatedDisk::checkpoint(Buffer file) {
   when_written(takes, [this] {
     medium_->checkpoint = std::move(new_checkpoint_);
     medium_->is_new = false;
-    medium_->segments.erase(medium_->segments.begin(), medium_->segments.lower_bound(segment_));
+    const auto kept = medium_->segments.lower_bound(segment_);
+    if (kept != medium_->segments.begin()) {
+      spare_ = std::move(std::prev(kept)->second);
+    }
+    medium_->segments.erase(medium_->segments.begin(), kept);
+    medium_->written.erase(medium_->written.begin(), medium_->written.lower_bound(segment_));
     checkpointing_ = false;
   });
 }
 
-void SimulatedDisk::tear() {
-  const std::size_t cut = dice_->below(records_.size() + 1);
+SimulatedDisk::Tear SimulatedDisk::draw_tear() {
+  const std::size_t cut = dice_->below((blocks_.size() / kBlock) + 1);
   if (dice_->chance(0.3)) {
-    // The device wrote the later blocks first.
-    std::fill_n(records_.begin(), cut, 0);
-  } else if (dice_->chance(0.7)) {
-    records_.resize(cut);
+    // The device wrote the blocks in any order.
+    return [this](std::size_t, std::size_t) {
+      return dice_->pick({Block::kOld, Block::kNew, Block::kNew, Block::kZeroed, Block::kGarbled});
+    };
   }
-  Writer(medium_->segments[segment_]).append(records_);
+  return [cut, ends = !dice_->chance(0.7)](std::size_t nth, std::size_t) {
+    return ends || nth < cut ? Block::kNew : Block::kOld;
+  };
+}
+
+void SimulatedDisk::crash(const Tear& tear) {
+  crashed_ = true;
+  if (!std::exchange(syncing_, false)) {
+    return;
+  }
+  Buffer& file = file_for_write();
+  const std::size_t start = segment_bytes_ - blocks_.size();
+  const std::size_t first = start / kBlock;
+  const std::size_t count = ((segment_bytes_ + kBlock - 1) / kBlock) - first;
+  for (std::size_t nth = 0; nth < count; ++nth) {
+    const Block block = tear(nth, count);
+    for (std::size_t at = (first + nth) * kBlock; at < std::min((first + nth + 1) * kBlock, file.size()); ++at) {
+      if (block == Block::kZeroed || block == Block::kGarbled) {
+        file[at] = block == Block::kZeroed ? 0 : 0xA5;
+      } else if (block == Block::kNew && at >= start && at < segment_bytes_) {
+        file[at] = blocks_[at - start];
+      }
+    }
+  }
 }
 
 void SimulatedDisk::empty() {
@@ -124,7 +170,7 @@ void SimulatedDisk::empty() {
 void SimulatedDisk::crash() {
   crashed_ = true;
   if (syncing_ && dice_->chance(0.5)) {
-    tear();
+    crash(draw_tear());
   }
   // The rename came before the crash, and the deletion of old segments did not.
   if (checkpointing_ && !failed_ && dice_->chance(0.3)) {

@@ -11,6 +11,8 @@ namespace tallycast::sim {
 struct Medium {
   Buffer checkpoint;
   std::map<std::uint64_t, Buffer> segments;
+  /// How much of each segment's file is its own, and no tail of an earlier one.
+  std::map<std::uint64_t, std::size_t> written;
   /// `found` has prepared it, and it has had no checkpoint since.
   bool is_new = false;
   /// A replica's, by shard.
@@ -21,22 +23,34 @@ struct Medium {
   void corrupt(Dice& dice);
 };
 
-/// A write reaches the medium when its sync ends. A crash leaves any part of those under way.
+/// A write reaches the medium when its sync ends. A crash leaves any part of those under way, and may spoil each block
+/// that they touch. A segment takes the file of the last one that a checkpoint replaced.
 class SimulatedDisk final : public Disk {
  public:
+  /// Small, so that most writes have several.
+  static constexpr std::size_t kBlock = 64;
+
   /// It must outlive the scheduler's run. `wake` is called when a write ends.
   SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, const Plan& plan, std::function<void()> wake);
 
-  bool read(const std::function<void(Bytes file)>& take) override;
+  bool read(const std::function<void(Bytes file, Ending ending)>& take) override;
   void append(Buffer& records) override;
   [[nodiscard]] bool syncing() const override { return syncing_; }
+  [[nodiscard]] std::size_t segment_bytes() const override { return segment_bytes_; }
   void next_segment() override;
   void checkpoint(Buffer file) override;
   [[nodiscard]] bool checkpointing() const override { return checkpointing_; }
   [[nodiscard]] bool has_lost_files() const override { return lost_files_; }
   [[nodiscard]] std::string failure() const override { return failed_ ? "no space left" : ""; }
 
+  /// What a crash makes of a block that was being written.
+  enum class Block : std::uint8_t { kOld, kNew, kZeroed, kGarbled };
+  /// Is given the block's place in the write, and how many there are.
+  using Tear = std::function<Block(std::size_t nth, std::size_t of)>;
+
   void crash();
+  /// Cuts the power during a write.
+  void crash(const Tear& tear);
   /// Deletes the files under the running witness.
   void empty();
 
@@ -48,7 +62,9 @@ class SimulatedDisk final : public Disk {
  private:
   void when_written(Duration takes, std::function<void()> finish);
   Duration time_to_write(std::size_t bytes, Duration least_sync, Duration most_sync);
-  void tear();
+  /// The segment's file, with room for the write under way.
+  Buffer& file_for_write();
+  Tear draw_tear();
 
   Medium* medium_;
   Scheduler* scheduler_;
@@ -56,7 +72,10 @@ class SimulatedDisk final : public Disk {
   const Plan* plan_;
   std::function<void()> wake_;
   std::uint64_t segment_ = 0;
-  Buffer records_;
+  std::size_t segment_bytes_ = 0;
+  /// The write under way, which ends at `segment_bytes_`.
+  Buffer blocks_;
+  Buffer spare_;
   Buffer new_checkpoint_;
   bool syncing_ = false;
   bool checkpointing_ = false;

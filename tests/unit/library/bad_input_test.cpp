@@ -105,7 +105,9 @@ TEST_F(Library, AWitnessRecoversFromATornLogOrACorruptCheckpoint) {
     for (const auto& file : std::filesystem::directory_iterator(cluster.witnesses[0].data_dir)) {
       Buffer bytes = rig::read_file(file);
       if (file.path().filename().string().starts_with(damaged) && !bytes.empty()) {
-        const auto middle = std::ranges::find_if(bytes.begin() + (std::ssize(bytes) / 3), bytes.end(), std::identity{});
+        // In a log, that is among the records of a write, which starts a block.
+        const auto from = damaged == "log-" ? (std::ssize(bytes) / 3 / 4096 * 4096) + 50 : std::ssize(bytes) / 3;
+        const auto middle = std::ranges::find_if(bytes.begin() + from, bytes.end(), std::identity{});
         std::fill(middle, bytes.end(), damaged == "log-" ? 0 : 0xA5);
         bytes.push_back(1);
         rig::write_file(file, bytes);

@@ -26,14 +26,14 @@ class ClusterPast : public Folders {
   void add_log() {
     for (const std::size_t id : {0, 1}) {
       const fs::path last = files(id, "log-").back();
-      const Buffer bytes = rig::read_file(last);
+      const Buffer bytes = records_of(last);
       Bytes rest = bytes;
       Format format = parse<Format>(take_record(rest).value().payload).value();
       ++format.log;
       Buffer log;
       append_record(log, RecordType::kFormat, serialize(format));
-      const std::string name = fmt::format("log-{:010}", std::stoull(last.filename().string().substr(4)) + 1);
-      rig::write_file(folder(id) / name, log);
+      const std::string name = fmt::format("log-{:010}", segment_of(last) + 1);
+      rig::write_file(folder(id) / name, framed(name, log));
       std::ofstream(folder(id) / "last-log") << name;
     }
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/wire/records.hpp"
+#include "protocol/witness/log_file.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -10,6 +11,8 @@ namespace fs = std::filesystem;
 
 class Folders : public Unstarted {
  protected:
+  static constexpr std::size_t kBlock = 4096;
+
   /// These tests run few of their replicas.
   Folders() { cluster.tuning.max_silent_share = 1; }
 
@@ -43,6 +46,18 @@ class Folders : public Unstarted {
     std::ranges::sort(found);
     return found;
   }
+  static std::uint64_t segment_of(const fs::path& log) { return std::stoull(log.filename().string().substr(4)); }
+  static Buffer records_of(const fs::path& log) {
+    Buffer bytes = rig::read_file(log);
+    unframe_log(bytes, segment_of(log));
+    return bytes;
+  }
+  /// The blocks of a write to `log`.
+  static Buffer framed(const fs::path& log, Bytes records, std::size_t offset = 0) {
+    Buffer blocks(framed_size(records.size(), kBlock));
+    frame_write(records, {segment_of(log), offset}, blocks);
+    return blocks;
+  }
   void wipe_witnesses() {
     for (std::size_t id = 0; id < kWitnesses; ++id) {
       fs::remove_all(folder(id));
@@ -67,15 +82,16 @@ class Folders : public Unstarted {
   void restore(std::size_t id, std::uint32_t nth) const {
     const History history{ClusterId{100 + nth}, UINT32_MAX + std::uint64_t{nth}, 1, History::Origin::kRestored};
     for (const fs::path& file : files(id, "")) {
-      const Buffer bytes = rig::read_file(file);
+      const bool is_log = file.filename().string().starts_with("log-");
+      const Buffer bytes = is_log ? records_of(file) : rig::read_file(file);
       Bytes rest = bytes;
-      if (const std::optional<Record> first = take_record(rest)) {
+      if (const std::optional<Record> first = take_record(rest); first && first->type == RecordType::kFormat) {
         Format format = parse<Format>(first->payload).value();
         format.cluster = (format.history = history).id;
         Buffer next;
         append_record(next, RecordType::kFormat, serialize(format));
         Writer(next).append(rest);
-        rig::write_file(file, next);
+        rig::write_file(file, is_log ? framed(file, next) : next);
       }
     }
   }

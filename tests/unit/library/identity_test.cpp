@@ -60,7 +60,7 @@ TEST_F(Folders, TheyOutlastAChangeOfKeyAndAnOldCopyIsStillTheClusters) {
 TEST_F(Folders, AReplayFromBeforeAWipeIsNotCounted) {
   run_and_save(1, {666, 1});
   std::vector<Buffer> recorded;
-  const Buffer log = rig::read_file(files(0, "log-").back());
+  const Buffer log = records_of(files(0, "log-").back());
   for (Bytes rest = log; const std::optional<Record> record = take_record(rest);) {
     if (record->type == RecordType::kUpdate) {
       recorded.emplace_back(record->payload.begin(), record->payload.end());
@@ -166,10 +166,10 @@ TEST_F(Folders, AWriteThatACrashToreInAllThreeIsNoLoss) {
   for (std::size_t id = 0; id < kWitnesses; ++id) {
     const fs::path file = files(id, "log-").back();
     Buffer log = rig::read_file(file);
-    const std::size_t durable = log.size();
-    // The device wrote the end of the write, and not its start.
-    log.resize(durable + 100);
-    append_record(log, RecordType::kSynced, serialize(Synced{durable, {true, true, true}}));
+    Buffer write = framed(file, Buffer(2 * kBlock, 1), log.size());
+    // Each device left out another of the write's three blocks.
+    std::fill_n(&write[id * kBlock], kBlock, 0);
+    Writer(log).append(write);
     rig::write_file(file, log);
   }
   start_nodes();

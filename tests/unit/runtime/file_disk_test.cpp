@@ -38,7 +38,10 @@ class Disks : public testing::Test {
   void SetUp() override { ASSERT_EQ(reopen(), Files(1)); }
   Files reopen() {
     Files files;
-    disk.emplace(folder, [this] { ++wakes; }).read([&](Bytes file) { files.emplace_back(file.begin(), file.end()); });
+    disk.emplace(folder, [this] { ++wakes; }).read([&](Bytes file, Ending ending) {
+      files.emplace_back(file.begin(), file.end());
+      EXPECT_NE(ending, Ending::kDamaged);
+    });
     return files;
   }
   /// Runs a write, and waits for the wake that ends it.
@@ -53,6 +56,12 @@ class Disks : public testing::Test {
   }
   void checkpoint(const Buffer& file) {
     finish([&] { disk->checkpoint(file); });
+  }
+  /// Begins a segment with one write, and replaces the earlier ones by a checkpoint.
+  void turn_over(std::uint8_t record) {
+    disk->next_segment();
+    append({record});
+    checkpoint({record});
   }
 
   rig::Scratch scratch;
@@ -81,6 +90,64 @@ TEST_F(Disks, ACheckpointReplacesOnlyTheSegmentsBeforeTheCurrentOne) {
   EXPECT_EQ(reopen(), (Files{{9, 9}, {2, 3}}));
   checkpoint({8});
   EXPECT_EQ(reopen(), (Files{{8}}));
+}
+
+TEST_F(Disks, ASegmentTakesTheFileOfAReplacedOneAndNothingOfItsRecords) {
+  for (std::uint8_t old = 1; old <= 4; ++old) {
+    append({old});
+  }
+  const std::size_t room = disk->segment_bytes();
+  turn_over(5);
+  turn_over(6);
+  append({7});
+  EXPECT_EQ(std::filesystem::file_size(folder / "log-0000000003"), room);
+  EXPECT_EQ(disk->segment_bytes(), room / 2);
+  EXPECT_FALSE(disk->has_lost_files());
+  EXPECT_EQ(reopen(), (Files{{6}, {6, 7}}));
+}
+
+TEST_F(Disks, ALongSegmentDoesNotKeepItsRoom) {
+  append(Buffer(kRoom, 1));
+  for (std::uint8_t turn = 2; turn <= 4; ++turn) {
+    turn_over(turn);
+  }
+  for (const std::filesystem::directory_entry& file : std::filesystem::directory_iterator(folder)) {
+    EXPECT_LE(file.file_size(), disk->segment_bytes()) << file;
+  }
+}
+
+TEST_F(Disks, ALogThatIsLinkedFromElsewhereIsNotWrittenOver) {
+  append({1});
+  std::filesystem::create_hard_link(folder / "log-0000000001", scratch.path / "copy");
+  const Buffer copied = rig::read_file(scratch.path / "copy");
+  turn_over(2);
+  turn_over(3);
+  EXPECT_EQ(rig::read_file(scratch.path / "copy"), copied);
+}
+
+TEST_F(Disks, ASpareThatThisRunDidNotWriteIsNotUsed) {
+  append({1});
+  turn_over(2);
+  turn_over(3);
+  append({4});
+  std::filesystem::rename(folder / "log-0000000003", scratch.path / "other");
+  disk.reset();
+  std::filesystem::remove_all(folder);
+  reopen();
+  append({5});
+  turn_over(6);
+  // It has two writes under the number that comes next.
+  std::filesystem::rename(scratch.path / "other", folder / "spare-log");
+  turn_over(7);
+  EXPECT_EQ(reopen(), (Files{{7}, {7}}));
+}
+
+TEST_F(Disks, ARecycledFileThatIsCutShortOfItsWritesIsLost) {
+  append(Buffer(kRoom, 1));
+  turn_over(2);
+  turn_over(3);
+  std::filesystem::resize_file(folder / "log-0000000003", disk->segment_bytes() - 1);
+  EXPECT_TRUE(rig::eventually([&] { return disk->has_lost_files(); }));
 }
 
 TEST_F(Disks, AnUnfinishedCheckpointAndStrayFilesAreIgnored) {
