@@ -1,5 +1,6 @@
 // What a power cut and damage may make of a log that is written over an earlier one. The mutants folder takes the rules
 // away, one at a time.
+#include "protocol/witness/log_file.hpp"
 #include "sim/script.hpp"
 
 namespace tallycast::sim {
@@ -55,6 +56,7 @@ class LogFileRules : public testing::TestWithParam<std::size_t> {
     Buffer saved;
   };
 
+  static std::size_t end_of(std::size_t writes) { return writes * framed_size(GetParam(), kBlock); }
   /// Cuts the power during a write, once for each way in which its blocks can turn out.
   static void for_each_tear(const std::function<void(Recycled& log, const Buffer& if_ended)>& check) {
     for (const std::size_t synced : {0, 1, 2}) {
@@ -75,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(, LogFileRules, testing::Values(1, kBlock, 3 * kBlock))
 
 TEST_P(LogFileRules, AnOldTailIsNoDamage) {
   Recycled stopped(2);
-  ASSERT_GT(stopped.file().size(), stopped.disk.segment_bytes());
+  ASSERT_GT(stopped.file().size(), end_of(2));
   EXPECT_EQ(stopped.read().second, Ending::kClean);
   for_each_tear([](Recycled& log, const Buffer&) {
     if (log.read().second == Ending::kDamaged) {
@@ -102,7 +104,7 @@ TEST_P(LogFileRules, ATornWriteLeavesWhatWasSynced) {
 
 TEST_P(LogFileRules, DamageBeforeTheLastWriteIsFound) {
   Recycled log(2);
-  const std::size_t before_last = log.disk.segment_bytes();
+  const std::size_t before_last = end_of(2);
   log.write(200);
   const Buffer sound = log.file();
   const auto require_found = [&](std::size_t at) {
@@ -120,7 +122,7 @@ TEST_P(LogFileRules, DamageBeforeTheLastWriteIsFound) {
   // The device has lost a whole write, so that the earlier log shows through.
   Recycled behind(1);
   std::copy_n(behind.file().begin(), before_last, log.file().begin());
-  require_found(behind.disk.segment_bytes());
+  require_found(end_of(1));
 }
 
 /// The parameter seeds the clocks, the delays and the tearing.
@@ -136,8 +138,9 @@ class RecycledLogRules : public testing::TestWithParam<std::uint64_t> {
   static Counts save_and_cut_power(Script& sim) {
     const auto is_in_recycled = [&sim](NodeId witness) {
       const Medium& folder = sim.hosts.process(witness).medium;
-      const std::size_t written = folder.written.rbegin()->second;
-      return folder.segments.size() == 1 && written > 32 * kBlock && folder.segments.begin()->second.size() > written;
+      // The first two logs have new files.
+      return folder.segments.size() == 1 && folder.segments.begin()->first > 3 && folder.log_bytes() > 2048 &&
+             folder.log_bytes() < 4096 + 1024;
     };
     Counts saved;
     for (int count = 0; count < 1000 && !std::ranges::all_of(std::array{kW0, kW1, kW2}, is_in_recycled); ++count) {
@@ -172,7 +175,7 @@ TEST_P(RecycledLogRules, NoWitnessServesFromThreeDamagedLogs) {
   for (const NodeId witness : {kW0, kW1, kW2}) {
     // Past the first write, which says whose log it is.
     Medium& folder = sim.hosts.folder(witness);
-    folder.segments.begin()->second.at(folder.written.begin()->second / 2) ^= 1U;
+    folder.segments.begin()->second.at(folder.log_bytes() / 2) ^= 1U;
     sim.hosts.start(witness);
   }
   if (sim.run_until([&] { return sim.ready(kW0) || sim.ready(kW1) || sim.ready(kW2); }, 3s)) {

@@ -1,5 +1,6 @@
 // Restarts that once left a cluster stuck, and what past lives may and may not cost.
 #include "protocol/wire/records.hpp"
+#include "protocol/witness/log_file.hpp"
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -59,7 +60,9 @@ bool begins_after_damage_in_the_first_start(bool has_life) {
   sim.run_for(50ms);
   sim.hosts.process(kW1).disk()->crash();
   Medium& folder = sim.hosts.process(kW1).medium;
-  Bytes written = folder.segments.begin()->second;
+  auto [segment, file] = *folder.segments.begin();
+  unframe_log(file, segment);
+  Bytes written = file;
   Buffer log;
   append_record(log, RecordType::kFormat, take_record(written).value().payload);
   if (has_life) {

@@ -81,11 +81,12 @@ void SimulatedDisk::append(Buffer& records) {
     throw Violation("P6", "a witness appends during a sync");
   }
   blocks_.resize(framed_size(records.size(), kBlock));
-  frame_write(records, {segment_, segment_bytes_}, blocks_);
-  records.clear();
-  segment_bytes_ += blocks_.size();
-  when_written(time_to_write(blocks_.size(), plan_->longest_sync / 8, plan_->longest_sync), [this] {
-    std::ranges::copy(blocks_, &file_for_write()[segment_bytes_ - blocks_.size()]);
+  frame_write(records, {segment_, end_}, blocks_);
+  end_ += blocks_.size();
+  const std::size_t bytes = std::exchange(records, {}).size();
+  segment_bytes_ += bytes;
+  when_written(time_to_write(bytes, plan_->longest_sync / 8, plan_->longest_sync), [this] {
+    std::ranges::copy(blocks_, &file_for_write()[end_ - blocks_.size()]);
     syncing_ = false;
   });
 }
@@ -96,7 +97,7 @@ Buffer& SimulatedDisk::file_for_write() {
   if (is_new) {
     file.swap(spare_);
   }
-  file.resize(std::max(file.size(), segment_bytes_));
+  file.resize(std::max(file.size(), end_));
   medium_->written[segment_] = segment_bytes_;
   return file;
 }
@@ -106,7 +107,7 @@ void SimulatedDisk::next_segment() {
     throw Violation("P6", "a witness starts a segment during a write");
   }
   ++segment_;
-  segment_bytes_ = 0;
+  segment_bytes_ = end_ = 0;
   lost_files_ = false;
 }
 
@@ -131,8 +132,8 @@ SimulatedDisk::Tear SimulatedDisk::draw_tear() {
   const std::size_t cut = dice_->below((blocks_.size() / kBlock) + 1);
   if (dice_->chance(0.3)) {
     // The device wrote the blocks in any order.
-    return [this](std::size_t, std::size_t) {
-      return dice_->pick({Block::kOld, Block::kNew, Block::kNew, Block::kZeroed, Block::kGarbled});
+    return [dice = Dice(cut + end_)](std::size_t, std::size_t) mutable {
+      return dice.pick({Block::kOld, Block::kNew, Block::kNew, Block::kZeroed, Block::kGarbled});
     };
   }
   return [cut, ends = !dice_->chance(0.7)](std::size_t nth, std::size_t) {
@@ -146,15 +147,15 @@ void SimulatedDisk::crash(const Tear& tear) {
     return;
   }
   Buffer& file = file_for_write();
-  const std::size_t start = segment_bytes_ - blocks_.size();
+  const std::size_t start = end_ - blocks_.size();
   const std::size_t first = start / kBlock;
-  const std::size_t count = ((segment_bytes_ + kBlock - 1) / kBlock) - first;
+  const std::size_t count = ((end_ + kBlock - 1) / kBlock) - first;
   for (std::size_t nth = 0; nth < count; ++nth) {
     const Block block = tear(nth, count);
     for (std::size_t at = (first + nth) * kBlock; at < std::min((first + nth + 1) * kBlock, file.size()); ++at) {
       if (block == Block::kZeroed || block == Block::kGarbled) {
         file[at] = block == Block::kZeroed ? 0 : 0xA5;
-      } else if (block == Block::kNew && at >= start && at < segment_bytes_) {
+      } else if (block == Block::kNew && at >= start && at < end_) {
         file[at] = blocks_[at - start];
       }
     }

@@ -11,7 +11,7 @@ namespace tallycast::sim {
 struct Medium {
   Buffer checkpoint;
   std::map<std::uint64_t, Buffer> segments;
-  /// How much of each segment's file is its own, and no tail of an earlier one.
+  /// The bytes of records in each segment, whose file may be longer.
   std::map<std::uint64_t, std::size_t> written;
   /// `found` has prepared it, and it has had no checkpoint since.
   bool is_new = false;
@@ -27,7 +27,7 @@ struct Medium {
 /// that they touch. A segment takes the file of the last one that a checkpoint replaced.
 class SimulatedDisk final : public Disk {
  public:
-  /// Small, so that most writes have several.
+  /// Small, so that most writes have several. Heads and padding take no time or room here: plans are sized for records.
   static constexpr std::size_t kBlock = 64;
 
   /// It must outlive the scheduler's run. `wake` is called when a write ends.
@@ -73,7 +73,8 @@ class SimulatedDisk final : public Disk {
   std::function<void()> wake_;
   std::uint64_t segment_ = 0;
   std::size_t segment_bytes_ = 0;
-  /// The write under way, which ends at `segment_bytes_`.
+  /// The write under way, and where it ends.
+  std::size_t end_ = 0;
   Buffer blocks_;
   Buffer spare_;
   Buffer new_checkpoint_;

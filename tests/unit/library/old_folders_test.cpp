@@ -67,6 +67,7 @@ TEST_F(OldFolders, EveryDiskVersionOpensWithItsTotals) {
 // Run once for each new disk version, with --gtest_also_run_disabled_tests, and commit what it writes.
 TEST_F(OldFolders, DISABLED_WriteThisVersion) {
   ASSERT_TRUE(std::filesystem::create_directories(fixture(kDiskVersion)));
+  cluster.tuning.max_silent_share = 1;
   std::unique_ptr<Replica> writer;
   // A witness makes a checkpoint when it starts.
   for (const Part part : {kCheckpoint, kLog}) {
