@@ -154,7 +154,8 @@ class RecycledLogRules : public testing::TestWithParam<std::uint64_t> {
     }
     sim.publish(kR1, Key{kFloodKeys + 1});
     for (const NodeId node : sim.hosts.nodes()) {
-      sim.crash(node, Fate::kKept);
+      // With no marks, only the logs can show a loss.
+      sim.crash(node, role_of(node) == Role::kWitness ? Fate::kKept : Fate::kEmpty);
     }
     return saved;
   }
@@ -176,10 +177,10 @@ TEST_P(RecycledLogRules, NoWitnessServesFromThreeDamagedLogs) {
     // Past the first write, which says whose log it is.
     Medium& folder = sim.hosts.folder(witness);
     folder.segments.begin()->second.at(folder.log_bytes() / 2) ^= 1U;
-    sim.hosts.start(witness);
   }
+  sim.heal();
   if (sim.run_until([&] { return sim.ready(kW0) || sim.ready(kW1) || sim.ready(kW2); }, 3s)) {
-    throw Violation("P6", "a witness serves from a damaged log");
+    throw Violation("P5", "a witness serves from a damaged log");
   }
 }
 
