@@ -20,6 +20,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
 | [two-lost-disks](two-lost-disks.md) | After two lost disks, witnesses wait until every replica has answered and they hold all that it published, or an operator accepts the loss. |
 | [witness-memory](witness-memory.md) | A witness that cannot trim takes only what lets it trim, names its own lag, and writes vanished files again. |
+| [recycled-log](recycled-log.md) | A log is written in whole blocks over an earlier one, past the page cache. The idle cost is traced to Progress and heartbeats, and not solved. |
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |
 | [changing-ingresses](changing-ingresses.md) | The list of replicas grows at its end while nodes run, and an id is never reused. |
 | [register](register.md) | The few things that must be agreed are cells at the witnesses, and the caller proposes. |
