@@ -25,7 +25,7 @@ constexpr double kMostStretch = 3;
 constexpr Duration kSampleTime = std::chrono::milliseconds(80);
 constexpr unsigned kSampleFrames = 8;
 /// A link that is merely lossy seldom loses more than this share of a sample.
-constexpr double kMostLost = 0.34;
+constexpr double kMostLost = 0.25;
 /// A link with a long queue drops nothing until signals have long been late. A frame is late if it takes this much
 /// longer to be stamped than twice the quickest. Such a queue delays nearly all, while a wait for a core delays some.
 constexpr Duration kTooLate = std::chrono::milliseconds(5);
