@@ -50,3 +50,9 @@ We gave the first threads of witnesses and aggregators, and the aggregators' sec
 | Those, and the switches' first threads | 11.8 | 0.25 | 14.6 |
 
 Four runs on earlier drafts agreed. Nodes reported that the switches did not answer, so the switches' senders, which kept their nice value, probably starved. The machine was full, and a bound for each thread does not bound their sum.
+It was not kept, and has not been tried since the switch's senders run in real time.
+
+## Where it stands
+
+On the same loaded machine `narrow-uplinks` and `heavy-loss` met their expectations, and `held-back` did on an earlier draft. `heavy-loss` saved 13.3 of its 20 million entries a second, and drained in 4.9 s.
+On that draft, 120 seeds of overload had no failure and 564 excused misses, against one failure and 1,348 with the window.

@@ -179,7 +179,7 @@ TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
   Script sim(plan_for(2, steady(8000, 1)));
   sim.run_for(300ms);
   sim.fabric.weather = {.loss = 0.05, .loss_burst = 2};
-  require(rise(sim, &Metrics::ticks_held, 1s) <= 5, "loss has shrunk the window");
+  require(rise(sim, &Metrics::ticks_held, 2s) <= 5, "loss has shrunk the window");
   EXPECT_GT(sim.metrics(kR0).updates_resent, 50);
   sim.finish();
 }
@@ -216,15 +216,15 @@ TEST_P(WindowRules, ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals) {
 TEST_P(WindowRules, PublishersThatReturnTogetherFitTheSockets) {
   constexpr std::size_t kPublishers = 24;
   Plan plan = plan_for(kPublishers, steady(900));
-  // Each witness's thread takes twice the ordinary load, and its socket holds what it takes in 200 ms.
-  constexpr Speed kThread{.bytes_per_s = 16e6, .datagrams_per_s = 1e6};
+  // Each witness's thread takes a third more than the ordinary load, and its socket holds what it takes in 200 ms.
+  constexpr Speed kThread{.bytes_per_s = 11e6, .datagrams_per_s = 1e6};
   plan.capacity = {.node = kThread,
                    .fast = kThread,
                    .link = kThread * 100,
                    .switch_link = kThread * 1000,
                    .disk_bytes_per_s = 1e9,
-                   .socket_bytes = 3'200'000,
-                   .fast_socket_bytes = 3'200'000};
+                   .socket_bytes = 2'200'000,
+                   .fast_socket_bytes = 2'200'000};
   plan.socket_room = SIZE_MAX;
   Script sim(std::move(plan));
   sim.run_for(300ms);
