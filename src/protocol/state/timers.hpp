@@ -53,9 +53,6 @@ inline constexpr Duration kShortestBatch = 500us;
 inline constexpr Duration kLongestBatch = 2500us;
 /// A switch has already gathered what a leaf receives.
 inline constexpr Duration kLeafBatch = 200us;
-/// A replica that takes no updates reads its acknowledgments only at its tick. They gather for this long, so that those
-/// of all three witnesses cost the switch one send.
-inline constexpr Duration kLightBatch = 3ms;
 
 // The window.
 
