@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "protocol/switch/switch_pipeline.hpp"
+#include "protocol/shards/multiplexer.hpp"
+#include "protocol/switch/switch_machine.hpp"
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
@@ -13,13 +14,17 @@ namespace {
 
 class SwitchDriver final : public Driver {
  public:
-  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id)
-      : Driver(cluster, role, id), machine_(contexts(), Clock::now()) {}
+  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id) : Driver(cluster, role, id) {
+    for (Context& context : contexts()) {
+      machine_.add(shards_.emplace_back(context, Clock::now()));
+    }
+  }
 
  private:
   Machine& machine() override { return machine_; }
 
-  SwitchPipeline machine_;
+  std::deque<SwitchMachine> shards_;
+  Multiplexer machine_;
 };
 
 class WitnessDriver final : public Driver {

@@ -33,6 +33,7 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
     : context_(&context),
       epoch_(Epoch{std::max<std::uint64_t>(context.random(), 1)}),
       started_(now),
+      rest_(role_of(context.self) == Role::kLeaf ? timers::kLeafBatch : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
     relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kRelay, Buffer{}));
@@ -53,11 +54,7 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
-  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
-}
-
-void SwitchMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
-  const std::optional<Frame> frame = Frame::open(datagram);
+  std::optional<Frame> frame = Frame::open(datagram);
   // A replica hands its leaf the repairs that it has fetched, and the leaf copies them to its neighbours.
   if (relay_ && frame && frame->kind() == Kind::kRepair && frame->sender() == from && role_of(from) == Role::kReplica) {
     relay_->add(*frame);
@@ -70,7 +67,12 @@ void SwitchMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (upstream_ && may_multicast(from, *frame)) {
     upstream_->hear_relayed(from, *frame, now);
   }
-  enqueue(from, *frame);
+  while (frame) {
+    enqueue(from, *frame);
+    // Only a trunk has more than one frame.
+    datagram = datagram.subspan(frame->bytes().size());
+    frame = upstream_ ? Frame::open(datagram) : std::nullopt;
+  }
 }
 
 void SwitchMachine::enqueue(NodeId from, const Frame& frame) {

@@ -155,7 +155,10 @@ struct DiskQuery {
   /// From the last report that the asker has taken in.
   Life life{};
   std::uint64_t version = 0;
-  static void fields(auto& io, auto& m) { io(m.ticket, m.life, m.version); }
+
+  /// How long updates queue before they are in the aggregator's totals, apart from their wait to be saved.
+  std::uint32_t lag_us = 0;
+  static void fields(auto& io, auto& m) { io(m.ticket, m.life, m.version, m.lag_us); }
 };
 
 struct DiskReport {
