@@ -235,6 +235,11 @@ void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time 
     if (!record.has(name)) {
       continue;
     }
+    // Until then a restarted owner needs the cut. Later it could take a restarted router for one that lags.
+    if (at_gate.state == ingest::ExporterGate::State::kOpen && at_gate.opened &&
+        now - *at_gate.opened > ingest::kHandoverLasts) {
+      record.handover = {};
+    }
     record.lacks_uptime = at_gate.last ? at_gate.lacks_uptime : record.lacks_uptime;
     for (const Time boot : at_gate.boots) {
       if (!has_boot(*host_, record.boots_ms, boot, kBootDrift)) {
@@ -255,7 +260,11 @@ void Ownership::keep(std::size_t cell, const OwnerRecords& records) {
   std::erase_if(kept, [cell](const OwnerRecord& record) { return owner_cell_of(record.agent) == cell; });
   for (const OwnerRecord& record : records) {
     if (record.owner == id_) {
-      kept.push_back({.agent = record.agent, .senders = record.senders, .owner = id_, .wanted_by = record.wanted_by});
+      kept.push_back({.agent = record.agent,
+                      .senders = record.senders,
+                      .owner = id_,
+                      .wanted_by = record.wanted_by,
+                      .handover = record.handover});
     }
   }
   std::ranges::stable_sort(kept, {}, &OwnerRecord::agent);
