@@ -223,6 +223,10 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
 void Ownership::release_if_due(OwnerRecord& record, const HeardExporters& heard, Duration quiet, Time now) const {
   const bool is_wanted = !record.wanted_by.empty();
   const bool has_left = is_wanted && quiet >= kReleasedAfter;
+  // A restarted owner has no cut until it hears the exporter, so it waits until the heir has all that it had counted.
+  if (!last_heard(record, heard) && quiet < kReleasedAfter) {
+    return;
+  }
   if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
     describe(record, heard, now);
     record.release(has_left ? unheard_from(record, heard) : std::nullopt);

@@ -394,6 +394,16 @@ TEST_P(Handover, IsExactIfTheSlowHeirRestartsAsItTakesOver) {
   expect_exact();
 }
 
+TEST_P(Handover, DoublesNothingIfTheOwnerRestartsAndHearsNoMore) {
+  second.lag = 58;
+  run(5s);
+  first.hears = false;
+  first.start(now);
+  ASSERT_TRUE(order_move(cells, kRouter, 2, Move::kAsk));
+  run(5s);
+  EXPECT_EQ(totals.at(next() - 1 - second.lag), 1);
+}
+
 TEST_P(Handover, LosesNothingIfTheHeirRestartsPastTheCut) {
   run(5s);
   move(first, 2);
