@@ -23,6 +23,21 @@ Two things were built, and each covers what the other cannot.
 The price is that an actor with a higher old limit, or with no actions, holds bans back until it is reloaded. `status` names it.
 An old actor that can reach no other still acts alone.
 
+## Silence is no objection
+
+A ban that is missing from an actor's list may be forbidden by its rules, or unknown to it. The history checker caught the second case taken
+for the first. All actors had lost their folders, differed for a moment in the version of the prefixes, and had judged each other's empty
+boards. The first to read the register then listed six confirmed bans as suspended, and called the list fresh.
+
+| option | why not |
+| --- | --- |
+| Actors list what they forbid | A new ban would be announced before the objection comes. |
+| No actor acts while any order is unjudged | A stream of orders could keep it from renewing routes. |
+
+An actor now acts only once the dissenters have judged the orders with which it caught up. For later orders, only unbans and fresh lists wait.
+With several shards an actor may also start before it has read the changes of prefixes. It then upholds the bans by hand that only its table
+speaks against, but neither announces nor lifts them.
+
 ## The host that banned unbans
 
 A script such as `ip route add` acts on its own host, and one that calls a router's API acts on something shared. The record of a script
