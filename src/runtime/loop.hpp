@@ -83,6 +83,7 @@ class Loop final : public Network {
  private:
   [[nodiscard]] bool is_fast() const { return queue_ == Queue::kFast; }
   [[nodiscard]] Queue can_wait_queue() const { return is_fast() ? Queue::kFastCanWait : Queue::kCanWait; }
+  [[nodiscard]] Duration tick() const { return work_->contexts().front().cluster.tuning.tick; }
   [[nodiscard]] Metrics& metrics() const { return work_->contexts().front().metrics; }
   void run(const std::stop_token& stop);
   /// The queues that end a wait, besides its deadline and wake().
