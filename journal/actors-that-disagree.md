@@ -70,3 +70,8 @@ seen in the last 5 s, and the rest, each by its size when it was proved. Hidden 
 
 The backup of bans in the cluster was meant to go. Releases 0.2.0 and 0.3.0 kept their bans only there, so its reader has to stay. Without the
 writer, the reader would revive lifted bans once every actor had lost its disk. This work made `src/detector` about 700 lines longer.
+
+## Still open
+
+Both were found by reading, and need several shards. An actor that has not read the prefix changes can briefly lift a flood's ban on a prefix that was added at run time.
+While one shard stays unread, a restarted leader delays the unban script for a ban by hand on a retired prefix.
