@@ -24,8 +24,8 @@ constexpr Duration kFreshLook = 100us;
 /// It adds to the age of a replica's own totals, and to the time that they take to converge.
 constexpr Duration kLongestNap = 40ms;
 constexpr Duration kShortestNap = 20ms;
-/// A stand-in comes once a tick, and ends a nap unless the next would be no later for that than this.
-constexpr Duration kNapSlack = 5ms;
+/// A stand-in comes once a tick, and ends a nap at the one that is nearest to its end.
+constexpr Duration kHalfTick = Tuning{}.tick / 2;
 /// When a sender hurries.
 constexpr std::size_t kMostRollupBytesInMicrosecond = 100;
 
@@ -36,15 +36,14 @@ timespec time_until(Time deadline) {
 
 }  // namespace
 
-Loop::Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, Work& work)
+Loop::Loop(Socket& socket, Queue queue, Work& work)
     : socket_(&socket),
       queue_(queue),
       nap_(std::min<Duration>(kLongestNap, 1us * (socket.buffer_bytes(SO_RCVBUF) / kMostRollupBytesInMicrosecond))),
       work_(&work),
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket, is_fast() ? Touch::kLater : Touch::kNow),
-      outbox_(socket, queue),
-      egress_threads_(egress_threads) {}
+      outbox_(socket, queue) {}
 
 void Loop::start(Urgency urgency) {
   if (!thread_.joinable()) {
@@ -54,14 +53,12 @@ void Loop::start(Urgency urgency) {
         context.route_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(mtu - kNetworkOverhead, UINT16_MAX));
       }
     }
-    if (egress_threads_) {
-      egress_.emplace(*socket_, *egress_threads_, queue_, urgency);
-    }
     thread_ = start_thread([this, urgency](const std::stop_token& stop) {
       if (!prefer_this_thread(urgency)) {
         const auto held = lock();
         metrics().real_time_refused = 1;
       }
+      own_thread_ = std::this_thread::get_id();
       run(stop);
     });
   }
@@ -79,9 +76,7 @@ void Loop::halt() {
 void Loop::wake() const { eventfd_write(wake_.fd(), 1); }
 
 void Loop::run(const std::stop_token& stop) {
-  own_thread_ = std::this_thread::get_id();
   Machine& machine = work_->machine();
-  const Duration rest = machine.rest();
   while (!stop.stop_requested()) {
     auto held = lock();
     if (work_->is_frozen()) {
@@ -94,27 +89,19 @@ void Loop::run(const std::stop_token& stop) {
     receive();
     work_->before_poll();
     const Time now = polled_ = latest_ = Clock::now();
-    const Time delayed =
-        socket_->impairer().release(now, [&](const Delivery& delivery) { deliver(delivery, now); }, is_fast() ? 1 : 0);
+    const Time delayed = release_delayed(now);
     const Time due = machine.poll(now);
     ++metrics().turns;
     // An Impairer would add the wait to a Welcome's round trip.
     const bool dozing =
         work_->dozes() && (!is_fast() || (due - now <= timers::kFastDoze && !socket_->impairer().impairs_receiving()));
-    if (egress_) {
-      egress_->start();
-    }
     flush();
     const Wakers watched = wakers(dozing);
     // While there is a stand-in, it keeps the time of the naps. If it stalls, that is seen after the longest wait.
-    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0 &&
-                      std::max(now - stood_in_, tick()) > nap_;
+    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0 && now - stood_in_ > nap_;
     const bool unfinished = unfinished_;
     held.unlock();
-    if (rest > Duration{}) {
-      std::this_thread::sleep_for(now + rest - Clock::now());
-      egress_.value().keep_pace();
-    } else if (unfinished) {
+    if (unfinished) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
       // seconds.
       std::this_thread::sleep_for(1us);
@@ -124,6 +111,10 @@ void Loop::run(const std::stop_token& stop) {
     }
     wait_until(std::min({due, delayed, naps ? now + nap_ : kNever}), watched);
   }
+}
+
+Time Loop::release_delayed(Time now) {
+  return socket_->impairer().release(now, [&](const Delivery& delivery) { deliver(delivery, now); }, is_fast() ? 1 : 0);
 }
 
 Loop::Wakers Loop::wakers(bool dozing) const {
@@ -170,7 +161,7 @@ void Loop::stand_in(const std::function<void(Time)>& work) {
   }
   work(stood_in_ = latest_ = Clock::now());
   flush();
-  const bool ends_nap = has_rollups && stood_in_ + tick() - polled_ > nap_ + kNapSlack;
+  const bool ends_nap = has_rollups && stood_in_ - polled_ > nap_ - kHalfTick;
   if (!work_->dozes() || (ends_nap && !take_turn_as_guest())) {
     wake();
   }
@@ -279,6 +270,10 @@ void Loop::receive() {
   for (const auto& [from, datagram] : std::exchange(strays_, {})) {
     deliver({from, datagram, datagram.size()}, Clock::now());
   }
+  end_receiving(unfinished);
+}
+
+void Loop::end_receiving(bool unfinished) {
   // Once can be a single large batch.
   const bool backlogged = std::exchange(unfinished_, unfinished) && unfinished;
   for (Context& context : work_->contexts()) {

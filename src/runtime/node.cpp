@@ -2,8 +2,7 @@
 
 #include <utility>
 
-#include "protocol/shards/multiplexer.hpp"
-#include "protocol/switch/switch_machine.hpp"
+#include "protocol/switch/switch_pipeline.hpp"
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
@@ -14,17 +13,13 @@ namespace {
 
 class SwitchDriver final : public Driver {
  public:
-  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id) : Driver(cluster, role, id) {
-    for (Context& context : contexts()) {
-      machine_.add(shards_.emplace_back(context, Clock::now()));
-    }
-  }
+  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id)
+      : Driver(cluster, role, id), machine_(contexts(), Clock::now()) {}
 
  private:
   Machine& machine() override { return machine_; }
 
-  std::deque<SwitchMachine> shards_;
-  Multiplexer machine_;
+  SwitchPipeline machine_;
 };
 
 class WitnessDriver final : public Driver {

@@ -81,7 +81,9 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
   prepare_for_receiving(queues_.emplace_back(open_for_sending()));
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
-  if (role_of(self) != Role::kWitness) {
+  if (is_fabric(self)) {
+    open_further_queues(SwitchQueues::kStrangers);
+  } else if (role_of(self) != Role::kWitness) {
     const Queue last_with_updates = nodes[id].serves_peers ? Queue::kFastCanWait : Queue::kCanWait;
     const Queue last_of_replica = nodes[id].takes == Takes::kSums ? Queue::kReplies : last_with_updates;
     open_further_queues(role_of(self) == Role::kReplica ? last_of_replica : Queue::kFast);
@@ -113,14 +115,13 @@ void Socket::open_further_queues(Queue last) {
 
 void Socket::steer() const {
   std::vector<sockaddr_in> peers;
-  for (std::size_t slot = 0; slot < kNodeIds; ++slot) {
-    const auto node = static_cast<NodeId>(slot);
-    const sockaddr_in& address = addresses_[slot_of(node, shards_)];
-    if (address.sin_family != 0 && role_of(node) != Role::kWitness && (is_fabric(self_) || is_fabric(node))) {
-      peers.push_back(address);
+  for (std::size_t slot = 0; slot < kNodeIds * shards_; ++slot) {
+    if (addresses_[slot].sin_family != 0 && (is_fabric(self_) || is_fabric(static_cast<NodeId>(slot % kNodeIds)))) {
+      peers.push_back(addresses_[slot]);
     }
   }
-  std::vector<sock_filter> steps = steering_program(queues_.size(), peers);
+  std::vector<sock_filter> steps =
+      is_fabric(self_) ? switch_steering_program(peers) : steering_program(queues_.size(), peers);
   const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
   checked(setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program), "cannot steer datagrams");
 }

@@ -50,9 +50,6 @@ void AggregatorMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     return;
   }
   const std::optional<Frame> frame = take_in(*context_, link_, &subscriber_.follower(), from, datagram, now);
-  if (frame) {
-    queue_.on_frame(from, *frame, now);
-  }
   if (frame && frame->kind() == Kind::kProgress) {
     context_->with<Progress>(*frame, [&](const Progress& receipt) {
       if (const std::size_t witness = index_of(frame->sender()); admit(witness, receipt.lives)) {
@@ -102,28 +99,13 @@ void AggregatorMachine::fill_feed(Time now) {
   situation.timeout = link_.timeout();
 }
 
-Duration AggregatorMachine::second_lag(Time now) {
-  const std::uint64_t done = fed_bytes_ - (waiting_.empty() ? 0 : sink_->backlog());
-  while (!waiting_.empty() && waiting_.front().second <= done) {
-    waiting_.pop_front();
-  }
-  // A few feeds wait whenever it makes a part of a rollup, which is no overload.
-  return waiting_.empty() ? Duration{} : std::max(now - waiting_.front().first - (3 * sums::kDiskPoll), Duration{});
-}
-
 Time AggregatorMachine::poll(Time now) {
   witness_lives_.tell_outranked(now);
   const Time next = std::min(subscriber_.poll(now), link_.poll(now));
   observer_->on_turn(now);
-  // Updates that pile up behind holes are a queue too.
-  const Duration repair_lag = subscriber_.follower().ledger.is_clogged() ? 2 * timers::kHarmlessQueue : Duration{};
-  const std::uint32_t lag_us = lag_in_us(queue_.delay(now) + repair_lag + second_lag(now));
-  const Time asked = subscriber_.caught_up() ? proof_.poll(lag_us, link_.timeout(), now) : kNever;
+  const Time asked = subscriber_.caught_up() ? proof_.poll(link_.timeout(), now) : kNever;
   if (proof_.has_news(now)) {
     fill_feed(now);
-  }
-  if (feed_.bytes() > 0) {
-    waiting_.emplace_back(now, fed_bytes_ += feed_.bytes());
   }
   if (!feed_.empty()) {
     sink_->take(std::exchange(feed_, {}));

@@ -98,11 +98,11 @@ void SavedProof::advance(Time stamped, Time now) {
   stamped_.advance(streams);
 }
 
-Time SavedProof::poll(std::uint32_t lag_us, Duration timeout, Time now) {
+Time SavedProof::poll(Duration timeout, Time now) {
   if (now >= ask_due_) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
       context_->send(node_id(Role::kWitness, witness),
-                     DiskQuery{{run_, to_ns(now)}, mirrors_[witness].life, mirrors_[witness].version, lag_us});
+                     DiskQuery{{run_, to_ns(now)}, mirrors_[witness].life, mirrors_[witness].version});
     }
     // Reports grow while they go unread, and so would add to a backlog.
     // Each also repeats the changes of a round trip, so a far aggregator would fill its own link.

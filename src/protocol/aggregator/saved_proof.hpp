@@ -26,8 +26,7 @@ class SavedProof {
 
   void on_report(NodeId from, const Frame& frame, Time now);
   void forget(std::size_t witness);
-  /// `lag_us` is for the witnesses to pass on.
-  Time poll(std::uint32_t lag_us, Duration timeout, Time now);
+  Time poll(Duration timeout, Time now);
 
   /// Whether advance() is worth calling: a second witness has answered some question, or none has for a while.
   [[nodiscard]] bool has_news(Time now) const { return has_news_ || now - advanced_at_ > 2 * sums::kDiskPoll; }

@@ -28,7 +28,7 @@ std::vector<Metric> Metrics::list() const {
       {"updates_saved", "Those of them that were acknowledged.", true, updates_saved},
       {"updates_resent", "Updates sent again because their echo or receipts were overdue.", true, updates_resent},
       {"stamps_fetched", "Stamps asked of a witness because their echo was lost.", true, stamps_fetched},
-      {"window_shrinks", "Times that the window shrank, for a queue or for overdue receipts.", true, window_shrinks},
+      {"window_shrinks", "Times that a tick's frames were halved, for lost or late ones.", true, window_shrinks},
       {"ticks_held", "Ticks that left counts held back.", true, ticks_held},
       {"ticks_aggregated", "Times that entries of many topics shared frames.", true, ticks_aggregated},
       {"entries_drained", "Entries published after they had been held back.", true, entries_drained},

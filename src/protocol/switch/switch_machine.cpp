@@ -33,7 +33,6 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
     : context_(&context),
       epoch_(Epoch{std::max<std::uint64_t>(context.random(), 1)}),
       started_(now),
-      rest_(role_of(context.self) == Role::kLeaf ? timers::kLeafBatch : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
     relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kRelay, Buffer{}));
@@ -54,7 +53,11 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
-  std::optional<Frame> frame = Frame::open(datagram);
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void SwitchMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
+  const std::optional<Frame> frame = Frame::open(datagram);
   // A replica hands its leaf the repairs that it has fetched, and the leaf copies them to its neighbours.
   if (relay_ && frame && frame->kind() == Kind::kRepair && frame->sender() == from && role_of(from) == Role::kReplica) {
     relay_->add(*frame);
@@ -67,12 +70,7 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (upstream_ && may_multicast(from, *frame)) {
     upstream_->hear_relayed(from, *frame, now);
   }
-  while (frame) {
-    enqueue(from, *frame);
-    // Only a trunk has more than one frame.
-    datagram = datagram.subspan(frame->bytes().size());
-    frame = upstream_ ? Frame::open(datagram) : std::nullopt;
-  }
+  enqueue(from, *frame);
 }
 
 void SwitchMachine::enqueue(NodeId from, const Frame& frame) {

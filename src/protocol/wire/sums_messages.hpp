@@ -155,10 +155,7 @@ struct DiskQuery {
   /// From the last report that the asker has taken in.
   Life life{};
   std::uint64_t version = 0;
-
-  /// How long updates queue before they are in the aggregator's totals, apart from their wait to be saved.
-  std::uint32_t lag_us = 0;
-  static void fields(auto& io, auto& m) { io(m.ticket, m.life, m.version, m.lag_us); }
+  static void fields(auto& io, auto& m) { io(m.ticket, m.life, m.version); }
 };
 
 struct DiskReport {

@@ -59,7 +59,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     }
     return;
   }
-  receipts_.on_frame(from, *frame, now);
+  receipts_.on_frame(from, *frame);
   switch (frame->kind()) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {

@@ -6,28 +6,27 @@ namespace tallycast::sim {
 
 std::size_t Medium::log_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [number, segment] : written) {
-    bytes += segment.records;
+  for (const auto& [number, size] : written) {
+    bytes += size;
   }
   return bytes;
 }
 
 void Medium::corrupt(Dice& dice) {
-  // Damage to an earlier log's tail would be no fault.
-  std::vector<std::pair<Buffer*, std::size_t>> files{{&checkpoint, checkpoint.size()}};
+  std::vector<Buffer*> files{&checkpoint};
   for (auto& [number, segment] : segments) {
-    files.emplace_back(&segment, std::min(segment.size(), written.contains(number) ? written[number].end : SIZE_MAX));
+    files.push_back(&segment);
   }
-  std::erase_if(files, [](const auto& file) { return file.second == 0; });
+  std::erase_if(files, [](const Buffer* file) { return file->empty(); });
   if (files.empty()) {
     return;
   }
-  const auto [file, used] = files[dice.below(files.size())];
-  const std::size_t at = dice.below(used);
+  Buffer& file = *files[dice.below(files.size())];
+  const std::size_t at = dice.below(file.size());
   if (dice.chance(0.5)) {
-    (*file)[at] ^= 1U << dice.below(8);
+    file[at] ^= 1U << dice.below(8);
   } else {
-    file->resize(dice.pick({at, std::size_t{0}}));
+    file.resize(dice.pick({at, std::size_t{0}}));
   }
 }
 
@@ -99,7 +98,7 @@ Buffer& SimulatedDisk::file_for_write() {
     file.swap(spare_);
   }
   file.resize(std::max(file.size(), end_));
-  medium_->written[segment_] = {segment_bytes_, end_};
+  medium_->written[segment_] = segment_bytes_;
   return file;
 }
 

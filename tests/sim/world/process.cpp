@@ -1,32 +1,18 @@
 #include "sim/world/process.hpp"
 
-#include "protocol/fast/relay.hpp"
 #include "protocol/fast/view.hpp"
-#include "protocol/shards/multiplexer.hpp"
 #include "protocol/shards/shard_map.hpp"
-#include "protocol/switch/switch_machine.hpp"
+#include "protocol/switch/switch_pipeline.hpp"
 #include "protocol/witness/witness_machine.hpp"
 
 namespace tallycast::sim {
 namespace {
 
-class ShardedSwitch final : public Multiplexer {
- public:
-  ShardedSwitch(std::deque<Context>& contexts, Time now) {
-    for (Context& context : contexts) {
-      add(shards_.emplace_back(context, now));
-    }
-  }
-
- private:
-  std::deque<SwitchMachine> shards_;
-};
-
 class SwitchProcess final : public Process {
  public:
   SwitchProcess(World& world, NodeId node) : Process(world, node, {}) {
-    main_.run(std::make_unique<ShardedSwitch>(main_.contexts, local_now()));
-    fast_.run(std::make_unique<FastRelay>(fast_.contexts.front(), local_now()));
+    main_.send_through(fast_);
+    main_.run(std::make_unique<SwitchPipeline>(main_.contexts, local_now()));
   }
 
  private:
@@ -91,7 +77,8 @@ Process::Process(World& world, NodeId node, Medium files)
     main_.contexts.emplace_back(view_of_shard(world.plan.cluster, own), place.node, main_, world.dice.seed());
   }
   if (role_of(node) != Role::kWitness) {
-    fast_.contexts.emplace_back(fast_view(world.plan.cluster), node, fast_, world.dice.seed());
+    Thread& thread = is_fabric(node) ? main_ : fast_;
+    thread.contexts.emplace_back(fast_view(world.plan.cluster), node, thread, world.dice.seed());
   }
 }
 

@@ -76,7 +76,7 @@ class Switch : public testing::Test {
   void publish(std::uint32_t topic) { machine.receive(replica(0), publisher.update({}, Topic{topic}, {}), now); }
   std::vector<rig::Datagram> poll() {
     machine.poll(now += 1ms);
-    machine.poll(now += timers::kLightBatch);
+    machine.poll(now += timers::kLongestBatch);
     return self.take();
   }
   /// Who got which kind.
@@ -155,7 +155,7 @@ TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
     machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, saved_topic_of(1)), now);
-    EXPECT_EQ(machine.poll(now), first + timers::kLightBatch);
+    EXPECT_EQ(machine.poll(now), first + Batches(self.context).patience());
   }
   EXPECT_EQ(deliveries().count({1, Kind::kSaved}), kWitnesses);
   EXPECT_EQ(metrics.trains_sent, 1U);
