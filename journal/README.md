@@ -67,7 +67,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [far-and-narrow](far-and-narrow.md) | Snapshots and rollups are pulled at one measured pace, so that far nodes and narrow links catch up. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
-| [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. |
+| [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. **Replaced** by credit. |
+| [credit](credit.md) | A publisher may have a floor unsaved, and what it had saved lately. It halves a tick when many of its own frames are lost or late. |
 | [backing-off](backing-off.md) | Hellos, probes, detours and repairs slow down in trouble, and do not add to it. |
 | [late-acknowledgments](late-acknowledgments.md) | A publisher doubts its way sooner, repeats are bounded, and the window no longer misreads resends. |
 | [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |

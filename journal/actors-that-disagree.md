@@ -23,6 +23,21 @@ Two things were built, and each covers what the other cannot.
 The price is that an actor with a higher old limit, or with no actions, holds bans back until it is reloaded. `status` names it.
 An old actor that can reach no other still acts alone.
 
+## Silence is no objection
+
+A ban that is missing from an actor's list may be forbidden by its rules, or unknown to it. The history checker caught the second case taken
+for the first. All actors had lost their folders, differed for a moment in the version of the prefixes, and had judged each other's empty
+boards. The first to read the register then listed six confirmed bans as suspended, and called the list fresh.
+
+| option | why not |
+| --- | --- |
+| Actors list what they forbid | A new ban would be announced before the objection comes. |
+| No actor acts while any order is unjudged | A stream of orders could keep it from renewing routes. |
+
+An actor now acts only once the dissenters have judged the orders with which it caught up. For later orders, only unbans and fresh lists wait.
+With several shards an actor may also start before it has read the changes of prefixes. It then upholds the bans by hand that only its table
+speaks against, but neither announces nor lifts them.
+
 ## The host that banned unbans
 
 A script such as `ip route add` acts on its own host, and one that calls a router's API acts on something shared. The record of a script
@@ -55,3 +70,8 @@ seen in the last 5 s, and the rest, each by its size when it was proved. Hidden 
 
 The backup of bans in the cluster was meant to go. Releases 0.2.0 and 0.3.0 kept their bans only there, so its reader has to stay. Without the
 writer, the reader would revive lifted bans once every actor had lost its disk. This work made `src/detector` about 700 lines longer.
+
+## Still open
+
+Both were found by reading, and need several shards. An actor that has not read the prefix changes can briefly lift a flood's ban on a prefix that was added at run time.
+While one shard stays unread, a restarted leader delays the unban script for a ban by hand on a retired prefix.

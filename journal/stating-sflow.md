@@ -101,4 +101,19 @@ A restart within 10 s left two marks for one sub-agent, and so lost the gap. A d
 | The cut divides a run's numbers between the two owners, and a mark belongs to the heir's run that gets the same datagram. | Chosen. The old owner counts its own stragglers, and a restart is simply another run. A mark that has not been met bars whatever may precede it, and that is reported. |
 
 The hope for less code was wrong: the trail grew by half, nearly all for marks that are not met. Writing it showed one more double count, by a slow heir that gave the exporter back before it had reached the cut. It now passes that mark on.
-An overtaken datagram is still lost if the old owner has stopped by the time that it comes. The tests are `Handover.*` in `ownership_test.cpp`.
+The tests are `Handover.*` in `ownership_test.cpp`.
+
+### What the assumptions allow
+
+A second reading left five cases. These happened in scripted tests, with the same datagrams on paths within 3 s of each other.
+
+| case | before | rule |
+| --- | --- | --- |
+| An overtaken datagram reaches the old owner 59 s after the cut, or 9 s with no uptime, and the heir 3 s later. | It counted twice, since the heir stopped barring no later than the owner stopped counting. | The owner counts such datagrams for 7 s, which is the heir's shortest bar less 3 s. One that is 7 to 60 s late used to count, and is now lost and reported. |
+| The heir lags, and has heard nothing yet, or restarts as it takes over. | Its whole lag counted twice: 2.4 s in the test. Only a gate that had been shut read the cut. | Every gate reads it when it first opens. The owner clears it from the record after 10 s, or each later restart would meet a stale one. |
+| The heir's first datagram is 4 s late at both, and the owner then releases for silence. | The run passed for a restart that no owner had heard, and 2 s counted twice. | Counts that include the cut's own datagram are never all new. |
+| An overtaken datagram comes after its owner has stopped. | It was lost in silence. | The heir reports whatever it leaves out after the cut's own datagrams. It cannot know whether the owner runs, so the report may be needless. |
+| The owner restarts, hears nothing, and is moved or stopped at once. Random faults with a lag of 2.9 s found this, in 1 seed of 30. | Its cut was empty, and 1.2 s counted twice. | Such an owner releases nothing for 3 s. Then 600 runs doubled nothing. |
+
+The fifth case of the reading needs different datagrams with no uptime, so it stays an assumption. Barring everything for 10 s would end it, but would lose that much whenever the cut's datagram is lost.
+A datagram that is overtaken only on the way to a stopped owner is lost with no report, since the heir sees nothing amiss. With no uptime, one of a run's first 256 that is overtaken by over 256 others looks like a restart, and can count twice.

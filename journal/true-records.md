@@ -95,3 +95,8 @@ After the fix for 11351, 2,450 fresh seeds passed.
 
 A slight flood is proved twice, since an actor fetches samples from only a period before the alert. With real processes, 1 in 100 and the default hold, one run flagged 1.5 times a limit of 10,000 packets a second
 after about 5 s, and banned it after 10 s. With a hold of 0 the ban took 5 s. Fetching from the start of the meter's proof should save most of the second wait, and was not built.
+
+## A length that took in the hold
+
+A test of restarts once found 2,541 ms for a flood of 2,000. An open attack's length runs until now, and so through the hold. One actor was killed before it had written its closing line, and the merge took the longest report.
+A report that was cut short no later than another saw the end is now capped by that one. Storing the last time over the limit in every open entry would also have served, but an open alert does not carry it.

@@ -94,3 +94,19 @@ The script that took the place of the two open seeds is strict, but shows anothe
 
 Another model read the tests that went with three undone fixes. Two of their checks also covered code that stays: that counts from before a key's confirmation are saved, and that a refused replica still flags the first prefixes. No release had those tests.
 A new script for [bug 2604](2604-damage-in-the-first-start.md) failed on unchanged code, and was dropped. It loses all three folders of a cluster that is not marked `founded`, where the promises do not hold.
+
+## Checks that changed in 0.7.0
+
+A model that wrote none of these changes read them.
+
+| change | verdict |
+| --- | --- |
+| `AWriteThatACrashToreInAllThreeIsNoLoss` tore another block at each witness. | Weaker. A reader that took a missing head for damage passed, as the other two mended it. All three now lose the same block, each in turn, and that reader fails. |
+| `AWitnessRecoversFromATornLogOrACorruptCheckpoint` spared the head of the write that it cut. | Weaker. The old cut is back beside the new one. It need not count in `damaged_files`, since it looks like the end of a recycled file. |
+| The simulator's damage could fall in an earlier log's tail. | Weaker, as such damage is no fault. It is aimed at the log's own writes again. |
+| The simulator's tears by blocks, the helpers that read or forge a log, and the folder of disk version 5. | As strict. They follow the new layout. |
+| The gatherer's keys have 27 bits in place of 32. | Right. No variable has keys of more than 26. |
+| `LeavesAnOvertakenDatagramToTheOldOwner` waits 6.9 s in place of 30, and allows a needless report. | Weaker, because the rule is: a datagram that is 7 to 60 s late is now [lost and reported](../stating-sflow.md#what-the-assumptions-allow). The old rule could count it twice. The heir gets it 3 s later, which is stricter, and a second test has the 30 s. |
+
+It also ran the window's tests against [the credit](../credit.md), which has since been taken out. Two failed, and had been eased. A queue of 5 ms dropped 12 to 36 frames for 100 that passed, against a limit of 2,
+and throttled aggregators dropped 40, against 5. The mutant of `NothingThatComesBehindAHoleIsThrownAway` passed under the credit, until that test's room was halved.

@@ -40,8 +40,11 @@ std::unique_ptr<Loop> make_loop(const Cluster& cluster, NodeId self, Socket& soc
 }
 
 Urgency urgency_of(const Context& context) {
-  if (role_of(context.self) == Role::kWitness || role_of(context.self) == Role::kAggregator) {
+  if (role_of(context.self) == Role::kWitness) {
     return Urgency::kWitness;
+  }
+  if (role_of(context.self) == Role::kAggregator) {
+    return Urgency::kUsual;
   }
   if (role_of(context.self) != Role::kReplica) {
     return Urgency::kRealTimeFirst;

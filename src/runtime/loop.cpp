@@ -24,8 +24,8 @@ constexpr Duration kFreshLook = 100us;
 /// It adds to the age of a replica's own totals, and to the time that they take to converge.
 constexpr Duration kLongestNap = 40ms;
 constexpr Duration kShortestNap = 20ms;
-/// A stand-in comes once a tick, and ends a nap at the one that is nearest to its end.
-constexpr Duration kHalfTick = Tuning{}.tick / 2;
+/// A stand-in comes once a tick, and ends a nap unless the next would be no later for that than this.
+constexpr Duration kNapSlack = 5ms;
 /// When a sender hurries.
 constexpr std::size_t kMostRollupBytesInMicrosecond = 100;
 
@@ -98,7 +98,8 @@ void Loop::run(const std::stop_token& stop) {
     flush();
     const Wakers watched = wakers(dozing);
     // While there is a stand-in, it keeps the time of the naps. If it stalls, that is seen after the longest wait.
-    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0 && now - stood_in_ > nap_;
+    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0 &&
+                      std::max(now - stood_in_, tick()) > nap_;
     const bool unfinished = unfinished_;
     held.unlock();
     if (unfinished) {
@@ -161,7 +162,7 @@ void Loop::stand_in(const std::function<void(Time)>& work) {
   }
   work(stood_in_ = latest_ = Clock::now());
   flush();
-  const bool ends_nap = has_rollups && stood_in_ - polled_ > nap_ - kHalfTick;
+  const bool ends_nap = has_rollups && stood_in_ + tick() - polled_ > nap_ + kNapSlack;
   if (!work_->dozes() || (ends_nap && !take_turn_as_guest())) {
     wake();
   }

@@ -95,6 +95,7 @@ class Loop : public Network {
  private:
   [[nodiscard]] bool is_fast() const { return queue_ == Queue::kFast; }
   [[nodiscard]] Queue can_wait_queue() const { return is_fast() ? Queue::kFastCanWait : Queue::kCanWait; }
+  [[nodiscard]] Duration tick() const { return work_->contexts().front().cluster.tuning.tick; }
   [[nodiscard]] Wakers wakers(bool dozing) const;
   void receive();
   /// For a stand-in. False if the turn needs the thread after all.

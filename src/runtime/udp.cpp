@@ -72,7 +72,7 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
     : self_(self),
       shards_(cluster.shards),
-      addresses_(kNodeIds * (shards_ + 1)),
+      addresses_(kNodeIds * shards_),
       impairer_(std::make_unique<Impairer>(self, this)) {
   learn(cluster);
   own_ = address_of(self, shard);
@@ -135,12 +135,7 @@ void Socket::learn(const Cluster& cluster) {
       const auto [node, shards] = place_of(cluster, role, index);
       if (address_of(node, shards.front()).sin_family == 0) {
         added.emplace_back(slot_of(node, shards.front()), parse_address(nodes[index].address, role, index));
-        const sockaddr_in address = added.back().second;
-        const NodeId in_fast_lane = role == Role::kAggregator ? node_id(role, index) : node;
-        if (role == Role::kAggregator) {
-          added.emplace_back(slot_of(in_fast_lane, shards_), address);
-        }
-        if (!known.emplace(key_of(address), Names{node, in_fast_lane}).second) {
+        if (!known.emplace(key_of(added.back().second), node).second) {
           throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
         }
       }
@@ -188,12 +183,9 @@ Descriptor Socket::open_sender(Queue lane) const {
   return sender;
 }
 
-std::optional<NodeId> Socket::node_at(const sockaddr_in& address, Bytes datagram) const {
+std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
   const auto found = nodes_.find(key_of(address));
-  if (found == nodes_.end()) {
-    return std::nullopt;
-  }
-  return Frame::is_for_fast_lane(datagram) ? found->second.in_fast_lane : found->second.in_shard;
+  return found == nodes_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::size_t Socket::buffer_bytes(int option) const {
@@ -333,7 +325,7 @@ std::span<const Delivery> Inbox::receive(Queue queue) {
     mmsghdr& message = messages_[index];
     Delivery& delivery = deliveries_[index];
     const Bytes bytes(&buffers_[index * kLargestReceive], message.msg_len);
-    delivery = {socket_->node_at(parts_[index].from, bytes), bytes, bytes.size()};
+    delivery = {socket_->node_at(parts_[index].from), bytes, bytes.size()};
     for (cmsghdr* note = CMSG_FIRSTHDR(&message.msg_hdr); note != nullptr; note = CMSG_NXTHDR(&message.msg_hdr, note)) {
       const auto value = static_cast<std::uint32_t>(load<4>(CMSG_DATA(note)));
       if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {

@@ -173,13 +173,13 @@ double count_queries(Script& sim) {
   return queries;
 }
 
-TEST_P(BackingOff, ReadsAreSeldomRepeatedWhileEveryAggregatorWaitsForItsProofs) {
+TEST_P(BackingOff, ReadsAreSeldomRepeatedWhileEveryWitnessWaitsForItsProofs) {
   SumsScript sim(with_sums(with_light_publisher(0), 3));
   const double healthy = count_queries(sim);
-  // Proofs come in bunches, so all aggregators turn stale and current again together.
+  // Proofs come in bunches, so all witnesses turn stale and current again together.
   for (const Duration period : {35ms, 50ms}) {
     sim.fabric.queueing = [&](const Packet& packet) {
-      return packet.frame().kind() == Kind::kDiskReport ? period - (sim.world.now().time_since_epoch() % period) : 0ms;
+      return packet.frame().kind() == Kind::kDisk ? period - (sim.world.now().time_since_epoch() % period) : 0ms;
     };
     EXPECT_LT(count_queries(sim) / healthy, 1.5);
   }

@@ -13,6 +13,49 @@ struct Receipted {
   double mean_hold_ms = 0;
 };
 
+/// Follows updates and their receipts through the fabric.
+struct Watch {
+  void see(const Packet& packet, Time now) {
+    if (const std::optional<Update> update = Update::open(packet.frame()); update && is_fabric(packet.to)) {
+      sent.try_emplace(update->header.id, now, std::set<NodeId>{});
+    } else if (packet.frame().kind() == Kind::kSaved && seen_syncing.contains(packet.from)) {
+      see_leave_witness(packet, now);
+    } else if (packet.frame().kind() == Kind::kSaved && role_of(packet.to) == Role::kReplica) {
+      see_reach_replica(packet, now);
+    }
+  }
+
+  void see_leave_witness(const Packet& packet, Time now) {
+    const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
+    for (const Mark& mark : receipt.marks) {
+      if (sent.contains(mark) && named.emplace(mark, packet.from).second) {
+        held_ms += to_ms(now - seen_syncing[packet.from]);
+      }
+    }
+  }
+
+  void see_reach_replica(const Packet& packet, Time now) {
+    ++receipts;
+    const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
+    for (const Mark& mark : receipt.marks) {
+      const auto found = mark.publisher == index_of(packet.to) ? sent.find(mark) : sent.end();
+      if (found != sent.end() && found->second.second.insert(packet.frame().sender()).second &&
+          found->second.second.size() == 2) {
+        waited_ms += to_ms(now - found->second.first);
+        ++saved;
+      }
+    }
+  }
+
+  double receipts = 0;
+  double waited_ms = 0;
+  double saved = 0;
+  double held_ms = 0;
+  std::set<std::pair<UpdateId, NodeId>> named;
+  std::map<NodeId, Time> seen_syncing;
+  std::map<UpdateId, std::pair<Time, std::set<NodeId>>> sent;
+};
+
 /// 400 replicas that only publish, of which every `nth` has counts at every tick.
 Receipted measure(std::uint16_t nth) {
   constexpr std::size_t kReplicas = 400;
@@ -29,45 +72,20 @@ Receipted measure(std::uint16_t nth) {
     }
   };
   Script sim(std::move(plan));
-  double receipts = 0;
-  double waited_ms = 0;
-  double saved = 0;
-  double held_ms = 0;
-  std::set<std::pair<UpdateId, NodeId>> named;
-  std::map<NodeId, Time> seen_syncing;
-  std::map<UpdateId, std::pair<Time, std::set<NodeId>>> sent;
+  Watch watch;
   sim.fabric.drop([&](const Packet& packet) {
-    if (const std::optional<Update> update = Update::open(packet.frame()); update && is_fabric(packet.to)) {
-      sent.try_emplace(update->header.id, sim.world.now(), std::set<NodeId>{});
-    } else if (packet.frame().kind() == Kind::kSaved && seen_syncing.contains(packet.from)) {
-      const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
-      for (const Mark& mark : receipt.marks) {
-        if (sent.contains(mark) && named.emplace(mark, packet.from).second) {
-          held_ms += to_ms(sim.world.now() - seen_syncing[packet.from]);
-        }
-      }
-    } else if (packet.frame().kind() == Kind::kSaved && role_of(packet.to) == Role::kReplica) {
-      ++receipts;
-      const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
-      for (const Mark& mark : receipt.marks) {
-        const auto found = mark.publisher == index_of(packet.to) ? sent.find(mark) : sent.end();
-        if (found != sent.end() && found->second.second.insert(packet.frame().sender()).second &&
-            found->second.second.size() == 2) {
-          waited_ms += to_ms(sim.world.now() - found->second.first);
-          ++saved;
-        }
-      }
-    }
+    watch.see(packet, sim.world.now());
     return false;
   });
   for (const Time end = sim.world.now() + (kTicks * Tuning{}.tick); sim.world.now() < end; sim.run_for(20us)) {
     for (const NodeId witness : {kW0, kW1, kW2}) {
       if (sim.hosts.process(witness).disk()->syncing()) {
-        seen_syncing[witness] = sim.world.now();
+        watch.seen_syncing[witness] = sim.world.now();
       }
     }
   }
-  return {receipts / kReplicas / kTicks, waited_ms / saved, held_ms / static_cast<double>(named.size())};
+  return {watch.receipts / kReplicas / kTicks, watch.waited_ms / watch.saved,
+          watch.held_ms / static_cast<double>(watch.named.size())};
 }
 
 /// A receipt after every sync makes 4.1 a tick, after 8.1 ms.

@@ -69,7 +69,7 @@ Sent count_sent(Script& sim, Duration length, const Match& match = [](const Pack
 /// Requests for what is missing, and their answers.
 bool is_repair(Kind kind) {
   return (kind >= Kind::kRangeRequest && kind <= Kind::kSnapshotWait) || kind == Kind::kRepair ||
-         kind == Kind::kAnswered || kind == Kind::kPageRequest;
+         kind == Kind::kAnswered || kind == Kind::kPageRequest || kind == Kind::kSummed;
 }
 
 /// Limits the datagrams that match to a rate, behind a queue that drops at its tail.
@@ -187,7 +187,7 @@ TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
 TEST_P(WindowRules, AQueueThatDropsMuchHalvesTheTicks) {
   // Each publisher wants two frames a tick. The queue is past the switch or before it, and has room for about one.
   const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kSaved, Kind::kEcho});
-  for (const auto& [queued, rate] : {std::pair(past, 40'000), {to({kS0, kS1}) & counts(), 3000}}) {
+  for (const auto& [queued, rate] : {std::pair(past, 30'000), {to({kS0, kS1}) & counts(), 3000}}) {
     Script sim(with_sums(plan_for(32, steady(900)), 1));
     Throttle throttle(sim, queued, rate);
     sim.run_for(500ms);
@@ -266,7 +266,7 @@ TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
 }
 
 TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts) {
-  for (const NodeId slow : {kW0, kA0}) {
+  for (const NodeId slow : {kW0, kW2}) {
     SumsScript sim(with_sums(plan_for(8, steady(900)), 2));
     const Throttle throttle(sim, to({slow}), 2500);
     require(rise(sim, &Metrics::ticks_held, 1s) == 0, "one slow node holds the publishers up");
@@ -278,9 +278,9 @@ TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts
   }
 }
 
-TEST_P(WindowRules, AnswersAreStaleWhileNoAggregatorKeepsUpAndFreshSoonAfter) {
+TEST_P(WindowRules, AnswersAreStaleWhileNoWitnessKeepsUpAndFreshSoonAfter) {
   SumsScript sim(with_sums(plan_for(24, steady(1300)), 2));
-  const Throttle throttle(sim, to({kA0, kA1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kRepair}), 12'000);
+  const Throttle throttle(sim, to({kW0, kW1, kW2}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kRepair}), 12'000);
   sim.run_for(1500ms);
   EXPECT_GT(throttle.dropped, 1000);
   EXPECT_FALSE(sim.fresh(kR0));
@@ -305,8 +305,8 @@ TEST_P(WindowRules, RollupsHurryForEmptyTicksAndNotForAStall) {
   const auto time_to_next_rollup = [](bool stalls) {
     SumsScript sim(with_sums(plan_for(4, steady(4000)), 1));
     sim.run_for(1s);
-    const std::uint64_t before = sim.rollups_sent_by(kA0);
-    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > before; }, 1s));
+    const std::uint64_t before = sim.rollups_sent_by(kW0);
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kW0) > before; }, 1s));
     sim.run_for(20ms);
     if (stalls) {
       sim.fabric.drop(from({kR0, kR1, kR2, replica_id(3)}) & counts());
@@ -314,7 +314,7 @@ TEST_P(WindowRules, RollupsHurryForEmptyTicksAndNotForAStall) {
       sim.world.publishing = false;
     }
     const Time stopped = sim.world.now();
-    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > before + 1; }, 1s));
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kW0) > before + 1; }, 1s));
     return sim.world.now() - stopped;
   };
   EXPECT_LT(time_to_next_rollup(false), sums::kRollupInterval * 2 / 3);

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kReadPatience = std::chrono::milliseconds(1200);
 constexpr Duration kSavePatience = std::chrono::milliseconds(1600);
 constexpr Duration kRoutePatience = std::chrono::seconds(1);
+constexpr Duration kJudgePatience = std::chrono::milliseconds(500);
 /// How often the register is read unasked. It is how orders pass between actors that cannot reach each other.
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 
@@ -64,8 +65,14 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
 std::optional<BanList> Actions::Actor::list() {
   Lock lock(mutex_);
   // After a restore, another actor may be alone in having a confirmed order.
-  const bool is_fresh = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience) &&
-                        !board().orders().is_restoring();
+  const bool has_orders = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience) &&
+                          !board().orders().is_restoring();
+  // Otherwise a ban would seem suspended only because an actor with other rules has yet to hear of it.
+  const auto is_judged = [this, serial = board().orders_serial()] {
+    return may_act() && coordinator_.is_judged(serial);
+  };
+  const bool is_fresh = has_orders && changed_.wait_for(lock, kJudgePatience, is_judged) &&
+                        coordinator_.plan(Clock::now()).undecided.empty();
   if (!crew().is_actor() || !may_act()) {
     return std::nullopt;
   }

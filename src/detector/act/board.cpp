@@ -75,6 +75,7 @@ void Board::change_orders(const std::function<void(OrderSet&)>& change) {
 void Board::mark_caught_up() {
   if (!std::exchange(is_caught_up_, true)) {
     note_new_orders();
+    caught_up_serial_ = orders_serial_;
   }
 }
 

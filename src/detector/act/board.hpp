@@ -142,6 +142,8 @@ class Board {
   [[nodiscard]] const OrderSet& orders() const { return orders_; }
   /// Until then its orders may be those of an old folder.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  /// The serial at which it last caught up, or zero.
+  [[nodiscard]] std::uint64_t caught_up_serial() const { return caught_up_serial_; }
   [[nodiscard]] std::size_t size() const { return slots_.size() + orders_.size(); }
   [[nodiscard]] std::uint64_t latest_stamp() const { return latest_stamp_; }
   /// It rises with each change of this copy.
@@ -167,6 +169,7 @@ class Board {
   std::map<RecordKind, std::uint64_t> kept_from_;
   std::uint64_t serial_ = 0;
   std::uint64_t orders_serial_ = 0;
+  std::uint64_t caught_up_serial_ = 0;
   std::uint64_t revision_ = 0;
   std::uint64_t latest_stamp_ = 0;
 };

@@ -140,13 +140,14 @@ void Coordinator::follow_rules(Time now) {
     dissent_ = std::move(dissent);
     planned_at_.reset();
   }
+  judged_serial_ = crew_.judged_serial();
   agreed_ = dissent_.empty() ? now : agreed_;
   plan(now);
 }
 
 bool Coordinator::may_act(Time now) const {
   const bool waits = lacks_orders() && !rules_.config.watch_only() && now < crew_.awake_since() + kWaitForOrders;
-  return !waits && crew_.is_settled(now) &&
+  return !waits && crew_.is_settled(now) && is_judged(board_.caught_up_serial()) &&
          std::ranges::all_of(dissent_, [](const auto& it) { return it.second.has_value(); });
 }
 
@@ -301,6 +302,7 @@ const Plan& Coordinator::plan(Time now) {
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
     const ExabgpConfig& exabgp = rules_.config.exabgp;
     const Plan::Basis basis{[this](const Prefix& prefix) { return !rules_.veto(prefix); },
+                            rules_.is_undecided,
                             rules_.is_proved,
                             rules_.may_filter,
                             [this](const Record& wish) { return end_of(wish); },

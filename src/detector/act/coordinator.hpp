@@ -43,6 +43,8 @@ class Coordinator {
     Upholds may_filter = [](const Record&) { return true; };
     /// False while prefixes may be tracked that this actor does not know.
     bool knows_all_prefixes = true;
+    /// Whether the veto rests only on prefixes whose changes this actor has yet to read.
+    std::function<bool(const ingest::Prefix&)> is_undecided = [](const ingest::Prefix&) { return false; };
   };
   /// A script to run or a line to write, and the record that says it was done.
   struct Notification {
@@ -99,6 +101,8 @@ class Coordinator {
   void set_follows_orders(bool follows) { follows_orders_ = follows; }
   /// It has the orders or has waited for them, has heard from the others, and knows what those with other rules uphold.
   [[nodiscard]] bool may_act(Time now) const;
+  /// Whether the plan rests on what every actor with other rules says of the board up to this serial.
+  [[nodiscard]] bool is_judged(std::uint64_t serial) const { return judged_serial_ >= serial; }
   /// The actors that have had other rules for longer than a reload takes.
   [[nodiscard]] std::vector<std::uint16_t> dissenters(Time now) const;
   /// It has run a ban script whose unban is yet to come, so it must follow the board even if it is no actor.
@@ -200,6 +204,7 @@ class Coordinator {
   /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
   std::set<Target> wished_;
   Crew::Dissent dissent_;
+  std::uint64_t judged_serial_ = UINT64_MAX;
   Time agreed_;
   Plan plan_;
   std::optional<std::uint64_t> planned_at_;

@@ -124,6 +124,14 @@ Crew::Dissent Crew::dissent() const {
   return dissent;
 }
 
+std::uint64_t Crew::judged_serial() const {
+  std::uint64_t serial = UINT64_MAX;
+  for (const auto& [id, peer] : peers_) {
+    serial = peer.dissents_from ? std::min(serial, peer.judged_there) : serial;
+  }
+  return serial;
+}
+
 void Crew::note_planned(const std::map<Route, std::uint64_t>& routes) {
   for (auto& [id, peer] : peers_) {
     if (std::exchange(peer.planned_at, peer.heard) != peer.heard) {
@@ -218,12 +226,13 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
     return false;
   }
   peer.heeds_me = message.heeds_you;
-  const bool was_behind = peer.judged_there < peer.dissents_from;
+  const std::uint64_t awaited = peer.dissents_from ? std::max(*peer.dissents_from, board_->orders_serial()) : 0;
+  const std::uint64_t judged = peer.judged_there;
   peer.judged_there = knows_me ? message.your_judged : 0;
   const bool was_current =
       std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
   return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current ||
-         (was_behind && peer.judged_there >= peer.dissents_from);
+         (judged < awaited && peer.judged_there > judged);
 }
 
 bool Crew::is_replaced(Time now) const {

@@ -69,6 +69,8 @@ class Crew {
   /// until it has judged all that this board had when it began to dissent, since it upholds no ban that it lacks.
   using Dissent = std::map<std::uint16_t, std::optional<std::set<ingest::Prefix>>>;
   [[nodiscard]] Dissent dissent() const;
+  /// How far all of those have judged this board. That they do not uphold a later ban says nothing of their rules.
+  [[nodiscard]] std::uint64_t judged_serial() const;
   /// An actor may announce these before it can say so. Call it in each step.
   void note_planned(const std::map<Route, std::uint64_t>& routes);
   /// When the actor was last heard, and the routes that it may then have had out.

@@ -256,7 +256,7 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
   for (const auto& [prefix, order] : board_.orders().live()) {
     const bool is_restored = board_.orders().is_suspended(order);
     const bool is_allowed = lacks_orders() ? present.upheld.contains(prefix) : present.bans.contains({prefix});
-    if (is_restored || (order.is_ban() && !is_allowed)) {
+    if (is_restored || (order.is_ban() && !is_allowed && !present.undecided.contains(prefix))) {
       bans.push_back({prefix, time_of(order.since, now), is_restored});
     }
   }

@@ -36,6 +36,28 @@ void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
   }
 }
 
+/// True if every actor's rules uphold it too.
+bool uphold(const ingest::Prefix& prefix, const Crew::Dissent& dissent, Plan& plan) {
+  plan.upheld.insert(prefix);
+  return std::ranges::none_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); });
+}
+
+void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
+  for (const auto& [prefix, order] : orders.live()) {
+    // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
+    const bool may_ban = order.is_ban() && basis.may_ban(prefix);
+    const bool is_upheld = (may_ban || (order.is_ban() && basis.is_undecided(prefix))) && uphold(prefix, dissent, plan);
+    if (!is_upheld || !orders.is_in_force(order)) {
+      continue;
+    }
+    if (!may_ban) {
+      plan.undecided.insert(plan.undecided.end(), prefix);
+    } else if (!basis.withholds_bans_by_hand) {
+      plan.bans[{prefix}] = {.by_hand = true, .blackhole = true, .since = order.since};
+    }
+  }
+}
+
 /// Bans by hand go first, then floods that were seen lately, then the rest. Among floods, the larger goes first.
 std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
   std::vector<std::pair<std::tuple<bool, bool, double, std::uint64_t>, Route>> aged;
@@ -97,18 +119,7 @@ Plan Plan::for_watching(const Board& board) {
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
   Plan plan = for_watching(board);
   plan.exemption_ends = ExemptionEnds(board.orders());
-  // True if every actor's rules uphold it too.
-  const auto uphold = [&](const ingest::Prefix& prefix) {
-    plan.upheld.insert(prefix);
-    return std::ranges::none_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); });
-  };
-  for (const auto& [prefix, order] : board.orders().live()) {
-    // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
-    const bool is_upheld = order.is_ban() && basis.may_ban(prefix) && uphold(prefix);
-    if (is_upheld && board.orders().is_in_force(order) && !basis.withholds_bans_by_hand) {
-      plan.bans[{prefix}] = {.by_hand = true, .blackhole = true, .since = order.since};
-    }
-  }
+  add_bans_by_hand(board.orders(), basis, dissent, plan);
   for (const Record& wish : board.of(RecordKind::kWish)) {
     if (!wish.on || basis.end_of(wish) < now) {
       continue;
@@ -122,7 +133,7 @@ Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& disse
     if (prefix) {
       plan.called_for.insert(*prefix);
     }
-    if (!prefix || (basis.may_ban(*prefix) && basis.is_proved(wish) && uphold(*prefix))) {
+    if (!prefix || (basis.may_ban(*prefix) && basis.is_proved(wish) && uphold(*prefix, dissent, plan))) {
       add(wish, basis, plan.bans[wish.subject.target]);
     }
   }

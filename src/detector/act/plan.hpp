@@ -39,6 +39,8 @@ struct Plan {
   /// This actor's rules. They hold for the wishes of dead actors and earlier lives too.
   struct Basis {
     std::function<bool(const ingest::Prefix&)> may_ban;
+    /// Whether it may not only because this actor has yet to read the changes of prefixes.
+    std::function<bool(const ingest::Prefix&)> is_undecided;
     Upholds is_proved;
     /// Whether a wish may have Flowspec rules, and when it ends.
     Upholds may_filter;
@@ -66,6 +68,8 @@ struct Plan {
   /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
   std::set<ingest::Prefix> called_for;
   std::set<ingest::Prefix> upheld;
+  /// The bans by hand that this actor cannot judge yet. It upholds them for the others, but has no route.
+  std::set<ingest::Prefix> undecided;
   std::map<Target, Item> bans;
   /// Each with its route_id().
   std::map<Route, std::uint64_t> routes;

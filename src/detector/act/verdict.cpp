@@ -8,18 +8,10 @@ namespace tallycast::act {
 
 using ingest::Prefix;
 
-std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
-                                            const ingest::PrefixTable& table) {
-  if (!table.longest_match(prefix.address()) && table.keys_within(prefix).empty()) {
-    return "it is in no tracked prefix";
-  }
+std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp) {
   const unsigned shortest = prefix.family() == ingest::Family::kIpv4 ? exabgp.shortest_v4 : exabgp.shortest_v6;
   if (prefix.length() < shortest) {
     return fmt::format("it is wider than /{}", shortest);
-  }
-  if (const auto around = tracked_around(prefix, table);
-      (!around || around->length() == 0) && !is_filled(prefix, table)) {
-    return around ? "only the default route holds some of it" : "it has addresses that are in no tracked prefix";
   }
   for (const Prefix* allowed : {longest_around(policy.allow, prefix), first_within(policy.allow, prefix)}) {
     if (allowed != nullptr) {
@@ -33,6 +25,21 @@ std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& 
       return fmt::format("it overlaps {} of the group '{}', which has alert_only", member->first.to_string(),
                          groups[member->second].name);
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+                                            const ingest::PrefixTable& table) {
+  if (!table.longest_match(prefix.address()) && table.keys_within(prefix).empty()) {
+    return "it is in no tracked prefix";
+  }
+  if (std::optional<std::string> cause = why_forbidden(prefix, policy, exabgp)) {
+    return cause;
+  }
+  if (const auto around = tracked_around(prefix, table);
+      (!around || around->length() == 0) && !is_filled(prefix, table)) {
+    return around ? "only the default route holds some of it" : "it has addresses that are in no tracked prefix";
   }
   return std::nullopt;
 }

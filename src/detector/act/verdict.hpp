@@ -41,5 +41,8 @@ struct Verdict {
 /// or by an alert, and whether new or in force when the settings change.
 std::optional<std::string> why_never_banned(const ingest::Prefix& prefix, const Policy& policy,
                                             const ExabgpConfig& exabgp, const ingest::PrefixTable& table);
+/// The same, but only for the causes that hold whatever is tracked.
+std::optional<std::string> why_forbidden(const ingest::Prefix& prefix, const Policy& policy,
+                                         const ExabgpConfig& exabgp);
 
 }  // namespace tallycast::act

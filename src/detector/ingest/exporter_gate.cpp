@@ -92,12 +92,16 @@ ExporterGate::Aside ExporterGate::open(Time asked, const Handover& handover) {
   if (asked < heard_.waited.from) {
     return {};
   }
-  if (std::exchange(heard_.state, State::kOpen) == State::kShut) {
+  const bool was_shut = std::exchange(heard_.state, State::kOpen) == State::kShut;
+  const bool is_first = !std::exchange(heard_.opened, was_shut ? asked : heard_.opened.value_or(asked));
+  if (was_shut || (is_first && !handover.cut.empty())) {
     heard_.waited.to = heard_.last.value_or(heard_.waited.to);
-    if (!handover.unheard_from_ms || *handover.unheard_from_ms > aside_from_ms_) {
+    trail_.inherit(handover.cut, asked);
+    // Whatever the uptimes say, counts that include the cut's own datagram are not all new.
+    if (!handover.unheard_from_ms || *handover.unheard_from_ms > aside_from_ms_ || trail_.met_at() >= aside_since_) {
       aside_.clear();
     }
-    trail_.inherit(handover.cut, asked, aside_.empty() ? Time::max() : aside_since_, aside_);
+    trail_.add_kept(!was_shut, aside_.empty() ? Time::max() : aside_since_, aside_);
     if (handover.unheard_from_ms == 0) {
       trail_.forget_unmet();
     }

@@ -60,6 +60,8 @@ class ExporterGate {
     State state = State::kWaiting;
     /// The latest wait, up to its last datagram. Once the gate opens, that includes the time for which it was shut.
     Period waited;
+    /// When it first opened, or did after it was shut.
+    std::optional<Time> opened;
     std::optional<Time> last;
     std::uint32_t highest_uptime_ms = 0;
     /// When its sub-agents started. These are the same at any replica, by whatever way the datagrams go.

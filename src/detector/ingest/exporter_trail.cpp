@@ -17,6 +17,8 @@ constexpr std::size_t kMostMarks = 512;
 constexpr DatagramMark kAndMore{.sub_agent = std::numeric_limits<std::uint32_t>::max()};
 constexpr Duration kSweep = std::chrono::seconds(1);
 constexpr Duration kLongestLag = std::chrono::minutes(1);
+/// The next owner bars these for kHandoverLasts at least, and may get them 3 s later.
+constexpr Duration kOvertakenCounts = kHandoverLasts - std::chrono::seconds(3);
 /// An exporter that fills other datagrams for each collector may send one sample this much later to one of them.
 constexpr Duration kLongestFilling = std::chrono::seconds(1);
 constexpr std::uint32_t kFirstNumbers = 256;
@@ -70,10 +72,10 @@ ExporterTrail::Side ExporterTrail::hear(const void* identity, bool is_new, const
 
   meet(datagram);
   if (is_before(datagram)) {
-    left_out_ = has_met_all() ? std::nullopt : std::optional(arrival);
+    left_out_ = has_met_all() && arrival <= met_at_ ? std::nullopt : std::optional(arrival);
     return Side::kBeforeInherited;
   }
-  const bool is_own = run.end && is_higher(*run.end, mark.sequence) && arrival - cut_at_ < kLongestLag;
+  const bool is_own = run.end && is_higher(*run.end, mark.sequence) && arrival - cut_at_ < kOvertakenCounts;
   return is_own ? Side::kBeforeOwn : Side::kAfter;
 }
 
@@ -93,6 +95,7 @@ void ExporterTrail::meet(const Heard& datagram) {
   for (Inherited& one : inherited_) {
     if (!one.run && one.mark.hash != 0 && one.mark.hash == datagram.mark.hash) {
       one.run = datagram.run;
+      met_at_ = std::max(met_at_, std::optional(datagram.arrival));
     }
   }
 }
@@ -145,27 +148,31 @@ Cut ExporterTrail::cut(Time now) {
   return cut;
 }
 
-void ExporterTrail::inherit(const Cut& cut, Time now, Time end, KeyCounts& sum) {
+void ExporterTrail::inherit(const Cut& cut, Time now) {
   inherited_at_ = now;
   inherited_.clear();
+  met_at_.reset();
   left_out_.reset();
   std::ranges::transform(cut, std::back_inserter(inherited_), [](const auto& mark) { return Inherited{mark}; });
   std::ranges::for_each(kept_, [this](const Kept& kept) { meet(kept.datagram); });
   std::ranges::for_each(runs_, [this](const auto& run) { meet(run.second.highest); });
+}
 
+void ExporterTrail::add_kept(bool was_owner, Time end, KeyCounts& sum) {
   const bool is_exact = has_met_all();
   // A run that the cut lacks is nobody's, from where the owner is known to have been listening.
-  bool has_passed_mark = false;
+  bool has_passed_mark = was_owner;
   for (const auto& [datagram, counts] : kept_) {
     const bool is_open = datagram.arrival < end && !counts.empty();
     if (is_open && (has_passed_mark || has_mark(datagram)) && !is_before(datagram)) {
       std::ranges::for_each(counts, [&](const auto& some) { sum[some.first] += some.second; });
     }
-    if (is_open && !is_exact && now - datagram.arrival < kHandoverLasts) {
-      left_out_ = now;
+    if (is_open && inherited_at_ - datagram.arrival < kHandoverLasts &&
+        (!is_exact || (datagram.arrival > met_at_ && is_before(datagram)))) {
+      left_out_ = inherited_at_;
     }
-    has_passed_mark = has_passed_mark || (datagram.mark.hash != 0 &&
-                                          std::ranges::count(cut, datagram.mark.hash, &DatagramMark::hash) != 0);
+    const auto is_it = [hash = datagram.mark.hash](const Inherited& one) { return one.run && one.mark.hash == hash; };
+    has_passed_mark = has_passed_mark || std::ranges::any_of(inherited_, is_it);
   }
 }
 

@@ -28,8 +28,8 @@ struct DatagramMark {
   friend bool operator==(const DatagramMark&, const DatagramMark&) = default;
 };
 
-/// The highest datagram of each run that an owner has heard. Those up to it are that owner's whenever they arrive, and
-/// those after it the next owner's.
+/// The highest datagram of each run that an owner has heard. Those up to it are that owner's, and those after it the
+/// next owner's.
 using Cut = std::vector<DatagramMark>;
 using KeyCounts = absl::flat_hash_map<Key, Counts>;
 
@@ -56,11 +56,15 @@ class ExporterTrail {
 
   /// Ends this replica's part after all that has been heard.
   Cut cut(Time now);
-  /// Begins its part after `cut`, and adds what was kept of that part before `end` to `sum`.
-  void inherit(const Cut& cut, Time now, Time end, KeyCounts& sum);
+  /// Begins its part after `cut`.
+  void inherit(const Cut& cut, Time now);
+  /// Adds what was kept of that part before `end` to `sum`. `was_owner` if all that came under this replica's name.
+  void add_kept(bool was_owner, Time end, KeyCounts& sum);
+  /// When the last of the cut's own datagrams came here.
+  [[nodiscard]] std::optional<Time> met_at() const { return met_at_; }
   /// The runs of the inherited marks that have not come here are known to have ended.
   void forget_unmet();
-  /// When it last left out samples for want of the cut's own datagrams, unless all of those have come since.
+  /// When it last left out samples that their owner may lack: the cut's own datagrams are missing, or overtook them.
   [[nodiscard]] std::optional<Time> left_out() const { return left_out_; }
 
  private:
@@ -97,6 +101,7 @@ class ExporterTrail {
   std::deque<Kept> kept_;
   std::vector<Inherited> inherited_;
   Time inherited_at_;
+  std::optional<Time> met_at_;
   Time cut_at_;
   std::optional<Time> left_out_;
 };

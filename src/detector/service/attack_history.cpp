@@ -23,6 +23,8 @@ constexpr Duration kBetweenWrites = std::chrono::milliseconds(20);
 constexpr Duration kAfterFailure = std::chrono::seconds(1);
 /// A report that is shorter than this share of another describes only a part of the attack.
 constexpr double kPartOfAttack = 0.9;
+/// Actors learn of an end from the meters' lists, and so up to about one list apart.
+constexpr std::int64_t kEndsApartMs = 250;
 /// Marks an attack whose end is only that of the actor's life.
 constexpr const char* kInterrupted = "interrupted";
 
@@ -93,12 +95,31 @@ std::optional<std::vector<Json>> take_if_over(std::vector<Json>& reports, const 
   return std::exchange(reports, {});
 }
 
+/// An open attack's length runs on through the hold after its flood. So a report that a restart cut short, no later
+/// than another saw the end, is no longer than that one says.
+void leave_out_holds(std::vector<Json>& reports) {
+  const auto is_whole = [](const Json& report) {
+    return report.at("active") == false && !report.contains(kInterrupted) && report.at("duration_ms").is_number();
+  };
+  const auto is_cut_short = [](const Json& report) { return report.contains(kInterrupted); };
+  for (Json& cut : reports | std::views::filter(is_cut_short)) {
+    for (const Json& whole : reports | std::views::filter(is_whole)) {
+      if (milliseconds_between(whole.at("ended"), cut.at("ended")) <= kEndsApartMs) {
+        const std::int64_t late = milliseconds_between(cut.at("started"), whole.at("started"));
+        const Json longest = std::max<std::int64_t>(late + whole.at("duration_ms").get<std::int64_t>(), 0);
+        cut["duration_ms"] = std::min(cut.at("duration_ms"), longest);
+      }
+    }
+  }
+}
+
 Json merged(std::vector<Json> reports) {
   // An actor that has proved no victim describes the victims' floods as the alert's.
   const auto knows_victims = [](const Json& report) { return report.contains(kExplained); };
   if (std::ranges::any_of(reports, knows_victims)) {
     std::erase_if(reports, std::not_fn(knows_victims));
   }
+  leave_out_holds(reports);
   for (const Json& other : std::views::drop(reports, 1)) {
     absorb(reports.front(), other);
   }

@@ -141,8 +141,8 @@ void ExporterOwners::poll() {
         const auto gate = tally.gates().find({record.agent, sender});
         const Time since = gate == tally.gates().end() ? started_ : gate->second.heard().waited.from;
         if (now - since >= (record.wanted_by.empty() ? kPatience : kSharedPatience)) {
-          ExporterGate& made = tally.gates().try_emplace({record.agent, sender}, State::kOpen, now).first->second;
-          tally.add_untimed(made.state() == State::kWaiting ? made.open(now, {}) : ExporterGate::Aside());
+          ExporterGate& made = tally.gates().try_emplace({record.agent, sender}, State::kWaiting, now).first->second;
+          tally.add_untimed(made.state() == State::kWaiting ? made.open(now, record.handover) : ExporterGate::Aside());
         }
       }
     }

@@ -223,6 +223,10 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
 void Ownership::release_if_due(OwnerRecord& record, const HeardExporters& heard, Duration quiet, Time now) const {
   const bool is_wanted = !record.wanted_by.empty();
   const bool has_left = is_wanted && quiet >= kReleasedAfter;
+  // A restarted owner has no cut until it hears the exporter, so it waits until the heir has all that it had counted.
+  if (!last_heard(record, heard) && quiet < kReleasedAfter) {
+    return;
+  }
   if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
     describe(record, heard, now);
     record.release(has_left ? unheard_from(record, heard) : std::nullopt);
@@ -234,6 +238,11 @@ void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time 
   for (const auto& [name, at_gate] : heard) {
     if (!record.has(name)) {
       continue;
+    }
+    // Until then a restarted owner needs the cut. Later it could take a restarted router for one that lags.
+    if (at_gate.state == ingest::ExporterGate::State::kOpen && at_gate.opened &&
+        now - *at_gate.opened > ingest::kHandoverLasts) {
+      record.handover = {};
     }
     record.lacks_uptime = at_gate.last ? at_gate.lacks_uptime : record.lacks_uptime;
     for (const Time boot : at_gate.boots) {
@@ -255,7 +264,11 @@ void Ownership::keep(std::size_t cell, const OwnerRecords& records) {
   std::erase_if(kept, [cell](const OwnerRecord& record) { return owner_cell_of(record.agent) == cell; });
   for (const OwnerRecord& record : records) {
     if (record.owner == id_) {
-      kept.push_back({.agent = record.agent, .senders = record.senders, .owner = id_, .wanted_by = record.wanted_by});
+      kept.push_back({.agent = record.agent,
+                      .senders = record.senders,
+                      .owner = id_,
+                      .wanted_by = record.wanted_by,
+                      .handover = record.handover});
     }
   }
   std::ranges::stable_sort(kept, {}, &OwnerRecord::agent);

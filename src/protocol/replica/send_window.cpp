@@ -195,7 +195,7 @@ Time SendWindow::watch_receipts(Time now) {
 }
 
 std::size_t SendWindow::sendable() const {
-  // Whatever is lost, the witnesses and aggregators can keep all that comes behind it.
+  // Whatever is lost, the witnesses can keep all that comes behind it.
   const Cluster& cluster = context_->cluster;
   const std::size_t share = early_room(cluster.tuning.witness_retain_bytes) / cluster.replicas.size();
   std::size_t end = sent_;

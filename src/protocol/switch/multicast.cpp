@@ -57,7 +57,7 @@ void Multicast::regroup() {
   if (!std::exchange(changed_, false)) {
     return;
   }
-  // Node ids put the witnesses and aggregators before the replicas, which all wait for them.
+  // Node ids put the witnesses before the replicas, which all wait for them.
   std::map<Audience, std::vector<NodeId>> ports;
   wanted_ = {};
   context_->metrics.subscribers = 0;

@@ -21,7 +21,7 @@ std::optional<Role> rightful_sender(const Frame& frame, const Layout& layout) {
     case Kind::kSaved:
       return only_if(is_saved_topic(topic), Role::kWitness);
     case Kind::kRollup:
-      return only_if(topic >= kFirstOwnTopic && topic < kEndOfRollupTopics, Role::kAggregator);
+      return only_if(topic >= kFirstOwnTopic && topic < kEndOfRollupTopics, Role::kWitness);
     default:
       return std::nullopt;
   }
@@ -119,9 +119,10 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
   }
   ++context_->metrics.frames_stamped;
   departures_.push_back({frame, *group});
-  // An aggregator gets its echo whatever it subscribes to. Nobody waits for that of a manifest or an acknowledgment.
+  // A rollup's page is echoed whatever its sender subscribes to. Nobody waits for that of a manifest or an
+  // acknowledgment.
   const Kind kind = Frame(frame).kind();
-  if (role_of(arrival.from) == Role::kAggregator ||
+  if (kind == Kind::kRollup ||
       (kind != Kind::kManifest && kind != Kind::kSaved && !multicast_.reaches(arrival.from, *group))) {
     returns_.push_back(make_echo(arrival.from, frame));
   }

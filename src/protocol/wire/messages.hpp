@@ -109,7 +109,7 @@ struct Update {
   }
 };
 
-/// A witness's whole vector in memory, captured after the switch's time `tau_us`.
+/// The whole vector of a witness's disk, captured after the switch's time `tau_us`.
 struct Progress {
   static constexpr Kind kKind = Kind::kProgress;
   /// All but `low_bits`.
@@ -248,6 +248,7 @@ struct VectorRequest {
 
 struct VectorRow {
   Mark applied;
+  /// From a replica, how far its totals go.
   std::uint64_t on_disk = 0;
   static void fields(auto& io, auto& m) { io(m.applied, U48(m.on_disk)); }
 };

@@ -3,7 +3,6 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "protocol/wire/records.hpp"
 
@@ -38,11 +37,12 @@ std::optional<Head> find_head(Bytes file, std::size_t from) {
   const Bytes type_and_length = Bytes(sample).first(Record::kOverhead).subspan(kChecksumBytes);
   for (std::size_t at = from; at + kHeadBytes <= file.size(); ++at) {
     const Bytes rest = file.subspan(at + kChecksumBytes);
-    const void* const found = memmem(rest.data(), rest.size(), type_and_length.data(), type_and_length.size());
-    if (found == nullptr) {
+    // Sanitizers check all that memmem is given, which would make reading a log quadratic.
+    const auto found = std::ranges::search(rest, type_and_length);
+    if (found.empty()) {
       break;
     }
-    at += static_cast<std::size_t>(static_cast<const std::uint8_t*>(found) - rest.data());
+    at += static_cast<std::size_t>(found.begin() - rest.begin());
     Bytes candidate = file.subspan(at);
     const std::optional<Head> head = parse<Head>(take_record(candidate).value_or(Record{}).payload);
     if (head && head->offset == at) {

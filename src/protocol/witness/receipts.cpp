@@ -70,9 +70,7 @@ bool Receipts::is_under_repair(const Block& block, Time now) const {
 void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   // On a lossy network some node is always asking, so each gets no more than it reads.
   std::optional<Topic> topic;
-  if (role_of(from) == Role::kAggregator) {
-    topic = kProgressTopic;
-  } else if (role_of(from) == Role::kReplica && reads_own_block_.test(index_of(from))) {
+  if (role_of(from) == Role::kReplica && reads_own_block_.test(index_of(from))) {
     topic = block_of(index_of(from)).topic;
   }
   const std::size_t switches = context_->cluster.switches.size();

@@ -6,27 +6,28 @@ namespace tallycast::sim {
 
 std::size_t Medium::log_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [number, size] : written) {
-    bytes += size;
+  for (const auto& [number, segment] : written) {
+    bytes += segment.records;
   }
   return bytes;
 }
 
 void Medium::corrupt(Dice& dice) {
-  std::vector<Buffer*> files{&checkpoint};
+  // Damage to an earlier log's tail would be no fault.
+  std::vector<std::pair<Buffer*, std::size_t>> files{{&checkpoint, checkpoint.size()}};
   for (auto& [number, segment] : segments) {
-    files.push_back(&segment);
+    files.emplace_back(&segment, std::min(segment.size(), written.contains(number) ? written[number].end : SIZE_MAX));
   }
-  std::erase_if(files, [](const Buffer* file) { return file->empty(); });
+  std::erase_if(files, [](const auto& file) { return file.second == 0; });
   if (files.empty()) {
     return;
   }
-  Buffer& file = *files[dice.below(files.size())];
-  const std::size_t at = dice.below(file.size());
+  const auto [file, used] = files[dice.below(files.size())];
+  const std::size_t at = dice.below(used);
   if (dice.chance(0.5)) {
-    file[at] ^= 1U << dice.below(8);
+    (*file)[at] ^= 1U << dice.below(8);
   } else {
-    file.resize(dice.pick({at, std::size_t{0}}));
+    file->resize(dice.pick({at, std::size_t{0}}));
   }
 }
 
@@ -98,7 +99,7 @@ Buffer& SimulatedDisk::file_for_write() {
     file.swap(spare_);
   }
   file.resize(std::max(file.size(), end_));
-  medium_->written[segment_] = segment_bytes_;
+  medium_->written[segment_] = {segment_bytes_, end_};
   return file;
 }
 

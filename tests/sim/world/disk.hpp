@@ -11,8 +11,12 @@ namespace tallycast::sim {
 struct Medium {
   Buffer checkpoint;
   std::map<std::uint64_t, Buffer> segments;
-  /// The bytes of records in each segment, whose file may be longer.
-  std::map<std::uint64_t, std::size_t> written;
+  /// The bytes of a segment's records, and where its writes end. Its file may be longer.
+  struct Written {
+    std::size_t records = 0;
+    std::size_t end = 0;
+  };
+  std::map<std::uint64_t, Written> written;
   /// `found` has prepared it, and it has had no checkpoint since.
   bool is_new = false;
   /// A replica's, by shard.

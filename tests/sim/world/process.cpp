@@ -3,7 +3,6 @@
 #include "protocol/fast/view.hpp"
 #include "protocol/shards/shard_map.hpp"
 #include "protocol/switch/switch_pipeline.hpp"
-#include "protocol/witness/witness_machine.hpp"
 
 namespace tallycast::sim {
 namespace {
@@ -21,44 +20,6 @@ class SwitchProcess final : public Process {
       world_->histories[Frame::shard_of(frame.bytes())].on_stamped(frame);
     }
   }
-};
-
-class WitnessProcess final : public Process {
- public:
-  WitnessProcess(World& world, NodeId node, Medium files)
-      : Process(world, node, std::move(files)),
-        disk_(medium, world.scheduler, world.dice, world.plan, [this] { main_.wake(world_->now()); }) {
-    // The cluster is founded as the world begins.
-    const Founding founding = world.now() == Time{} ? Founding::kSeen : Founding::kRead;
-    auto machine =
-        std::make_unique<WitnessMachine>(context(), disk_, medium.is_new ? founding : Founding::kNone, local_now());
-    machine_ = machine.get();
-    ledger_ = &machine->ledger();
-    audit_ledger(context(), *ledger_);
-    main_.run(std::move(machine));
-  }
-
-  void kill() override {
-    disk_.crash();
-    Process::kill();
-  }
-  bool accept_loss() override { return machine_->accept_loss(0, local_now()); }
-  SimulatedDisk* disk() override { return &disk_; }
-  [[nodiscard]] bool has_on_disk(const UpdateId& id) const override {
-    const Stream* const stream = ledger_->streams.find(id);
-    return stream != nullptr && stream->on_disk >= id.number;
-  }
-
- private:
-  void on_sent(const Frame& frame) override {
-    if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved) {
-      audit()->require_saved(started_, "P5");
-    }
-  }
-
-  SimulatedDisk disk_;
-  WitnessMachine* machine_ = nullptr;
-  const Ledger* ledger_ = nullptr;
 };
 
 }  // namespace
@@ -146,9 +107,5 @@ std::string Process::describe_totals() const {
 }
 
 std::unique_ptr<Process> make_switch(World& world, NodeId node) { return std::make_unique<SwitchProcess>(world, node); }
-
-std::unique_ptr<Process> make_witness(World& world, NodeId node, Medium medium) {
-  return std::make_unique<WitnessProcess>(world, node, std::move(medium));
-}
 
 }  // namespace tallycast::sim

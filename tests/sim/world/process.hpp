@@ -38,7 +38,7 @@ class Process {
 
   /// As the cluster file numbers it, whatever its shard calls it.
   [[nodiscard]] NodeId node() const { return node_; }
-  /// A witness or aggregator has one shard. Any other node has them all, and this is the first.
+  /// A witness has one shard. Any other node has them all, and this is the first.
   [[nodiscard]] std::uint8_t shard() const { return main_.contexts.front().shard(); }
   /// Of that shard.
   [[nodiscard]] const Metrics& metrics() const { return main_.contexts.front().metrics; }
@@ -84,6 +84,5 @@ class Process {
 
 /// A switch or a leaf.
 std::unique_ptr<Process> make_switch(World& world, NodeId node);
-std::unique_ptr<Process> make_witness(World& world, NodeId node, Medium medium);
 
 }  // namespace tallycast::sim

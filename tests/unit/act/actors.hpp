@@ -74,15 +74,20 @@ class World {
     at(id).restore(actors[id].disk.records, actors[id].outputs, clock(id));
   }
   void configure(std::uint16_t id) {
-    const auto veto = [allowed = allowed](const Prefix& prefix) {
+    const auto is_unread = [unread = unread](const Prefix& prefix) { return unread.contains(prefix); };
+    const auto veto = [allowed = allowed, is_unread](const Prefix& prefix) {
+      if (is_unread(prefix)) {
+        return std::optional<std::string>("it is in no tracked prefix");
+      }
       return allowed.contains(prefix) ? std::optional<std::string>("it is allowed") : std::nullopt;
     };
     const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
-    at(id).configure({config, chosen, veto, [](const Verdict&) { return "{}"; },
-                      [allowance](const Record& wish) { return wish.passed.covers(allowance); },
-                      fmt::format("{} {} {}", limit, allowed.size(), config.linger / 1ms),
-                      [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }},
-                     clock(id));
+    at(id).configure(
+        {config, chosen, veto, [](const Verdict&) { return "{}"; },
+         [allowance](const Record& wish) { return wish.passed.covers(allowance); },
+         fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size()),
+         [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), is_unread},
+        clock(id));
   }
   void reload() {
     for (std::uint16_t id = 0; id < 3; ++id) {
@@ -149,6 +154,8 @@ class World {
   std::vector<std::uint16_t> chosen{0, 1, 2};
   double limit = 1000;
   std::set<Prefix> allowed;
+  /// Tracked by changes that the actor has yet to read.
+  std::set<Prefix> unread;
   /// Other floods have 1,500 packets a second.
   std::map<Prefix, double> rates;
   std::set<Prefix> floods;

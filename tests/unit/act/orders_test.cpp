@@ -22,6 +22,73 @@ void start_empty(World& world, std::uint16_t id) {
   world.start(id);
 }
 
+TEST(Orders, ActorsThatDifferAndHaveLostTheirFoldersSuspendNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    ++world.limit;
+    start_empty(world, id);
+    world.actors[id].link = MemoryRegister::Link::kDown;
+  }
+  world.run(5s);
+  world.actors[0].link = MemoryRegister::Link::kUp;
+  for (Duration left = 2s; left > 0s; left -= kStep) {
+    world.run(kStep);
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      if (world.at(id).may_act(world.clock(id)) && !world.at(id).lacks_orders()) {
+        EXPECT_THAT(suspended(world, id), IsEmpty()) << id;
+        EXPECT_THAT(world.routes(id), ElementsAre(victim(1))) << id;
+      }
+    }
+  }
+  EXPECT_TRUE(world.at(0).may_act(world.clock(0)) && !world.at(0).lacks_orders());
+  EXPECT_THAT(world.told[victim(1)], testing::Not(HasSubstr("u")));
+}
+
+TEST(Orders, ABanIsNotLiftedBecauseAnActorWithOtherRulesHasYetToHearOfIt) {
+  World world;
+  ++world.limit;
+  world.configure(1);
+  world.actors[2].cut_off = true;
+  world.actors[0].link = world.actors[1].link = MemoryRegister::Link::kDown;
+  world.run(5s);
+  world.ban(2, victim(1));
+  world.run(1s);
+  ASSERT_EQ(world.told[victim(1)], "b");
+  world.kill(2);
+  ASSERT_TRUE(world.at(0).is_judged(world.at(0).board().orders_serial()));
+  // The leader has the order and the record of its script before actor 1 has either.
+  world.at(0).board().merge(world.actors[2].disk.orders);
+  for (const Record& record : world.actors[2].disk.records) {
+    world.at(0).board().merge(record);
+  }
+  EXPECT_FALSE(world.at(0).is_judged(world.at(0).board().orders_serial()));
+  world.run(1s);
+  EXPECT_TRUE(world.at(0).is_judged(world.at(0).board().orders_serial()));
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+  EXPECT_EQ(world.told[victim(1)], "b");
+}
+
+TEST(Orders, AnActorThatHasYetToReadThePrefixesSuspendsNoBan) {
+  World world;
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.unread = {victim(1)};
+  start_empty(world, 0);
+  world.run(5s);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    EXPECT_THAT(suspended(world, id), IsEmpty()) << id;
+  }
+  EXPECT_THAT(world.routes(0), IsEmpty());
+  EXPECT_THAT(world.routes(1), ElementsAre(victim(1)));
+  world.unread = {};
+  world.configure(0);
+  world.run(1s);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+  EXPECT_EQ(world.told[victim(1)], "b");
+}
+
 TEST(Orders, ARetryUndoesNoLaterOrder) {
   World world;
   world.ban(0, victim(1), "first");

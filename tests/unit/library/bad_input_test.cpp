@@ -94,7 +94,9 @@ TEST_F(Unstarted, AFolderOfALaterDiskVersionIsRefusedAndLeftAlone) {
 TEST_F(Library, AWitnessRecoversFromATornLogOrACorruptCheckpoint) {
   cluster.tuning.max_silent_share = 1;
   std::uint64_t saved = 0;
-  for (const std::string damaged : {"log-", "checkpoint"}) {
+  // A log that is cut at the head of a write looks whole, as any end may have an earlier log behind it.
+  for (const auto& [damaged, spares_head] :
+       {std::pair<std::string, bool>("log-", false), {"log-", true}, {"checkpoint", false}}) {
     const auto writer = join(0);
     for (int count = 0; count < 5; ++count, ++saved) {
       save(*writer, 3, {10, 1});
@@ -105,8 +107,7 @@ TEST_F(Library, AWitnessRecoversFromATornLogOrACorruptCheckpoint) {
     for (const auto& file : std::filesystem::directory_iterator(cluster.witnesses[0].data_dir)) {
       Buffer bytes = rig::read_file(file);
       if (file.path().filename().string().starts_with(damaged) && !bytes.empty()) {
-        // In a log, that is among the records of a write, which starts a block.
-        const auto from = damaged == "log-" ? (std::ssize(bytes) / 3 / 4096 * 4096) + 50 : std::ssize(bytes) / 3;
+        const auto from = spares_head ? (std::ssize(bytes) / 3 / 4096 * 4096) + 50 : std::ssize(bytes) / 3;
         const auto middle = std::ranges::find_if(bytes.begin() + from, bytes.end(), std::identity{});
         std::fill(middle, bytes.end(), damaged == "log-" ? 0 : 0xA5);
         bytes.push_back(1);
@@ -115,7 +116,9 @@ TEST_F(Library, AWitnessRecoversFromATornLogOrACorruptCheckpoint) {
     }
     start_nodes();
     ASSERT_TRUE(eventually([&] { return witness(0)->status().ready; }));
-    EXPECT_GT(witness(0)->status().metric("damaged_files"), 0U) << damaged;
+    if (damaged != "log-" || spares_head) {
+      EXPECT_GT(witness(0)->status().metric("damaged_files"), 0U) << damaged;
+    }
   }
   // The repaired folder is now the only one.
   nodes.clear();

@@ -162,18 +162,23 @@ TEST_F(Folders, ADamagedOneBesideAnEmptyOneWaitsToo) {
 }
 
 TEST_F(Folders, AWriteThatACrashToreInAllThreeIsNoLoss) {
-  run_and_save(1, {10, 1});
-  for (std::size_t id = 0; id < kWitnesses; ++id) {
-    const fs::path file = files(id, "log-").back();
-    Buffer log = rig::read_file(file);
-    Buffer write = framed(file, Buffer(2 * kBlock, 1), log.size());
-    // Each device left out another of the write's three blocks.
-    std::fill_n(&write[id * kBlock], kBlock, 0);
-    Writer(log).append(write);
-    rig::write_file(file, log);
+  Buffer records(2 * kBlock, 1);
+  append_record(records, RecordType::kSynced, serialize(Synced{.checkpointed = {true, true, true}}));
+  // All devices leave out the same one of its three blocks, or two would mend a third that took it for damage.
+  for (std::uint32_t left_out = 0; left_out < 3; ++left_out) {
+    run_and_save(left_out, {10, 1});
+    for (std::size_t id = 0; id < kWitnesses; ++id) {
+      const fs::path file = files(id, "log-").back();
+      Buffer log = rig::read_file(file);
+      Buffer write = framed(file, records, log.size());
+      std::fill_n(&write[left_out * kBlock], kBlock, 0);
+      Writer(log).append(write);
+      rig::write_file(file, log);
+    }
+    start_nodes();
+    EXPECT_EQ(total(*join(1), left_out), (Counts{10, 1}));
+    nodes.clear();
   }
-  start_nodes();
-  EXPECT_EQ(total(*join(1), 1), (Counts{10, 1}));
 }
 
 TEST_F(Folders, AnImageOfSeveralRecordsIsReadBackWhole) {

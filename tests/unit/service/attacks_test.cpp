@@ -114,6 +114,14 @@ Json with(Json attack, const Json& fields) {
   return attack;
 }
 
+TEST(AttackHistory, AnActorThatDiedInTheHoldAddsNoneOfItToTheLength) {
+  const Json whole = with(report(1, 13), {{"duration_ms", 9000}});
+  EXPECT_THAT(durations({with(report(0, 13), {{"interrupted", true}}), whole}), ElementsAre(10));
+  EXPECT_THAT(durations({whole, with(report(2, 12), {{"interrupted", true}})}), ElementsAre(9));
+  // This one saw the flood go on.
+  EXPECT_THAT(durations({with(report(0, 20), {{"interrupted", true}}), whole}), ElementsAre(20));
+}
+
 TEST(AttackHistory, EachVictimIsAnAttackAndTheirAlertIsOneOnlyIfItWasMore) {
   const Json first = with(report(0, 9), {{"victim", "192.0.2.7"}});
   const Json second = with(report(5, 12), {{"victim", "192.0.2.8"}});

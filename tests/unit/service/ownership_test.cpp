@@ -34,6 +34,9 @@ class Collector final : public Ownership::Host {
     ownership.emplace(id_, *cells_, *this, kept, now);
   }
 
+  /// The next datagram seems to begin a run.
+  void forget_runs() { runs_.clear(); }
+
   /// The datagram that the router sent at `sent`.
   void take(Key key, Time sent, Time now) {
     const std::uint32_t sub_agent = raw(key) % sub_agents;
@@ -156,6 +159,13 @@ class SharedExporter : public testing::Test {
     ASSERT_TRUE(order_move(cells, kRouter, to, Move::kAsk));
     from.ownership->settle(owner_cell_of(kAgent), now);
     ASSERT_TRUE(from.kept.empty());
+  }
+  /// A datagram that others overtake on the way to both, and when it was sent.
+  std::pair<Key, Time> delay_one() {
+    const std::pair late{Key{next()}, now + kGap};
+    first.delayed = second.delayed = late.first;
+    run(200ms);
+    return late;
   }
   /// Each of the datagrams has counted once, but for those that are still on their way.
   void expect_exact() {
@@ -299,23 +309,124 @@ TEST_P(Handover, IsExactWhenTheSlowHeirGivesItBackAtOnce) {
   expect_exact();
 }
 
-TEST_P(Handover, LeavesAnOvertakenDatagramToTheOldOwnerHoweverLateItIs) {
+TEST_P(Handover, LeavesAnOvertakenDatagramToTheOldOwner) {
   run(2s);
-  for (const Duration lateness : {100ms, 30'000ms}) {
-    const Key late{next()};
-    first.delayed = second.delayed = late;
-    const Time sent = now + kGap;
-    run(200ms);
+  for (const Duration lateness : {100ms, 6900ms}) {
+    const auto [late, sent] = delay_one();
     move(first, 2);
     run(lateness);
     first.take(late, sent, now);
     EXPECT_EQ(totals.at(raw(late)), 1);
+    run(3s);
     second.take(late, sent, now);
     run(1s);
     move(second, 1);
     run(2s);
-    expect_exact();
+    EXPECT_EQ(counted(0), 0s);
   }
+}
+
+TEST_P(Handover, CountsALaterOneOnceOrReportsIt) {
+  run(20s);
+  for (const Duration lateness : {9s, 30s, 59s, 70s}) {
+    const auto [late, sent] = delay_one();
+    move(first, 2);
+    run(lateness);
+    first.take(late, sent, now);
+    run(3s);
+    second.take(late, sent, now);
+    EXPECT_EQ(totals.at(raw(late)), second.reports_loss() ? 0 : 1) << lateness / 1s;
+    move(second, 1);
+    run(2s);
+  }
+}
+
+TEST_P(Handover, DoublesNoneThatTheHeirTakesForAnotherRun) {
+  run(20s);
+  const auto [late, sent] = delay_one();
+  move(first, 2);
+  run(9s);
+  first.take(late, sent, now);
+  run(3s);
+  second.forget_runs();
+  second.take(late, sent, now);
+  second.poll(now);
+  EXPECT_EQ(totals.at(raw(late)), second.reports_loss() ? 0 : 1);
+}
+
+TEST_P(Handover, ReportsAnOvertakenDatagramWhoseOwnerHasStopped) {
+  run(2s);
+  for (const Duration lateness : {100ms, 2000ms}) {
+    const auto [late, sent] = delay_one();
+    move(first, 2);
+    first.ownership.reset();
+    // The earlier one comes before the heir has taken over.
+    cells.set_link(lateness < 1s ? Link::kDown : Link::kUp);
+    run(lateness);
+    second.take(late, sent, now);
+    cells.set_link(Link::kUp);
+    run(2s);
+    EXPECT_EQ(totals.at(raw(late)), 0);
+    EXPECT_TRUE(second.reports_loss());
+    first.start(now);
+    run(2s);
+    move(second, 1);
+    run(12s);
+  }
+}
+
+TEST_P(Handover, IsExactIfTheSlowHeirHasHeardNothingYet) {
+  second.lag = 58;
+  run(kGap);
+  move(first, 2);
+  run(10s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactIfTheSlowHeirRestartsAsItTakesOver) {
+  second.lag = 58;
+  run(5s);
+  move(first, 2);
+  run(500ms);
+  ASSERT_EQ(second.kept.size(), 1U);
+  second.start(now);
+  run(5s);
+  expect_exact();
+}
+
+TEST_P(Handover, DoublesNothingIfTheOwnerRestartsAndHearsNoMore) {
+  second.lag = 58;
+  run(5s);
+  first.hears = false;
+  first.start(now);
+  ASSERT_TRUE(order_move(cells, kRouter, 2, Move::kAsk));
+  run(5s);
+  EXPECT_EQ(totals.at(next() - 1 - second.lag), 1);
+}
+
+TEST_P(Handover, LosesNothingIfTheHeirRestartsPastTheCut) {
+  run(5s);
+  move(first, 2);
+  for (const Duration owned : {2s, 12s}) {
+    run(owned);
+    second.start(now);
+    run(kGap);
+  }
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactIfTheHeirsFirstDatagramIsLateAtBoth) {
+  second.hears = false;
+  run(2s);
+  const auto [late, sent] = delay_one();
+  run(4s);
+  first.take(late, sent, now);
+  second.take(late, sent, now);
+  second.hears = true;
+  run(2s);
+  first.hears = false;
+  run(5s);
+  expect_exact();
 }
 
 TEST_P(Handover, CountsADatagramThatOvertakesTheCut) {

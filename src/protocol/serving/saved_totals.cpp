@@ -1,6 +1,8 @@
-#include "protocol/aggregator/saved_totals.hpp"
+#include "protocol/serving/saved_totals.hpp"
 
 #include <algorithm>
+
+#include "protocol/state/image.hpp"
 
 namespace tallycast {
 
@@ -24,14 +26,18 @@ void SavedTotals::add(const Update& update) {
   }
 }
 
-void SavedTotals::restart(const Feed::Restart& restart) {
-  std::ranges::copy(restart.totals, totals_.all().begin());
+void SavedTotals::restart(const Recount& totals) {
+  std::ranges::fill(totals_.all(), Counts{});
   sum_ = {};
-  std::ranges::for_each(restart.totals, [this](Counts total) { sum_ += total; });
+  totals.for_each(*layout_, [this](std::uint32_t variable, Key key, Counts counts) {
+    totals_[segments_->offset_of(variable) + raw(key)] += counts;
+    sum_ += counts;
+  });
   std::ranges::for_each(layers_, &Layer::clear);
-  for (const UpdateId& position : restart.vector) {
+  for (const UpdateId& position : totals.vector) {
     vector_.advance(position);
   }
+  thawed_ = SIZE_MAX;
   cut_ = base_ = {};
 }
 
@@ -76,6 +82,19 @@ SavedTotals::Swept SavedTotals::sweep(std::size_t segment) {
   layers_.at(1 - live_).move(segment, totals, growth);
   // A rollup from the empty vector replaces the totals, so it does not matter whether they have wrapped.
   return {totals, base_.digest ? growth : totals};
+}
+
+void SavedTotals::freeze() {
+  live_ = 1 - live_;
+  thawed_ = 0;
+}
+
+void SavedTotals::thaw(Buffer& image) {
+  const Segment& place = segments_->all()[thawed_];
+  const std::span<const Counts> at_cut = totals_.all().subspan(place.offset, place.keys);
+  std::vector<Counts> totals(at_cut.begin(), at_cut.end());
+  layers_.at(1 - live_).move(thawed_++, totals, layers_.at(live_));
+  append_totals(image, place.variable, Key{place.first_key}, totals);
 }
 
 }  // namespace tallycast

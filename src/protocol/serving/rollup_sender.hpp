@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/aggregator/feed.hpp"
+#include "protocol/serving/feed.hpp"
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
 #include "protocol/sums/rollup.hpp"

@@ -1,25 +1,27 @@
-// An aggregator's second thread: the totals of saved updates, the answers to reads, and the rollups.
+// A witness's second thread: the totals of saved updates, their images, the answers to reads, and the rollups.
 #pragma once
 
 #include <deque>
 #include <optional>
 #include <vector>
 
-#include "protocol/aggregator/feed.hpp"
-#include "protocol/aggregator/rollup_maker.hpp"
-#include "protocol/aggregator/saved_totals.hpp"
+#include "protocol/serving/feed.hpp"
+#include "protocol/serving/rollup_maker.hpp"
+#include "protocol/serving/saved_totals.hpp"
 #include "protocol/sums/fragments.hpp"
 
 namespace tallycast {
 
-/// It says nothing until it has been fed totals that hold all that was saved before the aggregator started.
+/// It says nothing until it has been fed totals that hold all that was saved before the witness started.
 class SumsMachine final : public FeedSink {
  public:
-  /// The context has the aggregator's id, and is not the first thread's. It must outlive the machine.
+  /// The context has the witness's id, and is not the first thread's. It must outlive the machine.
   explicit SumsMachine(Context& context);
 
   void take(Feed feed) override;
   [[nodiscard]] std::size_t backlog() const override { return backlog_; }
+  [[nodiscard]] bool is_cutting() const override { return rollups_ && rollups_->is_cutting(); }
+  std::optional<Feed::Image> take_image() override;
   /// Does a bounded amount of work. Call after take(), and by the time that it returns.
   Time poll(Time now);
   /// Deals with a feed that has only a few short queries, which is less work than waking a thread. If it returns false,
@@ -41,6 +43,7 @@ class SumsMachine final : public FeedSink {
   void receive(NodeId from, Bytes datagram, Time now);
   void queue(NodeId from, Query query, Time now);
   void add_updates(Time now);
+  void begin_image(Feed::Image start);
   [[nodiscard]] Standing standing(Time at) const;
   void answer(const Waiting& waiting, Time now);
   void take_turns();
@@ -54,6 +57,8 @@ class SumsMachine final : public FeedSink {
   /// Made when the first proof comes.
   std::optional<RollupMaker> rollups_;
   Feed::Situation situation_;
+  /// Complete unless the totals are frozen.
+  std::optional<Feed::Image> image_;
 
   std::deque<Feed> feeds_;
   /// How much of the first feed's updates has been added.

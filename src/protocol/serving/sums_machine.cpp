@@ -1,4 +1,4 @@
-#include "protocol/aggregator/sums_machine.hpp"
+#include "protocol/serving/sums_machine.hpp"
 
 #include <algorithm>
 #include <map>
@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kBytesAddedInTurn = std::size_t{512} << 10U;
 constexpr std::size_t kKeysReadInTurn = 16'384;
 constexpr std::size_t kDatagramsInTurn = 256;
+/// With more to add than this it serves nobody, because a backlog that grew would stop the witness from saving.
+constexpr std::size_t kServingBacklog = std::size_t{8} << 20U;
 constexpr std::size_t kReadAhead = 2 * kMaxDatagram;
 /// Past these the oldest are dropped. Their askers have given up on them.
 constexpr std::size_t kMostDatagrams = 16'384;
@@ -38,7 +40,7 @@ void SumsMachine::take(Feed feed) {
     ++context_->metrics.dropped_rate_limited;
   }
   if (!feed.empty()) {
-    backlog_ += feed.bytes();
+    backlog_ += feed.updates.size();
     feeds_.push_back(std::move(feed));
   }
 }
@@ -48,7 +50,7 @@ void SumsMachine::add_updates(Time now) {
     Feed& feed = feeds_.front();
     if (feed.restart) {
       totals_.restart(*feed.restart);
-      backlog_ -= feed.restart->totals.size() * sizeof(Counts);
+      image_.reset();
       feed.restart.reset();
       if (rollups_) {
         rollups_->abandon_cut();
@@ -64,8 +66,13 @@ void SumsMachine::add_updates(Time now) {
       const Bytes ahead = Bytes(feed.updates).subspan(std::min(added_bytes_ + kReadAhead, feed.updates.size()));
       prefetch_all(ahead.first(std::min(ahead.size(), update->frame.bytes().size())));
       totals_.add(*update);
+      ++context_->metrics.updates_applied;
+      context_->metrics.entries_applied = totals_.entries();
       added_bytes_ += update->frame.bytes().size();
       done += update->frame.bytes().size();
+    }
+    if (feed.image) {
+      begin_image(std::move(*feed.image));
     }
     if (feed.situation) {
       situation_ = std::move(*feed.situation);
@@ -79,6 +86,19 @@ void SumsMachine::add_updates(Time now) {
   }
 }
 
+void SumsMachine::begin_image(Feed::Image start) {
+  TALLYCAST_ASSERT(!totals_.is_frozen());
+  if (rollups_) {
+    rollups_->finish_cut();
+  }
+  totals_.freeze();
+  image_ = std::move(start);
+}
+
+std::optional<Feed::Image> SumsMachine::take_image() {
+  return totals_.is_frozen() ? std::nullopt : std::exchange(image_, std::nullopt);
+}
+
 void SumsMachine::receive(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (!frame) {
@@ -90,7 +110,7 @@ void SumsMachine::receive(NodeId from, Bytes datagram, Time now) {
     }
   } else if (frame->kind() != Kind::kReply) {
     rollups_->receive(from, *frame, situation_, now);
-  } else if (const std::optional<Reply> reply = replies_.add(*frame); reply && role_of(from) == Role::kAggregator) {
+  } else if (const std::optional<Reply> reply = replies_.add(*frame); reply && role_of(from) == Role::kWitness) {
     rollups_->on_reply(index_of(from), *reply, now);
   }
 }
@@ -117,11 +137,15 @@ void SumsMachine::answer(const Waiting& waiting, Time now) {
     return;
   }
   Reply reply{.ticket = query.ticket, .standing = standing(waiting.came), .version = totals_.version()};
-  rollups_->describe(reply, now);
+  rollups_->describe(waiting.from, reply, now);
   totals_.prepare_read(query.variable, query.keys);
   reply.totals.reserve(query.keys.size());
   for (const Key key : query.keys) {
     reply.totals.push_back({totals_.get(query.variable, key)});
+  }
+  if (!query.keys.empty()) {
+    reply.vector = totals_.vector().name();
+    reply.holds = totals_.vector().holds(query.after) ? query.after.digest : 0;
   }
   talk_.send(waiting.from, reply);
   context_->metrics.reads_served += query.ticket.read != 0 ? 1 : 0;
@@ -148,7 +172,9 @@ Time SumsMachine::answer_queries(Time now) {
   std::size_t done = 0;
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     const Time patience = waiting.came + sums::kProofPatience;
-    if (done >= kKeysReadInTurn || (waiting.query.wants_proof && situation_.proven <= waiting.came && now < patience)) {
+    const bool lacks_proof = waiting.query.wants_proof && situation_.proven <= waiting.came && now < patience &&
+                             !totals_.vector().holds(waiting.query.after);
+    if (done >= kKeysReadInTurn || lacks_proof) {
       next = std::min(next, done >= kKeysReadInTurn ? now + kAtLeisure : patience);
       return false;
     }
@@ -179,16 +205,20 @@ bool SumsMachine::answer_at_once(Feed& feed, Time now) {
 
 Time SumsMachine::poll(Time now) {
   add_updates(now);
-  if (!rollups_) {
+  if (image_ && totals_.is_frozen()) {
+    totals_.thaw(image_->bytes);
+  }
+  const bool has_work = !feeds_.empty() || totals_.is_frozen();
+  if (!rollups_ || backlog_ > kServingBacklog) {
     datagrams_.clear();
-    return feeds_.empty() ? kNever : now + kAtLeisure;
+    return has_work ? now + kAtLeisure : kNever;
   }
   for (std::size_t done = 0; done < kDatagramsInTurn && !datagrams_.empty(); ++done, datagrams_.pop_front()) {
     receive(datagrams_.front().first, datagrams_.front().second, now);
   }
   const Time queries = answer_queries(now);
   const Time rollups = rollups_->poll(standing(now), situation_, !feeds_.empty(), now);
-  return std::min({queries, rollups, feeds_.empty() && datagrams_.empty() ? kNever : now + kAtLeisure});
+  return std::min({queries, rollups, has_work || !datagrams_.empty() ? now + kAtLeisure : kNever});
 }
 
 }  // namespace tallycast

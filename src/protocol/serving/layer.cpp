@@ -1,4 +1,4 @@
-#include "protocol/aggregator/layer.hpp"
+#include "protocol/serving/layer.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -190,6 +190,19 @@ void Layer::move(std::size_t segment, std::span<Counts> totals, std::span<Counts
       growth[key] = {UINT64_MAX, UINT64_MAX};
     }
     return key < place.keys;
+  });
+}
+
+void Layer::move(std::size_t segment, std::span<Counts> totals, Layer& to) {
+  empty_bucket(segment);
+  const Segment& place = segments_->all()[segment];
+  for (std::uint32_t at = place.offset; Counts & total : totals) {
+    const Counts counts = std::exchange(counts_[at], {}) += small::unpack(std::exchange(residuals_[at], 0));
+    total += counts;
+    to.spill(at++, counts);
+  }
+  absl::erase_if(wrapped_, [&](std::uint32_t wrapped) {
+    return wrapped - place.offset < place.keys && (to.wrapped_.insert(wrapped), true);
   });
 }
 

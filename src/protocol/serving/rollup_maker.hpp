@@ -1,12 +1,12 @@
-// When an aggregator cuts its totals, and the rollups that it makes of the cuts.
+// When a witness cuts its totals, and the rollups that it makes of the cuts.
 #pragma once
 
 #include <array>
 #include <optional>
 
-#include "protocol/aggregator/rollup_sender.hpp"
-#include "protocol/aggregator/rota.hpp"
-#include "protocol/aggregator/saved_totals.hpp"
+#include "protocol/serving/rollup_sender.hpp"
+#include "protocol/serving/rota.hpp"
+#include "protocol/serving/saved_totals.hpp"
 
 namespace tallycast {
 
@@ -21,13 +21,19 @@ class RollupMaker {
   void want_whole(Duration waited, Time now);
   /// The totals have been replaced.
   void abandon_cut();
+  /// It has yet to sweep part of its last cut.
+  [[nodiscard]] bool is_cutting() const { return segment_ < segments_->all().size(); }
+  void finish_cut();
   /// Handles kPageRequest and kEcho.
   void receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now);
-  void on_reply(std::size_t aggregator, const Reply& reply, Time now);
+  void on_reply(std::size_t witness, const Reply& reply, Time now);
   /// `standing` is that of the totals as they are now. While updates wait, it makes its rollups more slowly.
   Time poll(const Standing& standing, const Feed::Situation& situation, bool updates_wait, Time now);
 
-  void describe(Reply& reply, Time now) const {
+  void describe(NodeId to, Reply& reply, Time now) const {
+    if (role_of(to) == Role::kWitness) {
+      reply.third = {rota_.tell_of_third(index_of(to), now)};
+    }
     reply.on_schedule = is_on_schedule(now);
     reply.rollup = lanes_[0].sender.sent();
     reply.whole = lanes_[1].sender.sent();

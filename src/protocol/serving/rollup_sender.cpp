@@ -1,4 +1,4 @@
-#include "protocol/aggregator/rollup_sender.hpp"
+#include "protocol/serving/rollup_sender.hpp"
 
 #include <algorithm>
 

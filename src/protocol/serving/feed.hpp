@@ -1,4 +1,4 @@
-// What an aggregator's first thread, which follows the updates, hands to its second, which keeps the sums.
+// What a witness's first thread, which follows the updates, hands to its second, which keeps the sums.
 #pragma once
 
 #include <cstddef>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/state/machine.hpp"
+#include "protocol/state/outlet.hpp"
 #include "protocol/wire/sums_messages.hpp"
 
 namespace tallycast {
@@ -14,11 +15,10 @@ namespace tallycast {
 /// Its parts are taken in the order of their fields. After any of the updates, the totals are those of a vector of
 /// saved updates that holds every earlier one.
 struct Feed {
-  /// Replaces the totals, because some saved updates can no longer be had one by one.
-  struct Restart {
-    /// Of all variables in turn.
-    std::vector<Counts> totals;
-    std::vector<UpdateId> vector;
+  /// The start of an image, to which the totals are to be appended, or the whole.
+  struct Image {
+    std::uint64_t id = 0;
+    Buffer bytes;
   };
 
   /// How things stand once the updates are in.
@@ -33,24 +33,27 @@ struct Feed {
     Duration timeout{};
   };
 
-  std::optional<Restart> restart;
+  /// Replaces the totals, after a checkpoint or a snapshot.
+  std::optional<Recount> restart;
   /// Frames, end to end.
   Buffer updates;
+  std::optional<Image> image;
   std::optional<Situation> situation;
   /// Not yet checked. They need not wait for the rest.
   std::vector<std::pair<NodeId, Buffer>> datagrams;
 
-  [[nodiscard]] bool empty() const { return !restart && updates.empty() && !situation && datagrams.empty(); }
-  [[nodiscard]] std::size_t bytes() const {
-    return updates.size() + (restart ? restart->totals.size() * sizeof(Counts) : 0);
-  }
+  [[nodiscard]] bool empty() const { return !restart && updates.empty() && !image && !situation && datagrams.empty(); }
 };
 
 class FeedSink {
  public:
   virtual void take(Feed feed) = 0;
-  /// Bytes that have been handed over and not yet dealt with.
+  /// Bytes of updates that have been handed over and not yet added.
   [[nodiscard]] virtual std::size_t backlog() const = 0;
+  /// An image that is asked for now would hold up reads until a rollup is coded.
+  [[nodiscard]] virtual bool is_cutting() const = 0;
+  /// The last one that has been completed, once.
+  virtual std::optional<Feed::Image> take_image() = 0;
 
   virtual ~FeedSink() = default;
 };

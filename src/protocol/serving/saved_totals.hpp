@@ -1,11 +1,11 @@
-// An aggregator's totals of saved updates, and the cuts that rollups are made from.
+// A witness's totals of saved updates, and the cuts that rollups are made from.
 #pragma once
 
 #include <array>
 #include <span>
 
-#include "protocol/aggregator/feed.hpp"
-#include "protocol/aggregator/layer.hpp"
+#include "protocol/serving/feed.hpp"
+#include "protocol/serving/layer.hpp"
 #include "protocol/state/pages.hpp"
 #include "protocol/sums/saved_vector.hpp"
 #include "protocol/sums/segments.hpp"
@@ -21,7 +21,7 @@ class SavedTotals {
 
   void add(const Update& update);
   /// Voids the last cut. The next rollup starts from the empty vector.
-  void restart(const Feed::Restart& restart);
+  void restart(const Recount& totals);
   [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
   /// Makes get() cheaper for these keys, if they are many.
   void prepare_read(std::uint32_t variable, std::span<const Key> keys);
@@ -49,6 +49,13 @@ class SavedTotals {
   /// Call once for each segment after a cut.
   Swept sweep(std::size_t segment);
 
+  /// Holds the totals still for an image, and leaves no trace in the cuts. Only once the last cut is swept.
+  void freeze();
+  /// No cut may be made meanwhile.
+  [[nodiscard]] bool is_frozen() const { return thawed_ < segments_->all().size(); }
+  /// Appends the next segment, as it was frozen, to the image.
+  void thaw(Buffer& image);
+
  private:
   const Layout* layout_;
   const Segments* segments_;
@@ -57,6 +64,8 @@ class SavedTotals {
   std::array<Layer, 2> layers_;
   std::size_t live_ = 0;
   bool keeps_growth_ = false;
+  /// The next segment to thaw.
+  std::size_t thawed_ = SIZE_MAX;
   SavedVector vector_;
   SavedVector::Earlier cut_;
   SavedVector::Earlier base_;

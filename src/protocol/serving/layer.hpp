@@ -1,4 +1,4 @@
-// The counts that an aggregator has added between two cuts.
+// The counts that a witness has added between two cuts.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -23,6 +23,8 @@ class Layer {
   [[nodiscard]] Counts get(std::uint32_t variable, Key key) const;
   /// Takes a segment's counts out, and adds them to `totals` and `growth`, which stops at the greatest value.
   void move(std::size_t segment, std::span<Counts> totals, std::span<Counts> growth);
+  /// The same, but adds them to `totals` and to another layer.
+  void move(std::size_t segment, std::span<Counts> totals, Layer& to);
   /// Makes the reading of many of a segment's keys cheaper.
   void empty_bucket(std::size_t segment);
   void clear();

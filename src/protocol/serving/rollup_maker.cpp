@@ -1,4 +1,4 @@
-#include "protocol/aggregator/rollup_maker.hpp"
+#include "protocol/serving/rollup_maker.hpp"
 
 #include <algorithm>
 
@@ -46,8 +46,8 @@ bool RollupMaker::is_on_schedule(Time now) const {
   return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < sums::kStalled && now - sent_cut_at_ < allowed;
 }
 
-void RollupMaker::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
-  rota_.on_reply(aggregator, reply, is_on_schedule(now), now);
+void RollupMaker::on_reply(std::size_t witness, const Reply& reply, Time now) {
+  rota_.on_reply(witness, reply, is_on_schedule(now), now);
   if (!rota_.leading()) {
     abandon_sending();
   }
@@ -65,6 +65,12 @@ void RollupMaker::abandon_cut() {
     lanes_[1].draft.reset();
   }
   cut_at_ = whole_cut_at_ = kLongAgo;
+}
+
+void RollupMaker::finish_cut() {
+  while (is_cutting()) {
+    sweep_segment();
+  }
 }
 
 void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now) {
@@ -176,9 +182,9 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
     abandon_sending();
   }
   Time next = now + kAtLeisure;
-  const bool sweeps = segment_ < segments_->all().size();
+  const bool sweeps = is_cutting();
   if (!sweeps && !lanes_[0].draft && !lanes_[1].draft) {
-    next = std::max(next, consider_cut(standing, now));
+    next = totals_->is_frozen() ? next : std::max(next, consider_cut(standing, now));
   } else if (!updates_wait || now - worked_at_ >= sums::kBurstInterval) {
     worked_at_ = now;
     sweeps ? sweep_segment() : sign(now);
