@@ -55,6 +55,7 @@ class AggregatorHarness {
 
  private:
   Aggregator aggregator_;
+  Arrivals arrivals_;
   Deployed deployed_;
 };
 

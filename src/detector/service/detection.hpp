@@ -22,7 +22,6 @@ class Detection {
  public:
   /// The node that it runs in.
   struct Host {
-    /// Of its totals. Empty at an aggregator, which has none.
     std::function<Freshness()> freshness;
     /// Whether clients may be answered.
     std::function<bool()> serving;
@@ -48,7 +47,6 @@ class Detection {
   void add_to(Routes& routes) const;
 
  private:
-  [[nodiscard]] Json freshness() const;
   [[nodiscard]] Response alerts(const Request& request) const;
   [[nodiscard]] Response top(const Request& request) const;
   [[nodiscard]] Response peaks(const Request& request) const;

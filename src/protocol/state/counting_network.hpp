@@ -38,7 +38,8 @@ class CountingNetwork final : public Network {
       case Kind::kSaved:
         return metrics_->sent_saved;
       case Kind::kProgress:
-      case Kind::kDisk:
+      case Kind::kDiskQuery:
+      case Kind::kDiskReport:
         return metrics_->sent_progress;
       case Kind::kRollup:
         return metrics_->sent_rollups;
@@ -56,7 +57,6 @@ class CountingNetwork final : public Network {
       case Kind::kRangeRequest:
       case Kind::kRepairRequest:
       case Kind::kOffer:
-      case Kind::kSummed:
       case Kind::kVectorRequest:
       case Kind::kSnapshotRequest:
       case Kind::kPageRequest:

@@ -173,10 +173,10 @@ class Holder final : private Ledger::Listener {
 
   void accept(Bytes frame) { ledger.accept(Update::open(frame).value(), kStart); }
   Buffer image() {
-    const std::unique_ptr<ImageWork> work = begin_image(ledger);
-    while (!work->step()) {
+    ImageBuilder builder(ledger);
+    while (!builder.step()) {
     }
-    return work->take();
+    return builder.take();
   }
   bool install(Bytes image) {
     const bool installed = install_image(ledger, image, kStart);
@@ -191,7 +191,8 @@ class Holder final : private Ledger::Listener {
   std::vector<UpdateId> applied;
 
  private:
-  void on_applied(Stream& /*stream*/, const Update& update, Time /*now*/) override {
+  void on_applied(Stream& /*stream*/, const Update& update, std::optional<std::uint32_t> /*entries*/,
+                  Time /*now*/) override {
     applied.push_back(update.header.id);
   }
 };
