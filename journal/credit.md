@@ -50,7 +50,7 @@ We gave the first threads of witnesses and aggregators, and the aggregators' sec
 | Those, and the switches' first threads | 11.8 | 0.25 | 14.6 |
 
 Four runs on earlier drafts agreed. Nodes reported that the switches did not answer, so the switches' senders, which kept their nice value, probably starved. The machine was full, and a bound for each thread does not bound their sum.
-It was not kept, and has not been tried since the switch's senders run in real time.
+Commit 5408e112 has the draft, which has not been tried since the switch's senders run in real time.
 
 ## Where it stands
 

@@ -40,9 +40,10 @@ The credit also fails two tests of the window at their original limits. A queue 
 
 ## Witnesses that serve the sums
 
-Commit 158c4dd9 has the credit, the pipeline, and witnesses that merge each saved update once and answer the reads, so that aggregators only meter. It is no part of this release. These runs took 12 s, and the skeleton 7.6 to 8.1 cores.
+The [draft](one-history.md) in a952c267 has the credit, the pipeline, and witnesses that merge each saved update once and answer the reads, so that aggregators only meter. It is no part of this release.
+It was timed before its last changes, one of which makes checkpoints rarer. These runs took 12 s, and the skeleton 7.6 to 8.1 cores.
 
-| | cebb13d3 | 158c4dd9 |
+| | cebb13d3 | the draft |
 | --- | --- | --- |
 | Million entries saved a second | 12.6, 11.4, 9.4 | 36.6, 37.9, 35.9 |
 | Million in the slowest replica's totals | 8.1, 8.7, 6.5 | 0, 37.9, 0 |
@@ -54,3 +55,8 @@ Commit 158c4dd9 has the credit, the pipeline, and witnesses that merge each save
 | Cores | 28.2, 28.7, 29.1 | 25.5, 25.0, 27.2 |
 
 It is the first design that nearly saves the load on such a machine, with cores to spare. Why its reads are slow was not traced in these runs.
+
+## Other scenarios
+
+Each ran once on the release, on a quiet machine. `choked`, `heavy-loss` and `outage` met their expectations, with a flag p99 of 20, 26 and 17 ms. `margins` missed its fresh share in one run of two, with 0.9977.
+A run of 0.6.1 between those had 0.79. On a host so busy that the cores waited for it for minutes, `held-back`, `narrow-uplinks` and `outage` met theirs, `heavy-loss` had a flag p99 of 280 ms, `margins` a fresh share of 0.991, and `choked` did not end within 110 s.
