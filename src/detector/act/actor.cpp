@@ -29,32 +29,33 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
   std::vector<std::string> names;
   std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
   const Statutes statutes{&settings->policy, &settings->config, settings->table.get(), settings->window};
-  return {settings->config,
-          settings->config.actors_in(settings->cluster),
-          [settings](const ingest::Prefix& prefix) {
-            return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table);
-          },
-          [settings, names](const Verdict& verdict) {
-            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
-            json.update(findings_json(*verdict.findings));
-            return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-          },
-          [settings, statutes](const Record& wish) {
-            return statutes.upholds(*wish.subject.target.prefix, wish.passed, wish.proved);
-          },
-          settings->digest + settings->table->changes_digest(),
-          [settings, statutes](const Record& wish) {
-            const ingest::Prefix& prefix = *wish.subject.target.prefix;
-            const std::optional<Key> own = settings->table->find(prefix);
-            const bool is_tracked = own && !settings->table->retired(*own);
-            return statutes.terms_for(is_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
-                .flowspec;
-          },
-          settings->table->is_confirmed() && settings->table->nameless_keys() == 0,
-          [settings](const ingest::Prefix& prefix) {
-            return !settings->table->is_confirmed() &&
-                   !why_forbidden(prefix, settings->policy, settings->config.exabgp);
-          }};
+  return {
+      settings->config,
+      settings->config.actors_in(settings->cluster),
+      [settings](const ingest::Prefix& prefix) {
+        return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table);
+      },
+      [settings, names](const Verdict& verdict) {
+        nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
+        json.update(findings_json(*verdict.findings));
+        return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+      },
+      [settings, statutes](const Record& wish) {
+        return statutes.upholds(*wish.subject.target.prefix, wish.passed, wish.proved);
+      },
+      settings->digest + settings->table->changes_digest(),
+      [settings, statutes](const Record& wish) {
+        const ingest::Prefix& prefix = *wish.subject.target.prefix;
+        const std::optional<Key> own = settings->table->find(prefix);
+        const bool may_be_tracked = !settings->table->is_confirmed() || (own && !settings->table->retired(*own));
+        return statutes.terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
+            .flowspec;
+      },
+      settings->table->is_confirmed() && settings->table->nameless_keys() == 0,
+      settings->table->is_confirmed(),
+      [settings](const ingest::Prefix& prefix) {
+        return !settings->table->is_confirmed() && !why_forbidden(prefix, settings->policy, settings->config.exabgp);
+      }};
 }
 
 }  // namespace

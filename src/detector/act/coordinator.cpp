@@ -37,6 +37,9 @@ void Coordinator::configure(Rules rules, Time now) {
   if (rules_.config.watch_only() && !rules.config.watch_only()) {
     crew_.wake(now);
   }
+  if (rules.digest != rules_.digest) {
+    vouched_.clear();
+  }
   rules_ = std::move(rules);
   const bool was_actor = crew_.is_actor();
   crew_.configure(rules_.actors, rules_.config.takeover, now);
@@ -135,10 +138,16 @@ std::vector<std::string> Coordinator::step(Time now) {
 }
 
 void Coordinator::follow_rules(Time now) {
-  crew_.set_rules(rules_.digest, plan(now).upheld, now);
+  crew_.set_rules(rules_.digest, rules_.has_read_prefixes, plan(now).upheld, now);
   if (Crew::Dissent dissent = crew_.dissent(); dissent != dissent_) {
     dissent_ = std::move(dissent);
     planned_at_.reset();
+  }
+  for (const auto& [actor, upheld] : dissent_) {
+    if (upheld && !rules_.has_read_prefixes && crew_.standing_of(actor).has_read_prefixes) {
+      planned_at_ = std::exchange(vouched_, *upheld) == *upheld ? planned_at_ : std::nullopt;
+      break;
+    }
   }
   judged_serial_ = crew_.judged_serial();
   agreed_ = dissent_.empty() ? now : agreed_;
@@ -152,8 +161,11 @@ bool Coordinator::may_act(Time now) const {
 }
 
 std::vector<std::uint16_t> Coordinator::dissenters(Time now) const {
-  const auto ids = std::views::keys(dissent_);
-  return {now - agreed_ > kLongestReload ? ids.begin() : ids.end(), ids.end()};
+  std::vector<std::uint16_t> ids;
+  std::ranges::copy_if(std::views::keys(dissent_), std::back_inserter(ids), [&](std::uint16_t actor) {
+    return now - agreed_ > kLongestReload && crew_.standing_of(actor).rules != rules_.digest;
+  });
+  return ids;
 }
 
 bool Coordinator::holds_bans() const {
@@ -301,7 +313,10 @@ bool Coordinator::has_work() const {
 const Plan& Coordinator::plan(Time now) {
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
     const ExabgpConfig& exabgp = rules_.config.exabgp;
-    const Plan::Basis basis{[this](const Prefix& prefix) { return !rules_.veto(prefix); },
+    const auto may_ban = [this](const Prefix& prefix) {
+      return !rules_.veto(prefix) || (vouched_.contains(prefix) && rules_.is_undecided(prefix));
+    };
+    const Plan::Basis basis{may_ban,
                             rules_.is_undecided,
                             rules_.is_proved,
                             rules_.may_filter,

@@ -43,6 +43,8 @@ class Coordinator {
     Upholds may_filter = [](const Record&) { return true; };
     /// False while prefixes may be tracked that this actor does not know.
     bool knows_all_prefixes = true;
+    /// False until it has read every shard's changes of prefixes.
+    bool has_read_prefixes = true;
     /// Whether the veto rests only on prefixes whose changes this actor has yet to read.
     std::function<bool(const ingest::Prefix&)> is_undecided = [](const ingest::Prefix&) { return false; };
   };
@@ -204,6 +206,8 @@ class Coordinator {
   /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
   std::set<Target> wished_;
   Crew::Dissent dissent_;
+  /// What an actor that has read the prefixes last upheld, while this one has not.
+  std::set<ingest::Prefix> vouched_;
   std::uint64_t judged_serial_ = UINT64_MAX;
   Time agreed_;
   Plan plan_;

@@ -91,8 +91,10 @@ void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   }
 }
 
-void Crew::set_rules(const std::string& rules, const std::set<ingest::Prefix>& upheld, Time now) {
+void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const std::set<ingest::Prefix>& upheld,
+                     Time now) {
   bool is_news = std::exchange(own_.rules, rules) != rules;
+  is_news = std::exchange(own_.has_read_prefixes, has_read_prefixes) != has_read_prefixes || is_news;
   const bool has_changed = upheld_ != upheld;
   if (has_changed) {
     upheld_ = upheld;
@@ -100,7 +102,7 @@ void Crew::set_rules(const std::string& rules, const std::set<ingest::Prefix>& u
   upheld_revision_ = board_->revision();
   for (auto& [id, peer] : peers_) {
     peer.judged_here = peer.taken;
-    const bool differs = peer.standing.rules != rules;
+    const bool differs = !peer.standing.judges_like(own_);
     is_news = is_news || (differs && has_changed);
     if (!differs || now - peer.heard >= takeover_ || std::ranges::count(actors_, id) == 0) {
       peer.dissents_from.reset();
@@ -162,7 +164,7 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
     message.your_judged = upheld_revision_ == board_->revision() ? found->second.taken : found->second.judged_here;
     message.after = found->second.given;
     orders_given = std::max(message.after, found->second.has_orders_of);
-    message.standing.upheld = found->second.standing.rules == own_.rules ? std::nullopt : std::optional(upheld_);
+    message.standing.upheld = found->second.standing.judges_like(own_) ? std::nullopt : std::optional(upheld_);
   }
   std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
   message.more = message.up_to < board_->serial();

@@ -26,7 +26,7 @@ class Crew {
   void wake(Time now);
   void set_speaker(bool speaks, std::set<std::uint64_t> accepted);
   /// Call it in each step, before dissent(), with the bans of the present board that the rules uphold.
-  void set_rules(const std::string& rules, const std::set<ingest::Prefix>& upheld, Time now);
+  void set_rules(const std::string& rules, bool has_read_prefixes, const std::set<ingest::Prefix>& upheld, Time now);
   void resign() { resigned_ = true; }
   /// Another actor takes over only once a notification in hand is on the board, or this one's notifications have
   /// stalled.
@@ -65,7 +65,9 @@ class Crew {
   [[nodiscard]] bool has_news(std::uint16_t actor) const;
   /// Of this actor and those that are alive.
   [[nodiscard]] std::vector<const Standing*> standings(Time now) const;
-  /// The other actors that are alive and have other rules, each with the bans that those uphold. That is left out
+  /// What an actor that has been heard said last.
+  [[nodiscard]] const Standing& standing_of(std::uint16_t actor) const { return peers_.at(actor).standing; }
+  /// The other actors that are alive and may judge otherwise, each with the bans that it upholds. That is left out
   /// until it has judged all that this board had when it began to dissent, since it upholds no ban that it lacks.
   using Dissent = std::map<std::uint16_t, std::optional<std::set<ingest::Prefix>>>;
   [[nodiscard]] Dissent dissent() const;

@@ -32,6 +32,22 @@ bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
   return !exabgp.pipe.empty() && (group == exabgp.flowspec_by_group.end() ? exabgp.flowspec : group->second);
 }
 
+/// Why a prefix whose first address counts for `holder` may not be banned as a whole, or empty.
+std::optional<std::string> why_not_whole(const Prefix& prefix, const Prefix& holder, const Statutes& statutes) {
+  if (prefix.length() == prefix.address().width()) {
+    return std::nullopt;
+  }
+  std::vector<Prefix> holders;
+  for (const Key key : statutes.table->keys_within(prefix)) {
+    if (!statutes.table->retired(key)) {
+      holders.push_back(*statutes.table->prefix_of(key));
+    }
+  }
+  holders.push_back(holder);
+  const auto off = std::ranges::find_if(holders, [&](const Prefix& it) { return !statutes.policy->bans_whole(it); });
+  return off == holders.end() ? std::nullopt : std::optional("ban_prefixes is off for " + off->to_string());
+}
+
 }  // namespace
 
 Terms Statutes::terms_for(const Prefix& tracked) const {
@@ -74,7 +90,8 @@ void Docket::apply_statutes(Entry& entry) const {
 }
 
 bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
-  if (refusal_of(prefix)) {
+  if (table->is_confirmed() ? refusal_of(prefix).has_value()
+                            : why_forbidden(prefix, *policy, config->exabgp) || why_not_whole(prefix, prefix, *this)) {
     return false;
   }
   // It goes by the address, since a restore may have taken away the tracked prefix that a group's limit is for.
@@ -92,18 +109,8 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
   if (std::optional<std::string> cause = why_never_banned(prefix, *policy, config->exabgp, *table)) {
     return cause;
   }
-  std::vector<Key> holders = table->keys_within(prefix);
-  holders.push_back(*table->longest_match(prefix.address()));
-  for (const Key key : holders) {
-    const Prefix holder = *table->prefix_of(key);
-    if (holder.length() == 0) {
-      return "only the default route holds it";
-    }
-    if (prefix.length() < prefix.address().width() && !table->retired(key) && !policy->bans_whole(holder)) {
-      return fmt::format("ban_prefixes is off for {}", holder.to_string());
-    }
-  }
-  return std::nullopt;
+  const Prefix holder = *table->prefix_of(*table->longest_match(prefix.address()));
+  return holder.length() == 0 ? "only the default route holds it" : why_not_whole(prefix, holder, *this);
 }
 
 void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,

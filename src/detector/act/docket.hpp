@@ -26,6 +26,7 @@ struct Statutes {
   /// Why no alert may ban the prefix, or empty.
   [[nodiscard]] std::optional<std::string> refusal_of(const ingest::Prefix& prefix) const;
   /// Whether a ban that was proved under any rules, would have been under these. The last two are as in Verdict.
+  /// Until the table is confirmed, the prefix is taken to be tracked.
   [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const;
 };
 

@@ -195,6 +195,9 @@ std::string encode(const Message& message) {
   for (const auto& [name, path] : message.outputs) {
     json["outputs"].push_back({name, path.string()});
   }
+  if (!message.standing.has_read_prefixes) {
+    json["has_read_prefixes"] = false;
+  }
   if (message.standing.upheld) {
     std::ranges::transform(*message.standing.upheld, std::back_inserter(json["upheld"] = Json::array()),
                            &ingest::Prefix::to_string);
@@ -226,7 +229,8 @@ Message decode(std::string_view text) try {
                   .sent = time_in(json.at("sent")),
                   .wall = time_in(json, "wall").value_or(Time()).time_since_epoch(),
                   .standing = {json.at("willing"), json.at("leads"), json.at("speaks"),
-                               json.value("accepted", std::set<std::uint64_t>()), json.value("rules", "")},
+                               json.value("accepted", std::set<std::uint64_t>()), json.value("rules", ""),
+                               json.value("has_read_prefixes", true)},
                   .your_life = json.at("your_life"),
                   .your_serial = json.at("your_serial"),
                   .your_judged = json.value("your_judged", std::uint64_t{0}),

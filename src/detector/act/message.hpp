@@ -26,8 +26,14 @@ struct Standing {
   std::set<std::uint64_t> accepted;
   /// Differs between actors whose rules or prefixes differ.
   std::string rules;
-  /// The bans on its board that its rules uphold. Only an actor with other rules is told.
+  /// It has read every shard's changes of prefixes.
+  bool has_read_prefixes = true;
+  /// The bans on its board that its rules uphold. Only an actor that may judge otherwise is told.
   std::optional<std::set<ingest::Prefix>> upheld;
+
+  [[nodiscard]] bool judges_like(const Standing& other) const {
+    return rules == other.rules && has_read_prefixes == other.has_read_prefixes;
+  }
   friend bool operator==(const Standing&, const Standing&) = default;
 };
 

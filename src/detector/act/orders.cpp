@@ -43,7 +43,7 @@ CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Tim
     result = unban_all(command, now);
   }
   // A refusal is noted too, since an attempt that is still on its way must not take effect.
-  if (!is_moot) {
+  if (!is_moot && result.outcome != kUnavailable) {
     const OrderSet::Request request{digest_of(command), result.outcome != kDone, stamp(now)};
     board_.change_orders([&](OrderSet& orders) { orders.add({request}); });
   }
@@ -108,6 +108,8 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
   } else if (is_new && std::ranges::count_if(std::views::values(board_.orders().live()), &Order::is_ban) >=
                            std::ptrdiff_t{kMostBansByHand}) {
     refusal = fmt::format("there are {} bans by hand already", kMostBansByHand);
+  } else if (refusal && rules_.is_undecided(prefix)) {
+    return {kUnavailable, "it has yet to read the changes of prefixes"};
   }
   if (refusal) {
     return {kRefused, fmt::format("{} cannot be banned, as {}", prefix.to_string(), *refusal)};
@@ -127,7 +129,7 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
 CommandResult Coordinator::unban(const Command& command, bool knows_all, Time now) {
   const Prefix& prefix = *command.prefix;
   // An actor with other rules may enforce a ban that this one does not, and one out of reach a ban that it lacks.
-  if (plan_.called_for.contains(prefix) || (!knows_all && !rules_.veto(prefix)) ||
+  if (plan_.called_for.contains(prefix) || (!knows_all && (!rules_.veto(prefix) || rules_.is_undecided(prefix))) ||
       (command.exempt_for && is_exempt(board_.orders().find(prefix), now))) {
     return exempt({prefix}, command, now);
   }

@@ -36,23 +36,27 @@ void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
   }
 }
 
-/// True if every actor's rules uphold it too.
-bool uphold(const ingest::Prefix& prefix, const Crew::Dissent& dissent, Plan& plan) {
+/// Notes whether this actor upholds a ban, and whether it is undecided. True if all uphold it, and it is decided.
+bool judge(const ingest::Prefix& prefix, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
+  const bool may_ban = basis.may_ban(prefix);
+  if (!may_ban && !basis.is_undecided(prefix)) {
+    return false;
+  }
   plan.upheld.insert(prefix);
-  return std::ranges::none_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); });
+  if (std::ranges::any_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); })) {
+    return false;
+  }
+  if (!may_ban) {
+    plan.undecided.insert(prefix);
+  }
+  return may_ban;
 }
 
 void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
   for (const auto& [prefix, order] : orders.live()) {
     // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
-    const bool may_ban = order.is_ban() && basis.may_ban(prefix);
-    const bool is_upheld = (may_ban || (order.is_ban() && basis.is_undecided(prefix))) && uphold(prefix, dissent, plan);
-    if (!is_upheld || !orders.is_in_force(order)) {
-      continue;
-    }
-    if (!may_ban) {
-      plan.undecided.insert(plan.undecided.end(), prefix);
-    } else if (!basis.withholds_bans_by_hand) {
+    if (order.is_ban() && judge(prefix, basis, dissent, plan) && orders.is_in_force(order) &&
+        !basis.withholds_bans_by_hand) {
       plan.bans[{prefix}] = {.by_hand = true, .blackhole = true, .since = order.since};
     }
   }
@@ -133,7 +137,7 @@ Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& disse
     if (prefix) {
       plan.called_for.insert(*prefix);
     }
-    if (!prefix || (basis.may_ban(*prefix) && basis.is_proved(wish) && uphold(*prefix, dissent, plan))) {
+    if (!prefix || (basis.is_proved(wish) && judge(*prefix, basis, dissent, plan))) {
       add(wish, basis, plan.bans[wish.subject.target]);
     }
   }

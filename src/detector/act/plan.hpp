@@ -68,7 +68,7 @@ struct Plan {
   /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
   std::set<ingest::Prefix> called_for;
   std::set<ingest::Prefix> upheld;
-  /// The bans by hand that this actor cannot judge yet. It upholds them for the others, but has no route.
+  /// The bans that this actor cannot judge yet. It upholds them for the others, but has no route.
   std::set<ingest::Prefix> undecided;
   std::map<Target, Item> bans;
   /// Each with its route_id().

@@ -75,8 +75,8 @@ class World {
   }
   void configure(std::uint16_t id) {
     const auto is_unread = [unread = unread](const Prefix& prefix) { return unread.contains(prefix); };
-    const auto veto = [allowed = allowed, is_unread](const Prefix& prefix) {
-      if (is_unread(prefix)) {
+    const auto veto = [allowed = allowed, retired = retired, is_unread](const Prefix& prefix) {
+      if (is_unread(prefix) || retired.contains(prefix)) {
         return std::optional<std::string>("it is in no tracked prefix");
       }
       return allowed.contains(prefix) ? std::optional<std::string>("it is allowed") : std::nullopt;
@@ -85,8 +85,9 @@ class World {
     at(id).configure(
         {config, chosen, veto, [](const Verdict&) { return "{}"; },
          [allowance](const Record& wish) { return wish.passed.covers(allowance); },
-         fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size()),
-         [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), is_unread},
+         fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size() + retired.size()),
+         [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), unread.empty(),
+         is_unread},
         clock(id));
   }
   void reload() {
@@ -154,8 +155,9 @@ class World {
   std::vector<std::uint16_t> chosen{0, 1, 2};
   double limit = 1000;
   std::set<Prefix> allowed;
-  /// Tracked by changes that the actor has yet to read.
+  /// Both are missing from its table. With any of the first, it has yet to read the changes of prefixes.
   std::set<Prefix> unread;
+  std::set<Prefix> retired;
   /// Other floods have 1,500 packets a second.
   std::map<Prefix, double> rates;
   std::set<Prefix> floods;

@@ -80,7 +80,7 @@ TEST(Orders, AnActorThatHasYetToReadThePrefixesSuspendsNoBan) {
   for (std::uint16_t id = 0; id < 3; ++id) {
     EXPECT_THAT(suspended(world, id), IsEmpty()) << id;
   }
-  EXPECT_THAT(world.routes(0), IsEmpty());
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
   EXPECT_THAT(world.routes(1), ElementsAre(victim(1)));
   world.unread = {};
   world.configure(0);
