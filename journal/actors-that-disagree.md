@@ -35,8 +35,29 @@ boards. The first to read the register then listed six confirmed bans as suspend
 | No actor acts while any order is unjudged | A stream of orders could keep it from renewing routes. |
 
 An actor now acts only once the dissenters have judged the orders with which it caught up. For later orders, only unbans and fresh lists wait.
-With several shards an actor may also start before it has read the changes of prefixes. It then upholds the bans by hand that only its table
-speaks against, but neither announces nor lifts them.
+
+## An unread prefix is not an untracked one
+
+With several shards, an actor starts before it has read every shard's changes of prefixes, so that a dead shard stops no ban in the others.
+Release 0.7.0 had it uphold the bans by hand that only its table spoke against. Reading the code showed what that left:
+
+- It objected to a flood's ban on an added prefix, so all actors lifted it. If all lacked the prefix, they ended the wish for good.
+- It refused a ban by hand there, and the refusal was remembered for that request. Out of touch, it answered an unban with "not banned".
+- It took Flowspec and `ban_prefixes` from a wider prefix's group.
+- It held back the unban script for a retired prefix. Its cached table had the others' digest, so they never told it what they upheld.
+
+| option | why not |
+| --- | --- |
+| It does nothing until it has read all | If all actors restart while a shard is down, no flood is banned in any shard. |
+| It takes every prefix to be tracked | Alone, it would announce an old ban on a retired prefix, against P11. |
+| It leaves floods' bans undecided too, and no more | As leader it would run no script for them, and its own router would lose their routes. |
+
+An actor now says whether it has read the prefixes, and two that differ in that exchange their lists as if their rules differed. Where only its table
+speaks against a ban, the one that has not read takes the word of one that has. It keeps that word when the other dies, or a rolling restart
+would withdraw the route. With nobody to ask, the ban is undecided: upheld, but neither announced nor lifted. An order to ban goes to the next actor.
+
+So if no living actor has read the shard, the unban script for a retired prefix still waits. That is deliberate, since the unread changes may
+have added the prefix again, or its halves. The route is not announced meanwhile, and `status` reports the overdue unban.
 
 ## The host that banned unbans
 
@@ -70,8 +91,3 @@ seen in the last 5 s, and the rest, each by its size when it was proved. Hidden 
 
 The backup of bans in the cluster was meant to go. Releases 0.2.0 and 0.3.0 kept their bans only there, so its reader has to stay. Without the
 writer, the reader would revive lifted bans once every actor had lost its disk. This work made `src/detector` about 700 lines longer.
-
-## Still open
-
-Both were found by reading, and need several shards. An actor that has not read the prefix changes can briefly lift a flood's ban on a prefix that was added at run time.
-While one shard stays unread, a restarted leader delays the unban script for a ban by hand on a retired prefix.
