@@ -16,11 +16,9 @@ constexpr std::size_t kMostPorts = 4096;
 
 bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run) {
   const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, run.lacks_uptime ? 0 : datagram.uptime_ms, hash};
-  side_ = trail_.hear(run.identity, run.is_new, mark, arrival);
+  const bool is_owner = state() == State::kOpen || (state() == State::kWaiting && heard_.opened);
+  counted_ = trail_.hear(run.identity, run.is_new, mark, arrival, is_owner);
   heard_.left_out = trail_.left_out();
-  if (state() == State::kOpen) {
-    trail_.forget_counts();
-  }
 
   // Its owner is sought at once, so the first datagram has to do.
   const std::optional<Time> boot =
@@ -62,7 +60,9 @@ bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time 
 }
 
 void ExporterGate::set_aside(Key key, Counts counts) {
-  aside_[key] += counts;
+  if (counted_ == ExporterTrail::Counted::kNo) {
+    aside_[key] += counts;
+  }
   trail_.keep(key, counts);
 }
 
@@ -78,36 +78,52 @@ void ExporterGate::doubt(Time now) {
   }
 }
 
-Cut ExporterGate::shut(bool was_own) {
-  const bool was_shut = std::exchange(heard_.state, State::kShut) == State::kShut;
-  if (!was_own) {
-    own_cut_.clear();
-  } else if (!was_shut) {
-    own_cut_ = trail_.cut(heard_.last.value_or(Time{}));
-  }
-  return own_cut_;
+void ExporterGate::shut() {
+  heard_.state = State::kShut;
+  released_.reset();
 }
 
-ExporterGate::Aside ExporterGate::open(Time asked, const Handover& handover) {
+std::pair<ExporterGate::Aside, ExporterGate::Handover> ExporterGate::release(Time asked, std::int64_t asked_ms,
+                                                                             const Handover& handover) {
+  Aside aside;
+  if (!released_) {
+    // The cut lists what has waited, so that must count.
+    heard_.waited.from = std::min(heard_.waited.from, asked);
+    aside = open(asked, asked_ms, handover);
+    heard_.state = State::kShut;
+    Cut cut = trail_.cut(asked);
+    const auto listed = std::chrono::floor<std::chrono::milliseconds>(asked - trail_.forgotten_until());
+    released_ = Handover{.cut = std::move(cut), .complete_from_ms = asked_ms - listed.count()};
+  }
+  return {std::move(aside), *released_};
+}
+
+ExporterGate::Aside ExporterGate::open(Time asked, std::int64_t asked_ms, const Handover& handover) {
   if (asked < heard_.waited.from) {
     return {};
   }
+  released_.reset();
   const bool was_shut = std::exchange(heard_.state, State::kOpen) == State::kShut;
   const bool is_first = !std::exchange(heard_.opened, was_shut ? asked : heard_.opened.value_or(asked));
   if (was_shut || (is_first && !handover.cut.empty())) {
     heard_.waited.to = heard_.last.value_or(heard_.waited.to);
-    trail_.inherit(handover.cut, asked);
+    const std::chrono::milliseconds listed(asked_ms - handover.complete_from_ms.value_or(asked_ms));
+    trail_.inherit(handover.cut, handover.complete_from_ms ? asked - listed + kReplicasDiffer : Time::max(), !was_shut,
+                   asked);
     // Whatever the uptimes say, counts that include the cut's own datagram are not all new.
     if (!handover.unheard_from_ms || *handover.unheard_from_ms > aside_from_ms_ || trail_.met_at() >= aside_since_) {
       aside_.clear();
     }
-    trail_.add_kept(!was_shut, aside_.empty() ? Time::max() : aside_since_, aside_);
+    trail_.add_kept(aside_.empty() ? Time::max() : aside_since_, aside_);
     if (handover.unheard_from_ms == 0) {
       trail_.forget_unmet();
     }
-    heard_.left_out = trail_.left_out();
+  } else if (is_first) {
+    trail_.forget_counts();
+  } else {
+    trail_.add_kept(Time::max(), aside_);
   }
-  trail_.forget_counts();
+  heard_.left_out = trail_.left_out();
   return std::exchange(aside_, {});
 }
 

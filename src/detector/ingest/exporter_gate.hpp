@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "detector/ingest/exporter_trail.hpp"
@@ -17,6 +18,9 @@ namespace tallycast::ingest {
 
 /// An exporter that has been silent for longer must have been retired.
 inline constexpr Duration kExporterRemembered = std::chrono::hours(24);
+
+/// Two replicas' clocks, and their paths from a router, may differ by this much together.
+inline constexpr Duration kReplicasDiffer = std::chrono::seconds(3);
 
 /// Routers that were configured from one template may all write the same agent address.
 struct ExporterName {
@@ -52,6 +56,8 @@ class ExporterGate {
     /// If it released the exporter for its silence: it heard no uptime from this one on.
     std::optional<std::uint64_t> unheard_from_ms;
     Cut cut;
+    /// The cut lists all that any owner has counted after this Unix time. Without one it proves no datagram uncounted.
+    std::optional<std::int64_t> complete_from_ms;
     friend bool operator==(const Handover&, const Handover&) = default;
   };
 
@@ -81,13 +87,13 @@ class ExporterGate {
 
   /// For each datagram with flow samples, and SflowArrival's `hash`. True if it is the first since an unknown start.
   bool hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run);
-  /// That datagram is an earlier owner's.
-  [[nodiscard]] bool lags() const { return side_ == ExporterTrail::Side::kBeforeInherited; }
-  /// Otherwise: it counts here at once.
-  [[nodiscard]] bool passes() const { return state() == State::kOpen || side_ == ExporterTrail::Side::kBeforeOwn; }
+  /// An earlier owner has counted that datagram.
+  [[nodiscard]] bool lags() const { return counted_ == ExporterTrail::Counted::kYes; }
+  /// It counts here at once.
+  [[nodiscard]] bool passes() const { return state() == State::kOpen && counted_ == ExporterTrail::Counted::kNo; }
   [[nodiscard]] const Heard& heard() const { return heard_; }
   [[nodiscard]] State state() const { return heard_.state; }
-  /// For each sample, unless it passes.
+  /// For each sample, unless it lags or passes.
   void set_aside(Key key, Counts counts);
   [[nodiscard]] bool holds_counts() const { return state() == State::kWaiting && !aside_.empty(); }
   /// Gives the counts that are set aside other keys, or none to drop them.
@@ -95,10 +101,13 @@ class ExporterGate {
 
   /// The exporter may have been taken from this replica before `now`, so an open gate waits again.
   void doubt(Time now);
-  /// Gives where this replica stopped counting, if it has owned the exporter ever since.
-  Cut shut(bool was_own);
-  /// This replica owned the exporter at `asked`. Returns the counts set aside that no other can have counted.
-  Aside open(Time asked, const Handover& handover);
+  /// Another replica owns the exporter, or none.
+  void shut();
+  /// This replica owned the exporter at `asked`, which is `asked_ms` in Unix time. Returns the counts set aside that no
+  /// other can have counted.
+  Aside open(Time asked, std::int64_t asked_ms, const Handover& handover);
+  /// Opens for a last time and shuts. Also gives the cut, which stays the same until the gate is opened or shut.
+  std::pair<Aside, Handover> release(Time asked, std::int64_t asked_ms, const Handover& handover);
 
  private:
   Heard heard_;
@@ -108,8 +117,8 @@ class ExporterGate {
   std::uint32_t aside_from_ms_ = 0;
   Time run_began_;
   ExporterTrail trail_;
-  Cut own_cut_;
-  ExporterTrail::Side side_ = ExporterTrail::Side::kAfter;
+  std::optional<Handover> released_;
+  ExporterTrail::Counted counted_ = ExporterTrail::Counted::kNo;
 };
 
 struct ExporterGates : std::map<ExporterName, ExporterGate> {

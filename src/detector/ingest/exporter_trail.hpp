@@ -28,9 +28,26 @@ struct DatagramMark {
   friend bool operator==(const DatagramMark&, const DatagramMark&) = default;
 };
 
-/// The highest datagram of each run that an owner has heard. Those up to it are that owner's, and those after it the
-/// next owner's.
-using Cut = std::vector<DatagramMark>;
+/// Consecutive numbers of datagrams. One that a restarted exporter would soon use again stands alone, with a part of
+/// its datagram's hash that is never zero.
+struct NumberSpan {
+  std::uint32_t first = 0;
+  std::uint32_t last = 0;
+  std::uint32_t hash = 0;
+  friend bool operator==(const NumberSpan&, const NumberSpan&) = default;
+};
+
+/// The highest datagram of a run that an owner has heard, and which of the latest it or an earlier owner has counted.
+struct RunCut {
+  DatagramMark mark;
+  std::vector<NumberSpan> counted;
+  /// The hashes of a few earlier datagrams, by which an heir knows the run while it lacks the highest.
+  std::vector<std::uint64_t> earlier;
+  friend bool operator==(const RunCut&, const RunCut&) = default;
+};
+
+/// An owner counts nothing after its cut, and the next one counts whatever the cut lacks.
+using Cut = std::vector<RunCut>;
 using KeyCounts = absl::flat_hash_map<Key, Counts>;
 
 /// Gives the counts other keys, or none to drop them.
@@ -40,15 +57,11 @@ void move_keys(KeyCounts& counts, const std::function<std::optional<Key>(Key)>& 
 /// and pack in another way for each collector. Until then it bars whatever its owner may have counted.
 class ExporterTrail {
  public:
-  enum class Side : std::uint8_t {
-    kBeforeInherited,
-    /// It has been overtaken by a cut that this replica made.
-    kBeforeOwn,
-    kAfter,
-  };
+  /// Whether an earlier owner has counted a datagram.
+  enum class Counted : std::uint8_t { kNo, kPerhaps, kYes };
 
-  /// For each datagram. `identity` tells its run from the others that go on.
-  Side hear(const void* identity, bool is_new, const DatagramMark& mark, Time arrival);
+  /// For each datagram. `identity` tells its run from the others that go on. An owner keeps only those in doubt.
+  Counted hear(const void* identity, bool is_new, const DatagramMark& mark, Time arrival, bool is_owner);
   /// For each sample of that datagram that has not been counted here.
   void keep(Key key, Counts counts);
   void move_keys(const std::function<std::optional<Key>(Key)>& move);
@@ -56,53 +69,83 @@ class ExporterTrail {
 
   /// Ends this replica's part after all that has been heard.
   Cut cut(Time now);
-  /// Begins its part after `cut`.
-  void inherit(const Cut& cut, Time now);
-  /// Adds what was kept of that part before `end` to `sum`. `was_owner` if all that came under this replica's name.
-  void add_kept(bool was_owner, Time end, KeyCounts& sum);
+  /// That cut may lack numbers that came until then.
+  [[nodiscard]] Time forgotten_until() const { return forgotten_until_; }
+  /// Begins its part after `cut`, which lists every counted datagram that can come here from `complete_from` on.
+  /// `was_owner` if all that was kept came under this replica's name.
+  void inherit(const Cut& cut, Time complete_from, bool was_owner, Time now);
+  /// Moves to `sum` what was kept before `end` and is now known to be uncounted. Only what is in doubt stays.
+  void add_kept(Time end, KeyCounts& sum);
   /// When the last of the cut's own datagrams came here.
   [[nodiscard]] std::optional<Time> met_at() const { return met_at_; }
   /// The runs of the inherited marks that have not come here are known to have ended.
   void forget_unmet();
-  /// When it last left out samples that their owner may lack: the cut's own datagrams are missing, or overtook them.
+  /// When it last left out samples that their owner may lack.
   [[nodiscard]] std::optional<Time> left_out() const { return left_out_; }
 
  private:
+  /// A set of numbers, and when each span of them last grew.
+  struct Numbers {
+    struct Dated {
+      NumberSpan span;
+      Time at;
+    };
+    void add(NumberSpan span, Time at);
+    void remove(std::uint32_t number);
+    [[nodiscard]] std::vector<Dated>::const_iterator find(std::uint32_t number) const;
+    [[nodiscard]] bool has(std::uint32_t number) const { return find(number) != spans.end(); }
+
+    /// In order, and apart.
+    std::vector<Dated> spans;
+  };
   struct Heard {
     DatagramMark mark;
     Time arrival;
     std::uint64_t run = 0;
-    /// The run was heard from about its first number, so it is no other run's straggler.
-    bool is_whole = false;
   };
   struct Run {
     Heard highest;
-    /// The number at which this replica has cut it.
-    std::optional<std::uint32_t> end;
+    Numbers heard;
+    /// The newest comes first, and came at `noted`.
+    std::vector<std::uint64_t> earlier;
+    Time noted;
   };
   struct Kept {
     Heard datagram;
     KeyCounts counts;
+    /// It came so late that the cut would name its run, if its owner had heard that.
+    bool is_recent = false;
   };
-  struct Inherited {
-    DatagramMark mark;
-    /// The one that has brought the same datagram here.
-    std::optional<std::uint64_t> run;
+  struct Inherited : RunCut {
+    /// The same datagram as it came here, or else one of the earlier ones.
+    std::optional<Heard> met;
+    [[nodiscard]] bool has_met_mark() const { return met && met->mark.hash == mark.hash; }
+    [[nodiscard]] bool is_of(const Heard& datagram) const { return met && met->run == datagram.run; }
   };
 
+  void sweep(Time now);
+  /// Drops the spans from until `oldest`, and the oldest beyond `most`.
+  void trim(std::map<const void*, Run>& runs, Time oldest, std::size_t most);
+  /// Adds what earlier owners have counted to `counted`, and gives the marks that belong to none of its runs.
+  Cut carry_over(std::map<const void*, Run>& counted, Duration age) const;
   void meet(const Heard& datagram);
   [[nodiscard]] bool has_met_all() const;
   [[nodiscard]] bool has_mark(const Heard& datagram) const;
-  [[nodiscard]] bool is_before(const Heard& datagram) const;
+  [[nodiscard]] Counted judge(const Heard& datagram) const;
+  [[nodiscard]] Counted judge(const Heard& datagram, const Inherited& one) const;
 
   std::map<const void*, Run> runs_;
   std::uint64_t last_run_ = 0;
   Time swept_;
+  Time forgotten_until_;
   std::deque<Kept> kept_;
+  bool keeps_last_ = false;
   std::vector<Inherited> inherited_;
   Time inherited_at_;
+  Time complete_from_;
   std::optional<Time> met_at_;
-  Time cut_at_;
+  /// Something has been learnt since the kept datagrams were judged.
+  bool has_news_ = false;
   std::optional<Time> left_out_;
 };
 

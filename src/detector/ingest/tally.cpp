@@ -74,7 +74,7 @@ void Tally::set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& ga
   if (kept_as != kNoKey) {
     gate.set_aside(kept_as, counts);
   }
-  if (gate.state() == ExporterGate::State::kShut) {
+  if (gate.state() != ExporterGate::State::kWaiting) {
     ++counters_.left_to_owner;
   } else if (kept_as == kNoKey) {
     count(packet, rate);

@@ -29,7 +29,7 @@ constexpr Duration kSharedPatience = 5s;
 constexpr Duration kHarmlessWait = 50ms;
 constexpr Duration kShown = 2s;
 constexpr Duration kLossShown = 10s;
-constexpr Duration kHandoverLimit = 5s;
+constexpr Duration kHandoverLimit = 8s;
 constexpr std::size_t kMostTroubles = 10;
 
 struct MoveOrder {
@@ -85,6 +85,7 @@ void ExporterOwners::start() {
   if (takes_sflow_ || !owned_.empty()) {
     started_ = Clock::now();
     ownership_.emplace(id_, register_of(*replica_, 0), static_cast<Host&>(*this), owned_, started_);
+    releases_from_ = ownership_->releases_from();
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
 }
@@ -112,6 +113,7 @@ bool ExporterOwners::settle(std::size_t cell) {
   }
   const std::scoped_lock lock(mutex_);
   records_.at(cell) = ownership_->records(cell);
+  releases_from_ = ownership_->releases_from();
   cell_errors_.at(cell) = std::move(cause);
   return is_answered;
 }
@@ -142,7 +144,8 @@ void ExporterOwners::poll() {
         const Time since = gate == tally.gates().end() ? started_ : gate->second.heard().waited.from;
         if (now - since >= (record.wanted_by.empty() ? kPatience : kSharedPatience)) {
           ExporterGate& made = tally.gates().try_emplace({record.agent, sender}, State::kWaiting, now).first->second;
-          tally.add_untimed(made.state() == State::kWaiting ? made.open(now, record.handover) : ExporterGate::Aside());
+          tally.add_untimed(made.state() == State::kWaiting ? made.open(now, unix_ms(now), record.handover)
+                                                            : ExporterGate::Aside());
         }
       }
     }
@@ -152,6 +155,11 @@ void ExporterOwners::poll() {
   if (std::exchange(is_holding_, is_holding) != is_holding) {
     replica_->note_holding(is_holding);
   }
+}
+
+Time ExporterOwners::releases_from() const {
+  const std::scoped_lock lock(mutex_);
+  return releases_from_;
 }
 
 bool ExporterOwners::stop(Duration limit) {
@@ -189,18 +197,29 @@ HeardExporters ExporterOwners::heard(std::size_t cell) {
 
 void ExporterOwners::open(const ExporterName& name, Time asked, const ExporterGate::Handover& handover) {
   inputs_->with_tally([&](ingest::Tally& tally) {
-    tally.add_untimed(tally.gates().try_emplace(name, State::kOpen, asked).first->second.open(asked, handover));
+    tally.add_untimed(
+        tally.gates().try_emplace(name, State::kOpen, asked).first->second.open(asked, unix_ms(asked), handover));
   });
 }
 
-ingest::Cut ExporterOwners::shut(const ExporterName& name, bool was_own) {
-  ingest::Cut cut;
+ExporterGate::Handover ExporterOwners::release(const ExporterName& name, Time asked,
+                                               const ExporterGate::Handover& handover) {
+  ExporterGate::Handover next;
+  inputs_->with_tally([&](ingest::Tally& tally) {
+    ExporterGate& gate = tally.gates().try_emplace(name, State::kOpen, asked).first->second;
+    auto [aside, released] = gate.release(asked, unix_ms(asked), handover);
+    tally.add_untimed(aside);
+    next = std::move(released);
+  });
+  return next;
+}
+
+void ExporterOwners::shut(const ExporterName& name) {
   inputs_->with_tally([&](ingest::Tally& tally) {
     if (const auto gate = tally.gates().find(name); gate != tally.gates().end()) {
-      cut = gate->second.shut(was_own);
+      gate->second.shut();
     }
   });
-  return cut;
 }
 
 void ExporterOwners::keep(const OwnerRecords& owned) {

@@ -31,6 +31,8 @@ class ExporterOwners final : private Ownership::Host {
   void poll();
   /// Once the inputs have stopped. Releases what other replicas hear. False if counts still wait after `limit`.
   bool stop(Duration limit);
+  /// As Ownership's. The inputs should run until then.
+  [[nodiscard]] Time releases_from() const;
 
   void report(NodeReport& report) const;
   /// Moves exporters to this replica, and answers once it counts them.
@@ -39,7 +41,9 @@ class ExporterOwners final : private Ownership::Host {
  private:
   [[nodiscard]] HeardExporters heard(std::size_t cell) override;
   void open(const ingest::ExporterName& name, Time asked, const ingest::ExporterGate::Handover& handover) override;
-  ingest::Cut shut(const ingest::ExporterName& name, bool was_own) override;
+  ingest::ExporterGate::Handover release(const ingest::ExporterName& name, Time asked,
+                                         const ingest::ExporterGate::Handover& handover) override;
+  void shut(const ingest::ExporterName& name) override;
   void keep(const OwnerRecords& owned) override;
   [[nodiscard]] bool is_retired(std::uint16_t replica) const override;
   [[nodiscard]] std::int64_t unix_ms(Time time) const override;
@@ -67,6 +71,7 @@ class ExporterOwners final : private Ownership::Host {
   mutable std::mutex mutex_;
   /// As the folder should have them.
   OwnerRecords owned_;
+  Time releases_from_;
   std::array<OwnerRecords, kOwnerCells> records_;
   std::array<std::string, kOwnerCells> cell_errors_;
   std::string file_error_;

@@ -12,19 +12,35 @@ struct nlohmann::adl_serializer<tallycast::ingest::Address> {
 };
 
 template <>
-struct nlohmann::adl_serializer<tallycast::ingest::DatagramMark> {
-  static void to_json(ordered_json& json, const tallycast::ingest::DatagramMark& mark) {
-    json = {mark.sub_agent, mark.sequence, mark.uptime_ms, mark.hash};
+struct nlohmann::adl_serializer<tallycast::ingest::NumberSpan> {
+  static void to_json(ordered_json& json, const tallycast::ingest::NumberSpan& span) {
+    json = {span.first, span.last - span.first, span.hash};
   }
-  static void from_json(const ordered_json& json, tallycast::ingest::DatagramMark& mark) {
-    mark = {json.at(0), json.at(1), json.at(2), json.at(3)};
+  static void from_json(const ordered_json& json, tallycast::ingest::NumberSpan& span) {
+    span = {json.at(0), json.at(1), json.at(2)};
+    span.last += span.first;
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<tallycast::ingest::RunCut> {
+  static void to_json(ordered_json& json, const tallycast::ingest::RunCut& cut) {
+    json = {cut.mark.sub_agent, cut.mark.sequence, cut.mark.uptime_ms, cut.mark.hash, cut.counted, cut.earlier};
+  }
+  static void from_json(const ordered_json& json, tallycast::ingest::RunCut& cut) {
+    cut = {.mark = {json.at(0), json.at(1), json.at(2), json.at(3)}};
+    if (json.size() > 4) {
+      json.at(4).get_to(cut.counted);
+      json.at(5).get_to(cut.earlier);
+    }
   }
 };
 
 namespace tallycast::service {
 namespace {
 
-constexpr unsigned kVersion = 1;
+/// The cuts of version 1 list no numbers.
+constexpr unsigned kVersion = 2;
 
 template <typename Value>
 Json or_null(const std::optional<Value>& value) {
@@ -52,7 +68,8 @@ std::string encode(const OwnerRecords& records) {
                     {"wanted_by", record.wanted_by},
                     {"counted", record.counted},
                     {"unheard_from_ms", or_null(record.handover.unheard_from_ms)},
-                    {"cut", record.handover.cut}});
+                    {"cut", record.handover.cut},
+                    {"complete_from_ms", or_null(record.handover.complete_from_ms)}});
   }
   return to_text({{"version", kVersion}, {"exporters", std::move(list)}});
 }
@@ -62,7 +79,7 @@ OwnerRecords decode_owners(std::string_view text) try {
     return {};
   }
   const Json json = act::parse_json<Json>(text);
-  if (json.at("version") != kVersion) {
+  if (json.at("version") != 1 && json.at("version") != kVersion) {
     throw Error("the record of sFlow exporters' owners is of another version");
   }
   OwnerRecords records;
@@ -78,6 +95,7 @@ OwnerRecords decode_owners(std::string_view text) try {
     entry.at("counted").get_to(record.counted);
     record.handover.unheard_from_ms = unless_null<std::uint64_t>(entry.at("unheard_from_ms"));
     entry.at("cut").get_to(record.handover.cut);
+    record.handover.complete_from_ms = unless_null<std::int64_t>(entry.value("complete_from_ms", Json()));
   }
   return records;
 } catch (const Json::exception& error) {

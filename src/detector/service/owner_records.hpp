@@ -30,7 +30,7 @@ struct OwnerRecord {
   std::set<std::uint16_t> wanted_by;
   /// While there are such: the data sources that the owner hears from each sender.
   std::map<ingest::Address, std::set<std::uint64_t>> counted;
-  /// Set by the owner that last released it, and cleared by the next once the handover is past.
+  /// Set by the owner that last released it. The next keeps only its time once the handover is past.
   ingest::ExporterGate::Handover handover;
 
   [[nodiscard]] bool has(const ingest::ExporterName& name) const {

@@ -22,13 +22,14 @@ constexpr Duration kSharedPoll = 250ms;
 /// An exporter that only pauses is no longer wanted by the time that its owner would release it.
 constexpr Duration kWantLasts = 2s;
 constexpr Duration kReleasedAfter = 3s;
+/// An heir leaves out the stragglers that a restarted owner's last run may have counted, so that owner waits for them.
+constexpr Duration kResumedFor = 2 * ingest::kReplicasDiffer;
 /// An owner lists a port for long after its last sample. Another replica misses one only once the owner has had time
 /// to list it.
 constexpr Duration kPortListed = 60s;
 constexpr Duration kListingTakes = 1500ms;
 constexpr Duration kPortMissed = 30s;
-/// Two replicas' clocks, and their paths from the router, may differ by the first. An owner corrects the second.
-constexpr Duration kSameRouter = 3s;
+/// An owner corrects a start that is off by more.
 constexpr Duration kBootDrift = 1s;
 constexpr std::size_t kMostBoots = 16;
 
@@ -59,7 +60,7 @@ std::optional<std::uint64_t> unheard_from(const OwnerRecord& record, const Heard
 }
 
 bool has_boot(const Ownership::Host& host, std::span<const std::int64_t> boots_ms, Time boot,
-              Duration within = kSameRouter) {
+              Duration within = ingest::kReplicasDiffer) {
   const std::int64_t ms = host.unix_ms(boot);
   return std::ranges::any_of(boots_ms, [&](std::int64_t known) { return std::abs(known - ms) <= within / 1ms; });
 }
@@ -110,6 +111,9 @@ bool Ownership::settle(std::size_t cell, Time now) {
   OwnerRecords revised;
   while (last.outcome == Swap::Outcome::kConflict) {
     const OwnerRecords before = decode_owners(last.cell.value);
+    if (!known.first) {
+      known.first = before;
+    }
     revised = prepare(cell, before, heard, now);
     last = revised == before ? Swap{Swap::Outcome::kDone, last.cell}
                              : cells_->swap(owner_cell_name(cell), last.cell, value_of(revised, last.cell), kSwapLimit);
@@ -117,7 +121,7 @@ bool Ownership::settle(std::size_t cell, Time now) {
   if (last.outcome == Swap::Outcome::kUnknown) {
     return false;
   }
-  known = {std::move(last.cell), std::move(revised), heard.empty() ? Time::max() : known.due};
+  known = {std::move(last.cell), std::move(revised), heard.empty() ? Time::max() : known.due, std::move(known.first)};
   for (const OwnerRecord& record : known.records) {
     if (record.owner == id_ || record.wanted_by.contains(id_)) {
       known.due = std::min(known.due, now + (record.wanted_by.empty() ? kPoll : kSharedPoll));
@@ -130,13 +134,30 @@ bool Ownership::settle(std::size_t cell, Time now) {
   return true;
 }
 
+Time Ownership::releases_from() const {
+  const auto waits = [this](const OwnerRecord& record) {
+    return !record.wanted_by.empty() && resumed(record) != nullptr;
+  };
+  return started_ + (std::ranges::any_of(kept_, waits) ? kResumedFor : Duration{});
+}
+
+const OwnerRecord* Ownership::resumed(const OwnerRecord& record) const {
+  const std::optional<OwnerRecords>& first = known_.at(owner_cell_of(record.agent)).first;
+  const OwnerRecords& records = first ? *first : kept_;
+  const auto found = std::ranges::find_if(records, [&](const OwnerRecord& old) {
+    return old.owner == id_ &&
+           std::ranges::any_of(old.senders, [&](const auto& from) { return record.has({old.agent, from}); });
+  });
+  return found == records.end() ? nullptr : &*found;
+}
+
 // Only a record that nobody has had, or that was this replica's and stays so, shows that no other has counted what
 // waits at its gates. They are shut for all others before the swap, whose outcome may never be known.
 OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, const HeardExporters& heard, Time now) {
   OwnerRecords records = before;
   for (const auto& [name, at_gate] : heard) {
     if (at_gate.last && now - *at_gate.last < ingest::kExporterRemembered) {
-      enter(name, at_gate, records);
+      enter(name, at_gate, records, now);
     }
   }
   std::vector<bool> stays;
@@ -153,9 +174,12 @@ OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, co
   // The host may open the gates of what it keeps.
   keep(cell, meanwhile);
   for (const std::size_t i : others) {
+    if (before[i].owner == id_) {
+      hand_over(records[i], before[i].handover, now);
+      continue;
+    }
     for (const ingest::Address& sender : records[i].senders) {
-      const ingest::Cut cut = host_->shut({records[i].agent, sender}, before[i].owner == id_);
-      std::ranges::copy(cut, std::back_inserter(records[i].handover.cut));
+      host_->shut({records[i].agent, sender});
     }
   }
   OwnerRecords revised;
@@ -164,10 +188,35 @@ OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, co
       revised.push_back(std::move(records[i]));
     }
   }
+  // A release must not fail for lack of room. Without the numbers, its heir leaves out stragglers and says so.
+  for (OwnerRecord& record : revised) {
+    if (!record.owner && !record.handover.cut.empty() && encode(revised).size() > kMostOwnerBytes) {
+      std::ranges::for_each(record.handover.cut, [](ingest::RunCut& run) { run.counted.clear(); });
+      record.handover.complete_from_ms.reset();
+    }
+  }
   return revised;
 }
 
-void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, OwnerRecords& records) const {
+void Ownership::hand_over(OwnerRecord& record, const ingest::ExporterGate::Handover& inherited, Time now) {
+  std::optional<std::int64_t>& from_ms = record.handover.complete_from_ms;
+  const OwnerRecord* const old = resumed(record);
+  from_ms = std::max(inherited.complete_from_ms.value_or(0), old != nullptr ? host_->unix_ms(started_) : 0);
+  for (const ingest::Address& sender : record.senders) {
+    const ingest::ExporterGate::Handover part = host_->release({record.agent, sender}, now, inherited);
+    from_ms = std::max(from_ms, part.complete_from_ms);
+    // Each gate passes on the inherited marks that it has not met. This replica's last run may have counted far past
+    // its own.
+    for (const ingest::RunCut& one : part.cut) {
+      if (std::ranges::count(record.handover.cut, one) == 0 &&
+          (old == nullptr || std::ranges::count(old->handover.cut, one) == 0)) {
+        record.handover.cut.push_back(one);
+      }
+    }
+  }
+}
+
+void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, OwnerRecords& records, Time now) const {
   const auto own = std::ranges::find_if(records, [&](const OwnerRecord& record) { return record.has(name); });
   if (own != records.end()) {
     const auto newer = std::ranges::find_if(records, [&](const OwnerRecord& other) {
@@ -175,6 +224,7 @@ void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, Owne
     });
     if (newer != records.end()) {
       newer->senders.merge(own->senders);
+      newer->handover.complete_from_ms = host_->unix_ms(now);
     }
     return;
   }
@@ -183,7 +233,9 @@ void Ownership::enter(const ingest::ExporterName& name, const Heard& heard, Owne
                                             return has_boot(*host_, record.boots_ms, boot);
                                           }));
   });
-  (same != records.end() ? *same : records.emplace_back(OwnerRecord{.agent = name.agent, .owner = id_}))
+  (same != records.end()
+       ? *same
+       : records.emplace_back(OwnerRecord{.agent = name.agent, .owner = id_, .handover = {.complete_from_ms = 0}}))
       .senders.insert(name.sender);
 }
 
@@ -201,6 +253,9 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
   }
   if (!record.owner && (record.heir ? record.heir == id_ : wants)) {
     record.owner = id_;
+    // An owner that wrote version 1 goes on counting its stragglers.
+    const Duration in_doubt = record.handover.cut.empty() ? 0s : ingest::kHandoverLasts;
+    record.handover.complete_from_ms = record.handover.complete_from_ms.value_or(host_->unix_ms(now + in_doubt));
     if (record.handover.unheard_from_ms && is_all_unheard(*host_, record, heard)) {
       record.handover.unheard_from_ms = 0;
     }
@@ -223,8 +278,7 @@ bool Ownership::revise(OwnerRecord& record, const HeardExporters& heard, Time no
 void Ownership::release_if_due(OwnerRecord& record, const HeardExporters& heard, Duration quiet, Time now) const {
   const bool is_wanted = !record.wanted_by.empty();
   const bool has_left = is_wanted && quiet >= kReleasedAfter;
-  // A restarted owner has no cut until it hears the exporter, so it waits until the heir has all that it had counted.
-  if (!last_heard(record, heard) && quiet < kReleasedAfter) {
+  if (resumed(record) != nullptr && now - started_ < kResumedFor && quiet < kReleasedAfter) {
     return;
   }
   if (has_left || (is_wanted && is_stopping_) || record.heir.value_or(id_) != id_) {
@@ -242,7 +296,7 @@ void Ownership::describe(OwnerRecord& record, const HeardExporters& heard, Time 
     // Until then a restarted owner needs the cut. Later it could take a restarted router for one that lags.
     if (at_gate.state == ingest::ExporterGate::State::kOpen && at_gate.opened &&
         now - *at_gate.opened > ingest::kHandoverLasts) {
-      record.handover = {};
+      record.handover = {.complete_from_ms = record.handover.complete_from_ms};
     }
     record.lacks_uptime = at_gate.last ? at_gate.lacks_uptime : record.lacks_uptime;
     for (const Time boot : at_gate.boots) {

@@ -26,9 +26,11 @@ class Ownership {
    public:
     /// The gates whose agents belong to this cell.
     [[nodiscard]] virtual HeardExporters heard(std::size_t cell) = 0;
-    /// As ExporterGate's. The first makes the gate if there is none.
+    /// As ExporterGate's. The first two make the gate if there is none.
     virtual void open(const ingest::ExporterName& name, Time asked, const ingest::ExporterGate::Handover& handover) = 0;
-    virtual ingest::Cut shut(const ingest::ExporterName& name, bool was_own) = 0;
+    virtual ingest::ExporterGate::Handover release(const ingest::ExporterName& name, Time asked,
+                                                   const ingest::ExporterGate::Handover& handover) = 0;
+    virtual void shut(const ingest::ExporterName& name) = 0;
     /// Stores what the next run is to be given as `kept`.
     virtual void keep(const OwnerRecords& owned) = 0;
     [[nodiscard]] virtual bool is_retired(std::uint16_t replica) const = 0;
@@ -47,6 +49,8 @@ class Ownership {
   bool settle(std::size_t cell, Time now);
   /// From now on it releases what others want, and takes nothing over.
   void begin_to_stop() { is_stopping_ = true; }
+  /// A replica that stops before then, which is soon after a restart, may keep exporters that others want.
+  [[nodiscard]] Time releases_from() const;
   /// As of the last answer.
   [[nodiscard]] const OwnerRecords& records(std::size_t cell) const { return known_.at(cell).records; }
 
@@ -55,11 +59,18 @@ class Ownership {
     Cell cell;
     OwnerRecords records;
     Time due;
+    /// As of the first read. Nobody knows what this replica's last run counted of those that it owned.
+    std::optional<OwnerRecords> first;
   };
 
   /// Gives what the cell should hold, and stops counting whatever it must before it may write that.
   OwnerRecords prepare(std::size_t cell, const OwnerRecords& before, const HeardExporters& heard, Time now);
-  void enter(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard, OwnerRecords& records) const;
+  void enter(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard, OwnerRecords& records,
+             Time now) const;
+  /// Shuts the gates of a record that was this replica's, and gives it their cuts.
+  void hand_over(OwnerRecord& record, const ingest::ExporterGate::Handover& inherited, Time now);
+  /// The record as this replica found it, if it owned that before its start.
+  [[nodiscard]] const OwnerRecord* resumed(const OwnerRecord& record) const;
   /// False if the record is to be removed.
   [[nodiscard]] bool revise(OwnerRecord& record, const HeardExporters& heard, Time now) const;
   void release_if_due(OwnerRecord& record, const HeardExporters& heard, Duration quiet, Time now) const;

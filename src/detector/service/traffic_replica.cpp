@@ -213,6 +213,7 @@ void TrafficReplica::reload() {
 }
 
 bool TrafficReplica::stop() {
+  std::this_thread::sleep_for(owners_.releases_from() - Clock::now());
   inputs_.stop();
   const bool has_counted_all = owners_.stop(kStopLimit);
   return replica_.stop(kStopLimit) && has_counted_all;

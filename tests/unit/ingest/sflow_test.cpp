@@ -695,8 +695,8 @@ TEST_F(SflowRuns, WhatWaitsForItsOwnerEntersOnlyTheTotalsAndOnlyThere) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
 
   ExporterGates& gates = meter.tally().gates();
-  meter.tally().add_untimed(gates.begin()->second.open(now, {}));
-  gates.rbegin()->second.shut(false);
+  meter.tally().add_untimed(gates.begin()->second.open(now, 0, {}));
+  gates.rbegin()->second.shut();
   play(others, 7, &other);
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 100U);
   EXPECT_THAT(meter.passed(), ElementsAre(std::pair(Period{}, 100)));

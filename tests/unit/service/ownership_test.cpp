@@ -37,6 +37,13 @@ class Collector final : public Ownership::Host {
   /// The next datagram seems to begin a run.
   void forget_runs() { runs_.clear(); }
 
+  /// As `take`, for one that seems to begin a run while its own goes on.
+  void take_stray(Key key, Time sent, Time now) {
+    boot += 1ms;
+    take(key, sent, now);
+    boot -= 1ms;
+  }
+
   /// The datagram that the router sent at `sent`.
   void take(Key key, Time sent, Time now) {
     const std::uint32_t sub_agent = raw(key) % sub_agents;
@@ -86,13 +93,19 @@ class Collector final : public Ownership::Host {
     return cell == owner_cell_of(kAgent) ? heard : HeardExporters();
   }
   void open(const ExporterName& exporter, Time asked, const ExporterGate::Handover& handover) override {
-    for (const auto& [key, counts] :
-         gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, handover)) {
-      ++totals_->at(raw(key));
-    }
+    count(gates_.try_emplace(exporter, State::kOpen, asked).first->second.open(asked, unix_ms(asked), handover));
   }
-  ingest::Cut shut(const ExporterName& exporter, bool was_own) override {
-    return gates_.contains(exporter) ? gates_.at(exporter).shut(was_own) : ingest::Cut();
+  ExporterGate::Handover release(const ExporterName& exporter, Time asked,
+                                 const ExporterGate::Handover& handover) override {
+    ExporterGate& gate = gates_.try_emplace(exporter, State::kOpen, asked).first->second;
+    const auto [aside, next] = gate.release(asked, unix_ms(asked), handover);
+    count(aside);
+    return next;
+  }
+  void shut(const ExporterName& exporter) override {
+    if (gates_.contains(exporter)) {
+      gates_.at(exporter).shut();
+    }
   }
   void keep(const OwnerRecords& owned) override { kept = decode_owners(encode(owned)); }
   [[nodiscard]] bool is_retired(std::uint16_t replica) const override { return retired == replica; }
@@ -119,6 +132,12 @@ class Collector final : public Ownership::Host {
   std::optional<Ownership> ownership;
 
  private:
+  void count(const ExporterGate::Aside& aside) {
+    for (const auto& [key, counts] : aside) {
+      totals_->at(raw(key)) += static_cast<int>(counts.packets);
+    }
+  }
+
   std::uint16_t id_;
   MemoryRegister* cells_;
   std::vector<int>* totals_;
@@ -139,13 +158,13 @@ class SharedExporter : public testing::Test {
     for (const Time end = now + length; now < end;) {
       now += kGap;
       totals.push_back(0);
-      for (Collector* const at : {&first, &second}) {
+      for (Collector* const at : collectors) {
         const Key key{next() - 1 - at->lag};
         if (at->ownership && at->hears && next() > at->lag && key != at->delayed) {
           at->take(key, now - (at->lag * kGap), now);
         }
       }
-      for (Collector* const at : {&first, &second}) {
+      for (Collector* const at : collectors) {
         if (at->ownership) {
           at->poll(now);
         }
@@ -183,6 +202,7 @@ class SharedExporter : public testing::Test {
   Duration expected_twice{};
   Collector first{1, cells, totals};
   Collector second{2, cells, totals};
+  std::vector<Collector*> collectors{&first, &second};
 };
 
 TEST_F(SharedExporter, CountsOnceFromItsFirstSampleAndAcrossItsPauses) {
@@ -279,7 +299,14 @@ TEST_F(SharedExporter, MovesExactlyAtAnyPhaseToAndFromAReplicaThatHearsItLate) {
 
 class Handover : public SharedExporter, public testing::WithParamInterface<bool> {
  protected:
-  Handover() { first.has_uptime = second.has_uptime = GetParam(); }
+  Handover() { first.has_uptime = second.has_uptime = third.has_uptime = GetParam(); }
+
+  void add_third() {
+    collectors.push_back(&third);
+    third.start(now);
+  }
+
+  Collector third{3, cells, totals};
 };
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutUptime, Handover, testing::Bool());
 
@@ -309,39 +336,23 @@ TEST_P(Handover, IsExactWhenTheSlowHeirGivesItBackAtOnce) {
   expect_exact();
 }
 
-TEST_P(Handover, LeavesAnOvertakenDatagramToTheOldOwner) {
+TEST_P(Handover, CountsAnOvertakenDatagramOnceHoweverLateItIs) {
   run(2s);
-  for (const Duration lateness : {100ms, 6900ms}) {
+  for (const Duration lateness : {100ms, 6900ms, 9000ms, 30'000ms, 59'000ms, 70'000ms, 100ms}) {
     const auto [late, sent] = delay_one();
     move(first, 2);
     run(lateness);
     first.take(late, sent, now);
-    EXPECT_EQ(totals.at(raw(late)), 1);
-    run(3s);
+    run(lateness == 9s ? 0s : 3s);
     second.take(late, sent, now);
     run(1s);
-    move(second, 1);
-    run(2s);
-    EXPECT_EQ(counted(0), 0s);
-  }
-}
-
-TEST_P(Handover, CountsALaterOneOnceOrReportsIt) {
-  run(20s);
-  for (const Duration lateness : {9s, 30s, 59s, 70s}) {
-    const auto [late, sent] = delay_one();
-    move(first, 2);
-    run(lateness);
-    first.take(late, sent, now);
-    run(3s);
-    second.take(late, sent, now);
-    EXPECT_EQ(totals.at(raw(late)), second.reports_loss() ? 0 : 1) << lateness / 1s;
+    expect_exact();
     move(second, 1);
     run(2s);
   }
 }
 
-TEST_P(Handover, DoublesNoneThatTheHeirTakesForAnotherRun) {
+TEST_P(Handover, CountsOneOnceThatTheHeirTakesForAnotherRun) {
   run(20s);
   const auto [late, sent] = delay_one();
   move(first, 2);
@@ -351,10 +362,10 @@ TEST_P(Handover, DoublesNoneThatTheHeirTakesForAnotherRun) {
   second.forget_runs();
   second.take(late, sent, now);
   second.poll(now);
-  EXPECT_EQ(totals.at(raw(late)), second.reports_loss() ? 0 : 1);
+  expect_exact();
 }
 
-TEST_P(Handover, ReportsAnOvertakenDatagramWhoseOwnerHasStopped) {
+TEST_P(Handover, CountsAnOvertakenDatagramWhoseOwnerHasStopped) {
   run(2s);
   for (const Duration lateness : {100ms, 2000ms}) {
     const auto [late, sent] = delay_one();
@@ -366,13 +377,108 @@ TEST_P(Handover, ReportsAnOvertakenDatagramWhoseOwnerHasStopped) {
     second.take(late, sent, now);
     cells.set_link(Link::kUp);
     run(2s);
-    EXPECT_EQ(totals.at(raw(late)), 0);
-    EXPECT_TRUE(second.reports_loss());
+    expect_exact();
     first.start(now);
     run(2s);
     move(second, 1);
     run(12s);
   }
+}
+
+TEST_P(Handover, CountsOneThatWasLateOnlyAtTheOwnerThoughTheHeirLags) {
+  second.lag = 40;
+  run(20s);
+  first.delayed = Key{next()};
+  run(200ms);
+  move(first, 2);
+  first.ownership.reset();
+  run(5s);
+  expect_exact();
+}
+
+TEST_P(Handover, DoesNotTakeAnEarlyStragglerForARestart) {
+  run(2s);
+  const Key late{next()};
+  const Time sent = now + kGap;
+  second.delayed = late;
+  run(1s);
+  move(first, 2);
+  run(1s);
+  second.take_stray(late, sent, now);
+  run(1s);
+  expect_exact();
+}
+
+TEST_P(Handover, DoublesNoneThatOnlyAnEarlierOwnerGot) {
+  add_third();
+  run(20s);
+  second.delayed = Key{next()};
+  run(200ms);
+  move(first, 2);
+  run(500ms);
+  move(second, 3);
+  run(2s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactIfAnHeirPassesItOnBeforeItKnowsThatItHasIt) {
+  run(20s);
+  move(first, 2);
+  cells.set_link(Link::kLosesAnswersToSwaps);
+  run(500ms);
+  cells.set_link(Link::kUp);
+  move(second, 1);
+  run(2s);
+  expect_exact();
+}
+
+TEST_P(Handover, IsExactIfARestartedOwnerStopsWhenItHasHeardOnlyAStraggler) {
+  run(20s);
+  const auto [late, sent] = delay_one();
+  first.start(now);
+  first.take(late, sent, now);
+  first.poll(now);
+  run(first.ownership->releases_from() - now);
+  first.ownership->begin_to_stop();
+  first.ownership->settle(owner_cell_of(kAgent), now);
+  first.ownership.reset();
+  run(2s);
+  expect_exact();
+}
+
+TEST_P(Handover, LosesNothingIfARestartedOwnerHasNeverHeardIt) {
+  run(2s);
+  first.hears = second.hears = false;
+  first.start(now);
+  run(20s);
+  second.hears = true;
+  run(5s);
+  EXPECT_EQ(counted(0), 20s);
+}
+
+TEST_P(Handover, IsExactWhenEveryDatagramIsLateAtRandom) {
+  std::minstd_rand random(139);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  add_third();
+  run(1s);
+  first.hears = second.hears = third.hears = false;
+  std::multimap<Time, std::tuple<Collector*, Key, Time>> on_the_way;
+  constexpr std::uint32_t kSent = 6000;
+  while (next() < kSent + 1500) {
+    const Time sent = now + kGap;
+    const Time due = sent + (kGap * static_cast<int>(random() % 20 == 0 ? random() % 1200 : 0));
+    for (Collector* const at : collectors) {
+      on_the_way.emplace(due + (kGap * static_cast<int>(random() % 60)), std::tuple(at, Key{next()}, sent));
+    }
+    run(kGap);
+    while (!on_the_way.empty() && on_the_way.begin()->first <= now) {
+      const auto [at, key, when] = on_the_way.extract(on_the_way.begin()).mapped();
+      at->take(key, when, now);
+    }
+    if (random() % 60 == 0) {
+      ASSERT_TRUE(order_move(cells, kRouter, 1 + (random() % 3), Move::kAsk));
+    }
+  }
+  EXPECT_EQ(std::count(totals.begin(), totals.begin() + kSent, 1), kSent);
 }
 
 TEST_P(Handover, IsExactIfTheSlowHeirHasHeardNothingYet) {
@@ -473,15 +579,13 @@ TEST_P(Handover, IsExactWithAHundredSubAgents) {
   expect_exact();
 }
 
-TEST_P(Handover, ReportsItsLossIfTheCutsDatagramIsLost) {
+TEST_P(Handover, IsExactIfTheCutsDatagramIsLost) {
   run(2s);
   second.delayed = Key{next()};
   run(kGap);
   first.hears = false;
   run(5s);
-  EXPECT_GT(counted(0), 0s);
-  EXPECT_EQ(totals.back(), 1);
-  EXPECT_TRUE(second.reports_loss());
+  expect_exact();
 }
 
 TEST_P(Handover, ReportsItsLossAndDoublesNothingWithTooManySubAgents) {
@@ -653,13 +757,26 @@ TEST(ExporterGate, MovesWhatWaitsToOtherKeysAndIgnoresAnAnswerFromBeforeItsWait)
   gate.set_aside(Key{1}, {100, 1});
   gate.set_aside(Key{2}, {200, 2});
   gate.move_keys([](Key key) { return key == Key{1} ? std::optional(Key{2}) : std::nullopt; });
-  EXPECT_TRUE(gate.open(Time{4s}, {}).empty());
-  EXPECT_TRUE(gate.open(Time{6s}, {}) == (ExporterGate::Aside{{Key{2}, {100, 1}}}));
+  EXPECT_TRUE(gate.open(Time{4s}, 0, {}).empty());
+  EXPECT_TRUE(gate.open(Time{6s}, 0, {}) == (ExporterGate::Aside{{Key{2}, {100, 1}}}));
+}
+
+TEST(OwnerRecords, OfVersionOneOpen) {
+  const OwnerRecords records = decode_owners(
+      R"({"version":1,"exporters":[{"agent":"198.51.100.1","senders":["0.0.0.1"],"boots_ms":[7],"lacks_uptime":false,)"
+      R"("owner":1,"heir":null,"wanted_by":[2],"counted":[],"unheard_from_ms":9,"cut":[[3,4,5,6]]}]})");
+  const OwnerRecords expected{{.agent = kAgent,
+                               .senders = {kRouter.sender},
+                               .boots_ms = {7},
+                               .owner = 1,
+                               .wanted_by = {2},
+                               .handover = {.unheard_from_ms = 9, .cut = {{.mark = {3, 4, 5, 6}}}}}};
+  EXPECT_TRUE(records == expected);
 }
 
 TEST(OwnerRecords, ThatAreDamagedOrNewerAreRefused) {
   for (const char* text :
-       {"{", "[]", R"({"version":2,"exporters":[]})", R"({"version":1,"exporters":[{"agent":"x"}]})"}) {
+       {"{", "[]", R"({"version":3,"exporters":[]})", R"({"version":1,"exporters":[{"agent":"x"}]})"}) {
     EXPECT_THROW(decode_owners(text), Error) << text;
   }
 }
