@@ -24,7 +24,7 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "In place of the scenario's")->check(any_count);
   app.add_option("--seconds", options.seconds, "In place of the scenario's");
   app.add_option("--leaves", options.leaves, "In place of the scenario's")->check(CLI::Range(kMaxLeaves));
-  app.add_option("--aggregators", options.aggregators, "For each shard. With 0, every subscriber takes updates")
+  app.add_option("--aggregators", options.aggregators, "How many meter. With 0, every subscriber takes updates")
       ->check(CLI::Range(kMaxAggregators));
   app.add_option("--takes", options.takes,
                  "Where subscribers get their totals (default: sums, if there are aggregators)")

@@ -40,7 +40,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [common-clock](common-clock.md) | One switch keeps the time, nodes carry it to the others, and the hosts' clocks measure lopsided paths. |
 | [clocks-that-disagree](clocks-that-disagree.md) | Traffic that may be misdated counts for less, so clocks that disagree cost a flag and raise none. |
 | [few-copies](few-copies.md) | Only replicas that lose frames get every repeat of a rise, and trunks need both ends' consent. |
-| [one-pipeline](one-pipeline.md) | One thread serves both lanes of a switch in shared batches. **Taken out** with the credit. |
+| [one-pipeline](one-pipeline.md) | One thread serves both lanes of a switch in shared batches, and only a rise waits for none. |
 | [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
 | [intervals](intervals.md) | A count has a stated interval, and proves a rate only in spans that hold all of it. |
 
@@ -68,8 +68,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [far-and-narrow](far-and-narrow.md) | Snapshots and rollups are pulled at one measured pace, so that far nodes and narrow links catch up. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
-| [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. |
-| [credit](credit.md) | A publisher may have a floor unsaved, and what it had saved lately. **Taken out** until the witnesses serve the sums. |
+| [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. **Replaced** by credit. |
+| [credit](credit.md) | A publisher may have a floor unsaved, and what it had saved lately. It halves a tick when many of its own frames are lost or late. |
 | [backing-off](backing-off.md) | Hellos, probes, detours and repairs slow down in trouble, and do not add to it. |
 | [late-acknowledgments](late-acknowledgments.md) | A publisher doubts its way sooner, repeats are bounded, and the window no longer misreads resends. |
 | [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
@@ -168,7 +168,6 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | file | holds |
 | --- | --- |
 | [figures-0.6.0](figures-0.6.0.md) | The timed runs, seeds and soak of 0.6.0. |
-| [figures-0.7.0](figures-0.7.0.md) | The timed runs of 0.7.0, and of the designs that it leaves out. |
 | [figures-0.6.1](figures-0.6.1.md) | The timed runs, seeds and soak of 0.6.1. |
 | [repro-0.6.0](repro-0.6.0.md) | The finders' first scripts, run again on 0.6.0. |
 | [repro-0.7.0](repro-0.7.0.md) | The scripts for bugs 3001 to 3030, their replacements, and upgrades from four releases. |

@@ -1,6 +1,6 @@
 # A credit in place of the window
 
-It was to replace [one-window.md](one-window.md), and was [taken out again](figures-0.7.0.md#the-credit-and-the-pipeline). Commit 5e9777a6 has it. Timed figures are single runs of 5 s on 16 cores of a machine that other work kept at a load of 90 to 330. They show which way a change went.
+This replaces [one-window.md](one-window.md). Timed figures are single runs of 5 s on 16 cores of a machine that other work kept at a load of 90 to 330. They show which way a change went.
 
 ## The problem
 

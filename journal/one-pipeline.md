@@ -1,7 +1,5 @@
 # One pipeline in the switch
 
-It was [taken out again](figures-0.7.0.md#the-credit-and-the-pipeline), together with the credit. Commit 5e9777a6 has it.
-
 ## The problem
 
 The two switches took 4.3 of `kestrel`'s cores, where a model of the same work takes 1.3 to 1.5. Each had a thread for each lane, which turned every 0.25 and 0.5 ms, and sixteen senders that

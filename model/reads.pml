@@ -1,16 +1,17 @@
-/* Reads that never go down, for one replica and two sources of answers. A source is an aggregator, or the replica's
- * own totals.
+/* Reads that never go down, for one replica and two sources of answers. A source is a witness, or the replica's own
+ * totals.
  *
  * A set of updates is a bit mask, and so a vector. An answer states its age: its totals hold every update that was
  * saved longer ago than that. The replica takes an answer if it is a later version from the same run of the same source
  * as the last, or if it was proved after the last was received. All of the last was saved by then, so it is in there.
+ * While nothing can be proved, it takes one whose vector covers the vector that the last one named.
  *
  * A request arrives at once, which makes the replica's claim of freshness as strong as it can be. An answer arrives at
  * once too, or stays in the network, one at a time, to arrive at any later moment and any number of times.
  *
  * Parameters:
  *   TICKS   how far the clock runs
- *   FAULTS  how many times a source restarts, with nothing
+ *   FAULTS  how many times a source restarts, with any part of its totals
  *   NO_...  switches one rule off, and the search must then fail
  */
 
@@ -58,6 +59,13 @@ inline take_update() {
   source[s].has = source[s].has | u
 }
 
+/* With no witness, a replica takes a peer's totals in place of its own. */
+#ifdef NO_IMAGE_CHECK
+#define TAKES_IMAGE (SIZE(source[1 - s].has) >= SIZE(source[s].has))
+#else
+#define TAKES_IMAGE COVERS(source[1 - s].has, source[s].has)
+#endif
+
 inline answer() {
   flying[f].source = s;
   flying[f].life = source[s].life;
@@ -102,7 +110,13 @@ inline forget() {
 #define COVERS_LAST (PROVED > last_received)
 #endif
 
-#define ACCEPTS (last.source == NOBODY || (flying[f].source == last.source && SAME_RUN && LATER) || COVERS_LAST)
+#ifdef NO_NAMED_VECTOR
+#define HAS_LAST (SIZE(flying[f].vector) >= SIZE(last.vector))
+#else
+#define HAS_LAST COVERS(flying[f].vector, last.vector)
+#endif
+
+#define ACCEPTS ((flying[f].source == last.source && SAME_RUN && LATER) || COVERS_LAST || HAS_LAST)
 
 inline accept() {
   printf("the replica answers %d\n", flying[f].vector);
@@ -141,11 +155,13 @@ active proctype world() {
        :: pick(u, 1, 2); saved = saved | u; printf("update %d is saved\n", u)
        :: pick(u, 1, 2); take_update(); printf("source %d has %d\n", s, source[s].has)
        :: COVERS(source[s].has, saved_before[now]) -> source[s].proved = now; printf("source %d proves now\n", s)
+       :: TAKES_IMAGE -> source[s].has = source[1 - s].has; printf("source %d takes the other's totals\n", s)
        :: f = PROMPT; answer(); printf("source %d answers\n", s); receive(); forget()
        :: f = DELAYED; answer(); printf("source %d answers %d, which is delayed\n", s, source[s].has)
        :: f = DELAYED; receive()
        :: faults < FAULTS && s == 0 ->
-          faults++; source[s].life++; source[s].has = 0; source[s].proved = 0; printf("source %d restarts\n", s)
+          faults++; source[s].life++; source[s].proved = 0; pick(u, 0, 1); source[s].has = source[s].has & u;
+          printf("source %d restarts with %d\n", s, source[s].has)
        fi;
        s = 0; f = 0; u = 0
      }

@@ -1,15 +1,15 @@
-/* Rollups, takeover and forks, for two aggregators and one replica that takes sums.
+/* Rollups, takeover and forks, for two witnesses and one replica that takes sums.
  *
  * A set of updates is a bit mask. Each update comes from a different publisher, so a set is also a vector. All add to
  * one key. A rollup carries the low bits of that key's total: as many as it takes to write the difference between its
  * two ends. So it applies on top of any vector that lies between them.
  *
- * Either aggregator may send at any moment, which covers every takeover, however mistaken. Any two rollups may be
+ * Either witness may send at any moment, which covers every takeover, however mistaken. Any two rollups may be
  * in the network at once, and arrive anywhere, in any order, any number of times or never.
  *
  * Parameters:
  *   UPDATES  2 or 3
- *   FAULTS   how many times an aggregator restarts, with nothing
+ *   FAULTS   how many times a witness restarts, with nothing
  *   NO_...   switches one rule off, and the search must then fail
  */
 
@@ -25,14 +25,14 @@ typedef Rollup {
   byte to
 }
 
-typedef Aggregator {
+typedef Witness {
   byte has;     /* the updates in its totals */
   byte common;  /* what all branches that it has heard of since its last rollup have */
   byte any;     /* what any of them has */
   bool heard    /* it knows of the replica's branch */
 }
 
-Aggregator aggregator[2];
+Witness witness[2];
 Rollup sent[2];
 byte saved;
 byte faults;
@@ -60,35 +60,35 @@ inline take_update() {
 #ifndef NO_SAVED_ONLY
   u = u & saved;
 #endif
-  aggregator[a].has = aggregator[a].has | u
+  witness[a].has = witness[a].has | u
 }
 
 /* The end of a rollup is a branch on which some replica may now be. */
 inline hear(branch) {
-  aggregator[a].common = aggregator[a].common & branch;
-  aggregator[a].any = aggregator[a].any | branch;
-  aggregator[a].heard = aggregator[a].heard || branch == vector
+  witness[a].common = witness[a].common & branch;
+  witness[a].any = witness[a].any | branch;
+  witness[a].heard = witness[a].heard || branch == vector
 }
 
 #ifdef NO_WAIT_TO_COVER
 #define MAY_SEND true
 #else
-#define MAY_SEND COVERS(aggregator[a].has, aggregator[a].any)
+#define MAY_SEND COVERS(witness[a].has, witness[a].any)
 #endif
 #define APPLIES(rollup) (COVERS(vector, rollup.from) && COVERS(rollup.to, vector))
 
 /* After a fork, one multicast must serve the replicas on both branches. */
 inline send() {
 #ifdef NO_COMMON_START
-  sent[r].from = aggregator[a].any;
+  sent[r].from = witness[a].any;
 #else
-  sent[r].from = aggregator[a].common & aggregator[a].has;
+  sent[r].from = witness[a].common & witness[a].has;
 #endif
-  sent[r].to = aggregator[a].has;
-  require(healed, (!aggregator[a].heard || APPLIES(sent[r])));
-  aggregator[a].common = aggregator[a].has;
-  aggregator[a].any = aggregator[a].has;
-  aggregator[a].heard = false
+  sent[r].to = witness[a].has;
+  require(healed, (!witness[a].heard || APPLIES(sent[r])));
+  witness[a].common = witness[a].has;
+  witness[a].any = witness[a].has;
+  witness[a].heard = false
 }
 
 #if defined(NO_START_CHECK)
@@ -113,17 +113,17 @@ inline apply() {
   require(exact, (total == TOTAL(sent[r].to)));
   /* A replica has no bodies to offer, so it could never get an unsaved update saved, or take it out again. */
   require(durable, COVERS(saved, sent[r].to));
-  aggregator[0].heard = aggregator[0].heard && vector == sent[r].to;
-  aggregator[1].heard = aggregator[1].heard && vector == sent[r].to;
+  witness[0].heard = witness[0].heard && vector == sent[r].to;
+  witness[1].heard = witness[1].heard && vector == sent[r].to;
   vector = sent[r].to
 }
 
 inline restart() {
   faults++;
-  aggregator[a].has = 0;
-  aggregator[a].common = 0;
-  aggregator[a].any = 0;
-  aggregator[a].heard = false
+  witness[a].has = 0;
+  witness[a].common = 0;
+  witness[a].any = 0;
+  witness[a].heard = false
 }
 
 inline pick_rollup() {
@@ -142,10 +142,10 @@ active proctype world() {
        fi;
        if
        :: pick_update(); saved = saved | u; printf("update %d is saved\n", u)
-       :: take_update(); printf("aggregator %d has %d\n", a, aggregator[a].has)
-       :: pick_rollup(); hear(sent[r].to); printf("aggregator %d hears of branch %d\n", a, sent[r].to)
-       :: MAY_SEND -> pick_rollup(); send(); printf("aggregator %d sends %d to %d\n", a, sent[r].from, sent[r].to)
-       :: faults < FAULTS -> restart(); printf("aggregator %d restarts\n", a)
+       :: take_update(); printf("witness %d has %d\n", a, witness[a].has)
+       :: pick_rollup(); hear(sent[r].to); printf("witness %d hears of branch %d\n", a, sent[r].to)
+       :: MAY_SEND -> pick_rollup(); send(); printf("witness %d sends %d to %d\n", a, sent[r].from, sent[r].to)
+       :: faults < FAULTS -> restart(); printf("witness %d restarts\n", a)
        :: pick_rollup();
           if
           :: TAKES(sent[r]) -> printf("the replica at %d takes %d to %d\n", vector, sent[r].from, sent[r].to); apply()

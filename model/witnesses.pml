@@ -1,10 +1,11 @@
-/* Saving, witness recovery, trimming, publisher lives and the freshness rule, for three witnesses.
+/* Saving, summing, witness recovery, trimming, publisher lives and the freshness rule, for three witnesses.
  *
  * A set of updates is a bit mask. Each update comes from a different publisher, so a set is also a vector.
  *
  * The network is not a queue here. A receipt may be lost, repeated or delayed without limit, so the model remembers
  * every receipt that could have been sent, and each rule may use any of them. A publisher acknowledges at the first
- * moment that any pair of receipts allows, which is the worst case for every property below.
+ * moment that any pair of receipts allows, which is the worst case for every property below. So does a witness
+ * add an update to its totals, and from then on the update must be as safe as one that was acknowledged.
  *
  * Parameters:
  *   UPDATES    1 or 2
@@ -61,7 +62,7 @@ Ledger backup;             /* an old copy of one disk */
 byte backup_of = NOBODY;
 byte damaged = NOBODY;     /* the one witness whose disk went back and that has not recovered since */
 byte faults;
-byte saved;                /* updates that someone has been told are safe */
+byte saved;                /* updates that are acknowledged, or in some node's totals */
 bool old_life_saved;       /* the old life acknowledged its update */
 bool successor_skipped;    /* the new life named an end that lies before that update */
 
@@ -153,6 +154,23 @@ inline conclude(first, second) {
 }
 #endif
 
+/* ---- Totals: what witness b adds to them, once a has told it of this disk vector ---- */
+
+#ifdef NO_SECOND_DISK_IN_SUM
+#define SUMMABLE(told) (DISK(b).have)
+#else
+#define SUMMABLE(told) ((told) & DISK(b).have)
+#endif
+
+inline sum_up() {
+#ifdef NO_NAMED_LIVES_IN_SUM
+  for (i : 0 .. LIVES - 1) { n = n | witness[a].reported[i] }
+#endif
+  for (d : 0 .. ALL) {
+    saved = saved | (a != b && IS_ACTIVE(b) && (n & BIT(d)) -> SUMMABLE(d) : 0)
+  }
+}
+
 /* Every active witness sends a receipt, and each is paired with every earlier one from another witness. */
 inline send_receipts() {
   for (a : 0 .. 2) {
@@ -172,14 +190,15 @@ inline send_receipts() {
         :: else
         fi
       }
+      sum_up()
     }
   }
   for (a : 0 .. 2) {
     if
 #ifdef NO_WHOLE_VECTOR
-    :: IS_ACTIVE(a) -> witness[a].denied = witness[a].denied | (saved & ~(MEMORY(a).have & ~witness[a].missed))
+    :: IS_ACTIVE(a) -> witness[a].denied = witness[a].denied | (saved & ~(DISK(a).have & ~witness[a].missed))
 #else
-    :: IS_ACTIVE(a) -> witness[a].denied = witness[a].denied | (saved & ~MEMORY(a).have)
+    :: IS_ACTIVE(a) -> witness[a].denied = witness[a].denied | (saved & ~DISK(a).have)
 #endif
     :: else
     fi
@@ -196,7 +215,7 @@ inline check() {
     /* P6. The third witness may lose its disk, unless one of these two is still recovering from such a loss. */
     durable = a == damaged || b == damaged || COVERS(DISK(a).have | DISK(b).have, saved);
     assert(durable);
-    /* P4. A subscriber that covers two witnesses' receipts holds all that was saved before both were made. */
+    /* P4. Totals that cover two witnesses' disk vectors hold all that was saved before both were told. */
     fresh = (witness[a].denied & witness[b].denied) == 0;
     assert(fresh);
     /* P1 and P6. Sums cannot be merged, so one of the two must be able to take the other's snapshot. */
@@ -222,7 +241,7 @@ inline forget() {
       n = witness[a].owed.lives[b];
       witness[a].owed.lives[b] = (n > MEMORY(a).lives[b] -> n : 0)
     }
-#if !defined(NO_NAMED_LIVES) && !defined(NO_NAMED_LIVES_IN_TRIM)
+#if !defined(NO_NAMED_LIVES) && !defined(NO_NAMED_LIVES_IN_TRIM) && !defined(NO_NAMED_LIVES_IN_SUM)
     for (i : 0 .. LIVES - 1) {
       if
       :: faults == FAULTS && i < MEMORY((a + 1) % 3).lives[a] && i < MEMORY((a + 2) % 3).lives[a] ->
@@ -369,9 +388,15 @@ inline trim(w, p, update) {
 #define SNAPSHOT_FITS(w, p) COVERS(MEMORY(p).have | BODIES(w), MEMORY(w).have)
 #endif
 
-/* A snapshot carries the bodies that its sender still has, and the taker applies its own again. */
+/* A snapshot carries the bodies that its sender still has, and the taker applies its own again. Only the rest is
+ * known to be saved, so the taker keeps those bodies out of its totals. */
 inline take_snapshot(w, p) {
   printf("witness %d takes a snapshot from witness %d\n", w, p);
+#ifdef NO_BODIES_KEPT_OUT
+  saved = saved | MEMORY(p).have;
+#else
+  saved = saved | MEMORY(p).folded;
+#endif
   n = BODIES(w);
   MEMORY(w).have = MEMORY(p).have | n;
   MEMORY(w).folded = MEMORY(p).folded & ~n
@@ -420,7 +445,7 @@ inline rescue(w, update) {
 
 #ifdef NO_WHOLE_VECTOR
 #define MISSES(w) \
-  :: STEP(IS_ACTIVE(w), printf("a receipt of witness %d is lost\n", w); witness[w].missed = MEMORY(w).have)
+  :: STEP(IS_ACTIVE(w), printf("a receipt of witness %d is lost\n", w); witness[w].missed = DISK(w).have)
 #else
 #define MISSES(w)
 #endif

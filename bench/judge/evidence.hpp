@@ -19,7 +19,7 @@ inline constexpr Duration kNever = Duration::max();
 /// What the promise of freshness allows, whatever the nodes are set to.
 inline constexpr Duration kFreshnessBound = std::chrono::milliseconds(20);
 
-/// How long before a fresh answer from an aggregator an update may have been stamped, and yet be missing from it.
+/// How long before a fresh answer from a witness an update may have been stamped, and yet be missing from it.
 inline constexpr Duration kStampBoundWithSums = std::chrono::milliseconds(100);
 /// Work counts only if it is done this soon after the end of the traffic.
 inline constexpr Duration kLatestWork = std::chrono::seconds(1);

@@ -58,10 +58,10 @@ Timeline::Timeline(const Brief& brief, const Evidence& evidence) : blind_(brief.
   }
   const ClusterShape& cluster = brief.scenario.cluster;
   for (std::size_t shard = 0; shard < cluster.shards; ++shard) {
-    add_outages(cluster, shard, Role::kSwitch, cluster.switches);
-    add_outages(cluster, shard, Role::kWitness, kWitnesses - 1);
+    add_outages(shard, Role::kSwitch, cluster.switches);
+    add_outages(shard, Role::kWitness, kWitnesses - 1);
     if (cluster.has_aggregators()) {
-      add_outages(cluster, shard, Role::kAggregator, cluster.aggregators.value_or(0));
+      add_outages(shard, Role::kAggregator, cluster.aggregators.value_or(0));
     }
   }
 }
@@ -95,24 +95,20 @@ void Timeline::add_spells(const Evidence& evidence) {
   }
 }
 
-void Timeline::add_outages(const ClusterShape& cluster, std::size_t shard, Role role, std::size_t too_many) {
+void Timeline::add_outages(std::size_t shard, Role role, std::size_t too_many) {
   const auto is_chosen = [&](NodeId node) {
-    return node.role == role && (role == Role::kSwitch || shard_of(cluster, node) == shard);
+    return node.role == role && (role != Role::kWitness || node.id / kWitnesses == shard);
   };
   std::ranges::transform(together(among(faulted_, is_chosen), too_many), std::back_inserter(reliefs_), &Interval::end);
   std::erase(reliefs_, kNever);
   if (role != Role::kWitness) {
-    // Every aggregator meters the keys of all shards.
-    const auto has_role = [role](NodeId node) { return node.role == role; };
-    std::ranges::copy(together(among(stopped_, has_role), role == Role::kSwitch ? too_many : too_many * cluster.shards),
-                      std::back_inserter(blind_[shard]));
+    std::ranges::copy(together(among(stopped_, is_chosen), too_many), std::back_inserter(blind_[shard]));
   }
   // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
   const bool some_for_good = std::ranges::any_of(
       std::views::keys(faulted_), [&](NodeId node) { return is_chosen(node) && faulted_for_good(node); });
   const std::vector<Interval> outages = together(among(down_, is_chosen), too_many);
-  if (some_for_good && !outages.empty() && outages.back().end == kNever &&
-      (role != Role::kAggregator || cluster.takes_sums())) {
+  if (some_for_good && !outages.empty() && outages.back().end == kNever && role != Role::kAggregator) {
     ends_in_outage_.set(shard);
   }
 }

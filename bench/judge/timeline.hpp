@@ -49,7 +49,7 @@ class Timeline {
   using Intervals = std::map<NodeId, std::vector<Interval>>;
 
   void add_spells(const Evidence& evidence);
-  void add_outages(const ClusterShape& cluster, std::size_t shard, Role role, std::size_t too_many);
+  void add_outages(std::size_t shard, Role role, std::size_t too_many);
 
   Intervals faulted_;
   Intervals stopped_;

@@ -10,7 +10,7 @@ std::uint32_t sample_gap(const Scenario& scenario) {
   const ClusterShape& cluster = scenario.cluster;
   const double entries = scenario.traffic.prefixes_per_tick;
   const double updates_a_tick = std::max(std::min<double>(cluster.topics, entries), entries / 250);
-  const double takers = cluster.aggregators.value_or(0) + (cluster.takes_sums() ? 0 : cluster.subscribers);
+  const double takers = cluster.takes_sums() ? kWitnesses : cluster.subscribers;
   const double samples = 1e6 / std::max(3.0, takers);
   return static_cast<std::uint32_t>(
       std::clamp(updates_a_tick * cluster.replicas * scenario.ticks() / samples, 1.0, 1e9));
@@ -21,6 +21,13 @@ std::uint32_t sample_gap(const Scenario& scenario) {
 Arrivals::Arrivals(const Scenario& scenario, Record& record)
     : record_(record), random_(impairment_of(scenario, record.orders.node).seed), sample_gap_(sample_gap(scenario)) {}
 
+void Arrivals::sample(const UpdateId& id) {
+  if (until_sample_-- == 0) {
+    until_sample_ = random_.below((2 * sample_gap_) - 1);
+    record_.samples.push({id, record_.now()});
+  }
+}
+
 void Arrivals::on_applied(const AppliedUpdate& update, Time now) {
   if (update.size == 0) {
     return;
@@ -30,10 +37,7 @@ void Arrivals::on_applied(const AppliedUpdate& update, Time now) {
     record_.deliveries.store(++deliveries_, std::memory_order_relaxed);
   }
   record_.last_change.store(elapsed, std::memory_order_relaxed);
-  if (until_sample_-- == 0) {
-    until_sample_ = random_.below((2 * sample_gap_) - 1);
-    record_.samples.push({update.id, record_.now()});
-  }
+  sample(update.id);
   // An update is stamped and saved after its span ends, so only one that ends this early was owed to an answer.
   const auto is_early = [&](const std::atomic<Time>& start) {
     return update.publisher_end - start.load(std::memory_order_relaxed) <

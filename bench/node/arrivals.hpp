@@ -13,6 +13,8 @@ class Arrivals final : public Observer {
  public:
   Arrivals(const Scenario& scenario, Record& record);
 
+  /// Times some of the updates that enter the totals.
+  void sample(const UpdateId& id);
   void on_applied(const AppliedUpdate& update, Time now) override;
   void on_snapshot(Time now) override;
   void on_rollup(const AppliedRollup& rollup, Time now) override;

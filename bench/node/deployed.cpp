@@ -45,7 +45,6 @@ void Deployed::detect(Aggregator& aggregator) {
     return std::make_unique<detect::Detector>(std::move(options));
   };
   service::Detection::Host host;
-  host.freshness = [&aggregator] { return aggregator.freshness(); };
   host.make_detector = make_detector;
   detection_.emplace(configuration(), roster_, std::move(host));
   detection_->detector().attach(aggregator);

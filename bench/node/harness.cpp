@@ -41,12 +41,8 @@ bool ReplicaHarness::serving(Duration healed) const {
 }
 
 AggregatorHarness::AggregatorHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
-    : aggregator_(cluster, record.orders.node.id),
-      arrivals_(scenario, record),
-      deployed_(scenario, cluster, aggregator_, record.orders.node) {
+    : aggregator_(cluster, record.orders.node.id), deployed_(scenario, cluster, aggregator_, record.orders.node) {
   deployed_.detect(aggregator_);
-  aggregator_.watch(kVariable).set_step(kNoEntries);
-  aggregator_.observe(arrivals_);
   TestHooks::impair(aggregator_, impairment_of(scenario, record.orders.node));
   aggregator_.start();
   deployed_.start_monitor();

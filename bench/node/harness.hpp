@@ -55,7 +55,6 @@ class AggregatorHarness {
 
  private:
   Aggregator aggregator_;
-  Arrivals arrivals_;
   Deployed deployed_;
 };
 

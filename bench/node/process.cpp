@@ -124,6 +124,9 @@ class Attendant {
     } else {
       node_ = &other_.emplace(cluster, node.role, node.id);
       TestHooks::impair(*node_, impairment_of(scenario, node));
+      if (node.role == Role::kWitness && scenario.cluster.takes_sums()) {
+        TestHooks::watch_sums(*node_, std::bind_front(&Arrivals::sample, &arrivals_.emplace(scenario, record)));
+      }
       deployed_.emplace(scenario, cluster, *node_, node).start_monitor();
     }
     // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
@@ -214,6 +217,8 @@ class Attendant {
   Meter meter_;
   std::optional<ReplicaHarness> harness_;
   std::optional<AggregatorHarness> aggregator_;
+  /// At a witness that serves sums.
+  std::optional<Arrivals> arrivals_;
   std::optional<Node> other_;
   /// Beside `other_`.
   std::optional<Deployed> deployed_;

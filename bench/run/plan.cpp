@@ -19,7 +19,7 @@ namespace {
 
 /// The hosts that leaves are dealt over: service hosts that have nothing else to run, then those with replicas.
 std::vector<std::size_t> leaf_hosts(const ClusterShape& cluster, const Options& options) {
-  const std::size_t services = cluster.switches + ((kWitnesses + cluster.aggregators.value_or(0)) * cluster.shards);
+  const std::size_t services = cluster.switches + (kWitnesses * cluster.shards) + cluster.aggregators.value_or(0);
   const std::size_t first = std::min(services, options.service_hosts);
   std::vector<std::size_t> hosts(std::max<std::size_t>(1, options.hosts.size()) - first);
   std::iota(hosts.begin(), hosts.end(), first);

@@ -72,13 +72,8 @@ std::vector<NodeId> nodes_of(const ClusterShape& cluster) {
   add(Role::kLeaf, cluster.leaves.value_or(0));
   add(Role::kWitness, kWitnesses * cluster.shards);
   add(Role::kReplica, cluster.replicas);
-  add(Role::kAggregator, std::size_t{cluster.aggregators.value_or(0)} * cluster.shards);
+  add(Role::kAggregator, cluster.aggregators.value_or(0));
   return nodes;
-}
-
-std::uint8_t shard_of(const ClusterShape& cluster, NodeId node) {
-  const std::size_t each = node.role == Role::kWitness ? kWitnesses : cluster.aggregators.value_or(1);
-  return static_cast<std::uint8_t>(node.id / each);
 }
 
 ShardKeys::ShardKeys(const ClusterShape& cluster) {

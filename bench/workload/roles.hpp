@@ -22,9 +22,6 @@ std::string name_of(NodeId node);
 /// Switches, leaves, witnesses, replicas, then aggregators. An absent number counts as none.
 std::vector<NodeId> nodes_of(const ClusterShape& cluster);
 
-/// The shard of a witness or an aggregator.
-std::uint8_t shard_of(const ClusterShape& cluster, NodeId node);
-
 /// Which shard has each key, worked out apart from the library.
 class ShardKeys {
  public:

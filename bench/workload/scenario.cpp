@@ -150,12 +150,8 @@ FaultSpec read_fault(Section& in, const ClusterShape& cluster) {
   const std::size_t role = choice(in, "role", kRoles);
   out.role = kRoles.at(role) == "all" ? std::nullopt : std::optional(static_cast<Role>(role));
   const std::array<std::size_t, kRoles.size()> most{
-      cluster.switches,
-      cluster.leaves.value_or(kMaxLeaves),
-      kWitnesses * cluster.shards,
-      cluster.replicas,
-      std::size_t{cluster.aggregators.value_or(kMaxAggregators)} * cluster.shards,
-      UINT16_MAX};
+      cluster.switches, cluster.leaves.value_or(kMaxLeaves),           kWitnesses * cluster.shards,
+      cluster.replicas, cluster.aggregators.value_or(kMaxAggregators), UINT16_MAX};
   if (most.at(role) == 0) {
     in.fail("role", out.role == Role::kLeaf ? "is \"leaf\", but cluster.leaves is 0"
                                             : "is \"aggregator\", but cluster.aggregators is 0");

@@ -18,8 +18,8 @@ inline constexpr std::size_t kMaxShards = 16;
 inline constexpr std::size_t kWitnesses = 3;
 inline constexpr std::size_t kMaxSwitches = 16;
 inline constexpr std::size_t kMaxLeaves = 256;
-/// In each shard.
-inline constexpr std::size_t kMaxAggregators = 8;
+/// Three are enough for any number of shards.
+inline constexpr std::size_t kMaxAggregators = 128;
 /// A witness's receipt names every replica in one datagram.
 inline constexpr std::size_t kMaxReplicas = 1300;
 /// Over all variables.
@@ -33,7 +33,7 @@ inline constexpr std::uint32_t kMinRegisters = 4;
 inline constexpr std::size_t kMinRetainBytes = 4096;
 
 /// Whether each shard has its own nodes of the role.
-constexpr bool is_sharded(Role role) { return role == Role::kWitness || role == Role::kAggregator; }
+constexpr bool is_sharded(Role role) { return role == Role::kWitness; }
 
 inline constexpr std::array kAllRoles{Role::kSwitch, Role::kLeaf, Role::kWitness, Role::kAggregator, Role::kReplica};
 
@@ -43,7 +43,7 @@ using ClusterKey = std::array<std::uint8_t, 32>;
 enum class Takes : std::uint8_t {
   /// Every update of its topics. Its cost grows with the whole network's traffic.
   kUpdates,
-  /// What the aggregators make of them: rates at once, rollups of the totals, and answers to its reads.
+  /// What the witnesses make of them: rollups of the totals, and answers to its reads.
   kSums,
 };
 
@@ -59,7 +59,7 @@ struct NodeSpec {
   /// Replicas, when there are leaves: the one to try first. By default they are dealt in turn.
   /// A leaf that names one is in the second tier: it takes its frames from that leaf, which must name none.
   std::optional<std::uint16_t> leaf;
-  /// Replicas only. Sums need at least one aggregator.
+  /// Replicas only. Sums need at least one aggregator, to meter for them.
   Takes takes = Takes::kUpdates;
   /// Replicas only, and optional. It starts with a letter, and has up to 63 letters, digits, '.', '_' and '-'.
   std::string name;
@@ -94,7 +94,7 @@ struct Tuning {
   Duration switch_batch{};
   /// Sending threads in each switch or leaf. Zero: chosen from the size of the cluster.
   unsigned switch_threads = 0;
-  /// Frames on the way to a leaf, witness or aggregator share datagrams of up to this size, where the routes of both
+  /// Frames on the way to a leaf or witness share datagrams of up to this size, where the routes of both
   /// ends allow more than 1,472.
   std::size_t trunk_bytes = 8972;
   /// Recent updates kept in memory for repairs. Half a second of the cluster's traffic suits a replica.
@@ -121,9 +121,9 @@ struct Cluster {
   std::vector<NodeSpec> replicas;
   std::vector<VariableSpec> variables;
   Tuning tuning;
-  /// Any one of them is enough for the replicas that take sums.
+  /// They meter for the replicas, and any one of them is enough.
   std::vector<NodeSpec> aggregators;
-  /// Each shard has an equal run of `witnesses` and of `aggregators`, and an equal range of each variable's topics.
+  /// Each shard has an equal run of `witnesses`, and an equal range of each variable's topics.
   /// A variable with fewer topics than there are shards lies in shard 0.
   std::uint8_t shards = 1;
   /// For the library's own use: this is one shard's view of the cluster, and lists no other's nodes.

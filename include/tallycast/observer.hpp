@@ -34,7 +34,7 @@ struct Freshness {
   std::vector<ShardAge> shard_ages;
 };
 
-/// An update that has just been merged into the totals.
+/// An update that is saved, and has just been merged into the totals.
 struct AppliedUpdate {
   UpdateId id;
   /// The variable's position in Cluster::variables.
@@ -75,7 +75,7 @@ struct PublishedUpdate {
   std::uint64_t end_call = 0;
 };
 
-/// A rollup that a replica which takes sums has just adopted, or updates that it has fetched while saving has stopped.
+/// A rollup that a replica which takes sums has just adopted, or a peer's totals while no witness answers.
 struct AppliedRollup {
   /// Whether the sum of all keys has changed, those that the replica does not take included. It is also set
   /// when the replica has just caught up in a shard, whose keys could not be read before.

@@ -88,7 +88,7 @@ struct PublishResult {
   bool in_rates = false;
 };
 
-/// The most keys in one read from an aggregator.
+/// The most keys in one read from a witness.
 inline constexpr std::size_t kMaxReadKeys = 16'384;
 
 class ReplicaDriver;
@@ -140,7 +140,7 @@ class Variable {
   /// until the replica has caught up in all of them.
   /// Throws Error for a key that is out of range or not subscribed to.
   ///
-  /// A replica that takes sums asks an aggregator, for at most kMaxReadKeys, and waits for the answer. If none comes in
+  /// A replica that takes sums asks a witness, for at most kMaxReadKeys, and waits for the answer. If none comes in
   /// time it gives its own totals with their true age, or nothing if those might lack what an earlier answer had.
   /// Inside an observer or Replica::exclusively it never waits.
   [[nodiscard]] OptionalReading read(std::span<const Key> keys) const;

@@ -26,7 +26,7 @@ typedef enum tallycast_result {
   TALLYCAST_OK = 0,
   /// A bad argument. Nothing has changed.
   TALLYCAST_ERROR,
-  /// There are no totals to give: the replica has not caught up, or no aggregator answered.
+  /// There are no totals to give: the replica has not caught up, or no witness answered.
   TALLYCAST_NOT_READY,
   /// The totals were given, but they are only a lower bound.
   TALLYCAST_STALE,
@@ -126,7 +126,7 @@ bool tallycast_last_in_rates(void);
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size);
 
 /// Reads `count` keys into `totals`, those of each shard at one instant. Gives TALLYCAST_OK only if they are fresh.
-/// `freshness` may be NULL. It takes the replica's lock, and with sums it waits for an aggregator, so keep it off the
+/// `freshness` may be NULL. It takes the replica's lock, and with sums it waits for a witness, so keep it off the
 /// packet threads.
 tallycast_result tallycast_read(const tallycast_variable* variable, const uint32_t* keys, size_t count,
                                 tallycast_counts* totals, tallycast_freshness* freshness);

@@ -88,7 +88,7 @@ A change to the protocol draws the seeds anew, so a seed that passes later prove
 new keeper, and `AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag` has a mutant for the meter's part. With that fix alone, seeds 82116069, 82213645, 82306008 and 82315144 pass on 596a304.
 
 `tests/sim/open_seeds_test.cpp` has what is expected to fail: `ALargeRollupKeepsNoReplicaOnANarrowLinkStale` and `RollupsShrinkWhenASprayHasEnded`. It lists no seeds, since they pass by chance after any change.
-`KnownIssues.ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches` shows a replica's excess under a throttle. The other open rows have no test.
+`Throttles.ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches` passes with the [credit](../credit.md). The other open rows have no test.
 
 ## Cost
 

@@ -21,7 +21,7 @@ A period begins anew after a silence of 300 ms. The seed passes on 596a304 with 
 
 ## Test
 
-`Drifting.WhatTheClocksDriftInASilenceIsNoQueue` in `tests/unit/sync/standing_queue_test.cpp`.
+None. Nodes no longer measure their queues: see [credit](../credit.md).
 
 ## Cost
 

@@ -103,7 +103,7 @@ Cut take_cut(const service::Client& client, std::uint8_t shard, std::int64_t beg
   }
   const bool from_register = sources.size() >= 2;
   if (!from_register) {
-    sources = find_sources(client, {Role::kAggregator, Role::kReplica}, shard);
+    sources = find_sources(client, {Role::kReplica}, shard);
   }
   require_one_history(sources, cluster);
   sources.resize(std::min(sources.size(), kMostAttempts));
@@ -127,7 +127,7 @@ Cut take_cut(const service::Client& client, std::uint8_t shard, std::int64_t beg
     }
   }
   throw Error(fmt::format("no node can give {}{}", what,
-                          causes.empty() ? ": that takes two witnesses that are ready, or an aggregator or a replica "
+                          causes.empty() ? ": that takes two witnesses that are ready, or a replica "
                                            "that has caught up on all topics. See `tallycast status`"
                                          : causes));
 }

@@ -21,11 +21,7 @@ ClusterDocument::ClusterDocument(const std::filesystem::path& file, const Cluste
 }
 
 void ClusterDocument::set_shards(std::uint8_t shards) {
-  const std::size_t before = root_["shards"].value_or(1);
   root_.insert_or_assign("shards", shards);
-  if (toml::array* const aggregators = root_["aggregator"].as_array()) {
-    resize(*aggregators, aggregators->size() / before * shards);
-  }
   resize(*root_["witness"].as_array(), kWitnesses * shards);
 }
 

@@ -16,7 +16,7 @@ class ClusterDocument {
   /// `cluster` is what `file` describes.
   ClusterDocument(const std::filesystem::path& file, const Cluster& cluster);
 
-  /// New witnesses and aggregators are dealt to the hosts of the old ones in turn, each on the next port there.
+  /// New witnesses are dealt to the hosts of the old ones in turn, each on the next port there.
   void set_shards(std::uint8_t shards);
   /// Replaces the variable of that name, or adds it. One with no keys is removed.
   void set_variable(const VariableSpec& variable);

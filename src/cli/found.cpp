@@ -109,7 +109,7 @@ int accept_loss(const std::filesystem::path& cluster) {
   }
   fmt::print(
       "The witnesses go on once they have fetched all that running nodes hold. If that breaks off, they wait again.\n"
-      "Restart nothing yet: a running replica or aggregator may hold the only copy of saved updates. Once saving has "
+      "Restart nothing yet: a running replica may hold the only copy of saved updates. Once saving has "
       "resumed, `tallycast status` names any that must restart.{}\n",
       failures);
   return failures.empty() ? 0 : 1;

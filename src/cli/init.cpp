@@ -56,16 +56,14 @@ Hosts hosts_of(const InitOptions& options, Role role) {
 Hosts aggregator_hosts(const InitOptions& options) {
   Hosts named = named_hosts(options, Role::kAggregator);
   const std::optional<unsigned> count = named.size() == 1 ? ingest::parse_number(named.front()) : std::nullopt;
-  const std::size_t shards = options.deployment.shards.value_or(1);
   if (!named.empty() && !count) {
-    // A longer list is divided among the shards, as the witnesses are.
-    return named.size() > kWitnesses && named.size() % shards == 0 ? named : dealt(named, named.size() * shards);
+    return named;
   }
   if (count > kMaxAggregators) {
     throw Error(fmt::format("--aggregators takes hosts, or a number up to {}", kMaxAggregators));
   }
   return dealt(hosts_of(options, Role::kWitness),
-               shards * count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
+               count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
 }
 
 /// From "NAME=HOST". A replica is otherwise named after its host, unless that is an address or has another replica.

@@ -166,10 +166,10 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   cluster.witnesses.resize(kWitnesses * cluster.shards);
   const std::size_t kept = cluster.replicas.size();
   cluster.replicas.resize(plan.replicas.value_or(kept));
-  const std::size_t aggregators = plan.aggregators.value_or(old ? cluster.aggregators.size() / cluster.shards
-                                                                : default_aggregators(cluster.replicas.size()));
+  const std::size_t aggregators =
+      plan.aggregators.value_or(old ? cluster.aggregators.size() : default_aggregators(cluster.replicas.size()));
   const bool changes_kind = (aggregators == 0) != cluster.aggregators.empty();
-  cluster.aggregators.resize(aggregators * cluster.shards);
+  cluster.aggregators.resize(aggregators);
   const bool changes_intake = choose_intakes(cluster, plan.takes, changes_kind ? 0 : kept);
   place_nodes(cluster, options.dir, ports);
   if (changes_kind || changes_intake || cluster.replicas.size() != kept) {

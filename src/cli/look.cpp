@@ -199,7 +199,8 @@ std::string render_cluster(const Json& answer, const Cluster& cluster) {
     const Json& node = answer.at("nodes").at(i);
     const bool detects = node.contains("detection");
     rows.push_back({names[i].in_full(cluster), node.at("address"), node.at("state"),
-                    detects ? node.at("detection").at("state") : "", detects ? describe_freshness(node, cluster) : ""});
+                    detects ? node.at("detection").at("state") : "",
+                    node.contains("fresh") ? describe_freshness(node, cluster) : ""});
   }
   return fmt::format("{}\n{}{}{}", table("<<<<<", rows),
                      render_histories(answer.at("nodes")) + render_exporters(answer.at("nodes"), cluster) +
@@ -259,7 +260,8 @@ std::string render_top(const Json& answer, const Cluster& cluster) {
   for (const Json& entry : answer.at("prefixes")) {
     rows.push_back(row(entry.at("prefix"), entry));
   }
-  return fmt::format("{}({})\n", table("<>>", rows), describe_freshness(answer, cluster));
+  return table("<>>", rows) +
+         (answer.contains("fresh") ? fmt::format("({})\n", describe_freshness(answer, cluster)) : "");
 }
 
 }  // namespace

@@ -104,9 +104,7 @@ class CommandLine {
     command
         .add_option("--topics", options.topics, "Groups of prefixes that are stamped and subscribed to together [1]")
         ->check(between(1, kMaxKeys));
-    command
-        .add_option("--shards", options.shards,
-                    "Parts of the prefixes, each with its own witnesses and aggregators [1]")
+    command.add_option("--shards", options.shards, "Parts of the prefixes, each with its own witnesses [1]")
         ->check(between(1, kMaxShards));
     command.add_option("--registers", options.registers, "Registers in each switch [65536]")
         ->check(between(kMinRegisters, kMaxRegisters));
@@ -127,7 +125,7 @@ class CommandLine {
   void add_aggregators_option(CLI::App& command) {
     command
         .add_option("--aggregators", plan_.aggregators,
-                    "How many aggregators in each shard. With 0, replicas take every update [by the cluster's size]")
+                    "How many aggregators meter. With 0, replicas take every update [by the cluster's size]")
         ->check(between(0, kMaxAggregators));
   }
 

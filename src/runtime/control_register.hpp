@@ -8,7 +8,7 @@
 
 namespace tallycast {
 
-/// It lives as long as the node. A replica reaches every shard, and a witness or aggregator only its own: any other
+/// It lives as long as the node. A replica or aggregator reaches every shard, and a witness only its own: any other
 /// throws Error. Calls are answered once the node has started and learned its history, and only from that history.
 /// They end at once, with no answer, when the node stops.
 ControlRegister& register_of(const Node& node, std::uint8_t shard);

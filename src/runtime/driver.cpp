@@ -6,13 +6,16 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/fast/view.hpp"
+#include "runtime/host_clock.hpp"
+#include "runtime/switch_loop.hpp"
+
 namespace tallycast {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kDropShown = 5s;
-constexpr std::size_t kPortsPerThread = 16;
 /// A subscriber's socket should hold a few ticks from every publisher.
 constexpr std::size_t kBufferPerPublisher = 8192;
 /// A fan-out waits there for the device, and so do datagrams for a dead neighbour until its lookup fails.
@@ -29,26 +32,22 @@ Place checked_place(const Cluster& cluster, Role role, std::uint16_t id) {
   return place_of(cluster, role, id);
 }
 
-std::optional<unsigned> egress_threads(const Cluster& cluster, Role role) {
-  if (role != Role::kSwitch && role != Role::kLeaf) {
-    return std::nullopt;
+std::unique_ptr<Loop> make_loop(const Cluster& cluster, NodeId self, Socket& socket, Loop::Work& work) {
+  if (is_fabric(self)) {
+    return std::make_unique<SwitchLoop>(cluster, self, socket, work);
   }
-  if (cluster.tuning.switch_threads > 0) {
-    return cluster.tuning.switch_threads;
-  }
-  const std::size_t leaves = std::max<std::size_t>(cluster.leaves.size(), 1);
-  const std::size_t ports =
-      role == Role::kSwitch && !cluster.leaves.empty() ? leaves : cluster.replicas.size() / leaves;
-  const auto threads = std::min<unsigned>(ports / kPortsPerThread, std::thread::hardware_concurrency() / 4);
-  return threads > 1 ? threads : 0;
+  return std::make_unique<Loop>(socket, Queue::kUrgent, work);
 }
 
 Urgency urgency_of(const Context& context) {
-  if (role_of(context.self) == Role::kWitness || role_of(context.self) == Role::kAggregator) {
+  if (role_of(context.self) == Role::kWitness) {
     return Urgency::kWitness;
   }
+  if (role_of(context.self) == Role::kAggregator) {
+    return Urgency::kUsual;
+  }
   if (role_of(context.self) != Role::kReplica) {
-    return Urgency::kSwitch;
+    return Urgency::kRealTimeFirst;
   }
   const std::vector<NodeSpec>& replicas = context.cluster.replicas;
   const auto takes_all = [](const NodeSpec& replica) {
@@ -68,16 +67,17 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id)
     : Driver(cluster, role, id, checked_place(cluster, role, id)) {}
 
 Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place& place)
-    : socket_(cluster, place.node, place.shards.front()),
-      loop_(socket_, Queue::kUrgent, egress_threads(cluster, role), *this) {
+    : socket_(cluster, place.node, place.shards.front()), loop_(make_loop(cluster, place.node, socket_, *this)) {
   for (const std::uint8_t shard : place.shards) {
-    contexts_.emplace_back(view_of_shard(cluster, shard), place.node, loop_, std::bit_cast<Seed>(make_cluster_key()));
-    registers_.try_emplace(shard, contexts_.back(), loop_);
+    contexts_.emplace_back(view_of_shard(cluster, shard), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key()));
+    registers_.try_emplace(shard, contexts_.back(), *loop_);
   }
-  if (role != Role::kWitness) {
+  if (is_fabric(place.node)) {
+    contexts_.emplace_back(fast_view(cluster), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key())).host_clock =
+        HostClockReader{};
+  } else if (role != Role::kWitness) {
     const auto receive = [this](NodeId from, Bytes datagram) { pass_on(from, datagram); };
-    fast_.emplace(cluster, node_id(role, id), socket_, egress_threads(cluster, role),
-                  FastThread::FirstThread{[this] { wake(); }, receive});
+    fast_.emplace(cluster, node_id(role, id), socket_, FastThread::FirstThread{[this] { wake(); }, receive});
   }
 }
 
@@ -91,7 +91,7 @@ void Driver::start() {
   if (fast_) {
     fast_->start();
   }
-  loop_.start(urgency);
+  loop_->start(urgency);
 }
 
 RegisterClient& Driver::register_client(std::uint8_t shard) {
@@ -105,7 +105,7 @@ void Driver::halt() {
   for (auto& [shard, client] : registers_) {
     client.close();
   }
-  loop_.halt();
+  loop_->halt();
   if (fast_) {
     fast_->halt();
   }

@@ -23,15 +23,15 @@ class Driver : protected Loop::Work {
   /// Ends the threads. Safe to repeat.
   void halt();
   /// Makes the first thread poll the machine. May be called from any thread.
-  void wake() const { loop_.wake(); }
+  void wake() const { loop_->wake(); }
 
   /// Whoever holds it may use the machine of the exact lane.
-  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return loop_.lock(); }
+  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return loop_->lock(); }
   /// That machine and its contexts.
   [[nodiscard]] Loop::Work& exact_lane() { return *this; }
   /// Runs `work` while both lanes stand still.
   virtual void exclusively(const std::function<void()>& work);
-  /// Not at a witness.
+  /// Only at a replica or an aggregator.
   [[nodiscard]] FastThread& fast() { return fast_.value(); }
   /// The meter runs here until either is destroyed.
   void add_meter(RateMeter& meter);
@@ -49,11 +49,11 @@ class Driver : protected Loop::Work {
 
  protected:
   [[nodiscard]] Context& context() { return contexts_.front(); }
-  /// One for each shard that the node works in.
+  /// One for each shard that the node works in. A switch's or a leaf's are followed by that of its fast lane.
   [[nodiscard]] std::deque<Context>& contexts() override { return contexts_; }
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] const Socket& socket() const { return socket_; }
-  [[nodiscard]] Loop& loop() { return loop_; }
+  [[nodiscard]] Loop& loop() { return *loop_; }
   void before_poll() override;
 
  private:
@@ -62,7 +62,7 @@ class Driver : protected Loop::Work {
   void pass_on(NodeId from, Bytes datagram) override;
 
   Socket socket_;
-  Loop loop_;
+  std::unique_ptr<Loop> loop_;
   std::deque<Context> contexts_;
   /// By shard.
   std::map<std::uint8_t, RegisterClient> registers_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/wire/subscription.hpp"
+#include "runtime/scheduling.hpp"
 #include "runtime/thread.hpp"
 
 namespace tallycast {
@@ -10,20 +12,10 @@ namespace {
 
 /// The kernel takes about as long for one send as for copying this many bytes.
 constexpr std::size_t kSendCostBytes = 16'384;
-/// Waking a thread costs about as much as a few sends, so one more is woken only for this much work.
-constexpr std::size_t kWorkPerThread = 32 * kSendCostBytes;
-/// In each turn, the caller sends this much itself.
-constexpr std::size_t kOwnWork = kWorkPerThread / 2;
-/// Nobody waits for the last class, so each thread takes this many times as much of it.
-constexpr std::size_t kBulkPatience = 4;
-
-std::size_t work_of(const Fanout& fanout) {
-  std::size_t for_each_port = 0;
-  for (const Train& train : fanout.trains) {
-    for_each_port += kSendCostBytes + train.bytes.size();
-  }
-  return for_each_port * fanout.ports->size();
-}
+/// A rise waits behind this much of the exact lane at most, which takes about 0.1 ms.
+constexpr std::size_t kMostAtOnce = 16 * kSendCostBytes;
+/// After this long the switch goes on without a sender that is stuck, whose queues then overflow.
+constexpr Duration kLongestPause = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -48,125 +40,118 @@ std::vector<std::shared_ptr<const Fanout>> EgressQueue::take() {
   return std::exchange(waiting_, {});
 }
 
-Egress::Egress(const Socket& socket, unsigned threads, Queue lane, Urgency urgency)
-    : socket_(&socket),
-      own_sender_(socket.open_sender(lane)),
-      own_batch_(socket, own_sender_),
-      lanes_(std::max<std::size_t>(threads * kLanesPerThread, 1)) {
-  for (Class& queues : classes_) {
-    // Nothing slows down for the other classes, so their queues must outlast a switch's wait for a core.
-    const bool is_paced = &queues == &classes_[raw(TrafficClass::kUpdates)];
-    queues.lanes.assign(lanes_, {EgressQueue(is_paced ? EgressLimits{} : EgressLimits{.delay = kLongestPause})});
-  }
-  for (unsigned index = 0; index < threads; ++index) {
-    threads_.push_back(start_thread([this, urgency, sender = socket.open_sender(lane)](const std::stop_token& stop) {
-      prefer_this_thread(urgency);
-      run(sender, stop);
-    }));
-  }
+Egress::Sender::Sender(const Socket& socket, const Descriptor& fast_socket, std::size_t nth)
+    : index(nth),
+      exact_socket(socket.open_sender()),
+      fast_batch(socket, fast_socket),
+      exact_batch(socket, exact_socket) {
+  // The switch slows down only for updates, so the other queues must outlast a sender's wait for a core.
+  fast.fill(EgressQueue({.delay = kLongestPause}));
+  exact = fast;
+  fast[raw(TrafficClass::kUpdates)] = exact[raw(TrafficClass::kUpdates)] = EgressQueue();
 }
 
-void Egress::push(Fanout fanout, Metrics& metrics) {
-  const auto outgoing = std::make_shared<const Fanout>(std::move(fanout));
-  const std::size_t work = work_of(*outgoing);
-  if (threads_.empty() || (own_work_ + work <= kOwnWork && is_idle(outgoing->traffic_class))) {
-    wake_threads();
-    own_work_ += work;
-    send({&outgoing, 1}, std::nullopt, own_batch_);
-  } else {
-    enqueue(outgoing, metrics);
-    work_ += outgoing->traffic_class == TrafficClass::kBulk ? work / kBulkPatience : work;
-  }
-  metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
-}
-
-bool Egress::is_idle(TrafficClass traffic_class) {
-  const std::scoped_lock lock(mutex_);
-  return classes_.at(raw(traffic_class)).lanes_taken == 0;
-}
-
-void Egress::start() {
-  own_work_ = 0;
-  wake_threads();
-}
-
-void Egress::wake_threads() {
-  const std::size_t wanted = (std::exchange(work_, 0) + kWorkPerThread - 1) / kWorkPerThread;
-  for (std::size_t woken = 0; woken < std::min(wanted, threads_.size()); ++woken) {
-    has_work_.notify_one();
+Egress::Egress(const Socket& socket, unsigned port_senders)
+    : port_senders_(port_senders),
+      fast_socket_(socket.open_sender(Queue::kFast)),
+      own_batch_(socket, fast_socket_),
+      shares_(port_senders + 1) {
+  for (std::size_t index = 0; index <= port_senders; ++index) {
+    Sender& sender = senders_.emplace_back(socket, fast_socket_, index);
+    sender.thread = start_thread([this, &sender](const std::stop_token& stop) { run(sender, stop); });
   }
 }
 
-void Egress::enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics) {
-  std::size_t datagrams = 0;
-  for (const Train& train : fanout->trains) {
-    datagrams += train.datagrams();
-  }
-  const Time now = Clock::now();
-  std::vector<std::optional<bool>> accepted(lanes_);
-  const std::scoped_lock lock(mutex_);
-  Class& queues = classes_.at(raw(fanout->traffic_class));
-  for (const NodeId port : *fanout->ports) {
-    const std::size_t index = lane_of(port);
-    if (!accepted[index]) {
-      accepted[index] = queues.lanes[index].queue.push(fanout, now);
-      if (!std::exchange(queues.lanes[index].taken, true)) {
-        queues.ready.push_back(index);
-        queues.busy_since = queues.lanes_taken++ == 0 ? now : queues.busy_since;
-      }
-    }
-    metrics.dropped_egress += *accepted[index] ? 0 : datagrams;
-  }
+/// Replicas whose ticks fall together share a sender, so a batch's echoes and receipts wake only one.
+std::size_t Egress::sender_of(NodeId port) const {
+  const bool has_sender = port_senders_ > 0 && (role_of(port) == Role::kReplica || role_of(port) == Role::kLeaf);
+  return has_sender ? 1 + (tick_phase(index_of(port)) * port_senders_ / (UINT16_MAX + 1)) : 0;
 }
 
-Egress::Class* Egress::most_urgent() {
-  auto* const found = std::ranges::find_if(classes_, [](const Class& queues) { return !queues.ready.empty(); });
-  return found == classes_.end() ? nullptr : found;
-}
-
-void Egress::run(const Descriptor& sender, const std::stop_token& stop) {
-  SendBatch batch(*socket_, sender);
-  std::unique_lock lock(mutex_);
-  while (has_work_.wait(lock, stop, [this] { return most_urgent() != nullptr; })) {
-    Class& queues = *most_urgent();
-    const std::size_t index = queues.ready.front();
-    queues.ready.pop_front();
-    Lane& lane = queues.lanes[index];
-    std::vector<std::shared_ptr<const Fanout>> fanouts = lane.queue.take();
-    lock.unlock();
-    send(fanouts, index, batch);
-    fanouts.clear();
-    lock.lock();
-    lane.taken = !lane.queue.empty();
-    if (lane.taken) {
-      queues.ready.push_back(index);
-    } else if (--queues.lanes_taken == 0) {
-      idle_.notify_one();
-    }
-  }
-}
-
-void Egress::keep_pace() {
-  std::unique_lock lock(mutex_);
-  if (const Class& updates = classes_[raw(TrafficClass::kUpdates)]; updates.lanes_taken > 0) {
-    idle_.wait_for(lock, updates.busy_since + kLongestPause - Clock::now(),
-                   [&updates] { return updates.lanes_taken == 0; });
-  }
-}
-
-void Egress::send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::optional<std::size_t> lane,
-                  SendBatch& batch) {
+void Egress::send(const Fanouts& fanouts, std::size_t sender, SendBatch& batch, const auto& between) {
+  const auto flush = [&] { refused_.fetch_add(batch.send(MSG_DONTWAIT), std::memory_order_relaxed); };
+  std::size_t work = 0;
   for (const std::shared_ptr<const Fanout>& fanout : fanouts) {
     for (const NodeId port : *fanout->ports) {
-      if (lane && lane_of(port) != lane) {
+      if (sender_of(port) != sender) {
         continue;
       }
       for (const Train& train : fanout->trains) {
         batch.add(port, train.bytes, train.segment);
+        work += kSendCostBytes + train.bytes.size();
+      }
+      if (work >= kMostAtOnce) {
+        work = 0;
+        flush();
+        between();
       }
     }
   }
-  refused_.fetch_add(batch.send(MSG_DONTWAIT), std::memory_order_relaxed);
+  flush();
+}
+
+void Egress::push(Fanout fanout, Metrics& metrics) {
+  const auto outgoing = std::make_shared<const Fanout>(std::move(fanout));
+  const bool is_fast = !outgoing->trains.empty() && Frame::is_for_fast_lane(outgoing->trains.front().bytes);
+  std::size_t datagrams = 0;
+  for (const Train& train : outgoing->trains) {
+    datagrams += train.datagrams();
+  }
+  std::ranges::fill(shares_, 0);
+  for (const NodeId port : *outgoing->ports) {
+    ++shares_[sender_of(port)];
+  }
+  const bool sends_itself = is_fast && std::exchange(shares_[0], 0) > 0;
+  const Time now = Clock::now();
+  for (Sender& sender : senders_) {
+    if (const std::size_t ports = shares_[sender.index]; ports > 0) {
+      std::unique_lock lock(sender.mutex);
+      EgressQueue& queue = (is_fast ? sender.fast : sender.exact).at(raw(outgoing->traffic_class));
+      const bool is_news = queue.empty();
+      metrics.dropped_egress += queue.push(outgoing, now) ? 0 : datagrams * ports;
+      lock.unlock();
+      if (is_news) {
+        sender.has_work.notify_one();
+      }
+    }
+  }
+  if (sends_itself) {
+    send({outgoing}, 0, own_batch_, [] {});
+  }
+  metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
+}
+
+bool Egress::is_behind(Time now) {
+  return std::ranges::any_of(senders_, [now](Sender& sender) {
+    const std::scoped_lock lock(sender.mutex);
+    const EgressQueue& updates = sender.exact[raw(TrafficClass::kUpdates)];
+    return !updates.empty() && now - updates.oldest() < kLongestPause;
+  });
+}
+
+Egress::Fanouts Egress::take(Sender& sender, Queues& queues) {
+  const std::scoped_lock lock(sender.mutex);
+  auto* const first = std::ranges::find(queues, false, &EgressQueue::empty);
+  return first == queues.end() ? Fanouts{} : first->take();
+}
+
+void Egress::send_fast(Sender& sender) {
+  for (Fanouts fanouts; !(fanouts = take(sender, sender.fast)).empty();) {
+    send(fanouts, sender.index, sender.fast_batch, [] {});
+  }
+}
+
+void Egress::run(Sender& sender, const std::stop_token& stop) {
+  prefer_this_thread(port_senders_ == 0 ? Urgency::kSwitch : Urgency::kRealTimeFirst);
+  const auto has_work = [&sender] {
+    return !std::ranges::all_of(sender.fast, &EgressQueue::empty) ||
+           !std::ranges::all_of(sender.exact, &EgressQueue::empty);
+  };
+  for (std::unique_lock lock(sender.mutex); sender.has_work.wait(lock, stop, has_work); lock.lock()) {
+    lock.unlock();
+    send_fast(sender);
+    send(take(sender, sender.exact), sender.index, sender.exact_batch, [&] { send_fast(sender); });
+  }
 }
 
 }  // namespace tallycast

@@ -7,11 +7,9 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 
 #include "protocol/state/metrics.hpp"
-#include "runtime/scheduling.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
@@ -32,6 +30,8 @@ class EgressQueue {
   /// Empties the queue.
   std::vector<std::shared_ptr<const Fanout>> take();
   [[nodiscard]] bool empty() const { return waiting_.empty(); }
+  /// Only if it is not empty.
+  [[nodiscard]] Time oldest() const { return oldest_; }
 
  private:
   EgressLimits limits_;
@@ -40,63 +40,55 @@ class EgressQueue {
   Time oldest_;
 };
 
+/// Each port has one thread for each lane, which keeps the frames of a class in order.
+///
+/// Replicas and leaves are divided among the port senders. Any other port gets the fast lane from the caller and the
+/// exact lane from sender 0. So does every port if there are no port senders, and sender 0 then keeps out of real time,
+/// where it could starve a small host.
 class Egress {
  public:
-  /// With no threads, the caller's own does all the sending, and otherwise what is not worth a wake-up.
-  Egress(const Socket& socket, unsigned threads, Queue lane = Queue::kUrgent, Urgency urgency = Urgency::kSwitch);
+  /// The socket must outlive it.
+  Egress(const Socket& socket, unsigned port_senders);
 
-  /// Call start() after the last push of a turn. Only then are as many threads woken as the work needs.
   void push(Fanout fanout, Metrics& metrics);
-  void start();
-  /// Waits until all updates have been sent, so that a switch which is short of processor time slows down as a whole.
-  /// An update that it dropped after stamping would cost a repair for each port, and starve it further. It does not
-  /// wait for the other classes, whose many ports must not hold up the updates on their way to the aggregators.
-  void keep_pace();
+  /// Updates are still waiting for a sender, so the switch should take no more, and slow down as a whole. An update
+  /// that it dropped after stamping would cost a repair for each port, and starve it further.
+  [[nodiscard]] bool is_behind(Time now);
 
  private:
-  /// Each port belongs to one lane of each class, and one thread at a time serves a lane, which keeps its frames in
-  /// order. There are more lanes than threads, so a thread that loses its core holds up only a few ports.
-  struct Lane {
-    EgressQueue queue;
-    /// It is in `ready`, or a thread has it.
-    bool taken = false;
-  };
-  struct Class {
-    std::vector<Lane> lanes;
-    std::deque<std::size_t> ready;
-    std::size_t lanes_taken = 0;
-    /// When its lanes last ceased to be idle.
-    Time busy_since;
-  };
-  static constexpr std::size_t kLanesPerThread = 8;
-  /// After this long the others go on without a thread that is stuck, and its lane overflows.
-  static constexpr Duration kLongestPause = std::chrono::milliseconds(200);
+  static constexpr std::size_t kClasses = raw(TrafficClass::kBulk) + 1;
+  using Queues = std::array<EgressQueue, kClasses>;
+  using Fanouts = std::vector<std::shared_ptr<const Fanout>>;
 
-  [[nodiscard]] std::size_t lane_of(NodeId port) const { return raw(port) % lanes_; }
-  void enqueue(const std::shared_ptr<const Fanout>& fanout, Metrics& metrics);
-  /// No frame of the class is queued or being sent, so a later one cannot overtake any.
-  [[nodiscard]] bool is_idle(TrafficClass traffic_class);
-  void wake_threads();
-  /// The first class with a lane that waits for a thread, if any.
-  [[nodiscard]] Class* most_urgent();
-  void run(const Descriptor& sender, const std::stop_token& stop);
-  /// With no lane, to all ports.
-  void send(std::span<const std::shared_ptr<const Fanout>> fanouts, std::optional<std::size_t> lane, SendBatch& batch);
+  struct Sender {
+    Sender(const Socket& socket, const Descriptor& fast_socket, std::size_t nth);
 
-  const Socket* socket_;
-  Descriptor own_sender_;
+    std::size_t index;
+    Descriptor exact_socket;
+    SendBatch fast_batch;
+    SendBatch exact_batch;
+    std::mutex mutex;
+    std::condition_variable_any has_work;
+    Queues fast;
+    Queues exact;
+    std::jthread thread;
+  };
+
+  [[nodiscard]] std::size_t sender_of(NodeId port) const;
+  void run(Sender& sender, const std::stop_token& stop);
+  /// Empties the first class that has any. These two take the sender's lock.
+  static Fanouts take(Sender& sender, Queues& queues);
+  void send_fast(Sender& sender);
+  /// To the ports of that sender. Calls `between` after every few sends.
+  void send(const Fanouts& fanouts, std::size_t sender, SendBatch& batch, const auto& between);
+
+  std::size_t port_senders_;
+  Descriptor fast_socket_;
   SendBatch own_batch_;
   std::atomic<std::uint64_t> refused_{0};
-  /// In bytes: queued since threads were last woken, and sent by the caller since the last start.
-  std::size_t work_ = 0;
-  std::size_t own_work_ = 0;
-  std::mutex mutex_;
-  std::condition_variable_any has_work_;
-  std::condition_variable idle_;
-  /// In each class.
-  std::size_t lanes_;
-  std::array<Class, raw(TrafficClass::kBulk) + 1> classes_;
-  std::vector<std::jthread> threads_;
+  /// By sender: how many of a fanout's ports it has.
+  std::vector<std::size_t> shares_;
+  std::deque<Sender> senders_;
 };
 
 }  // namespace tallycast

@@ -6,7 +6,6 @@
 #include <bit>
 #include <utility>
 
-#include "protocol/fast/relay.hpp"
 #include "protocol/fast/view.hpp"
 #include "runtime/host_clock.hpp"
 
@@ -18,18 +17,15 @@ constexpr std::size_t kMostTasks = 8192;
 
 }  // namespace
 
-FastThread::FastThread(const Cluster& cluster, NodeId self, Socket& socket, std::optional<unsigned> egress_threads,
-                       FirstThread first)
+FastThread::FastThread(const Cluster& cluster, NodeId self, Socket& socket, FirstThread first)
     : first_(std::move(first)),
       for_first_(kMostTasks),
       from_first_(kMostTasks),
       shortfalls_(cluster.variables.size()),
-      loop_(socket, Queue::kFast, egress_threads, *this) {
+      loop_(socket, Queue::kFast, *this) {
   Context& context = contexts_.emplace_back(fast_view(cluster), self, loop_, std::bit_cast<Seed>(make_cluster_key()));
   context.host_clock = HostClockReader{};
-  if (is_fabric(self)) {
-    machine_ = std::make_unique<FastRelay>(context, Clock::now());
-  } else if (role_of(self) == Role::kAggregator) {
+  if (role_of(self) == Role::kAggregator) {
     auto lane = std::make_unique<FastLane>(context, Clock::now());
     lane_ = lane.get();
     machine_ = std::move(lane);

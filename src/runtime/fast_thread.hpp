@@ -1,4 +1,4 @@
-// Drives a node's part of the fast lane.
+// Drives a replica's or an aggregator's part of the fast lane.
 #pragma once
 
 #include <atomic>
@@ -26,8 +26,7 @@ class FastThread final : private Loop::Work {
   };
 
   /// Takes the whole cluster. The socket must outlive it. A replica must call make_ticker before anything else.
-  FastThread(const Cluster& cluster, NodeId self, Socket& socket, std::optional<unsigned> egress_threads,
-             FirstThread first);
+  FastThread(const Cluster& cluster, NodeId self, Socket& socket, FirstThread first);
   /// The host must last until halt().
   Ticker& make_ticker(Ticker::Host& host);
 
@@ -41,7 +40,7 @@ class FastThread final : private Loop::Work {
   /// For the thread itself: sends what the machine has sent so far.
   void flush() { loop_.flush(); }
 
-  /// Only at a replica or an aggregator. Use it inside run(), except for set_open.
+  /// Use it inside run(), except for set_open.
   [[nodiscard]] FastLane& lane() { return *lane_; }
   /// These may be called from any thread.
   /// The first returns what takes the meter off again, for a caller that holds both threads still.
@@ -78,7 +77,6 @@ class FastThread final : private Loop::Work {
   FirstThread first_;
   std::deque<Context> contexts_;
   std::unique_ptr<Machine> machine_;
-  /// Null at a switch or leaf.
   FastLane* lane_ = nullptr;
   Handoff for_first_;
   Handoff from_first_;

@@ -1,8 +1,8 @@
 #include "runtime/holding.hpp"
 
 #include <algorithm>
+#include <thread>
 
-#include "protocol/aggregator/aggregator_machine.hpp"
 #include "protocol/shards/sharded_replica.hpp"
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
@@ -10,15 +10,20 @@
 namespace tallycast {
 namespace {
 
-constexpr std::uint32_t kKeysAtOnce = 16'384;
+using namespace std::chrono_literals;
 
-/// Where one shard's totals are, which is in one of the two. Valid under the driver's lock.
+constexpr std::uint32_t kKeysAtOnce = 16'384;
+constexpr Duration kImagePatience = 60s;
+
+/// Where one shard's totals are, which is in one of the three. Valid under the driver's lock.
 struct Holder {
   const Context* context = nullptr;
   std::optional<Duration> age;
   const Ledger* ledger = nullptr;
   SumsTaker* sums = nullptr;
+  WitnessMachine* witness = nullptr;
 
+  /// Not at a witness.
   void read(std::uint32_t variable, std::span<Counts> totals) const {
     std::vector<Key> keys;
     for (std::uint32_t key = 0; key < totals.size(); ++key) {
@@ -53,14 +58,39 @@ std::optional<Holder> holder_in(Loop::Work& work, std::uint8_t shard) {
       witness != nullptr && witness->status(now).ready) {
     // The other witness's vector may have been on its way for a round trip.
     const Duration age = now - witness->covered_at() + timers::kLongestRoundTrip;
-    return Holder{&*context, witness->covered_at() == kLongAgo ? std::nullopt : std::optional(age), &witness->ledger()};
-  }
-  if (auto* const aggregator = dynamic_cast<AggregatorMachine*>(&work.machine());
-      aggregator != nullptr && aggregator->subscriber().caught_up()) {
-    return Holder{&*context, aggregator->subscriber().freshness(now).age, &aggregator->subscriber().follower().ledger};
+    return Holder{.context = &*context,
+                  .age = witness->covered_at() == kLongAgo ? std::nullopt : std::optional(age),
+                  .witness = witness};
   }
   auto* const replica = dynamic_cast<ShardedReplica*>(&work.machine());
   return replica != nullptr ? holder_in(replica->shard(shard), *context, now) : std::nullopt;
+}
+
+/// A witness's totals may be on its second thread, so they are taken as a snapshot is. Returns false until they are.
+bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::vector<std::vector<Counts>>& totals) {
+  auto held = driver.lock();
+  const std::optional<Holder> holder = holder_in(driver.exact_lane(), shard);
+  if (!holder) {
+    throw Error("it does not have all totals");
+  }
+  if (holder->witness == nullptr) {
+    for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+      holder->read(variable, totals[variable]);
+    }
+    return true;
+  }
+  SnapshotServer& images = holder->witness->snapshots();
+  if (images.image(image) == nullptr) {
+    image = images.building() ? image : images.build(Clock::now());
+    return false;
+  }
+  const Buffer bytes = *images.image(image);
+  held.unlock();
+  const Layout& layout = holder->context->layout;
+  saved_part(layout, bytes).value().for_each(layout, [&totals](std::uint32_t variable, Key key, Counts counts) {
+    totals.at(variable).at(raw(key)) += counts;
+  });
+  return true;
 }
 
 }  // namespace
@@ -80,14 +110,10 @@ Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const 
     const KeyRange keys = part_of(variable, shard, cluster.shards).keys;
     totals.emplace_back(keys.end - keys.begin);
   }
-  {
-    const auto held = driver.lock();
-    const std::optional<Holder> holder = holder_in(driver.exact_lane(), shard);
-    if (!holder) {
-      throw Error("it does not have all totals");
-    }
-    for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
-      holder->read(variable, totals[variable]);
+  const Time limit = Clock::now() + kImagePatience;
+  for (std::uint64_t image = 0; !try_to_copy(driver, shard, image, totals); std::this_thread::sleep_for(5ms)) {
+    if (Clock::now() > limit) {
+      throw Error("it has made no copy of its totals in a minute");
     }
   }
   Cut cut = Cut::of(cluster, shard);

@@ -36,15 +36,14 @@ timespec time_until(Time deadline) {
 
 }  // namespace
 
-Loop::Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, Work& work)
+Loop::Loop(Socket& socket, Queue queue, Work& work)
     : socket_(&socket),
       queue_(queue),
       nap_(std::min<Duration>(kLongestNap, 1us * (socket.buffer_bytes(SO_RCVBUF) / kMostRollupBytesInMicrosecond))),
       work_(&work),
       wake_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
       inbox_(socket, is_fast() ? Touch::kLater : Touch::kNow),
-      outbox_(socket, queue),
-      egress_threads_(egress_threads) {}
+      outbox_(socket, queue) {}
 
 void Loop::start(Urgency urgency) {
   if (!thread_.joinable()) {
@@ -54,14 +53,12 @@ void Loop::start(Urgency urgency) {
         context.route_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(mtu - kNetworkOverhead, UINT16_MAX));
       }
     }
-    if (egress_threads_) {
-      egress_.emplace(*socket_, *egress_threads_, queue_, urgency);
-    }
     thread_ = start_thread([this, urgency](const std::stop_token& stop) {
       if (!prefer_this_thread(urgency)) {
         const auto held = lock();
         metrics().real_time_refused = 1;
       }
+      own_thread_ = std::this_thread::get_id();
       run(stop);
     });
   }
@@ -79,9 +76,7 @@ void Loop::halt() {
 void Loop::wake() const { eventfd_write(wake_.fd(), 1); }
 
 void Loop::run(const std::stop_token& stop) {
-  own_thread_ = std::this_thread::get_id();
   Machine& machine = work_->machine();
-  const Duration rest = machine.rest();
   while (!stop.stop_requested()) {
     auto held = lock();
     if (work_->is_frozen()) {
@@ -94,16 +89,12 @@ void Loop::run(const std::stop_token& stop) {
     receive();
     work_->before_poll();
     const Time now = polled_ = latest_ = Clock::now();
-    const Time delayed =
-        socket_->impairer().release(now, [&](const Delivery& delivery) { deliver(delivery, now); }, is_fast() ? 1 : 0);
+    const Time delayed = release_delayed(now);
     const Time due = machine.poll(now);
     ++metrics().turns;
     // An Impairer would add the wait to a Welcome's round trip.
     const bool dozing =
         work_->dozes() && (!is_fast() || (due - now <= timers::kFastDoze && !socket_->impairer().impairs_receiving()));
-    if (egress_) {
-      egress_->start();
-    }
     flush();
     const Wakers watched = wakers(dozing);
     // While there is a stand-in, it keeps the time of the naps. If it stalls, that is seen after the longest wait.
@@ -111,10 +102,7 @@ void Loop::run(const std::stop_token& stop) {
                       std::max(now - stood_in_, tick()) > nap_;
     const bool unfinished = unfinished_;
     held.unlock();
-    if (rest > Duration{}) {
-      std::this_thread::sleep_for(now + rest - Clock::now());
-      egress_.value().keep_pace();
-    } else if (unfinished) {
+    if (unfinished) {
       // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
       // seconds.
       std::this_thread::sleep_for(1us);
@@ -124,6 +112,10 @@ void Loop::run(const std::stop_token& stop) {
     }
     wait_until(std::min({due, delayed, naps ? now + nap_ : kNever}), watched);
   }
+}
+
+Time Loop::release_delayed(Time now) {
+  return socket_->impairer().release(now, [&](const Delivery& delivery) { deliver(delivery, now); }, is_fast() ? 1 : 0);
 }
 
 Loop::Wakers Loop::wakers(bool dozing) const {
@@ -279,6 +271,10 @@ void Loop::receive() {
   for (const auto& [from, datagram] : std::exchange(strays_, {})) {
     deliver({from, datagram, datagram.size()}, Clock::now());
   }
+  end_receiving(unfinished);
+}
+
+void Loop::end_receiving(bool unfinished) {
   // Once can be a single large batch.
   const bool backlogged = std::exchange(unfinished_, unfinished) && unfinished;
   for (Context& context : work_->contexts()) {

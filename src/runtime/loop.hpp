@@ -10,15 +10,14 @@
 #include <thread>
 
 #include "protocol/state/context.hpp"
-#include "runtime/egress.hpp"
 #include "runtime/impairer.hpp"
 #include "runtime/scheduling.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
 
-/// A node has one for each lane.
-class Loop final : public Network {
+/// A node has one for each lane, or a SwitchLoop for both.
+class Loop : public Network {
  public:
   /// All calls are made under the lock.
   class Work {
@@ -41,9 +40,9 @@ class Loop final : public Network {
     virtual ~Work() = default;
   };
 
-  /// It receives from `queue`, which is kUrgent or kFast, and from that lane's queue for what can wait. Only a loop
-  /// with `egress_threads` can multicast. The socket and the work must outlive it.
-  Loop(Socket& socket, Queue queue, std::optional<unsigned> egress_threads, Work& work);
+  /// It receives from `queue`, which is kUrgent or kFast, and from that lane's queue for what can wait. The socket
+  /// and the work must outlive it.
+  Loop(Socket& socket, Queue queue, Work& work);
 
   void start(Urgency urgency);
   /// Ends the thread. Safe to repeat.
@@ -78,21 +77,27 @@ class Loop final : public Network {
       outbox_.add(to, datagram);
     }
   }
-  void multicast(Fanout fanout) override { egress_.value().push(std::move(fanout), metrics()); }
+  void multicast(Fanout /*fanout*/) override { throw std::logic_error("only a switch or a leaf can multicast"); }
+
+ protected:
+  virtual void run(const std::stop_token& stop);
+  [[nodiscard]] Work& work() const { return *work_; }
+  [[nodiscard]] Metrics& metrics() const { return work_->contexts().front().metrics; }
+  /// The queues that end a wait, besides its deadline and wake().
+  using Wakers = std::bitset<kQueues>;
+  void wait_until(Time deadline, Wakers wakers);
+  /// Returns true if it had to leave some.
+  bool receive(Queue queue, Time& limit);
+  void end_receiving(bool unfinished);
+  /// Delivers what the Impairer has delayed until now, and returns when more is due.
+  Time release_delayed(Time now);
 
  private:
   [[nodiscard]] bool is_fast() const { return queue_ == Queue::kFast; }
   [[nodiscard]] Queue can_wait_queue() const { return is_fast() ? Queue::kFastCanWait : Queue::kCanWait; }
   [[nodiscard]] Duration tick() const { return work_->contexts().front().cluster.tuning.tick; }
-  [[nodiscard]] Metrics& metrics() const { return work_->contexts().front().metrics; }
-  void run(const std::stop_token& stop);
-  /// The queues that end a wait, besides its deadline and wake().
-  using Wakers = std::bitset<kQueues>;
   [[nodiscard]] Wakers wakers(bool dozing) const;
-  void wait_until(Time deadline, Wakers wakers);
   void receive();
-  /// Returns true if it had to leave some.
-  bool receive(Queue queue, Time& limit);
   /// For a stand-in. False if the turn needs the thread after all.
   bool take_turn_as_guest();
   /// For another thread: one batch. Kinds that do not belong in the queue are left for the loop's own.
@@ -109,8 +114,6 @@ class Loop final : public Network {
   Descriptor wake_;
   Inbox inbox_;
   Outbox outbox_;
-  std::optional<unsigned> egress_threads_;
-  std::optional<Egress> egress_;
   /// The queues in which the last wait found nothing, and when it ended.
   Wakers empty_;
   Time looked_;

@@ -2,49 +2,22 @@
 
 #include <utility>
 
-#include "protocol/shards/multiplexer.hpp"
-#include "protocol/switch/switch_machine.hpp"
-#include "protocol/witness/witness_machine.hpp"
+#include "protocol/switch/switch_pipeline.hpp"
 #include "runtime/driver.hpp"
-#include "runtime/file_disk.hpp"
-#include "runtime/founding.hpp"
+#include "runtime/witness_driver.hpp"
 
 namespace tallycast {
 namespace {
 
 class SwitchDriver final : public Driver {
  public:
-  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id) : Driver(cluster, role, id) {
-    for (Context& context : contexts()) {
-      machine_.add(shards_.emplace_back(context, Clock::now()));
-    }
-  }
+  SwitchDriver(const Cluster& cluster, Role role, std::uint16_t id)
+      : Driver(cluster, role, id), machine_(contexts(), Clock::now()) {}
 
  private:
   Machine& machine() override { return machine_; }
 
-  std::deque<SwitchMachine> shards_;
-  Multiplexer machine_;
-};
-
-class WitnessDriver final : public Driver {
- public:
-  WitnessDriver(const Cluster& cluster, std::uint16_t id)
-      : Driver(cluster, Role::kWitness, id),
-        disk_(spec().data_dir, [this] { wake(); }),
-        machine_(context(), disk_, take_founding(cluster, id), Clock::now()) {}
-
-  bool accept_loss() {
-    const auto held = lock();
-    const auto unix_s = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
-    return machine_.accept_loss(static_cast<std::uint64_t>(unix_s), Clock::now());
-  }
-
- private:
-  Machine& machine() override { return machine_; }
-
-  FileDisk disk_;
-  WitnessMachine machine_;
+  SwitchPipeline machine_;
 };
 
 std::unique_ptr<Driver> make_driver(const Cluster& cluster, Role role, std::uint16_t id) {

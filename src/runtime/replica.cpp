@@ -99,7 +99,7 @@ OptionalReading Variable::read(std::span<const Key> keys) const {
   }
   require_subscribed(*this, keys);
   if (keys.size() > kMaxReadKeys) {
-    throw Error(fmt::format("a read from an aggregator has at most {} keys, not {}; read_local takes any number",
+    throw Error(fmt::format("a read from a witness has at most {} keys, not {}; read_local takes any number",
                             kMaxReadKeys, keys.size()));
   }
   std::optional<WholeAnswer> answer = driver_->read_sums(index_, keys);

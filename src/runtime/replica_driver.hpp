@@ -24,7 +24,7 @@ class ReplicaDriver final : public Driver, private Observer {
   [[nodiscard]] TickSource& ticks() { return ticks_; }
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries,
                                      std::optional<Period> passed);
-  /// Only at a replica that takes sums. It waits for an aggregator, unless that would hold up the replica's thread.
+  /// Only at a replica that takes sums. It waits for a witness, unless that would hold up the replica's thread.
   std::optional<WholeAnswer> read_sums(std::uint32_t variable, std::span<const Key> keys);
   std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys);
   /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.

@@ -17,7 +17,7 @@ enum class Urgency : std::int8_t {
   kUsual = 0,
   /// A replica that serves reads and peers, and so should not wait behind its host's other work.
   kSubscriber = -3,
-  /// Witnesses and aggregators. One that falls behind loses frames, and repairing those costs more than taking them.
+  /// Witnesses. One that falls behind loses frames, and repairing those costs more than taking them.
   kWitness = -17,
   /// Everything waits for it.
   kSwitch = -19,

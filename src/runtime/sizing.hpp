@@ -7,7 +7,7 @@
 
 namespace tallycast {
 
-/// How many aggregators a new cluster gets, for each shard. Zero where taking every update costs less.
+/// How many aggregators a new cluster gets. Zero where taking every update costs less.
 std::size_t default_aggregators(std::size_t replicas);
 
 /// Sets how much each node retains for repairs. Call it once the nodes have their addresses, `takes` and

@@ -28,6 +28,18 @@ enum class Queue : std::uint8_t {
 };
 inline constexpr std::size_t kQueues = 6;
 
+/// A switch or a leaf has the first four, and puts them to other uses.
+struct SwitchQueues {
+  /// All of the exact lane. It can overflow.
+  static constexpr Queue kUpdates = Queue::kUrgent;
+  /// Only these cut a batch short.
+  static constexpr Queue kRises = Queue::kFast;
+  /// The rest of the fast lane, which no flood of updates can crowd out.
+  static constexpr Queue kSignals = Queue::kFastCanWait;
+  /// A switch runs in real time, so these never wake it, and it reads only a few in each turn.
+  static constexpr Queue kStrangers = Queue::kCanWait;
+};
+
 /// At a node that has them all.
 constexpr Queue queue_of(Kind kind) {
   if (kind == Kind::kRollup || kind == Kind::kReply) {
@@ -42,5 +54,7 @@ constexpr Queue queue_of(Kind kind) {
 /// For SO_ATTACH_REUSEPORT_CBPF, on the first `queues` sockets. Only `fast_peers` reach those that the fast thread
 /// waits for. It runs in real time, and would let a stranger take its core.
 std::vector<sock_filter> steering_program(std::size_t queues, std::span<const sockaddr_in> fast_peers);
+/// The same for SwitchQueues.
+std::vector<sock_filter> switch_steering_program(std::span<const sockaddr_in> peers);
 
 }  // namespace tallycast

@@ -10,15 +10,8 @@ namespace tallycast {
 SumsThread::SumsThread(const Context& first, const Socket& socket)
     : context_(first.cluster, first.self, *this, std::bit_cast<Seed>(make_cluster_key())),
       outbox_(socket),
-      machine_(context_) {}
-
-void SumsThread::start() {
-  if (!thread_.joinable()) {
-    thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
-  }
-}
-
-void SumsThread::halt() { thread_ = {}; }
+      machine_(context_),
+      thread_(start_thread([this](const std::stop_token& stop) { run(stop); })) {}
 
 void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
   std::unique_lock held(mutex_);
@@ -34,7 +27,7 @@ void SumsThread::take(Feed feed) {
       context_.metrics.dropped_send += outbox_.flush();
       return;
     }
-    backlog_ += feed.bytes();
+    backlog_ += feed.updates.size();
     feeds_.push_back(std::move(feed));
   }
   fed_.notify_one();
@@ -43,6 +36,16 @@ void SumsThread::take(Feed feed) {
 std::size_t SumsThread::backlog() const {
   const std::scoped_lock held(mutex_);
   return backlog_;
+}
+
+bool SumsThread::is_cutting() const {
+  const std::scoped_lock held(mutex_);
+  return is_cutting_;
+}
+
+std::optional<Feed::Image> SumsThread::take_image() {
+  const std::scoped_lock held(mutex_);
+  return std::exchange(image_, std::nullopt);
 }
 
 void SumsThread::send(NodeId to, Bytes datagram) { outbox_.add(to, datagram); }
@@ -55,9 +58,13 @@ void SumsThread::run(const std::stop_token& stop) {
   for (Time due = kLongAgo; !stop.stop_requested();) {
     std::unique_lock held(mutex_);
     working_ = false;
+    is_cutting_ = machine_.is_cutting();
+    if (std::optional<Feed::Image> image = machine_.take_image()) {
+      image_ = std::move(image);
+    }
     backlog_ = machine_.backlog();
     for (const Feed& feed : feeds_) {
-      backlog_ += feed.bytes();
+      backlog_ += feed.updates.size();
     }
     if (const Time now = Clock::now(); due > now) {
       fed_.wait_for(held, stop, std::min<Duration>(due - now, std::chrono::seconds(1)),

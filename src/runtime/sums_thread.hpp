@@ -1,4 +1,4 @@
-// Drives an aggregator's second machine.
+// Drives a witness's second machine.
 #pragma once
 
 #include <condition_variable>
@@ -6,26 +6,25 @@
 #include <thread>
 #include <vector>
 
-#include "protocol/aggregator/sums_machine.hpp"
+#include "protocol/serving/sums_machine.hpp"
 #include "runtime/udp.hpp"
 
 namespace tallycast {
 
-/// It sends on the aggregator's socket, and receives only what the first thread hands it. While it sleeps, the first
+/// It sends on the witness's socket, and receives only what the first thread hands it. While it sleeps, the first
 /// thread answers short queries in its place.
 class SumsThread final : public FeedSink, private Network {
  public:
-  /// `first` is the first thread's context. The socket must outlive it.
+  /// Starts the thread. `first` is the first thread's context. The socket must outlive it.
   SumsThread(const Context& first, const Socket& socket);
 
-  void start();
-  /// Safe to repeat.
-  void halt();
   /// Adds its counts to the first thread's.
   void add_metrics(std::vector<Metric>& metrics) const;
 
   void take(Feed feed) override;
   [[nodiscard]] std::size_t backlog() const override;
+  [[nodiscard]] bool is_cutting() const override;
+  std::optional<Feed::Image> take_image() override;
 
  private:
   void send(NodeId to, Bytes datagram) override;
@@ -41,6 +40,8 @@ class SumsThread final : public FeedSink, private Network {
   std::condition_variable_any fed_;
   std::vector<Feed> feeds_;
   std::size_t backlog_ = 0;
+  bool is_cutting_ = false;
+  std::optional<Feed::Image> image_;
   bool working_ = false;
   /// As they were when the thread began to work.
   Metrics metrics_;

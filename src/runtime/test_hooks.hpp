@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "tallycast/node.hpp"
@@ -30,6 +31,8 @@ struct TestHooks {
   static void cut(Node& node, bool deaf, bool mute);
   /// The node's host carries this many datagrams a second each way, behind a queue of 5 ms. Zero ends that.
   static void throttle(Node& node, double datagrams_per_s);
+  /// At a witness, `sees` gets each update with entries on its way into the totals.
+  static void watch_sums(Node& node, std::function<void(const UpdateId&)> sees);
   /// From now on, every node of this process takes its host's clock for synchronised, and reads it this much ahead.
   static void offset_host_clock(Duration offset);
 };

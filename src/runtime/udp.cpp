@@ -72,7 +72,7 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
     : self_(self),
       shards_(cluster.shards),
-      addresses_(kNodeIds * (shards_ + 1)),
+      addresses_(kNodeIds * shards_),
       impairer_(std::make_unique<Impairer>(self, this)) {
   learn(cluster);
   own_ = address_of(self, shard);
@@ -81,7 +81,9 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
   prepare_for_receiving(queues_.emplace_back(open_for_sending()));
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
-  if (role_of(self) != Role::kWitness) {
+  if (is_fabric(self)) {
+    open_further_queues(SwitchQueues::kStrangers);
+  } else if (role_of(self) != Role::kWitness) {
     const Queue last_with_updates = nodes[id].serves_peers ? Queue::kFastCanWait : Queue::kCanWait;
     const Queue last_of_replica = nodes[id].takes == Takes::kSums ? Queue::kReplies : last_with_updates;
     open_further_queues(role_of(self) == Role::kReplica ? last_of_replica : Queue::kFast);
@@ -113,14 +115,13 @@ void Socket::open_further_queues(Queue last) {
 
 void Socket::steer() const {
   std::vector<sockaddr_in> peers;
-  for (std::size_t slot = 0; slot < kNodeIds; ++slot) {
-    const auto node = static_cast<NodeId>(slot);
-    const sockaddr_in& address = addresses_[slot_of(node, shards_)];
-    if (address.sin_family != 0 && role_of(node) != Role::kWitness && (is_fabric(self_) || is_fabric(node))) {
-      peers.push_back(address);
+  for (std::size_t slot = 0; slot < kNodeIds * shards_; ++slot) {
+    if (addresses_[slot].sin_family != 0 && (is_fabric(self_) || is_fabric(static_cast<NodeId>(slot % kNodeIds)))) {
+      peers.push_back(addresses_[slot]);
     }
   }
-  std::vector<sock_filter> steps = steering_program(queues_.size(), peers);
+  std::vector<sock_filter> steps =
+      is_fabric(self_) ? switch_steering_program(peers) : steering_program(queues_.size(), peers);
   const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
   checked(setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program), "cannot steer datagrams");
 }
@@ -134,12 +135,7 @@ void Socket::learn(const Cluster& cluster) {
       const auto [node, shards] = place_of(cluster, role, index);
       if (address_of(node, shards.front()).sin_family == 0) {
         added.emplace_back(slot_of(node, shards.front()), parse_address(nodes[index].address, role, index));
-        const sockaddr_in address = added.back().second;
-        const NodeId in_fast_lane = role == Role::kAggregator ? node_id(role, index) : node;
-        if (role == Role::kAggregator) {
-          added.emplace_back(slot_of(in_fast_lane, shards_), address);
-        }
-        if (!known.emplace(key_of(address), Names{node, in_fast_lane}).second) {
+        if (!known.emplace(key_of(added.back().second), node).second) {
           throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
         }
       }
@@ -187,12 +183,9 @@ Descriptor Socket::open_sender(Queue lane) const {
   return sender;
 }
 
-std::optional<NodeId> Socket::node_at(const sockaddr_in& address, Bytes datagram) const {
+std::optional<NodeId> Socket::node_at(const sockaddr_in& address) const {
   const auto found = nodes_.find(key_of(address));
-  if (found == nodes_.end()) {
-    return std::nullopt;
-  }
-  return Frame::is_for_fast_lane(datagram) ? found->second.in_fast_lane : found->second.in_shard;
+  return found == nodes_.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::size_t Socket::buffer_bytes(int option) const {
@@ -332,7 +325,7 @@ std::span<const Delivery> Inbox::receive(Queue queue) {
     mmsghdr& message = messages_[index];
     Delivery& delivery = deliveries_[index];
     const Bytes bytes(&buffers_[index * kLargestReceive], message.msg_len);
-    delivery = {socket_->node_at(parts_[index].from, bytes), bytes, bytes.size()};
+    delivery = {socket_->node_at(parts_[index].from), bytes, bytes.size()};
     for (cmsghdr* note = CMSG_FIRSTHDR(&message.msg_hdr); note != nullptr; note = CMSG_NXTHDR(&message.msg_hdr, note)) {
       const auto value = static_cast<std::uint32_t>(load<4>(CMSG_DATA(note)));
       if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {

@@ -25,8 +25,7 @@ class Impairer;
 /// The socket, and the address of every node.
 class Socket {
  public:
-  /// Takes the whole cluster. Witnesses and aggregators go by their names within their shards, except in the
-  /// fast lane.
+  /// Takes the whole cluster. Witnesses go by their names within their shards.
   Socket(const Cluster& cluster, NodeId self, std::uint8_t shard = 0);
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
@@ -44,11 +43,9 @@ class Socket {
   }
   /// Where a datagram or a train for that node must go.
   [[nodiscard]] const sockaddr_in& address_for(NodeId node, Bytes datagram) const {
-    const bool by_whole_name = role_of(node) == Role::kAggregator && Frame::is_for_fast_lane(datagram);
-    return addresses_.at(slot_of(node, by_whole_name ? shards_ : Frame::shard_of(datagram, shards_)));
+    return addresses_.at(slot_of(node, Frame::shard_of(datagram, shards_)));
   }
-  /// The sender of a datagram, by the name that it has in the datagram's lane.
-  [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address, Bytes datagram) const;
+  [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
   /// Takes the addresses of the nodes that it does not know yet. If it throws Error, it has taken none.
   void learn(const Cluster& cluster);
   void time_arrivals() const;
@@ -76,16 +73,11 @@ class Socket {
   void open_further_queues(Queue last);
   void steer() const;
 
-  struct Names {
-    NodeId in_shard{};
-    NodeId in_fast_lane{};
-  };
-
   NodeId self_;
   std::size_t shards_;
-  /// By shard, and after the last of those for the fast lane.
+  /// By shard.
   std::vector<sockaddr_in> addresses_;
-  absl::flat_hash_map<std::uint64_t, Names> nodes_;
+  absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
   sockaddr_in own_{};
   /// By Queue.
   std::deque<Descriptor> queues_;

@@ -68,7 +68,7 @@ def test_a_backup_needs_no_ingress_and_a_restore_brings_back_totals_prefixes_and
     assert all((witness.data_dir / "before-restore-1/checkpoint").exists() for witness in cluster.witnesses)
 
 
-@pytest.mark.parametrize("holder", ["updates", "sums", "aggregator"])
+@pytest.mark.parametrize("holder", ["updates", "sums"])
 def test_with_all_folders_lost_any_running_holder_gives_the_totals(up, backup, holder):
     cluster = up("--aggregators", 0 if holder == "updates" else 1)
     added = "203.0.113.0/24"
@@ -77,18 +77,18 @@ def test_with_all_folders_lost_any_running_holder_gives_the_totals(up, backup, h
     save(cluster, totals)
     for replica in cluster.replicas:
         eventually(lambda: replica.read([added], source="local")[1]["totals"][0]["bytes"] == 9)
-    others = cluster.replicas if holder == "aggregator" else [*cluster.aggregators, *cluster.replicas[1:]]
+    others = [*cluster.aggregators, *cluster.replicas[1:]]
     for node in others:
         node.stop()
     lose_folders(cluster)
-    assert ("aggregator 0" if holder == "aggregator" else "replica 0") in cluster.run("backup", backup).stdout
+    assert "replica 0" in cluster.run("backup", backup).stdout
     cluster.run("restore", backup)
     for node in others:
         node.start()
     assert_works_from(cluster, totals)
 
 
-def test_hundreds_of_streams_come_back_from_an_aggregator_though_a_witness_stalls(up, backup):
+def test_hundreds_of_streams_come_back_from_a_taker_of_sums_though_a_witness_stalls(up, backup):
     cluster = up("--aggregators", 1, replicas=8)
     lives = 3 if is_sanitized() else 25
     for _ in range(lives - 1):
@@ -99,11 +99,13 @@ def test_hundreds_of_streams_come_back_from_an_aggregator_though_a_witness_stall
             replica.start()
     totals = {V6: (8 * (lives - 1),) * 2}
     cluster.await_totals(totals)
-    for replica in cluster.replicas:
+    holder = cluster.replicas[0]
+    eventually(lambda: holder.read([V6], source="local")[1]["totals"][0]["packets"] == totals[V6][1])
+    for replica in cluster.replicas[1:]:
         replica.stop()
     lose_folders(cluster)
     for witness in cluster.witnesses:
-        eventually(lambda: "such as aggregator 0" in " ".join(witness.get("/v1/status")["problems"]))
+        eventually(lambda: "such as replica 0" in " ".join(witness.get("/v1/status")["problems"]))
     assert "still holds totals" in cluster.run("accept-loss", status=1).stderr
     cluster.run("backup", backup)
 
@@ -116,7 +118,7 @@ def test_hundreds_of_streams_come_back_from_an_aggregator_though_a_witness_stall
     stalled.send(signal.SIGCONT)
     if restore.wait(3 * PATIENCE_S) != 0:
         cluster.run("restore", backup)
-    for replica in cluster.replicas:
+    for replica in cluster.replicas[1:]:
         replica.start()
     assert_works_from(cluster, totals)
 

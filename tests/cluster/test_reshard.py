@@ -36,7 +36,7 @@ def test_totals_and_added_prefixes_outlast_each_change_of_shards(up):
         assert files_in(old) == before
         cluster = Cluster(cluster.dir)
         try:
-            assert (len(cluster.witnesses), len(cluster.aggregators)) == (3 * shards, shards)
+            assert (len(cluster.witnesses), len(cluster.aggregators)) == (3 * shards, 1)
             cluster.await_totals({**TOTALS, ADDED: (10 * saves, saves)})
         except BaseException:
             cluster.stop()

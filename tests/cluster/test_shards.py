@@ -14,7 +14,7 @@ FIRST, LAST = HOSTS[0], HOSTS[-1]
 @pytest.mark.parametrize("aggregators", [0, 2])
 def test_a_shard_that_is_down_is_named_and_holds_up_no_other(up, aggregators):
     cluster = up("--shards", 2, "--aggregators", aggregators, prefixes=HOSTS, rules=rules())
-    assert (len(cluster.witnesses), len(cluster.aggregators)) == (6, 2 * aggregators)
+    assert (len(cluster.witnesses), len(cluster.aggregators)) == (6, aggregators)
     replica = cluster.replicas[0]
     assert len(replica.save({FIRST: (1, 1), LAST: (2, 1)})) == 2
     cluster.await_totals({FIRST: (1, 1), LAST: (2, 1)})
@@ -46,7 +46,7 @@ def test_a_shard_that_is_down_is_named_and_holds_up_no_other(up, aggregators):
     "options, witnesses, aggregators",
     [
         ([], [1, 2, 3, 4, 1, 2], []),
-        (["--witnesses", "127.0.0.5,127.0.0.6,127.0.0.7", "--aggregators", "127.0.0.8"], [5, 6, 7, 5, 6, 7], [8, 8]),
+        (["--witnesses", "127.0.0.5,127.0.0.6,127.0.0.7", "--aggregators", "127.0.0.8"], [5, 6, 7, 5, 6, 7], [8]),
         (["--aggregators", "127.0.0.4,127.0.0.3,127.0.0.2,127.0.0.1"], [1, 2, 3, 4, 1, 2], [4, 3, 2, 1]),
     ],
 )

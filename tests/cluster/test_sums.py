@@ -45,7 +45,7 @@ def test_a_local_read_is_never_behind_an_earlier_read(up):
     await_local(replica, {A: (15, 3)})
 
 
-def test_own_totals_take_in_unsaved_updates_while_two_witnesses_are_down(up):
+def test_totals_hold_only_what_is_saved_while_two_witnesses_are_down(up):
     cluster = up(*SUMS)
     cluster.replicas[0].save({A: (5, 1)})
     cluster.await_totals({A: (5, 1)})
@@ -53,16 +53,16 @@ def test_own_totals_take_in_unsaved_updates_while_two_witnesses_are_down(up):
         witness.stop()
     assert cluster.replicas[0].publish({A: (5, 1)})[0] == 504
     for replica in cluster.replicas:
-        await_local(replica, {A: (10, 2)})
-        assert replica.totals([A]) == {A: (10, 2)} and not replica.fresh()
+        await_local(replica, {A: (5, 1)})
+        assert replica.totals([A]) == {A: (5, 1)} and not replica.fresh()
     for witness in cluster.witnesses[1:]:
         witness.start()
     for replica in cluster.replicas:
         eventually(lambda: replica.read([A], require="fresh")[0] == 200)
-        assert replica.totals([A]) == {A: (10, 2)}
+    cluster.await_totals({A: (10, 2)})
 
 
-def test_any_one_aggregator_is_enough_and_with_none_the_totals_are_the_replicas_own(up):
+def test_any_one_aggregator_is_enough_for_flags_and_totals_need_none(up):
     cluster = up(*SUMS, rules=rules())
     replica = cluster.replicas[1]
     for aggregator in cluster.aggregators[:2]:
@@ -74,12 +74,9 @@ def test_any_one_aggregator_is_enough_and_with_none_the_totals_are_the_replicas_
     assert "The others send" in cluster.run("status", status=1).stdout
     cluster.aggregators[2].stop()
     replica.save({A: (5, 1)})
-    status, body = replica.read([A], source="local")
-    assert status == 200 and body["totals"][0]["bytes"] == 5
-    eventually(lambda: not replica.fresh())
-    assert replica.read([A], require="fresh")[0] == 503
-    cluster.aggregators[0].start()
     cluster.await_totals({A: (10, 2)})
+    await_local(replica, {A: (10, 2)})
+    eventually(replica.fresh)
 
 
 def test_rules_sums_and_actions_work_and_a_reload_reaches_the_aggregators(up, tmp_path):

@@ -26,7 +26,7 @@ add_test(NAME history.detection COMMAND ${run} --aggregators 1 --leaves 0 --faul
 add_test(
   NAME history.sums
   COMMAND ${run} --aggregators 2 --spray 100000 --faults
-          aggregators_split,rollups_overtake_reads,every_aggregator_down,every_switch_down,spray_and_clean_stop)
+          servers_split,rollups_overtake_reads,every_aggregator_down,every_switch_down,spray_and_clean_stop)
 add_test(NAME history.shards COMMAND ${run} --aggregators 1 --shards 2 --leaves 0 --faults
                                      two_witnesses_down,saved_then_disks_lost,mixture)
 add_test(NAME history.operations

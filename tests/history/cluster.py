@@ -174,7 +174,7 @@ class Cluster:
         self.shards = len(self.witnesses) // 3
 
     def in_shard(self, nodes: list[Node], shard: int) -> list[Node]:
-        """Of all the witnesses, or all the aggregators."""
+        """Of all the witnesses."""
         each = len(nodes) // self.shards
         return nodes[shard * each : (shard + 1) * each]
 

@@ -87,13 +87,11 @@ class DetectionFaults(Faults):
             await self.flood_after_outage(nodes)
 
     async def one_of_each_left(self) -> None:
-        """One switch, one leaf, one aggregator for each shard, and no witness."""
+        """One switch, one leaf, one aggregator, and no witness."""
         cluster = self.cluster
         doomed = [*cluster.witnesses]
-        for nodes in (cluster.switches, cluster.leaves):
-            doomed += self.random.sample(nodes, len(nodes))[1:]
-        for shard in range(cluster.shards):
-            doomed += self.shuffled(cluster.aggregators, shard)[1:]
+        for nodes in (cluster.switches, cluster.leaves, cluster.aggregators):
+            doomed += self.any_order(nodes)[1:]
         await self.flood_throughout(self.kill(doomed), cluster.replicas)
 
     async def every_leaf_down(self) -> None:

@@ -31,7 +31,7 @@ class Faults(Strikes):
             self.two_witnesses_down,
             self.every_aggregator_down,
             self.aggregators_in_turn,
-            self.aggregators_split,
+            self.servers_split,
             self.rollups_overtake_reads,
             self.everything_killed,
             self.saved_then_disks_lost,
@@ -126,7 +126,7 @@ class Faults(Strikes):
         await self.flood_without([self.random.choice(self.cluster.witnesses)], self.random.choice(DISKS))
 
     async def aggregator_down(self) -> None:
-        aggregators = self.cluster.in_shard(self.cluster.aggregators, self.some_shard())
+        aggregators = self.cluster.aggregators
         if len(aggregators) > 1:
             await self.flood_without([self.random.choice(aggregators[:1] + aggregators)], self.random.choice(DISKS))
 
@@ -164,33 +164,26 @@ class Faults(Strikes):
             await self.flood_after_outage([first, second])
 
     async def every_aggregator_down(self) -> None:
-        """Those of one shard."""
-        shard = self.some_shard()
-        if aggregators := self.shuffled(self.cluster.aggregators, shard):
+        if aggregators := self.any_order(self.cluster.aggregators):
             self.some_replicas()
             await self.take_down(aggregators, self.random.choice(DISKS))
-            if self.cluster.shards == 1:
-                await self.probes.expect_warning(self.name, self.cluster.replicas)
-            else:
-                await asyncio.sleep(SAY_SO_S)
-                await self.probes.flood_at_sure_rate(self.name)
-            await self.flood_other_shards(shard)
+            await self.probes.expect_warning(self.name, self.cluster.replicas)
             await self.flood_after_outage(aggregators)
 
     async def aggregators_in_turn(self) -> None:
-        """Each goes down as soon as the one before has been started again, so reads and rollups keep changing hands."""
+        """Each goes down as soon as the one before has been started again, so the rates keep changing hands."""
         self.some_replicas()
-        for aggregator in self.shuffled(self.cluster.aggregators) * 2:
+        for aggregator in self.any_order(self.cluster.aggregators) * 2:
             await self.take_down([aggregator], self.random.choice(DISKS))
             await self.hold(0.8)
             await self.cluster.heal()
             await self.cluster.start([aggregator])
 
-    async def aggregators_split(self) -> None:
-        """One aggregator falls behind, and then some replicas can reach only that one."""
+    async def servers_split(self) -> None:
+        """One witness falls behind, and then some replicas can reach only that one."""
         cluster = self.cluster
-        if len(aggregators := self.shuffled(cluster.aggregators)) > 1:
-            laggard, *others = aggregators
+        if cluster.aggregators:
+            laggard, *others = self.shuffled(cluster.witnesses)
             replicas = self.some_replicas()
             await cluster.cut([node for node in cluster.nodes if node not in replicas], [laggard])
             await self.hold(1)
@@ -200,10 +193,10 @@ class Faults(Strikes):
             await self.hold(1.5)
 
     async def rollups_overtake_reads(self) -> None:
-        """Some replicas can ask only one aggregator, which then stands still while the others' rollups go on."""
+        """Some replicas can ask only one witness, which then stands still while the others' rollups go on."""
         cluster = self.cluster
-        if len(aggregators := self.shuffled(cluster.aggregators)) > 1:
-            laggard, *others = aggregators
+        if cluster.aggregators:
+            laggard, *others = self.shuffled(cluster.witnesses)
             replicas = self.some_replicas()
             await cluster.cut(others, replicas)
             await self.hold(1)

@@ -34,7 +34,7 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=1, help="chooses the faults")
     add("--replicas", type=int, default=4, choices=range(3, 17), help="the last one uses the library from C")
     add("--seconds", type=float, default=60, help="how long new faults are begun")
-    add("--aggregators", type=int, default=0, help="for each shard; with any, the replicas take sums")
+    add("--aggregators", type=int, default=0, help="with any, the replicas take sums")
     add("--shards", type=int, default=1, choices=(1, 2, 4), help="the number of shards")
     add("--faults", help="names from this file, with commas; each runs at least once")
     add("--no-deadlines", action="store_true", help="report missed time bounds without failing")
@@ -47,7 +47,7 @@ def create(options: argparse.Namespace) -> list[Node]:
     (folder / "cluster.key").chmod(0o600)
     text = f'version = 2\nkey_file = "cluster.key"\nshards = {options.shards}\n'
     text += '[tuning]\nreplica_retain_bytes = 1_000_000\n[[variable]]\nname = "counts"\nkeys = 524288\ntopics = 4\n'
-    sharded = {"witness": 3 * options.shards, "aggregator": options.aggregators * options.shards}
+    sharded = {"witness": 3 * options.shards, "aggregator": options.aggregators}
     for role, count in {"switch": 2, **sharded, "replica": options.replicas}.items():
         for number in range(count):
             port, data = FIRST_PORT + len(nodes), folder / f"{role}-{number}"
@@ -148,7 +148,7 @@ class LibraryFaults(Strikes):
 
     def roles(self) -> list[list[Node]]:
         cluster = self.cluster
-        shard = [self.shuffled(cluster.witnesses), self.shuffled(cluster.aggregators)]
+        shard = [self.shuffled(cluster.witnesses), self.any_order(cluster.aggregators)]
         return list(filter(None, (cluster.switches, *shard, cluster.replicas)))
 
     async def calm(self) -> None:

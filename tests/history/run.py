@@ -45,7 +45,7 @@ def parse_options() -> argparse.Namespace:
     add("--switches", type=int, default=2, help="as for `tallycast up`")
     add("--leaves", type=int, default=2, help="as for `tallycast up`")
     add("--leaf-hosts", action="store_true", help="give each leaf and its replicas a loopback address of their own")
-    add("--aggregators", type=int, default=0, help="for each shard; with any, the replicas take sums")
+    add("--aggregators", type=int, default=0, help="with any, the replicas take sums")
     add("--takes", choices=("updates", "sums"), help="as for `tallycast up`")
     add("--shards", type=int, default=1, choices=(1, 2, 4, 8), help="as for `tallycast up`")
     add("--registers", type=int, default=6, help="for each shard; the default forces evictions")

@@ -23,9 +23,12 @@ class Strikes:
         return self.random.randrange(self.cluster.shards)
 
     def shuffled(self, nodes: list[Node], shard: int | None = None) -> list[Node]:
-        """The witnesses or the aggregators of one shard."""
+        """The witnesses of one shard."""
         chosen = self.cluster.in_shard(nodes, self.some_shard() if shard is None else shard)
         return self.random.sample(chosen, len(chosen))
+
+    def any_order(self, nodes: list[Node]) -> list[Node]:
+        return self.random.sample(nodes, len(nodes))
 
     def one_witness_of_each_shard(self) -> list[Node]:
         return [self.shuffled(self.cluster.witnesses, shard)[0] for shard in range(self.cluster.shards)]

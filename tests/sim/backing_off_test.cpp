@@ -1,6 +1,4 @@
 // How soon a publisher finds out that its receipts have lost their way, and how much a reader adds to any trouble.
-#include <gtest/gtest-spi.h>
-
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -63,14 +61,13 @@ double updates_under_a_throttle(std::uint64_t seed) {
   return sent / healthy;
 }
 
-// journal/bugs/123-failing-seeds.md.
-TEST(KnownIssues, ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches) {
+TEST(Throttles, ResendsDoNotMultiplyTheUpdatesAtThrottledSwitches) {
   constexpr std::uint64_t kRuns = 8;
   double mean = 0;
   for (std::uint64_t seed = 1; seed <= kRuns; ++seed) {
     mean += updates_under_a_throttle(seed) / kRuns;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(mean, 1.25), "mean");
+  EXPECT_LT(mean, 1.25);
 }
 
 TEST_P(BackingOff, AnothersDetourThatIsDeadKeepsNoReceiptFromAPublisher) {
@@ -176,13 +173,13 @@ double count_queries(Script& sim) {
   return queries;
 }
 
-TEST_P(BackingOff, ReadsAreSeldomRepeatedWhileEveryAggregatorWaitsForItsProofs) {
+TEST_P(BackingOff, ReadsAreSeldomRepeatedWhileEveryWitnessWaitsForItsProofs) {
   SumsScript sim(with_sums(with_light_publisher(0), 3));
   const double healthy = count_queries(sim);
-  // Proofs come in bunches, so all aggregators turn stale and current again together.
+  // Proofs come in bunches, so all witnesses turn stale and current again together.
   for (const Duration period : {35ms, 50ms}) {
     sim.fabric.queueing = [&](const Packet& packet) {
-      return packet.frame().kind() == Kind::kDiskReport ? period - (sim.world.now().time_since_epoch() % period) : 0ms;
+      return packet.frame().kind() == Kind::kDisk ? period - (sim.world.now().time_since_epoch() % period) : 0ms;
     };
     EXPECT_LT(count_queries(sim) / healthy, 1.5);
   }

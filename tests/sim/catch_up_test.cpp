@@ -60,7 +60,7 @@ TEST_P(FarAndNarrow, ARestartedNodeCatchesUpAtOnceWhileTrafficGoesOn) {
 
 INSTANTIATE_TEST_SUITE_P(CatchingUp, FarAndNarrow,
                          testing::Combine(testing::Values(Taker{kR1, Takes::kUpdates}, Taker{kR1, Takes::kSums},
-                                                          Taker{kW2, Takes::kUpdates}, Taker{kA1, Takes::kSums}),
+                                                          Taker{kW2, Takes::kUpdates}, Taker{kW1, Takes::kSums}),
                                           testing::Values(0, 500)));
 
 // One loss stalls so far a publisher, and the link drops part of the burst in which its held counts then leave.
@@ -111,19 +111,19 @@ TEST(CatchingUp, AFarWitnessWhoseFirstSnapshotLeavesAHoleCatchesUpByTheNext) {
   EXPECT_NO_THROW(DistanceRun(sim, setback).run());
 }
 
-TEST(CatchingUp, AnAggregatorWhoseEchoesAreLostResendsFewPages) {
+TEST(CatchingUp, AWitnessWhoseEchoesAreLostResendsFewPages) {
   Plan plan = small_plan(3);
   plan.cluster.variables[0].keys = 200'000;
   plan.inspections_per_read = 100;
   SumsScript sim(with_sums(busy(std::move(plan), 2000), 1));
   std::size_t pages = 0;
   sim.fabric.drop([&](const Packet& packet) {
-    pages += packet.from == kA0 && is_fabric(packet.to) && packet.frame().kind() == Kind::kRollup ? 1 : 0;
+    pages += packet.from == kW0 && is_fabric(packet.to) && packet.frame().kind() == Kind::kRollup ? 1 : 0;
     return false;
   });
   sim.run_for(8 * sums::kRollupInterval);
   const std::size_t healthy = std::exchange(pages, 0);
-  sim.fabric.drop(to({kA0}) & of_kind({Kind::kEcho}) & [&](const Packet&) { return sim.world.dice.chance(0.6); });
+  sim.fabric.drop(to({kW0}) & of_kind({Kind::kEcho}) & [&](const Packet&) { return sim.world.dice.chance(0.6); });
   sim.run_for(8 * sums::kRollupInterval);
   EXPECT_LT(pages, healthy * 3 / 2);
   EXPECT_TRUE(sim.hosts.process(kR0).audit()->has_all_saved(sim.world.now() - 2s));

@@ -1,4 +1,4 @@
-// One aggregator is cut off from the core, or one replica from an aggregator.
+// One witness is cut off from the core, or one replica from a witness.
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -8,32 +8,32 @@ Match between(const std::set<NodeId>& some, const std::set<NodeId>& others) {
   return (from(some) & to(others)) | (from(others) & to(some));
 }
 
-Plan three_aggregators() { return busy(with_sums(small_plan(3), 3), 5); }
+Plan plan() { return busy(with_sums(small_plan(3), 3), 5); }
 
 Freshness own_freshness(const Script& sim, NodeId replica) {
   return sim.hosts.replica(replica).client()->own_freshness();
 }
 
-TEST(CutOffSums, AnAggregatorThatLagsKeepsNoReplicaFromStarting) {
-  SumsScript sim(three_aggregators());
-  sim.fabric.drop(between({kA2}, {kS0, kS1, kW0, kW1, kW2, kA0, kA1}));
+TEST(CutOffSums, AWitnessThatLagsKeepsNoReplicaFromStarting) {
+  SumsScript sim(plan());
+  sim.fabric.drop(between({kW2}, {kS0, kS1, kW0, kW1}));
   sim.run_for(12 * sums::kRollupInterval);
   sim.restart(kR1, Fate::kEmpty);
   EXPECT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 500ms));
   sim.finish();
 }
 
-TEST(CutOffSums, AnAggregatorThatLagsDoesNotSayWhoIsSilent) {
-  SumsScript sim(three_aggregators());
-  sim.fabric.drop(between({kA2}, {kS0, kS1, kW0, kW1, kW2, kR0, kR1, kR2}) & ~of_kind({Kind::kQuery, Kind::kReply}));
+TEST(CutOffSums, AWitnessThatLagsDoesNotSayWhoIsSilent) {
+  SumsScript sim(plan());
+  sim.fabric.drop(between({kW2}, {kS0, kS1, kW0, kW1, kR0, kR1, kR2}) & ~of_kind({Kind::kQuery, Kind::kReply}));
   EXPECT_FALSE(sim.run_until([&] { return !own_freshness(sim, kR0).silent_publishers.empty(); }, 2s));
   sim.hosts.kill(kR1);
   EXPECT_TRUE(sim.run_until([&] { return own_freshness(sim, kR0).silent_publishers.size() == 1; }, 600ms));
 }
 
 TEST(CutOffSums, RollupsAreProvedWithoutAPathToTheirSender) {
-  SumsScript sim(three_aggregators());
-  sim.fabric.drop(between({kA0}, {kR1}));
+  SumsScript sim(plan());
+  sim.fabric.drop(between({kW0}, {kR1}));
   sim.restart(kR1, Fate::kEmpty);
   ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR1); }, 1s));
   sim.run_for(2s);
@@ -44,8 +44,8 @@ TEST(CutOffSums, RollupsAreProvedWithoutAPathToTheirSender) {
 }
 
 TEST(CutOffSums, OwnTotalsConvergeWithNoPathToTheSenderOrItsSwitch) {
-  SumsScript sim(three_aggregators());
-  sim.fabric.drop(between({kA0, kS1}, {kR1}));
+  SumsScript sim(plan());
+  sim.fabric.drop(between({kW0, kS1}, {kR1}));
   for (std::uint64_t round = 1; round <= 5; ++round) {
     sim.publish(kR0, Key{1});
     EXPECT_TRUE(sim.run_until([&] { return sim.total(kR1, Key{1}).packets == round; }, 980ms)) << round;
@@ -53,31 +53,32 @@ TEST(CutOffSums, OwnTotalsConvergeWithNoPathToTheSenderOrItsSwitch) {
   sim.finish();
 }
 
-TEST(CutOffSums, ReadsLeaveADeadAggregatorEvenIfTheOtherIsStale) {
-  for (const auto& [dead, other] : {std::pair(kA0, kA1), std::pair(kA1, kA0)}) {
+TEST(CutOffSums, ReadsLeaveADeadWitnessEvenIfTheOtherIsStale) {
+  for (const auto& [dead, other] : {std::pair(kW0, kW1), std::pair(kW1, kW0)}) {
     SumsScript sim(with_sums(small_plan(1), 2));
     sim.hosts.kill(kS0);
     sim.hosts.kill(kS1);
     sim.run_for(1s);
     sim.hosts.kill(dead);
+    sim.hosts.kill(kW2);
     sim.run_for(1s);
-    const Metrics& served = sim.hosts.aggregator(other).second.metrics();
+    const Metrics& served = sim.served_by(other);
     const std::uint64_t before = served.reads_served;
     EXPECT_TRUE(sim.run_until([&] { return served.reads_served > before; }, 200ms));
   }
 }
 
 TEST(CutOffSums, WhileNothingIsSavedReadsGoStraightToTheSourceOfTheLastAnswer) {
-  // The last answer is the replica's own, or from either aggregator.
-  for (const std::set<NodeId>& unheard : {std::set{kA0, kA1}, std::set{kA0}, std::set{kA1}}) {
+  // The last answer is the replica's own, or from one witness or another.
+  for (const std::set<NodeId>& unheard : {std::set{kW0, kW1, kW2}, std::set{kW0}, std::set{kW1}}) {
     Plan plan = with_sums(small_plan(1), 2);
-    // After a local read, an aggregator's answer needs a new proof.
+    // After a local read, a witness's answer needs a new proof.
     plan.inspections_per_read = 1'000'000;
     SumsScript sim(std::move(plan));
     const Fabric::RuleId deaf = sim.fabric.drop(from(unheard) & to({kR0}) & of_kind({Kind::kReply}));
     sim.run_for(2s);
-    // The aggregators' proofs stand still.
-    sim.fabric.drop(of_kind({Kind::kDiskReport}));
+    // The witnesses' proofs stand still.
+    sim.fabric.drop(of_kind({Kind::kDisk}));
     sim.run_for(1s);
     sim.fabric.lift(deaf);
     sim.run_for(1s);

@@ -27,14 +27,14 @@ TEST(FarSums, AReplicaBesideItsSwitchRestartsAndAdoptsRollups) {
   sim.run_for(5s);
   sim.restart(kR0, Fate::kEmpty);
   ASSERT_TRUE(sim.run_until([&] { return sim.ready(kR0); }, 8s));
-  // Only what is fetched from the aggregator is left.
+  // Only what is fetched from the witness is left.
   sim.fabric.drop(of_kind({Kind::kRollup}) & from({kS0, kS1, kR1}) & to({kR0}));
   sim.run_for(2s);
   const Time before = sim.world.now();
   EXPECT_TRUE(sim.run_until([&] { return sim.hosts.process(kR0).audit()->has_all_saved(before); }, 4s));
 }
 
-TEST(FarSums, AReadBesideTheSwitchWaitsForTheAggregator) {
+TEST(FarSums, AReadBesideTheSwitchWaitsForTheWitness) {
   Plan plan = with_sums(small_plan(2), 1);
   plan.cluster.tuning.freshness_bound = 200ms;
   SumsScript sim(std::move(plan));
@@ -81,7 +81,7 @@ class FarConvergence : public testing::TestWithParam<int> {
 
 INSTANTIATE_TEST_SUITE_P(, FarConvergence, testing::Range(101, 109));
 
-TEST_P(FarConvergence, TakesUnderASecondWithTheSwitchesFarFromTheAggregator) {
+TEST_P(FarConvergence, TakesUnderASecondWithTheSwitchesFarFromTheWitness) {
   move_away(sim_, {kR0, kS0, kS1}, 150ms);
   stop_traffic();
   expect_all_saved_after(stopped_ + kRecoveryBound - sim_.world.now());
@@ -96,7 +96,7 @@ TEST_P(FarConvergence, TakesUnderASecondWithEverySwitchDown) {
   expect_all_saved_after(kRecoveryBound);
 }
 
-TEST(FarSums, TheTailComesWithinASecondWhileTwoWitnessesAreDown) {
+TEST(FarSums, BothKindsOfReplicaAgreeWithinASecondWhileTwoWitnessesAreDown) {
   for (const int seed : {101, 102, 103, 104, 105, 106}) {
     Plan plan = many_pages(4, 1000);
     plan.seed = seed;

@@ -539,9 +539,10 @@ TEST(Faults, AnOrphanThatTheWitnessesLackMakesNobodyStale) {
   sim.publish(kR0);
   sim.restart(kR0, Fate::kEmpty);
   sim.run_for(100ms);
-  EXPECT_EQ(sim.total(kR1), kCounts);
+  EXPECT_EQ(sim.total(kR1), Counts{});
   EXPECT_TRUE(sim.fresh(kR1));
   sim.finish();
+  EXPECT_EQ(sim.total(kR1), kCounts);
   EXPECT_EQ(sim.total(kR2), kCounts);
 }
 

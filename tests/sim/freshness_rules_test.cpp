@@ -114,7 +114,7 @@ enum class Outage : std::uint8_t { kLosesAll, kLosesTheFirst, kQueuesAll };
 /// receipts, and so goes on holding counts back. Returns whether a fresh answer fails to name it.
 bool goes_unnamed_after(Outage outage, Plan plan) {
   Script sim(std::move(plan));
-  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kW0;
   const Match sent = from({kR1}) & counts();
   const Match queued = from({kR1}) & of_kind({Kind::kUpdate, Kind::kManifest, Kind::kRepair, Kind::kSnapshotPage});
   const Fabric::RuleId cut = outage == Outage::kQueuesAll ? sim.fabric.hold(queued) : sim.fabric.drop(sent);
@@ -208,7 +208,7 @@ TEST_P(FreshnessRules, UpdatesFromBeforeARestartAreNoSignOfLife) {
 
 TEST_P(FreshnessRules, APublisherThatLivedAndDiedDuringAPauseIsSilent) {
   Script sim(plan_for(2));
-  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kW0;
   sim.hosts.kill(kR1);
   sim.hosts.process(reader).pause(true);
   sim.hosts.start(kR1);
@@ -238,7 +238,7 @@ TEST_P(FreshnessRules, FramesThatWereHeldUpAreNoSignOfLife) {
     plan.cluster.replicas[0].serves_peers = false;
     plan.topics[0] = {Topic{0}};
     Script sim(std::move(plan));
-    const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+    const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kW0;
     const Fabric::RuleId held = sim.fabric.hold(from({kS0}) & to({reader}));
     if (is_reader_new) {
       sim.restart(reader, Fate::kKept);
@@ -283,7 +283,7 @@ TEST_P(FreshnessRules, AManifestThatWasHeldUpIsNoSignOfLifeEvenIfItIsNews) {
 
 TEST_P(FreshnessRules, PublishersAreHeardThroughRepairsAloneWhenTheirSwitchIsOutOfReach) {
   Script sim(plan_for(5));
-  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kA0;
+  const NodeId reader = sim.world.plan.cluster.aggregators.empty() ? kR0 : kW0;
   sim.fabric.drop(from({kS0, reader}) & to({kS0, reader}));
   sim.restart(reader, Fate::kKept);
   sim.run_for(1s);

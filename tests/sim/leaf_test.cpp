@@ -226,11 +226,19 @@ TEST(Leaves, APartialSubscriberFetchesAnUnsavedUpdateOfAnotherTopicFromItsPublis
     sim.run_for(200ms);
     sim.fabric.drop(updates_of(kR0) & to({kW0, kW1, kW2}));
     sim.fabric.drop(counts() & to({kPartial}) & ~from({kR0, kLeaf, kSecondLeaf}));
+    bool has_fetched = false;
+    const Match repair = of_kind({Kind::kRepair}) & from({kR0}) & to({kPartial});
+    sim.fabric.drop([&](const Packet& packet) {
+      has_fetched = has_fetched || (repair(packet) && packet.frame().topic() == Topic{1});
+      return false;
+    });
     sim.publish(kR0, Key{19'999});
     sim.publish(kR0);
     sim.run_for(500ms);
-    EXPECT_EQ(sim.total(kPartial), kCounts) << leaf_runs;
+    EXPECT_TRUE(has_fetched) << leaf_runs;
+    EXPECT_EQ(sim.total(kPartial), Counts{}) << leaf_runs;
     sim.finish();
+    EXPECT_EQ(sim.total(kPartial), kCounts) << leaf_runs;
   }
 }
 

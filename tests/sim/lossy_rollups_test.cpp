@@ -45,7 +45,7 @@ INSTANTIATE_TEST_SUITE_P(, LossyRollups, testing::Values(2, 3, 4));
 
 TEST_P(LossyRollups, OwnTotalsConvergeWithinASecond) { expect_convergence(GetParam(), 3ms, kRecoveryBound); }
 
-// Saving then lags so much that a second aggregator begins to send.
+// Saving then lags so much that a second witness begins to send.
 TEST_P(LossyRollups, NoReplicaFallsBehindWhenDelaysVaryWidely) {
   expect_convergence(GetParam(), 10ms, kRecoveryBound + sums::kRollupInterval);
 }
@@ -53,13 +53,13 @@ TEST_P(LossyRollups, NoReplicaFallsBehindWhenDelaysVaryWidely) {
 TEST(AbandonedRollups, CostNoWholeRollup) {
   SumsScript sim(with_sums(busy(many_keys(2), 3000), 1));
   const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_installed);
-  const std::uint64_t sent = sim.rollups_sent_by(kA0);
-  ASSERT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > sent; }, 1s));
-  // The aggregator is cut off from the witnesses until the next one begins to leave, and so gives that up.
-  const Fabric::RuleId cut = sim.fabric.drop(of_kind({Kind::kDiskReport}));
+  const std::uint64_t sent = sim.rollups_sent_by(kW0);
+  ASSERT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kW0) > sent; }, 1s));
+  // The witness is cut off from the witnesses until the next one begins to leave, and so gives that up.
+  const Fabric::RuleId cut = sim.fabric.drop(of_kind({Kind::kDisk}));
   bool has_begun = false;
   sim.fabric.queueing = [&](const Packet& packet) {
-    has_begun = has_begun || (packet.frame().kind() == Kind::kRollup && packet.from == kA0);
+    has_begun = has_begun || (packet.frame().kind() == Kind::kRollup && packet.from == kW0);
     return Duration{};
   };
   ASSERT_TRUE(sim.run_until([&] { return has_begun; }, 1s));

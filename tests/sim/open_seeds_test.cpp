@@ -6,7 +6,7 @@
 namespace tallycast::sim {
 namespace {
 
-// Up to eight rollups share a base, and each repeats all keys that have grown since. Seeds that count an aggregator's
+// Up to eight rollups share a base, and each repeats all keys that have grown since. Seeds that count a witness's
 // datagrams in a trouble soon after a spray fail for that.
 TEST(KnownIssues, RollupsShrinkWhenASprayHasEnded) {
   constexpr std::uint32_t kSprayed = 50'000;
@@ -15,13 +15,13 @@ TEST(KnownIssues, RollupsShrinkWhenASprayHasEnded) {
   plan.inspections_per_read = 1000;
   SumsScript sim(with_sums(busy(std::move(plan), 200), 1));
   double pages = 0;
-  sim.fabric.drop(from({kA0}) & of_kind({Kind::kRollup}) & [&pages](const Packet& /*packet*/) {
+  sim.fabric.drop(from({kW0}) & of_kind({Kind::kRollup}) & [&pages](const Packet& /*packet*/) {
     ++pages;
     return false;
   });
   const auto pages_of_next = [&](std::uint64_t rollups) {
-    const std::uint64_t last = sim.rollups_sent_by(kA0) + rollups;
-    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) == last; }, 10s));
+    const std::uint64_t last = sim.rollups_sent_by(kW0) + rollups;
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kW0) == last; }, 10s));
     return std::exchange(pages, 0);
   };
   pages_of_next(1);

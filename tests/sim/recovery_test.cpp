@@ -176,14 +176,14 @@ TEST(PastLives, EveryRoleRetiresThemSoThatNoRoutineMessageNamesOne) {
   }
   sim.run_for(1s);
   // Without receipts, subscribers compare vectors as witnesses do.
-  sim.fabric.drop(of_kind({Kind::kProgress}) & to({kA0, kR1}));
+  sim.fabric.drop(of_kind({Kind::kProgress}) & to({kR1}));
   std::map<NodeId, std::size_t> most_rows;
   sim.fabric.drop(of_kind({Kind::kVectorPage}) & [&](const Packet& packet) {
     most_rows[packet.to] = std::max(most_rows[packet.to], parse<VectorPage>(packet.frame().body()).value().rows.size());
     return false;
   });
   sim.run_for(500ms);
-  EXPECT_EQ(most_rows, (std::map<NodeId, std::size_t>{{kW0, 3}, {kW1, 3}, {kW2, 3}, {kA0, 3}, {kR1, 3}}));
+  EXPECT_EQ(most_rows, (std::map<NodeId, std::size_t>{{kW0, 3}, {kW1, 3}, {kW2, 3}, {kR1, 3}}));
   sim.finish();
 }
 

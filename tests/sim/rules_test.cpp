@@ -225,6 +225,12 @@ TEST_P(Rules, APartialSubscriberPassesOnlySavedUpdates) {
   sim.heal();
   sim.await_convergence(true, true);
   EXPECT_EQ(sim.total(kR1, kInSecondTopic), Counts{});
+  // It would go on offering the witnesses an update that nobody has.
+  bool has_offered = false;
+  sim.fabric.drop(from({kR1}) & of_kind({Kind::kOffer}) & [&](const Packet&) { return has_offered = true; });
+  if (sim.run_until([&] { return has_offered; }, 1s)) {
+    throw Violation("P10", "it offers an update that it has passed over");
+  }
 }
 
 }  // namespace

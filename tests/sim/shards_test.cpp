@@ -8,8 +8,8 @@
 
 #include "fuzz/core_cluster.hpp"
 #include "protocol/aggregator/aggregator_machine.hpp"
-#include "protocol/aggregator/sums_machine.hpp"
 #include "protocol/fast/view.hpp"
+#include "protocol/serving/sums_machine.hpp"
 #include "protocol/shards/sharded_replica.hpp"
 
 namespace tallycast {
@@ -57,7 +57,7 @@ class ShardedWorld final : private Observer {
     cluster_.switches.resize(2);
     cluster_.leaves.resize(random_.below(2));
     cluster_.witnesses.resize(kWitnesses * cluster_.shards);
-    cluster_.aggregators.resize(cluster_.shards);
+    cluster_.aggregators.resize(1);
     cluster_.replicas[0].takes = Takes::kSums;
     cluster_.identity = "1-shards";
     cluster_.validate();
@@ -106,7 +106,7 @@ class ShardedWorld final : private Observer {
     }
   }
 
-  /// Its witnesses and its aggregator neither send nor receive.
+  /// Its witnesses neither send nor receive.
   std::optional<std::uint8_t> cut_shard;
   /// Of the calls that needed the shard that is cut off, and of the others.
   struct Calls {
@@ -120,11 +120,12 @@ class ShardedWorld final : private Observer {
     Context& first = member.contexts.front();
     const Role role = role_of(first.self);
     if (role == Role::kWitness) {
-      member.machine = &member.make<WitnessMachine>(first, member.make<rig::InstantDisk>(), Founding::kSeen, now_);
-    } else if (role == Role::kAggregator) {
       member.sums = &member.make<SumsMachine>(
-          member.make<Context>(first.cluster, first.self, member.wire, Seed{first.shard(), 1, 2, 3}));
-      member.machine = &member.make<AggregatorMachine>(first, member.make<Observer>(), *member.sums);
+          member.make<Context>(first.cluster, first.self, member.wire, Seed{first.shard(), raw(first.self), 2, 3}));
+      member.machine =
+          &member.make<WitnessMachine>(first, member.make<rig::InstantDisk>(), Founding::kSeen, now_, member.sums);
+    } else if (role == Role::kAggregator) {
+      member.machine = &member.make<AggregatorMachine>(first);
     } else if (role == Role::kReplica) {
       Observer& host = *this;
       std::vector<Context*> contexts;

@@ -16,7 +16,7 @@ INSTANTIATE_TEST_SUITE_P(, SignalRules, testing::Values(1, 2, 3, 4));
 Plan plan_for(std::size_t replicas, std::uint8_t shards = 1) {
   Plan plan = with_shards(small_plan(replicas), shards);
   plan.seed = SignalRules::GetParam();
-  plan.cluster.aggregators.resize(plan.seed % 2 == 1 ? 2 * shards : 0);
+  plan.cluster.aggregators.resize(plan.seed % 2 == 1 ? 2 : 0);
   return plan;
 }
 
@@ -524,12 +524,10 @@ TEST_P(RateRules, AFloodThroughManyIngressesIsFlaggedInTimeAtFifteenPercentLoss)
   EXPECT_EQ(sim.service.figures.flags, 50 * (kFloodKeys - 1));
 }
 
-TEST_P(RateRules, AnAggregatorOfAnyShardIsEnough) {
+TEST_P(RateRules, OneAggregatorIsEnoughForAllShards) {
   Watched sim(plan_for(3, 2));
-  for (const NodeId dead : {kA0, kA1, kA2}) {
-    sim.service.doubt(dead);
-    sim.hosts.kill(dead);
-  }
+  sim.service.doubt(kA0);
+  sim.hosts.kill(kA0);
   sim.expect_flags();
 }
 

@@ -1,4 +1,4 @@
-// Replicas that take sums agree with those that take updates while nothing can be saved.
+// Replicas that take sums agree with those that take updates while nothing can be saved: on all that is saved.
 #include <gtest/gtest-spi.h>
 
 #include "sim/sums_script.hpp"
@@ -9,8 +9,8 @@ namespace {
 constexpr Counts kTwice{2 * kCounts.bytes, 2 * kCounts.packets};
 
 /// Replica 1 takes updates, and the other two take sums.
-Plan mixed(std::size_t aggregators) {
-  Plan plan = with_sums(small_plan(3), aggregators);
+Plan mixed() {
+  Plan plan = with_sums(small_plan(3), 1);
   plan.cluster.replicas[1].takes = Takes::kUpdates;
   return plan;
 }
@@ -34,69 +34,34 @@ std::optional<Counts> read(Script& sim, NodeId replica) {
   return *total;
 }
 
-TEST(SplitTotals, TakersOfUpdatesAndOfSumsAgreeWhileTwoWitnessesAreDown) {
-  SumsScript sim(mixed(1));
-  kill_all(sim, {kW1, kW2});
-  sim.publish(kR0);
-  sim.run_for(kRecoveryBound - 20ms);
-  for (const NodeId replica : {kR0, kR1, kR2}) {
-    EXPECT_EQ(sim.total(replica), kCounts);
+void expect_everywhere(Script& sim, Counts counts) {
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    EXPECT_EQ(sim.total(replica), counts) << index_of(replica);
   }
-  sim.finish();
-  EXPECT_EQ(sim.total(kR0), kCounts);
+}
+
+TEST(SplitTotals, TakersOfUpdatesAndOfSumsAgreeWhileTwoWitnessesAreDown) {
+  for (const auto& [one, other] : {std::pair(kW1, kW2), std::pair(kW0, kW1)}) {
+    SumsScript sim(mixed());
+    sim.publish(kR0);
+    kill_all(sim, {one, other, kA0});
+    sim.publish(kR0);
+    sim.run_for(kRecoveryBound - 20ms);
+    expect_everywhere(sim, kCounts);
+    sim.finish();
+    expect_everywhere(sim, kTwice);
+  }
 }
 
 TEST(SplitTotals, TheyAgreeWhileTwoDisksAreStalled) {
-  SumsScript sim(mixed(2));
+  SumsScript sim(mixed());
+  sim.publish(kR0);
   sim.stall(kW1, 3s);
   sim.stall(kW2, 3s);
   sim.publish(kR0);
   sim.run_for(kRecoveryBound - 20ms);
-  EXPECT_EQ(sim.total(kR1), kCounts);
-  EXPECT_EQ(sim.total(kR2), kCounts);
+  expect_everywhere(sim, kCounts);
   sim.finish();
-}
-
-// An aggregator cannot start without two witnesses.
-TEST(SplitTotals, TheyAgreeWhenTheAggregatorRestartsMeanwhile) {
-  for (const NodeId third : {kW0, kW1}) {
-    SumsScript sim(mixed(1));
-    sim.publish(kR0);
-    kill_all(sim, {kW1, kW2, third});
-    sim.restart(kA0, Fate::kKept);
-    sim.publish(kR0);
-    sim.run_for(kRecoveryBound - 20ms);
-    for (const NodeId replica : {kR0, kR1, kR2}) {
-      EXPECT_EQ(sim.total(replica), kTwice);
-    }
-    sim.finish();
-    EXPECT_EQ(sim.total(kR0), kTwice);
-  }
-}
-
-TEST(SplitTotals, TheLastWitnessLevelsTakersOfSumsThatHaveNoAggregator) {
-  SumsScript sim(with_sums(small_plan(2), 1));
-  sim.fabric.drop(of_kind({Kind::kRollup}) & to({kR1}));
-  sim.publish(kR0);
-  ASSERT_TRUE(sim.run_until([&] { return sim.total(kR0) == kCounts; }, kRecoveryBound));
-  ASSERT_EQ(sim.total(kR1), Counts{});
-  kill_all(sim, {kW1, kW2, kA0});
-  sim.run_for(kRecoveryBound);
-  EXPECT_EQ(sim.total(kR1), kCounts);
-  sim.finish();
-}
-
-// One disk does not save it, so the replica must go on offering it.
-TEST(SplitTotals, ATailFromOneWitnessDoesNotPassForSaved) {
-  SumsScript sim(with_sums(small_plan(2), 1));
-  kill_all(sim, {kW1, kW2, kA0});
-  sim.publish(kR0);
-  sim.run_for(kRecoveryBound);
-  ASSERT_EQ(read_local(sim, kR1), kCounts);
-  sim.crash(kR0, Fate::kEmpty);
-  sim.crash(kW0, Fate::kEmpty);
-  sim.finish();
-  EXPECT_EQ(sim.total(kR0), kCounts);
 }
 
 /// Replica 1 takes the updates of the first of two topics, and no node asks it for any.
@@ -107,11 +72,11 @@ Plan with_partial(Plan plan) {
   return plan;
 }
 
-TEST(SplitTotals, ATakerOfSomeTopicsFetchesFromAnAggregatorWhileAllWitnessesAreDown) {
-  SumsScript sim(with_partial(mixed(1)));
+TEST(SplitTotals, ATakerOfSomeTopicsFetchesFromATakerOfSumsWhileAllWitnessesAreDown) {
+  SumsScript sim(with_partial(mixed()));
   const Fabric::RuleId deaf = sim.fabric.drop(to({kR1}));
   sim.publish(kR0);
-  sim.run_for(100ms);
+  sim.run_for(2 * sums::kRollupInterval);
   kill_all(sim, {kW0, kW1, kW2});
   sim.fabric.lift(deaf);
   sim.run_for(kRecoveryBound);
@@ -155,47 +120,46 @@ TEST(KnownIssues, ReplicasAgreeWithoutWitnessesWhenEachHasDroppedAnUpdateThatThe
 }
 
 TEST(SplitTotals, ALargerTotalIsRefusedWhileOnlyTheDeadHaveAnUpdateThatAnAnswerHad) {
-  for (const bool aggregator_restarts : {false, true}) {
-    SumsScript sim(mixed(1));
-    sim.fabric.drop(of_kind({Kind::kRollup}));
-    sim.fabric.drop(updates_of(kR0) & to({kW0, kR1, kR2}));
-    sim.publish(kR0);
-    sim.run_for(20ms);
-    ASSERT_EQ(read(sim, kR2), kCounts);
-    kill_all(sim, {kW1, kW2, kA0, kR0});
-    if (aggregator_restarts) {
-      sim.restart(kA0, Fate::kKept);
-    }
-    sim.publish(kR1);
-    sim.publish(kR1);
-    sim.run_for(3 * kRecoveryBound);
-    ASSERT_EQ(sim.total(kR2), kTwice);
-    EXPECT_EQ(read_local(sim, kR2), std::nullopt);
-    EXPECT_EQ(read(sim, kR2), std::nullopt);
-  }
-}
-
-// It is refused, which is expected to fail: journal/bugs/1355-read-prefix-refused-with-no-aggregator.md.
-TEST(KnownIssues, AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness) {
-  SumsScript sim(mixed(1));
-  sim.fabric.drop(of_kind({Kind::kRollup}));
+  SumsScript sim(with_sums(small_plan(3), 1));
+  sim.fabric.drop(to({kW0}) & (updates_of(kR0) | of_kind({Kind::kSnapshotPage})));
+  sim.fabric.drop(~signed_by(kW0) & of_kind({Kind::kRollup}));
   sim.publish(kR0);
   ASSERT_EQ(read(sim, kR2), kCounts);
-  kill_all(sim, {kW1, kW2, kA0});
-  sim.publish(kR0);
-  sim.run_for(kRecoveryBound);
+  sim.fabric.drop(from({kW1, kW2}) & of_kind({Kind::kReply}));
+  sim.publish(kR1);
+  sim.publish(kR1);
+  kill_all(sim, {kW1, kW2, kR0});
+  sim.run_for(3 * kRecoveryBound);
   ASSERT_EQ(sim.total(kR2), kTwice);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_local(sim, kR2), kTwice), "read_local");
+  EXPECT_EQ(read_local(sim, kR2), std::nullopt);
+  EXPECT_EQ(read(sim, kR2), std::nullopt);
 }
 
-// A known breach of P3, which is expected to fail: journal/bugs/2502-no-convergence-with-no-aggregator.md.
-TEST(KnownIssues, TakersOfSumsConvergeWithNoAggregatorWhileSavingWorks) {
-  SumsScript sim(mixed(1));
+// The last witness can prove nothing later than the answers of the dead.
+TEST(SplitTotals, AKeyThatWasReadIsAnsweredWithOneWitness) {
+  SumsScript sim(mixed());
+  sim.publish(kR0);
+  ASSERT_EQ(read(sim, kR2), kCounts);
+  sim.publish(kR0);
+  sim.hosts.kill(kW1);
+  sim.fabric.drop(of_kind({Kind::kDisk}));
+  sim.run_for(20ms);
+  sim.hosts.kill(kW2);
+  sim.run_for(kRecoveryBound);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(read(sim, kR2), kTwice);
+    EXPECT_EQ(read_local(sim, kR2), kTwice);
+  }
+  sim.finish();
+}
+
+TEST(SplitTotals, TakersOfSumsConvergeWithNoAggregator) {
+  SumsScript sim(mixed());
   sim.hosts.kill(kA0);
   sim.publish(kR0);
   sim.run_for(kRecoveryBound);
-  ASSERT_EQ(sim.total(kR1), kCounts);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sim.total(kR2), kCounts), "sim.total(kR2)");
+  expect_everywhere(sim, kCounts);
+  EXPECT_TRUE(sim.fresh(kR2));
 }
 
 class BusySplitTotals : public testing::TestWithParam<int> {};
@@ -203,7 +167,7 @@ class BusySplitTotals : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(, BusySplitTotals, testing::Range(1, 9));
 
 TEST_P(BusySplitTotals, TheyAgreeUnderLossWithTwoOrThreeWitnessesDown) {
-  Plan plan = mixed(3);
+  Plan plan = mixed();
   plan.seed = GetParam();
   plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
   SumsScript sim(busy(std::move(plan), 300));
@@ -212,47 +176,6 @@ TEST_P(BusySplitTotals, TheyAgreeUnderLossWithTwoOrThreeWitnessesDown) {
   kill_all(sim, {kW1, kW2, GetParam() % 2 == 0 ? kW0 : kW1});
   sim.run_for(GetParam() * 20ms);
   sim.await_convergence(false, true);
-  sim.finish();
-}
-
-TEST(SplitTotals, AnUpdateThatOnlyATakerOfSumsStillHasReachesAll) {
-  SumsScript sim(mixed(1));
-  kill_all(sim, {kW1, kW2});
-  sim.fabric.drop(updates_of(kR0) & to({kW0, kR1}));
-  sim.publish(kR0);
-  sim.run_for(kRecoveryBound);
-  ASSERT_EQ(sim.total(kR2), kCounts);
-  ASSERT_EQ(sim.total(kR1), Counts{});
-  sim.crash(kR0, Fate::kEmpty);
-  sim.hosts.kill(kA0);
-  sim.finish();
-  for (const NodeId replica : {kR0, kR1, kR2}) {
-    EXPECT_EQ(sim.total(replica), kCounts);
-  }
-}
-
-TEST(SplitTotals, NoReadGoesBackToAnAggregatorThatLacksWhatALocalReadShowed) {
-  SumsScript sim(mixed(2));
-  kill_all(sim, {kW1, kW2});
-  sim.publish(kR0);
-  sim.run_for(kRecoveryBound);
-  ASSERT_EQ(read_local(sim, kR2), kCounts);
-  EXPECT_EQ(read(sim, kR2), kCounts);
-  sim.finish();
-}
-
-// Replica 1 reads from the second aggregator, and has its rollups from the first.
-TEST(SplitTotals, LocalAndOrdinaryReadsAreBothAnsweredInAnOutageOfSaving) {
-  SumsScript sim(with_sums(small_plan(2), 2));
-  sim.publish(kR0);
-  kill_all(sim, {kW1, kW2});
-  sim.publish(kR0);
-  sim.run_for(kRecoveryBound);
-  for (int round = 0; round < 3; ++round) {
-    EXPECT_TRUE(read(sim, kR1).has_value());
-    EXPECT_EQ(read_local(sim, kR1), kTwice);
-    EXPECT_EQ(read(sim, kR1), kTwice);
-  }
   sim.finish();
 }
 

@@ -1,4 +1,4 @@
-// The tools for scripts with aggregators.
+// The tools for scripts in which replicas take sums.
 #pragma once
 
 #include "protocol/sums/timing.hpp"
@@ -12,22 +12,23 @@ inline constexpr NodeId kA2 = aggregator_id(2);
 
 inline Match operator|(Match first, Match second) { return ~(~std::move(first) & ~std::move(second)); }
 
-/// A cluster in which the first aggregator has become the sender of rollups.
+/// A cluster in which the first witness has become the sender of rollups.
 class SumsScript : public Script {
  public:
   explicit SumsScript(Plan plan) : Script(std::move(plan)) { run_for(2 * sums::kRollupInterval); }
 
-  /// Keeps the first two aggregators from hearing of each other, until both send rollups.
+  /// Keeps the second witness from hearing of the others' rollups, until it sends some too.
   Fabric::RuleId fork() {
-    const Fabric::RuleId apart = fabric.drop(from({kA0, kA1}) & to({kA0, kA1}));
-    const std::uint64_t before = rollups_sent_by(kA1);
-    EXPECT_TRUE(run_until([&] { return rollups_sent_by(kA1) > before; }, 2 * sums::kRollupOverdue));
+    const Match with_others = (from({kW1}) & to({kW0, kW2})) | (from({kW0, kW2}) & to({kW1}));
+    const Fabric::RuleId apart = fabric.drop(with_others & of_kind({Kind::kQuery, Kind::kReply}));
+    const std::uint64_t before = rollups_sent_by(kW1);
+    EXPECT_TRUE(run_until([&] { return rollups_sent_by(kW1) > before; }, 2 * sums::kRollupOverdue));
     return apart;
   }
 
-  [[nodiscard]] std::uint64_t rollups_sent_by(NodeId aggregator) const {
-    return hosts.aggregator(aggregator).second.metrics().rollups_sent;
-  }
+  /// Those of its second thread.
+  [[nodiscard]] const Metrics& served_by(NodeId witness) const { return hosts.witness(witness).second->metrics(); }
+  [[nodiscard]] std::uint64_t rollups_sent_by(NodeId witness) const { return served_by(witness).rollups_sent; }
 };
 
 }  // namespace tallycast::sim

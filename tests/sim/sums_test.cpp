@@ -1,4 +1,4 @@
-// What faults cost a cluster with aggregators: time, and traffic that must not grow with the replicas.
+// What faults cost a cluster whose replicas take sums: time, and traffic that must not grow with the replicas.
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -43,20 +43,21 @@ class Pages : public SumsScript {
   std::uint64_t in_rollup = 0;
 };
 
-TEST(Sums, OnlyOneAggregatorSendsAndNothingIsRepaired) {
+TEST(Sums, OnlyOneWitnessSendsAndNothingIsRepaired) {
   Pages sim;
-  const std::uint64_t at_start = sim.rollups_sent_by(kA1) + sim.rollups_sent_by(kA2);
+  const std::uint64_t at_start = sim.rollups_sent_by(kW1) + sim.rollups_sent_by(kW2);
   sim.run_for(2s);
   EXPECT_GT(sim.in_rollup, 10);
-  EXPECT_EQ(sim.rollups_sent_by(kA1) + sim.rollups_sent_by(kA2), at_start);
+  EXPECT_EQ(sim.rollups_sent_by(kW1) + sim.rollups_sent_by(kW2), at_start);
   EXPECT_EQ(sim.unicast, 0);
 }
 
 TEST(Sums, AForkCostsMulticastsAndNoTransferForEachReplica) {
   Pages sim;
   sim.fork();
-  sim.fabric.drop(signed_by(kA0) & to(Pages::replicas(0)));
-  sim.fabric.drop(signed_by(kA1) & to(Pages::replicas(1)));
+  const Match sums = of_kind({Kind::kRollup, Kind::kReply});
+  sim.fabric.drop(sums & signed_by(kW0) & to(Pages::replicas(0)));
+  sim.fabric.drop(sums & signed_by(kW1) & to(Pages::replicas(1)));
   sim.run_for(2s);
   sim.unicast = 0;
   const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_served);
@@ -64,17 +65,19 @@ TEST(Sums, AForkCostsMulticastsAndNoTransferForEachReplica) {
   sim.run_for(2s);
   EXPECT_LE(sim.hosts.sum(&Metrics::snapshots_served) - wholes, 1);
   EXPECT_LE(sim.unicast, 2 * sim.in_rollup);
-  const std::uint64_t sent = sim.rollups_sent_by(kA1);
+  const std::uint64_t sent = sim.rollups_sent_by(kW1);
   sim.run_for(1s);
-  EXPECT_EQ(sim.rollups_sent_by(kA1), sent);
+  EXPECT_EQ(sim.rollups_sent_by(kW1), sent);
   sim.finish();
 }
 
 TEST(Sums, ATakeoverCostsNoWholeRollup) {
   Pages sim;
   const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_installed);
-  for (const NodeId sender : {kA0, kA1}) {
+  for (const NodeId sender : {kW0, kW1}) {
     sim.hosts.kill(sender);
+    sim.run_for(1500ms);
+    sim.hosts.start(sender);
     sim.run_for(1500ms);
   }
   sim.await_convergence(true);
@@ -134,9 +137,9 @@ TEST(Sums, AReplicaThatIsReadAllTheTimeCatchesUpAtOnceAfterAPause) {
   EXPECT_TRUE(sim.run_until([&] { return sim.total(kR1, Key{1}) == kCounts; }, sums::kRollupInterval));
 }
 
-TEST(Sums, AnAggregatorGetsTheLastUpdatesOfADeadPublisherSaved) {
+TEST(Sums, OneWitnessGetsTheLastUpdatesOfADeadPublisherSaved) {
   SumsScript sim(with_sums(small_plan(3), 1));
-  sim.fabric.drop(to({kW0, kW1, kW2}) & updates_of(kR1));
+  sim.fabric.drop(to({kW0, kW1}) & (updates_of(kR1) | of_kind({Kind::kSnapshotPage})));
   sim.publish(kR1, Key{1});
   sim.crash(kR1, Fate::kEmpty);
   sim.finish();
@@ -158,8 +161,8 @@ TEST(Sums, FloodsAreFlaggedWhileNoReadIsAnswered) {
   SumsScript sim(busy(with_sums(small_plan(4), 2), 5));
   sim.service.trust_all(sim.world.now());
   sim.service.overloaded = true;
-  for (const NodeId aggregator : {kA0, kA1}) {
-    sim.hosts.aggregator(aggregator).second.stall_until(sim.world.now() + 1h, true);
+  for (const NodeId witness : {kW0, kW1, kW2}) {
+    sim.hosts.witness(witness).second->stall_until(sim.world.now() + 1h, true);
   }
   sim.run_for(100ms);
   sim.flood(Key{1}, 1.15, 30ms, 4);

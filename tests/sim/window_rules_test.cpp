@@ -69,31 +69,33 @@ Sent count_sent(Script& sim, Duration length, const Match& match = [](const Pack
 /// Requests for what is missing, and their answers.
 bool is_repair(Kind kind) {
   return (kind >= Kind::kRangeRequest && kind <= Kind::kSnapshotWait) || kind == Kind::kRepair ||
-         kind == Kind::kAnswered || kind == Kind::kPageRequest;
+         kind == Kind::kAnswered || kind == Kind::kPageRequest || kind == Kind::kSummed;
 }
 
-/// Limits the datagrams that match to a rate, behind a queue of 5 ms that drops at its tail.
+/// Limits the datagrams that match to a rate, behind a queue that drops at its tail.
 class Throttle {
  public:
-  Throttle(Script& sim, Match match, int per_second) {
-    sim.fabric.queueing = [this, &sim, match = std::move(match),
+  Throttle(Script& sim, Match match, int per_second, Duration queue = 5ms) {
+    sim.fabric.queueing = [this, &sim, match = std::move(match), queue,
                            each = Duration(1s) / per_second](const Packet& packet) {
       const Time now = sim.world.now();
       if (!match(packet)) {
         return std::optional(Duration{});
       }
-      if (free_at_ - now > 5ms) {
+      if (free_at_ - now > queue) {
         ++dropped;
         return std::optional<Duration>();
       }
       ++passed;
       free_at_ = std::max(free_at_, now) + each;
+      longest = std::max(longest, free_at_ - now);
       return std::optional(free_at_ - now);
     };
   }
 
   std::size_t passed = 0;
   std::size_t dropped = 0;
+  Duration longest{};
 
  private:
   Time free_at_ = kLongAgo;
@@ -177,27 +179,61 @@ TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
   Script sim(plan_for(2, steady(8000, 1)));
   sim.run_for(300ms);
   sim.fabric.weather = {.loss = 0.05, .loss_burst = 2};
-  require(rise(sim, &Metrics::ticks_held, 1s) <= 5, "loss has shrunk the window");
+  require(rise(sim, &Metrics::ticks_held, 2s) <= 5, "loss has shrunk the window");
   EXPECT_GT(sim.metrics(kR0).updates_resent, 50);
   sim.finish();
 }
 
-TEST_P(WindowRules, AQueueShrinksTheWindowsUntilItStopsDropping) {
+TEST_P(WindowRules, AQueueThatDropsMuchHalvesTheTicks) {
   // Each publisher wants two frames a tick. The queue is past the switch or before it, and has room for about one.
   const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kSaved, Kind::kEcho});
-  for (const auto& [queued, rate] : {std::pair(past, 40'000), {to({kS0, kS1}) & counts(), 3000}}) {
+  for (const auto& [queued, rate] : {std::pair(past, 30'000), {to({kS0, kS1}) & counts(), 3000}}) {
     Script sim(with_sums(plan_for(32, steady(900)), 1));
     Throttle throttle(sim, queued, rate);
     sim.run_for(500ms);
     throttle.passed = throttle.dropped = 0;
     const std::uint64_t saved = rise(sim, &Metrics::updates_saved, 1s);
-    require(throttle.dropped * 50 < throttle.passed,
+    require(throttle.dropped * 2 < throttle.passed,
             fmt::format("{} of {} were dropped", throttle.dropped, throttle.passed));
     EXPECT_GT(saved, 2000);
     EXPECT_GT(sim.hosts.sum(&Metrics::held_keys), 0);
     sim.fabric.queueing = nullptr;
     require(sim.run_until([&] { return sim.abnormal().empty(); }, 2s), "the room that came free is not used");
   }
+}
+
+TEST_P(WindowRules, ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals) {
+  Script sim(plan_for(2, steady(5000, 1)));
+  Throttle throttle(sim, from({kR0}) & counts(), 400, 150ms);
+  sim.run_for(1s);
+  throttle.passed = 0;
+  throttle.longest = {};
+  sim.run_for(3s);
+  require(throttle.longest < 60ms, fmt::format("frames queue for {:.0f} ms", to_ms(throttle.longest)));
+  EXPECT_GT(throttle.passed, 3 * 400 / 2);
+}
+
+TEST_P(WindowRules, PublishersThatReturnTogetherFitTheSockets) {
+  constexpr std::size_t kPublishers = 24;
+  Plan plan = plan_for(kPublishers, steady(900));
+  // Each witness's thread takes a third more than the ordinary load, and its socket holds what it takes in 200 ms.
+  constexpr Speed kThread{.bytes_per_s = 11e6, .datagrams_per_s = 1e6};
+  plan.capacity = {.node = kThread,
+                   .fast = kThread,
+                   .link = kThread * 100,
+                   .switch_link = kThread * 1000,
+                   .disk_bytes_per_s = 1e9,
+                   .socket_bytes = 2'200'000,
+                   .fast_socket_bytes = 2'200'000};
+  plan.socket_room = SIZE_MAX;
+  Script sim(std::move(plan));
+  sim.run_for(300ms);
+  const Fabric::RuleId outage = sim.fabric.drop(to({kS0, kS1}) & counts());
+  sim.run_for(2s);
+  sim.fabric.lift(outage);
+  require(rise(sim, &Metrics::dropped_receive, 1s) == 0, "a socket has overflowed");
+  EXPECT_GT(sim.hosts.sum(&Metrics::entries_drained), kPublishers * 50'000);
+  EXPECT_TRUE(sim.run_until([&] { return sim.hosts.sum(&Metrics::held_keys) == 0; }, 3s));
 }
 
 TEST_P(WindowRules, ATimeoutShutsAndShrinksTheWindow) {
@@ -215,7 +251,7 @@ TEST_P(WindowRules, ATimeoutShutsAndShrinksTheWindow) {
 
 TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
   Plan plan = plan_for(3, steady(4000));
-  plan.cluster.tuning.witness_retain_bytes = std::size_t{128} << 10U;
+  plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 10U;
   Script sim(std::move(plan));
   sim.run_for(300ms);
   std::map<std::uint16_t, std::uint64_t> holes;
@@ -225,12 +261,12 @@ TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
                          update->header.id.number;
   });
   require(rise(sim, &Metrics::dropped_early, 500ms) == 0, "a witness had no room for early updates");
-  EXPECT_GT(sim.metrics(kW0).held_bytes, std::size_t{200} << 10U);
+  EXPECT_GT(sim.metrics(kW0).held_bytes, std::size_t{100} << 10U);
   sim.finish();
 }
 
 TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts) {
-  for (const NodeId slow : {kW0, kA0}) {
+  for (const NodeId slow : {kW0, kW2}) {
     SumsScript sim(with_sums(plan_for(8, steady(900)), 2));
     const Throttle throttle(sim, to({slow}), 2500);
     require(rise(sim, &Metrics::ticks_held, 1s) == 0, "one slow node holds the publishers up");
@@ -242,19 +278,14 @@ TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts
   }
 }
 
-TEST_P(WindowRules, WindowsShrinkWhenNoAggregatorKeepsUp) {
+TEST_P(WindowRules, AnswersAreStaleWhileNoWitnessKeepsUpAndFreshSoonAfter) {
   SumsScript sim(with_sums(plan_for(24, steady(1300)), 2));
-  Throttle throttle(sim, to({kA0, kA1}) & of_kind({Kind::kUpdate, Kind::kProgress}), 12'000);
-  sim.run_for(500ms);
-  throttle.passed = throttle.dropped = 0;
-  sim.run_for(1s);
-  require(throttle.dropped * 20 < throttle.passed, fmt::format("the aggregators lost {} updates", throttle.dropped));
-  // The aggregators keep up with what is sent, and answers are stale only for what is not.
-  const Freshness freshness = sim.hosts.replica(kR0).ask().value();
-  EXPECT_LE(freshness.age.value(), sim.world.plan.cluster.tuning.freshness_bound);
-  EXPECT_TRUE(freshness.silent_publishers.empty());
-  EXPECT_GT(freshness.holding_publishers.size(), 12);
-  EXPECT_FALSE(freshness.fresh);
+  const Throttle throttle(sim, to({kW0, kW1, kW2}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kRepair}), 12'000);
+  sim.run_for(1500ms);
+  EXPECT_GT(throttle.dropped, 1000);
+  EXPECT_FALSE(sim.fresh(kR0));
+  sim.fabric.queueing = nullptr;
+  EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR0); }, kRecoveryBound));
 }
 
 TEST_P(WindowRules, NothingIsHeldBackSoonAfterAPause) {
@@ -274,8 +305,8 @@ TEST_P(WindowRules, RollupsHurryForEmptyTicksAndNotForAStall) {
   const auto time_to_next_rollup = [](bool stalls) {
     SumsScript sim(with_sums(plan_for(4, steady(4000)), 1));
     sim.run_for(1s);
-    const std::uint64_t before = sim.rollups_sent_by(kA0);
-    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > before; }, 1s));
+    const std::uint64_t before = sim.rollups_sent_by(kW0);
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kW0) > before; }, 1s));
     sim.run_for(20ms);
     if (stalls) {
       sim.fabric.drop(from({kR0, kR1, kR2, replica_id(3)}) & counts());
@@ -283,7 +314,7 @@ TEST_P(WindowRules, RollupsHurryForEmptyTicksAndNotForAStall) {
       sim.world.publishing = false;
     }
     const Time stopped = sim.world.now();
-    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kA0) > before + 1; }, 1s));
+    EXPECT_TRUE(sim.run_until([&] { return sim.rollups_sent_by(kW0) > before + 1; }, 1s));
     return sim.world.now() - stopped;
   };
   EXPECT_LT(time_to_next_rollup(false), sums::kRollupInterval * 2 / 3);

@@ -138,7 +138,7 @@ Response CountsApi::totals(const Request& request) const {
   }
   if (!reading) {
     throw HttpError(http_status::kUnavailable,
-                    "the replica is catching up, or no aggregator answers and its own totals may lack counts that "
+                    "the replica is catching up, or no witness answers and its own totals may lack counts that "
                     "it has already given");
   }
   std::vector<Counts> own(keys.size());

@@ -72,7 +72,7 @@ void Detection::add_to(NodeReport& report) const {
   if (!current->misfit.empty() && current->table->is_confirmed()) {
     report.status.weaken("prefix_changes", fmt::format("A rule does not apply in full: {}.", current->misfit));
   }
-  report.freshness = host_.freshness();
+  report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
   assess(report, limit);
 }
 
@@ -82,6 +82,8 @@ void Detection::add_to(Routes& routes) const {
   routes["/v1/peaks"].handle = [this](const Request& request) { return peaks(request); };
   attacks_.add_to(routes);
 }
+
+Json Detection::freshness() const { return host_.freshness ? to_json(host_.freshness()) : Json::object(); }
 
 Response Detection::alerts(const Request& request) const {
   Request rest = request;
@@ -106,7 +108,7 @@ Response Detection::alerts(const Request& request) const {
     alert.update(findings[i]);
     texts.push_back(to_text(alert));
   }
-  Json head = to_json(host_.freshness());
+  Json head = freshness();
   head.update({{"active", stats.alerts_active}, {"ended", stats.alerts_started - stats.alerts_active}});
   return {http_status::kOk, with_field(head, "alerts", fmt::format("[{}]", fmt::join(texts, ",")))};
 }
@@ -114,7 +116,7 @@ Response Detection::alerts(const Request& request) const {
 Response Detection::top(const Request& request) const {
   const unsigned count = request.count(kDefaultTopCount, kMaxTopCount);
   const auto table = serving_table();
-  Json answer = to_json(host_.freshness());
+  Json answer = freshness();
   const Time now = Clock::now();
   if (!detector_->has_survey(now)) {
     throw HttpError(http_status::kUnavailable, "there are no recent rates yet, or none arrive; see tallycast status");
@@ -135,9 +137,10 @@ Response Detection::peaks(const Request& request) const {
   const auto table = serving_table();
   const Time now = Clock::now();
   const auto rules = detector_->rules();
-  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))},
-              {"peaks", Json::array()},
-              {"fresh", host_.freshness().fresh}};
+  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))}, {"peaks", Json::array()}};
+  if (host_.freshness) {
+    answer["fresh"] = host_.freshness().fresh;
+  }
   for (const detect::RecordedPeak& peak : detector_->peaks(now)) {
     const std::optional<Key> key = key_of(peak.subject);
     const std::optional<ingest::Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;

@@ -22,6 +22,7 @@ class Detection {
  public:
   /// The node that it runs in.
   struct Host {
+    /// Of its totals. Empty at an aggregator, which has none.
     std::function<Freshness()> freshness;
     /// Whether clients may be answered.
     std::function<bool()> serving;
@@ -47,6 +48,7 @@ class Detection {
   void add_to(Routes& routes) const;
 
  private:
+  [[nodiscard]] Json freshness() const;
   [[nodiscard]] Response alerts(const Request& request) const;
   [[nodiscard]] Response top(const Request& request) const;
   [[nodiscard]] Response peaks(const Request& request) const;

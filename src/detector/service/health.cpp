@@ -32,10 +32,8 @@ std::string consequence(Role role, std::size_t out, std::size_t all, bool saves)
                            "will do.",
                            saves ? "Updates are still saved, but restart" : "Restart");
     case Role::kAggregator:
-      return out < all
-                 ? "The others send the rates and the rollups."
-                 : fmt::format("With none left, replicas that take sums flag nothing and their answers are stale.{}",
-                               saves ? " Counts are still saved." : "");
+      return out < all ? "The others send the rates."
+                       : fmt::format("With none left, no flood is flagged.{}", saves ? " Counts are still saved." : "");
     case Role::kReplica:
       break;
   }

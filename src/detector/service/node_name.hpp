@@ -23,7 +23,7 @@ struct NodeName {
   [[nodiscard]] std::string to_string() const;
   /// As "replica 3 (fra1)" or "witness 4 (shard 1)", where there is such a thing to say.
   [[nodiscard]] std::string in_full(const Cluster& cluster) const;
-  /// Of a witness or aggregator, in a cluster with several.
+  /// Of a witness, in a cluster with several.
   [[nodiscard]] std::optional<std::size_t> shard_in(const Cluster& cluster) const;
   /// Throws Error if the cluster has no such node.
   [[nodiscard]] const NodeSpec& in(const Cluster& cluster) const;

@@ -39,7 +39,7 @@ struct NodeReport {
   /// A replica's, if it has one.
   std::string name;
   ClusterDigests digests;
-  /// A witness's or an aggregator's, if there are several.
+  /// A witness's, if there are several.
   std::optional<std::size_t> shard;
   /// The rest is for replicas and aggregators.
   std::optional<Freshness> freshness;

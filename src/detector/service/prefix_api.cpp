@@ -5,10 +5,8 @@
 
 #include <algorithm>
 
-#include "detector/act/json_input.hpp"
 #include "detector/ingest/lines.hpp"
 #include "detector/ingest/text.hpp"
-#include "runtime/control_register.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -16,10 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kCachePath = "/v1/peer/prefixes/cache";
-constexpr const char* kCellPath = "/v1/peer/prefixes/cell";
 constexpr Duration kChangeLimit = 3s;
-/// A silent node must not hold up the following of a change for long, nor another node's start.
-constexpr Duration kRelayLimit = 1200ms;
+/// A silent node must not hold up another's start for long.
 constexpr Duration kLendLimit = 300ms;
 constexpr std::size_t kMostLenders = 8;
 
@@ -62,20 +58,6 @@ std::string unescaped(const Json& text) {
   return bytes;
 }
 
-Response relay(const Node& node, const Request& request) try {
-  const Json asked = act::parse_json<Json>(request.body);
-  const Cell cached{ClusterId{asked.at("history").get<std::underlying_type_t<ClusterId>>()}, asked.at("version")};
-  const std::optional<Cell> cell =
-      register_of(node, asked.at("shard")).read(asked.at("name").get<std::string>(), cached, kRelayLimit);
-  if (!cell) {
-    throw HttpError(http_status::kUnavailable, "two witnesses must answer");
-  }
-  return Response::json(
-      {{"history", raw(cell->history)}, {"version", cell->version}, {"value", absl::Base64Escape(cell->value)}});
-} catch (const Json::exception& error) {
-  throw HttpError(http_status::kMalformed, error.what());
-}
-
 /// Of the one among them that has read the most of the latest history. Nothing if none answers.
 std::optional<std::string> borrow_cache(const Client& client, std::span<const NodeName> nodes, Duration limit) {
   const std::string variables = ClusterDigests::of(client.cluster()).variables;
@@ -103,11 +85,10 @@ Route prefix_change_route(PrefixMap& map, PrefixMap::Check check) {
   return {Method::kPost, change};
 }
 
-void add_prefix_routes(Routes& routes, const PrefixMap& map, const Node& node) {
+void add_prefix_routes(Routes& routes, const PrefixMap& map) {
   routes[kCachePath].handle = [&map](const Request&) {
     return Response::json({{"cache", absl::Base64Escape(map.cache())}});
   };
-  routes[kCellPath] = {Method::kPost, [&node](const Request& request) { return relay(node, request); }};
 }
 
 std::vector<NodeName> followers_of(const Cluster& cluster) {
@@ -139,24 +120,6 @@ std::string local_prefixes(const Cluster& cluster) {
 PrefixMap::Table known_prefixes(const Settings& settings) {
   const auto cache = borrow_cache(Client(settings.cluster), followers_of(settings.cluster), Call{}.timeout);
   return PrefixMap(settings, cache ? *cache : local_prefixes(settings.cluster)).table();
-}
-
-std::optional<Cell> RelayedRegister::read(std::string_view name, const Cell& cached, Duration limit) {
-  const auto known = roster_->get();
-  std::vector<NodeName> relays = names_of(known->cluster, Role::kAggregator);
-  std::erase_if(relays, [&](NodeName node) { return node.shard_in(known->cluster) != shard_; });
-  std::ranges::copy(names_of(known->cluster, Role::kReplica), std::back_inserter(relays));
-  const Json asked{{"shard", shard_}, {"name", name}, {"history", raw(cached.history)}, {"version", cached.version}};
-  Answer answer = Client(known->cluster)
-                      .ask(relays[failures_ % relays.size()],
-                           {kCellPath, {}, Method::kPost, to_text(asked), std::min(limit, kRelayLimit)});
-  if (!answer.ok()) {
-    ++failures_;
-    return std::nullopt;
-  }
-  const Cell cell{ClusterId{answer.body.value("history", raw(ClusterId{}))},
-                  answer.body.value("version", std::uint64_t{0}), unescaped(answer.body["value"])};
-  return cell.history == cached.history && cell.version == cached.version ? cached : cell;
 }
 
 }  // namespace tallycast::service

@@ -263,7 +263,7 @@ bool PrefixMap::import_file(std::uint8_t shard, CellLog& log, Duration limit) {
   const auto news = [&](std::span<const Counts> claims) {
     return file_.later_import(now, ranges_[shard], held.lines_imported, claims).encode();
   };
-  // Reading the claims may need an aggregator, which an ordinary start must do without.
+  // Reading the claims may need a witness's answer, which an ordinary start must do without.
   if (!is_blank && news({}).empty()) {
     return true;
   }

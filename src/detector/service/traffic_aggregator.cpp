@@ -8,25 +8,15 @@ namespace tallycast::service {
 TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id)
     : settings_(&settings),
       roster_(&roster),
-      shard_(NodeName{Role::kAggregator, id}.shard_in(settings.cluster).value_or(0)),
       aggregator_(settings.cluster, id),
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kAggregator, id})),
-      detection_(
-          Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
-          {.freshness = [this] { return aggregator_.freshness(); },
-           .serving = [this] { return aggregator_.caught_up() && prefixes_.is_confirmed(shard_, *prefixes_.table()); },
-           .peers = {.roster = &roster,
-                     .silent_publishers = [this] { return aggregator_.freshness().silent_publishers; }},
-           .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
-  aggregator_.watch(kTrafficVariable).set_step(kNoEntries);
+      detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
+                 {.serving = [this] { return has_prefixes(); },
+                  .peers = {.roster = &roster, .silent_publishers = [] { return std::vector<std::uint16_t>(); }},
+                  .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
   detection_.detector().attach(aggregator_);
-  for (std::uint8_t shard = 0; shard < settings.cluster.shards; ++shard) {
-    relays_.emplace_back(roster, shard);
-  }
   const NodeName self{Role::kAggregator, id};
-  const auto reach = [this](std::uint8_t shard) -> ControlRegister& {
-    return shard == shard_ ? register_of(aggregator_, shard) : relays_[shard];
-  };
+  const auto reach = [this](std::uint8_t shard) -> ControlRegister& { return register_of(aggregator_, shard); };
   prefixes_.connect(
       {.register_of = reach, .use = std::bind_front(&TrafficAggregator::use, this), .log = std::bind_front(log, self)},
       self.in(settings.cluster).data_dir);
@@ -42,6 +32,14 @@ void TrafficAggregator::start() {
   prefixes_.start();
 }
 
+bool TrafficAggregator::has_prefixes() const {
+  bool has_any = false;
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    has_any = has_any || prefixes_.is_confirmed(shard, *prefixes_.table());
+  }
+  return has_any;
+}
+
 std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::DetectorOptions options) {
   options.variable = aggregator_.index_of(kTrafficVariable);
   options.on_report = [this](const RateReport& report, Time now) { aggregator_.send_rates(report, now); };
@@ -51,7 +49,7 @@ std::unique_ptr<detect::Detector> TrafficAggregator::make_detector(detect::Detec
 Routes TrafficAggregator::routes() {
   Routes routes;
   detection_.add_to(routes);
-  add_prefix_routes(routes, prefixes_, aggregator_);
+  add_prefix_routes(routes, prefixes_);
   return routes;
 }
 

@@ -1,7 +1,6 @@
 // The program's aggregator: it measures the rates of the traffic for the replicas.
 #pragma once
 
-#include <deque>
 #include <mutex>
 
 #include "detector/service/detection.hpp"
@@ -30,14 +29,12 @@ class TrafficAggregator final : public NodeService {
 
  private:
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+  [[nodiscard]] bool has_prefixes() const;
   void use(const PrefixMap::Table& table);
 
   const Settings* settings_;
   const Roster* roster_;
-  std::uint8_t shard_;
   Aggregator aggregator_;
-  /// By shard.
-  std::deque<RelayedRegister> relays_;
   PrefixMap prefixes_;
   Detection detection_;
   /// Held throughout a change of configuration.

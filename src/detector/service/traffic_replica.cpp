@@ -279,7 +279,7 @@ NodeReport TrafficReplica::report() const {
 Routes TrafficReplica::routes() {
   Routes routes = page_routes();
   detection_.add_to(routes);
-  add_prefix_routes(routes, prefixes_, replica_);
+  add_prefix_routes(routes, prefixes_);
   routes[kPrefixesPath] = prefix_change_route(
       prefixes_, [this](const auto& now, const auto& next) { detection_.configuration()->require_fit(now, next); });
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); },

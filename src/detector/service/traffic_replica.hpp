@@ -38,7 +38,7 @@ class TrafficReplica final : public NodeService {
  private:
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
   void on_alert(const detect::Alert& alert);
-  /// Of an answer given now. With sums, this asks an aggregator.
+  /// Of an answer given now. With sums, this asks a witness.
   [[nodiscard]] Freshness freshness() const;
   /// Counts, flags and acts by it from now on, and publishes in the shards whose keys it has confirmed.
   void use(Configuration next);

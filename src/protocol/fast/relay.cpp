@@ -3,17 +3,14 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/switch/relay.hpp"
-#include "protocol/sync/switch_link.hpp"
+#include "protocol/switch/batches.hpp"
+#include "protocol/switch/trains.hpp"
 
 namespace tallycast {
 namespace {
 
-/// Where every replica meters, a batch is worth as much as one of updates.
-Duration rest_of(const Context& context) {
-  const bool all_meter = context.cluster.aggregators.empty() && role_of(context.self) == Role::kSwitch;
-  return all_meter ? batch_interval(context.cluster) : timers::kFastBatch;
-}
+/// The meters see a flood together, and their rises then share one send and one wake-up for each replica.
+constexpr Duration kRisesGather = std::chrono::microseconds(100);
 
 /// It has a new keeper, or has become sure.
 bool is_other_time(const Reckoning& before, const Reckoning& after) {
@@ -51,8 +48,11 @@ const FastRelay::Ports& FastRelay::Audience::ports(Time now) {
 FastRelay::FastRelay(Context& context, Time now)
     : context_(&context),
       epoch_(role_of(context.self) == Role::kLeaf ? Epoch{} : Epoch{std::max<std::uint64_t>(context.random(), 1)}),
-      clock_(context.random(), now),
-      rest_(rest_of(context)) {
+      clock_(context.random(), now) {
+  const Duration patience = Batches(context).patience();
+  batch_of(Kind::kRates).wait = kRisesGather;
+  batch_of(Kind::kRatesAgain).wait = patience;
+  batch_of(Kind::kRatesLater).wait = std::min(patience, timers::kRepeatInterval / 3);
   if (role_of(context.self) == Role::kLeaf) {
     upstream_.emplace(context, now);
   }
@@ -141,7 +141,7 @@ Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_clas
   }
   std::ranges::stable_sort(leaving_, std::greater<>(), &Bytes::size);
   for (const auto& [trunk_bytes, nodes] : ports) {
-    Fanout fanout{nodes, make_trunks(leaving_, train_cost(true, nodes->size()), trunk_bytes), traffic_class};
+    Fanout fanout{nodes, make_trains(leaving_, train_cost(leaving_, true, nodes->size()), trunk_bytes), traffic_class};
     context_->metrics.trains_sent += fanout.trains.size() * nodes->size();
     context_->network.multicast(std::move(fanout));
   }
@@ -150,11 +150,15 @@ Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_clas
   return batch.due = kNever;
 }
 
+Time FastRelay::send_rises(Time now) {
+  return send(batch_of(Kind::kRates), for_rates_.ports(now), TrafficClass::kPrompt, now);
+}
+
 Time FastRelay::poll(Time now) {
-  Time next = std::min({send(batch_of(Kind::kRates), for_rates_.ports(now), TrafficClass::kPrompt, now),
-                        send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),
-                        send(batch_of(Kind::kRatesLater), for_rates_.ports(now), TrafficClass::kBulk, now),
-                        send(batch_of(Kind::kRatesAgain), for_repeats_.ports(now), TrafficClass::kBulk, now)});
+  Time next =
+      std::min({send_rises(now), send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),
+                send(batch_of(Kind::kRatesLater), for_rates_.ports(now), TrafficClass::kBulk, now),
+                send(batch_of(Kind::kRatesAgain), for_repeats_.ports(now), TrafficClass::kBulk, now)});
   if (upstream_) {
     upstream_->want((for_signals_.ports(now).empty() ? kNoFeed : kSignalFeed) |
                     (for_rates_.ports(now).empty() ? kNoFeed : kRateFeed) |

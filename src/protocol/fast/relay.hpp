@@ -12,8 +12,8 @@
 
 namespace tallycast {
 
-/// Copies signals and rates to those who have asked for them. It shares no queue, register or thread with the updates,
-/// and numbers nothing, because nothing here is ever repaired.
+/// Copies signals and rates to those who have asked for them. It shares no queue or register with the updates, and
+/// numbers nothing, because nothing here is ever repaired.
 class FastRelay final : public Machine {
  public:
   /// A leaf if the context's node is one. The context must be of the fast_view(), and must outlive it.
@@ -21,7 +21,8 @@ class FastRelay final : public Machine {
 
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  [[nodiscard]] Duration rest() const override { return rest_; }
+  /// The part of a poll that waits for no batch. Returns when to call it again.
+  Time send_rises(Time now);
   [[nodiscard]] NodeStatus status(Time now) const override { return context_->status(now); }
 
  private:
@@ -75,7 +76,6 @@ class FastRelay final : public Machine {
   std::vector<Greeting> greetings_{kNodeIds};
   /// When it last asked all nodes to greet again.
   Time remeasured_at_ = kLongAgo;
-  Duration rest_;
   /// At a leaf.
   std::optional<FastLink> upstream_;
   RecentTags passed_;
@@ -84,7 +84,7 @@ class FastRelay final : public Machine {
   Audience for_repeats_;
   /// By kind, since a whole train goes to the socket of its first frame. The copies of all aggregators that are not
   /// the first cost one send for each port.
-  std::array<Batch, 4> batches_{{{}, {}, {timers::kRepeatInterval}, {timers::kRepeatInterval / 3}}};
+  std::array<Batch, 4> batches_;
   std::vector<Bytes> leaving_;
 };
 

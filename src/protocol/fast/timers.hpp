@@ -32,8 +32,6 @@ inline constexpr Duration kLossAssumed = 1s;
 inline constexpr Duration kFastDoze = 10ms;
 /// When signals stop for this long behind two leaves, both may be dead, and there is just time to ask the switches.
 inline constexpr Duration kStarved = 20ms;
-/// A switch gathers frames for this long, so that an aggregator wakes once for ten signals.
-inline constexpr Duration kFastBatch = 250us;
 
 /// Rises are repeated at this interval for this long, which outlasts a burst of loss on a quiet link.
 inline constexpr Duration kRepeatInterval = 3ms;

@@ -65,7 +65,6 @@ void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
       continue;
     }
     if (mark.life == window_->life()) {
-      window_->on_lag(witness, std::chrono::microseconds(receipt.lag_us), now);
       window_->on_disk(witness, mark.number, now);
     } else if (mark.life > window_->life()) {
       on_later_life(mark);
@@ -153,7 +152,6 @@ void Publisher::end_tick(Time now) {
     if (!pieces.all.empty()) {
       publish(pieces.all, now);
     }
-    window_->end_tick(pieces.wanted_more && !is_paused_, now);
   }
   span_begin_ = now;
   Metrics& metrics = context_->metrics;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/sums/timing.hpp"
 #include "protocol/sync/intake.hpp"
 #include "protocol/wire/identity.hpp"
 
@@ -86,15 +87,14 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
   return counts;
 }
 
-/// Most receipts for saving concern other publishers, and only a partial subscriber has a use for those.
+/// Most receipts for saving concern other publishers.
 /// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
   if (frame && frame->kind() == Kind::kProgress) {
     return context_->backlogged;
   }
-  return frame && frame->kind() == Kind::kSaved && !(subscriber_ && subscriber_->follower().ledger.partial()) &&
-         !Saved::names(frame->body(), index_of(context_->self));
+  return frame && frame->kind() == Kind::kSaved && !Saved::names(frame->body(), index_of(context_->self));
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
@@ -122,9 +122,6 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
     case Kind::kRepair:
     case Kind::kEcho:
       publisher_.on_returned(from, *frame, now);
-      if (sums_ && frame->kind() == Kind::kRepair) {
-        sums_->receive(from, *frame, now);
-      }
       break;
     case Kind::kProgress:
       progress_heard_.state(witness, now);
@@ -148,7 +145,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       context_->with<Published>(*frame, [&](const Published& question) { on_published(from, question); });
       break;
     case Kind::kRepairRequest:
-      repair_server().serve(from, *frame, std::bind_front(&ReplicaMachine::find_unsaved, this), now);
+      repair_server().serve(from, *frame, std::bind_front(&Publisher::find, &publisher_), now);
       break;
     default:
       if (sums_) {
@@ -160,16 +157,35 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
 
 void ReplicaMachine::on_published(NodeId from, const Published& question) {
   if (role_of(from) == Role::kWitness) {
-    const bool has_totals =
-        subscriber_ && caught_up() && !subscriber_->follower().ledger.partial() && !context_->is_outlived();
+    const bool takes_all = subscriber_ ? !subscriber_->follower().ledger.partial() : sums_ && sums_->takes_all();
+    const bool has_totals = takes_all && caught_up() && !context_->is_outlived();
     const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};
     context_->send(from, Published{question.token, context_->marks.mark(), made, has_totals});
   }
 }
 
-Bytes ReplicaMachine::find_unsaved(const UpdateId& id) const {
-  const Bytes own = publisher_.find(id);
-  return own.empty() && sums_ ? sums_->find(id) : own;
+/// The witnesses that acknowledged its last updates may have died before they told anyone else. One that is left
+/// answers with all that it knows to be saved, so that this replica can add what it knows.
+bool ReplicaMachine::tell_saved(Time now) {
+  if (publisher_.life() == Life{}) {
+    return false;
+  }
+  const auto [made, saved] = publisher_.extent();
+  if (std::exchange(saved_, saved) != saved || saved_since_ == kLongAgo) {
+    saved_since_ = now;
+  }
+  const bool has_stopped = now - saved_since_ > sums::kSavingStopped + link_.timeout();
+  if (has_stopped && now - told_at_ >= sums::kSavingStopped) {
+    told_at_ = now;
+    const Summed own{{{{made.publisher, made.life, saved}}}};
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      context_->send(node_id(Role::kWitness, witness), own);
+    }
+    if (const NodeId taker = Peers(*context_).replica(); role_of(taker) == Role::kReplica) {
+      context_->send(taker, own);
+    }
+  }
+  return has_stopped;
 }
 
 void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time now) {
@@ -179,9 +195,11 @@ void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time no
       const auto [made, saved] = publisher_.extent();
       context_->marks.on_receipt(witness, receipt, {{made.publisher, made.life, saved}},
                                  context_->cluster.tuning.counters_start, now);
-    }
-    if (subscriber_) {
-      subscriber_->on_saved(witness, receipt, now);
+      // A caller that has its acknowledgment finds its counts in the totals.
+      if (subscriber_) {
+        Ledger& ledger = subscriber_->follower().ledger;
+        ledger.save(ledger.streams.open(made), saved, now);
+      }
     }
   }
 }
@@ -226,10 +244,11 @@ Time ReplicaMachine::poll(Time now) {
     take_own(now);
   }
   const Time watch = watch_receipts(now);
-  const auto extent = publisher_.life() != Life{} ? std::optional(publisher_.extent()) : std::nullopt;
+  const auto made = publisher_.life() != Life{} ? std::optional(publisher_.extent().first) : std::nullopt;
+  const bool has_saving_stopped = tell_saved(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
-  const Time next =
-      std::min({subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(extent, now) : kNever});
+  const Time next = std::min(
+      {subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(made, has_saving_stopped, now) : kNever});
   const Time publisher = poll_publisher(now);
   observer_->on_turn(now);
   return std::min({next, watch, dozes() ? kNever : publisher});
@@ -259,8 +278,8 @@ std::vector<UpdateId> ReplicaMachine::positions() const {
   std::vector<UpdateId> positions;
   const Streams& streams = subscriber_->follower().ledger.streams;
   for (const Stream& stream : streams.all()) {
-    if (stream.through > streams.start()) {
-      positions.push_back(stream.at(stream.through));
+    if (stream.summed > streams.start()) {
+      positions.push_back(stream.at(stream.summed));
     }
   }
   std::ranges::sort(positions);

@@ -56,7 +56,8 @@ class ReplicaMachine final : public Machine {
  private:
   [[nodiscard]] bool ignores(Bytes datagram) const;
   RepairServer& repair_server();
-  [[nodiscard]] Bytes find_unsaved(const UpdateId& id) const;
+  /// Returns whether saving has stopped.
+  bool tell_saved(Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
   Time watch_receipts(Time now);
   void take_own(Time now);
@@ -70,6 +71,10 @@ class ReplicaMachine final : public Machine {
   /// When each witness's progress last came.
   Tally<Time> progress_heard_{kLongAgo};
   Publisher publisher_;
+  /// How far its own updates are saved and since when, and when it last told others.
+  std::uint64_t saved_ = 0;
+  Time saved_since_ = kLongAgo;
+  Time told_at_ = kLongAgo;
   /// A replica has at most one of these two.
   std::optional<Subscriber> subscriber_;
   std::optional<SumsTaker> sums_;

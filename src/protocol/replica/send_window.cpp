@@ -38,7 +38,7 @@ SendWindow::SendWindow(Context& context, SwitchLink& link, Observer& observer, L
       link_(&link),
       observer_(&observer),
       life_(life),
-      pace_(context),
+      credit_(context),
       saved_(context.cluster.tuning.counters_start) {}
 
 Bytes SendWindow::find(const UpdateId& id) const {
@@ -51,7 +51,7 @@ SendWindow::State SendWindow::state(Time now) const {
   if (waited > timers::kSavingStalled) {
     return State::kStalled;
   }
-  const bool overdue = waited > timers::kReceiptsOverdue + (2 * usual_saving());
+  const bool overdue = std::min(waited, now - saved_at_) > timers::kReceiptsOverdue + (2 * usual_saving());
   return overdue && updates_.size() >= kFewUpdates ? State::kShut : State::kOpen;
 }
 
@@ -63,7 +63,7 @@ bool SendWindow::unheard(Time now) const {
 
 bool SendWindow::accepting(Time now) const {
   const State present = state(now);
-  return has_sent_all() && bytes_ < kMostUnsavedBytes && !pace_.is_overdrawn(now) &&
+  return has_sent_all() && bytes_ < kMostUnsavedBytes &&
          (present == State::kOpen || (present == State::kShut && !unheard(now)));
 }
 
@@ -75,26 +75,13 @@ bool SendWindow::is_stalled_by_loss(Time now) const {
 }
 
 std::size_t SendWindow::begin_tick(Duration span, Time now) {
-  const bool is_open = state(now) == State::kOpen;
-  if (!is_open) {
-    pace_.on_overdue(now);
-  }
-  if (state(now) == State::kStalled && disks_.of_two() >= saved_ + kFewUpdates) {
-    pace_.on_lacking_stamps(now);
-  }
   if (is_stalled_by_loss(now)) {
-    pace_.on_stalled_by_loss();
+    credit_.on_stalled_by_loss();
   }
-  pace_.begin_tick(span);
-  const std::size_t free = is_open && has_sent_all() ? kMostUnsavedBytes - std::min(bytes_, kMostUnsavedBytes) : 0;
-  is_paced_ = pace_.room() < free / kMaxDatagram;
-  return std::min(pace_.room(), free / kMaxDatagram);
-}
-
-void SendWindow::end_tick(bool wanted_more, Time now) {
-  // If nothing of the last tick has been echoed, a queue may be building that no echo has yet told of.
-  const bool is_prompt = std::exchange(ticked_at_, now) - usual_saving() <= answered_until_ || sent_ == 0;
-  pace_.end_tick(wanted_more && is_paced_, is_prompt, now);
+  const std::size_t frames = credit_.begin_tick(span, updates_.size(), usual_saving());
+  const bool is_open = state(now) == State::kOpen && has_sent_all();
+  const std::size_t free = is_open ? kMostUnsavedBytes - std::min(bytes_, kMostUnsavedBytes) : 0;
+  return std::min(frames, free / kMaxDatagram);
 }
 
 Buffer SendWindow::spare_frame() {
@@ -107,7 +94,7 @@ Buffer SendWindow::spare_frame() {
 }
 
 void SendWindow::push(Buffer frame, Time due) {
-  pace_.spend();
+  credit_.spend();
   bytes_ += frame.size();
   ++context_->metrics.updates_published;
   updates_.push_back({.frame = std::move(frame), .made = due});
@@ -148,16 +135,9 @@ void SendWindow::on_echo(const Outgoing& update, Time now) {
   }
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
-  // If two sendings went through that switch, a queue makes it likely that this is the echo of the earlier.
-  const bool is_resend = !is_first && update.resends == 1 && update.through != update.first_through;
-  const Time left = is_resend ? update.sent : update.first_sent;
-  // But one that was stamped just as the last sending left may well be its, and then says nothing.
-  const bool is_unclear = left != sent && stamped && std::chrono::abs(*stamped - sent) <= timers::kHarmlessQueue;
-  // Frames that left together count once. When a queue drops most of them, resends are all that there is to measure.
-  if (stamped && left > measured_from_ && !is_unclear) {
-    measured_from_ = left;
-    const bool left_with_tick = !is_resend && update.made > blocked_at_;
-    pace_.on_stamped(left_with_tick ? left - update.made : Duration{}, *stamped - left, now);
+  // If two sendings went through that switch, it may be the echo of either.
+  if (is_first || update.resends == 1) {
+    credit_.on_echo(sent, stamped.value_or(sent), now);
   }
 }
 
@@ -178,7 +158,8 @@ void SendWindow::acknowledge(Time now) {
     bytes_ -= update.frame.size();
     sent_bytes_ -= update.frame.size() + kEarlyOverhead;
     saving_.observe(now - update.made, now);
-    pace_.on_saved(now);
+    saved_at_ = now;
+    credit_.on_saved();
     ++context_->metrics.updates_saved;
     if (spare_frames_.size() < kMostSpareFrames) {
       spare_frames_.push_back(std::move(updates_.front().frame));
@@ -214,7 +195,7 @@ Time SendWindow::watch_receipts(Time now) {
 }
 
 std::size_t SendWindow::sendable() const {
-  // Whatever is lost, the witnesses and aggregators can keep all that comes behind it.
+  // Whatever is lost, the witnesses can keep all that comes behind it.
   const Cluster& cluster = context_->cluster;
   const std::size_t share = early_room(cluster.tuning.witness_retain_bytes) / cluster.replicas.size();
   std::size_t end = sent_;
@@ -228,12 +209,10 @@ std::size_t SendWindow::sendable() const {
 }
 
 void SendWindow::send_new(Time now) {
-  const std::size_t end = sendable();
-  blocked_at_ = end < updates_.size() ? now : blocked_at_;
-  for (; sent_ < end; ++sent_) {
+  for (const std::size_t end = sendable(); sent_ < end; ++sent_) {
     Outgoing& update = updates_[sent_];
     sent_bytes_ += update.frame.size() + kEarlyOverhead;
-    update.first_through = update.through = link_->current();
+    update.through = link_->current();
     update.first_sent = update.sent = now;
     transmit(update, now);
   }
@@ -250,10 +229,15 @@ void SendWindow::transmit(Outgoing& update, Time now) {
 }
 
 bool SendWindow::resend(Outgoing& update, Time now) {
-  if (!pace_.may_resend()) {
+  if (!credit_.may_resend()) {
     return false;
   }
-  pace_.spend_again();
+  credit_.spend_again();
+  if (now - heard_at_ > timers::kReceiptsOverdue) {
+    credit_.on_silence(now);
+  } else if (!update.is_stamped()) {
+    credit_.on_loss(update.sent, now);
+  }
   update.through = link_->after(update.through, now);
   update.sent = now;
   ++update.resends;
@@ -263,7 +247,6 @@ bool SendWindow::resend(Outgoing& update, Time now) {
 }
 
 void SendWindow::strike(Time now) {
-  pace_.on_loss(now);
   if (++strikes_ >= 2) {
     strikes_ = 0;
     link_->move(now);

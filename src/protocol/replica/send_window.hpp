@@ -3,7 +3,8 @@
 
 #include <deque>
 
-#include "protocol/replica/pace.hpp"
+#include "protocol/replica/credit.hpp"
+#include "protocol/state/recent_least.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
@@ -23,8 +24,7 @@ class SendWindow {
     /// When a witness was last asked for its stamp.
     Time fetched_at = kLongAgo;
     Stamp stamp;
-    /// The switches that it was first and last sent to.
-    NodeId first_through{};
+    /// The switch that it was last sent to.
     NodeId through{};
     unsigned resends = 0;
 
@@ -34,7 +34,7 @@ class SendWindow {
     [[nodiscard]] Time tried() const { return std::max(sent, fetched_at); }
   };
 
-  /// From the best to the worst. It follows from the age of the oldest update that is not saved.
+  /// From the best to the worst. It follows from how long nothing has been saved.
   enum class State : std::uint8_t {
     kOpen,
     /// Receipts are overdue. Counts are held back, and only heartbeats and counts in order go.
@@ -60,17 +60,15 @@ class SendWindow {
   /// Whether it takes updates that cannot be held back.
   [[nodiscard]] bool accepting(Time now) const;
 
-  /// Returns how many frames a tick that covers `span` has room for. Push them, and then end the tick.
+  /// Returns how many frames a tick that covers `span` has room for.
   std::size_t begin_tick(Duration span, Time now);
   /// The memory of an update that has been saved, if there is one.
   Buffer spare_frame();
   /// The frame must carry next_id().
   void push(Buffer frame, Time due);
-  void end_tick(bool wanted_more, Time now);
 
   /// One of this life's frames came back from `from`: as its echo, or as a repair, which may have no stamp.
   void on_returned(NodeId from, std::uint64_t number, const Frame& frame, Time now);
-  void on_lag(std::size_t witness, Duration lag, Time now) { pace_.on_lag(witness, lag, now); }
   void on_disk(std::size_t witness, std::uint64_t number, Time now);
   void forget(std::size_t witness) { disks_.forget(witness); }
   Time poll(Time now);
@@ -97,10 +95,7 @@ class SendWindow {
   SwitchLink* link_;
   Observer* observer_;
   Life life_;
-  Pace pace_;
-  Time ticked_at_ = kLongAgo;
-  /// Nothing but the pace limits the present tick.
-  bool is_paced_ = false;
+  Credit credit_;
   /// The number before the first of `updates_`.
   std::uint64_t saved_;
   std::deque<Outgoing> updates_;
@@ -109,12 +104,9 @@ class SendWindow {
   /// How many have been sent, and what those would take at a node that held them all.
   std::size_t sent_ = 0;
   std::size_t sent_bytes_ = 0;
-  /// When an update last had to wait for that to fall. Such a wait is no sign of a busy host.
-  Time blocked_at_ = kLongAgo;
   Tally<std::uint64_t> disks_;
   RecentLeast saving_;
-  /// The last sending whose delay was measured.
-  Time measured_from_ = kLongAgo;
+  Time saved_at_ = kLongAgo;
 
   /// The latest sending that has been echoed. Those before it are lost, and not merely late.
   Time answered_until_ = kLongAgo;

@@ -17,7 +17,6 @@ class Multiplexer : public Machine {
   void anticipate(Bytes train, std::size_t segment) const override { machine_for(train).anticipate(train, segment); }
   void receive(NodeId from, Bytes datagram, Time now) override { machine_for(datagram).receive(from, datagram, now); }
   Time poll(Time now) override;
-  [[nodiscard]] Duration rest() const override { return machines_.front()->rest(); }
   [[nodiscard]] bool dozes() const override { return std::ranges::all_of(machines_, &Machine::dozes); }
   /// It is ready when all are, and has failed when one has. Metrics are summed, and `run` is the first shard's.
   [[nodiscard]] NodeStatus status(Time now) const override;

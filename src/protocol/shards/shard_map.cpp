@@ -20,7 +20,6 @@ Cluster view_of_shard(const Cluster& whole, std::uint8_t shard) {
   Cluster view = whole;
   view.only_shard = shard;
   keep_part(view.witnesses, shard, whole.shards);
-  keep_part(view.aggregators, shard, whole.shards);
   view.tuning.registers /= whole.shards;
   view.tuning.replica_retain_bytes = std::max(whole.tuning.replica_retain_bytes / whole.shards, kMinRetainBytes);
   return view;

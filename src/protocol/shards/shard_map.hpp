@@ -9,7 +9,7 @@
 
 namespace tallycast {
 
-/// The cluster as one shard's machines see it: its own witnesses and aggregators, numbered from 0, and its part of each
+/// The cluster as one shard's machines see it: its own witnesses, numbered from 0, and its part of each
 /// switch's registers and of each replica's memory.
 Cluster view_of_shard(const Cluster& whole, std::uint8_t shard);
 
@@ -17,7 +17,7 @@ Cluster view_of_shard(const Cluster& whole, std::uint8_t shard);
 struct Place {
   /// Its name in each of those shards' views.
   NodeId node{};
-  /// One shard for a witness or aggregator, and all of them for any other node.
+  /// One shard for a witness, and all of them for any other node.
   std::vector<std::uint8_t> shards;
 };
 Place place_of(const Cluster& whole, Role role, std::size_t id);

@@ -113,11 +113,7 @@ void validate_shards(const Cluster& cluster) {
     throw Error(fmt::format("the number of witnesses must be {}, which is {} for each shard, not {}",
                             kWitnesses * listed, kWitnesses, cluster.witnesses.size()));
   }
-  require_range("the number of aggregators", cluster.aggregators.size(), 0, kMaxAggregators * listed);
-  if (cluster.aggregators.size() % listed != 0) {
-    throw Error(
-        fmt::format("{} aggregators cannot be shared equally among {} shards", cluster.aggregators.size(), listed));
-  }
+  require_range("the number of aggregators", cluster.aggregators.size(), 0, kMaxAggregators);
   require_range("the registers, which the shards share,", cluster.tuning.registers, kMinRegisters * listed,
                 kMaxRegisters);
   if (std::ranges::max(cluster.variables, {}, &VariableSpec::topics).topics < cluster.shards) {

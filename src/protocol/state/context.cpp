@@ -28,7 +28,7 @@ bool may_bring(NodeId from, const Frame& frame) {
   }
   // Peers pass a rollup's pages on as they are.
   if (kind == Kind::kRollup) {
-    return role_of(frame.sender()) == Role::kAggregator;
+    return role_of(frame.sender()) == Role::kWitness && index_of(frame.sender()) < kWitnesses;
   }
   if (is_multicast(kind)) {
     return from_fabric && role_of(frame.sender()) != Role::kAggregator;

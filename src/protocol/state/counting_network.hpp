@@ -38,8 +38,7 @@ class CountingNetwork final : public Network {
       case Kind::kSaved:
         return metrics_->sent_saved;
       case Kind::kProgress:
-      case Kind::kDiskQuery:
-      case Kind::kDiskReport:
+      case Kind::kDisk:
         return metrics_->sent_progress;
       case Kind::kRollup:
         return metrics_->sent_rollups;
@@ -57,6 +56,7 @@ class CountingNetwork final : public Network {
       case Kind::kRangeRequest:
       case Kind::kRepairRequest:
       case Kind::kOffer:
+      case Kind::kSummed:
       case Kind::kVectorRequest:
       case Kind::kSnapshotRequest:
       case Kind::kPageRequest:

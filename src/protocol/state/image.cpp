@@ -15,46 +15,180 @@ struct Block {
   static void fields(auto& io, auto& m) { io(m.variable, m.entries); }
 };
 
-/// Passes each block's entries and their totals to `take`. Returns false at a malformed one.
-bool for_each_block(Ledger& ledger, Bytes blocks, const auto& take) {
+/// Passes each block's variable and entries to `take`. Returns false at a malformed one.
+bool for_each_block(const Layout& layout, Bytes blocks, const auto& take) {
   OwnColumns entries;
   for (Reader reader(blocks); !reader.rest().empty();) {
     Block block;
     reader(block);
-    if (!reader.ok() || block.variable >= ledger.totals.size()) {
+    if (!reader.ok() || block.variable >= layout.variables().size() ||
+        !decode_block(block.entries, {0, layout.variables()[block.variable].keys}, entries)) {
       return false;
     }
-    Totals& totals = ledger.totals[block.variable];
-    if (!decode_block(block.entries, {0, totals.keys()}, entries)) {
-      return false;
-    }
-    take(totals, entries);
+    take(block.variable, entries);
   }
   return true;
 }
 
-void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
-  Stream& stream = ledger.streams.open(row.applied);
-  const std::uint64_t safe = std::min(row.applied.number, std::max(row.released, stream.released));
-  for (const Bytes body : row.bodies) {
-    const std::optional<Update> update = Update::open(body);
-    if (update && ledger.well_formed(*update) && update->header.id > stream.at(std::max(stream.through, safe)) &&
-        update->header.id <= row.applied) {
-      ledger.retained.pin(stream, update->header.id.number, update->frame.bytes());
+/// Copies the blocks of updates. A malformed one counts as empty, as it does in a merge.
+class BlockCopier {
+ public:
+  explicit BlockCopier(const Layout& layout) : layout_(&layout) {}
+
+  void append(Buffer& blocks, Bytes body) {
+    const Update update = Update::open(body).value();
+    const Topic topic = update.frame.topic();
+    if (decode_block(update.block, layout_->keys_of(topic), entries_) && entries_.size > 0) {
+      Writer{blocks}(Block{layout_->variable_of(topic), update.block});
     }
   }
-  if (safe > stream.through) {
-    stream.dropped = safe;
+
+ private:
+  const Layout* layout_;
+  OwnColumns entries_;
+};
+
+/// An image whose rows each have exactly the bodies after `released`.
+struct OpenImage {
+  std::vector<StreamRow> rows;
+  Bytes blocks;
+
+  static std::optional<OpenImage> of(const Layout& layout, Bytes image) {
+    Reader reader(image);
+    OpenImage open;
+    reader(open.rows);
+    open.blocks = reader.rest();
+    const auto is_valid = [](const StreamRow& row) {
+      return Streams::valid(row.applied) && row.released <= row.applied.number;
+    };
+    if (!reader.ok() || !std::ranges::all_of(open.rows, is_valid) ||
+        !for_each_block(layout, open.blocks, [](std::uint32_t, const Columns&) {})) {
+      return std::nullopt;
+    }
+    // A body is dropped only once it is saved, and so are all before it.
+    for (StreamRow& row : open.rows) {
+      auto first = row.bodies.end();
+      Mark id = row.applied;
+      for (; first != row.bodies.begin() && id.number > row.released; --first, --id.number) {
+        const std::optional<Update> update = Update::open(first[-1]);
+        if (!update || update->header.id != id || raw(update->frame.topic()) >= layout.all_topics()) {
+          break;
+        }
+      }
+      row.bodies.erase(row.bodies.begin(), first);
+      row.released = id.number;
+    }
+    return open;
+  }
+
+  /// Leaves in its totals what is released, and what `summed` gives for each row.
+  [[nodiscard]] Recount recount(const Layout& layout, const auto& summed) const {
+    Recount totals{.added = Buffer(blocks.begin(), blocks.end())};
+    BlockCopier copier(layout);
+    for (const StreamRow& row : rows) {
+      const std::uint64_t kept = std::clamp<std::uint64_t>(summed(row), row.released, row.applied.number);
+      for (const Bytes body : std::span(row.bodies).subspan(kept - row.released)) {
+        copier.append(totals.removed, body);
+      }
+    }
+    return totals;
+  }
+};
+
+void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
+  Stream& stream = ledger.streams.open(row.applied);
+  for (std::uint64_t number = std::max(stream.through, row.released) + 1; number <= row.applied.number; ++number) {
+    const Update update = Update::open(row.bodies[number - row.released - 1]).value();
+    ledger.retained.pin(stream, number, update.frame.bytes());
+    stream.clock.observe(Time{std::chrono::microseconds(update.header.end_us)}, now);
+  }
+  if (row.released > stream.through) {
+    stream.dropped = row.released;
   }
   if (row.applied.number > stream.through) {
     ledger.streams.advance(stream, row.applied.number);
     stream.advanced_at = now;
     ledger.forget_word(stream);
   }
+  ledger.streams.sum(stream, std::max(stream.summed, row.released));
   ledger.retained.release(stream, row.released);
 }
 
+void replace_totals(Ledger& ledger, Recount totals) {
+  if (ledger.outlet == nullptr) {
+    std::ranges::for_each(ledger.totals, &Totals::clear);
+    totals.for_each(ledger.layout(), [&ledger](std::uint32_t variable, Key key, Counts counts) {
+      ledger.totals[variable].restore(key, counts);
+    });
+    return;
+  }
+  for (const Stream& stream : ledger.streams.all()) {
+    if (stream.summed > ledger.streams.start()) {
+      totals.vector.push_back(stream.at(stream.summed));
+    }
+  }
+  ledger.outlet->replace(std::move(totals));
+}
+
+/// All of an image but the totals.
+Buffer start_of_image(const Ledger& ledger) {
+  std::vector<StreamRow> rows;
+  Buffer unsummed;
+  BlockCopier copier(ledger.layout());
+  for (const Stream& stream : ledger.streams.worth_telling()) {
+    StreamRow& row = rows.emplace_back(StreamRow{stream.at(stream.through), std::min(stream.released, stream.summed)});
+    for (const auto& [number, body] : ledger.retained.find(stream, row.released + 1, stream.through)) {
+      row.bodies.push_back(body);
+      if (number > stream.summed) {
+        copier.append(unsummed, body);
+      }
+    }
+  }
+  // Untouched room costs nothing, and growing a large buffer would stall the node.
+  std::size_t keys = 0;
+  for (const VariableSpec& variable : ledger.layout().variables()) {
+    keys += variable.keys;
+  }
+  Buffer start;
+  start.reserve(keys * 12);
+  Writer{start}(rows);
+  Writer(start).append(unsummed);
+  return start;
+}
+
+class FrozenImage final : public ImageWork {
+ public:
+  FrozenImage(std::deque<Totals>& totals, Buffer start) : totals_(&totals) {
+    image_ = std::move(start);
+    std::ranges::for_each(totals, &Totals::freeze);
+  }
+
+  bool step() override {
+    entries_.clear();
+    const bool more = (*totals_)[variable_].read_frozen(kKeysPerStep, entries_);
+    append_totals(image_, variable_, entries_);
+    variable_ += more ? 0 : 1;
+    return variable_ == totals_->size();
+  }
+
+ private:
+  std::deque<Totals>* totals_;
+  std::uint32_t variable_ = 0;
+  std::vector<Entry> entries_;
+};
+
 }  // namespace
+
+void Recount::for_each(const Layout& layout, const std::function<void(std::uint32_t, Key, Counts)>& add) const {
+  for (const Buffer* const blocks : {&added, &removed}) {
+    for_each_block(layout, *blocks, [&](std::uint32_t variable, const Columns& entries) {
+      for (std::size_t index = 0; index < entries.size; ++index) {
+        const auto [key, counts] = entries[index];
+        add(variable, key, blocks == &added ? counts : Counts{-counts.bytes, -counts.packets});
+      }
+    });
+  }
+}
 
 void append_totals(Buffer& image, std::uint32_t variable, std::span<const Entry> entries) {
   for (Buffer block; !entries.empty(); block.clear()) {
@@ -63,30 +197,34 @@ void append_totals(Buffer& image, std::uint32_t variable, std::span<const Entry>
   }
 }
 
-ImageBuilder::ImageBuilder(Ledger& ledger) : ledger_(&ledger) {
-  std::vector<StreamRow> rows;
-  for (const Stream& stream : ledger.streams.worth_telling()) {
-    StreamRow& row = rows.emplace_back(StreamRow{stream.at(stream.through), std::min(stream.released, stream.through)});
-    for (const auto& [number, body] : ledger.retained.find(stream, row.released + 1, stream.through)) {
-      row.bodies.push_back(body);
+void append_totals(Buffer& image, std::uint32_t variable, Key first, std::span<const Counts> totals) {
+  std::vector<Entry> entries;
+  entries.reserve(totals.size());
+  for (std::uint32_t index = 0; index < totals.size(); ++index) {
+    if (totals[index] != Counts{}) {
+      entries.push_back({Key{raw(first) + index}, totals[index]});
     }
   }
-  // Untouched room costs nothing, and growing a large buffer would stall the node.
-  std::size_t keys = 0;
-  for (Totals& totals : ledger.totals) {
-    totals.freeze();
-    keys += totals.keys();
-  }
-  image_.reserve(keys * 12);
-  Writer{image_}(rows);
+  append_totals(image, variable, entries);
 }
 
-bool ImageBuilder::step() {
-  entries_.clear();
-  const bool more = ledger_->totals[variable_].read_frozen(kKeysPerStep, entries_);
-  append_totals(image_, variable_, entries_);
-  variable_ += more ? 0 : 1;
-  return variable_ == ledger_->totals.size();
+std::unique_ptr<ImageWork> begin_image(Ledger& ledger) {
+  if (ledger.outlet != nullptr) {
+    return ledger.outlet->begin_image([&ledger] { return start_of_image(ledger); });
+  }
+  return std::make_unique<FrozenImage>(ledger.totals, start_of_image(ledger));
+}
+
+std::optional<Recount> saved_part(const Layout& layout, Bytes image) {
+  const std::optional<OpenImage> open = OpenImage::of(layout, image);
+  if (!open) {
+    return std::nullopt;
+  }
+  Recount totals = open->recount(layout, [](const StreamRow& row) { return row.released; });
+  for (const StreamRow& row : open->rows) {
+    totals.vector.push_back({row.applied.publisher, row.applied.life, row.released});
+  }
+  return totals;
 }
 
 std::optional<std::vector<Mark>> vector_of(Bytes start) {
@@ -116,37 +254,32 @@ std::optional<ImageLead> lead_of(Bytes image, const Streams& streams) {
 }
 
 bool install_image(Ledger& ledger, Bytes image, Time now) {
-  Reader reader(image);
-  std::vector<StreamRow> rows;
-  reader(rows);
+  const std::optional<OpenImage> open = OpenImage::of(ledger.layout(), image);
+  if (!open) {
+    return false;
+  }
   std::map<const Stream*, std::uint64_t> in_image;
-  for (const StreamRow& row : rows) {
-    if (!reader.ok() || !Streams::valid(row.applied) || row.released > row.applied.number) {
-      return false;
-    }
+  for (const StreamRow& row : open->rows) {
     in_image[ledger.streams.find(row.applied)] = row.applied.number;
   }
   const auto reached = [&](const Stream& stream) { return std::max(in_image[&stream], ledger.streams.start()); };
   const auto would_lose = [&](const Stream& stream) { return stream.dropped > reached(stream); };
-  if (!reader.ok() || std::ranges::any_of(ledger.streams.all(), would_lose) ||
-      !for_each_block(ledger, reader.rest(), [](Totals&, const Columns&) {})) {
+  if (std::ranges::any_of(ledger.streams.all(), would_lose)) {
     return false;
   }
 
-  for (Totals& totals : ledger.totals) {
-    totals.clear();
-  }
-  for_each_block(ledger, reader.rest(), [](Totals& totals, const Columns& entries) { totals.restore(entries); });
+  Recount totals =
+      open->recount(ledger.layout(), [&](const StreamRow& row) { return ledger.streams.open(row.applied).summed; });
+  BlockCopier copier(ledger.layout());
   for (const Stream& stream : ledger.streams.all()) {
-    for (const auto& [number, body] : ledger.retained.find(stream, reached(stream) + 1, stream.through)) {
-      if (const std::optional<Update> update = Update::open(body)) {
-        ledger.merge(*update);
-      }
+    for (const auto& [number, body] : ledger.retained.find(stream, reached(stream) + 1, stream.summed)) {
+      copier.append(totals.added, body);
     }
   }
-  for (const StreamRow& row : rows) {
+  for (const StreamRow& row : open->rows) {
     adopt_row(ledger, row, now);
   }
+  replace_totals(ledger, std::move(totals));
   return true;
 }
 

@@ -8,7 +8,7 @@
 
 namespace tallycast {
 
-/// An image starts with a list of these.
+/// An image starts with a list of these. Blocks follow, which add up to all that is applied, saved or not.
 struct StreamRow {
   Mark applied;
   std::uint64_t released = 0;
@@ -17,25 +17,17 @@ struct StreamRow {
   static void fields(auto& io, auto& m) { io(m.applied, U48(m.released), m.bodies); }
 };
 
-/// Captures a full subscriber's ledger at one instant, then codes it a little at a time while merging goes on.
-/// A ledger can have only one at a time, and must not install an image meanwhile.
-class ImageBuilder {
- public:
-  explicit ImageBuilder(Ledger& ledger);
-
-  /// Does a few hundred microseconds of work. Returns true when the image is complete.
-  bool step();
-  Buffer take() { return std::move(image_); }
-
- private:
-  Ledger* ledger_;
-  Buffer image_;
-  std::uint32_t variable_ = 0;
-  std::vector<Entry> entries_;
-};
+/// Captures a full subscriber's ledger at one instant, now or later, and codes it a little at a time while merging goes
+/// on. A ledger can have only one at a time, and must not install an image meanwhile.
+std::unique_ptr<ImageWork> begin_image(Ledger& ledger);
 
 /// Codes totals as they follow an image's list. The keys must rise.
 void append_totals(Buffer& image, std::uint32_t variable, std::span<const Entry> entries);
+/// The same for the totals of the keys from `first` on, of which it leaves out zeros.
+void append_totals(Buffer& image, std::uint32_t variable, Key first, std::span<const Counts> totals);
+
+/// The part of an image that is known to be saved. Nothing if the image is malformed.
+std::optional<Recount> saved_part(const Layout& layout, Bytes image);
 
 /// The vector of an image that starts with these bytes, if they reach to its end.
 std::optional<std::vector<Mark>> vector_of(Bytes start);
@@ -51,7 +43,7 @@ std::optional<ImageLead> lead_of(Bytes image, const Streams& streams);
 
 /// Makes the ledger the union of itself and the image. Changes nothing and returns false if the image is malformed, or
 /// lacks an update whose body the ledger has dropped: sums cannot be merged, so that update would be lost.
-/// Afterwards call Ledger::drain_all.
+/// The totals gain only what the image has released. Afterwards call Ledger::drain_all.
 bool install_image(Ledger& ledger, Bytes image, Time now);
 
 }  // namespace tallycast

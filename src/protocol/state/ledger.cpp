@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/state/early_room.hpp"
+#include "protocol/state/prefetch.hpp"
 #include "protocol/state/timers.hpp"
 
 namespace tallycast {
@@ -15,9 +16,11 @@ Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(
 
 }  // namespace
 
-Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics)
+Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics,
+               Outlet* to_outlet)
     : streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
       retained(retain_bytes, context.metrics),
+      outlet(to_outlet),
       context_(&context),
       listener_(&listener),
       topics_(std::move(topics)),
@@ -26,7 +29,9 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
       heard_(context.cluster.replicas.size(), kLongAgo),
       holding_until_(kMaxReplicas, kLongAgo) {
   for (const VariableSpec& variable : context.layout.variables()) {
-    totals.emplace_back(variable.keys, context.random());
+    if (outlet == nullptr) {
+      totals.emplace_back(variable.keys, context.random());
+    }
   }
   if (partial()) {
     const Layout& layout = context.layout;
@@ -126,6 +131,7 @@ void Ledger::set_holding(const Stream& stream, bool holding, Time now) {
 
 void Ledger::pass_over(Stream& stream, Time now) {
   streams.advance(stream, stream.through + 1);
+  sum(stream, now);
   if (!streams.is_overtaken(stream)) {
     const Word& word = announced_[stream.publisher];
     set_holding(stream, word.holding, now);
@@ -156,32 +162,68 @@ bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
   return predecessor.through >= header.predecessor.number;
 }
 
-std::optional<std::uint32_t> Ledger::merge(const Update& update) {
+void Ledger::merge(Stream& stream, const Update& update, Time now) {
   const Topic topic = update.frame.topic();
+  if (outlet != nullptr) {
+    outlet->add(update);
+    listener_->on_summed(stream, update, 0, now);
+    return;
+  }
   if (!subscribed(topic)) {
-    return std::nullopt;
+    return;
   }
-  const Layout& layout = context_->layout;
-  const std::uint32_t variable = layout.variable_of(topic);
+  const std::uint32_t variable = layout().variable_of(topic);
   std::function<bool(Key)> wanted;
-  if (partial() && layout.is_catch_all(topic)) {
-    wanted = [this, variable](Key key) { return subscribed(context_->layout.topic_of(variable, key)); };
+  if (partial() && layout().is_catch_all(topic)) {
+    wanted = [this, variable](Key key) { return subscribed(layout().topic_of(variable, key)); };
   }
-  const std::optional<std::uint32_t> entries = totals[variable].merge(update.block, layout.keys_of(topic), wanted);
+  const std::optional<std::uint32_t> entries = totals[variable].merge(update.block, layout().keys_of(topic), wanted);
   // Every node takes a signed but malformed block as empty, so they still agree.
   context_->metrics.dropped_malformed += entries ? 0 : 1;
-  return entries.value_or(0);
+  ++context_->metrics.updates_applied;
+  context_->metrics.entries_applied += entries.value_or(0);
+  listener_->on_summed(stream, update, entries.value_or(0), now);
+}
+
+void Ledger::sum(Stream& stream, Time now) {
+  const std::uint64_t end = std::min(stream.through, std::max(stream.saved, stream.released));
+  if (end <= stream.summed) {
+    return;
+  }
+  Retained::Found bodies = retained.find(stream, stream.summed + 1, end, std::move(bodies_));
+  for (const auto& [number, body] : bodies) {
+    // The ring is written past the cache.
+    prefetch_all(body);
+    const Update update = Update::open(body).value();
+    // An image may have brought this one, and left the end of the earlier life unsummed.
+    if (Stream* const earlier = update.header.has_predecessor() ? streams.find(update.header.predecessor) : nullptr;
+        earlier != nullptr && earlier->publisher == stream.publisher && earlier->life < stream.life) {
+      note_saved(*earlier, update.header.predecessor.number);
+      sum(*earlier, now);
+    }
+    streams.sum(stream, number);
+    merge(stream, update, now);
+  }
+  bodies_ = std::move(bodies);
+  // A partial subscriber has no bodies of what it has passed over.
+  streams.sum(stream, end);
+  retained.release(stream, stream.released);
 }
 
 void Ledger::apply(Stream& stream, const Update& update, Time now) {
-  const std::optional<std::uint32_t> entries = merge(update);
-  retained.keep(stream, update.header.id.number, update.frame);
-  streams.advance(stream, update.header.id.number);
+  const UpdateHeader& header = update.header;
+  retained.keep(stream, header.id.number, update.frame);
+  streams.advance(stream, header.id.number);
   stream.advanced_at = now;
-  set_holding(stream, update.header.holding(), now);
-  context_->metrics.updates_applied += entries ? 1 : 0;
-  context_->metrics.entries_applied += entries.value_or(0);
-  listener_->on_applied(stream, update, entries, now);
+  set_holding(stream, header.holding(), now);
+  note_saved(stream, header.id.number - std::min<std::uint64_t>(header.unsaved, header.id.number));
+  // Two witnesses had the end of the earlier life on disk before this one was registered.
+  if (Stream* const earlier = header.has_predecessor() ? streams.find(header.predecessor) : nullptr) {
+    note_saved(*earlier, header.predecessor.number);
+    sum(*earlier, now);
+  }
+  listener_->on_applied(stream, update, now);
+  sum(stream, now);
 }
 
 void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
@@ -259,6 +301,9 @@ void Ledger::drain(Stream& stream, Time now) {
 }
 
 void Ledger::drain_all(Time now) {
+  for (Stream& stream : streams.all()) {
+    sum(stream, now);
+  }
   // Every stream that holds anything is lagging. Draining can add to the list, hence the copy.
   for (Stream* const stream : std::vector(lagging)) {
     drain(*stream, now);
@@ -268,8 +313,8 @@ void Ledger::drain_all(Time now) {
 void Ledger::retire_lives() {
   streams.retire([role = role_of(context_->self)](const Stream& stream) {
     const std::uint64_t end = stream.through;
-    return stream.released >= end && stream.disks.of_any() <= end &&
-           (role != Role::kWitness || stream.on_disk >= end) && (role != Role::kAggregator || stream.summed >= end);
+    return stream.released >= end && stream.summed >= end && stream.disks.of_any() <= end &&
+           (role != Role::kWitness || stream.on_disk >= end);
   });
 }
 
@@ -293,8 +338,19 @@ void Ledger::want(Stream& stream, std::uint64_t number, std::optional<NodeId> so
   }
 }
 
-void Ledger::release(Stream& stream, std::uint64_t number, Time now) {
-  retained.release(stream, number);
+void Ledger::note_saved(Stream& stream, std::uint64_t number) {
+  stream.saved = std::max(stream.saved, number);
+  if (role_of(context_->self) != Role::kWitness) {
+    retained.release(stream, number);
+  }
+}
+
+void Ledger::save(Stream& stream, std::uint64_t number, Time now) {
+  if (number <= stream.saved) {
+    return;
+  }
+  note_saved(stream, number);
+  sum(stream, now);
   if (stream.has_early) {
     drain(stream, now);
   }

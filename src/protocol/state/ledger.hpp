@@ -1,4 +1,4 @@
-// The set of updates that a node has applied, and their sums.
+// The set of updates that a node has applied, and the sums of those that are saved.
 #pragma once
 
 #include <deque>
@@ -7,24 +7,29 @@
 #include <vector>
 
 #include "protocol/state/context.hpp"
+#include "protocol/state/outlet.hpp"
 #include "protocol/state/retained.hpp"
 #include "protocol/state/streams.hpp"
 #include "protocol/state/totals.hpp"
 
 namespace tallycast {
 
-/// Applies each update once, in its publisher's order. The set only grows.
+/// Applies each update once, in its publisher's order. The set only grows. An update that is applied is kept
+/// whole, and is added to the totals only once two disks are known to hold it.
 class Ledger {
  public:
   class Listener {
    public:
-    /// `entries` is empty for an update whose topic is not subscribed to, which is kept but not merged.
-    virtual void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) = 0;
+    virtual void on_applied(Stream& stream, const Update& update, Time now) = 0;
+    /// Its `entries` have been added to `totals`, or none if it went to the outlet. Only for subscribed topics.
+    virtual void on_summed(Stream& /*stream*/, const Update& /*update*/, std::uint32_t /*entries*/, Time /*now*/) {}
     virtual ~Listener() = default;
   };
 
-  /// `topics` has a flag for each topic, or is empty for all.
-  Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics);
+  /// `topics` has a flag for each topic, or is empty for all. With an outlet, which must outlive it, it has no
+  /// `totals`.
+  Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics,
+         Outlet* to_outlet = nullptr);
 
   /// Starts fetching into the cache what the updates of a train will touch. Nothing in it need be valid.
   void anticipate(Bytes train, std::size_t segment) const;
@@ -37,8 +42,8 @@ class Ledger {
   void accept(const Manifest& manifest, Time now, Time when = kLongAgo);
   /// The stream exists up to `number`, and `source` has it.
   void want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now);
-  /// The stream is safe elsewhere up to `number`.
-  void release(Stream& stream, std::uint64_t number, Time now);
+  /// Two disks hold the stream up to `number`. Any node but a witness may then drop those bodies.
+  void save(Stream& stream, std::uint64_t number, Time now);
   /// Lets this much wait for its turn, if that is more than usual. The room shrinks again only when most is free.
   void make_room(std::size_t bytes);
   /// Forgets the early updates up to `number`.
@@ -47,13 +52,12 @@ class Ledger {
   void give_up(Stream& stream);
   /// Applies whatever was held and now has its turn.
   void drain(Stream& stream, Time now);
+  /// For after an image. It also sums all that is saved.
   void drain_all(Time now);
   /// Retires the past lives that are saved to their ends, and of which this node has nothing left to store or fetch.
   void retire_lives();
 
-  /// Merges an update into the totals alone. Returns nothing for a topic that is not subscribed to.
-  std::optional<std::uint32_t> merge(const Update& update);
-
+  [[nodiscard]] const Layout& layout() const { return context_->layout; }
   [[nodiscard]] bool well_formed(const Update& update) const {
     return Streams::valid(update.header.id) && raw(update.frame.topic()) < context_->layout.all_topics();
   }
@@ -85,6 +89,7 @@ class Ledger {
   Retained retained;
   /// By variable.
   std::deque<Totals> totals;
+  Outlet* const outlet;
   /// Streams that have had wanted > through. Whoever repairs them takes them off.
   std::vector<Stream*> lagging;
   /// When the room for early updates is full, the oldest go. They are the ones that a snapshot will bring.
@@ -97,6 +102,10 @@ class Ledger {
   };
 
   void set_holding(const Stream& stream, bool holding, Time now);
+  void note_saved(Stream& stream, std::uint64_t number);
+  /// Adds to the totals what is both applied and saved.
+  void sum(Stream& stream, Time now);
+  void merge(Stream& stream, const Update& update, Time now);
   void pass_over(Stream& stream, Time now);
   bool has_turn(const Stream& stream, const Update& update, Time now);
   void apply(Stream& stream, const Update& update, Time now);
@@ -107,6 +116,8 @@ class Ledger {
   Context* context_;
   Listener* listener_;
   std::vector<bool> topics_;
+  /// Kept for its memory.
+  Retained::Found bodies_;
   /// Of early updates.
   std::size_t held_bytes_ = 0;
   std::size_t usual_room_;

@@ -101,8 +101,6 @@ class Machine {
   /// Call after each batch of datagrams, and by the time that it returns. Waiting input comes before timers, so that
   /// a node that was paused does not take its own absence for another's.
   virtual Time poll(Time now) = 0;
-  /// The least time between two polls. A switch rests so that frames gather and leave together.
-  [[nodiscard]] virtual Duration rest() const { return {}; }
   /// While this holds, frames for which can_wait() is true need not wake it. They must still be received before its
   /// next poll, each with the time at which it came.
   [[nodiscard]] virtual bool dozes() const { return false; }

@@ -14,6 +14,8 @@ constexpr std::size_t kDroppedAtOnce = 64;
 /// A gap is reported within a round trip, so its frames are among the latest.
 constexpr std::uint64_t kMostSlotsSearched = 8192;
 
+std::uint64_t droppable(const Stream& stream) { return std::min(stream.released, stream.summed); }
+
 }  // namespace
 
 Retained::Retained(std::size_t bytes, Metrics& metrics)
@@ -56,7 +58,7 @@ void Retained::drop_oldest() {
     __builtin_prefetch(&later->dropped, 1);
   }
   const Slot& old = slot(oldest_++);
-  if (old.number > old.stream->released || keeps_all_) {
+  if (old.number > droppable(*old.stream) || keeps_all_) {
     pin(*old.stream, old.number, bytes_of(old));
   } else {
     old.stream->dropped = std::max(old.stream->dropped, old.number);
@@ -79,7 +81,7 @@ void Retained::keep_all(bool on, Streams& streams) {
 }
 
 void Retained::unpin(Stream& stream) {
-  while (!stream.pinned.empty() && stream.pinned.begin()->first <= stream.released) {
+  while (!stream.pinned.empty() && stream.pinned.begin()->first <= droppable(stream)) {
     stream.dropped = std::max(stream.dropped, stream.pinned.begin()->first);
     metrics_->pinned_bytes = pinned_bytes_ -= stream.pinned.begin()->second.size();
     stream.pinned.erase(stream.pinned.begin());
@@ -87,8 +89,8 @@ void Retained::unpin(Stream& stream) {
   stream.has_pinned = !stream.pinned.empty();
 }
 
-Retained::Found Retained::find(const Stream& stream, std::uint64_t first, std::uint64_t last) const {
-  Found found;
+Retained::Found Retained::find(const Stream& stream, std::uint64_t first, std::uint64_t last, Found found) const {
+  found.clear();
   for (std::uint64_t index = stream.last_kept; index >= oldest_ && slot(index).number >= first;
        index = slot(index).previous) {
     if (slot(index).number <= last) {

@@ -11,8 +11,8 @@
 
 namespace tallycast {
 
-/// A fixed ring of recent frames. One that is overwritten before its stream has released it moves to the heap, so an
-/// update that may exist nowhere else is never lost. The publishers' windows bound those.
+/// A fixed ring of recent frames. One that is overwritten before its stream has summed and released it moves to the
+/// heap, so an update that may exist nowhere else is never lost. The publishers' windows bound those.
 class Retained {
  public:
   /// A number and its frame, valid until the next change.
@@ -36,8 +36,8 @@ class Retained {
   /// While this is on, released bodies are kept too. Turning it off drops them.
   void keep_all(bool on, Streams& streams);
 
-  /// What is here of the numbers from `first` to `last`, in order.
-  [[nodiscard]] Found find(const Stream& stream, std::uint64_t first, std::uint64_t last) const;
+  /// What is here of the numbers from `first` to `last`, in order. `found` gives only its memory.
+  [[nodiscard]] Found find(const Stream& stream, std::uint64_t first, std::uint64_t last, Found found = {}) const;
   /// What is here of a range of stamps, among the most recent frames, oldest first.
   [[nodiscard]] std::vector<Bytes> find(Topic topic, const RangeRequest& range) const;
 

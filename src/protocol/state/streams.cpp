@@ -19,14 +19,9 @@ constexpr std::uint64_t inverse(std::uint64_t odd) {
   return result;
 }
 
-struct Lead {
-  std::uint64_t digest = 0;
-  std::int16_t most = 0;
-};
-
-/// Writes by how much the receipt is ahead of `own` for each publisher.
-TALLYCAST_CLONES Lead measure_lead(const Progress& receipt, std::span<const std::uint16_t> own,
-                                   const std::uint64_t* weights, std::int16_t* __restrict leads) {
+/// Writes by how much the receipt is ahead of `own` for each publisher, and returns what that adds to the digest.
+TALLYCAST_CLONES std::uint64_t measure_lead(const Progress& receipt, std::span<const std::uint16_t> own,
+                                            const std::uint64_t* weights, std::int16_t* __restrict leads) {
   const std::uint8_t* const low = receipt.low_bits.data();
   if (receipt.width == 2) {
     std::copy_n(low, own.size_bytes(), reinterpret_cast<std::uint8_t*>(leads));
@@ -34,16 +29,15 @@ TALLYCAST_CLONES Lead measure_lead(const Progress& receipt, std::span<const std:
     std::copy_n(low, own.size(), leads);
   }
   const unsigned unused = receipt.width == 2 ? 0 : 8;
-  Lead lead;
+  std::uint64_t digest = 0;
   for (std::size_t index = 0; index < own.size(); ++index) {
     leads[index] =
         static_cast<std::int16_t>(static_cast<std::int16_t>((leads[index] - own[index]) << unused) >> unused);
-    lead.most = std::max(lead.most, leads[index]);
   }
   for (std::size_t index = 0; index < own.size(); ++index) {
-    lead.digest += weights[index] * static_cast<std::uint64_t>(leads[index]);
+    digest += weights[index] * static_cast<std::uint64_t>(leads[index]);
   }
-  return lead;
+  return digest;
 }
 
 }  // namespace
@@ -57,6 +51,7 @@ void Streams::grow(std::size_t publishers) {
   current_.resize(publishers);
   current_low_.resize(publishers);
   current_weight_.resize(publishers);
+  current_unsummed_.resize(publishers);
 }
 
 std::uint64_t Streams::weight_of(const UpdateId& stream) {
@@ -79,7 +74,8 @@ Stream& Streams::open_other(const UpdateId& id) {
   Stream& stream = all_.emplace_back();
   stream.publisher = id.publisher;
   stream.life = id.life;
-  stream.through = stream.wanted = stream.released = stream.dropped = stream.on_disk = stream.summed = start_;
+  stream.through = stream.wanted = stream.released = stream.dropped = start_;
+  stream.on_disk = stream.saved = stream.summed = start_;
   stream.weight = weight_of(id);
   std::vector<Stream*>& lives = lives_[id.publisher];
   stream.newest = lives.empty() || lives.back()->life < id.life;
@@ -113,16 +109,28 @@ void Streams::advance(Stream& stream, std::uint64_t through) {
   if (current == &stream) {
     current_low_[stream.publisher] = static_cast<std::uint16_t>(through);
   }
+  sum(stream, stream.summed);
+}
+
+void Streams::sum(Stream& stream, std::uint64_t summed) {
+  stream.summed = summed;
+  if (current_[stream.publisher] == &stream) {
+    current_unsummed_[stream.publisher] = std::min<std::uint64_t>(stream.through - summed, UINT16_MAX);
+  }
 }
 
 void Streams::describe(Progress& receipt, Buffer& storage, std::size_t room) const {
-  receipt.width = 2 * current_low_.size() <= room - Progress::kOverhead ? 2 : 1;
-  storage.resize(current_low_.size() * receipt.width);
-  for (std::size_t publisher = 0; publisher < current_low_.size(); ++publisher) {
-    std::memcpy(&storage[publisher * receipt.width], &current_low_[publisher], receipt.width);
+  receipt.width = 2 * current_.size() <= room - Progress::kOverhead ? 2 : 1;
+  storage.assign(current_.size() * receipt.width, 0);
+  for (std::size_t publisher = 0; publisher < current_.size(); ++publisher) {
+    if (const Stream* const stream = current_[publisher]) {
+      std::memcpy(&storage[publisher * receipt.width], &stream->on_disk, receipt.width);
+    }
   }
   receipt.low_bits = storage;
   receipt.digest = digest_;
+  for_each_unretired(
+      [&](const Stream& stream) { receipt.digest -= stream.weight * (stream.through - stream.on_disk); });
 }
 
 /// The earlier life whose last unsaved updates add `excess` to the digest, if there is one.
@@ -143,23 +151,29 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
   const std::size_t publishers = std::min(current_low_.size(), receipt.low_bits.size() / receipt.width);
   prefetch_all(std::span(current_weight_));
   std::array<std::int16_t, kMaxReplicas> leads;
-  const Lead lead =
+  const std::uint64_t excess =
+      digest_ - receipt.digest +
       measure_lead(receipt, std::span(current_low_).first(publishers), current_weight_.data(), leads.data());
-  if (const std::uint64_t digest = digest_ + lead.digest; digest != receipt.digest) {
-    Stream* const earlier = orphaned(digest - receipt.digest);
-    if (earlier == nullptr) {
-      return std::nullopt;
-    }
-    if (behind != nullptr) {
-      behind->push_back(earlier);
-    }
+  Stream* const earlier = excess != 0 ? orphaned(excess) : nullptr;
+  if (excess != 0 && earlier == nullptr) {
+    return std::nullopt;
+  }
+  if (earlier != nullptr && behind != nullptr) {
+    behind->push_back(earlier);
   }
   Target target;
-  for (std::size_t publisher = 0; publisher < publishers && (lead.most > 0 || behind != nullptr); ++publisher) {
+  for (Stream* const stream : past_) {
+    const std::uint64_t number = stream->through - (stream == earlier ? excess * inverse(stream->weight) : 0);
+    if (is_overtaken(*stream) && number > stream->summed) {
+      target.need(*stream, number);
+    }
+  }
+  for (std::size_t publisher = 0; publisher < publishers; ++publisher) {
     Stream* const stream = current_[publisher];
-    if (stream != nullptr && leads[publisher] > 0) {
+    if (stream != nullptr && leads[publisher] + current_unsummed_[publisher] > 0) {
       target.need(*stream, stream->through + static_cast<std::uint64_t>(leads[publisher]));
-    } else if (stream != nullptr && leads[publisher] < 0 && behind != nullptr) {
+    }
+    if (stream != nullptr && leads[publisher] < 0 && behind != nullptr) {
       behind->push_back(stream);
     }
   }

@@ -24,8 +24,8 @@ struct alignas(64) Stream {
   std::uint64_t through = 0;
   /// Known to exist up to here.
   std::uint64_t wanted = 0;
-  /// Its factor in the vector's digest.
-  std::uint64_t weight = 0;
+  /// In the totals up to here. Changed only by Streams::sum.
+  std::uint64_t summed = 0;
   /// Bodies up to here are safe elsewhere and may be dropped.
   std::uint64_t released = 0;
   /// Its newest body in the ring.
@@ -43,6 +43,10 @@ struct alignas(64) Stream {
   bool retired = false;
   /// The clock rests on more than its first samples, so it can tell how long ago the publisher was alive.
   bool clock_is_settled = false;
+  /// Known to be on two disks up to here, which may be past `through`.
+  std::uint64_t saved = 0;
+  /// Its factor in the vector's digest.
+  std::uint64_t weight = 0;
   PublisherClock clock;
   /// Some body up to here has been dropped, and none after.
   std::uint64_t dropped = 0;
@@ -75,14 +79,12 @@ struct alignas(64) Stream {
     std::optional<NodeId> source;
   } repair;
 
-  /// At a replica: how far each witness has it on disk.
+  /// How far each witness has said that it has it on disk.
   Tally<std::uint64_t> disks;
   /// At a witness: how far its own disk has it, and whether its life is there.
   std::uint64_t on_disk = 0;
   bool life_on_disk = false;
   bool unsynced = false;
-  /// At an aggregator: how far its sums have it.
-  std::uint64_t summed = 0;
 
   [[nodiscard]] Mark at(std::uint64_t number) const { return {{publisher, life, number}}; }
 };
@@ -91,16 +93,19 @@ struct alignas(64) Stream {
 class Target {
  public:
   void need(Stream& stream, std::uint64_t number) { needs_.emplace_back(&stream, number); }
-  /// Whether every need has been applied by now.
-  bool covered() {
-    while (!needs_.empty() && needs_.back().first->through >= needs_.back().second) {
+  /// Whether every need has been applied by now, or is in the totals. Ask a target only one of the two.
+  bool covered() { return is_reached(&Stream::through); }
+  bool summed() { return is_reached(&Stream::summed); }
+  [[nodiscard]] const std::vector<std::pair<Stream*, std::uint64_t>>& needs() const { return needs_; }
+
+ private:
+  bool is_reached(std::uint64_t Stream::* place) {
+    while (!needs_.empty() && needs_.back().first->*place >= needs_.back().second) {
       needs_.pop_back();
     }
     return needs_.empty();
   }
-  [[nodiscard]] const std::vector<std::pair<Stream*, std::uint64_t>>& needs() const { return needs_; }
 
- private:
   std::vector<std::pair<Stream*, std::uint64_t>> needs_;
 };
 
@@ -159,6 +164,7 @@ class Streams {
   }
 
   void advance(Stream& stream, std::uint64_t through);
+  void sum(Stream& stream, std::uint64_t summed);
 
   /// Takes past lives that are `finished` out of all routine work. Only a record of where each ended stays, so that a
   /// late copy of an update is never taken for new. One call looks at only a few that are not finished.
@@ -190,11 +196,11 @@ class Streams {
   /// The part of the vector's digest that comes from retired lives.
   [[nodiscard]] std::uint64_t retired_digest() const { return retired_digest_; }
 
-  /// Puts the whole vector in a receipt whose body may have `room` bytes. `storage` holds its bytes.
+  /// Puts the disk's whole vector in a receipt whose body may have `room` bytes. `storage` holds its bytes.
   void describe(Progress& receipt, Buffer& storage, std::size_t room) const;
-  /// Rebuilds the vector in a receipt from this node's own, and returns the part that is ahead. Fails unless the two
-  /// are near each other and agree on which lives are current and where the others ended, except that this node
-  /// may have more of one of those.
+  /// Rebuilds the vector in a receipt from this node's own, and returns the part that the totals lack. Fails unless
+  /// the two are near each other and agree on which lives are current and where the others ended, except that this
+  /// node may have more of one of those.
   /// With `behind`, also lists the streams in which the receipt is behind.
   [[nodiscard]] std::optional<Target> read(const Progress& receipt, std::vector<Stream*>* behind) const;
 
@@ -221,6 +227,8 @@ class Streams {
   std::vector<Stream*> current_;
   std::vector<std::uint16_t> current_low_;
   std::vector<std::uint64_t> current_weight_;
+  /// How many of its applied updates the totals lack, up to the most that a receipt can be behind.
+  std::vector<std::uint16_t> current_unsummed_;
 };
 
 }  // namespace tallycast

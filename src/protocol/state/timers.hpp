@@ -53,27 +53,22 @@ inline constexpr Duration kShortestBatch = 500us;
 inline constexpr Duration kLongestBatch = 2500us;
 /// A switch has already gathered what a leaf receives.
 inline constexpr Duration kLeafBatch = 200us;
-/// A replica that takes no updates reads its acknowledgments only at its tick. They gather for this long, so that those
-/// of all three witnesses cost the switch one send.
-inline constexpr Duration kLightBatch = 3ms;
 
 // The window.
 
-/// An idle publisher sends an empty update this often. No window shrinks below that, and probes back off to it.
+/// An idle publisher sends an empty update this often. Probes back off to that.
 inline constexpr Duration kHeartbeat = 100ms;
 /// A publisher that has not been heard for this long counts as silent, so two heartbeats may be lost.
 inline constexpr Duration kSilent = 3 * kHeartbeat;
 /// An echo is waited for at least this long. By then a receipt has usually shown whether only the echo was lost, and
 /// the next tick has not yet shown the hole to every subscriber.
 inline constexpr Duration kLeastResendWait = 8ms;
-/// A window shrinks when frames queue for longer than this. Signals may share the queue, and links drop from 5 ms on.
+/// A pull of pages slows down when they queue for longer than this. Signals may share the queue, and links drop from 5
+/// ms on.
 inline constexpr Duration kHarmlessQueue = 2ms;
-/// About how long it takes to hear what a change of pace has done, beyond the queue: a tick, a sync and a receipt.
+/// A replica that holds counts back takes its uplink for full when a round trip lasts longer than this.
 inline constexpr Duration kFeedback = 20ms;
-/// A pace grows twice as fast this long after the last queue, and five times as fast after twice as long. So it finds
-/// room that has come free within a second.
-inline constexpr Duration kCalm = 200ms;
-/// A window shuts when an update has been unsaved for this much longer than is usual. All that it sends after the
+/// A window shuts when nothing has been saved for this much longer than is usual. All that it sends after the
 /// witnesses have gone must be fetched when they return.
 inline constexpr Duration kReceiptsOverdue = 100ms;
 /// Saving that always takes long is no sign of trouble, up to this.

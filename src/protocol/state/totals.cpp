@@ -152,13 +152,6 @@ void Totals::clear() {
   }
 }
 
-void Totals::restore(const Columns& entries) {
-  pristine_ = false;
-  for (std::size_t index = 0; index < entries.size; ++index) {
-    bases_[entries.keys[index]] += entries.counts_at(index);
-  }
-}
-
 void Totals::freeze() {
   add_queued(queue_.capacity());
   if (!frozen_residuals_) {

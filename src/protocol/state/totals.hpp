@@ -47,7 +47,10 @@ class Totals final : public Watch {
 
   /// For installing a snapshot: zero every total, keeping the marks, and then add to some.
   void clear();
-  void restore(const Columns& entries);
+  void restore(Key key, Counts counts) {
+    pristine_ = false;
+    bases_[raw(key)] += counts;
+  }
 
   /// Remembers the totals as they are now, so that they can be read out in steps while merging goes on.
   void freeze();

@@ -10,14 +10,12 @@ void GivenTotals::note(std::uint32_t variable, std::span<const Key> keys, const 
   }
 }
 
-bool GivenTotals::is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own,
-                              std::span<const Counts> rolled) const {
+bool GivenTotals::is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own) const {
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const auto& table = tables_[segments_->index_of(variable, keys[index])].keys;
     // Totals wrap, so a larger one is not known to be later.
-    if (const auto found = table.find(keys[index]); found != table.end() && found->second.total != own.totals[index] &&
-                                                    found->second.total != rolled[index] &&
-                                                    !own.covers(found->second.origin)) {
+    if (const auto found = table.find(keys[index]);
+        found != table.end() && found->second.total != own.totals[index] && !own.covers(found->second.origin)) {
       return true;
     }
   }

@@ -1,4 +1,4 @@
-// The totals that reads have had from aggregators, and that the replica's own may still lack.
+// The totals that reads have had from witnesses, and that the replica's own may still lack.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -21,9 +21,7 @@ class GivenTotals {
   /// Call in the order in which the answers are given.
   void note(std::uint32_t variable, std::span<const Key> keys, const Answer& answer);
   /// Whether `own`, which has the totals of these keys, may be behind an answer for any of them.
-  /// `rolled` are those totals without the tail.
-  [[nodiscard]] bool is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own,
-                                 std::span<const Counts> rolled) const;
+  [[nodiscard]] bool is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own) const;
   /// Frees the tables of whose answers the replica's own totals now hold all.
   void forget_covered(const Answer& own);
 

@@ -7,13 +7,13 @@
 namespace tallycast {
 namespace {
 
-/// A read gives up after this many timeouts, and the time that an aggregator may wait for a proof.
+/// A read gives up after this many timeouts, and the time that a witness may wait for a proof.
 constexpr int kTimeoutsInRead = 4;
 /// Each read, and each poll that is answered, earns this many repeats. So no loss raises the queries by a quarter.
 constexpr double kRepeatsForQuery = 0.2;
-/// So many can be saved up, and one more for each read that waits, since all must move when their aggregator dies.
+/// So many can be saved up, and one more for each read that waits, since all must move when their witness dies.
 constexpr double kRepeatsSaved = 16;
-/// An aggregator's reply speaks for it for this long.
+/// A witness's reply speaks for it for this long.
 constexpr Duration kReplyCounts = 3 * sums::kIdlePoll;
 
 double with_one_more_query(double repeats, std::size_t waiting) {
@@ -28,27 +28,25 @@ void AnswerOrder::shown(const Answer& own) {
   shown_version_ = own.version;
 }
 
-void AnswerOrder::on_saved(Time at) {
-  shown_ = shown_ == kNever ? at : shown_;
-  if (last_ && last_->obtained == kNever) {
-    last_->obtained = at;
+bool AnswerOrder::is_after_last(const Answer& answer) const {
+  if (!last_) {
+    return answer.proven >= started_;
   }
+  return answer.covers(*last_) || (answer.holds != 0 && answer.holds == last_vector_.digest);
 }
 
 bool AnswerOrder::allows(const Answer& answer) const {
   if (answer.version < shown_version_ || (uncovered_ && answer.source != 0 && answer.proven < shown_)) {
     return false;
   }
-  if (!last_) {
-    return answer.proven >= started_;
-  }
-  return answer.covers(*last_);
+  return is_after_last(answer);
 }
 
 bool AnswerOrder::admit(const Answer& answer) {
   const bool covers = allows(answer);
   if (covers) {
     last_ = {answer.source, answer.version, answer.obtained};
+    last_vector_ = answer.vector;
     uncovered_ = false;
   }
   return covers;
@@ -59,72 +57,72 @@ Reads::Reads(Context& context, Conversation<Query, Reply>& talk, std::uint64_t r
       talk_(&talk),
       run_(run),
       own_(std::move(own)),
-      aggregators_(context.cluster.aggregators.size()),
-      home_(index_of(context.self) % aggregators_.size()),
+      witnesses_(kWitnesses),
+      home_(index_of(context.self) % witnesses_.size()),
       preferred_(home_),
       repeats_(kRepeatsSaved) {}
 
-bool Reads::is_sound(std::size_t aggregator, Time now) const {
-  return now - aggregators_[aggregator].sound_at < kReplyCounts;
-}
+bool Reads::is_sound(std::size_t witness, Time now) const { return now - witnesses_[witness].sound_at < kReplyCounts; }
 
-std::size_t Reads::after(std::size_t aggregator, Time now) const {
-  for (std::size_t step = 1; step < aggregators_.size(); ++step) {
-    if (const std::size_t other = (aggregator + step) % aggregators_.size(); is_sound(other, now)) {
+std::size_t Reads::after(std::size_t witness, Time now) const {
+  for (std::size_t step = 1; step < witnesses_.size(); ++step) {
+    if (const std::size_t other = (witness + step) % witnesses_.size(); is_sound(other, now)) {
       return other;
     }
   }
-  return (aggregator + 1) % aggregators_.size();
+  return (witness + 1) % witnesses_.size();
 }
 
 bool Reads::prefer_one_in_order(Time now) {
-  const auto worth = [&](const Aggregator& one) {
+  const auto worth = [&](const Witness& one) {
     const bool answers = now - one.replied_at < kReplyCounts;
     const Answer latest{.proven = one.proven, .source = one.run, .version = one.version};
     return std::pair(answers && order_.allows(latest), answers);
   };
-  if (const auto best = std::ranges::max_element(aggregators_, {}, worth);
-      worth(*best) > worth(aggregators_[preferred_])) {
-    preferred_ = static_cast<std::size_t>(best - aggregators_.begin());
+  if (const auto best = std::ranges::max_element(witnesses_, {}, worth); worth(*best) > worth(witnesses_[preferred_])) {
+    preferred_ = static_cast<std::size_t>(best - witnesses_.begin());
   }
-  return worth(aggregators_[preferred_]).first;
+  return worth(witnesses_[preferred_]).first;
 }
 
-void Reads::ask(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
-  const bool wants_proof = order_.needs_proof(aggregators_[aggregator].run);
-  talk_->send(node_id(Role::kAggregator, aggregator),
-              Query{{run_, to_ns(now), id}, wants_proof, {}, read.variable, read.keys});
-  read.asked = aggregator;
+void Reads::ask(std::uint64_t id, Read& read, std::size_t witness, Time now) {
+  const bool wants_proof = order_.needs_proof(witnesses_[witness].run);
+  Query query{{run_, to_ns(now), id}, wants_proof, {}, read.variable, read.keys};
+  if (wants_proof && order_.is_covered()) {
+    query.after = order_.last_vector();
+  }
+  talk_->send(node_id(Role::kWitness, witness), query);
+  read.asked = witness;
   read.overdue = now + read.timeout + (wants_proof ? 2 * sums::kDiskPoll : Duration{});
 }
 
-bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t aggregator, Time now) {
+bool Reads::ask_again(std::uint64_t id, Read& read, std::size_t witness, Time now) {
   if (repeats_ < 1) {
     read.overdue = read.deadline;
     return false;
   }
   --repeats_;
-  ask(id, read, aggregator, now);
+  ask(id, read, witness, now);
   return true;
 }
 
 Time Reads::start(std::uint32_t variable, std::span<const Key> keys, Done done, Duration timeout, Time now) {
-  if (aggregators_[home_].sound_at > left_home_ + sums::kIdlePoll) {
+  if (witnesses_[home_].sound_at > left_home_ + sums::kIdlePoll) {
     preferred_ = home_;
   }
   if (!is_sound(preferred_, now) && !is_sound(after(preferred_, now), now) && !prefer_one_in_order(now) &&
       !keys.empty()) {
     if (Answer own = own_(variable, keys); order_.admit(own)) {
-      // Its reply shows when the aggregator is of use again.
+      // Its reply shows when the witness is of use again.
       if (now - probed_at_ >= sums::kKeenPoll) {
-        talk_->send(node_id(Role::kAggregator, preferred_), Query{.ticket = {run_, to_ns(probed_at_ = now)}});
+        talk_->send(node_id(Role::kWitness, preferred_), Query{.ticket = {run_, to_ns(probed_at_ = now)}});
       }
       done(std::move(own));
       return kNever;
     }
   }
   repeats_ = with_one_more_query(repeats_, reads_.size());
-  // A microsecond for each key is ample for the aggregator's work and for the datagrams.
+  // A microsecond for each key is ample for the witness's work and for the datagrams.
   timeout += std::chrono::microseconds(keys.size());
   Read& read = reads_[++started_] = {.variable = variable,
                                      .keys = {keys.begin(), keys.end()},
@@ -151,12 +149,12 @@ std::optional<Answer> Reads::without_waiting(std::uint32_t variable, std::span<c
   return std::nullopt;
 }
 
-void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
+void Reads::on_reply(std::size_t witness, const Reply& reply, Time now) {
   const Standing& standing = reply.standing;
   const bool is_current = tallycast::is_current(context_->cluster, standing);
   const ClockReading clock = ClockReading::of(reply);
   const Time proven = clock.earliest(standing.proven_ns);
-  aggregators_[aggregator] = {standing.run, is_current ? now : kLongAgo, now, proven, reply.version};
+  witnesses_[witness] = {standing.run, is_current ? now : kLongAgo, now, proven, reply.version};
   if (reply.ticket.read == 0) {
     repeats_ = with_one_more_query(repeats_, reads_.size());
   }
@@ -172,23 +170,24 @@ void Reads::on_reply(std::size_t aggregator, const Reply& reply, Time now) {
                 .current = clock.earliest(standing.current_ns),
                 .source = standing.run,
                 .version = reply.version,
-                .obtained = now};
-  const std::size_t next = after(aggregator, now);
+                .obtained = now,
+                .vector = reply.vector,
+                .holds = reply.holds};
+  const std::size_t next = after(witness, now);
   if (!is_current && is_sound(next, now) && repeats_ >= 1) {
     read.stale = std::move(answer);
-    if (aggregator == read.asked) {
+    if (witness == read.asked) {
       ask_again(found->first, read, next, now);
     }
   } else if (read.keys.empty() || order_.admit(answer)) {
-    left_home_ = aggregator != preferred_ ? now : left_home_;
-    preferred_ = aggregator;
+    left_home_ = witness != preferred_ ? now : left_home_;
+    preferred_ = witness;
     reads_.extract(found).mapped().done(std::move(answer));
-  } else if (aggregator == read.asked && is_current) {
-    // Another read was answered meanwhile, or the aggregator has restarted.
-    ask_again(
-        found->first, read,
-        aggregators_[preferred_].run != 0 && order_.follows(aggregators_[preferred_].run) ? preferred_ : aggregator,
-        now);
+  } else if (witness == read.asked && is_current) {
+    // Another read was answered meanwhile, or the witness has restarted.
+    ask_again(found->first, read,
+              witnesses_[preferred_].run != 0 && order_.follows(witnesses_[preferred_].run) ? preferred_ : witness,
+              now);
   }
 }
 
@@ -203,7 +202,7 @@ Time Reads::poll(Time now) {
       reads_.extract(found).mapped().done(std::move(answer));
       continue;
     }
-    // While no aggregator has current totals, asking again would only add to the trouble.
+    // While no witness has current totals, asking again would only add to the trouble.
     if (!is_sound(read.asked, now) && !is_sound(after(read.asked, now), now)) {
       read.overdue = read.deadline;
     } else if (now >= read.overdue) {

@@ -43,10 +43,7 @@ void RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
     first_page.push_back(first_page.back() + head.pages[segment]);
   }
   if (head.whole) {
-    dropped_ += adopted_.size();
-    adopted_.clear();
-    std::ranges::fill(unfolded_, dropped_);
-    cursor_ = 0;
+    drop_adopted();
   } else if (!adopted_.empty() && adopted_.back().from_digest == head.from_digest) {
     // With or without the earlier one folded in, a segment lies between this one's two vectors.
     adopted_.pop_back();
@@ -55,6 +52,35 @@ void RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
     }
   }
   adopted_.push_back({std::move(rollup), head.whole, head.from_digest, std::move(first_page)});
+}
+
+void RolledTotals::drop_adopted() {
+  dropped_ += adopted_.size();
+  adopted_.clear();
+  std::ranges::fill(unfolded_, dropped_);
+  cursor_ = 0;
+}
+
+void RolledTotals::replace(const Layout& layout, const Recount& totals) {
+  drop_adopted();
+  for (std::size_t segment = 0; const Segment& place : segments_->all()) {
+    if (taken_[segment++]) {
+      std::ranges::fill(totals_.all().subspan(place.offset, place.keys), Counts{});
+    }
+  }
+  totals.for_each(layout, [this](std::uint32_t variable, Key key, Counts counts) {
+    if (taken_[segments_->index_of(variable, key)]) {
+      totals_[segments_->offset_of(variable) + raw(key)] += counts;
+    }
+  });
+  for (const UpdateId& position : totals.vector) {
+    vector_.advance(position);
+  }
+}
+
+std::span<const Counts> RolledTotals::read(std::size_t segment) {
+  fold(segment, end());
+  return totals_.all().subspan(segments_->all()[segment].offset, segments_->all()[segment].keys);
 }
 
 const Rollup* RolledTotals::find(std::uint64_t id) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/state/machine.hpp"
+#include "protocol/state/outlet.hpp"
 #include "protocol/state/pages.hpp"
 #include "protocol/sums/rollup.hpp"
 #include "protocol/sums/saved_vector.hpp"
@@ -30,10 +31,14 @@ class RolledTotals {
 
   /// The vector must lie within the rollup's two, and the rollup must have all pages of the segments that are taken.
   void adopt(Rollup rollup, const RollupHead& head);
+  /// For the totals of a vector that covers this one.
+  void replace(const Layout& layout, const Recount& totals);
   /// A rollup that was adopted lately.
   [[nodiscard]] const Rollup* find(std::uint64_t id) const;
 
   void read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals);
+  /// All totals of a segment that is taken.
+  std::span<const Counts> read(std::size_t segment);
   /// Folds the segments whose turn has come. Call at least once a tick.
   void work(Time now);
   /// Whether that takes only a few segments, however late it is.
@@ -50,6 +55,7 @@ class RolledTotals {
 
   /// Between two segments, while there is a rollup to fold.
   [[nodiscard]] Duration pause() const;
+  void drop_adopted();
   /// Up to the rollup with this number.
   void fold(std::size_t segment, std::uint64_t end);
   [[nodiscard]] std::uint64_t end() const { return dropped_ + adopted_.size(); }

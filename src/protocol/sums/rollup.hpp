@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-/// Frames are kept with the aggregator's signature, so any node can pass them on as they are.
+/// Frames are kept with the witness's signature, so any node can pass them on as they are.
 class Rollup {
  public:
   /// The pool must outlive it.

@@ -200,7 +200,7 @@ void RollupIntake::settle(Time now) {
       const NodeId sender = assembly->sender;
       const Time opened = assembly->opened;
       const bool moves = head.whole || head.digest != totals_->vector().digest();
-      // One from an aggregator that is stuck must not prolong the wait for another's.
+      // One from a witness that is stuck must not prolong the wait for another's.
       if (moves) {
         adopted_at_ = std::max(adopted_at_, time_of_progress(head, assembly->was_multicast, now));
         followed_ = sender;

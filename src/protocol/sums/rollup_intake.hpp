@@ -28,9 +28,11 @@ class RollupIntake {
   RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, OnAdopted on_adopted);
 
   void on_page(NodeId from, const Frame& frame, Time now);
-  /// An aggregator says that it has finished sending this. `only_whole` if it is for replicas that catch up.
+  /// A witness says that it has finished sending this. `only_whole` if it is for replicas that catch up.
   void on_announced(NodeId sender, const SentRollup& sent, bool only_whole, Time now);
   void serve(NodeId to, const PageRequest& request, Time now);
+  /// The totals have been replaced. A rollup that still applies will be named again by its sender.
+  void forget_all() { assemblies_.clear(); }
   /// How long that sender's answers may take.
   void set_timeout(NodeId sender, Duration timeout) { timeouts_[sender] = timeout; }
   /// `timeout` is the link's, and the least that an answer is given. `is_starved` says that a whole rollup is needed

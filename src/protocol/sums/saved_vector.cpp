@@ -16,7 +16,15 @@ std::uint64_t SavedVector::advance(const UpdateId& to) {
   if (row.weight == 0) {
     row.weight = Streams::weight_of(to);
   }
-  digest_ += row.weight * (to.number - row.number);
+  if (to.publisher >= latest_.size()) {
+    latest_.resize(std::size_t{to.publisher} + 1);
+    name_.low_bits.resize(latest_.size());
+  }
+  if (to.life >= latest_[to.publisher].first) {
+    latest_[to.publisher] = {to.life, row.weight};
+    name_.low_bits[to.publisher] = static_cast<std::uint8_t>(to.number);
+  }
+  name_.digest += row.weight * (to.number - row.number);
   height_ += to.number - row.number;
   return std::exchange(row.number, to.number);
 }
@@ -24,7 +32,7 @@ std::uint64_t SavedVector::advance(const UpdateId& to) {
 void SavedVector::describe(const Earlier& earlier, RollupHead& head) const {
   head.whole = !earlier.digest;
   head.from_digest = earlier.digest.value_or(0);
-  head.digest = digest_;
+  head.digest = digest();
   if (head.whole) {
     for (const UpdateId& position : positions()) {
       head.streams.push_back({{position}, 0});
@@ -37,7 +45,7 @@ void SavedVector::describe(const Earlier& earlier, RollupHead& head) const {
 }
 
 SavedVector::Fit SavedVector::fit(const RollupHead& head) const {
-  std::uint64_t digest = digest_;
+  std::uint64_t digest = name_.digest;
   bool behind = false;
   for (const StreamSpan& span : head.streams) {
     const auto found = streams_.find({span.to.publisher, span.to.life});
@@ -53,6 +61,19 @@ SavedVector::Fit SavedVector::fit(const RollupHead& head) const {
     return Fit::kWithin;
   }
   return head.whole ? Fit::kBeyond : Fit::kBehind;
+}
+
+bool SavedVector::holds(const VectorName& other) const {
+  if (other.low_bits.empty() || other.low_bits.size() != latest_.size()) {
+    return false;
+  }
+  // Each stream is taken to be behind. If one is ahead, the digest comes out wrong.
+  std::uint64_t digest = name_.digest;
+  for (std::size_t publisher = 0; publisher < latest_.size(); ++publisher) {
+    const auto behind = static_cast<std::uint8_t>(name_.low_bits[publisher] - other.low_bits[publisher]);
+    digest -= latest_[publisher].second * behind;
+  }
+  return digest == other.digest;
 }
 
 std::vector<UpdateId> SavedVector::positions() const {

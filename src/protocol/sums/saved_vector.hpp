@@ -1,4 +1,4 @@
-// A vector of saved updates: what an aggregator's totals, or those of a replica that takes sums, consist of.
+// A vector of saved updates: what a witness's totals, or those of a replica that takes sums, consist of.
 #pragma once
 
 #include <cstdint>
@@ -36,17 +36,21 @@ class SavedVector {
   /// Returns where the stream stood before.
   std::uint64_t advance(const UpdateId& to);
   /// This vector as it is now. Its holder must note each stream that moves.
-  [[nodiscard]] Earlier remember() const { return {empty() ? std::nullopt : std::optional(digest_)}; }
+  [[nodiscard]] Earlier remember() const { return {empty() ? std::nullopt : std::optional(digest())}; }
 
   /// Fills in the streams and the digests of a rollup from `earlier` to this one.
   void describe(const Earlier& earlier, RollupHead& head) const;
   [[nodiscard]] Fit fit(const RollupHead& head) const;
 
+  [[nodiscard]] const VectorName& name() const { return name_; }
+  /// False unless the two are near each other, and agree on which lives are the latest and where the others ended.
+  [[nodiscard]] bool holds(const VectorName& other) const;
+
   /// Sorted.
   [[nodiscard]] std::vector<UpdateId> positions() const;
   [[nodiscard]] bool empty() const { return streams_.empty(); }
   /// The sum of weight * number over all streams, with the weights of a receipt's digest.
-  [[nodiscard]] std::uint64_t digest() const { return digest_; }
+  [[nodiscard]] std::uint64_t digest() const { return name_.digest; }
   /// The sum of its numbers. A vector that covers another is at least as high.
   [[nodiscard]] std::uint64_t height() const { return height_; }
 
@@ -57,7 +61,9 @@ class SavedVector {
   };
 
   std::map<std::pair<std::uint16_t, Life>, Row> streams_;
-  std::uint64_t digest_ = 0;
+  /// By publisher: its latest life, and the weight of that.
+  std::vector<std::pair<Life, std::uint64_t>> latest_;
+  VectorName name_;
   std::uint64_t height_ = 0;
 };
 

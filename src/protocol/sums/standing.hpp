@@ -1,4 +1,4 @@
-// Turning an aggregator's word about its totals into a proof on this node's clock.
+// Turning a witness's word about its totals into a proof on this node's clock.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +12,7 @@
 
 namespace tallycast {
 
-/// One reading of an aggregator's clock: it showed `shown` at some moment after this node's showed `sent`.
+/// One reading of a witness's clock: it showed `shown` at some moment after this node's showed `sent`.
 struct ClockReading {
   std::uint64_t run = 0;
   Time sent = kLongAgo;
@@ -22,7 +22,7 @@ struct ClockReading {
     return {reply.standing.run, from_ns(reply.ticket.sent_ns), from_ns(reply.standing.at_ns)};
   }
 
-  /// A time on this node's clock that is surely no later than the moment when the aggregator's showed `ns`.
+  /// A time on this node's clock that is surely no later than the moment when the witness's showed `ns`.
   [[nodiscard]] Time earliest(std::int64_t ns) const {
     constexpr int kDriftDivisor = 1000;
     const Duration later = from_ns(ns) - shown;
@@ -30,7 +30,7 @@ struct ClockReading {
   }
 };
 
-/// Whether an answer would have been fresh at the aggregator, as far as its age goes.
+/// Whether an answer would have been fresh at the witness, as far as its age goes.
 inline bool is_current(const Cluster& cluster, const Standing& standing) {
   return Duration(standing.at_ns - standing.current_ns) <= cluster.tuning.freshness_bound;
 }

@@ -1,4 +1,4 @@
-// The half of a replica that takes sums: its own totals from rollups, and fresh ones from the aggregators.
+// The half of a replica that takes sums: its own totals from rollups, and fresh ones from the witnesses.
 #pragma once
 
 #include <deque>
@@ -9,9 +9,9 @@
 
 #include "protocol/sums/fragments.hpp"
 #include "protocol/sums/given_totals.hpp"
+#include "protocol/sums/peer_totals.hpp"
 #include "protocol/sums/reads.hpp"
 #include "protocol/sums/rollup_intake.hpp"
-#include "protocol/sums/tail_intake.hpp"
 #include "protocol/sync/round_trip.hpp"
 #include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
@@ -20,9 +20,6 @@ namespace tallycast {
 
 class SumsTaker {
  public:
-  /// The last update that a replica has sent, and how far its updates are known to be saved.
-  using Extent = std::pair<Mark, std::uint64_t>;
-
   /// `topics` is as in ReplicaOptions, and `flags` has one for each topic or is empty for all.
   /// The context, link and observer must outlive it.
   SumsTaker(Context& context, SwitchLink& link, Observer& observer, const std::optional<std::vector<Topic>>& topics,
@@ -30,27 +27,24 @@ class SumsTaker {
 
   /// Handles the kinds of frame that concern sums, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
-  /// `published` is empty until this replica is registered.
-  Time poll(const std::optional<Extent>& published, Time now);
+  /// `published` is the last update that this replica has sent, and is empty until it is registered.
+  Time poll(const std::optional<Mark>& published, bool has_saving_stopped, Time now);
 
-  /// Its totals, or an aggregator's if it keeps none, have been proved to hold all that was saved before it started.
+  /// Its totals, or a witness's if it keeps none, have been proved to hold all that was saved before it started.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  /// It awaits pages or updates that it has asked for.
+  /// It awaits pages that it has asked for, or is making a snapshot.
   [[nodiscard]] bool is_fetching() const { return is_fetching_; }
   /// The next poll is short, and changes no total that can be read, so it does not call Observer::on_rollup.
   [[nodiscard]] bool polls_lightly() const {
-    return !intake_ || (has_told_catch_up_ && intake_->is_settled() && !tail_->has_news() && totals_->folds_little());
+    return !intake_ || (has_told_catch_up_ && intake_->is_settled() && !peers_->is_busy() && totals_->folds_little());
   }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
+  [[nodiscard]] bool takes_all() const { return totals_ && totals_->takes_all(); }
   /// These two describe its own totals.
   [[nodiscard]] Freshness freshness(Time now) const {
     return freshness_of(context_->cluster, own_.standing, own_.current, now);
   }
   [[nodiscard]] std::vector<UpdateId> positions() const;
-  /// The part of them that rollups have brought.
-  [[nodiscard]] std::vector<UpdateId> rolled_positions() const;
-  /// An update that it holds beyond those, or nothing.
-  [[nodiscard]] Bytes find(const UpdateId& id) const { return tail_ ? tail_->find(id) : Bytes{}; }
   void add_problems(NodeStatus& status, Time now) const;
 
   /// These four are for keys that it subscribes to, once it has caught up.
@@ -67,7 +61,7 @@ class SumsTaker {
   void refuse_reads() { reads_.refuse_all(); }
 
  private:
-  struct Aggregator {
+  struct Witness {
     ClockReading clock;
     Time replied = kLongAgo;
     RoundTrip round_trip{Duration{}};
@@ -75,9 +69,6 @@ class SumsTaker {
     /// By its last reply: how old its proof was, and whether it was sending the rollups on schedule.
     Duration lag{};
     bool on_schedule = false;
-    /// The version of its totals, and when a reply first had that.
-    std::uint64_t version = 0;
-    Time version_since = kLongAgo;
   };
   /// This replica had sent no update after `made` by `at`.
   struct Milestone {
@@ -87,33 +78,27 @@ class SumsTaker {
 
   void on_reply(NodeId from, const Reply& reply, Time now);
   void on_adopted(NodeId sender, const RollupHead& head, Time now);
+  /// For a rollup or a peer's totals.
+  void on_advanced(bool has_changed, Time now);
   /// Places the last rollup's proof on this node's clock, if its sender's has been read.
   void prove();
   void prove(const ClockReading& clock);
   /// The last rollup was cut after this replica sent the updates in it, which is a reading of its sender's clock too.
   void prove_by_own_updates();
-  /// Takes the lists of missing publishers from the reply, unless another aggregator knows better.
-  void take_lists(const Aggregator& from, const Standing& standing, Time now);
+  /// Takes the lists of missing publishers from the reply, unless another witness knows better.
+  void take_lists(const Witness& from, const Standing& standing, Time now);
   void name_publishers();
   /// How long its answer may take. It may be much farther than the switch.
-  [[nodiscard]] Duration timeout(const Aggregator& aggregator) const;
-  /// That of the nearest aggregator that answers, or the link's if none does.
+  [[nodiscard]] Duration timeout(const Witness& witness) const;
+  /// That of the nearest witness that answers, or the link's if none does.
   [[nodiscard]] Duration least_timeout(Time now) const;
-  [[nodiscard]] bool answers(const Aggregator& aggregator, Time now) const;
+  [[nodiscard]] bool answers(const Witness& witness, Time now) const;
   /// It answers, and no other that does is far ahead of it.
-  [[nodiscard]] bool is_in_step(const Aggregator& aggregator, Time now) const;
-  /// An aggregator has newer totals to give, and no rollup is likely to bring them.
+  [[nodiscard]] bool is_in_step(const Witness& witness, Time now) const;
+  /// A witness has newer totals to give, and no rollup is likely to bring them.
   [[nodiscard]] bool is_starved(Time now) const;
   [[nodiscard]] std::size_t choose_whole_source(Time now) const;
-  Time poll_aggregators(Time now);
-  /// No aggregator's sums move, and no rollup is likely to bring much more of them. If none answers, this replica's
-  /// own updates must tell.
-  [[nodiscard]] bool has_saving_stopped(Time now) const;
-  Time poll_tail(Time now);
-  void on_tail_changed();
-  void on_level(std::size_t aggregator, std::uint64_t run, std::uint64_t height);
-  [[nodiscard]] std::vector<Counts> read_rolled(std::uint32_t variable, std::span<const Key> keys);
-  [[nodiscard]] Answer with_tail(std::uint32_t variable, std::span<const Key> keys, std::vector<Counts> rolled) const;
+  Time poll_witnesses(Time now);
 
   Context* context_;
   SwitchLink* link_;
@@ -124,15 +109,14 @@ class SumsTaker {
   /// A flag for each topic, or empty for all.
   std::vector<bool> topics_;
   Segments segments_;
-  /// These four are empty at a replica that takes only rates.
+  /// These three are empty at a replica that takes only rates.
   std::optional<RolledTotals> totals_;
   std::optional<RollupIntake> intake_;
-  std::optional<Tail> tail_;
-  std::optional<TailIntake> tail_intake_;
+  std::optional<PeerTotals> peers_;
   Conversation<Query, Reply> talk_;
   Reads reads_;
   GivenTotals given_{segments_};
-  std::vector<Aggregator> aggregators_;
+  std::vector<Witness> witnesses_;
 
   /// All of an answer from its own totals but the totals themselves.
   Answer own_;
@@ -143,9 +127,6 @@ class SumsTaker {
   Time current_reply_at_ = kLongAgo;
   /// Oldest first.
   std::deque<Milestone> milestones_;
-  /// How far this replica's own updates are saved, and since when.
-  std::uint64_t saved_ = 0;
-  Time saved_since_ = kLongAgo;
   Time adopted_at_;
   Counts sum_;
   bool caught_up_ = false;

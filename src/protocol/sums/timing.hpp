@@ -21,19 +21,21 @@ inline constexpr Duration kRollupSending = std::chrono::milliseconds(200);
 inline constexpr Duration kLull = std::chrono::milliseconds(50);
 /// The next in line takes over when the last rollup is this old, unless another is being sent on schedule.
 inline constexpr Duration kRollupOverdue = kRollupInterval + kRollupSending + std::chrono::milliseconds(100);
-/// Each aggregator waits this much longer than the one before it, so that they seldom take over together.
+/// Each witness waits this much longer than the one before it, so that they seldom take over together.
 inline constexpr Duration kTakeoverStep = std::chrono::milliseconds(40);
-/// A node that waits for something asks an aggregator this often. Aggregators always ask each other so.
+/// A node that waits for something asks a witness this often. Witnesses always ask each other so.
 inline constexpr Duration kKeenPoll = std::chrono::milliseconds(20);
 /// Otherwise a replica asks each this often, to read its clock and to learn of a rollup that no switch brought.
 inline constexpr Duration kIdlePoll = std::chrono::milliseconds(250);
 /// A sending or a repair that has made no progress for this long is given up. The next rollup makes up for it.
 inline constexpr Duration kStalled = std::chrono::milliseconds(150);
-/// Even an idle cluster saves heartbeats, so sums that have not moved for this long show that saving has stopped.
+/// Even an idle replica saves heartbeats, so saving has stopped when none of its updates has been saved for this long.
 inline constexpr Duration kSavingStopped = std::chrono::milliseconds(200);
+/// If no witness answers either, it compares its totals with a peer's this often.
+inline constexpr Duration kComparison = std::chrono::milliseconds(60);
 /// A replica spreads the folding of a rollup over this long, since all on one machine start it in the same instant.
 inline constexpr Duration kFolding = 3 * kRollupInterval;
-/// An aggregator asks the witnesses about their disks this often. It is the least age that an answer can be sure of.
+/// A witness tells the others about its disk this often. It is the least age that an answer can be sure of.
 inline constexpr Duration kDiskPoll = std::chrono::microseconds(2500);
 /// A fresh answer has all that was stamped this much longer ago than the freshness bound.
 inline constexpr Duration kSavingAllowed = std::chrono::milliseconds(80);

@@ -9,30 +9,6 @@
 namespace tallycast {
 namespace {
 
-constexpr std::size_t kMostPadding = 10'000;
-
-/// A way to send some frames: its cost in bytes, and how many of them its first train takes.
-struct Way {
-  std::size_t cost = 0;
-  std::size_t count = 0;
-};
-
-/// `rests` has the cheapest ways for the frames after the first, after the second, and so on.
-Way cheapest_way(std::span<const Bytes> frames, std::span<const Way> rests, std::size_t train_cost) {
-  const std::size_t segment = frames.front().size();
-  const std::size_t most = std::min(frames.size(), Train::most_datagrams(segment));
-  Way best{.cost = SIZE_MAX};
-  std::size_t padding = 0;
-  for (std::size_t last = 0; last < most && frames[last].size() <= segment && padding <= train_cost; ++last) {
-    if (const std::size_t cost = train_cost + padding + rests[last].cost; cost <= best.cost) {
-      best = {cost, last + 1};
-    }
-    // The last datagram of a train needs no padding.
-    padding += segment - frames[last].size();
-  }
-  return best;
-}
-
 /// A leaf is near the replicas whose home it is. Any other port is behind a link whose bandwidth counts.
 bool is_far(const Context& context, NodeId port) {
   return role_of(context.self) == Role::kSwitch || role_of(port) != Role::kReplica ||
@@ -41,55 +17,7 @@ bool is_far(const Context& context, NodeId port) {
 
 }  // namespace
 
-std::size_t train_cost(bool are_far, std::size_t ports) {
-  return are_far ? std::clamp<std::size_t>(ports * 24, 600, kMostPadding) : kMostPadding;
-}
-
-std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost) {
-  std::vector<Way> ways(frames.size() + 1);
-  for (std::size_t first = frames.size(); first-- > 0;) {
-    ways[first] = cheapest_way(frames.subspan(first), std::span(ways).subspan(first + 1), train_cost);
-  }
-  std::vector<Train> trains;
-  for (std::size_t first = 0; first < frames.size(); first += ways[first].count) {
-    const std::span<const Bytes> run = frames.subspan(first, ways[first].count);
-    const std::size_t segment = run.front().size();
-    Train& train = trains.emplace_back(Train{Buffer(((run.size() - 1) * segment) + run.back().size()), segment});
-    for (std::size_t index = 0; index < run.size(); ++index) {
-      std::ranges::copy(run[index], &train.bytes[index * segment]);
-    }
-  }
-  return trains;
-}
-
-std::size_t trunk_size(const Context& context, NodeId port, std::uint16_t route_of_port) {
-  const Tuning& tuning = context.cluster.tuning;
-  const std::size_t size = std::min({tuning.trunk_bytes, std::size_t{context.route_bytes}, std::size_t{route_of_port}});
-  const bool is_worth = role_of(port) != Role::kReplica && size > kMaxDatagram && tuning.datagram_bytes == kMaxDatagram;
-  return is_worth ? size : 0;
-}
-
-std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t train_cost, std::size_t trunk_bytes) {
-  if (trunk_bytes == 0) {
-    return make_trains(frames, train_cost);
-  }
-  std::vector<Train> trains;
-  std::size_t filled = trunk_bytes;
-  for (const Bytes frame : frames) {
-    if (filled + frame.size() > trunk_bytes) {
-      if (trains.empty() || trains.back().datagrams() == Train::most_datagrams(trunk_bytes)) {
-        trains.push_back({.segment = trunk_bytes});
-      }
-      trains.back().bytes.resize(trains.back().datagrams() * trunk_bytes);
-      filled = 0;
-    }
-    Writer(trains.back().bytes).append(frame);
-    filled += frame.size();
-  }
-  return trains;
-}
-
-Multicast::Multicast(Context& context) : context_(&context), ports_(kNodeIds) {}
+Multicast::Multicast(Context& context) : context_(&context), patience_(Batches(context).patience()), ports_(kNodeIds) {}
 
 void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
   Port& known = ports_.at(raw(port));
@@ -129,7 +57,7 @@ void Multicast::regroup() {
   if (!std::exchange(changed_, false)) {
     return;
   }
-  // Node ids put the witnesses and aggregators before the replicas, which all wait for them.
+  // Node ids put the witnesses before the replicas, which all wait for them.
   std::map<Audience, std::vector<NodeId>> ports;
   wanted_ = {};
   context_->metrics.subscribers = 0;
@@ -166,7 +94,7 @@ void Multicast::send_chosen(const Audience& audience, const Members& members) {
     return;
   }
   const std::size_t ports = members.ports->size();
-  Fanout fanout{members.ports, make_trunks(chosen_, train_cost(audience.is_far, ports), audience.trunk_bytes),
+  Fanout fanout{members.ports, make_trains(chosen_, train_cost(chosen_, audience.is_far, ports), audience.trunk_bytes),
                 audience.traffic_class};
   chosen_.clear();
   context_->metrics.trains_sent += fanout.trains.size() * ports;
@@ -193,7 +121,7 @@ Time Multicast::send(std::span<const Departure> batch, Time now) {
       }
       if (audience.gathers) {
         Writer(members.gathered).append(departure.frame);
-        members.due = std::min(members.due, now + timers::kLightBatch);
+        members.due = std::min(members.due, now + patience_);
       } else {
         chosen_.push_back(departure.frame);
       }

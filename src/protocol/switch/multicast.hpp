@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "protocol/state/context.hpp"
+#include "protocol/switch/batches.hpp"
+#include "protocol/switch/trains.hpp"
 
 namespace tallycast {
 
@@ -15,19 +17,6 @@ struct Departure {
   Bytes frame;
   std::uint16_t group = 0;
 };
-
-/// Lays frames out, in order, as trains of equal datagrams. A frame is padded to the size of its train. The cuts
-/// between trains are the cheapest, if a train costs as much as `train_cost` bytes of padding.
-std::vector<Train> make_trains(std::span<const Bytes> frames, std::size_t train_cost);
-
-/// The size of the datagrams that frames for a port may share, or zero. Both ends' routes must carry them, since a host
-/// drops what is larger than its own MTU and tells nobody.
-std::size_t trunk_size(const Context& context, NodeId port, std::uint16_t route_of_port);
-/// As make_trains, but frames lie end to end in datagrams of `trunk_bytes`, unless that is zero.
-std::vector<Train> make_trunks(std::span<const Bytes> frames, std::size_t train_cost, std::size_t trunk_bytes);
-
-/// With few ports behind links, sends are cheap and the subscribers' bandwidth counts for more.
-std::size_t train_cost(bool are_far, std::size_t ports);
 
 class Multicast {
  public:
@@ -61,7 +50,7 @@ class Multicast {
   /// has trains of its own and those are made once for all.
   struct Audience {
     TrafficClass traffic_class{};
-    /// Its frames wait for timers::kLightBatch.
+    /// Its replicas read receipts only at their ticks, so those of all three witnesses may wait to share a send.
     bool gathers = false;
     std::size_t trunk_bytes = 0;
     bool is_far = false;
@@ -82,6 +71,7 @@ class Multicast {
   void send_gathered(const Audience& audience, Members& members);
 
   Context* context_;
+  Duration patience_;
   /// By node id.
   std::vector<Port> ports_;
   /// In the order of sending.

@@ -8,9 +8,6 @@
 
 namespace tallycast {
 
-/// How much a switch or a relay gathers between two polls.
-inline constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
-
 class Relay {
  public:
   /// `upstream` is the link that brings the frames. All three must outlive it.

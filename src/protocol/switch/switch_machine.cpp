@@ -21,7 +21,7 @@ std::optional<Role> rightful_sender(const Frame& frame, const Layout& layout) {
     case Kind::kSaved:
       return only_if(is_saved_topic(topic), Role::kWitness);
     case Kind::kRollup:
-      return only_if(topic >= kFirstOwnTopic && topic < kEndOfRollupTopics, Role::kAggregator);
+      return only_if(topic >= kFirstOwnTopic && topic < kEndOfRollupTopics, Role::kWitness);
     default:
       return std::nullopt;
   }
@@ -33,7 +33,6 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
     : context_(&context),
       epoch_(Epoch{std::max<std::uint64_t>(context.random(), 1)}),
       started_(now),
-      rest_(role_of(context.self) == Role::kLeaf ? timers::kLeafBatch : batch_interval(context.cluster)),
       multicast_(context) {
   if (role_of(context.self) == Role::kLeaf) {
     relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kRelay, Buffer{}));
@@ -54,7 +53,11 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
-  std::optional<Frame> frame = Frame::open(datagram);
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void SwitchMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
+  const std::optional<Frame> frame = Frame::open(datagram);
   // A replica hands its leaf the repairs that it has fetched, and the leaf copies them to its neighbours.
   if (relay_ && frame && frame->kind() == Kind::kRepair && frame->sender() == from && role_of(from) == Role::kReplica) {
     relay_->add(*frame);
@@ -67,12 +70,7 @@ void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (upstream_ && may_multicast(from, *frame)) {
     upstream_->hear_relayed(from, *frame, now);
   }
-  while (frame) {
-    enqueue(from, *frame);
-    // Only a trunk has more than one frame.
-    datagram = datagram.subspan(frame->bytes().size());
-    frame = upstream_ ? Frame::open(datagram) : std::nullopt;
-  }
+  enqueue(from, *frame);
 }
 
 void SwitchMachine::enqueue(NodeId from, const Frame& frame) {
@@ -121,9 +119,10 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
   }
   ++context_->metrics.frames_stamped;
   departures_.push_back({frame, *group});
-  // An aggregator gets its echo whatever it subscribes to. Nobody waits for that of a manifest or an acknowledgment.
+  // A rollup's page is echoed whatever its sender subscribes to. Nobody waits for that of a manifest or an
+  // acknowledgment.
   const Kind kind = Frame(frame).kind();
-  if (role_of(arrival.from) == Role::kAggregator ||
+  if (kind == Kind::kRollup ||
       (kind != Kind::kManifest && kind != Kind::kSaved && !multicast_.reaches(arrival.from, *group))) {
     returns_.push_back(make_echo(arrival.from, frame));
   }

@@ -1,4 +1,4 @@
-// A switch, or a leaf: the same without stamping.
+// One shard's exact lane in a switch, or in a leaf, which does the same without stamping.
 #pragma once
 
 #include <array>
@@ -18,7 +18,6 @@ class SwitchMachine final : public Machine {
 
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  [[nodiscard]] Duration rest() const override { return rest_; }
   [[nodiscard]] NodeStatus status(Time now) const override;
 
  private:
@@ -35,6 +34,7 @@ class SwitchMachine final : public Machine {
 
   static Return make_echo(NodeId to, Bytes frame);
   [[nodiscard]] bool may_multicast(NodeId from, const Frame& frame) const;
+  void receive_frame(NodeId from, Bytes datagram, Time now);
   void enqueue(NodeId from, const Frame& frame);
   void control(NodeId from, Bytes datagram, Time now);
   /// False if the topic has no register.
@@ -48,7 +48,6 @@ class SwitchMachine final : public Machine {
   Context* context_;
   Epoch epoch_;
   Time started_;
-  Duration rest_;
   Multicast multicast_;
   /// A switch has the first, and a leaf the other two.
   std::optional<Slots> slots_;

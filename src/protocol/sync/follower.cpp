@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "protocol/wire/sums_messages.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -15,13 +17,13 @@ constexpr std::size_t kImagesHeld = 6;
 }  // namespace
 
 Follower::Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes,
-                   std::vector<bool> topics)
-    : ledger(context, host, retain_bytes, std::move(topics)),
+                   std::vector<bool> topics, Outlet* outlet)
+    : ledger(context, host, retain_bytes, std::move(topics), outlet),
       peers(context),
       repairer(context, ledger, link, peers),
       repair_server(context, &ledger),
       vectors(context, ledger.streams),
-      snapshots(context, ledger),
+      snapshots(context, [this] { return begin_image(ledger); }),
       context_(&context),
       host_(&host),
       link_(&link),
@@ -53,6 +55,9 @@ void Follower::receive(NodeId from, const Frame& frame, Time now) {
       break;
     case Kind::kOffer:
       context.with<Offer>(frame, [&](const Offer& offer) { on_offer(from, offer, now); });
+      break;
+    case Kind::kSummed:
+      context.with<Summed>(frame, [&](const Summed& summed) { on_summed(from, summed.marks, now); });
       break;
     case Kind::kVectorRequest:
       context.with<VectorRequest>(frame, [&](const VectorRequest& request) {
@@ -115,6 +120,7 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
   if (promised_image_ != 0 && repairer.is_starved(now)) {
     snapshot_client_.yield(now);
   }
+  holder = holder ? holder : last_holder(now);
   const bool wants_image = repairer.needs_snapshot() || holder;
   const std::size_t room = room_for_image();
   ledger.make_room(room);
@@ -152,19 +158,28 @@ bool Follower::is_behind(Time now) const {
 
 void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
   Target target;
-  absl::flat_hash_map<const Stream*, std::uint64_t> theirs;
+  absl::flat_hash_map<const Stream*, VectorRow> theirs;
   for (const VectorRow& row : vector.rows) {
     Stream& stream = ledger.streams.open(row.applied);
-    theirs[&stream] = row.applied.number;
-    if (row.applied.number > stream.through) {
+    theirs[&stream] = row;
+    if (role_of(from) == Role::kReplica) {
+      learn_saved(from, stream, row.on_disk, now);
+    }
+    if (row.applied.number > stream.through && !peers.takes_all_sums(from)) {
       ledger.want(stream, row.applied.number, from, now);
       target.need(stream, row.applied.number);
     }
   }
   std::vector<Stream*> ahead;
+  std::vector<Mark> summed;
   const auto compare = [&](Stream& stream) {
-    if (stream.through > std::max(theirs[&stream], ledger.streams.start())) {
+    const VectorRow& row = theirs[&stream];
+    if (stream.through > std::max(row.applied.number, ledger.streams.start())) {
       ahead.push_back(&stream);
+    }
+    // The witnesses that told this node may have died since.
+    if (stream.summed > std::max(row.on_disk, ledger.streams.start()) && role_of(from) == Role::kReplica) {
+      summed.push_back(stream.at(stream.summed));
     }
   };
   if (vector.omits_retired) {
@@ -173,6 +188,7 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
     std::ranges::for_each(ledger.streams.all(), compare);
   }
   offer(from, ahead, now);
+  vectors.tell_summed(from, std::move(summed));
   host_->on_vector(from, vector, std::move(target), now);
 }
 
@@ -199,6 +215,46 @@ void Follower::on_offer(NodeId from, const Offer& offer, Time now) {
       ledger.want(ledger.streams.open(mark), mark.number, from, now);
     }
   }
+}
+
+void Follower::learn_saved(NodeId from, Stream& stream, std::uint64_t number, Time now) {
+  const bool has_only_totals = peers.takes_all_sums(from);
+  ledger.want(stream, number, has_only_totals ? std::nullopt : std::optional(from), now);
+  ledger.save(stream, number, now);
+  // Two witnesses must never each hold totals that the other cannot take, so they take only each other's.
+  if (has_only_totals && number > stream.through && role_of(context_->self) == Role::kReplica) {
+    told_ = told_.value_or(Told{from, &stream, number, now});
+    told_->by = from;
+    told_->last = now;
+  }
+}
+
+void Follower::on_summed(NodeId from, const std::vector<Mark>& marks, Time now) {
+  std::vector<Mark> answer;
+  for (const Mark& mark : marks) {
+    if (!Streams::valid(mark)) {
+      continue;
+    }
+    Stream& stream = ledger.streams.open(mark);
+    if (role_of(from) == Role::kWitness && stream.summed > mark.number) {
+      answer.push_back(stream.at(stream.summed));
+    }
+    learn_saved(from, stream, mark.number, now);
+  }
+  // A publisher's word of its own stream asks a witness what that knows to be saved.
+  if (role_of(context_->self) == Role::kWitness && marks.size() == 1 &&
+      from == node_id(Role::kReplica, marks.front().publisher)) {
+    ledger.streams.for_each_unretired([&answer](const Stream& stream) { answer.push_back(stream.at(stream.saved)); });
+  }
+  vectors.tell_summed(from, std::move(answer));
+}
+
+std::optional<NodeId> Follower::last_holder(Time now) {
+  if (told_ && (told_->stream->through >= told_->number || now - told_->last > timers::kSilent)) {
+    told_.reset();
+  }
+  const bool is_due = told_ && now - told_->first > timers::kPathDead + (2 * link_->timeout());
+  return is_due ? std::optional(told_->by) : std::nullopt;
 }
 
 void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now) {

@@ -24,7 +24,8 @@ class Follower {
     [[nodiscard]] virtual bool serves_snapshot(NodeId to) const = 0;
   };
 
-  Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes, std::vector<bool> topics);
+  Follower(Context& context, Host& host, const SwitchLink& link, std::size_t retain_bytes, std::vector<bool> topics,
+           Outlet* outlet = nullptr);
 
   /// Handles the kinds of frame that concern the ledger, except kRepairRequest, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
@@ -52,10 +53,23 @@ class Follower {
   SnapshotServer snapshots;
 
  private:
+  /// A node's word that an update is in its totals.
+  struct Told {
+    NodeId by{};
+    const Stream* stream = nullptr;
+    std::uint64_t number = 0;
+    Time first;
+    Time last;
+  };
+
   void follow_promise();
   void on_update(NodeId from, const Frame& frame, Time now);
   void on_vector(NodeId from, const PeerVector& vector, Time now);
   void on_offer(NodeId from, const Offer& offer, Time now);
+  void learn_saved(NodeId from, Stream& stream, std::uint64_t number, Time now);
+  void on_summed(NodeId from, const std::vector<Mark>& marks, Time now);
+  /// A replica that takes sums, if it has long had a saved update that no repair brings.
+  std::optional<NodeId> last_holder(Time now);
   void on_snapshot_page(NodeId from, const SnapshotPage& page, Time now);
 
   Context* context_;
@@ -66,6 +80,7 @@ class Follower {
   /// The image whose vector is in Stream::promised.
   std::uint64_t promised_image_ = 0;
   std::set<NodeId> diverged_;
+  std::optional<Told> told_;
   Time peers_due_ = kLongAgo;
 };
 

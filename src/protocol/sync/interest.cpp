@@ -20,7 +20,7 @@ Subscription subscription_for(const Context& context, Interest interest, Bytes g
     return of_idle_leaf(context.cluster);
   }
   Subscription subscription;
-  // Witnesses and aggregators publish nothing, and ask for what the disks have.
+  // Witnesses publish nothing.
   if (role_of(context.self) != Role::kReplica) {
     subscription.add(kProgressTopic);
     subscription.add_all_data();

@@ -34,4 +34,24 @@ Peers::Peers(Context& context) : context_(&context) {
   }
 }
 
+bool Peers::takes_all_sums(NodeId node) const {
+  const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
+  if (role_of(node) != Role::kReplica || index_of(node) >= replicas.size()) {
+    return false;
+  }
+  const NodeSpec& spec = replicas[index_of(node)];
+  return spec.takes == Takes::kSums && spec.serves_peers && !spec.retired;
+}
+
+std::optional<NodeId> Peers::taker_of_sums() const {
+  const std::size_t replicas = context_->cluster.replicas.size();
+  for (std::size_t step = 0, first = context_->random() % replicas; step < replicas; ++step) {
+    if (const NodeId node = node_id(Role::kReplica, (first + step) % replicas);
+        takes_all_sums(node) && node != context_->self) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace tallycast

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kLeastWindow = 32;
 constexpr std::uint64_t kUsualWindow = 512;
 constexpr std::uint64_t kMostWindow = 1024;
-/// Publishers slow down for witnesses and aggregators, which leaves room on their links. So these shrink less far for a
+/// Publishers slow down for witnesses, which leaves room on their links. So these shrink less far for a
 /// queue, and not at all for loss: at 15%, a smaller window repairs more slowly than the holes come.
 constexpr std::uint64_t kLeastAtService = 256;
 constexpr std::size_t kSamples = 8;

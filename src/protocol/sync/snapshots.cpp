@@ -20,7 +20,6 @@ constexpr std::size_t kMostClients = 12;
 constexpr Duration kClientKept = 50ms;
 constexpr std::size_t kMostImages = 3;
 constexpr Duration kBetweenImages = 20ms;
-constexpr Duration kBetweenSteps = 50us;
 /// A neighbour may never catch up.
 constexpr Duration kNeighbourPatience = 2s;
 constexpr double kPagesServedAtOnce = 2048;
@@ -49,11 +48,11 @@ std::span<Byte> page_of(std::span<Byte> image, std::uint32_t page) {
 
 }  // namespace
 
-SnapshotServer::SnapshotServer(Context& context, Ledger& ledger)
-    : context_(&context), ledger_(&ledger), pages_(kServedPerSecond, kPagesServedAtOnce) {}
+SnapshotServer::SnapshotServer(Context& context, Begin begin)
+    : context_(&context), begin_(std::move(begin)), pages_(kServedPerSecond, kPagesServedAtOnce) {}
 
 std::uint64_t SnapshotServer::build(Time now) {
-  builder_.emplace(*ledger_);
+  builder_ = begin_();
   next_ = {.id = context_->random() | 1U, .captured = now};
   return next_.id;
 }
@@ -117,7 +116,7 @@ Time SnapshotServer::poll(Time now) {
     images_.push_back({next_.id, next_.captured, now, builder_->take()});
     builder_.reset();
   }
-  return builder_ ? now + kBetweenSteps : kNever;
+  return builder_ ? now + builder_->pause() : kNever;
 }
 
 SnapshotClient::SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers)

@@ -14,20 +14,22 @@
 
 namespace tallycast {
 
-/// Makes images of a ledger and serves their pages. Nodes that restart together share one image.
+/// Makes images and serves their pages. Nodes that restart together share one image.
 class SnapshotServer {
  public:
-  SnapshotServer(Context& context, Ledger& ledger);
+  using Begin = std::function<std::unique_ptr<ImageWork>()>;
+
+  SnapshotServer(Context& context, Begin begin);
 
   void serve(NodeId to, const SnapshotRequest& request, Time now);
   Time poll(Time now);
 
-  /// Starts an image of the ledger as it is now, and returns its id. Only while not building().
+  /// Starts an image of the node as it is now, and returns its id. Only while not building().
   std::uint64_t build(Time now);
-  [[nodiscard]] bool building() const { return builder_.has_value(); }
+  [[nodiscard]] bool building() const { return builder_ != nullptr; }
   /// A finished image, which is kept for a while after its last use.
   [[nodiscard]] const Buffer* image(std::uint64_t id) const;
-  /// The ledger has installed an image, so the one being built is void.
+  /// The totals have been replaced, so the one being built is void.
   void abandon() { builder_.reset(); }
 
  private:
@@ -42,8 +44,8 @@ class SnapshotServer {
   void send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now);
 
   Context* context_;
-  Ledger* ledger_;
-  std::optional<ImageBuilder> builder_;
+  Begin begin_;
+  std::unique_ptr<ImageWork> builder_;
   Image next_;
   /// Oldest first.
   std::deque<Image> images_;

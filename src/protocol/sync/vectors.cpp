@@ -1,6 +1,7 @@
 #include "protocol/sync/vectors.hpp"
 
 #include "protocol/state/timers.hpp"
+#include "protocol/wire/sums_messages.hpp"
 
 namespace tallycast {
 namespace {
@@ -11,6 +12,7 @@ constexpr std::size_t kMostAssemblies = 16;
 constexpr unsigned kMostFruitless = 3;
 /// Room for the answers to a few hundred replicas that start together. The newest is kept whatever its size.
 constexpr std::size_t kMostRowsKept = 200'000;
+constexpr std::size_t kMostTold = 8 * Summed::kMaxMarks;
 constexpr Duration kAnswerKept = (kMostFruitless + 1) * timers::kLongestRoundTrip;
 
 }  // namespace
@@ -34,31 +36,65 @@ void VectorExchange::request(NodeId to, Life announce) {
   context_->send(to, request);
 }
 
-void VectorExchange::serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now) {
+bool VectorExchange::serve_again(NodeId to, const VectorRequest& request, Time now) {
   for (; !answers_.empty() && now - answers_.front().made > kAnswerKept; answers_.pop_front()) {
     rows_kept_ -= answers_.front().vector.rows.size();
   }
-  if (const auto kept = std::ranges::find(answers_, request.answer, &Answer::id); kept != answers_.end()) {
-    for (const std::uint16_t page : request.pages) {
-      send_page(to, request.token, *kept, page);
-    }
+  const auto kept = std::ranges::find(answers_, request.answer, &Answer::id);
+  if (kept == answers_.end()) {
+    return false;
+  }
+  for (const std::uint16_t page : request.pages) {
+    send_page(to, request.token, *kept, page);
+  }
+  return true;
+}
+
+void VectorExchange::serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now) {
+  if (serve_again(to, request, now)) {
     return;
   }
-  Answer answer{context_->random() | 1U,
-                {.witness = witness, .omits_retired = request.retired == streams_->retired_digest()},
-                now};
+  PeerVector vector{.witness = witness, .omits_retired = request.retired == streams_->retired_digest()};
+  const bool is_witness = role_of(context_->self) == Role::kWitness;
   const auto add_row = [&](const Stream& stream) {
     if (!streams_->is_void(stream)) {
-      answer.vector.rows.push_back({stream.at(stream.through), std::max(stream.on_disk, stream.summed)});
+      vector.rows.push_back({stream.at(stream.through), is_witness ? stream.on_disk : stream.summed});
     }
   };
-  if (answer.vector.omits_retired) {
+  if (vector.omits_retired) {
     streams_->for_each_unretired(add_row);
   } else {
     std::ranges::for_each(streams_->all(), add_row);
   }
+  send(to, request.token, std::move(vector), now);
+}
+
+void VectorExchange::serve(NodeId to, const VectorRequest& request, const std::vector<UpdateId>& summed, Time now) {
+  if (!serve_again(to, request, now)) {
+    PeerVector vector;
+    for (const UpdateId& position : summed) {
+      vector.rows.push_back({{position}, position.number});
+    }
+    send(to, request.token, std::move(vector), now);
+  }
+}
+
+void VectorExchange::tell_summed(NodeId to, std::vector<Mark> marks) {
+  if (marks.size() > kMostTold) {
+    std::ranges::rotate(marks, marks.begin() + static_cast<std::ptrdiff_t>(context_->random() % marks.size()));
+    marks.resize(kMostTold);
+  }
+  for (std::span<const Mark> rest = marks; !rest.empty();) {
+    const std::span<const Mark> some = rest.first(std::min(rest.size(), Summed::kMaxMarks));
+    context_->send(to, Summed{{some.begin(), some.end()}});
+    rest = rest.subspan(some.size());
+  }
+}
+
+void VectorExchange::send(NodeId to, std::uint64_t token, PeerVector vector, Time now) {
+  Answer answer{context_->random() | 1U, std::move(vector), now};
   for (std::uint16_t page = 0; page < answer.pages(); ++page) {
-    send_page(to, request.token, answer, page);
+    send_page(to, token, answer, page);
   }
   if (answer.pages() > 1) {
     keep(std::move(answer));

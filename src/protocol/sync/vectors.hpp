@@ -10,7 +10,8 @@
 
 namespace tallycast {
 
-/// Another node's vector, captured at one instant after this node started.
+/// Another node's vector, captured at one instant after this node started. A replica has no disk, and gives in its
+/// place what its totals have, which is saved.
 struct PeerVector {
   WitnessState witness;
   std::vector<VectorRow> rows;
@@ -26,6 +27,10 @@ class VectorExchange {
   /// While an earlier answer from that node lacks pages, this asks for those instead of a new one.
   void request(NodeId to, Life announce = {});
   void serve(NodeId to, const VectorRequest& request, const WitnessState& witness, Time now);
+  /// For a node whose totals are not those of its streams. They hold these updates, and it has no others.
+  void serve(NodeId to, const VectorRequest& request, const std::vector<UpdateId>& summed, Time now);
+  /// Tells a node that these are saved, or some of them if they are very many.
+  void tell_summed(NodeId to, std::vector<Mark> marks);
   /// Whether part of an answer from that node has come.
   [[nodiscard]] bool is_assembling(NodeId from) const { return assemblies_.contains(from); }
   /// Returns the vector that this page completes. An answer in hand is finished before another is begun.
@@ -48,6 +53,9 @@ class VectorExchange {
     }
   };
 
+  /// Returns whether the request was for pages of an earlier answer.
+  bool serve_again(NodeId to, const VectorRequest& request, Time now);
+  void send(NodeId to, std::uint64_t token, PeerVector vector, Time now);
   void send_page(NodeId to, std::uint64_t token, const Answer& answer, std::uint16_t page);
   void keep(Answer answer);
 

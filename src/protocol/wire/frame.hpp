@@ -106,14 +106,14 @@ enum class Kind : std::uint8_t {
   /// An update that a node sends to another on request. It keeps its stamp, and is signed by that node.
   kRepair,
   kAnswered,
-  // With an aggregator, or among replicas that take sums.
+  // With a witness, or among replicas that take sums.
   kQuery,
   kReply,
   kPageRequest,
-  // Between an aggregator and a witness.
-  kDiskQuery,
-  kDiskReport,
+  // From a replica, while saving has stopped.
+  kSummed,
   // Between witnesses.
+  kDisk,
   kIdentity,
   // Between a witness and a replica.
   kPublished,

@@ -44,7 +44,7 @@ struct Identity {
   }
 };
 
-/// A witness asks a replica or an aggregator what it remembers, with only a token. Question and answer are heard under
+/// A witness asks a replica what it remembers, with only a token. Question and answer are heard under
 /// any history, and under none.
 struct Published {
   static constexpr Kind kKind = Kind::kPublished;

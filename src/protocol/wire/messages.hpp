@@ -109,7 +109,7 @@ struct Update {
   }
 };
 
-/// A witness's whole vector in memory, captured after the switch's time `tau_us`.
+/// The whole vector of a witness's disk, captured after the switch's time `tau_us`.
 struct Progress {
   static constexpr Kind kKind = Kind::kProgress;
   /// All but `low_bits`.
@@ -129,13 +129,11 @@ struct Progress {
 /// How far a witness's disk has got, in the newest registered life of some publishers.
 struct Saved {
   static constexpr Kind kKind = Kind::kSaved;
-  static constexpr std::size_t kMarksAt = 32;
+  static constexpr std::size_t kMarksAt = 28;
   static constexpr std::size_t kMaxMarks = (kLeastMaxBody - kMarksAt) / Mark::kBytes;
   WitnessLives lives{};
-  /// How long frames queue on their way from a switch to the witness, or to two aggregators.
-  std::uint32_t lag_us = 0;
   std::vector<Mark> marks;
-  static void fields(auto& io, auto& m) { io(m.lives, m.lag_us, m.marks); }
+  static void fields(auto& io, auto& m) { io(m.lives, m.marks); }
 
   /// Whether a body has a mark for the publisher. Far cheaper than checking and parsing it.
   static bool names(Bytes body, std::uint16_t publisher) {
@@ -250,6 +248,7 @@ struct VectorRequest {
 
 struct VectorRow {
   Mark applied;
+  /// From a replica, how far its totals go.
   std::uint64_t on_disk = 0;
   static void fields(auto& io, auto& m) { io(m.applied, U48(m.on_disk)); }
 };

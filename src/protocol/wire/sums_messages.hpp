@@ -22,9 +22,9 @@ struct RollupPage {
   static void fields(auto& io, auto& m) { io(m.rollup, m.index, m.pages, m.head_pages, m.data); }
 };
 
-/// How current an aggregator's totals are. Times are nanoseconds on its own clock.
+/// How current a witness's totals are. Times are nanoseconds on its own clock.
 struct Standing {
-  /// Names one run of one aggregator, and so its clock.
+  /// Names one run of one witness, and so its clock.
   std::uint64_t run = 0;
   /// When this was stated.
   std::int64_t at_ns = 0;
@@ -101,7 +101,16 @@ struct Ticket {
   static void fields(auto& io, auto& m) { io(m.run, m.sent_ns, m.read); }
 };
 
-/// To an aggregator. With no keys, it only asks how things stand.
+/// Enough of a vector for a node whose own is near it to rebuild it.
+struct VectorName {
+  std::uint64_t digest = 0;
+  /// For each publisher in turn, the low byte of the number reached in its latest life. Empty if nothing is named.
+  Buffer low_bits;
+
+  static void fields(auto& io, auto& m) { io(m.digest, m.low_bits); }
+};
+
+/// To a witness. With no keys, it only asks how things stand.
 struct Query {
   static constexpr Kind kKind = Kind::kQuery;
   Ticket ticket;
@@ -111,8 +120,10 @@ struct Query {
   std::uint32_t stuck_us = 0;
   std::uint32_t variable = 0;
   std::vector<Key> keys;
+  /// That of the asker's last answer. Totals that are known to hold it need no proof.
+  VectorName after;
 
-  static void fields(auto& io, auto& m) { io(m.ticket, m.wants_proof, m.stuck_us, m.variable, m.keys); }
+  static void fields(auto& io, auto& m) { io(m.ticket, m.wants_proof, m.stuck_us, m.variable, m.keys, m.after); }
 };
 
 /// A rollup whose sending has ended.
@@ -130,6 +141,16 @@ struct SentRollup {
   static void fields(auto& io, auto& m) { io(m.id, m.pages, m.head_pages, m.cut_ns, m.proven_ns, m.multicast); }
 };
 
+/// What a witness has last heard from one that sends rollups.
+struct Hearsay {
+  std::uint64_t rollup = 0;
+  /// On the clock of the witness that heard it.
+  std::int64_t proven_ns = 0;
+  bool on_schedule = false;
+
+  static void fields(auto& io, auto& m) { io(m.rollup, m.proven_ns, m.on_schedule); }
+};
+
 struct Reply {
   static constexpr Kind kKind = Kind::kReply;
   Ticket ticket;
@@ -142,36 +163,31 @@ struct Reply {
   /// It is the sender of rollups, and is keeping to its schedule.
   bool on_schedule = false;
   std::vector<Total> totals;
+  /// Only with totals: their vector, and the digest of the query's `after` if they hold all of that.
+  VectorName vector;
+  std::uint64_t holds = 0;
+  /// Only to a witness, which may be cut off from the third: one entry, about that one.
+  std::vector<Hearsay> third;
 
   static void fields(auto& io, auto& m) {
-    io(m.ticket, m.standing, m.version, m.rollup, m.whole, m.on_schedule, m.totals);
+    io(m.ticket, m.standing, m.version, m.rollup, m.whole, m.on_schedule, m.totals, m.vector, m.holds, m.third);
   }
 };
 
-/// From an aggregator: asks a witness what its disk has gained.
-struct DiskQuery {
-  static constexpr Kind kKind = Kind::kDiskQuery;
-  Ticket ticket;
-  /// From the last report that the asker has taken in.
-  Life life{};
-  std::uint64_t version = 0;
+/// These streams are saved up to here, which the receiver may not know.
+using Summed = Marks<Kind::kSummed>;
 
-  /// How long updates queue before they are in the aggregator's totals, apart from their wait to be saved.
-  std::uint32_t lag_us = 0;
-  static void fields(auto& io, auto& m) { io(m.ticket, m.life, m.version, m.lag_us); }
-};
+/// A witness's Progress, sent straight to another. Times are microseconds since a process began.
+struct DiskVector {
+  static constexpr Kind kKind = Kind::kDisk;
+  std::uint64_t sent_us = 0;
+  /// It has no epoch. Its time is on the clock of the receiver's life that it names, or zero.
+  Progress progress;
 
-struct DiskReport {
-  static constexpr Kind kKind = Kind::kDiskReport;
-  Ticket ticket;
-  WitnessLives lives{};
-  /// The marks are what changed after the query's version, up to this one.
-  std::uint64_t version = 0;
-  /// That is the disk's present version.
-  bool complete = false;
-  std::vector<Mark> marks;
-
-  static void fields(auto& io, auto& m) { io(m.ticket, m.lives, m.version, m.complete, m.marks); }
+  static void fields(auto& io, auto& m) {
+    auto& receipt = m.progress;
+    io(U48(m.sent_us), receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width, receipt.low_bits);
+  }
 };
 
 inline std::int64_t to_ns(Time time) { return time.time_since_epoch().count(); }

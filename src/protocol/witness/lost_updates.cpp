@@ -153,10 +153,8 @@ void LostUpdates::ask_all(Time now) {
     std::ranges::for_each(unheard(), [this](std::uint16_t replica) { ask(node_id(Role::kReplica, replica)); });
     return;
   }
-  for (const Role role : {Role::kReplica, Role::kAggregator}) {
-    for (std::size_t index = 0; index < context_->cluster.nodes(role).size(); ++index) {
-      ask(node_id(role, index));
-    }
+  for (std::size_t index = 0; index < context_->cluster.replicas.size(); ++index) {
+    ask(node_id(Role::kReplica, index));
   }
   // Repair gives a hole up after a while.
   const auto want = [&](const Sign& sign) {
@@ -224,7 +222,7 @@ std::string LostUpdates::advice(Time now) const {
   }
   const std::string text = fmt::format(
       "{}, so saved updates may be lost, and nothing is saved or proved current. Restart no "
-      "replica or aggregator, since it may hold the only copy. ",
+      "replica, since it may hold the only copy. ",
       folders_ == Folders::kAllBlank ? "All three witnesses' folders are empty or damaged"
                                      : "Two witnesses' folders are empty, damaged or old");
   constexpr std::string_view kMount = "If the folders are elsewhere, mount them, and restart the witnesses.";

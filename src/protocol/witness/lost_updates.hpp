@@ -31,14 +31,14 @@ class LostUpdates {
   LostUpdates(Context& context, Ledger& ledger, VectorExchange& vectors, Acceptor& cells)
       : context_(&context), ledger_(&ledger), vectors_(&vectors), cells_(&cells), token_(context.make_token()) {}
 
-  /// Asks a replica or an aggregator what it remembers.
+  /// Asks a replica what it remembers.
   void ask(NodeId node);
   [[nodiscard]] bool has_asked(const Published& answer) const { return answer.token == token_; }
   /// These four give signs that something was saved. Give none between choosing a life and recovering, or it would be
   /// younger than the vectors that is_missing() judges by. The first returns whether this witness covers the mark.
   bool on_mark(const ReplicaMark& mark, Time now);
   void on_published(NodeId from, ClusterId history, const Published& answer, Time now);
-  /// From a replica or aggregator, which drops a body only once it is saved.
+  /// From a replica, which drops a body only once it is saved.
   void on_gone(NodeId from, const Gone& gone, Time now);
   void on_vector(NodeId from, const PeerVector& vector, Time now);
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/wire/sums_messages.hpp"
-
 namespace tallycast {
 namespace {
 
@@ -30,8 +28,7 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       lives_(&lives),
       blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)
                   ? kSavedBlocks
-                  : 1),
-      aggregators_(context.cluster.aggregators.size(), {kLongAgo, 0}) {
+                  : 1) {
   for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
     Block& block = block_of(publisher);
     block.topic = blocks_.size() > 1 ? saved_topic_of(publisher) : kSavedTopic;
@@ -73,9 +70,7 @@ bool Receipts::is_under_repair(const Block& block, Time now) const {
 void Receipts::on_detour(NodeId from, const Detour& detour, Time now) {
   // On a lossy network some node is always asking, so each gets no more than it reads.
   std::optional<Topic> topic;
-  if (role_of(from) == Role::kAggregator) {
-    topic = kProgressTopic;
-  } else if (role_of(from) == Role::kReplica && reads_own_block_.test(index_of(from))) {
+  if (role_of(from) == Role::kReplica && reads_own_block_.test(index_of(from))) {
     topic = block_of(index_of(from)).topic;
   }
   const std::size_t switches = context_->cluster.switches.size();
@@ -116,30 +111,13 @@ Receipts::Switches Receipts::detours(Topic topic, Time now) const {
   return asked;
 }
 
-void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
-  queue_.on_frame(from, frame, now);
-  if (frame.kind() == Kind::kDiskQuery && role_of(from) == Role::kAggregator) {
-    aggregators_.at(index_of(from)) = {now, parse<DiskQuery>(frame.body()).value_or(DiskQuery{}).lag_us};
-  }
+void Receipts::on_frame(NodeId from, const Frame& frame) {
   if (frame.kind() == Kind::kDetour && role_of(from) == Role::kReplica) {
     reads_own_block_.set(index_of(from), frame.topic() == saved_topic_of(index_of(from)));
   }
   if (frame.sender() == context_->self && from == link_->current()) {
     unechoed_since_ = kNever;
   }
-}
-
-/// The slowest aggregator holds nobody up.
-std::uint32_t Receipts::lag_us(Time now) const {
-  std::uint32_t slowest = 0;
-  std::uint32_t next = 0;
-  for (const auto& [at, lag] : aggregators_) {
-    if (now - at < timers::kReceiptsOverdue) {
-      next = std::max(next, std::min(lag, slowest));
-      slowest = std::max(slowest, lag);
-    }
-  }
-  return std::max(lag_in_us(queue_.delay(now)), next);
 }
 
 Time Receipts::poll(bool with_progress, Time now) {
@@ -222,18 +200,17 @@ void Receipts::send_next(Block& block, Time now) {
     std::ranges::for_each(block.members, [this](std::uint16_t publisher) { named_.reset(publisher); });
     return;
   }
-  send_saved(block, listed_, {link_->current()}, now);
+  send_saved(block, listed_, {link_->current()});
   std::ranges::for_each(block.members, [this](std::uint16_t publisher) { listed_.reset(publisher); });
 }
 
 void Receipts::send_detoured(Block& block, Time now) {
   block.owes_detour = false;
-  send_saved(block, known_ | listed_, detours(block.topic, now), now);
+  send_saved(block, known_ | listed_, detours(block.topic, now));
 }
 
-void Receipts::send_saved(const Block& block, const Publishers& publishers, const Switches& switches, Time now) {
+void Receipts::send_saved(const Block& block, const Publishers& publishers, const Switches& switches) {
   receipt_.lives = lives_->all();
-  receipt_.lag_us = lag_us(now);
   for (const std::uint16_t publisher : block.members) {
     if (publishers[publisher]) {
       // Naming only the newest life is what stops the earlier ones from being acknowledged.

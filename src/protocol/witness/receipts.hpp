@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "protocol/state/streams.hpp"
-#include "protocol/sync/standing_queue.hpp"
 #include "protocol/sync/switch_link.hpp"
 
 namespace tallycast {
@@ -25,7 +24,7 @@ class Receipts {
   /// The next receipt will say how far the disk has this publisher's newest life.
   void list(std::uint16_t publisher, Time now);
   /// Shows it every admitted frame.
-  void on_frame(NodeId from, const Frame& frame, Time now);
+  void on_frame(NodeId from, const Frame& frame);
   void on_detour(NodeId from, const Detour& detour, Time now);
   /// Without `with_progress` it proves no freshness.
   Time poll(bool with_progress, Time now);
@@ -53,7 +52,6 @@ class Receipts {
 
   /// The other switches that have lately been asked for, for this topic.
   [[nodiscard]] Switches detours(Topic topic, Time now) const;
-  [[nodiscard]] std::uint32_t lag_us(Time now) const;
   void send_progress(Time now);
   [[nodiscard]] Block& block_of(std::uint16_t publisher);
   [[nodiscard]] bool expects_more(const Block& block, Time now) const;
@@ -61,7 +59,7 @@ class Receipts {
   void repeat_saved(Time now);
   void send_next(Block& block, Time now);
   void send_detoured(Block& block, Time now);
-  void send_saved(const Block& block, const Publishers& publishers, const Switches& switches, Time now);
+  void send_saved(const Block& block, const Publishers& publishers, const Switches& switches);
 
   Context* context_;
   SwitchLink* link_;
@@ -80,9 +78,6 @@ class Receipts {
   /// Kept for its memory.
   Saved receipt_;
   Time repeat_due_ = kLongAgo;
-  StandingQueue queue_;
-  /// By aggregator: when it last said how far it lags, and how far.
-  std::vector<std::pair<Time, std::uint32_t>> aggregators_;
   Buffer low_bits_;
   /// By the switch to be avoided, the one to send through, and the topic. Without a topic it is for all receipts.
   std::map<std::tuple<NodeId, NodeId, std::optional<Topic>>, Time> detour_until_;

@@ -27,19 +27,23 @@ constexpr Duration kStillRegistering = 100ms;
 
 }  // namespace
 
-WitnessMachine::WitnessMachine(Context& context, Disk& disk, Founding founding, Time now)
+WitnessMachine::WitnessMachine(Context& context, Disk& disk, Founding founding, Time now, FeedSink* sums)
     : context_(&context),
       self_(index_of(context.self)),
       link_(context, Interest::kAllTopics, {}),
-      follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}),
+      server_(sums != nullptr ? std::optional<Server>(std::in_place, context, link_, *sums) : std::nullopt),
+      follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}, server_ ? &*server_ : nullptr),
+      disks_(context, follower_.ledger.streams, lives_, proof_, now),
       log_(context, disk, follower_, lives_, cells_),
       receipts_(context, link_, follower_.ledger.streams, lives_),
-      identity_(context, follower_.ledger.streams, lives_, log_.replay(now), founding) {}
+      identity_(context, follower_.ledger.streams, lives_, log_.replay(now), founding) {
+  follower_.ledger.drain_all(now);
+}
 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
   split_trunk(datagram, [&](Bytes frame) {
     // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
-    if (failed_ || log_.overwhelmed()) {
+    if (failed_ || is_overwhelmed() || (server_ && server_->pass_on(from, frame))) {
       return;
     }
     if (identity_.may_hear(frame, phase_ == Phase::kActive)) {
@@ -59,7 +63,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     }
     return;
   }
-  receipts_.on_frame(from, *frame, now);
+  receipts_.on_frame(from, *frame);
   switch (frame->kind()) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
@@ -94,10 +98,13 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     case Kind::kDetour:
       context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(from, detour, now); });
       break;
-    case Kind::kDiskQuery:
-      if (phase_ == Phase::kActive && role_of(from) == Role::kAggregator) {
-        disk_reports_.serve(from, *frame, lives_.all());
-      }
+    case Kind::kDisk:
+      context_->with<DiskVector>(*frame, [&](const DiskVector& vector) {
+        if (role_of(from) == Role::kWitness && phase_ == Phase::kActive &&
+            admit(index_of(from), vector.progress.lives)) {
+          disks_.receive(index_of(from), vector, now);
+        }
+      });
       break;
     case Kind::kRepairRequest:
       follower_.repair_server.serve(from, *frame, [](const UpdateId&) { return Bytes{}; }, now);
@@ -166,12 +173,15 @@ bool WitnessMachine::is_needed(Bytes datagram) const {
   return found != needed_.end() && update->header.id.number <= found->second;
 }
 
-void WitnessMachine::on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> /*entries*/,
-                                Time now) {
-  log_.on_applied(stream, update.frame.bytes());
-  if (phase_ >= Phase::kStoring) {
-    follower_.ledger.hear(stream.publisher, now);
+void WitnessMachine::on_summed(Stream& /*stream*/, const Update& update, std::uint32_t /*entries*/, Time /*now*/) {
+  if (sees_) {
+    sees_(update);
   }
+}
+
+void WitnessMachine::on_applied(Stream& stream, const Update& update, Time now) {
+  log_.on_applied(stream, update.frame.bytes());
+  proof_.on_applied(stream, update, now);
   if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair && lost_.is_known()) {
     lost_.last_chance.on_fetched();
   }
@@ -185,6 +195,7 @@ bool WitnessMachine::serves_snapshot(NodeId to) const {
 
 bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
   return lives_.admit(witness, named, [this](std::size_t restarted) {
+    proof_.forget(restarted);
     others_[restarted].trim.reset();
     others_[restarted].merge.reset();
     // An earlier run's announcement has surfaced and outranks this one, whose receipts therefore no longer count.
@@ -245,6 +256,9 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   }
   if (heeds_signs()) {
     lost_.on_vector(from, vector, now);
+  }
+  if (counts) {
+    proof_.on_vector(index_of(from), vector, now);
   }
   // A witness that lags would never reach a goal that kept moving, and so never trim.
   if (phase_ == Phase::kActive && counts && !other.trim) {
@@ -370,12 +384,25 @@ void WitnessMachine::trim(Time now) {
     }
     const auto on_disk = [](const auto& need) { return need.first->on_disk >= need.second; };
     if (other.trim && std::ranges::all_of(other.trim->target.needs(), on_disk)) {
+      for (const auto& [stream, number] : other.trim->target.needs()) {
+        follower_.ledger.save(*stream, number, now);
+      }
       log_.trim(other.trim->target, now);
       other.level_at = std::max(other.level_at, other.trim->set_at);
       covered_at_ = std::max(covered_at_, other.trim->set_at);
       other.trim.reset();
     }
   }
+}
+
+Time WitnessMachine::serve(Time now) {
+  const bool is_active = phase_ == Phase::kActive;
+  const Time next = server_ && is_active ? disks_.poll(now) : kNever;
+  proof_.advance(now);
+  if (server_) {
+    server_->poll(proof_, is_active, now);
+  }
+  return next;
 }
 
 Time WitnessMachine::ask_others(Time now) {
@@ -433,7 +460,6 @@ Time WitnessMachine::poll(Time now) {
     phase_ = Phase::kStoring;
     merged_at_ = now;
   }
-  disk_reports_.on_synced(synced_);
   // The checkpoint is not enough: until the sync after it, Stream::on_disk may date from an outranked life.
   if (phase_ == Phase::kStoring && log_.synced_until() > merged_at_) {
     phase_ = Phase::kActive;
@@ -447,11 +473,12 @@ Time WitnessMachine::poll(Time now) {
     next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
   next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
+  next = std::min(next, serve(now));
   narrow_intake(now);
   // While others may be saving, two snapshots from outside could each lack something of the other. A witness whose own
   // folder is whole may have heard of the other two's at different times.
   const std::optional<NodeId> holder = identity_.is_lost() || lost_.is_proved() ? lost_.holder() : std::nullopt;
-  return std::min({next, log_.overwhelmed() ? kNever : follower_.poll(now, holder), link_.poll(now), ask_others(now)});
+  return std::min({next, is_overwhelmed() ? kNever : follower_.poll(now, holder), link_.poll(now), ask_others(now)});
 }
 
 NodeStatus WitnessMachine::status(Time now) const {
@@ -461,7 +488,7 @@ NodeStatus WitnessMachine::status(Time now) const {
   status.failed = !failure.empty() || identity_.is_foreign() || has_diverged();
   status.ready = phase_ == Phase::kActive && !status.failed;
   for (std::size_t replica = 0; status.ready && replica < ledger().heard_below(); ++replica) {
-    if (now - ledger().heard(replica) <= timers::kSilent) {
+    if (now - ledger().seen(replica) <= timers::kSilent) {
       status.heard_replicas.push_back(static_cast<std::uint16_t>(replica));
     }
   }
@@ -487,9 +514,12 @@ NodeStatus WitnessMachine::status(Time now) const {
 
 void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
   constexpr std::string_view kStalled = "The disk is stalled, so this witness acknowledges nothing. Check the device.";
+  constexpr std::string_view kBehind =
+      "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
+      "bandwidth.";
   // It has stopped listening, so the silence of others means nothing.
-  if (log_.overwhelmed()) {
-    status.problems.emplace_back(kStalled);
+  if (is_overwhelmed()) {
+    status.problems.emplace_back(log_.overwhelmed() ? kStalled : kBehind);
     return;
   }
   link_.add_problems(status.problems, now);
@@ -511,9 +541,7 @@ void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
         "Files have gone from this witness's folder. It acknowledges nothing until it has written them again.");
   } else if (status.ready && (ledger().is_clogged() || log_.untrimmed() ||
                               (stalled && (log_.awaits_checkpoint() || context_->backlogged)))) {
-    status.problems.emplace_back(
-        "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
-        "bandwidth.");
+    status.problems.emplace_back(kBehind);
   } else if (status.ready && stalled) {
     status.problems.emplace_back(kStalled);
   } else if (status.ready && (!both(is_level) || follower_.is_behind(now))) {

@@ -1,4 +1,5 @@
-// A witness's protocol: a subscriber of everything that also writes it to disk, and says how far it has got.
+// A witness's protocol: a subscriber of everything that also writes it to disk, says how far it has got, and serves
+// the totals of what is saved.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,7 +11,8 @@
 #include <utility>
 
 #include "protocol/control/acceptor.hpp"
-#include "protocol/witness/disk_reports.hpp"
+#include "protocol/serving/server.hpp"
+#include "protocol/witness/disk_exchange.hpp"
 #include "protocol/witness/identity_check.hpp"
 #include "protocol/witness/log.hpp"
 #include "protocol/witness/lost_updates.hpp"
@@ -20,8 +22,11 @@ namespace tallycast {
 
 class WitnessMachine final : public Machine, private Follower::Host {
  public:
-  /// Reads the disk. The context and disk must outlive it.
-  WitnessMachine(Context& context, Disk& disk, Founding founding, Time now);
+  /// Only replicas with aggregators can take sums. Without them a witness keeps its totals itself, as a replica does.
+  static bool serves_sums(const Cluster& cluster) { return !cluster.aggregators.empty(); }
+
+  /// Reads the disk. `sums` is its second thread if it serves sums. That, the context and the disk must outlive it.
+  WitnessMachine(Context& context, Disk& disk, Founding founding, Time now, FeedSink* sums = nullptr);
 
   void anticipate(Bytes train, std::size_t segment) const override { ledger().anticipate(train, segment); }
   void receive(NodeId from, Bytes datagram, Time now) override;
@@ -32,6 +37,9 @@ class WitnessMachine final : public Machine, private Follower::Host {
   bool accept_loss(std::uint64_t unix_s, Time now);
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
+  [[nodiscard]] SnapshotServer& snapshots() { return follower_.snapshots; }
+  /// `sees` gets each update on its way into the totals.
+  void watch(std::function<void(const Update&)> sees) { sees_ = std::move(sees); }
   /// When the latest vector came that another witness had on disk, and that this one has covered since.
   [[nodiscard]] Time covered_at() const { return covered_at_; }
 
@@ -68,7 +76,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
     bool is_long = false;
   };
 
-  void on_applied(Stream& stream, const Update& update, std::optional<std::uint32_t> entries, Time now) override;
+  void on_applied(Stream& stream, const Update& update, Time now) override;
+  void on_summed(Stream& stream, const Update& update, std::uint32_t entries, Time now) override;
   void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
   void on_snapshot(Time now) override;
   WitnessState describe_self(NodeId to, const VectorRequest& request) override;
@@ -85,6 +94,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// Its folder has a history that neither of the other two shares, and no snapshot can join them.
   [[nodiscard]] bool has_diverged() const;
   [[nodiscard]] bool heeds_signs() const { return phase_ == Phase::kLearning || phase_ == Phase::kActive; }
+  /// Its disk or its second thread is so far behind that taking more would exhaust memory.
+  [[nodiscard]] bool is_overwhelmed() const { return log_.overwhelmed() || (server_ && server_->is_overwhelmed()); }
   [[nodiscard]] bool is_full(Time now) const;
   void narrow_intake(Time now);
   [[nodiscard]] bool is_needed(Bytes datagram) const;
@@ -95,6 +106,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   void merge(Time now);
   void add_problems(NodeStatus& status, Time now) const;
   void trim(Time now);
+  Time serve(Time now);
   Time ask_others(Time now);
   [[nodiscard]] std::array<std::size_t, 2> others() const {
     return {(self_ + 1) % kWitnesses, (self_ + 2) % kWitnesses};
@@ -106,10 +118,13 @@ class WitnessMachine final : public Machine, private Follower::Host {
   KnownLives lives_;
   CellStore cells_;
   Acceptor acceptor_{*context_, cells_, lives_};
+  std::optional<Server> server_;
   Follower follower_;
+  Proof proof_{*context_, link_, follower_.ledger};
+  DiskExchange disks_;
+  std::function<void(const Update&)> sees_;
   Log log_;
   Receipts receipts_;
-  DiskReports disk_reports_{*context_};
   LostUpdates lost_{*context_, follower_.ledger, follower_.vectors, acceptor_};
   Phase phase_ = Phase::kLearning;
   /// Making it replays the log, which calls on_applied().

@@ -49,7 +49,8 @@ function(mutant name test promise file old new)
 endfunction()
 
 mutant(no_deduplication ADoubledUpdateCountsOnce P1 state/ledger.cpp
-       "if (header.id.number <= stream.through) {" "if (header.id.number <= stream.through) { merge(update);")
+       "if (header.id.number <= stream.through) {"
+       "if (header.id.number <= stream.through) { merge(stream, update, now);")
 
 # The other mutants, a file for each topic.
 file(GLOB topics CONFIGURE_DEPENDS *.cmake)

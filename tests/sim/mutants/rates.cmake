@@ -7,7 +7,7 @@ mutant(probes_never_back_off AnUnansweredPublisherOnlyProbes P10 replica/send_wi
 mutant(all_take_saved OnlyPublishersGetSaved P10 sync/interest.cpp "role_of(context.self) != Role::kReplica" "false")
 mutant(saved_only_once AWindowThatLostItsReceiptsOpensWithoutAsking P10 witness/receipts.cpp "!named_[publisher]" "false")
 mutant(lost_echo_resends ALostEchoAloneCausesNoResend P10 replica/send_window.cpp "!update.is_fetched() &&" "false &&")
-mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 aggregator/rollup_maker.cpp
+mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 serving/rollup_maker.cpp
        "says_empty && situation.holding.empty()" "true")
 
 # Few copies of a rise are enough.

@@ -8,12 +8,13 @@ mutant(rollup_ignores_other_streams ALaterCutThatLacksAnUpdateDoesNotCoverAnEarl
        "digest == head.digest && !behind" "!behind")
 mutant(read_before_folding AReadOfOwnTotalsSeesWholeRollups P1 sums/rolled_totals.cpp
        "fold(segments_->index_of(variable, keys[index]), end());" "")
-mutant(growth_wraps ATotalThatWrapsIsRightOnEveryBranch P1 aggregator/layer.cpp "wrapped_.insert(place);" "")
-mutant(unsaved_in_sums SumsHoldOnlyWhatTwoDisksHave P1 aggregator/feeder.cpp
-       "std::min(stream.through, stream.released)" "stream.through")
-mutant(unsaved_in_new_totals UnsavedUpdatesAreTakenOutOfNewTotals P1 aggregator/feeder.cpp
-       "{-counts.bytes, -counts.packets}" "{}")
+mutant(growth_wraps ATotalThatWrapsIsRightOnEveryBranch P1 serving/layer.cpp "wrapped_.insert(place);" "")
+mutant(unsaved_in_sums SumsHoldOnlyWhatTwoDisksHave P1 sync/proof.cpp "stream.disks.of_two()" "stream.disks.of_any()")
+mutant(unsaved_in_snapshot UnsavedUpdatesAreTakenOutOfASnapshot P1 state/image.cpp "copier.append(totals.removed, body);" "")
+mutant(replaced_disk_counts ADiskThatWasReplacedCountsForNothing P1 witness/witness_machine.cpp
+       "proof_.forget(restarted);" "")
 mutant(any_rollup_catches_up ARestartedReplicaWaitsForAllThatWasSaved P5 sums/sums_taker.cpp
        "own_.proven >= started_" "rollup_standing_.run != 0")
-mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 aggregator/rota.cpp
+mutant(takeover_by_silence ASenderThatLagsIsReplacedThoughItIsNotSilent P3 serving/rota.cpp
        "&Other::proven).proven" "&Other::heard).heard")
+mutant(no_hearsay OneWitnessSendsThoughTwoCannotHearEachOther P10 serving/rota.cpp "!reply.third.empty()" "false")

@@ -1,14 +1,11 @@
-# The window.
-mutant(loss_shrinks LossAloneHoldsNothingBackAtALargeIngress P10 replica/send_window.cpp
-       "pace_.on_loss(now);" "pace_.on_lag(0, timers::kFeedback, now); pace_.on_lag(1, timers::kFeedback, now);")
-mutant(lag_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 replica/pace.cpp
-       "now >= settled_at_ ? lag : Duration{}" "Duration{}")
-mutant(stamping_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 replica/pace.cpp
-       "std::min(stamping_, std::ranges::min(delays_))" "Duration{}")
-mutant(timeout_ignored ATimeoutShutsAndShrinksTheWindow P10 replica/send_window.cpp "pace_.on_overdue(now);" "")
+# The credit.
+mutant(any_loss_halves LossAloneHoldsNothingBackAtALargeIngress P10 replica/credit.cpp "kMostLost * frames()" "0")
+mutant(nothing_earned LossAloneHoldsNothingBackAtALargeIngress P10 replica/send_window.cpp "credit_.on_saved();" "")
+mutant(loss_ignored AQueueThatDropsMuchHalvesTheTicks P10 replica/credit.cpp "kMostLost * frames()" "frames()")
+mutant(room_unused AQueueThatDropsMuchHalvesTheTicks P10 replica/credit.cpp "(kGrowth * limit_) + kStepFrames" "0")
+mutant(late_is_not_lost ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals P10 replica/credit.cpp "{.late = 1}"
+       "{.prompt = 1}")
+mutant(credit_ignored PublishersThatReturnTogetherFitTheSockets P10 replica/credit.cpp "std::min(left_, free)" "left_")
+mutant(earnings_kept ATimeoutShutsAndShrinksTheWindow P10 replica/credit.cpp "std::max(1 - (ticks / memory), 0.0)" "1")
 mutant(windows_unbounded NothingThatComesBehindAHoleIsThrownAway P10 replica/send_window.cpp
        "bytes > share" "bytes > SIZE_MAX")
-mutant(slowest_witness_paces OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts P10 replica/pace.cpp
-       "lags[1] == Duration::max() ? lags[0] : lags[1]" "lag")
-mutant(room_unused NothingIsHeldBackSoonAfterAPause P10 replica/pace.cpp "(is_answered ? growth : 0)" "0")
-mutant(aggregators_ignored WindowsShrinkWhenNoAggregatorKeepsUp P10 witness/receipts.cpp "std::min(lag, slowest)" "0U")

@@ -23,5 +23,5 @@ mutant(trims_by_own_disk TwoWitnessesNeverEachDropWhatTheOtherLacks liveness wit
 mutant(any_snapshot_is_taken ASnapshotThatLacksWhatWasDroppedIsRefused P1 state/image.cpp
        "stream.dropped > reached(stream)" "false")
 
-mutant(partial_passes_unsaved APartialSubscriberPassesOnlySavedUpdates P3 state/ledger.cpp
+mutant(partial_passes_unsaved APartialSubscriberPassesOnlySavedUpdates P10 state/ledger.cpp
        "number <= stream.released" "true")

@@ -171,7 +171,7 @@ void Chaos::cut_link() {
 Kind Chaos::draw_kind() {
   if (has_sums() && dice_->chance(0.6)) {
     return dice_->pick(
-        {Kind::kRollup, Kind::kRollup, Kind::kReply, Kind::kQuery, Kind::kDiskReport, Kind::kEcho, Kind::kRates});
+        {Kind::kRollup, Kind::kRollup, Kind::kReply, Kind::kQuery, Kind::kDisk, Kind::kEcho, Kind::kRates});
   }
   if (dice_->chance(0.1)) {
     return dice_->pick({Kind::kSignal, Kind::kFastWelcome});
@@ -253,10 +253,10 @@ void Chaos::power_loss() {
 }
 
 void Chaos::stall_second_thread() {
-  const NodeId node = aggregator_id(dice_->below(world_->plan.cluster.aggregators.size()));
+  const NodeId node = witness_id(dice_->below(world_->plan.cluster.witnesses.size()));
   const Duration length = draw_length();
   world_->tell("the second thread of {} stalls for {:.1f} ms", name_of(node), to_ms(length));
-  hosts_->aggregator(node).second.stall_until(world_->now() + length, dice_->chance(0.5));
+  hosts_->witness(node).second->stall_until(world_->now() + length, dice_->chance(0.5));
 }
 
 void Chaos::stall_thread() {

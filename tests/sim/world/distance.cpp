@@ -22,10 +22,9 @@ constexpr Duration kSteady = 2s;
 Setback draw_setback(std::uint64_t seed) {
   Dice dice(seed);
   Setback setback;
-  setback.node =
-      dice.pick({replica_id(1), replica_id(1), replica_id(1), witness_id(0), witness_id(2), aggregator_id(1)});
-  const bool sums = dice.chance(role_of(setback.node) == Role::kReplica ? 0.5 : 0.2);
-  setback.takes = sums || role_of(setback.node) == Role::kAggregator ? Takes::kSums : Takes::kUpdates;
+  setback.node = dice.pick({replica_id(1), replica_id(1), replica_id(1), witness_id(0), witness_id(2), witness_id(1)});
+  const bool sums = dice.chance(0.5);
+  setback.takes = sums ? Takes::kSums : Takes::kUpdates;
   setback.round_trip = dice.pick<Duration>({0ms, dice.between(0ms, 100ms), dice.between(100ms, 500ms), 500ms});
   setback.link = dice.pick({0.0, 1.5, 1.5, 3.0});
   setback.queue = dice.pick<Duration>({5ms, 30ms, 80ms});

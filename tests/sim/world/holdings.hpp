@@ -27,7 +27,21 @@ class Holdings {
   virtual ~Holdings() = default;
 };
 
-/// Of a node that takes updates.
+/// What a ledger has applied, whether or not it is saved. It shows no totals.
+class AppliedHoldings final : public Holdings {
+ public:
+  explicit AppliedHoldings(const Ledger& ledger) : ledger_(&ledger) {}
+
+  [[nodiscard]] std::vector<UpdateId> positions() const override;
+  [[nodiscard]] std::uint64_t number_of(const UpdateId& life) const override;
+  [[nodiscard]] bool shows(std::uint32_t /*variable*/, Key /*key*/) const override { return false; }
+  [[nodiscard]] Counts total(std::uint32_t /*variable*/, Key /*key*/) const override { return {}; }
+
+ private:
+  const Ledger* ledger_;
+};
+
+/// The totals of a ledger that keeps its own.
 class LedgerHoldings final : public Holdings {
  public:
   LedgerHoldings(const Layout& layout, const Ledger& ledger) : layout_(&layout), ledger_(&ledger) {}

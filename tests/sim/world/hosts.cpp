@@ -29,7 +29,7 @@ void Hosts::launch(NodeId node) {
   } else if (role_of(node) == Role::kAggregator) {
     all_.push_back(std::make_unique<AggregatorProcess>(*world_, node));
   } else if (role_of(node) == Role::kWitness) {
-    all_.push_back(make_witness(*world_, node, std::move(host.medium)));
+    all_.push_back(std::make_unique<WitnessProcess>(*world_, node, std::move(host.medium)));
   } else {
     all_.push_back(make_switch(*world_, node));
   }

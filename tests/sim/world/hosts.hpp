@@ -6,6 +6,7 @@
 
 #include "sim/world/aggregator_process.hpp"
 #include "sim/world/replica_process.hpp"
+#include "sim/world/witness_process.hpp"
 
 namespace tallycast::sim {
 
@@ -46,9 +47,7 @@ class Hosts {
   /// The node's latest process, running or not. Only after its first start.
   [[nodiscard]] Process& process(NodeId node) const { return *hosts_[raw(node)].process; }
   [[nodiscard]] ReplicaProcess& replica(NodeId node) const { return dynamic_cast<ReplicaProcess&>(process(node)); }
-  [[nodiscard]] AggregatorProcess& aggregator(NodeId node) const {
-    return dynamic_cast<AggregatorProcess&>(process(node));
-  }
+  [[nodiscard]] WitnessProcess& witness(NodeId node) const { return dynamic_cast<WitnessProcess&>(process(node)); }
   [[nodiscard]] bool had_zombie(NodeId node) const { return hosts_[raw(node)].had_zombie; }
   /// Every process that there has been.
   [[nodiscard]] const std::vector<std::unique_ptr<Process>>& all() const { return all_; }

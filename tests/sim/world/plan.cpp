@@ -109,7 +109,7 @@ Background random_background(const Plan& plan, std::size_t most) {
 }
 
 Plan with_sums(Plan plan, std::size_t aggregators) {
-  plan.cluster.aggregators.resize(aggregators * plan.cluster.shards);
+  plan.cluster.aggregators.resize(aggregators);
   for (NodeSpec& replica : plan.cluster.replicas) {
     replica.takes = Takes::kSums;
   }

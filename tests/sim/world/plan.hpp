@@ -68,7 +68,7 @@ Plan draw_plan(std::uint64_t seed, std::size_t replicas);
 /// the plan its subscriptions, traffic and aggregators afterwards.
 Plan with_shards(Plan plan, std::uint8_t shards);
 
-/// Adds aggregators to each shard, and makes every replica take sums.
+/// Adds aggregators, and makes every replica take sums.
 Plan with_sums(Plan plan, std::size_t aggregators);
 /// Adds one to three aggregators, and makes all or most replicas take sums.
 Plan draw_sums(Plan plan);

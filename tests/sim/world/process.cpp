@@ -1,32 +1,17 @@
 #include "sim/world/process.hpp"
 
-#include "protocol/fast/relay.hpp"
 #include "protocol/fast/view.hpp"
-#include "protocol/shards/multiplexer.hpp"
 #include "protocol/shards/shard_map.hpp"
-#include "protocol/switch/switch_machine.hpp"
-#include "protocol/witness/witness_machine.hpp"
+#include "protocol/switch/switch_pipeline.hpp"
 
 namespace tallycast::sim {
 namespace {
 
-class ShardedSwitch final : public Multiplexer {
- public:
-  ShardedSwitch(std::deque<Context>& contexts, Time now) {
-    for (Context& context : contexts) {
-      add(shards_.emplace_back(context, now));
-    }
-  }
-
- private:
-  std::deque<SwitchMachine> shards_;
-};
-
 class SwitchProcess final : public Process {
  public:
   SwitchProcess(World& world, NodeId node) : Process(world, node, {}) {
-    main_.run(std::make_unique<ShardedSwitch>(main_.contexts, local_now()));
-    fast_.run(std::make_unique<FastRelay>(fast_.contexts.front(), local_now()));
+    main_.send_through(fast_);
+    main_.run(std::make_unique<SwitchPipeline>(main_.contexts, local_now()));
   }
 
  private:
@@ -35,44 +20,6 @@ class SwitchProcess final : public Process {
       world_->histories[Frame::shard_of(frame.bytes())].on_stamped(frame);
     }
   }
-};
-
-class WitnessProcess final : public Process {
- public:
-  WitnessProcess(World& world, NodeId node, Medium files)
-      : Process(world, node, std::move(files)),
-        disk_(medium, world.scheduler, world.dice, world.plan, [this] { main_.wake(world_->now()); }) {
-    // The cluster is founded as the world begins.
-    const Founding founding = world.now() == Time{} ? Founding::kSeen : Founding::kRead;
-    auto machine =
-        std::make_unique<WitnessMachine>(context(), disk_, medium.is_new ? founding : Founding::kNone, local_now());
-    machine_ = machine.get();
-    ledger_ = &machine->ledger();
-    audit_ledger(context(), *ledger_);
-    main_.run(std::move(machine));
-  }
-
-  void kill() override {
-    disk_.crash();
-    Process::kill();
-  }
-  bool accept_loss() override { return machine_->accept_loss(0, local_now()); }
-  SimulatedDisk* disk() override { return &disk_; }
-  [[nodiscard]] bool has_on_disk(const UpdateId& id) const override {
-    const Stream* const stream = ledger_->streams.find(id);
-    return stream != nullptr && stream->on_disk >= id.number;
-  }
-
- private:
-  void on_sent(const Frame& frame) override {
-    if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved) {
-      audit()->require_saved(started_, "P5");
-    }
-  }
-
-  SimulatedDisk disk_;
-  WitnessMachine* machine_ = nullptr;
-  const Ledger* ledger_ = nullptr;
 };
 
 }  // namespace
@@ -91,7 +38,8 @@ Process::Process(World& world, NodeId node, Medium files)
     main_.contexts.emplace_back(view_of_shard(world.plan.cluster, own), place.node, main_, world.dice.seed());
   }
   if (role_of(node) != Role::kWitness) {
-    fast_.contexts.emplace_back(fast_view(world.plan.cluster), node, fast_, world.dice.seed());
+    Thread& thread = is_fabric(node) ? main_ : fast_;
+    thread.contexts.emplace_back(fast_view(world.plan.cluster), node, thread, world.dice.seed());
   }
 }
 
@@ -159,9 +107,5 @@ std::string Process::describe_totals() const {
 }
 
 std::unique_ptr<Process> make_switch(World& world, NodeId node) { return std::make_unique<SwitchProcess>(world, node); }
-
-std::unique_ptr<Process> make_witness(World& world, NodeId node, Medium medium) {
-  return std::make_unique<WitnessProcess>(world, node, std::move(medium));
-}
 
 }  // namespace tallycast::sim

@@ -21,11 +21,16 @@ class Process {
   Process& operator=(Process&&) = delete;
   virtual ~Process() = default;
 
-  void deliver(const Packet& packet) { (Frame::is_for_fast_lane(packet.bytes) ? fast_ : main_).deliver(packet); }
+  void deliver(const Packet& packet) {
+    (Frame::is_for_fast_lane(packet.bytes) && !is_fabric(node_) ? fast_ : main_).deliver(packet);
+  }
   /// A paused process's clock runs on, and its sockets fill.
   virtual void pause(bool paused);
-  /// A witness's fast thread runs nothing.
-  [[nodiscard]] Thread& thread(Thread::Lane lane) { return lane == Thread::Lane::kFast ? fast_ : main_; }
+  /// A witness's fast thread runs nothing. At a switch or a leaf, the fast lane's is the whole pipeline, and the exact
+  /// lane's stands for its senders.
+  [[nodiscard]] Thread& thread(Thread::Lane lane) {
+    return (lane == Thread::Lane::kFast) != is_fabric(node_) ? fast_ : main_;
+  }
   void set_backlogged(bool backlogged) { main_.set_backlogged(backlogged); }
   virtual void kill();
   [[nodiscard]] bool running() const { return main_.running(); }
@@ -33,7 +38,7 @@ class Process {
 
   /// As the cluster file numbers it, whatever its shard calls it.
   [[nodiscard]] NodeId node() const { return node_; }
-  /// A witness or aggregator has one shard. Any other node has them all, and this is the first.
+  /// A witness has one shard. Any other node has them all, and this is the first.
   [[nodiscard]] std::uint8_t shard() const { return main_.contexts.front().shard(); }
   /// Of that shard.
   [[nodiscard]] const Metrics& metrics() const { return main_.contexts.front().metrics; }
@@ -79,6 +84,5 @@ class Process {
 
 /// A switch or a leaf.
 std::unique_ptr<Process> make_switch(World& world, NodeId node);
-std::unique_ptr<Process> make_witness(World& world, NodeId node, Medium medium);
 
 }  // namespace tallycast::sim

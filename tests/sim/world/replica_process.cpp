@@ -302,6 +302,7 @@ void ReplicaProcess::on_applied(const AppliedUpdate& update, Time /*now*/) {
     world_->tell("  {} applies {}", name_of(node()), name_of(update.id));
   }
   audit(update.id.shard)->on_applied(update);
+  world_->on_summed(update.id.shard, update.id);
 }
 
 void ReplicaProcess::on_snapshot(Time /*now*/) {

@@ -27,7 +27,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   bool publish(const Entry& entry) { return publish(0, {&entry, 1}); }
 
   /// What a client would be told now, after checking it against P4 and P5. Empty until the replica has caught up.
-  /// With sums, that is what the last read through an aggregator said.
+  /// With sums, that is what the last read through a witness said.
   std::optional<Freshness> ask();
   /// That of the first shard. Null unless it takes sums.
   [[nodiscard]] SumsClient* client() { return shards_.front().client.get(); }

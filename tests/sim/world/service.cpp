@@ -68,10 +68,7 @@ std::size_t Service::count_complete() const {
   });
 }
 
-bool Service::core_sound(Time since) const {
-  return can_detect(since) && count_sound(Role::kWitness, since) >= 2 &&
-         (world_->plan.cluster.aggregators.empty() || count_sound(Role::kAggregator, since) > 0);
-}
+bool Service::core_sound(Time since) const { return can_detect(since) && count_sound(Role::kWitness, since) >= 2; }
 
 bool Service::can_detect(Time since) const {
   return std::ranges::all_of(std::array{Role::kSwitch, Role::kLeaf, Role::kAggregator}, [&](Role role) {

@@ -68,13 +68,13 @@ class Service {
   };
 
   [[nodiscard]] bool sound(NodeId node, Time since) const { return sound_from_[raw(node)] <= since; }
-  /// Witnesses and aggregators are counted in the shard that has the fewest.
+  /// Witnesses are counted in the shard that has the fewest.
   [[nodiscard]] std::size_t count_sound(Role role, Time since) const;
   /// The sound replicas, but for those that may still be holding counts back after a fault.
   [[nodiscard]] std::size_t count_complete() const;
   /// A switch, and a leaf and an aggregator if there are any.
   [[nodiscard]] bool can_detect(Time since) const;
-  /// Those, with two witnesses and an aggregator in every shard.
+  /// Those, with two witnesses in every shard.
   [[nodiscard]] bool core_sound(Time since) const;
   void inspect_replica(ReplicaProcess& replica, Time since, bool owes_freshness);
   void inspect_silence(NodeId reader, const Freshness& freshness) const;

@@ -19,7 +19,7 @@ Simulation::Simulation(Plan plan, Telling telling)
       service(world, hosts) {
   world.telling = telling;
   world.on_saved = [this](std::uint8_t shard, const UpdateId& saved) {
-    if (two_lack(shard, [&](Process& witness) { return witness.audit()->has(saved); })) {
+    if (two_lack(shard, [&](WitnessProcess& witness) { return witness.applied().has(saved); })) {
       throw Violation("P6", "update {} is acknowledged while two witnesses lack it", name_of(saved));
     }
   };
@@ -66,10 +66,10 @@ void Simulation::inspect() {
   world.scheduler.after(kInspectionInterval, [this] { inspect(); });
 }
 
-bool Simulation::two_lack(std::uint8_t shard, const std::function<bool(Process& witness)>& has) const {
+bool Simulation::two_lack(std::uint8_t shard, const std::function<bool(WitnessProcess& witness)>& has) const {
   // A zombie may have outranked the node's present process, whose word then does not count.
   const auto lacks = [&](NodeId node) {
-    return hosts.process(node).running() && !hosts.had_zombie(node) && !has(hosts.process(node));
+    return hosts.process(node).running() && !hosts.had_zombie(node) && !has(hosts.witness(node));
   };
   const auto recovered = [&](NodeId node) { return lacks(node) && hosts.process(node).status().ready; };
   const std::array all{world.member(shard, witness_id(0)), world.member(shard, witness_id(1)),
@@ -120,8 +120,8 @@ void Simulation::mend(NodeId node) {
   for (const Thread::Lane lane : {Thread::Lane::kExact, Thread::Lane::kFast}) {
     hosts.process(node).thread(lane).stall_until(world.now());
   }
-  if (role_of(node) == Role::kAggregator) {
-    hosts.aggregator(node).second.stall_until(world.now(), false);
+  if (role_of(node) == Role::kWitness && hosts.witness(node).second) {
+    hosts.witness(node).second->stall_until(world.now(), false);
   }
 }
 
@@ -213,15 +213,11 @@ std::string Simulation::disagreement(std::uint8_t shard) {
   const bool witness_left = std::ranges::any_of(hosts.nodes(Role::kWitness), [&](NodeId node) {
     return hosts.process(node).awake() && hosts.process(node).shard() == shard;
   });
-  // They may also be the only ones left with the body of an update that is in an aggregator's sums.
-  const bool aggregators_forget = world.plan.cluster.tuning.witness_retain_bytes < std::size_t{64} << 10U;
   for (const NodeId node : hosts.nodes()) {
     Process& process = hosts.process(node);
     const bool is_replica = role_of(node) == Role::kReplica;
     const bool partial = is_replica && world.plan.topics[index_of(node)];
-    const bool has_sums = role_of(node) == Role::kAggregator || (is_replica && hosts.replica(node).client() != nullptr);
-    const bool needs_witness = has_sums ? aggregators_forget : partial;
-    if (!process.awake() || process.audit(shard) == nullptr || (needs_witness && !witness_left)) {
+    if (!process.awake() || process.audit(shard) == nullptr || (partial && !witness_left)) {
       continue;
     }
     if (is_replica && !hosts.replica(node).ask()) {

@@ -56,7 +56,7 @@ class Simulation {
  private:
   void inspect();
   /// Whether two of the shard's witnesses that have recovered both fail the test.
-  [[nodiscard]] bool two_lack(std::uint8_t shard, const std::function<bool(Process& witness)>& has) const;
+  [[nodiscard]] bool two_lack(std::uint8_t shard, const std::function<bool(WitnessProcess& witness)>& has) const;
   void check_memory(const Process& process, const Metrics& metrics) const;
   /// Each returns what is still wrong, or nothing.
   std::string unrecovered(Time since, bool fresh) const;

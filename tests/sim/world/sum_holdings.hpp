@@ -1,4 +1,4 @@
-// What an audit sees of sums: an aggregator's saved totals, a replica's own, or one answer.
+// What an audit sees of sums: a witness's saved totals, a replica's own, or one answer.
 #pragma once
 
 #include <functional>

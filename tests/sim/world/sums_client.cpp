@@ -37,7 +37,7 @@ void SumsClient::on_rollup() {
   for (const UpdateId& position : taker_->positions()) {
     now.advance(position);
   }
-  for (const UpdateId& position : taker_->rolled_positions()) {
+  for (const UpdateId& position : taker_->positions()) {
     world_->on_summed(context_->shard(), position);
   }
   if (!covers(now, own_)) {
@@ -94,7 +94,7 @@ Freshness SumsClient::check(std::uint32_t variable, const std::vector<Key>& keys
   const std::string name = name_of(context_->self);
   const auto answered = world_->answered.find({answer->source, answer->version});
   if (answer->source != 0 && answered == world_->answered.end()) {
-    throw Violation("P1", "{} gives an answer that no aggregator has sent", name);
+    throw Violation("P1", "{} gives an answer that no witness has sent", name);
   }
   const SavedVector& vector = answer->source == 0 ? own_ : answered->second;
   const Freshness freshness = freshness_of(context_->cluster, answer->standing, answer->current, local_now());

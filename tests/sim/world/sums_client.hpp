@@ -1,4 +1,4 @@
-// The client of a replica that takes sums, in one shard. It reads through the aggregators, and checks every answer.
+// The client of a replica that takes sums, in one shard. It reads through the witnesses, and checks every answer.
 #pragma once
 
 #include "protocol/sums/sums_taker.hpp"

@@ -18,12 +18,14 @@ SumsThread::SumsThread(World& world, const Process& process, const LocalClock& c
       context_(view_of_shard(world.plan.cluster, process.shard()), world.name_in_shard(process.node()), *this,
                world.dice.seed()),
       machine_(std::in_place, context_),
-      lag_(world.dice.pick<Duration>({20us, 20us, 200us, 1ms})) {
+      lag_(world.dice.pick<Duration>({20us, 20us, 200us, 1ms})) {}
+
+std::unique_ptr<Audit> SumsThread::make_audit() const {
   const SavedTotals& totals = machine_->totals();
-  audit_.emplace(world.histories[process.shard()], context_,
-                 std::make_unique<SumHoldings>(
-                     totals.vector(), [](std::uint32_t, Key) { return true; },
-                     [&totals](std::uint32_t variable, Key key) { return totals.get(variable, key); }));
+  return std::make_unique<Audit>(world_->histories[context_.shard()], context_,
+                                 std::make_unique<SumHoldings>(
+                                     totals.vector(), [](std::uint32_t, Key) { return true; },
+                                     [&totals](std::uint32_t variable, Key key) { return totals.get(variable, key); }));
 }
 
 void SumsThread::take(Feed feed) {
@@ -43,7 +45,7 @@ std::size_t SumsThread::backlog() const {
   }
   std::size_t bytes = machine_ ? machine_->backlog() : 0;
   for (const Feed& feed : feeds_) {
-    bytes += feed.bytes();
+    bytes += feed.updates.size();
   }
   return bytes;
 }
@@ -56,32 +58,17 @@ void SumsThread::stall_until(Time end, bool clogged) {
 }
 
 void SumsThread::kill() {
-  audit_.reset();
   machine_.reset();
   feeds_ = {};
 }
 
 void SumsThread::prepare_to_read_all() {
   // Searching the entries that wait for each key of a spray would take far longer than the run.
-  if (world_->plan.inspections_per_read >= 100) {
+  if (machine_ && world_->plan.inspections_per_read >= 100) {
     std::vector<Key> keys(context_.layout.variables()[0].keys);
     std::ranges::generate(keys, [next = 0U]() mutable { return Key{next++}; });
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): a client's large read does the same.
     const_cast<SavedTotals&>(machine_->totals()).prepare_read(0, keys);
-  }
-}
-
-void SumsThread::check_totals() {
-  if (audit_) {
-    prepare_to_read_all();
-    audit_->check_recent();
-  }
-}
-
-void SumsThread::check_all_totals() {
-  if (audit_) {
-    prepare_to_read_all();
-    audit_->check_all();
   }
 }
 

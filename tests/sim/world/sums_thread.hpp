@@ -1,7 +1,7 @@
-// An aggregator's second thread, which may lag or stall while the first runs on.
+// A witness's second thread, which may lag or stall while the first runs on.
 #pragma once
 
-#include "protocol/aggregator/sums_machine.hpp"
+#include "protocol/serving/sums_machine.hpp"
 #include "sim/world/process.hpp"
 
 namespace tallycast::sim {
@@ -14,15 +14,17 @@ class SumsThread final : public FeedSink, private Network {
 
   void take(Feed feed) override;
   [[nodiscard]] std::size_t backlog() const override;
+  [[nodiscard]] bool is_cutting() const override { return machine_->is_cutting(); }
+  std::optional<Feed::Image> take_image() override { return machine_->take_image(); }
 
   /// With `clogged`, the first thread is told meanwhile that the backlog is too large to add to.
   void stall_until(Time end, bool clogged);
   /// Call when its process stops being paused.
   void resume() { wake(world_->now()); }
   void kill();
-  /// Throws Violation if the totals are not the sum of their vector.
-  void check_totals();
-  void check_all_totals();
+  /// Valid until it is killed.
+  [[nodiscard]] std::unique_ptr<Audit> make_audit() const;
+  void prepare_to_read_all();
   [[nodiscard]] const Metrics& metrics() const { return context_.metrics; }
 
  private:
@@ -30,14 +32,12 @@ class SumsThread final : public FeedSink, private Network {
   void multicast(Fanout fanout) override;
   void wake(Time when);
   void turn();
-  void prepare_to_read_all();
 
   World* world_;
   const Process* process_;
   const LocalClock* clock_;
   Context context_;
   std::optional<SumsMachine> machine_;
-  std::optional<Audit> audit_;
   std::vector<Feed> feeds_;
   /// The most that it takes to wake.
   Duration lag_;

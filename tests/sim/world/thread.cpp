@@ -28,8 +28,8 @@ Thread::Thread(World& world, NodeId node, Lane lane, const LocalClock& clock, st
 
 void Thread::run(std::unique_ptr<Machine> machine) {
   for (Context& context : contexts) {
-    // Scripts aim their faults at single frames, so routes are narrow unless the plan sets a size for trunks.
-    context.route_bytes = context.cluster.tuning.trunk_bytes == Tuning{}.trunk_bytes ? kMaxDatagram : UINT16_MAX;
+    // Scripts aim their faults at single frames, so none share a datagram unless the plan sets a size for trunks.
+    context.route_bytes = context.cluster.tuning.trunk_bytes == Tuning{}.trunk_bytes ? 0 : UINT16_MAX;
     context.host_clock = [this] { return world_->host_clocks.read(node_, world_->now(), local_now()); };
   }
   machine_ = std::move(machine);
@@ -38,7 +38,7 @@ void Thread::run(std::unique_ptr<Machine> machine) {
 
 void Thread::stop() {
   machine_.reset();
-  inbox_ = {};
+  inboxes_ = {};
 }
 
 void Thread::set_backlogged(bool backlogged) {
@@ -64,21 +64,27 @@ void Thread::deliver(const Packet& packet) {
     return;
   }
   const Plan& plan = world_->plan;
-  if (inbox_.size() >= plan.socket_room ||
+  const Lane lane = lane_of(packet.bytes);
+  Inbox& box = inbox(lane);
+  if (box.packets.size() >= plan.socket_room ||
       (plan.capacity &&
-       inbox_bytes_ > (lane_ == Lane::kFast ? plan.capacity->fast_socket_bytes : plan.capacity->socket_bytes))) {
+       box.bytes > (lane == Lane::kFast ? plan.capacity->fast_socket_bytes : plan.capacity->socket_bytes))) {
     ++contexts.front().metrics.dropped_receive;
     return;
   }
-  inbox_bytes_ += packet.bytes.size();
-  if (dozing_ && can_wait(packet.frame().kind())) {
-    inbox_.emplace_back(packet, local_now());
-    return;
+  box.bytes += packet.bytes.size();
+  const Kind kind = packet.frame().kind();
+  if (senders_ != nullptr) {
+    box.packets.emplace_back(packet, local_now());
+    if (!dozing_ || kind == Kind::kRates) {
+      wake(lane == Lane::kFast ? world_->now() : std::max(world_->now(), behind_until()));
+    }
+  } else if (dozing_ && can_wait(kind)) {
+    box.packets.emplace_back(packet, local_now());
+  } else {
+    box.packets.emplace_back(packet, kind == Kind::kFastWelcome ? std::optional(local_now()) : std::nullopt);
+    wake(world_->now());
   }
-  const bool is_greeting = packet.frame().kind() == Kind::kFastHello || packet.frame().kind() == Kind::kFastWelcome;
-  const bool is_relayed_signal = packet.frame().kind() == Kind::kSignal && is_fabric(node_);
-  inbox_.emplace_back(packet, is_greeting || is_relayed_signal ? std::optional(local_now()) : std::nullopt);
-  wake(world_->now());
 }
 
 void Thread::wake(Time when) {
@@ -94,42 +100,59 @@ void Thread::wake(Time when) {
   });
 }
 
-bool Thread::receive_batch() {
+Duration Thread::receive_some(Lane lane) {
   const std::optional<Capacity>& capacity = world_->plan.capacity;
   const Time now = local_now();
   Duration work{};
-  for (; !inbox_.empty() && work < kMostInBatch; inbox_.pop_front()) {
-    const auto& [packet, came] = inbox_.front();
+  for (Inbox& box = inbox(lane); !box.packets.empty() && work < kMostInBatch; box.packets.pop_front()) {
+    const auto& [packet, came] = box.packets.front();
     if (world_->now() >= world_->telling.datagrams_from) {
       world_->tell("  {} gets from {}: {}", name_of(node_), name_of(packet.from),
                    describe(Frame::open(packet.bytes).value_or(packet.frame())));
     }
-    inbox_bytes_ -= packet.bytes.size();
-    work += capacity ? time_to_receive(speed(*capacity), node_, packet.bytes) : 0ms;
+    box.bytes -= packet.bytes.size();
+    work += capacity ? time_to_receive(speed(*capacity, lane), node_, packet.bytes) : 0ms;
     // As in the runtime, only a Welcome of the fast lane is given the time at which it came.
-    const bool is_dated = lane_ == Lane::kExact || packet.frame().kind() == Kind::kFastWelcome;
+    const bool is_dated = (lane == Lane::kExact && senders_ == nullptr) || packet.frame().kind() == Kind::kFastWelcome;
     latest_ = std::max(latest_, is_dated ? came.value_or(now) : now);
     contexts.front().waited = now - came.value_or(now);
-    machine_->receive(lane_ == Lane::kFast ? packet.from : world_->name_in_shard(packet.from), packet.bytes,
-                      lane_ == Lane::kFast && is_dated ? came.value_or(now) : latest_);
+    machine_->receive(lane == Lane::kFast ? packet.from : world_->name_in_shard(packet.from), packet.bytes,
+                      lane == Lane::kFast && is_dated ? came.value_or(now) : latest_);
   }
-  if (!capacity) {
+  return work;
+}
+
+void Thread::receive_as_switch() {
+  const Duration work = world_->now() < behind_until() ? 0ms : receive_some(Lane::kExact);
+  spend(work + receive_some(Lane::kFast));
+  if (world_->plan.capacity) {
+    const bool has_more = !inbox(Lane::kExact).packets.empty();
+    set_backlogged(std::exchange(unfinished_, has_more) && has_more);
+  }
+}
+
+bool Thread::receive_batch() {
+  const Duration work = receive_some(lane_);
+  const bool has_more = !inbox(lane_).packets.empty();
+  if (!world_->plan.capacity) {
     return true;
   }
   spend(work);
   receiving_since_ = std::min(receiving_since_, world_->now());
-  if (!inbox_.empty() && rests_until_ - receiving_since_ < kMostReceiving) {
+  if (has_more && rests_until_ - receiving_since_ < kMostReceiving) {
     return false;
   }
   receiving_since_ = kNever;
-  set_backlogged(std::exchange(unfinished_, !inbox_.empty()) && !inbox_.empty());
+  set_backlogged(std::exchange(unfinished_, has_more) && has_more);
   return true;
 }
 
 void Thread::turn() {
   turn_due_ = kNever;
-  const bool had_input = !inbox_.empty();
-  if (!receive_batch()) {
+  const bool had_input = !inbox(Lane::kExact).packets.empty() || !inbox(Lane::kFast).packets.empty();
+  if (senders_ != nullptr) {
+    receive_as_switch();
+  } else if (!receive_batch()) {
     wake(world_->now());
     return;
   }
@@ -137,12 +160,15 @@ void Thread::turn() {
   const Time polled = machine_->poll(latest_ = now);
   dozing_ = machine_->dozes() &&
             (lane_ == Lane::kExact || (role_of(node_) == Role::kReplica && polled - now <= timers::kFastDoze));
-  const Time due = inbox_.empty() ? polled : now;
+  const bool has_more = !inbox(lane_).packets.empty();
+  if (senders_ != nullptr && has_more && !dozing_) {
+    wake(std::max(world_->now(), behind_until()));
+  }
+  const Time due = has_more && senders_ == nullptr ? now : polled;
   spins_ = due <= now && !had_input ? spins_ + 1 : 0;
   if (spins_ > kMostSpins) {
     throw Violation("bounds", "{} spins", name_of(node_));
   }
-  rests_until_ = std::max(rests_until_, world_->now() + machine_->rest());
   if (due != kNever) {
     wake(clock_->real(std::max(due, now)));
   }
@@ -152,11 +178,16 @@ void Thread::send(NodeId to, Bytes datagram) {
   on_sent_(Frame(datagram));
   world_->send(node_, to, datagram);
   if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-    spend(time_to_send(speed(*capacity), node_, datagram));
+    spend(time_to_send(speed(*capacity, lane_of(datagram)), node_, datagram));
   }
 }
 
 void Thread::multicast(Fanout fanout) {
+  const Lane lane = lane_of(fanout.trains.front().bytes);
+  Thread& sender = lane == Lane::kFast ? *this : *senders_;
+  if (lane == Lane::kExact && fanout.traffic_class == TrafficClass::kUpdates) {
+    last_batch_taken_ = sender.rests_until_;
+  }
   for (Train& train : fanout.trains) {
     Packet packet{.from = node_, .owner = std::make_shared<const Buffer>(std::move(train.bytes))};
     for (Bytes rest = *packet.owner; !rest.empty(); rest = rest.subspan(packet.bytes.size())) {
@@ -168,7 +199,8 @@ void Thread::multicast(Fanout fanout) {
         frames = frames.subspan(frame->bytes().size());
       }
       if (world_->plan.capacity) {
-        spend(time_to_send(speed(*world_->plan.capacity), node_, packet.bytes) * std::ssize(*fanout.ports));
+        sender.spend(time_to_send(speed(*world_->plan.capacity, lane), node_, packet.bytes) *
+                     std::ssize(*fanout.ports));
       }
       for (const NodeId port : *fanout.ports) {
         packet.to = world_->addressee(port, packet.bytes);

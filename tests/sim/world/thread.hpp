@@ -1,6 +1,7 @@
 // One thread of a process, with its own socket and processor. It drives one machine as the runtime does.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -24,6 +25,9 @@ class Thread final : public Network {
   Thread& operator=(Thread&&) = delete;
   ~Thread() override = default;
 
+  /// Makes it a switch's or a leaf's, which has a socket for each lane. `senders` runs no machine, and only spends the
+  /// time of sending the exact lane. While it is behind or stalled, that lane's socket is left to fill.
+  void send_through(Thread& senders) { senders_ = &senders; }
   void run(std::unique_ptr<Machine> machine);
   void stop();
   /// While a thread is paused or stalled, its clock runs on and its socket fills.
@@ -43,14 +47,28 @@ class Thread final : public Network {
   std::deque<Context> contexts;
 
  private:
+  struct Inbox {
+    /// With the local time at which each came, if the runtime would know it.
+    std::deque<std::pair<Packet, std::optional<Time>>> packets;
+    std::size_t bytes = 0;
+  };
+
   void send(NodeId to, Bytes datagram) override;
   void multicast(Fanout fanout) override;
   void turn();
   /// False if the turn goes on with another batch, once this one's time has passed.
   bool receive_batch();
+  void receive_as_switch();
+  /// Returns the time that it takes.
+  Duration receive_some(Lane lane);
+  [[nodiscard]] Lane lane_of(Bytes datagram) const {
+    return senders_ != nullptr && Frame::is_for_fast_lane(datagram) ? Lane::kFast : lane_;
+  }
+  [[nodiscard]] Inbox& inbox(Lane lane) { return inboxes_.at(raw(lane)); }
+  [[nodiscard]] Time behind_until() const { return std::max(last_batch_taken_, senders_->stalled_until_); }
   void spend(Duration work) { rests_until_ = std::max(rests_until_, world_->now()) + work; }
-  [[nodiscard]] const Speed& speed(const Capacity& capacity) const {
-    return lane_ == Lane::kFast ? capacity.fast : capacity.node;
+  [[nodiscard]] static const Speed& speed(const Capacity& capacity, Lane lane) {
+    return lane == Lane::kFast ? capacity.fast : capacity.node;
   }
   [[nodiscard]] Time local_now() const { return clock_->local(world_->now()); }
 
@@ -60,12 +78,13 @@ class Thread final : public Network {
   const LocalClock* clock_;
   std::function<void(const Frame&)> on_sent_;
   std::unique_ptr<Machine> machine_;
-  /// With the local time at which each came, if it came without waking the thread.
-  std::deque<std::pair<Packet, std::optional<Time>>> inbox_;
+  std::array<Inbox, 2> inboxes_;
+  Thread* senders_ = nullptr;
+  /// When the senders get to the latest batch of updates.
+  Time last_batch_taken_;
   bool dozing_ = false;
   /// The latest time that the machine has been given.
   Time latest_ = kLongAgo;
-  std::size_t inbox_bytes_ = 0;
   /// When the present turn began to receive, or kNever between turns.
   Time receiving_since_ = kNever;
   /// The last turn left datagrams waiting.

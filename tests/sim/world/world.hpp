@@ -31,7 +31,7 @@ struct World {
 
   [[nodiscard]] Time now() const { return scheduler.now(); }
 
-  /// The simulator numbers witnesses and aggregators as the cluster file does, while each shard's machines number their
+  /// The simulator numbers witnesses as the cluster file does, while each shard's machines number their
   /// own from 0. These three translate, as a socket does between addresses and names. The fast lane has no shards.
   [[nodiscard]] NodeId member(std::uint8_t shard, NodeId name) const {
     return is_sharded(role_of(name)) ? node_id(role_of(name), (shard * in_each_shard(role_of(name))) + index_of(name))
@@ -43,7 +43,7 @@ struct World {
   [[nodiscard]] NodeId name_in_shard(NodeId node) const {
     return is_sharded(role_of(node)) ? node_id(role_of(node), index_of(node) % in_each_shard(role_of(node))) : node;
   }
-  /// For witnesses and aggregators.
+  /// For witnesses.
   [[nodiscard]] std::size_t in_each_shard(Role role) const {
     return plan.cluster.nodes(role).size() / plan.cluster.shards;
   }
@@ -85,7 +85,7 @@ struct World {
   std::function<void(std::uint8_t shard, const UpdateId&)> on_saved;
   /// Sees the last update of each life in any sums.
   std::function<void(std::uint8_t shard, const UpdateId&)> on_summed;
-  /// The vector of each run and version of an aggregator's totals that it has answered from.
+  /// The vector of each run and version of a witness's totals that it has answered from.
   std::map<std::pair<std::uint64_t, std::uint64_t>, SavedVector> answered;
   /// Replicas get traffic.
   bool publishing = true;

@@ -49,17 +49,14 @@ TEST_F(JudgeTest, AcknowledgesATickWithItsLastShard) {
   EXPECT_EQ(verdict().get("ack_p50_ms"), 8);
 }
 
-TEST_F(JudgeTest, ExcusesAFloodOnlyForAnOutageOfItsOwnShard) {
+TEST_F(JudgeTest, AnyAggregatorMustFlagTheFloodsOfAllShards) {
   brief.scenario.cluster.shards = 2;
   perform();
   evidence.lives[2].flags.clear();
   brief.scenario.cluster.aggregators = 2;
-  const std::uint16_t own = ShardKeys(brief.scenario.cluster).of(brief.attacks[kFlood].key) * 2;
-  for (const int aggregator : {own + 0, 2 - own, 3 - own}) {
-    fault(Role::kAggregator, aggregator, 400ms, 700ms, 700ms);
-  }
+  fault(Role::kAggregator, 0, 400ms, 700ms, 700ms);
   EXPECT_EQ(verdict().get("missed_floods"), 1);
-  fault(Role::kAggregator, own + 1, 400ms, 700ms, 700ms);
+  fault(Role::kAggregator, 1, 400ms, 700ms, 700ms);
   EXPECT_EQ(verdict().get("floods_excused"), 1);
 }
 

@@ -32,7 +32,7 @@ class ShardedCluster : public Unstarted {
     cluster = rig::on_loopback(cluster, ports, scratch.path);
   }
   void start(Takes takes) {
-    for (std::uint8_t shard = 0; shard < kShards && takes == Takes::kSums; ++shard) {
+    if (takes == Takes::kSums) {
       cluster.aggregators.push_back({.address = ports.take_address()});
     }
     for (NodeSpec& replica : cluster.replicas) {
@@ -196,23 +196,6 @@ TEST_F(ShardedCluster, OneWatchPassesTheMarkedKeysOfAllShards) {
     std::ranges::for_each(entries, [&](const Entry& entry) { ++passed[entry.key]; });
   }
   EXPECT_EQ(passed, (std::map<Key, int>{{kEdges.front(), 3}, {kEdges.back(), 3}}));
-}
-
-TEST_F(ShardedCluster, AnAggregatorShowsItsObserversTheWholeClustersKeys) {
-  start(Takes::kSums);
-  Recorder recorder;
-  aggregators[2]->observe(recorder);
-  std::ranges::for_each(aggregators, [](const auto& aggregator) { aggregator->start(); });
-  const auto writer = join(0);
-  save_all(*writer, kEdges);
-  ASSERT_TRUE(reads(*writer, kEdges, 1));
-  aggregators[2]->stop();
-  std::vector<Key> seen;
-  for (const std::vector<Entry>& entries : recorder.updates) {
-    std::ranges::transform(entries, std::back_inserter(seen), &Entry::key);
-  }
-  std::ranges::sort(seen);
-  EXPECT_THAT(seen, ElementsAre(kEdges[4], kEdges[5]));
 }
 
 TEST_F(Library, AReplicaNeedsNoDisk) {

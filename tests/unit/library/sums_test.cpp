@@ -65,26 +65,22 @@ TEST_F(Sums, AProofFromBeforeItsStartDoesNotCatchAReplicaUp) {
   Replica late(cluster, 2);
   const auto writer = join(0);
   const auto other = join(1);
-  // The aggregators' proofs then stand still, at a time after the replica was made.
-  for (const auto& aggregator : aggregators) {
-    TestHooks::cut(*aggregator, true, true);
-  }
+  // This one's proof then stands still, at a time after the replica was made.
+  TestHooks::cut(*witness(0), true, true);
   std::this_thread::sleep_for(100ms);
   save(*writer, 7, {100, 1});
-  const auto cut_witnesses = [&](bool cut) {
-    for (const std::size_t id : {0, 1, 2}) {
+  const auto cut_others = [&](bool cut) {
+    for (const std::size_t id : {1, 2}) {
       TestHooks::cut(*witness(id), cut, cut);
     }
   };
   late.start();
   ASSERT_TRUE(eventually([&] { return late.status().run != 0; }));
-  cut_witnesses(true);
-  for (const auto& aggregator : aggregators) {
-    TestHooks::cut(*aggregator, false, false);
-  }
+  cut_others(true);
+  TestHooks::cut(*witness(0), false, false);
   std::this_thread::sleep_for(1s);
   EXPECT_EQ(own(late, 7).value_or(Counts{100, 1}), (Counts{100, 1}));
-  cut_witnesses(false);
+  cut_others(false);
   EXPECT_TRUE(eventually([&] { return own(late, 7) == Counts{100, 1}; }));
 }
 
@@ -119,27 +115,31 @@ TEST_F(Sums, ALocalReadIsRefusedOnlyWhileItIsBehindAnEarlierReadOfItsKeys) {
   EXPECT_TRUE(eventually([&] { return own(*replica, 7) == Counts{300, 3}; }));
 }
 
-TEST_F(Sums, EitherAggregatorIsEnoughAndNoAnswerGoesDown) {
+TEST_F(Sums, AnyTwoWitnessesAreEnoughWithNoAggregatorAndNoAnswerGoesDown) {
+  aggregators = {};
   const auto writer = join(0);
   const auto reader = join(1);
   for (std::uint64_t round = 1; round <= 4; ++round) {
-    aggregators.at(round % 2).reset();
+    witness(round % kWitnesses).reset();
     save(*writer, 7, {100, 1});
     ASSERT_TRUE(eventually([&] {
       const std::optional<Reading> reading = reader->variable("traffic").read(std::array{Key{7}});
       EXPECT_GE(reading ? reading->even_if_stale()[0].packets : round, round - 1);
       return reading && reading->even_if_stale()[0].packets == round && own(*reader, 7) == Counts{100 * round, round};
     }));
-    start_aggregator(round % 2);
+    witness(round % kWitnesses) = std::make_unique<Node>(cluster, Role::kWitness, round % kWitnesses);
+    ASSERT_TRUE(eventually([&] { return witness(round % kWitnesses)->status().ready; }));
   }
 }
 
-TEST_F(Sums, WithNoAggregatorAReadIsRefusedRatherThanGoDown) {
+TEST_F(Sums, WithNoWitnessAReadIsRefusedRatherThanGoDown) {
   const auto replica = join(0);
   const auto other = join(1);
   save(*replica, 7, {100, 1});
   ASSERT_TRUE(eventually([&] { return fresh(*replica, 7) == Counts{100, 1}; }));
-  aggregators = {};
+  for (std::size_t id = 0; id < kWitnesses; ++id) {
+    witness(id).reset();
+  }
   const std::optional<Reading> reading = replica->variable("traffic").read(std::array{Key{7}});
   EXPECT_EQ(reading ? reading->even_if_stale()[0] : (Counts{100, 1}), (Counts{100, 1}));
   // This one has given no answer yet, so its own totals will do.

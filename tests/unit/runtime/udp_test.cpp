@@ -144,11 +144,40 @@ TEST_F(Udp, OnlyItsPeersReachTheFastLanesSocket) {
       EXPECT_TRUE(rig::eventually([&] { return inbox.receive(queue).size() == 1; }));
     }
   };
-  expect(newcomer, kSwitch, sender, Queue::kUrgent);
+  expect(newcomer, kSwitch, sender, SwitchQueues::kStrangers);
   expect(newcomer, replica(0), receiver, Queue::kUrgent);
-  expect(receiver, kSwitch, sender, Queue::kFast);
+  expect(receiver, kSwitch, sender, SwitchQueues::kSignals);
   sender.learn(cluster);
-  expect(newcomer, kSwitch, sender, Queue::kFast);
+  expect(newcomer, kSwitch, sender, SwitchQueues::kSignals);
+}
+
+TEST_F(Udp, UpdatesThatOverflowASwitchCrowdOutNoSignalOrRise) {
+  const int little = 65'536;
+  for (const Queue queue : {SwitchQueues::kUpdates, SwitchQueues::kSignals, SwitchQueues::kRises}) {
+    ASSERT_EQ(setsockopt(sender.fd(queue), SOL_SOCKET, SO_RCVBUF, &little, sizeof little), 0);
+  }
+  Outbox outbox(receiver);
+  const auto send = [&outbox](Kind kind) {
+    Buffer frame(kMaxDatagram);
+    Frame::set_shape(frame.data(), kind, frame.size());
+    outbox.add(kSwitch, frame);
+    ASSERT_EQ(outbox.flush(), 0U);
+  };
+  constexpr std::size_t kUpdates = 300;
+  for (std::size_t sent = 0; sent < kUpdates; ++sent) {
+    send(Kind::kUpdate);
+  }
+  Inbox inbox(sender);
+  for (const auto& [kind, queue] :
+       {std::pair(Kind::kSignal, SwitchQueues::kSignals), {Kind::kRates, SwitchQueues::kRises}}) {
+    send(kind);
+    EXPECT_TRUE(rig::eventually([&inbox, expected = queue] { return inbox.receive(expected).size() == 1; }));
+  }
+  std::size_t kept = 0;
+  while (const std::size_t more = inbox.receive(SwitchQueues::kUpdates).size()) {
+    kept += more;
+  }
+  EXPECT_TRUE(kept > 0 && kept < kUpdates) << kept;
 }
 
 TEST_F(Udp, TrainsArriveWhereTheKernelRefusesToSegment) {
@@ -228,7 +257,6 @@ TEST_F(Udp, EgressReachesEveryPortOnceWithAnyNumberOfThreads) {
     Metrics metrics;
     Egress egress(sender, threads);
     egress.push({both, {{{mark, 1, 2, 3, 4}, 2}, {{5}, 1}}}, metrics);
-    egress.start();
     const std::vector<Buffer> expected{{mark, 1}, {2, 3}, {4}, {5}};
     EXPECT_EQ(receive(receiver, 4), expected);
     EXPECT_EQ(receive(second, 4), expected);
@@ -257,7 +285,6 @@ TEST(Egress, LargeAndSmallTrainsReachManyPortsWholeAndInOrder) {
   Metrics metrics;
   Egress egress(sender, 2);
   egress.push(std::move(fanout), metrics);
-  egress.start();
   for (const Socket& receiver : receivers) {
     ASSERT_EQ(receive(receiver, expected.size()), expected);
   }

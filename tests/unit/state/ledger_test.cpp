@@ -34,6 +34,7 @@ class History {
           Made& made = updates.emplace_back(Made{id, static_cast<Topic>(random.below(4))});
           made.entries = random.entries(random.below(20), author.context.layout.keys_of(made.topic));
           made.frame = author.update({.id = id,
+                                      .unsaved = static_cast<std::uint32_t>(nth),
                                       .flags = nth == 1 && life > 1 ? UpdateHeader::kHasPredecessor : std::uint8_t{0},
                                       .predecessor = last},
                                      made.topic, made.entries);
@@ -83,9 +84,14 @@ bool has(const Holder& holder, const UpdateId& id) {
   return stream != nullptr && stream->through >= id.number;
 }
 
-void release_all(Holder& holder) {
+bool has_summed(const Holder& holder, const UpdateId& id) {
+  const Stream* const stream = holder.ledger.streams.find(id);
+  return stream != nullptr && stream->summed >= id.number;
+}
+
+void save_all(Holder& holder) {
   for (Stream& stream : holder.ledger.streams.all()) {
-    holder.ledger.release(stream, stream.through, kStart);
+    holder.ledger.save(stream, stream.through, kStart);
   }
 }
 
@@ -99,6 +105,9 @@ TEST(Ledger, AppliesEachUpdateOnceInItsPublishersOrderAcrossLives) {
     }
     std::ranges::stable_sort(holder.applied, {}, &UpdateId::publisher);
     ASSERT_TRUE(std::ranges::equal(holder.applied, history.updates, {}, {}, &Made::id)) << seed;
+    // A life's first update shows that the life before it is saved, and nothing shows that of the last.
+    ASSERT_EQ(holder.sums(), history.sums([](const Made& made) { return made.id.life < Life{3}; })) << seed;
+    save_all(holder);
     ASSERT_EQ(holder.sums(), history.sums()) << seed;
     ASSERT_EQ(holder.metrics().dropped_duplicate, arrivals.size() - history.updates.size());
     ASSERT_EQ(holder.metrics().held_bytes, 0U);
@@ -156,15 +165,19 @@ TEST(Ledger, CountsUpdatesWithABadIdentityTopicOrBlockAsMalformed) {
 
 TEST(Ledger, APartialSubscriberPassesAnotherTopicsUpdateOnlyOnceItIsSaved) {
   Holder holder(rig::small_cluster(), {true, false, false, false});
-  const auto feed = [&](std::uint64_t number) {
-    holder.accept(holder.peer.update({{{1, Life{1}, number}}}, {}, std::array{Entry{Key{0}, {number, 1}}}));
+  const auto feed = [&](std::uint32_t number) {
+    holder.accept(holder.peer.update({{{1, Life{1}, number}}, number}, {}, std::array{Entry{Key{0}, {number, 1}}}));
   };
   const Mark first{{1, Life{1}, 1}};
   holder.ledger.accept(Manifest{first, {Topic{0}, Topic{2}, Topic{0}}}, kStart);
   feed(1);
   feed(3);
+  holder.ledger.save(holder.ledger.streams.open(first), 1, kStart);
+  EXPECT_EQ(holder.applied.size(), 1U);
+  holder.ledger.save(holder.ledger.streams.open(first), 2, kStart);
+  EXPECT_EQ(holder.applied.size(), 2U);
   EXPECT_EQ(holder.sums(), (rig::Sums{{Key{0}, {1, 1}}}));
-  holder.ledger.release(holder.ledger.streams.open(first), 2, kStart);
+  holder.ledger.save(holder.ledger.streams.open(first), 3, kStart);
   EXPECT_EQ(holder.sums(), (rig::Sums{{Key{0}, {4, 2}}}));
 }
 
@@ -179,7 +192,7 @@ TEST(Images, InstallingGivesTheUnionOrIsRefusedAndChangesNothing) {
     for (Holder* const holder : {&giver, &taker}) {
       history.feed_some(*holder);
       if (history.random.below(2) == 0) {
-        release_all(*holder);
+        save_all(*holder);
       }
     }
     const bool would_lose = std::ranges::any_of(history.updates, [&](const Made& made) {
@@ -188,12 +201,17 @@ TEST(Images, InstallingGivesTheUnionOrIsRefusedAndChangesNothing) {
     });
     const rig::Sums expected =
         history.sums([&](const Made& made) { return has(taker, made.id) || (!would_lose && has(giver, made.id)); });
+    const rig::Sums saved = history.sums(
+        [&](const Made& made) { return has_summed(taker, made.id) || (!would_lose && has_summed(giver, made.id)); });
     ASSERT_EQ(taker.install(giver.image()), !would_lose);
+    ASSERT_EQ(taker.sums(), saved);
+    save_all(taker);
     ASSERT_EQ(taker.sums(), expected);
     ++outcomes[would_lose ? 1 : 0];
     for (const Made& made : history.updates) {
       taker.accept(made.frame);
     }
+    save_all(taker);
     ASSERT_EQ(taker.sums(), history.sums());
   }
   EXPECT_GT(std::ranges::min(outcomes), 20);
@@ -208,6 +226,9 @@ TEST(Images, CarryTheBodiesThatMayExistNowhereElse) {
   }
   ASSERT_TRUE(taker.install(giver.image()));
   for (const Made& made : history.updates) {
+    if (has_summed(giver, made.id)) {
+      continue;
+    }
     const auto found = taker.ledger.retained.find(taker.ledger.streams.open(made.id), made.id.number, made.id.number);
     ASSERT_TRUE(found.size() == 1 && std::ranges::equal(found[0].second, made.frame));
   }
@@ -228,12 +249,12 @@ TEST(Images, AreOfOneInstantThoughMergingGoesOn) {
   };
   feed();
   const std::array at_capture{giver.sums(), rig::sums_of(giver.ledger.totals[1])};
-  ImageBuilder builder(giver.ledger);
+  const std::unique_ptr<ImageWork> work = begin_image(giver.ledger);
   do {
     feed();
-  } while (!builder.step());
+  } while (!work->step());
   Holder taker(cluster);
-  ASSERT_TRUE(taker.install(builder.take()));
+  ASSERT_TRUE(taker.install(work->take()));
   EXPECT_EQ((std::array{taker.sums(), rig::sums_of(taker.ledger.totals[1])}), at_capture);
   EXPECT_EQ(taker.ledger.streams.all().at(0).through, 50U);
 }

@@ -33,11 +33,14 @@ TEST(Retained, NeverLosesAnUnreleasedBodyAndFreesTheRest) {
       const Frame frame(given[which].emplace_back(random.bytes(size)));
       retained.keep(streams[which], given[which].size(), frame);
       if (random.below(10) == 0) {
+        streams[which].summed = std::max<std::uint64_t>(streams[which].summed, random.below(given[which].size() + 1));
         retained.release(streams[which], random.below(given[which].size() + 1));
       }
+      ASSERT_LE(streams[which].dropped, streams[which].summed);
       ASSERT_NO_FATAL_FAILURE(expect_all_after_dropped(retained, streams[which], given[which]));
     }
     for (Stream& stream : streams) {
+      stream.summed = UINT64_MAX;
       retained.release(stream, UINT64_MAX);
     }
     EXPECT_EQ(metrics.pinned_bytes, 0U);

@@ -173,10 +173,10 @@ class Holder final : private Ledger::Listener {
 
   void accept(Bytes frame) { ledger.accept(Update::open(frame).value(), kStart); }
   Buffer image() {
-    ImageBuilder builder(ledger);
-    while (!builder.step()) {
+    const std::unique_ptr<ImageWork> work = begin_image(ledger);
+    while (!work->step()) {
     }
-    return builder.take();
+    return work->take();
   }
   bool install(Bytes image) {
     const bool installed = install_image(ledger, image, kStart);
@@ -191,8 +191,7 @@ class Holder final : private Ledger::Listener {
   std::vector<UpdateId> applied;
 
  private:
-  void on_applied(Stream& /*stream*/, const Update& update, std::optional<std::uint32_t> /*entries*/,
-                  Time /*now*/) override {
+  void on_applied(Stream& /*stream*/, const Update& update, Time /*now*/) override {
     applied.push_back(update.header.id);
   }
 };

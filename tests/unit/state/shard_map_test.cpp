@@ -61,7 +61,7 @@ TEST(ShardMap, AShardSeesItsOwnNodesAndItsShareOfTheRegisters) {
   const Cluster view = view_of_shard(cluster, 2);
   view.validate();
   EXPECT_EQ(view.witnesses.at(1).address, "192.0.2.7:1");
-  EXPECT_EQ(view.aggregators.at(1).address, "192.0.2.5:1");
+  EXPECT_EQ(view.aggregators.at(5).address, "192.0.2.5:1");
   EXPECT_LE(3 * view.tuning.registers, kMaxRegisters);
   EXPECT_EQ(place_of(cluster, Role::kWitness, 7).node, rig::witness(1));
   EXPECT_EQ(rig::Peer(view, rig::witness(1)).context.status(rig::kStart).id, 7);
@@ -83,7 +83,6 @@ TEST(ShardMap, ClustersThatCannotBeDividedAreRefusedByName) {
   };
   expect_refusal("number of shards", [](Cluster& cluster) { cluster.shards = 0; });
   expect_refusal("witnesses must be 9", [](Cluster& cluster) { cluster.witnesses.resize(3); });
-  expect_refusal("shared equally", [](Cluster& cluster) { cluster.aggregators.resize(4); });
   expect_refusal("at least 3 topics", [](Cluster& cluster) { cluster.variables[1].topics = 2; });
   expect_refusal("registers", [](Cluster& cluster) { cluster.tuning.registers = kMinRegisters; });
   expect_refusal("serves_peers", [](Cluster& cluster) { cluster.witnesses[4].serves_peers = false; });

@@ -9,7 +9,9 @@ namespace tallycast {
 namespace {
 
 void reach(Streams& streams, std::size_t publisher, std::uint64_t life, std::uint64_t number) {
-  streams.advance(streams.open({static_cast<std::uint16_t>(publisher), Life{life}, 0}), number);
+  Stream& stream = streams.open({static_cast<std::uint16_t>(publisher), Life{life}, 0});
+  streams.advance(stream, stream.on_disk = number);
+  streams.sum(stream, number);
 }
 
 std::optional<Target> read(const Streams& reader, const Streams& witness, std::vector<Stream*>* behind = nullptr) {
@@ -97,6 +99,19 @@ TEST_P(Receipt, IsReadByANodeWithMoreOfOneEarlierLifeButNotWithLess) {
   EXPECT_FALSE(read(less, more));
   reach(less, last, 2, 11);
   EXPECT_FALSE(read(more, less));
+}
+
+TEST(Streams, AReceiptHasTheDisksVectorAndGivesWhatTheTotalsLack) {
+  Streams streams(0, 2);
+  reach(streams, 0, 1, 5);
+  reach(streams, 0, 2, 5);
+  reach(streams, 1, 1, 5);
+  std::vector<std::pair<Stream*, std::uint64_t>> expected;
+  for (Stream* const stream : {streams.lives_of(0).front(), streams.lives_of(1).front()}) {
+    streams.advance(*stream, 9);
+    expected.emplace_back(stream, stream->on_disk = 7);
+  }
+  EXPECT_EQ(read(streams, streams).value().needs(), expected);
 }
 
 TEST(Streams, AReceiptIsReadAcrossClustersOfDifferentSizes) {

@@ -55,9 +55,9 @@ class Model {
   void install_snapshot() {
     const std::vector<Entry> entries = random.entries(100, kKeys);
     totals.clear();
-    OwnColumns columns;
-    ASSERT_TRUE(decode_block(rig::block_of(entries), kKeys, columns));
-    totals.restore(columns);
+    for (const Entry& entry : entries) {
+      totals.restore(entry.key, entry.counts);
+    }
     sums.clear();
     rig::add_to(sums, entries);
   }

@@ -1,4 +1,4 @@
-#include "protocol/aggregator/layer.hpp"
+#include "protocol/serving/layer.hpp"
 
 #include <gtest/gtest.h>
 

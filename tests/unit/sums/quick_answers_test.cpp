@@ -1,7 +1,7 @@
-// Which queries an aggregator answers without waking its second thread.
+// Which queries a witness answers without waking its second thread.
 #include <gtest/gtest.h>
 
-#include "protocol/aggregator/sums_machine.hpp"
+#include "protocol/serving/sums_machine.hpp"
 #include "protocol/sums/timing.hpp"
 #include "unit/state/rig.hpp"
 
@@ -10,7 +10,7 @@ namespace {
 
 using rig::kStart;
 
-constexpr NodeId kAggregator = node_id(Role::kAggregator, 0);
+constexpr NodeId kWitness = node_id(Role::kWitness, 0);
 constexpr Entry kEntry{Key{7}, {1500, 1}};
 
 Cluster with_aggregator() {
@@ -30,7 +30,7 @@ class QuickAnswers : public testing::Test {
 
   /// As the first thread does. Returns whether the second may sleep on.
   bool ask(const Query& query) {
-    send_in_fragments(asker.context, kAggregator, query);
+    send_in_fragments(asker.context, kWitness, query);
     Feed feed;
     for (rig::Datagram& datagram : asker.take()) {
       feed.datagrams.emplace_back(rig::replica(0), std::move(datagram.bytes));
@@ -44,7 +44,7 @@ class QuickAnswers : public testing::Test {
   std::vector<std::uint64_t> answers() {
     std::vector<std::uint64_t> bytes;
     Reassembler<Reply> replies;
-    for (const rig::Datagram& datagram : aggregator.take()) {
+    for (const rig::Datagram& datagram : witness.take()) {
       if (const Frame frame(datagram.bytes); frame.kind() == Kind::kReply) {
         if (const std::optional<Reply> reply = replies.add(frame)) {
           bytes.push_back(reply->totals.at(0).bytes);
@@ -54,9 +54,9 @@ class QuickAnswers : public testing::Test {
     return bytes;
   }
 
-  rig::Peer aggregator{with_aggregator(), kAggregator};
+  rig::Peer witness{with_aggregator(), kWitness};
   rig::Peer asker{with_aggregator(), rig::replica(0)};
-  SumsMachine machine{aggregator.context};
+  SumsMachine machine{witness.context};
   std::uint64_t updates = 0;
 };
 
@@ -88,12 +88,29 @@ TEST_F(QuickAnswers, AnyOtherQueryIsLeftToTheSecondThread) {
   }
 }
 
+TEST_F(QuickAnswers, NobodyIsServedWhileManyUpdatesWait) {
+  feed_update();
+  machine.poll(kStart);
+  Feed many;
+  while (many.updates.size() < std::size_t{10} << 20U) {
+    Writer(many.updates).append(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1)));
+  }
+  machine.take(std::move(many));
+  EXPECT_FALSE(ask({.keys = {kEntry.key}}));
+  while (machine.backlog() > 0) {
+    machine.poll(kStart);
+  }
+  EXPECT_TRUE(answers().empty());
+  EXPECT_TRUE(ask({.keys = {kEntry.key}}));
+  EXPECT_EQ(answers(), std::vector<std::uint64_t>{1500 * updates});
+}
+
 TEST_F(QuickAnswers, LongQueriesTakeTurnsWithAnotherAskersAndARepeatIsAnsweredOnce) {
   feed_update();
   machine.poll(kStart);
   Feed feed;
   const auto queue = [&](rig::Peer& peer, const Query& query) {
-    send_in_fragments(peer.context, kAggregator, query);
+    send_in_fragments(peer.context, kWitness, query);
     for (rig::Datagram& datagram : peer.take()) {
       feed.datagrams.emplace_back(peer.context.self, std::move(datagram.bytes));
     }
@@ -114,7 +131,7 @@ TEST_F(QuickAnswers, OnlyTheLostFragmentsOfAQueryAndItsReplyAreSentAgain) {
   feed_update();
   machine.poll(kStart);
   Conversation<Query, Reply> talk(asker.context);
-  talk.send(kAggregator, {.keys = std::vector(16'384, kEntry.key)});
+  talk.send(kWitness, {.keys = std::vector(16'384, kEntry.key)});
   std::size_t sent = 0;
   const auto is_lost = [&] { return ++sent % 17 == 0; };
   std::optional<Reply> reply;
@@ -127,9 +144,9 @@ TEST_F(QuickAnswers, OnlyTheLostFragmentsOfAQueryAndItsReplyAreSentAgain) {
     }
     machine.take(std::move(feed));
     machine.poll(kStart);
-    for (const rig::Datagram& datagram : aggregator.take()) {
+    for (const rig::Datagram& datagram : witness.take()) {
       if (const Frame frame(datagram.bytes); frame.kind() == Kind::kReply && !is_lost() && !reply) {
-        reply = talk.receive(kAggregator, frame);
+        reply = talk.receive(kWitness, frame);
       }
     }
   }

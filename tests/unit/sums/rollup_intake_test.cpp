@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/aggregator/rollup_sender.hpp"
+#include "protocol/serving/rollup_sender.hpp"
 #include "protocol/sums/timing.hpp"
 #include "unit/state/rig.hpp"
 
@@ -23,7 +23,7 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
   RollupIntake intake(replica.context, segments, totals, {});
   for (const std::size_t index : {0, 1}) {
-    rig::Peer sender(cluster, node_id(Role::kAggregator, index));
+    rig::Peer sender(cluster, node_id(Role::kWitness, index));
     // Each gets another id.
     for (std::size_t draws = 0; draws < index; ++draws) {
       sender.context.random();
@@ -42,7 +42,7 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
       asked.insert(datagram.to);
     }
   }
-  EXPECT_TRUE(asked.contains(node_id(Role::kAggregator, 1)));
+  EXPECT_TRUE(asked.contains(node_id(Role::kWitness, 1)));
 }
 
 /// Whether a replica wants a whole rollup when the next is overdue, if one came meanwhile that led from 5 to `reached`.
@@ -50,8 +50,8 @@ bool needs_whole_after(NodeId through, std::uint64_t reached) {
   Cluster cluster = rig::small_cluster();
   cluster.aggregators.resize(2);
   rig::Peer replica(cluster, rig::replica(0));
-  rig::Peer ahead(cluster, node_id(Role::kAggregator, 0));
-  rig::Peer stuck(cluster, node_id(Role::kAggregator, 1));
+  rig::Peer ahead(cluster, node_id(Role::kWitness, 0));
+  rig::Peer stuck(cluster, node_id(Role::kWitness, 1));
   const Segments segments(replica.context.layout);
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
   RollupIntake intake(replica.context, segments, totals, [](NodeId, const RollupHead&, Time) {});
@@ -77,14 +77,14 @@ TEST(RollupIntake, ARollupThatAddsNothingDoesNotPutOffAWholeOne) { EXPECT_TRUE(n
 
 TEST(RollupIntake, NorDoesOneThatNoSwitchBrought) {
   EXPECT_FALSE(needs_whole_after(rig::kSwitch, 6));
-  EXPECT_TRUE(needs_whole_after(node_id(Role::kAggregator, 1), 6));
+  EXPECT_TRUE(needs_whole_after(node_id(Role::kWitness, 1), 6));
 }
 
-/// A replica that has two peers, and has taken a whole rollup of the first aggregator. All rollups are of one stream.
+/// A replica that has two peers, and has taken a whole rollup of the first witness. All rollups are of one stream.
 class LostPages : public testing::Test {
  protected:
-  static constexpr NodeId kFirst = node_id(Role::kAggregator, 0);
-  static constexpr NodeId kSecond = node_id(Role::kAggregator, 1);
+  static constexpr NodeId kFirst = node_id(Role::kWitness, 0);
+  static constexpr NodeId kSecond = node_id(Role::kWitness, 1);
 
   LostPages() { bring(kFirst, 0, 5, 0); }
 

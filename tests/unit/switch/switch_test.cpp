@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using rig::replica;
 
-constexpr NodeId kAggregator = node_id(Role::kAggregator, 0);
+constexpr NodeId kWitness = node_id(Role::kWitness, 0);
 
 void expect_in_order(const std::vector<Train>& trains, std::span<const Bytes> frames, std::size_t train_cost) {
   for (const Train& train : trains) {
@@ -76,7 +76,7 @@ class Switch : public testing::Test {
   void publish(std::uint32_t topic) { machine.receive(replica(0), publisher.update({}, Topic{topic}, {}), now); }
   std::vector<rig::Datagram> poll() {
     machine.poll(now += 1ms);
-    machine.poll(now += timers::kLightBatch);
+    machine.poll(now += timers::kLongestBatch);
     return self.take();
   }
   /// Who got which kind.
@@ -92,12 +92,11 @@ class Switch : public testing::Test {
   Cluster cluster = [] {
     Cluster few = rig::small_cluster(kTopics, kTopics);
     few.tuning.registers = 101;
-    few.aggregators.resize(1);
     return few;
   }();
   rig::Peer self{cluster, rig::kSwitch};
   rig::Peer publisher{cluster, replica(0)};
-  rig::Peer aggregator{cluster, kAggregator};
+  rig::Peer server{cluster, kWitness};
   Time now = rig::kStart;
   SwitchMachine machine{self.context, now};
   const Metrics& metrics = self.context.metrics;
@@ -120,11 +119,11 @@ TEST_F(Switch, SendsRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
   subscribe(2, Interest::kSavedOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
   subscribe(3, Interest::kAllTopics);
   for (const bool for_catching_up : {false, true}) {
-    machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(16), rollup_topic(for_catching_up, 3)), now);
+    machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), rollup_topic(for_catching_up, 3)), now);
   }
   EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {0, Kind::kEcho}, {2, Kind::kRollup}}));
   machine.receive(replica(0), publisher.sign(Kind::kRollup, Buffer(16), rollup_topic(false, 3)), now);
-  machine.receive(kAggregator, aggregator.sign(Kind::kRollup, Buffer(16), kSavedTopic), now);
+  machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), kSavedTopic), now);
   EXPECT_EQ(deliveries(), Got{});
 }
 
@@ -134,7 +133,7 @@ TEST_F(Switch, AStormOfMissesHoldsUpNoRollup) {
     for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
       publish(topic);
     }
-    machine.receive(kAggregator, aggregator.sign(Kind::kRollup, {}, own_topic(0)), now);
+    machine.receive(kWitness, server.sign(Kind::kRollup, {}, own_topic(0)), now);
     const Got got = deliveries();
     EXPECT_EQ(got.count({1, Kind::kRollup}), 1U);
   }
@@ -155,7 +154,7 @@ TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
     machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, saved_topic_of(1)), now);
-    EXPECT_EQ(machine.poll(now), first + timers::kLightBatch);
+    EXPECT_EQ(machine.poll(now), first + Batches(self.context).patience());
   }
   EXPECT_EQ(deliveries().count({1, Kind::kSaved}), kWitnesses);
   EXPECT_EQ(metrics.trains_sent, 1U);

@@ -1,7 +1,7 @@
 // Frames that share datagrams.
 #include <gtest/gtest.h>
 
-#include "protocol/switch/multicast.hpp"
+#include "protocol/switch/trains.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -10,16 +10,16 @@ namespace {
 TEST(Trunks, NeedTheRoutesOfBothEndsAndNeverGoToAReplica) {
   Cluster cluster = rig::small_cluster();
   rig::Peer fabric(cluster, rig::kSwitch);
-  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), 8972), 0U);
+  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), 8972), kMaxDatagram);
   fabric.context.route_bytes = UINT16_MAX;
   EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), UINT16_MAX), 8972U);
   EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), 4000), 4000U);
-  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), kMaxDatagram), 0U);
+  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), kMaxDatagram), kMaxDatagram);
   EXPECT_EQ(trunk_size(fabric.context, rig::replica(0), UINT16_MAX), 0U);
   cluster.tuning.datagram_bytes = kMinDatagramBytes;
   rig::Peer narrow(cluster, rig::kSwitch);
   narrow.context.route_bytes = UINT16_MAX;
-  EXPECT_EQ(trunk_size(narrow.context, rig::witness(0), UINT16_MAX), 0U);
+  EXPECT_EQ(trunk_size(narrow.context, rig::witness(0), UINT16_MAX), kMinDatagramBytes);
 }
 
 TEST(Trunks, LeaveInFewTrainsAndKeepEveryFrameInOrder) {
@@ -27,7 +27,7 @@ TEST(Trunks, LeaveInFewTrainsAndKeepEveryFrameInOrder) {
   rig::Peer peer(rig::small_cluster(), rig::replica(0));
   std::vector<Buffer> sent(200);
   std::ranges::generate(sent, [&] { return peer.sign(Kind::kSignal, random.bytes(random.below(kMaxBody))); });
-  const std::vector<Train> trains = make_trunks(std::vector<Bytes>(sent.begin(), sent.end()), 0, 8972);
+  const std::vector<Train> trains = make_trains(std::vector<Bytes>(sent.begin(), sent.end()), 10'000, 8972);
   EXPECT_EQ(trains.size(), 3U);
   std::vector<Buffer> got;
   for (const Train& train : trains) {
@@ -39,6 +39,17 @@ TEST(Trunks, LeaveInFewTrainsAndKeepEveryFrameInOrder) {
     }
   }
   EXPECT_EQ(got, sent);
+}
+
+TEST(Trunks, SmallFramesFillOrdinaryDatagramsAndALargerOneGoesAlone) {
+  const Buffer small(300);
+  const Buffer large(kMaxDatagram);
+  std::vector<Bytes> frames(9, small);
+  frames.insert(frames.begin(), large);
+  const std::vector<Train> trains = make_trains(frames, 0, 1400);
+  ASSERT_EQ(trains.size(), 2U);
+  EXPECT_EQ(trains[0].datagrams() + trains[1].datagrams(), 4U);
+  EXPECT_EQ(trains[0].bytes.size() + trains[1].bytes.size(), large.size() + (9 * small.size()));
 }
 
 }  // namespace

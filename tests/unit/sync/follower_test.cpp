@@ -26,7 +26,7 @@ class Word : public testing::Test {
     partial.ledger.accept(Manifest{update_number(number), {Topic{1}}, holding, end_us}, now, now);
   }
   void save(std::uint64_t number, Time now) {
-    partial.ledger.release(partial.ledger.streams.open(update_number(1)), number, now);
+    partial.ledger.save(partial.ledger.streams.open(update_number(1)), number, now);
   }
 
   rig::Peer publisher{rig::small_cluster(), rig::replica(1)};
@@ -74,8 +74,7 @@ TEST(SwitchTime, AForgedStampNeverPutsItAheadOfTheSwitch) {
 }
 
 class Idle final : public Follower::Host {
-  void on_applied(Stream& /*stream*/, const Update& /*update*/, std::optional<std::uint32_t> /*entries*/,
-                  Time /*now*/) override {}
+  void on_applied(Stream& /*stream*/, const Update& /*update*/, Time /*now*/) override {}
   void on_vector(NodeId /*from*/, const PeerVector& /*vector*/, Target /*target*/, Time /*now*/) override {}
   void on_snapshot(Time /*now*/) override {}
   WitnessState describe_self(NodeId /*to*/, const VectorRequest& /*request*/) override { return {}; }

@@ -37,7 +37,7 @@ class FullSnapshotServer : public testing::Test {
   }
 
   rig::Holder holder_{rig::small_cluster(1000, 4, 40)};
-  SnapshotServer server_{holder_.peer.context, holder_.ledger};
+  SnapshotServer server_{holder_.peer.context, [this] { return begin_image(holder_.ledger); }};
   Time now_ = rig::kStart;
   /// Of the last page sent.
   std::uint64_t image_ = 0;

@@ -14,7 +14,7 @@ class Vectors : public testing::Test {
   std::optional<PeerVector> exchange(unsigned percent_lost) {
     asking.request(rig::replica(0));
     const Buffer request = asker.peer.take().at(0).bytes;
-    serving.serve(rig::replica(1), parse<VectorRequest>(Frame(request).body()).value(), {}, Time{});
+    serving.serve(rig::replica(1), parse<VectorRequest>(Frame(request).body()).value(), WitnessState{}, Time{});
     std::optional<PeerVector> vector;
     for (const rig::Datagram& page : server.peer.take()) {
       ++pages_sent;
@@ -92,6 +92,7 @@ TEST_F(Vectors, RetiredLivesAreInNoRoutineWorkUntilOneTurnsOutToHaveMore) {
   ASSERT_TRUE(asker.install(server.image()));
   const auto unretired = [](Ledger& ledger, std::uint64_t saved) {
     for (Stream& stream : ledger.streams.all()) {
+      ledger.save(stream, saved, Time{});
       ledger.retained.release(stream, saved);
     }
     ledger.retire_lives();

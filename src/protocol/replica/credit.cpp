@@ -1,0 +1,123 @@
+#include "protocol/replica/credit.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tallycast {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+/// The floors of all publishers together. It is half of what a node asks for as its socket's buffer.
+constexpr double kAllFloorsBytes = 8 << 20U;
+/// The floor is this many frames more than an idle tick. More would only lengthen the queue of a small cluster.
+constexpr double kSpareFrames = 28;
+/// A saved update counts for this long, beyond twice the time that saving takes. It is the longest queue that overload
+/// builds at the witnesses, and about twice the pause of a disk that holds nothing back.
+constexpr Duration kRemembered = std::chrono::milliseconds(60);
+/// For each 10 ms. It is an ordinary tick of a busy ingress, so all may wake up together.
+constexpr double kIdleFrames = 4;
+/// A tick's frames stay this far above the rate of saving. That bounds what a spray can do to a link.
+constexpr double kHeadroom = 1.5;
+/// A late tick has more traffic, and so more room, up to this many times.
+constexpr double kMostStretch = 3;
+/// A sample spans several ticks, so that neither a failover nor one pause of a host fills it with losses.
+constexpr Duration kSampleTime = std::chrono::milliseconds(80);
+constexpr unsigned kSampleFrames = 8;
+/// A link that is merely lossy seldom loses more than this share of a sample.
+constexpr double kMostLost = 0.25;
+/// A link with a long queue drops nothing until signals have long been late. A frame is late if it takes this much
+/// longer to be stamped than twice the quickest. Such a queue delays nearly all, while a wait for a core delays some.
+constexpr Duration kTooLate = std::chrono::milliseconds(5);
+constexpr double kMostLate = 0.8;
+/// In the time of a sample, the limit grows by this share, and by this many frames.
+constexpr double kGrowth = 0.2;
+constexpr double kStepFrames = 0.1;
+/// With less, a sample would take too long to show that the trouble is over.
+constexpr double kLeastFrames = 0.25;
+/// More than any tick sends.
+constexpr double kNoLimit = 1e4;
+
+/// A tick takes a frame for each of its topics.
+double further_topics(const Layout& layout) { return static_cast<double>(layout.topics() - layout.variables().size()); }
+
+double in_ticks(Duration span, const Context& context) { return Seconds(span) / context.cluster.tuning.tick; }
+
+double idle_frames(const Context& context) {
+  return (kIdleFrames / std::min(in_ticks(Tuning{}.tick, context), 1.0)) + further_topics(context.layout);
+}
+
+double most_floor(const Cluster& cluster) {
+  return std::max(kAllFloorsBytes / static_cast<double>(cluster.replicas.size() * cluster.tuning.datagram_bytes), 1.0);
+}
+
+}  // namespace
+
+Credit::Credit(Context& context)
+    : context_(&context),
+      floor_(std::min(idle_frames(context) + kSpareFrames, most_floor(context.cluster))),
+      idle_(std::min(idle_frames(context), floor_)),
+      frames_(idle_),
+      limit_(kNoLimit) {}
+
+std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usual_saving) {
+  const double ticks = in_ticks(span, *context_);
+  const double memory = 1 + in_ticks(kRemembered + (2 * usual_saving), *context_);
+  const double stretch = std::clamp(ticks, 1.0, kMostStretch);
+  if (!sample_.is_bad()) {
+    limit_ = std::min(
+        limit_ + (((kGrowth * limit_) + kStepFrames) * stretch / std::max(in_ticks(kSampleTime, *context_), 1.0)),
+        kNoLimit);
+  }
+  frames_ = std::min(idle_ + (kHeadroom * earned_ / memory), limit_);
+  left_ = std::clamp(left_, -std::max(frames_, 1.0) * kMostStretch, 0.0) + (frames_ * stretch);
+  const double free = floor_ + earned_ - static_cast<double>(unsaved);
+  earned_ *= std::max(1 - (ticks / memory), 0.0);
+  context_->metrics.window_frames = static_cast<std::uint64_t>(std::ceil(frames_));
+  return static_cast<std::size_t>(std::ceil(std::max(std::min(left_, free), 0.0)));
+}
+
+/// Calls may exceed the tick's frames, and their resends must not then wait for it.
+void Credit::spend() {
+  if (left_ > 0) {
+    --left_;
+  } else {
+    limit_ = std::max(limit_, idle_);
+  }
+}
+
+void Credit::begin_sample(Time now) {
+  sampled_from_ = now;
+  sample_ = {};
+}
+
+void Credit::on_echo(Time sent, Time stamped, Time now) {
+  const Duration took = std::max(stamped - sent, Duration{});
+  quickest_stamp_.observe(took, now);
+  count(sent, took > (2 * quickest_stamp_.least()) + kTooLate ? Sample{.late = 1} : Sample{.prompt = 1}, now);
+}
+
+bool Credit::Sample::is_bad() const { return lost > kMostLost * frames() || late > kMostLate * (prompt + late); }
+
+void Credit::count(Time sent, Sample outcome, Time now) {
+  if (sent <= sampled_from_) {
+    return;
+  }
+  sample_began_ = sample_.frames() == 0 ? now : sample_began_;
+  sample_ = {sample_.prompt + outcome.prompt, sample_.late + outcome.late, sample_.lost + outcome.lost};
+  if (sample_.frames() < kSampleFrames || now - sample_began_ < kSampleTime) {
+    return;
+  }
+  if (sample_.is_bad()) {
+    // Room that a light publisher does not use would all go to resends. A sample that spans a pause shows no use.
+    const double used = sample_.frames() / in_ticks(now - sample_began_, *context_);
+    // A longer route looks like a queue for some seconds, so only losses leave ticks out.
+    const double least = sample_.lost > kMostLost * sample_.frames() ? kLeastFrames : 1;
+    limit_ = std::max(std::clamp(used, frames_ / 4, frames_) / 2, least);
+    begin_sample(now);
+    ++context_->metrics.window_shrinks;
+  }
+  sample_ = {};
+}
+
+}  // namespace tallycast

@@ -1,0 +1,73 @@
+// How many updates one publisher may have unsaved, and how many of them a tick may send.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+
+#include "protocol/state/context.hpp"
+#include "protocol/state/recent_least.hpp"
+
+namespace tallycast {
+
+/// The credit is a floor, and one more for each update that was saved lately. So all credits together are the floors,
+/// which fit a socket, and what the witnesses save in that time. They follow demand with no message, and an outage
+/// takes them back to the floors.
+///
+/// A tick may send only a part of the credit, or room that came free at once would leave as one burst. That part is
+/// halved when a large share of the publisher's own frames are lost, or nearly all are stuck in its uplink.
+class Credit {
+ public:
+  /// The context must outlive it.
+  explicit Credit(Context& context);
+
+  /// Returns how many new frames a tick that covers `span` may send, while `unsaved` updates are out. Saving takes
+  /// `usual_saving` in good times.
+  std::size_t begin_tick(Duration span, std::size_t unsaved, Duration usual_saving);
+  void on_saved() { ++earned_; }
+  /// A resend does not wait for a tick, and so may borrow from the next.
+  [[nodiscard]] bool may_resend() const { return left_ > -std::max(frames_, 1.0); }
+  void spend();
+  void spend_again() { --left_; }
+
+  /// A frame that was sent at `sent` has been stamped at `stamped`, or has to be sent again.
+  void on_echo(Time sent, Time stamped, Time now);
+  void on_loss(Time sent, Time now) { count(sent, {.lost = 1}, now); }
+  /// Nothing gets through. That says nothing of how much the path will carry when it returns.
+  void on_silence(Time now) { begin_sample(now); }
+  /// Saving has stalled for a lost update, far from the switches, though later ones got through. What the stall holds
+  /// back would leave as the next burst that a policed link drops.
+  void on_stalled_by_loss() { limit_ = std::min(limit_, 1.0); }
+
+ private:
+  /// What has become of the frames of a short time.
+  struct Sample {
+    unsigned prompt = 0;
+    unsigned late = 0;
+    unsigned lost = 0;
+
+    [[nodiscard]] unsigned frames() const { return prompt + late + lost; }
+    [[nodiscard]] bool is_bad() const;
+  };
+
+  void begin_sample(Time now);
+  void count(Time sent, Sample outcome, Time now);
+
+  Context* context_;
+  /// The credit and the frames for each tick of a publisher that has saved nothing lately.
+  double floor_;
+  double idle_;
+  /// The updates that were saved, each counting less as it ages.
+  double earned_ = 0;
+  /// The frames for each tick, which may be less than one, and what is left of this tick's, or owed.
+  double frames_;
+  double left_ = 0;
+  /// The most frames for each tick that losses allow.
+  double limit_;
+  /// Frames that were sent until then are in no sample.
+  Time sampled_from_ = kLongAgo;
+  Sample sample_;
+  Time sample_began_;
+  RecentLeast quickest_stamp_;
+};
+
+}  // namespace tallycast

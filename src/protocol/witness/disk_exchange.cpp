@@ -1,0 +1,52 @@
+#include "protocol/witness/disk_exchange.hpp"
+
+#include "protocol/sums/timing.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Two clocks may run apart by one part in this many.
+constexpr int kDriftDivisor = 1000;
+
+}  // namespace
+
+std::uint64_t DiskExchange::Reading::reached_us(Time now) const {
+  return shown_us + static_cast<std::uint64_t>((now - at - ((now - at) / kDriftDivisor)) / 1us);
+}
+
+void DiskExchange::receive(std::size_t witness, const DiskVector& vector, Time now) {
+  const Progress& receipt = vector.progress;
+  Reading& clock = clocks_.at(witness);
+  if (clock.life != receipt.lives[witness] || vector.sent_us > clock.reached_us(now)) {
+    clock = {receipt.lives[witness], vector.sent_us, now};
+  }
+  const std::size_t self = index_of(context_->self);
+  const bool is_dated = receipt.tau_us != 0 && receipt.lives[self] == lives_->all()[self];
+  const Time after = began_ + std::chrono::microseconds(receipt.tau_us);
+  if (!proof_->on_receipt(witness, receipt, is_dated ? std::optional(after) : std::nullopt, now)) {
+    ++context_->metrics.receipts_unreadable;
+  }
+}
+
+Time DiskExchange::poll(Time now) {
+  if (now < due_) {
+    return due_;
+  }
+  DiskVector vector{static_cast<std::uint64_t>((now - began_) / 1us), {.lives = lives_->all()}};
+  streams_->describe(vector.progress, low_bits_, max_body(context_->cluster.tuning));
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    const Reading& clock = clocks_[witness];
+    if (witness == index_of(context_->self)) {
+      // Its own disk counts only once the others have been told, so that they know all that it knows if it dies.
+      proof_->on_receipt(witness, vector.progress, now, now);
+    } else {
+      vector.progress.tau_us = clock.life != Life{} && clock.life == lives_->all()[witness] ? clock.reached_us(now) : 0;
+      context_->send(node_id(Role::kWitness, witness), vector);
+    }
+  }
+  return due_ = now + sums::kDiskPoll;
+}
+
+}  // namespace tallycast

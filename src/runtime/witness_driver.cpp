@@ -1,0 +1,40 @@
+#include "runtime/witness_driver.hpp"
+
+#include "runtime/founding.hpp"
+#include "runtime/test_hooks.hpp"
+
+namespace tallycast {
+
+WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
+    : Driver(cluster, Role::kWitness, id),
+      disk_(spec().data_dir, [this] { wake(); }),
+      sums_(WitnessMachine::serves_sums(cluster) ? std::make_unique<SumsThread>(context(), socket()) : nullptr),
+      machine_(context(), disk_, take_founding(cluster, id), Clock::now(), sums_.get()) {}
+
+NodeStatus WitnessDriver::status() {
+  NodeStatus status = Driver::status();
+  if (sums_) {
+    sums_->add_metrics(status.metrics);
+  }
+  return status;
+}
+
+bool WitnessDriver::accept_loss() {
+  const auto held = lock();
+  const auto unix_s = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  return machine_.accept_loss(static_cast<std::uint64_t>(unix_s), Clock::now());
+}
+
+void TestHooks::watch_sums(Node& node, std::function<void(const UpdateId&)> sees) {
+  auto& driver = dynamic_cast<WitnessDriver&>(node.driver());
+  const auto held = driver.lock();
+  const std::uint8_t shard = std::as_const(driver).context().shard();
+  driver.machine().watch([shard, sees = std::move(sees)](const Update& update) {
+    if (UpdateId id = update.header.id; !update.block.empty()) {
+      id.shard = shard;
+      sees(id);
+    }
+  });
+}
+
+}  // namespace tallycast

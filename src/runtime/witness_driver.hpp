@@ -1,0 +1,29 @@
+// Drives a witness: its machine, its folder, and the thread that serves sums.
+#pragma once
+
+#include <memory>
+
+#include "protocol/witness/witness_machine.hpp"
+#include "runtime/driver.hpp"
+#include "runtime/file_disk.hpp"
+#include "runtime/sums_thread.hpp"
+
+namespace tallycast {
+
+class WitnessDriver final : public Driver {
+ public:
+  WitnessDriver(const Cluster& cluster, std::uint16_t id);
+
+  /// Only under the lock.
+  WitnessMachine& machine() override { return machine_; }
+  NodeStatus status() override;
+  /// See Node::accept_loss().
+  bool accept_loss();
+
+ private:
+  FileDisk disk_;
+  std::unique_ptr<SumsThread> sums_;
+  WitnessMachine machine_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,14 @@
+# Totals hold only what is saved, and that spreads without the witnesses.
+mutant(unsaved_in_totals ATakerOfUpdatesAddsOnlyWhatTwoDisksHave P1 state/ledger.cpp
+       "std::min(stream.through, std::max(stream.saved, stream.released))" "stream.through")
+mutant(publisher_keeps_quiet TheLastWitnessLearnsFromAPublisherWhatWasAcknowledged P3 replica/replica_machine.cpp
+       "context_->send(node_id(Role::kWitness, witness), own);" "")
+mutant(takers_of_sums_keep_quiet TheLastWitnessLearnsFromAnyTotalsWhatIsSaved P3 sums/peer_totals.cpp
+       "vectors_.tell_summed(witness, std::move(marks));" "")
+mutant(takers_of_updates_keep_quiet TheLastWitnessLearnsFromAnyTotalsWhatIsSaved P3 sync/follower.cpp
+       "answer.push_back(stream.at(stream.summed));" "")
+mutant(no_peers_totals WithNoWitnessATakerOfSumsTakesAPeersTotals P3 sums/peer_totals.cpp
+       "client_.poll(wants_image," "client_.poll(false,")
+mutant(no_last_holder WithNoWitnessATakerOfUpdatesTakesTheTotalsOfATakerOfSums P3 sync/follower.cpp
+       "holder ? holder : last_holder(now)" "holder")
+mutant(image_takes_counts ImagesLeaveNoTraceInTheRollups P1 serving/layer.cpp "to.spill(at++, counts);" "++at;")

@@ -1,0 +1,125 @@
+// What is saved reaches every replica, whoever is left to say so. Each rule has a mutant in mutants/, which must fail
+// here.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// Each runs under several timings.
+class SpreadingRules : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  /// Three replicas, of which these take updates and the rest sums.
+  static Plan plan(const std::set<NodeId>& takers_of_updates) {
+    Plan plan = with_sums(small_plan(3), 1);
+    plan.seed = GetParam();
+    for (const NodeId replica : takers_of_updates) {
+      plan.cluster.replicas[index_of(replica)].takes = Takes::kUpdates;
+    }
+    return plan;
+  }
+
+  static void kill_all(Script& sim, std::initializer_list<NodeId> nodes) {
+    for (const NodeId node : nodes) {
+      sim.hosts.kill(node);
+    }
+  }
+
+  static void require_everywhere(Script& sim) {
+    sim.run_for(kRecoveryBound);
+    for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+      if (sim.hosts.process(replica).running() && sim.total(replica) != kCounts) {
+        throw Violation("P3", "{} lacks a saved update after 1 s", name_of(replica));
+      }
+    }
+  }
+
+  /// From now on the first witness gets updates, and no word of any other disk.
+  static void keep_in_the_dark(Script& sim) {
+    sim.fabric.drop(from({kW1, kW2}) & to({kW0}) & of_kind({Kind::kDisk, Kind::kVectorPage}));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, SpreadingRules, testing::Values(1, 2, 3, 4));
+
+TEST_P(SpreadingRules, TheLastWitnessLearnsFromAPublisherWhatWasAcknowledged) {
+  SumsScript sim(plan({}));
+  keep_in_the_dark(sim);
+  sim.fabric.drop(of_kind({Kind::kRollup}) & ~signed_by(kW0));
+  sim.hosts.replica(kR0).add(0, {kKey, kCounts});
+  ASSERT_TRUE(sim.run_until([&] { return sim.saved(kR0); }, 100ms));
+  kill_all(sim, {kW1, kW2, kS0, kS1});
+  require_everywhere(sim);
+}
+
+TEST_P(SpreadingRules, TheLastWitnessLearnsFromAnyTotalsWhatIsSaved) {
+  for (const bool takes_updates : {false, true}) {
+    SumsScript sim(plan(takes_updates ? std::set{kR1} : std::set<NodeId>{}));
+    sim.fabric.drop(of_kind({Kind::kRollup}) & ~signed_by(kW0) & to({kR2}));
+    keep_in_the_dark(sim);
+    sim.fabric.drop(of_kind({Kind::kSaved}) & to({kR0}));
+    sim.publish(kR0);
+    sim.hosts.kill(kR0);
+    ASSERT_TRUE(sim.run_until([&] { return sim.total(kR1) == kCounts; }, 2s));
+    kill_all(sim, {kW1, kW2});
+    require_everywhere(sim);
+  }
+}
+
+TEST_P(SpreadingRules, WithNoWitnessATakerOfSumsTakesAPeersTotals) {
+  for (const bool takes_updates : {false, true}) {
+    SumsScript sim(plan(takes_updates ? std::set{kR1} : std::set<NodeId>{}));
+    sim.fabric.drop(of_kind({Kind::kRollup}) & to({kR0, kR2}));
+    sim.publish(kR0);
+    ASSERT_TRUE(sim.run_until([&] { return sim.total(kR1) == kCounts; }, kRecoveryBound));
+    kill_all(sim, {kW0, kW1, kW2, kS0, kS1});
+    require_everywhere(sim);
+    sim.finish();
+  }
+}
+
+TEST_P(SpreadingRules, WithNoWitnessATakerOfUpdatesTakesTheTotalsOfATakerOfSums) {
+  SumsScript sim(plan({kR1}));
+  const Fabric::RuleId deaf = sim.fabric.drop(to({kR1}) & counts());
+  sim.publish(kR0);
+  ASSERT_TRUE(sim.run_until([&] { return sim.total(kR2) == kCounts; }, kRecoveryBound));
+  kill_all(sim, {kW0, kW1, kW2});
+  sim.fabric.lift(deaf);
+  require_everywhere(sim);
+  sim.finish();
+}
+
+TEST_P(SpreadingRules, ATakerOfUpdatesAddsOnlyWhatTwoDisksHave) {
+  SumsScript sim(plan({kR0, kR1, kR2}));
+  sim.stall(kW1, 300ms);
+  sim.stall(kW2, 300ms);
+  sim.publish(kR0);
+  sim.run_for(100ms);
+  EXPECT_EQ(sim.total(kR1), Counts{});
+  sim.run_for(200ms);
+  require_everywhere(sim);
+}
+
+TEST_P(SpreadingRules, ATakerOfUpdatesIsStaleWhileAStampedUpdateWaitsForTheDisks) {
+  SumsScript sim(busy(plan({kR0, kR1, kR2}), 5));
+  sim.world.flawless = true;
+  sim.stall(kW1, 100ms);
+  sim.stall(kW2, 100ms);
+  sim.run_for(80ms);
+  EXPECT_FALSE(sim.fresh(kR0));
+}
+
+TEST_P(SpreadingRules, ImagesLeaveNoTraceInTheRollups) {
+  Plan logged = busy(plan({}), 20);
+  logged.cluster.tuning.witness_log_bytes = 4096;
+  SumsScript sim(std::move(logged));
+  const std::uint64_t wholes = sim.hosts.sum(&Metrics::snapshots_installed);
+  const std::uint64_t checkpoints = sim.metrics(kW0).checkpoints;
+  sim.run_for(5s);
+  EXPECT_GT(sim.metrics(kW0).checkpoints, checkpoints + 20);
+  EXPECT_EQ(sim.hosts.sum(&Metrics::snapshots_installed), wholes);
+  sim.restart(kW0, Fate::kKept);
+  sim.finish();
+}
+
+}  // namespace
+}  // namespace tallycast::sim

@@ -1,0 +1,35 @@
+// A witness: its disk, and its second thread if it serves sums.
+#pragma once
+
+#include "protocol/witness/witness_machine.hpp"
+#include "sim/world/sums_thread.hpp"
+
+namespace tallycast::sim {
+
+class WitnessProcess final : public Process {
+ public:
+  WitnessProcess(World& world, NodeId node, Medium files);
+
+  void pause(bool paused) override;
+  void kill() override;
+  void check_totals() override;
+  void check_all_totals() override;
+  [[nodiscard]] std::vector<const Metrics*> all_metrics() const override;
+  bool accept_loss() override { return machine_->accept_loss(0, local_now()); }
+  SimulatedDisk* disk() override { return &disk_; }
+  /// These three only while it runs. What it has applied need not be in its totals.
+  [[nodiscard]] bool has_on_disk(const UpdateId& id) const override;
+  [[nodiscard]] Audit& applied() { return applied_.value(); }
+  [[nodiscard]] const Ledger& ledger() const { return machine_->ledger(); }
+
+  std::optional<SumsThread> second;
+
+ private:
+  void on_sent(const Frame& frame) override;
+
+  SimulatedDisk disk_;
+  WitnessMachine* machine_ = nullptr;
+  std::optional<Audit> applied_;
+};
+
+}  // namespace tallycast::sim
