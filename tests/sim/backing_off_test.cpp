@@ -78,7 +78,7 @@ TEST_P(BackingOff, AnothersDetourThatIsDeadKeepsNoReceiptFromAPublisher) {
         add(0, Entry{kKey, kCounts});
       }
     };
-    const Match lost = (from({kS0}) & to({kR0})) | (to({kS1}) & of_kind({Kind::kSaved}));
+    const Match lost = (from({kS0}) & to({kR0})) | (to({kS1}) & of_kind({Kind::kDigest}));
     EXPECT_LT(to_ms(longest_wait(plan, lost)), 40) << ticks;
   }
 }

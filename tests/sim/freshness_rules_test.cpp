@@ -130,7 +130,7 @@ bool goes_unnamed_after(Outage outage, Plan plan) {
   for (std::uint32_t key = kFloodKeys; key < kFloodKeys + 4; ++key) {
     sim.publish(kR1, Key{key});
   }
-  sim.fabric.drop(to({kR1}) & of_kind({Kind::kSaved}));
+  sim.fabric.drop(to({kR1}) & of_kind({Kind::kDigest}));
   sim.run_for(1s);
   sim.publish(kR1);
   for (const NodeId node : {kS0, kS1, reader}) {

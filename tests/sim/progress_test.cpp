@@ -19,7 +19,7 @@ Plan plan_for(std::size_t replicas) {
 /// Every witness is told of far more updates of that life than any node has.
 void offer_what_nobody_has(Script& sim, Life life) {
   rig::Peer sender(sim.world.plan.cluster, kR1);
-  const Fabric::RuleId watch = sim.fabric.drop(of_kind({Kind::kSaved}) & [&](const Packet& packet) {
+  const Fabric::RuleId watch = sim.fabric.drop(of_kind({Kind::kDigest}) & [&](const Packet& packet) {
     sender.context.cluster_id = packet.frame().cluster();
     return false;
   });

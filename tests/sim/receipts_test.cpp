@@ -18,9 +18,9 @@ struct Watch {
   void see(const Packet& packet, Time now) {
     if (const std::optional<Update> update = Update::open(packet.frame()); update && is_fabric(packet.to)) {
       sent.try_emplace(update->header.id, now, std::set<NodeId>{});
-    } else if (packet.frame().kind() == Kind::kSaved && seen_syncing.contains(packet.from)) {
+    } else if (packet.frame().kind() == Kind::kDigest && seen_syncing.contains(packet.from)) {
       see_leave_witness(packet, now);
-    } else if (packet.frame().kind() == Kind::kSaved && role_of(packet.to) == Role::kReplica) {
+    } else if (packet.frame().kind() == Kind::kDigest && role_of(packet.to) == Role::kReplica) {
       see_reach_replica(packet, now);
     }
   }

@@ -24,7 +24,7 @@ Plan publishers() {
 TEST(Receipts, AWitnessThatLivesOnRepairsSendsNoMoreOfThem) {
   Script sim(publishers());
   double receipts = 0;
-  sim.fabric.drop(from({kW0}) & of_kind({Kind::kSaved}) & [&](const Packet&) {
+  sim.fabric.drop(from({kW0}) & of_kind({Kind::kDigest}) & [&](const Packet&) {
     ++receipts;
     return false;
   });
@@ -46,7 +46,7 @@ TEST(Receipts, ADetourForAllBlocksAddsNone) {
   plan.topics[0].reset();
   Script sim(std::move(plan));
   std::map<NodeId, double> receipts;
-  sim.fabric.drop(from({kW0}) & of_kind({Kind::kSaved}) & [&](const Packet& packet) {
+  sim.fabric.drop(from({kW0}) & of_kind({Kind::kDigest}) & [&](const Packet& packet) {
     ++receipts[packet.to];
     return false;
   });
@@ -66,13 +66,13 @@ TEST(Receipts, ADetourForAllBlocksAddsNone) {
 TEST(Receipts, APublisherThatAsksForADetourGetsOnlyItsOwn) {
   Script sim(publishers());
   std::set<Topic> detoured;
-  sim.fabric.drop(from({kW0}) & to({kS1}) & of_kind({Kind::kSaved}) & [&](const Packet& packet) {
+  sim.fabric.drop(from({kW0}) & to({kS1}) & of_kind({Kind::kDigest}) & [&](const Packet& packet) {
     detoured.insert(packet.frame().topic());
     return false;
   });
   sim.fabric.drop(from({kS0}) & to({kR0}));
   sim.run_for(400ms);
-  EXPECT_EQ(detoured, std::set{saved_topic_of(0)});
+  EXPECT_EQ(detoured, std::set{digest_topic_of(0)});
 }
 
 }  // namespace

@@ -144,7 +144,7 @@ void acknowledge_and_forget(bool late) {
   Script sim(plan_for(1));
   sim.fabric.drop(counts() & to({kW2}));
   const Fabric::RuleId second = sim.fabric.drop(counts() & to({kW1}));
-  const Fabric::RuleId receipt = sim.fabric.hold(of_kind({Kind::kSaved}) & from({kW0}));
+  const Fabric::RuleId receipt = sim.fabric.hold(of_kind({Kind::kDigest}) & from({kW0}));
   sim.publish(kR0);
   if (!late) {
     sim.fabric.lift(receipt);

@@ -56,7 +56,7 @@ TEST_P(SpreadingRules, TheLastWitnessLearnsFromAnyTotalsWhatIsSaved) {
     SumsScript sim(plan(takes_updates ? std::set{kR1} : std::set<NodeId>{}));
     sim.fabric.drop(of_kind({Kind::kRollup}) & ~signed_by(kW0) & to({kR2}));
     keep_in_the_dark(sim);
-    sim.fabric.drop(of_kind({Kind::kSaved}) & to({kR0}));
+    sim.fabric.drop(of_kind({Kind::kDigest}) & to({kR0}));
     sim.publish(kR0);
     sim.hosts.kill(kR0);
     ASSERT_TRUE(sim.run_until([&] { return sim.total(kR1) == kCounts; }, 2s));

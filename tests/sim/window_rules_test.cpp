@@ -148,20 +148,20 @@ TEST_P(WindowRules, AnUnansweredPublisherOnlyProbes) {
 
 TEST_P(WindowRules, OnlyPublishersGetSaved) {
   SumsScript sim(with_sums(plan_for(2, steady(10)), 1));
-  const Match saved = of_kind({Kind::kSaved});
+  const Match saved = of_kind({Kind::kDigest});
   require(!count_sent(sim, 100ms, saved & to({kR0})).empty(), "a publisher gets no Saved");
   require(count_sent(sim, 100ms, saved & to({kW0, kW1, kW2, kA0})).empty(), "others get Saved");
 }
 
 TEST_P(WindowRules, AWindowThatLostItsReceiptsOpensWithoutAsking) {
   Script sim(plan_for(2, steady(1000)));
-  const Fabric::RuleId lost = sim.fabric.drop(of_kind({Kind::kSaved}) & to({kR1}));
+  const Fabric::RuleId lost = sim.fabric.drop(of_kind({Kind::kDigest}) & to({kR1}));
   sim.run_for(1500ms);
   sim.fabric.drop(from({kR1}) & ~of_kind({Kind::kHello}));
   sim.run_for(2 * timers::kDetourKept);
   const std::uint64_t before = sim.metrics(kR1).updates_saved;
   sim.fabric.lift(lost);
-  sim.run_for(3 * timers::kSavedRepeat);
+  sim.run_for(3 * timers::kDigestRepeat);
   require(sim.metrics(kR1).updates_saved > before, "no receipt was repeated");
   sim.finish();
 }
@@ -186,7 +186,7 @@ TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
 
 TEST_P(WindowRules, AQueueThatDropsMuchHalvesTheTicks) {
   // Each publisher wants two frames a tick. The queue is past the switch or before it, and has room for about one.
-  const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kSaved, Kind::kEcho});
+  const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kDigest, Kind::kEcho});
   for (const auto& [queued, rate] : {std::pair(past, 30'000), {to({kS0, kS1}) & counts(), 3000}}) {
     Script sim(with_sums(plan_for(32, steady(900)), 1));
     Throttle throttle(sim, queued, rate);

@@ -85,7 +85,7 @@ TEST(Witness, OneWhoseFilesAreGoneGivesNoReceiptUntilItHasWrittenThemAgain) {
   sim.hosts.process(kW0).disk()->empty();
   sim.run_for(1ms);
   bool has_spoken = false;
-  const Fabric::RuleId watch = sim.fabric.drop(of_kind({Kind::kSaved, Kind::kProgress}) & from({kW0}) &
+  const Fabric::RuleId watch = sim.fabric.drop(of_kind({Kind::kDigest, Kind::kProgress}) & from({kW0}) &
                                                [&](const Packet&) { return has_spoken = true; });
   sim.run_for(150ms);
   EXPECT_FALSE(has_spoken);

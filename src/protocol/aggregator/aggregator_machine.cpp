@@ -16,7 +16,7 @@ Time AggregatorMachine::poll(Time now) {
       context_->send(witness, Offer{});
     }
   }
-  return due_ = now + (context_->cluster_id == ClusterId{} ? timers::kSavedRepeat : timers::kHeartbeat);
+  return due_ = now + (context_->cluster_id == ClusterId{} ? timers::kDigestRepeat : timers::kHeartbeat);
 }
 
 NodeStatus AggregatorMachine::status(Time now) const {

@@ -27,12 +27,12 @@ Topics updates_of(const Context& context, const Topics& topics) {
 
 Interest interest_in(const Context& context, const Topics& topics) {
   if (takes_sums(context)) {
-    return Interest::kSavedOnly;
+    return Interest::kDigestsOnly;
   }
   if (!topics) {
     return Interest::kAllTopics;
   }
-  return topics->empty() ? Interest::kSavedOnly : Interest::kSomeTopics;
+  return topics->empty() ? Interest::kDigestsOnly : Interest::kSomeTopics;
 }
 
 Buffer groups_of(const Topics& topics, const Layout& layout) {
@@ -64,7 +64,7 @@ ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topic
       publisher_(context, link_, observer, now) {
   if (takes_sums(context)) {
     sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout));
-  } else if (interest_in(context, topics) != Interest::kSavedOnly) {
+  } else if (interest_in(context, topics) != Interest::kDigestsOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
                         [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
   }
@@ -94,7 +94,7 @@ bool ReplicaMachine::ignores(Bytes datagram) const {
   if (frame && frame->kind() == Kind::kProgress) {
     return context_->backlogged;
   }
-  return frame && frame->kind() == Kind::kSaved && !Saved::names(frame->body(), index_of(context_->self));
+  return frame && frame->kind() == Kind::kDigest && !Saved::names(frame->body(), index_of(context_->self));
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
@@ -131,7 +131,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
         }
       });
       break;
-    case Kind::kSaved:
+    case Kind::kDigest:
       context_->with<Saved>(*frame, [&](const Saved& receipt) { on_saved(witness, receipt, now); });
       break;
     case Kind::kRegistered:

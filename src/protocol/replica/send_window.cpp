@@ -296,7 +296,7 @@ Time SendWindow::probe(Time now) {
   const auto sent_end = updates_.begin() + static_cast<std::ptrdiff_t>(sent_);
   const auto unstamped = std::ranges::find_if_not(updates_.begin(), sent_end, &Outgoing::is_stamped);
   const bool for_echo = unstamped != sent_end && unstamped->sent > answered_until_;
-  const Duration first_wait = for_echo ? patience() : timers::kSavedRepeat + patience() + usual_saving();
+  const Duration first_wait = for_echo ? patience() : timers::kDigestRepeat + patience() + usual_saving();
   const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
   const Time due =
       std::max(for_echo ? std::max(unstamped->tried(), echoed_at_) : updates_.front().sent, probed_at_) + wait;

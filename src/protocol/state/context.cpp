@@ -23,7 +23,7 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (kind == Kind::kEcho) {
     return role_of(from) == Role::kSwitch;
   }
-  if (kind == Kind::kProgress || kind == Kind::kSaved) {
+  if (kind == Kind::kProgress || kind == Kind::kDigest) {
     return from_fabric && role_of(frame.sender()) == Role::kWitness && index_of(frame.sender()) < kWitnesses;
   }
   // Peers pass a rollup's pages on as they are.

@@ -35,8 +35,8 @@ class CountingNetwork final : public Network {
         return metrics_->sent_updates;
       case Kind::kEcho:
         return metrics_->sent_echoes;
-      case Kind::kSaved:
-        return metrics_->sent_saved;
+      case Kind::kDigest:
+        return metrics_->sent_digests;
       case Kind::kProgress:
       case Kind::kDisk:
         return metrics_->sent_progress;

@@ -15,7 +15,7 @@ std::vector<Metric> Metrics::list() const {
       {"sent_rates", "Frames of rates sent, with their repeats.", true, sent_rates},
       {"sent_updates", "Updates and manifests sent.", true, sent_updates},
       {"sent_echoes", "Echoes sent.", true, sent_echoes},
-      {"sent_saved", "Saved receipts sent.", true, sent_saved},
+      {"sent_digests", "Digests sent.", true, sent_digests},
       {"sent_progress", "Progress receipts, disk queries and disk reports sent.", true, sent_progress},
       {"sent_rollups", "Pages of rollups sent.", true, sent_rollups},
       {"sent_hellos", "Hellos, Welcomes and Detours sent.", true, sent_hellos},

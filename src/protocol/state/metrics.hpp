@@ -17,7 +17,7 @@ struct Metrics {
   std::uint64_t sent_rates = 0;
   std::uint64_t sent_updates = 0;
   std::uint64_t sent_echoes = 0;
-  std::uint64_t sent_saved = 0;
+  std::uint64_t sent_digests = 0;
   std::uint64_t sent_progress = 0;
   std::uint64_t sent_rollups = 0;
   std::uint64_t sent_hellos = 0;

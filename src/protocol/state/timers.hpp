@@ -83,7 +83,7 @@ inline constexpr Duration kLeftoverInterval = 50ms;
 /// Each witness reports its progress this often, so a few reports may be lost within the freshness bound of 20 ms.
 inline constexpr Duration kProgressInterval = 2500us;
 /// A witness repeats its Saved receipt for a publisher that it has not named in this time, in case that was lost.
-inline constexpr Duration kSavedRepeat = 25ms;
+inline constexpr Duration kDigestRepeat = 25ms;
 /// A queue that has not emptied for this long is standing, and no burst. It is longer than a switch's batch.
 inline constexpr Duration kQueuePeriod = 5ms;
 /// A witness sends its receipts through a second switch for this long after a node last asked, so two requests may be

@@ -70,7 +70,7 @@ void Multicast::regroup() {
     ++context_->metrics.subscribers;
     const auto port = static_cast<NodeId>(node);
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
-      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kSavedTopic);
+      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kDigestTopic);
       if (!part.empty()) {
         ports[{traffic_class, gathers, ports_[node].trunk_bytes, is_far(*context_, port), part}].push_back(port);
       }

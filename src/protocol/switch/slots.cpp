@@ -9,7 +9,7 @@ namespace {
 constexpr double kWritesPerSecond = 100'000;
 constexpr double kWriteBurst = 1000;
 /// These have the first slots for good. The other topics of the protocol take their turn with those of the data.
-constexpr std::array kPinnedTopics{kProgressTopic, kSavedTopic, kManifestTopic};
+constexpr std::array kPinnedTopics{kProgressTopic, kDigestTopic, kManifestTopic};
 constexpr std::size_t kMostSwept = 4096;
 
 }  // namespace

@@ -18,8 +18,8 @@ std::optional<Role> rightful_sender(const Frame& frame, const Layout& layout) {
       return only_if(topic == kManifestTopic, Role::kReplica);
     case Kind::kProgress:
       return only_if(topic == kProgressTopic, Role::kWitness);
-    case Kind::kSaved:
-      return only_if(is_saved_topic(topic), Role::kWitness);
+    case Kind::kDigest:
+      return only_if(is_digest_topic(topic), Role::kWitness);
     case Kind::kRollup:
       return only_if(topic >= kFirstOwnTopic && topic < kEndOfRollupTopics, Role::kWitness);
     default:
@@ -123,7 +123,7 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
   // acknowledgment.
   const Kind kind = Frame(frame).kind();
   if (kind == Kind::kRollup ||
-      (kind != Kind::kManifest && kind != Kind::kSaved && !multicast_.reaches(arrival.from, *group))) {
+      (kind != Kind::kManifest && kind != Kind::kDigest && !multicast_.reaches(arrival.from, *group))) {
     returns_.push_back(make_echo(arrival.from, frame));
   }
   return true;

@@ -30,7 +30,7 @@ void Contact::set_thinning(unsigned times) {
 
 /// A leaf's subscribers get no receipts until it has found that it has lost a switch, so it puts no doubt off for long.
 Time Contact::may_doubt_at() const {
-  const Duration longest = role_of(context_->self) == Role::kLeaf ? timers::kSavedRepeat : timers::kHelloInterval;
+  const Duration longest = role_of(context_->self) == Role::kLeaf ? timers::kDigestRepeat : timers::kHelloInterval;
   const Duration gap = std::clamp(doubted_at_ - doubts_since_, timers::kSuspectedAfter, longest);
   return std::min(hello_sent_ + gap, doubted_at_ + timers::kDoubtsApart);
 }

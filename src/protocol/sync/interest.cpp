@@ -26,14 +26,14 @@ Subscription subscription_for(const Context& context, Interest interest, Bytes g
     subscription.add_all_data();
     return subscription;
   }
-  subscription.add(kSavedTopic);
-  if (interest == Interest::kSavedOnly) {
-    subscription.add(saved_topic_of(index_of(context.self)));
+  subscription.add(kDigestTopic);
+  if (interest == Interest::kDigestsOnly) {
+    subscription.add(digest_topic_of(index_of(context.self)));
     return subscription;
   }
   subscription.add(kProgressTopic);
-  for (std::size_t block = 0; block < kSavedBlocks; ++block) {
-    subscription.add(saved_topic(block));
+  for (std::size_t block = 0; block < kDigestBlocks; ++block) {
+    subscription.add(digest_topic(block));
   }
   if (interest == Interest::kAllTopics) {
     subscription.add_all_data();

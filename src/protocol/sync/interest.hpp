@@ -7,7 +7,7 @@ namespace tallycast {
 
 enum class Interest : std::uint8_t {
   /// No updates, and only the node's own acknowledgments: a replica that only publishes, or that takes sums.
-  kSavedOnly,
+  kDigestsOnly,
   /// Some multicast groups, with the manifests and all receipts.
   kSomeTopics,
   /// Every update and all Progress. Replicas also take all Saved, so that one copy of the stream serves them all.

@@ -180,7 +180,7 @@ Contact LeafChoice::move(std::optional<Contact>& to, Time now) {
 
 void LeafChoice::fail_over(Time now) {
   ++context_->metrics.leaf_moves;
-  stays_until_ = late_ != 0 ? now + timers::kSavedRepeat : stays_until_;
+  stays_until_ = late_ != 0 ? now + timers::kDigestRepeat : stays_until_;
   Contact left = move(standby_ ? standby_ : at_home_, now);
   left.leave(now);
   arrange(left.node());

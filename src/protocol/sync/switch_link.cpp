@@ -147,9 +147,9 @@ void SwitchLink::hear_relayed(NodeId from, const Frame& frame, Time now) {
   const Stamp stamp = frame.stamp();
   if (leaf_) {
     leaf_->hear(from, now);
-  } else if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved) {
+  } else if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kDigest) {
     // Only receipts come steadily, so only their end is a sign of anything.
-    const Duration gap = base_.takes(kProgressTopic) ? Duration{} : timers::kSavedRepeat;
+    const Duration gap = base_.takes(kProgressTopic) ? Duration{} : timers::kDigestRepeat;
     switches_.at(index_of(from)).contact.hear(now + gap + timers::kSuspectedAfter);
   }
   if (const std::optional<std::size_t> index = find(stamp.epoch); index && (!leaf_ || from == leaf_->source())) {
@@ -354,11 +354,11 @@ Time SwitchLink::poll_detour(Time now) {
     detour_ = {};
     return kNever;
   }
-  const Time due = detour_asked_at_ + (detour == detour_ ? timers::kHelloInterval : timers::kSavedRepeat);
+  const Time due = detour_asked_at_ + (detour == detour_ ? timers::kHelloInterval : timers::kDigestRepeat);
   if (now < due) {
     return due;
   }
-  const Topic topic = is_light() ? saved_topic_of(index_of(context_->self)) : Topic{};
+  const Topic topic = is_light() ? digest_topic_of(index_of(context_->self)) : Topic{};
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     context_->send(node_id(Role::kWitness, witness), detour, topic);
   }

@@ -74,7 +74,7 @@ constexpr Topic rollup_topic(bool for_catching_up, std::size_t lane) {
 }
 inline constexpr Topic kEndOfRollupTopics = rollup_topic(true, kRollupLanes + 1);
 inline constexpr Topic kProgressTopic{0xFFFF'FFFDU};
-inline constexpr Topic kSavedTopic{0xFFFF'FFFEU};
+inline constexpr Topic kDigestTopic{0xFFFF'FFFEU};
 inline constexpr Topic kManifestTopic{0xFFFF'FFFFU};
 
 // NOLINTNEXTLINE(readability-enum-initial-value,cert-int09-c): each run of kinds starts at a fixed number.
@@ -82,7 +82,7 @@ enum class Kind : std::uint8_t {
   // Stamped and multicast by a switch.
   kUpdate = 1,
   kProgress,
-  kSaved,
+  kDigest,
   kManifest,
   kRollup = 7,
   // A frame's fixed bytes, returned to its sender by a switch. Not signed.
@@ -142,7 +142,7 @@ constexpr bool may_make_relayed(Role role, Kind kind) {
 }
 
 /// Most of what a replica receives, unless it takes updates. Where nothing is lost, no flag or read waits for these.
-inline constexpr std::array kKindsThatCanWait{Kind::kEcho,   Kind::kSaved,      Kind::kWelcome,
+inline constexpr std::array kKindsThatCanWait{Kind::kEcho,   Kind::kDigest,     Kind::kWelcome,
                                               Kind::kRollup, Kind::kRatesLater, Kind::kFastWelcome};
 constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 

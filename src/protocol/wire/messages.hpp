@@ -128,7 +128,7 @@ struct Progress {
 
 /// How far a witness's disk has got, in the newest registered life of some publishers.
 struct Saved {
-  static constexpr Kind kKind = Kind::kSaved;
+  static constexpr Kind kKind = Kind::kDigest;
   static constexpr std::size_t kMarksAt = 28;
   static constexpr std::size_t kMaxMarks = (kLeastMaxBody - kMarksAt) / Mark::kBytes;
   WitnessLives lives{};

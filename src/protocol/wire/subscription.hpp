@@ -20,13 +20,13 @@ constexpr std::uint16_t tick_phase(std::size_t publisher) { return static_cast<s
 
 /// A witness may split its acknowledgments over this many topics, so that a publisher need not hear everyone else's.
 /// Publishers whose ticks fall together share a topic, because one sync saves the updates of them all.
-inline constexpr std::size_t kSavedBlocks = 32;
-constexpr Topic saved_topic(std::size_t block) { return own_topic(own_index(kProgressTopic) - kSavedBlocks + block); }
-constexpr Topic saved_topic_of(std::size_t publisher) {
-  return saved_topic(tick_phase(publisher) * kSavedBlocks / 65'536);
+inline constexpr std::size_t kDigestBlocks = 32;
+constexpr Topic digest_topic(std::size_t block) { return own_topic(own_index(kProgressTopic) - kDigestBlocks + block); }
+constexpr Topic digest_topic_of(std::size_t publisher) {
+  return digest_topic(tick_phase(publisher) * kDigestBlocks / 65'536);
 }
-constexpr bool is_saved_topic(Topic topic) {
-  return topic == kSavedTopic || (topic >= saved_topic(0) && topic < saved_topic(kSavedBlocks));
+constexpr bool is_digest_topic(Topic topic) {
+  return topic == kDigestTopic || (topic >= digest_topic(0) && topic < digest_topic(kDigestBlocks));
 }
 
 /// A set of multicast groups. It is empty at first.

@@ -7,7 +7,7 @@ namespace tallycast {
 namespace {
 
 /// With fewer registers, the topics of the blocks would keep evicting those of the data.
-constexpr std::uint32_t kRegistersForBlocks = 2 * kSavedBlocks;
+constexpr std::uint32_t kRegistersForBlocks = 2 * kDigestBlocks;
 /// Outlasts the gap between two syncs. A longer wait saves nothing more where a block ticks together.
 constexpr Duration kLongestHold = std::chrono::milliseconds(3);
 
@@ -27,17 +27,17 @@ Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, c
       streams_(&streams),
       lives_(&lives),
       blocks_(context.cluster.tuning.registers >= kRegistersForBlocks && has_light_subscribers(context.cluster)
-                  ? kSavedBlocks
+                  ? kDigestBlocks
                   : 1) {
   for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
     Block& block = block_of(publisher);
-    block.topic = blocks_.size() > 1 ? saved_topic_of(publisher) : kSavedTopic;
+    block.topic = blocks_.size() > 1 ? digest_topic_of(publisher) : kDigestTopic;
     block.members.push_back(publisher);
   }
 }
 
 Receipts::Block& Receipts::block_of(std::uint16_t publisher) {
-  return blocks_[blocks_.size() > 1 ? raw(saved_topic_of(publisher)) - raw(saved_topic(0)) : 0];
+  return blocks_[blocks_.size() > 1 ? raw(digest_topic_of(publisher)) - raw(digest_topic(0)) : 0];
 }
 
 void Receipts::list(std::uint16_t publisher, Time now) {
@@ -113,7 +113,7 @@ Receipts::Switches Receipts::detours(Topic topic, Time now) const {
 
 void Receipts::on_frame(NodeId from, const Frame& frame) {
   if (frame.kind() == Kind::kDetour && role_of(from) == Role::kReplica) {
-    reads_own_block_.set(index_of(from), frame.topic() == saved_topic_of(index_of(from)));
+    reads_own_block_.set(index_of(from), frame.topic() == digest_topic_of(index_of(from)));
   }
   if (frame.sender() == context_->self && from == link_->current()) {
     unechoed_since_ = kNever;
@@ -185,7 +185,7 @@ void Receipts::repeat_saved(Time now) {
     }
   }
   named_.reset();
-  repeat_due_ = now + timers::kSavedRepeat;
+  repeat_due_ = now + timers::kDigestRepeat;
 }
 
 /// Most nodes hear all switches, and so miss no receipt that takes a detour. The others get its marks with the next.

@@ -176,7 +176,7 @@ Kind Chaos::draw_kind() {
   if (dice_->chance(0.1)) {
     return dice_->pick({Kind::kSignal, Kind::kFastWelcome});
   }
-  return dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kSaved, Kind::kProgress})
+  return dice_->chance(0.6) ? dice_->pick({Kind::kUpdate, Kind::kUpdate, Kind::kDigest, Kind::kProgress})
                             : static_cast<Kind>(1 + dice_->below(raw(Kind::kAnswered)));
 }
 

@@ -66,7 +66,7 @@ bool WitnessProcess::has_on_disk(const UpdateId& id) const {
 }
 
 void WitnessProcess::on_sent(const Frame& frame) {
-  if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kSaved) {
+  if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kDigest) {
     applied_->require_saved(started_, "P5");
   }
 }

@@ -480,7 +480,7 @@ TEST_F(JudgeTest, CountsTheDatagramsOfStampingSwitchesAndListsThemByKind) {
   for (const NodeId node : {NodeId{Role::kSwitch, 0}, {Role::kSwitch, 1}, {Role::kLeaf, 0}}) {
     LifeEvidence& life = evidence.lives.emplace_back();
     life.node = node;
-    life.metrics = {{"datagrams_sent", 700}, {"sent_saved", 200}, {"sent_update", 500}};
+    life.metrics = {{"datagrams_sent", 700}, {"sent_digests", 200}, {"sent_update", 500}};
   }
   const Report report = verdict();
   EXPECT_EQ(report.get("switch_datagrams_per_s"), 700);

@@ -109,7 +109,7 @@ TEST_F(Udp, EachSocketOfAReplicaThatTakesSumsCountsItsOverflow) {
   const Socket taker(cluster, replica(1));
   Outbox outbox(sender);
   Inbox inbox(taker);
-  for (const Kind kind : {Kind::kSaved, Kind::kRollup, Kind::kReply}) {
+  for (const Kind kind : {Kind::kDigest, Kind::kRollup, Kind::kReply}) {
     const int least = 1;
     ASSERT_EQ(setsockopt(taker.fd(queue_of(kind)), SOL_SOCKET, SO_RCVBUF, &least, sizeof least), 0);
     Buffer frame(kMaxDatagram);

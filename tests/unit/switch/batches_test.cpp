@@ -24,7 +24,7 @@ class Batching : public testing::TestWithParam<std::pair<std::size_t, Takes>> {
       contexts.emplace_back(view, rig::kSwitch, wire, Seed{});
     }
     pipeline.emplace(contexts, now);
-    for (const auto& [node, interest] : {std::pair(kTaker, Interest::kAllTopics), {kLight, Interest::kSavedOnly}}) {
+    for (const auto& [node, interest] : {std::pair(kTaker, Interest::kAllTopics), {kLight, Interest::kDigestsOnly}}) {
       rig::Peer peer(cluster, node);
       socket.push_back({node, peer.frame(Hello{1, 0, subscription_for(peer.context, interest, {})})});
     }
@@ -101,7 +101,7 @@ TEST_P(Batching, ARiseWaitsForNoBatchASignalForOneAndNothingForOver2500Microseco
     if (const std::uint64_t draw = random.below(10); draw < 3) {
       arrive(meter, static_cast<Kind>(raw(Kind::kRates) + draw));
     } else if (draw == 3) {
-      arrive(witness, Kind::kSaved, saved_topic_of(index_of(kLight)));
+      arrive(witness, Kind::kDigest, digest_topic_of(index_of(kLight)));
     } else {
       arrive(publisher, draw < 7 ? Kind::kSignal : Kind::kUpdate);
     }

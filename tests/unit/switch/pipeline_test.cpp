@@ -84,7 +84,7 @@ TEST(Slots, EvictionRepeatsAndSkipsNoStampWithFewRegisters) {
       ASSERT_LE(stamper.slots.table.size(), registers);
     }
     EXPECT_GT(stamper.peer.context.metrics.evictions, 1000U);
-    EXPECT_TRUE(stamper.slots.table.contains(kProgressTopic) && stamper.slots.table.contains(kSavedTopic) &&
+    EXPECT_TRUE(stamper.slots.table.contains(kProgressTopic) && stamper.slots.table.contains(kDigestTopic) &&
                 stamper.slots.table.contains(kManifestTopic));
   }
 }

@@ -105,7 +105,7 @@ class Switch : public testing::Test {
 TEST_F(Switch, SendsAFrameOnlyToItsSubscribersAndEchoesIfTheSenderIsNone) {
   subscribe(1, Interest::kAllTopics);
   subscribe(2, Interest::kSomeTopics, {0, 0b10});
-  subscribe(3, Interest::kSavedOnly);
+  subscribe(3, Interest::kDigestsOnly);
   publish(9);
   EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {1, Kind::kUpdate}, {2, Kind::kUpdate}}));
   subscribe(0, Interest::kAllTopics);
@@ -115,20 +115,20 @@ TEST_F(Switch, SendsAFrameOnlyToItsSubscribersAndEchoesIfTheSenderIsNone) {
 }
 
 TEST_F(Switch, SendsRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
-  subscribe(1, Interest::kSavedOnly);
-  subscribe(2, Interest::kSavedOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
+  subscribe(1, Interest::kDigestsOnly);
+  subscribe(2, Interest::kDigestsOnly, {}, OwnTopicSet{}.set(own_index(rollup_topic(false, 3))));
   subscribe(3, Interest::kAllTopics);
   for (const bool for_catching_up : {false, true}) {
     machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), rollup_topic(for_catching_up, 3)), now);
   }
   EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {0, Kind::kEcho}, {2, Kind::kRollup}}));
   machine.receive(replica(0), publisher.sign(Kind::kRollup, Buffer(16), rollup_topic(false, 3)), now);
-  machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), kSavedTopic), now);
+  machine.receive(kWitness, server.sign(Kind::kRollup, Buffer(16), kDigestTopic), now);
   EXPECT_EQ(deliveries(), Got{});
 }
 
 TEST_F(Switch, AStormOfMissesHoldsUpNoRollup) {
-  subscribe(1, Interest::kSavedOnly, {}, OwnTopicSet{}.set(0));
+  subscribe(1, Interest::kDigestsOnly, {}, OwnTopicSet{}.set(0));
   for (int round = 0; round < 3; ++round) {
     for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
       publish(topic);
@@ -141,22 +141,22 @@ TEST_F(Switch, AStormOfMissesHoldsUpNoRollup) {
 }
 
 TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
-  subscribe(1, Interest::kSavedOnly);
-  subscribe(2, Interest::kSavedOnly);
+  subscribe(1, Interest::kDigestsOnly);
+  subscribe(2, Interest::kDigestsOnly);
   subscribe(3, Interest::kAllTopics);
-  machine.receive(rig::witness(0), rig::Peer(cluster, rig::witness(0)).frame(Saved{}, saved_topic_of(1)), now);
-  EXPECT_EQ(deliveries(), (Got{{1, Kind::kSaved}, {3, Kind::kSaved}}));
+  machine.receive(rig::witness(0), rig::Peer(cluster, rig::witness(0)).frame(Saved{}, digest_topic_of(1)), now);
+  EXPECT_EQ(deliveries(), (Got{{1, Kind::kDigest}, {3, Kind::kDigest}}));
 }
 
 TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
-  subscribe(1, Interest::kSavedOnly);
+  subscribe(1, Interest::kDigestsOnly);
   const Time first = now;
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
-    machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, saved_topic_of(1)), now);
+    machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, digest_topic_of(1)), now);
     EXPECT_EQ(machine.poll(now), first + Batches(self.context).patience());
   }
-  EXPECT_EQ(deliveries().count({1, Kind::kSaved}), kWitnesses);
+  EXPECT_EQ(deliveries().count({1, Kind::kDigest}), kWitnesses);
   EXPECT_EQ(metrics.trains_sent, 1U);
 }
 
@@ -176,10 +176,10 @@ TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
     const auto upstream = std::ranges::find(sent, rig::kSwitch, &rig::Datagram::to);
     return upstream == sent.end() ? Subscription{} : parse<Hello>(Frame(upstream->bytes).body()).value().subscription;
   };
-  const Subscription light = upstream_after(Interest::kSavedOnly);
-  EXPECT_TRUE(light.takes(saved_topic_of(1)) && !light.takes_data());
+  const Subscription light = upstream_after(Interest::kDigestsOnly);
+  EXPECT_TRUE(light.takes(digest_topic_of(1)) && !light.takes_data());
   EXPECT_TRUE(upstream_after(Interest::kAllTopics).takes_data());
-  EXPECT_EQ(upstream_after(Interest::kSavedOnly), light);
+  EXPECT_EQ(upstream_after(Interest::kDigestsOnly), light);
 }
 
 TEST_F(Switch, ASubscriptionLapsesUnlessItIsRenewed) {
@@ -236,9 +236,9 @@ TEST_F(Switch, AStormOfMissesIsCutToTheWriteBudgetAndSparesMappedTopics) {
 TEST_F(Switch, StampsNothingInAnothersNameOrRoleOrOfAnUnknownTopic) {
   subscribe(1, Interest::kAllTopics);
   publish(self.context.layout.all_topics());
-  publish(raw(kSavedTopic));
+  publish(raw(kDigestTopic));
   machine.receive(replica(2), publisher.update({}, {}, {}), now);
-  machine.receive(replica(0), publisher.frame(Saved{}, kSavedTopic), now);
+  machine.receive(replica(0), publisher.frame(Saved{}, kDigestTopic), now);
   EXPECT_EQ(deliveries(), Got{});
   EXPECT_EQ(metrics.dropped_foreign, 4U);
 }

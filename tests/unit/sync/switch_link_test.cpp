@@ -133,7 +133,7 @@ class AmongManySwitches {
 };
 
 TEST(ManySwitches, CostAReplicaThatTakesSumsNoMoreHellosThanFour) {
-  AmongManySwitches replica(rig::replica(5), Interest::kSavedOnly);
+  AmongManySwitches replica(rig::replica(5), Interest::kDigestsOnly);
   replica.run(1s);
   replica.run(10s);
   EXPECT_LE(std::accumulate(replica.hellos.begin(), replica.hellos.end(), 0), 400);
@@ -157,7 +157,7 @@ TEST(ManySwitches, OnlyWitnessesThatUseADeadOneAreAskedForADetour) {
   std::set<std::size_t> asked;
   for (const Role role : {Role::kLeaf, Role::kReplica}) {
     for (std::size_t index = 0; index < AmongManySwitches::kSwitches; ++index) {
-      AmongManySwitches node(node_id(role, index), role == Role::kLeaf ? Interest::kRelay : Interest::kSavedOnly);
+      AmongManySwitches node(node_id(role, index), role == Role::kLeaf ? Interest::kRelay : Interest::kDigestsOnly);
       node.run(1s);
       node.detours.clear();
       node.dead = node_id(Role::kSwitch, 0);
@@ -175,7 +175,7 @@ TEST(ManySwitches, ShareTheLoadOfADeadOne) {
   cluster.replicas.resize(kSwitches * (kSwitches - 1), cluster.replicas.front());
   std::set<NodeId> taken;
   for (std::size_t index = 3; index < cluster.replicas.size(); index += kSwitches) {
-    AmongManySwitches replica(rig::replica(index), Interest::kSavedOnly, cluster);
+    AmongManySwitches replica(rig::replica(index), Interest::kDigestsOnly, cluster);
     replica.run(1s);
     replica.dead = replica.link.current();
     replica.run(1s);
