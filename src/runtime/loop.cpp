@@ -98,7 +98,7 @@ void Loop::run(const std::stop_token& stop) {
     flush();
     const Wakers watched = wakers(dozing);
     // While there is a stand-in, it keeps the time of the naps. If it stalls, that is seen after the longest wait.
-    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kRollups) >= 0 &&
+    const bool naps = !is_fast() && nap_ >= kShortestNap && socket_->fd(Queue::kReplies) >= 0 &&
                       std::max(now - stood_in_, tick()) > nap_;
     const bool unfinished = unfinished_;
     held.unlock();
@@ -122,7 +122,6 @@ Loop::Wakers Loop::wakers(bool dozing) const {
   Wakers wakers;
   wakers.set(raw(queue_)).set(raw(can_wait_queue()), !dozing);
   if (!is_fast()) {
-    wakers.set(raw(Queue::kRollups), !dozing);
     wakers.set(raw(Queue::kReplies),
                !has_listener_ && (!dozing || awaited_replies_ > 0 || socket_->impairer().impairs_receiving()));
   }
@@ -151,7 +150,7 @@ void Loop::wait_until(Time deadline, Wakers wakers) {
 
 void Loop::stand_in(const std::function<void(Time)>& work) {
   const std::unique_lock held(mutex_, std::try_to_lock);
-  const bool has_rollups = socket_->fd(Queue::kRollups) >= 0;
+  const bool has_rollups = socket_->fd(Queue::kReplies) >= 0;
   if (!held || own_thread_ == std::thread::id{} || socket_->fd(Queue::kCanWait) < 0 || unfinished_ ||
       (has_rollups && nap_ < kShortestNap) || socket_->impairer().impairs_receiving() || !work_->takes_stand_in()) {
     return;
@@ -172,7 +171,6 @@ bool Loop::take_turn_as_guest() {
   if (!work_->polls_lightly()) {
     return false;
   }
-  receive_as_guest(Queue::kRollups);
   if (!has_listener_ && awaited_replies_ == 0) {
     receive_as_guest(Queue::kReplies);
   }
@@ -249,7 +247,7 @@ Time Loop::arrival_of(const Delivery& delivery, Queue queue, Time now) {
     return is_welcome ? std::max(latest_, now - delivery.waited) : now;
   }
   // The wait is measured on the wall clock, which may step. No proof rests on when these kinds came.
-  const bool has_waited = queue == Queue::kCanWait || queue == Queue::kRollups;
+  const bool has_waited = queue == Queue::kCanWait;
   if (queue == Queue::kReplies) {
     // The latest time stays, since what can wait may have come before.
     return now;
@@ -261,7 +259,7 @@ void Loop::receive() {
   Time limit = kNever;
   bool unfinished = false;
   // What has waited comes first, so that the machine's time never runs backwards.
-  for (const Queue queue : {can_wait_queue(), Queue::kRollups, Queue::kReplies, queue_}) {
+  for (const Queue queue : {can_wait_queue(), Queue::kReplies, queue_}) {
     const bool is_own = is_fast() == (queue == Queue::kFast || queue == Queue::kFastCanWait);
     const bool is_empty = empty_.test(raw(queue)) && Clock::now() - looked_ < kFreshLook;
     if (is_own && !is_empty && socket_->fd(queue) >= 0 && (queue != Queue::kReplies || !has_listener_)) {

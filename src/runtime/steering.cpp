@@ -59,11 +59,10 @@ void choose_for(Program& program, Kind kind, std::size_t queues) {
 
 std::vector<sock_filter> steering_program(std::size_t queues, std::span<const sockaddr_in> fast_peers) {
   Program program{load_kind()};
-  choose_for(program, Kind::kRollup, queues);
   choose_for(program, Kind::kReply, queues);
   std::vector<Kind> waiting;
   std::ranges::copy_if(kKindsThatCanWait, std::back_inserter(waiting),
-                       [queues](Kind kind) { return kind != Kind::kRollup && raw(queue_of(kind)) < queues; });
+                       [queues](Kind kind) { return raw(queue_of(kind)) < queues; });
   std::size_t left = waiting.size() + 1;
   program.push_back(step(BPF_JMP | BPF_JGE | BPF_K, raw(Kind::kSignal), left));
   for (const Kind kind : waiting) {

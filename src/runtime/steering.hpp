@@ -20,13 +20,12 @@ enum class Queue : std::uint8_t {
   kFast,
   /// At a replica: the fast lane's kinds that can wait for its next tick.
   kFastCanWait,
-  /// At a replica that takes few updates: the same for the exact lane.
+  /// At a replica that takes few updates: the same for the exact lane, rollups included.
   kCanWait,
-  /// These two are at a replica that takes sums.
-  kRollups,
+  /// At a replica that takes sums.
   kReplies,
 };
-inline constexpr std::size_t kQueues = 6;
+inline constexpr std::size_t kQueues = 5;
 
 /// A switch or a leaf has the first four, and puts them to other uses.
 struct SwitchQueues {
@@ -42,8 +41,8 @@ struct SwitchQueues {
 
 /// At a node that has them all.
 constexpr Queue queue_of(Kind kind) {
-  if (kind == Kind::kRollup || kind == Kind::kReply) {
-    return kind == Kind::kRollup ? Queue::kRollups : Queue::kReplies;
+  if (kind == Kind::kReply) {
+    return Queue::kReplies;
   }
   if (is_fast(kind)) {
     return can_wait(kind) ? Queue::kFastCanWait : Queue::kFast;
