@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "runtime/founding.hpp"
-#include "runtime/scheduling.hpp"
+#include "runtime/real_time_turns.hpp"
 #include "runtime/thread.hpp"
 
 namespace tallycast {
@@ -77,10 +77,10 @@ void write_and_sync(const Descriptor& file, Bytes bytes) {
 
 }  // namespace
 
-FileDisk::Worker::Worker(std::function<void()> wake, std::function<void()> idle)
+FileDisk::Worker::Worker(Duration real_time, std::function<void()> wake, std::function<void()> idle)
     : wake_(std::move(wake)),
       idle_(std::move(idle)),
-      thread_(start_thread([this](const std::stop_token& stop) { run(stop); })) {}
+      thread_(start_thread([this, real_time](const std::stop_token& stop) { run(real_time, stop); })) {}
 
 void FileDisk::Worker::start(std::function<void()> job) {
   {
@@ -91,8 +91,8 @@ void FileDisk::Worker::start(std::function<void()> job) {
   ready_.notify_one();
 }
 
-void FileDisk::Worker::run(const std::stop_token& stop) {
-  prefer_this_thread(Urgency::kWitness);
+void FileDisk::Worker::run(Duration real_time, const std::stop_token& stop) {
+  RealTimeTurns turns(real_time);
   std::unique_lock lock(mutex_);
   while (job_ != nullptr || !stop.stop_requested()) {
     if (!ready_.wait_for(lock, stop, kIdleCheck, [this] { return job_ != nullptr; })) {
@@ -109,19 +109,20 @@ void FileDisk::Worker::run(const std::stop_token& stop) {
       failed_ = true;
     }
     wake_();
+    turns.end_turn();
   }
 }
 
 FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()>& wake)
     : path_(path),
       folder_(std::in_place, path),
-      log_writer_(wake,
+      log_writer_(RealTimeTurns::allowance_here(), wake,
                   [this, wake] {
                     if ((!replaced_ && is_replaced()) || (!lost_ && check())) {
                       wake();
                     }
                   }),
-      checkpoint_writer_(wake, [] {}) {
+      checkpoint_writer_({}, wake, [] {}) {
   sync_ancestors(path_);
 }
 

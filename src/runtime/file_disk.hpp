@@ -35,14 +35,14 @@ class FileDisk final : public Disk {
   /// Runs one job at a time. After a failed fsync nothing says what the file holds, so it then stays busy for good.
   class Worker {
    public:
-    /// `idle` is called now and then while there is no job.
-    Worker(std::function<void()> wake, std::function<void()> idle);
+    /// `real_time` is as in RealTimeTurns. `idle` is called now and then while there is no job.
+    Worker(Duration real_time, std::function<void()> wake, std::function<void()> idle);
     void start(std::function<void()> job);
     [[nodiscard]] bool busy() const { return busy_; }
     [[nodiscard]] std::string failure() const { return failed_ ? failure_ : std::string(); }
 
    private:
-    void run(const std::stop_token& stop);
+    void run(Duration real_time, const std::stop_token& stop);
 
     std::function<void()> wake_;
     std::function<void()> idle_;

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "runtime/scheduling.hpp"
+#include "runtime/real_time_turns.hpp"
 #include "runtime/thread.hpp"
 
 namespace tallycast {
@@ -53,7 +53,7 @@ void SumsThread::send(NodeId to, Bytes datagram) { outbox_.add(to, datagram); }
 void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }
 
 void SumsThread::run(const std::stop_token& stop) {
-  prefer_this_thread(Urgency::kWitness);
+  RealTimeTurns turns;
   std::vector<Feed> feeds;
   for (Time due = kLongAgo; !stop.stop_requested();) {
     std::unique_lock held(mutex_);
@@ -80,6 +80,7 @@ void SumsThread::run(const std::stop_token& stop) {
     feeds.clear();
     due = machine_.poll(Clock::now());
     context_.metrics.dropped_send += outbox_.flush();
+    turns.end_turn();
   }
 }
 

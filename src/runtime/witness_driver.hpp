@@ -6,6 +6,7 @@
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
+#include "runtime/real_time_turns.hpp"
 #include "runtime/sums_thread.hpp"
 
 namespace tallycast {
@@ -21,6 +22,10 @@ class WitnessDriver final : public Driver {
   bool accept_loss();
 
  private:
+  void before_poll() override { (turns_ ? *turns_ : turns_.emplace()).end_turn(); }
+
+  /// The first thread's.
+  std::optional<RealTimeTurns> turns_;
   FileDisk disk_;
   std::unique_ptr<SumsThread> sums_;
   WitnessMachine machine_;

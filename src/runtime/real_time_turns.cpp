@@ -1,0 +1,73 @@
+#include "runtime/real_time_turns.hpp"
+
+#include <algorithm>
+#include <ctime>
+
+#include "runtime/scheduling.hpp"
+
+namespace tallycast {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kPeriod = std::chrono::milliseconds(10);
+/// A very long turn, such as a start, is not paid for beyond this.
+constexpr Duration kMostOwed = 10 * kPeriod;
+constexpr unsigned kFewestCores = 8;
+/// The witnesses of a shard have nine such threads, and so leave most of the host to others.
+constexpr unsigned kCoresForWholePeriod = 24;
+constexpr Duration kMostAllowance = kPeriod * 9 / 10;
+
+unsigned usable_cores() {
+  cpu_set_t cores{};
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? static_cast<unsigned>(CPU_COUNT(&cores)) : 0;
+}
+
+Duration processor_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+}
+
+}  // namespace
+
+Duration RealTimeTurns::allowance(unsigned cores) {
+  return cores < kFewestCores ? Duration{} : std::min(kPeriod * cores / kCoresForWholePeriod, kMostAllowance);
+}
+
+Duration RealTimeTurns::allowance_here() { return allowance(usable_cores()); }
+
+RealTimeTurns::RealTimeTurns(Duration allowance)
+    : allowance_(allowance), left_(allowance), counted_at_(Clock::now()), used_(processor_time()) {
+  prefer_this_thread(Urgency::kWitness);
+  set_real_time(allowance_ > Duration{});
+}
+
+void RealTimeTurns::end_turn() {
+  const Time now = Clock::now();
+  // The thread cannot have used more time than has passed.
+  if (allowance_ == Duration{} || (is_real_time_ && now - counted_at_ < left_)) {
+    return;
+  }
+  const Duration used = processor_time();
+  const Duration spent = is_real_time_ ? used - used_ : Duration{};
+  const auto earned = std::chrono::duration_cast<Duration>((now - counted_at_) * (Seconds(allowance_) / kPeriod));
+  left_ = std::clamp(left_ + earned - spent, -kMostOwed, allowance_);
+  used_ = used;
+  counted_at_ = now;
+  set_real_time(left_ > (is_real_time_ ? Duration{} : allowance_ / 2));
+}
+
+void RealTimeTurns::set_real_time(bool is_wanted) {
+  if (is_wanted == is_real_time_) {
+    return;
+  }
+  const sched_param level{is_wanted ? raw(Urgency::kSwitch) - raw(Urgency::kRealTime) : 0};
+  if (sched_setscheduler(0, (is_wanted ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &level) == 0) {
+    is_real_time_ = is_wanted;
+  } else if (is_wanted) {
+    allowance_ = {};
+  }
+}
+
+}  // namespace tallycast
