@@ -107,7 +107,8 @@ Coverages::Coverages(const Scenario& scenario, const Evidence& evidence, const T
 // Where nothing is lost or reordered, an update has been stamped once another node has applied it or a later one.
 void Coverages::time_steps(const Evidence& evidence) {
   for (const LifeEvidence& life : evidence.lives) {
-    for (const auto& [update, applied] : life.samples) {
+    for (const auto& [update, applied] :
+         std::views::join(std::array{std::span(life.sightings), std::span(life.samples)})) {
       if (const auto [from, position] = find(update); from != nullptr && from->life != &life) {
         std::vector<Coverage>& lives = by_replica_[update.publisher];
         Duration& stamped = lives[from - lives.data()].stamped[position];

@@ -61,7 +61,7 @@ struct Published {
   Duration sent{};
 };
 
-/// An update, at a subscriber.
+/// An update, at a subscriber or a witness.
 struct Applied {
   UpdateId update;
   Duration at{};
@@ -140,8 +140,10 @@ struct LifeEvidence : LifeSummary {
   std::vector<Feed> feeds;
   /// At a replica, one for each shard.
   std::vector<Stream> streams;
-  /// A random sample.
+  /// A random sample of the updates that entered its totals.
   std::vector<Applied> samples;
+  /// At a witness, a random sample of the updates as they arrived, saved or not.
+  std::vector<Applied> sightings;
   /// Every update that was applied after a fresh answer that its age alone would have put it in.
   std::vector<Applied> latecomers;
   std::vector<Read> reads;

@@ -19,11 +19,23 @@ std::uint32_t sample_gap(const Scenario& scenario) {
 }  // namespace
 
 Arrivals::Arrivals(const Scenario& scenario, Record& record)
-    : record_(record), random_(impairment_of(scenario, record.orders.node).seed), sample_gap_(sample_gap(scenario)) {}
+    : record_(record),
+      takes_sums_(scenario.cluster.takes_sums()),
+      random_(impairment_of(scenario, record.orders.node).seed),
+      sample_gap_(sample_gap(scenario)) {}
 
-void Arrivals::sample(const UpdateId& id) {
-  if (until_sample_-- == 0) {
-    until_sample_ = random_.below((2 * sample_gap_) - 1);
+bool Arrivals::is_drawn(std::uint32_t& countdown) {
+  if (countdown-- > 0) {
+    return false;
+  }
+  countdown = random_.below((2 * sample_gap_) - 1);
+  return true;
+}
+
+void Arrivals::on_witnessed(const UpdateId& id, bool is_summed) {
+  if (!is_summed && is_drawn(until_sighting_)) {
+    record_.sightings.push({id, record_.now()});
+  } else if (is_summed && takes_sums_ && is_drawn(until_sample_)) {
     record_.samples.push({id, record_.now()});
   }
 }
@@ -37,7 +49,9 @@ void Arrivals::on_applied(const AppliedUpdate& update, Time now) {
     record_.deliveries.store(++deliveries_, std::memory_order_relaxed);
   }
   record_.last_change.store(elapsed, std::memory_order_relaxed);
-  sample(update.id);
+  if (is_drawn(until_sample_)) {
+    record_.samples.push({update.id, record_.now()});
+  }
   // An update is stamped and saved after its span ends, so only one that ends this early was owed to an answer.
   const auto is_early = [&](const std::atomic<Time>& start) {
     return update.publisher_end - start.load(std::memory_order_relaxed) <

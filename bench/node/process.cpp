@@ -124,8 +124,8 @@ class Attendant {
     } else {
       node_ = &other_.emplace(cluster, node.role, node.id);
       TestHooks::impair(*node_, impairment_of(scenario, node));
-      if (node.role == Role::kWitness && scenario.cluster.takes_sums()) {
-        TestHooks::watch_sums(*node_, std::bind_front(&Arrivals::sample, &arrivals_.emplace(scenario, record)));
+      if (node.role == Role::kWitness) {
+        TestHooks::watch_sums(*node_, std::bind_front(&Arrivals::on_witnessed, &arrivals_.emplace(scenario, record)));
       }
       deployed_.emplace(scenario, cluster, *node_, node).start_monitor();
     }
@@ -217,7 +217,7 @@ class Attendant {
   Meter meter_;
   std::optional<ReplicaHarness> harness_;
   std::optional<AggregatorHarness> aggregator_;
-  /// At a witness that serves sums.
+  /// At a witness.
   std::optional<Arrivals> arrivals_;
   std::optional<Node> other_;
   /// Beside `other_`.

@@ -135,6 +135,7 @@ struct Record {
   Log<Read, 1U << 23U> reads;
   Log<Read, 1U << 17U> local_reads;
   Log<Applied, 1U << 20U> samples;
+  Log<Applied, 1U << 20U> sightings;
   Log<Applied, 1U << 22U> latecomers;
   Log<Feed, 1U << 24U> feeds;
   std::array<StreamRecord, kMaxShards> streams;

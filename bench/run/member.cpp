@@ -40,6 +40,7 @@ bool copy_record(Record& record, LifeEvidence& life) {
     life.streams[shard].holds = holds_of(life, shard);
   }
   copy(record.samples, life.samples);
+  copy(record.sightings, life.sightings);
   copy(record.latecomers, life.latecomers);
   copy(record.reads, life.reads);
   copy(record.local_reads, life.local_reads);

@@ -25,14 +25,14 @@ bool WitnessDriver::accept_loss() {
   return machine_.accept_loss(static_cast<std::uint64_t>(unix_s), Clock::now());
 }
 
-void TestHooks::watch_sums(Node& node, std::function<void(const UpdateId&)> sees) {
+void TestHooks::watch_sums(Node& node, std::function<void(const UpdateId&, bool is_summed)> sees) {
   auto& driver = dynamic_cast<WitnessDriver&>(node.driver());
   const auto held = driver.lock();
   const std::uint8_t shard = std::as_const(driver).context().shard();
-  driver.machine().watch([shard, sees = std::move(sees)](const Update& update) {
+  driver.machine().watch([shard, sees = std::move(sees)](const Update& update, bool is_summed) {
     if (UpdateId id = update.header.id; !update.block.empty()) {
       id.shard = shard;
-      sees(id);
+      sees(id, is_summed);
     }
   });
 }

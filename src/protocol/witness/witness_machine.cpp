@@ -175,13 +175,16 @@ bool WitnessMachine::is_needed(Bytes datagram) const {
 
 void WitnessMachine::on_summed(Stream& /*stream*/, const Update& update, std::uint32_t /*entries*/, Time /*now*/) {
   if (sees_) {
-    sees_(update);
+    sees_(update, true);
   }
 }
 
 void WitnessMachine::on_applied(Stream& stream, const Update& update, Time now) {
   log_.on_applied(stream, update.frame.bytes());
   proof_.on_applied(stream, update, now);
+  if (sees_) {
+    sees_(update, false);
+  }
   if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair && lost_.is_known()) {
     lost_.last_chance.on_fetched();
   }
@@ -220,12 +223,14 @@ WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& reque
 }
 
 void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
-  if (role_of(from) != Role::kWitness) {
-    if (lost_.is_known()) {
-      lost_.on_vector(from, vector, now);
-    }
-    return;
+  if (role_of(from) == Role::kWitness) {
+    on_witness_vector(from, vector, std::move(target), now);
+  } else if (lost_.is_known()) {
+    lost_.on_vector(from, vector, now);
   }
+}
+
+void WitnessMachine::on_witness_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
   const bool counts = admit(index_of(from), vector.witness.lives) && vector.witness.active;
   Other& other = others_.at(index_of(from));
   if (now - std::exchange(other.heard, now) > kUnheard || !counts || phase_ != Phase::kActive) {
@@ -257,11 +262,12 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
   if (heeds_signs()) {
     lost_.on_vector(from, vector, now);
   }
-  if (counts) {
-    proof_.on_vector(index_of(from), vector, now);
+  if (!counts) {
+    return;
   }
+  proof_.on_vector(index_of(from), vector, now);
   // A witness that lags would never reach a goal that kept moving, and so never trim.
-  if (phase_ == Phase::kActive && counts && !other.trim) {
+  if (phase_ == Phase::kActive && !other.trim) {
     other.trim = Goal{now};
     for (const VectorRow& row : vector.rows) {
       other.trim->target.need(follower_.ledger.streams.open(row.applied), row.on_disk);

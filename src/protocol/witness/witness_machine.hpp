@@ -38,8 +38,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
   [[nodiscard]] SnapshotServer& snapshots() { return follower_.snapshots; }
-  /// `sees` gets each update on its way into the totals.
-  void watch(std::function<void(const Update&)> sees) { sees_ = std::move(sees); }
+  /// `sees` gets each update twice: as it is applied, and on its way into the totals.
+  void watch(std::function<void(const Update&, bool is_summed)> sees) { sees_ = std::move(sees); }
   /// When the latest vector came that another witness had on disk, and that this one has covered since.
   [[nodiscard]] Time covered_at() const { return covered_at_; }
 
@@ -86,6 +86,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   void receive_frame(NodeId from, Bytes datagram, Time now);
   void tell_outlived(NodeId node, Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
+  void on_witness_vector(NodeId from, const PeerVector& vector, Target target, Time now);
   void on_register(NodeId from, const Register& request, Time now);
   [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
   [[nodiscard]] bool both(const auto& holds) const {
@@ -122,7 +123,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Follower follower_;
   Proof proof_{*context_, link_, follower_.ledger};
   DiskExchange disks_;
-  std::function<void(const Update&)> sees_;
+  std::function<void(const Update&, bool is_summed)> sees_;
   Log log_;
   Receipts receipts_;
   LostUpdates lost_{*context_, follower_.ledger, follower_.vectors, acceptor_};

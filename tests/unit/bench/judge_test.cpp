@@ -196,6 +196,20 @@ TEST_F(JudgeTest, DemandsStampedUpdatesOnlyWhereNothingIsLostOrDown) {
   EXPECT_EQ(verdict().get("false_fresh"), 0);
 }
 
+TEST_F(JudgeTest, DemandsAStampedUpdateThatHasReachedAWitnessAndNoTotals) {
+  delay_saving(200ms);
+  brief.scenario.cluster.aggregators = 1;
+  LifeEvidence witness;
+  witness.node = {Role::kWitness, 0};
+  for (LifeEvidence& life : evidence.lives) {
+    std::ranges::copy(std::exchange(life.samples, {}), std::back_inserter(witness.sightings));
+  }
+  read_with(brief.probes[0], 59);
+  EXPECT_EQ(verdict().get("false_fresh"), 0);
+  evidence.lives.push_back(witness);
+  EXPECT_EQ(verdict().get("false_fresh"), 1);
+}
+
 TEST_F(JudgeTest, CatchesAFreshAnswerThatDoesNotNameASilentOrHoldingPublisher) {
   kill_a_publisher(55, 55);
   Read& read = evidence.lives[1].reads[0];
