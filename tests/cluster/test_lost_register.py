@@ -4,7 +4,8 @@ import shutil
 import signal
 
 import pytest
-from harness import A, eventually
+from harness import A, B, eventually
+from test_sums import await_local
 
 LOST, NEXT = "203.0.113.0/25", "203.0.113.128/25"
 
@@ -38,10 +39,10 @@ def await_refusal(cluster):
     assert not any(witness.ready() for witness in cluster.witnesses)
 
 
-def add_and_count(cluster):
+def add_and_count(cluster, replicas=None):
     cluster.run("prefixes", "add", LOST)
     eventually(lambda: cluster.replicas[0].publish({LOST: (9, 9)})[0] != 503)
-    cluster.await_totals({LOST: (9, 9)})
+    cluster.await_totals({LOST: (9, 9)}, replicas)
 
 
 def lose_two_folders(cluster):
@@ -51,15 +52,31 @@ def lose_two_folders(cluster):
     start(cluster.witnesses)
 
 
-def lose_the_prefix(up):
-    """Only the aggregator runs on. It has the total, and gives no cells back."""
+def lose_the_prefix(up, holder_knows_it=False):
+    """Only one replica runs on, and it has the total. Either it has restarted since the prefix was added, and so cannot
+    vouch for the register, or it slept through that and has the total from its peers."""
     cluster = up("--aggregators", 1)
+    *others, holder = cluster.replicas
     cluster.witnesses[2].stop()
-    add_and_count(cluster)
-    for replica in cluster.replicas:
+    if not holder_knows_it:
+        holder.pause()
+    add_and_count(cluster, others)
+    if holder_knows_it:
+        await_local(holder, {LOST: (9, 9)})
+        holder.stop(signal.SIGTERM)
+        holder.start()
+        await_local(holder, {LOST: (9, 9)})
+    else:
+        others[0].save({B: (1, 1)})
+        await_local(others[0], {LOST: (9, 9), B: (1, 1)})
+        for witness in cluster.witnesses[:2]:
+            witness.pause()
+        holder.send(signal.SIGCONT)
+        await_local(holder, {B: (1, 1)})
+    for replica in others:
         replica.stop()
     lose_two_folders(cluster)
-    start(cluster.replicas)
+    start(others)
     await_refusal(cluster)
     return cluster
 
@@ -90,7 +107,7 @@ def test_running_replicas_give_back_the_prefix_that_two_lost_folders_had(up):
 
 @pytest.mark.parametrize("way_out", ["restore", "accept-loss", "accept-loss and reshard"])
 def test_a_key_that_two_lost_folders_had_given_out_does_not_pass_on_its_total(up, resume, tmp_path, way_out):
-    cluster = lose_the_prefix(up)
+    cluster = lose_the_prefix(up, holder_knows_it=way_out == "restore")
 
     if way_out == "restore":
         cluster.run("backup", tmp_path / "backup")
@@ -112,7 +129,8 @@ def test_the_total_of_a_prefix_that_was_given_up_stops_no_backup(up, tmp_path):
     accept_loss(cluster)
     await_ready(cluster.nodes)
     eventually(lambda: cluster.replicas[0].publish({A: (5, 5)})[0] != 503)
-    cluster.await_totals({A: (5, 5)})
+    for replica in cluster.replicas:
+        await_local(replica, {A: (5, 5)})
     for witness in cluster.witnesses:
         witness.stop()
         shutil.rmtree(witness.data_dir)

@@ -134,7 +134,7 @@ def test_a_node_lists_no_alerts_before_it_has_the_witnesses_prefixes(own_network
     table = f"table ip deaf {{ chain in {{ type filter hook input priority 0; {cell_replies} drop; }}; }}"
     subprocess.run([need("nft"), table], check=True)
     node.start()
-    eventually(node.fresh)
+    eventually(node.fresh if role == "replicas" else lambda: "yet to hear from two witnesses" not in problems(node))
     assert node.call("/v1/alerts")[0] == 503
     subprocess.run(["nft", "delete table ip deaf"], check=True)
     assert eventually(node.get, "/v1/alerts")["alerts"] == []

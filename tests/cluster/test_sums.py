@@ -62,6 +62,46 @@ def test_totals_hold_only_what_is_saved_while_two_witnesses_are_down(up):
     cluster.await_totals({A: (10, 2)})
 
 
+def test_a_prefix_that_was_being_read_is_answered_with_any_one_witness_left(up):
+    cluster = up(*SUMS)
+    for done, survivor in enumerate(cluster.witnesses):
+        cluster.replicas[0].save({A: (1, 1)})
+        cluster.await_totals({A: (2 * done + 1,) * 2})
+        cluster.replicas[0].save({A: (1, 1)})
+        dead = [node for node in (*cluster.witnesses, *cluster.aggregators) if node is not survivor]
+        for node in dead:
+            node.send(signal.SIGKILL)
+        totals = {A: (2 * done + 2,) * 2}
+        for replica in cluster.replicas:
+            await_local(replica, totals)
+        cluster.await_totals(totals)
+        for node in dead:
+            eventually(node.gone)
+            node.start()
+        for replica in cluster.replicas:
+            eventually(replica.fresh)
+        for node in dead:
+            eventually(node.ready)
+
+
+def test_with_no_witness_the_totals_are_the_replicas_own(up):
+    cluster = up(*SUMS)
+    replica = cluster.replicas[1]
+    replica.save({A: (5, 1)})
+    await_local(replica, {A: (5, 1)})
+    for witness in cluster.witnesses:
+        witness.stop()
+    eventually(lambda: not replica.fresh())
+    status, body = replica.read([A], source="local")
+    assert status == 200 and body["totals"][0]["bytes"] == 5
+    assert replica.read([A], require="fresh")[0] == 503
+    for witness in cluster.witnesses:
+        witness.start()
+    eventually(replica.fresh)
+    replica.save({A: (5, 1)})
+    cluster.await_totals({A: (10, 2)})
+
+
 def test_any_one_aggregator_is_enough_for_flags_and_totals_need_none(up):
     cluster = up(*SUMS, rules=rules())
     replica = cluster.replicas[1]
