@@ -67,12 +67,13 @@ def test_a_healthy_run_checks_everything_and_leaves_nothing(scenario, tmp_path):
     assert not list((tmp_path / "runs").iterdir())
 
 
-def test_subscribers_of_every_kind_take_sums_while_aggregators_fail(scenario):
+@pytest.mark.parametrize("role", ["aggregator", "witness"])
+def test_subscribers_of_every_kind_take_sums_while_their_sources_fail(scenario, role):
     path = scenario(
         "[[spray]]\nat_s = 0.2\nseconds = 0.3\ningresses = 2\nprefixes_per_tick = 4000\n",
-        fault(1.0, "kill", "aggregator", for_s=0.3),
+        fault(1.0, "kill", role, for_s=0.3),
         fault(1.2, "kill", "replica", for_s=0.3, disk="empty"),
-        fault(1.8, "pause", "aggregator", count=2, for_s=0.3),
+        fault(1.8, "pause", role, count=2, for_s=0.3),
         cluster="aggregators = 2\npartial_subscribers = 1\ntopics = 4",
         seconds=3,
     )

@@ -8,6 +8,8 @@ import pytest
 from harness import PATIENCE_S, PROGRAM, V6, A, B, eventually
 from test_actors import HOST, HOST_V6, bans, outputs  # noqa: F401
 from test_backup import assert_works_from, save
+from test_keys import paused
+from test_sums import await_local
 
 FIRST = {A: (700, 7), B: (40, 1), V6: (1500, 1)}
 DOUBLED = {prefix: (2 * size, 2 * packets) for prefix, (size, packets) in FIRST.items()}
@@ -72,24 +74,32 @@ def test_a_witness_that_cannot_write_the_backup_stops_the_restore_and_nothing_ch
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_an_aggregator_that_missed_a_restore_gives_no_later_total(up, tmp_path, fault):
-    cluster = up("--aggregators", 1)
-    backup = back_up_and_go_on(cluster, tmp_path / "backup")
-    aggregator = cluster.aggregators[0]
-    if fault == signal.SIGSTOP:
-        aggregator.pause()
-    else:
-        aggregator.stop()
-    assert "No answer came from aggregator 0" in cluster.run("restore", backup).stdout
-    if fault == signal.SIGSTOP:
-        aggregator.send(signal.SIGCONT)
+@pytest.mark.parametrize("role", ["aggregator", "replica"])
+def test_a_node_that_missed_a_restore_gives_takers_of_sums_no_later_total(up, tmp_path, role, fault):
+    def watch_the_others():
         end = time.monotonic() + 1
         while time.monotonic() < end:
-            for replica in cluster.replicas:
+            for replica in set(cluster.replicas) - {absent}:
                 status, body = replica.read([A])
                 assert status == 503 or body["totals"][0]["bytes"] == FIRST[A][0]
-        aggregator.stop()
-    aggregator.start()
+
+    cluster = up("--aggregators", 1)
+    backup = back_up_and_go_on(cluster, tmp_path / "backup")
+    await_local(cluster.replicas[0], DOUBLED)
+    absent = getattr(cluster, f"{role}s")[0]
+    if fault == signal.SIGSTOP:
+        absent.pause()
+    else:
+        absent.stop()
+    assert f"No answer came from {role} 0" in cluster.run("restore", backup).stdout
+    if fault == signal.SIGSTOP:
+        absent.send(signal.SIGCONT)
+        watch_the_others()
+        # With no witness, replicas turn to each other's totals.
+        with paused(cluster.witnesses):
+            watch_the_others()
+        absent.stop()
+    absent.start()
     assert_works_from(cluster, FIRST)
 
 
