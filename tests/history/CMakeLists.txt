@@ -27,13 +27,14 @@ add_test(
   NAME history.sums
   COMMAND ${run} --aggregators 2 --spray 100000 --faults
           servers_split,rollups_overtake_reads,every_aggregator_down,every_switch_down,spray_and_clean_stop)
+add_test(NAME history.witnesses COMMAND ${run} --aggregators 1 --leaves 0 --faults servers_in_turn,two_disks_lost)
 add_test(NAME history.shards COMMAND ${run} --aggregators 1 --shards 2 --leaves 0 --faults
                                      two_witnesses_down,saved_then_disks_lost,mixture)
 add_test(NAME history.operations
          COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/operations.py --tallycast $<TARGET_FILE:tallycast> --replicas 3
                  --rate 100 --faults saved_then_disks_lost,restore_missed,two_old_all_killed)
 set_tests_properties(history.faults history.links history.detection history.sums history.shards history.operations
-                     PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
+                     history.witnesses PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600)
 
 add_executable(history_client embedded/api.cpp embedded/main.cpp)
 tallycast_defaults(history_client)

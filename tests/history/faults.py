@@ -31,6 +31,7 @@ class Faults(Strikes):
             self.two_witnesses_down,
             self.every_aggregator_down,
             self.aggregators_in_turn,
+            self.servers_in_turn,
             self.servers_split,
             self.rollups_overtake_reads,
             self.everything_killed,
@@ -178,6 +179,16 @@ class Faults(Strikes):
             await self.hold(0.8)
             await self.cluster.heal()
             await self.cluster.start([aggregator])
+
+    async def servers_in_turn(self) -> None:
+        """Each witness goes down as soon as the one before is ready again, so reads and rollups keep changing hands."""
+        self.some_replicas()
+        for witness in self.shuffled(self.cluster.witnesses) * 2:
+            await self.take_down([witness], self.random.choice(DISKS))
+            await self.hold(0.8)
+            await self.cluster.heal()
+            await self.cluster.start([witness])
+            await self.clients.wait_until_ready([witness])
 
     async def servers_split(self) -> None:
         """One witness falls behind, and then some replicas can reach only that one."""

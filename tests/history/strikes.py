@@ -62,7 +62,7 @@ class Strikes:
             await (self.cluster.pause if how == "paused" else self.isolate)(nodes)
 
     async def two_disks_lost(self) -> None:
-        """More than the promises cover. The replicas and aggregators run on, so the witnesses can fetch it all back."""
+        """More than the promises cover. The replicas run on, so the witnesses can fetch it all back."""
         absent, *losers = self.shuffled(self.cluster.witnesses)
         await self.kill([absent])
         await self.hold(3)

@@ -88,6 +88,49 @@ TEST_P(SpreadingRules, WithNoWitnessATakerOfUpdatesTakesTheTotalsOfATakerOfSums)
   sim.finish();
 }
 
+// The longest absence outlasts what publishers keep, so it takes a replica's totals as well.
+TEST_P(SpreadingRules, TakersOfSumsGiveBackAllThatTwoLostDisksHad) {
+  for (const Duration absence : {0ms, 300ms, 4000ms}) {
+    SumsScript sim(busy(plan({}), 20));
+    sim.hosts.kill(kW2);
+    sim.run_for(absence);
+    sim.publish(kR0, Key{1});
+    ASSERT_TRUE(sim.run_until([&] { return sim.saved(kR0); }, 100ms));
+    kill_all(sim, {kW0, kW1});
+    sim.hosts.folder(kW0) = {};
+    sim.hosts.folder(kW1) = {};
+    sim.run_for(3s);
+    for (const NodeId witness : {kW0, kW1, kW2}) {
+      sim.hosts.start(witness);
+    }
+    if (!sim.run_until([&] { return sim.ready(kW0) && sim.ready(kW1) && sim.ready(kW2); }, 5s)) {
+      throw Violation("P10", "saving does not resume");
+    }
+    sim.finish();
+    EXPECT_EQ(sim.total(kR2, Key{1}), kCounts);
+  }
+}
+
+TEST_P(SpreadingRules, NodesSayWhatIsSavedOnlyWhileSavingHasStoppedAndSeldom) {
+  SumsScript sim(busy(plan({kR1}), 500));
+  std::map<NodeId, int> sent;
+  sim.fabric.drop(of_kind({Kind::kSummed}) & [&sent](const Packet& packet) {
+    ++sent[packet.from];
+    return false;
+  });
+  sim.run_for(1s);
+  EXPECT_TRUE(sent.empty());
+  kill_all(sim, {kW1, kW2});
+  for (int second = 0; second < 3; ++second) {
+    sim.run_for(1s);
+    EXPECT_FALSE(sent.empty());
+    // Five times a second a replica tells three witnesses and one peer, and a witness answers three replicas.
+    for (const auto& [node, frames] : std::exchange(sent, {})) {
+      EXPECT_LE(frames, role_of(node) == Role::kWitness ? 15 : 20) << name_of(node);
+    }
+  }
+}
+
 TEST_P(SpreadingRules, ATakerOfUpdatesAddsOnlyWhatTwoDisksHave) {
   SumsScript sim(plan({kR0, kR1, kR2}));
   sim.stall(kW1, 300ms);

@@ -42,6 +42,9 @@ SendWindow::SendWindow(Context& context, SwitchLink& link, Observer& observer, L
       saved_(context.cluster.tuning.counters_start) {}
 
 Bytes SendWindow::find(const UpdateId& id) const {
+  if (id.publisher == index_of(context_->self) && id.life == life_ && id.number <= saved_) {
+    return kept_.find(saved_ - id.number);
+  }
   const std::uint64_t index = id.number - saved_ - 1;
   return index < sent_ && id == id_at(index) ? Bytes(updates_[index].frame) : Bytes{};
 }
@@ -161,9 +164,11 @@ void SendWindow::acknowledge(Time now) {
     saved_at_ = now;
     credit_.on_saved();
     ++context_->metrics.updates_saved;
-    if (spare_frames_.size() < kMostSpareFrames) {
-      spare_frames_.push_back(std::move(updates_.front().frame));
-    }
+    kept_.add(std::move(updates_.front().frame), now, [this](Buffer frame) {
+      if (spare_frames_.size() < kMostSpareFrames) {
+        spare_frames_.push_back(std::move(frame));
+      }
+    });
     updates_.pop_front();
     ++saved_;
     --sent_;

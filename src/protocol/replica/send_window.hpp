@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "protocol/replica/credit.hpp"
+#include "protocol/replica/kept_updates.hpp"
 #include "protocol/state/recent_least.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sync/switch_link.hpp"
@@ -98,6 +99,7 @@ class SendWindow {
   Credit credit_;
   /// The number before the first of `updates_`.
   std::uint64_t saved_;
+  KeptUpdates kept_{context_->cluster};
   std::deque<Outgoing> updates_;
   std::vector<Buffer> spare_frames_;
   std::size_t bytes_ = 0;

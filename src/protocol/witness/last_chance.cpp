@@ -77,25 +77,26 @@ std::optional<NodeId> LastChance::next_round() {
   for (auto holder = holders_.begin(); holder != holders_.end();) {
     holder = holder->second-- == 0 ? holders_.erase(holder) : std::next(holder);
   }
-  if (!acceptance_) {
-    return std::nullopt;
-  }
-  Acceptance& acceptance = *acceptance_;
-  if (is_anywhere(Fetch::kUnderWay)) {
-    acceptance.has_fetched = true;
-  } else if (acceptance.has_fetched && is_anywhere(Fetch::kBrokenOff)) {
-    withdraw();
-    return std::nullopt;
-  } else if (std::ranges::count(acceptance.heard, true) == kWitnesses - 1 && acceptance.rounds_left > 0 &&
-             (acceptance.has_compared || holders_.empty())) {
-    acceptance.heard = {};
-    --acceptance.rounds_left;
+  if (acceptance_) {
+    count_round(*acceptance_);
   }
   if (holders_.empty()) {
     return std::nullopt;
   }
   const auto next = holders_.upper_bound(last_asked_);
   return last_asked_ = (next == holders_.end() ? holders_.begin() : next)->first;
+}
+
+void LastChance::count_round(Acceptance& acceptance) {
+  if (is_anywhere(Fetch::kUnderWay)) {
+    acceptance.has_fetched = true;
+  } else if (acceptance.has_fetched && is_anywhere(Fetch::kBrokenOff)) {
+    withdraw();
+  } else if (std::ranges::count(acceptance.heard, true) == kWitnesses - 1 && acceptance.rounds_left > 0 &&
+             (acceptance.has_compared || holders_.empty())) {
+    acceptance.heard = {};
+    --acceptance.rounds_left;
+  }
 }
 
 }  // namespace tallycast

@@ -55,6 +55,7 @@ class LastChance {
     bool has_fetched = false;
   };
 
+  void count_round(Acceptance& acceptance);
   [[nodiscard]] bool fits(NodeId node) const;
   [[nodiscard]] bool is_anywhere(Fetch state) const;
 

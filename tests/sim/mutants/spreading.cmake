@@ -12,3 +12,7 @@ mutant(no_peers_totals WithNoWitnessATakerOfSumsTakesAPeersTotals P3 sums/peer_t
 mutant(no_last_holder WithNoWitnessATakerOfUpdatesTakesTheTotalsOfATakerOfSums P3 sync/follower.cpp
        "holder ? holder : last_holder(now)" "holder")
 mutant(image_takes_counts ImagesLeaveNoTraceInTheRollups P1 serving/layer.cpp "to.spill(at++, counts);" "++at;")
+mutant(publisher_keeps_nothing TakersOfSumsGiveBackAllThatTwoLostDisksHad P10 replica/send_window.cpp
+       "kept_.find(" "kept_.find(1'000'000 + ")
+mutant(holders_unasked TakersOfSumsGiveBackAllThatTwoLostDisksHad P10 witness/last_chance.cpp
+       "if (holders_.empty()) {" "if (holders_.empty() || !acceptance_) {")

@@ -51,10 +51,7 @@ class TwoFoldersLost : public Folders, public testing::WithParamInterface<Loss> 
     for (std::uint32_t count = 0; count < kSaved; ++count) {
       save(*replicas[0], 0, kOne);
     }
-    ASSERT_TRUE(eventually([&] {
-      const auto own = subscribes ? replicas[0]->variable("traffic").read_local(std::array{Key{0}}) : std::nullopt;
-      return !subscribes || (own && own->even_if_stale()[0].packets == kSaved);
-    }));
+    ASSERT_TRUE(eventually([&] { return !subscribes || packets(*replicas[0]) == kSaved; }));
     for (std::size_t id = 0; id < kWitnesses; ++id) {
       witness(id).reset();
       if (id != GetParam().left) {
@@ -105,17 +102,12 @@ TEST_P(TwoFoldersLost, SavingResumesWithAllThatAReplicaHas) {
   expect_nothing_lost();
 }
 
-// The heartbeats since its last rollup are lost too, so it takes an operator.
-TEST_P(TwoFoldersLost, AnAcceptedLossKeepsAllThatATakerOfSumsHas) {
+TEST_P(TwoFoldersLost, SavingResumesWithAllThatTakersOfSumsHave) {
   take_sums();
   start();
   save_and_lose_folders();
   start_witnesses();
-  ASSERT_TRUE(eventually(
-      [&] { return all_witnesses(&NodeStatus::ready) || witness((GetParam().left + 1) % kWitnesses)->accept_loss(); }));
-  ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
-  restart(2);
-  EXPECT_EQ(packets(*replicas[2]), kSaved);
+  expect_nothing_lost();
 }
 
 TEST_P(TwoFoldersLost, WhereNoNodeHasTheUpdatesOnlyAnOperatorResumesSaving) {
