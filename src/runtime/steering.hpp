@@ -29,7 +29,7 @@ inline constexpr std::size_t kQueues = 5;
 
 /// A switch or a leaf has the first four, and puts them to other uses.
 struct SwitchQueues {
-  /// All of the exact lane. It can overflow.
+  /// All of the exact lane, and spare signals. It can overflow.
   static constexpr Queue kUpdates = Queue::kUrgent;
   /// Only these cut a batch short.
   static constexpr Queue kRises = Queue::kFast;

@@ -5,7 +5,9 @@
 #include <netinet/udp.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "protocol/fast/spare.hpp"
 #include "protocol/shards/shard_map.hpp"
 #include "runtime/host_port.hpp"
 #include "runtime/impairer.hpp"
@@ -17,8 +19,13 @@ namespace {
 constexpr int kSocketBufferBytes = 16 << 20;
 constexpr std::size_t kLargestReceive = 65'536;
 constexpr std::size_t kMostMessages = 1024;
-/// Padding adds at most one part in this many to a train.
+/// An Outbox spends this much padding in a flush to save sends, and after that one part in so many of a datagram.
+constexpr std::size_t kFreePadding = 2 * kMaxDatagram;
 constexpr std::size_t kPaddedPart = 16;
+/// A train of up to this size takes a spare signal along, and is copied if it has to be, to take another frame.
+constexpr std::size_t kLightTrain = 16 * kMaxDatagram;
+/// How many of its latest runs an Outbox searches for one that a frame can join.
+constexpr std::size_t kOpenRuns = 8;
 constexpr int kExpeditedForwarding = 46 << 2;
 /// The highest that needs no privilege.
 constexpr int kInteractivePriority = 6;
@@ -49,6 +56,12 @@ Descriptor open_for_sending() {
   return made;
 }
 
+/// The mark also keeps a receiver's network card from joining the two lanes' datagrams.
+void expedite(const Descriptor& socket) {
+  set_option(socket, IPPROTO_IP, IP_TOS, kExpeditedForwarding);
+  set_option(socket, SOL_SOCKET, SO_PRIORITY, kInteractivePriority);
+}
+
 void prepare_for_receiving(const Descriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
@@ -72,6 +85,7 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
     : self_(self),
       shards_(cluster.shards),
+      datagram_bytes_(cluster.tuning.datagram_bytes),
       addresses_(kNodeIds * shards_),
       impairer_(std::make_unique<Impairer>(self, this)) {
   learn(cluster);
@@ -79,6 +93,7 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
   const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
   const std::size_t id = index_of(self) + (is_sharded(role_of(self)) ? nodes.size() / cluster.shards * shard : 0);
   prepare_for_receiving(queues_.emplace_back(open_for_sending()));
+  expedite(queues_.front());
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
   if (is_fabric(self)) {
@@ -159,10 +174,8 @@ void Socket::time_arrivals() const {
 
 Descriptor Socket::open_sender(Queue lane) const {
   Descriptor sender = open_for_sending();
-  // The mark also keeps a receiver's network card from joining the two lanes' datagrams.
   if (lane == Queue::kFast) {
-    set_option(sender, IPPROTO_IP, IP_TOS, kExpeditedForwarding);
-    set_option(sender, SOL_SOCKET, SO_PRIORITY, kInteractivePriority);
+    expedite(sender);
   }
   const auto* const own = reinterpret_cast<const sockaddr*>(&own_);
   // The address is open to sharing only for this moment, so a second run of the node still finds it taken.
@@ -195,6 +208,12 @@ std::size_t Socket::buffer_bytes(int option) const {
   return static_cast<std::size_t>(doubled / 2);
 }
 
+SendBatch::SendBatch(const Socket& socket, const Descriptor& sender) : socket_(&socket), fd_(sender.fd()) {
+  int service = 0;
+  socklen_t size = sizeof service;
+  expedites_ = getsockopt(fd_, IPPROTO_IP, IP_TOS, &service, &size) == 0 && service == kExpeditedForwarding;
+}
+
 void SendBatch::add(NodeId to, Bytes train, std::size_t segment) {
   datagrams_ += train.size() > segment ? (train.size() + segment - 1) / segment : 1;
   if (Impairer& impairer = socket_->impairer(); impairer.impairs_sending()) [[unlikely]] {
@@ -210,30 +229,40 @@ void SendBatch::add_unimpaired(NodeId to, Bytes train, std::size_t segment) {
     return;
   }
   // The kernel only reads through these pointers.
-  Parts& parts = parts_.emplace_back(Parts{{const_cast<std::uint8_t*>(train.data()), train.size()}});
+  Parts& parts = parts_.emplace_back(Parts{{const_cast<std::uint8_t*>(train.data()), train.size()}, segment});
   msghdr& message = messages_.emplace_back().msg_hdr;
   message = {.msg_name = const_cast<sockaddr_in*>(&address), .msg_namelen = sizeof address, .msg_iovlen = 1};
+  const auto note = [&](int level, int option, auto value) {
+    const cmsghdr header{CMSG_LEN(sizeof value), level, option};
+    std::memcpy(&parts.control[message.msg_controllen], &header, sizeof header);
+    std::memcpy(&parts.control[message.msg_controllen + CMSG_LEN(0)], &value, sizeof value);
+    message.msg_controllen += CMSG_SPACE(sizeof value);
+  };
   if (train.size() > segment) {
-    const cmsghdr header{CMSG_LEN(sizeof(std::uint16_t)), SOL_UDP, UDP_SEGMENT};
-    std::memcpy(parts.control.data(), &header, sizeof header);
-    store<2>(&parts.control[CMSG_LEN(0)], segment);
-    message.msg_controllen = parts.control.size();
+    note(SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment));
+  }
+  // This lowers the priority too.
+  if (expedites_ && !is_expedited(train)) {
+    note(IPPROTO_IP, IP_TOS, 0);
   }
 }
 
-bool SendBatch::retry(const msghdr& message, int flags) const {
+bool SendBatch::retry(const msghdr& message, std::size_t segment, int flags) const {
+  const Delivery train{.bytes = {static_cast<const std::uint8_t*>(message.msg_iov->iov_base), message.msg_iov->iov_len},
+                       .segment = segment};
   if (errno == EAGAIN) {
     socket_->note_full();
-  } else if (errno == ENOBUFS) {
+    // Updates that wait for a narrow link have filled the sender. The first socket sends nothing else.
+    return is_expedited(train.bytes) && sendmsg(socket_->fd(), &message, flags) >= 0;
+  }
+  if (errno == ENOBUFS) {
     socket_->note_queue_drop();
   }
   // The kernel will not segment a train whose datagrams exceed the route's MTU (EMSGSIZE, or EINVAL in older kernels),
   // or that leaves through IPsec or, in older kernels, a device without checksum offload (EIO).
-  if (message.msg_controllen == 0 || (errno != EMSGSIZE && errno != EINVAL && errno != EIO)) {
+  if (train.bytes.size() <= segment || (errno != EMSGSIZE && errno != EINVAL && errno != EIO)) {
     return false;
   }
-  const Delivery train{.bytes = {static_cast<const std::uint8_t*>(message.msg_iov->iov_base), message.msg_iov->iov_len},
-                       .segment = load<2>(static_cast<const std::uint8_t*>(message.msg_control) + CMSG_LEN(0))};
   bool all_sent = true;
   train.for_each([&](Bytes datagram) {
     all_sent = all_sent && sendto(fd_, datagram.data(), datagram.size(), flags,
@@ -254,7 +283,7 @@ std::size_t SendBatch::send(int flags) {
   for (std::span<mmsghdr> rest = messages_; !rest.empty();) {
     const int sent = sendmmsg(fd_, rest.data(), std::min(rest.size(), kMostMessages), flags);
     if (sent <= 0) {
-      refused += retry(rest.front().msg_hdr, flags) ? 0 : 1;
+      refused += retry(rest.front().msg_hdr, parts_[parts_.size() - rest.size()].segment, flags) ? 0 : 1;
     }
     rest = rest.subspan(static_cast<std::size_t>(std::max(sent, 1)));
   }
@@ -263,45 +292,89 @@ std::size_t SendBatch::send(int flags) {
   return refused;
 }
 
-bool Outbox::extend(std::size_t size, bool is_update) {
-  Run& run = runs_.back();
+Outbox::Class Outbox::class_of(Bytes datagram) {
+  if (!is_expedited(datagram)) {
+    return Frame::is_for_fast_lane(datagram) ? Class::kSpare : Class::kExact;
+  }
+  switch (Frame(datagram).kind()) {
+    case Kind::kFastHello:
+      return Class::kTimed;
+    case Kind::kRates:
+      return Class::kRise;
+    default:
+      return Class::kFast;
+  }
+}
+
+bool Outbox::extend(Run& run, std::size_t size) {
   const std::size_t count = (run.size + run.segment - 1) / run.segment;
-  const std::size_t segment = std::max(run.segment, size);
-  const std::size_t padding = (count * segment) - run.size;
-  const bool may_pad = is_update && run.has_only_updates;
-  if (count >= Train::most_datagrams(segment) || padding > (may_pad ? segment / kPaddedPart : 0)) {
+  const bool shares = is_fabric(run.to) && run.size + size <= (count == 1 ? datagram_bytes_ : count * run.segment);
+  const std::size_t segment = std::max(run.segment, shares && count == 1 ? run.size + size : size);
+  const std::size_t padding = shares ? 0 : (count * segment) - run.size;
+  const bool may_pad = is_fabric(run.to) && (padding_ + padding <= kFreePadding || padding <= segment / kPaddedPart);
+  const bool is_last = run.begin + run.size == bytes_.size();
+  if ((!shares && count >= Train::most_datagrams(segment)) || (padding > 0 && !may_pad) ||
+      (!is_last && run.size > kLightTrain)) {
     return false;
   }
-  const std::size_t begin = bytes_.size() - run.size;
-  bytes_.resize(bytes_.size() + padding);
-  for (std::size_t index = count; segment > run.segment && index-- > 0;) {
+  const std::size_t begin = is_last ? run.begin : bytes_.size();
+  bytes_.resize(begin + run.size + padding + size);
+  for (std::size_t index = count; (segment > run.segment || !is_last) && index-- > 0;) {
+    const std::size_t length = std::min(run.segment, run.size - (index * run.segment));
     std::uint8_t* const place = &bytes_[begin + (index * segment)];
-    std::memmove(place, &bytes_[begin + (index * run.segment)], run.segment);
-    std::fill(place + run.segment, place + segment, 0);
+    std::memmove(place, &bytes_[run.begin + (index * run.segment)], length);
+    std::fill(place + length, place + (shares ? length : segment), 0);
   }
-  run = {run.to, run.shard, count * segment, segment, may_pad};
+  padding_ += padding;
+  run = {run.to, run.shard, run.of_class, begin, run.size + padding + size, segment};
   return true;
 }
 
 void Outbox::add(NodeId to, Bytes datagram) {
-  const std::uint8_t shard = Frame::shard_of(datagram);
-  const std::optional<Frame> frame = Frame::open(datagram);
-  const bool is_update = frame && frame->kind() == Kind::kUpdate;
-  if (runs_.empty() || runs_.back().to != to || runs_.back().shard != shard || !extend(datagram.size(), is_update)) {
-    runs_.push_back({to, shard, 0, datagram.size(), is_update});
+  // A switch serves all shards.
+  const std::uint8_t shard = is_fabric(to) ? 0 : Frame::shard_of(datagram);
+  const Class of_class = class_of(datagram);
+  auto latest = runs_ | std::views::reverse | std::views::take(is_fabric(to) ? kOpenRuns : 1);
+  const auto run = std::ranges::find_if(
+      latest, [&](const Run& one) { return one.to == to && one.shard == shard && one.of_class == of_class; });
+  if (of_class == Class::kSpare || run == latest.end() || !extend(*run, datagram.size())) {
+    runs_.push_back({to, shard, of_class, bytes_.size(), datagram.size(), datagram.size()});
+    Writer(bytes_).append(datagram);
+  } else {
+    std::ranges::copy(datagram, bytes_.end() - std::ssize(datagram));
   }
-  runs_.back().size += datagram.size();
-  Writer(bytes_).append(datagram);
+}
+
+void Outbox::place_spare(Run& spare) {
+  Run* updates = nullptr;
+  std::size_t size = 0;
+  for (Run& run : runs_) {
+    size += run.of_class == Class::kExact ? run.size : 0;
+    updates = run.of_class == Class::kExact && run.to == spare.to ? &run : updates;
+  }
+  if (updates != nullptr && size <= kLightTrain && extend(*updates, spare.size)) {
+    std::memcpy(&bytes_[bytes_.size() - spare.size], &bytes_[spare.begin], spare.size);
+    spare.size = 0;
+  } else {
+    set_spare(&bytes_[spare.begin], false);
+  }
 }
 
 std::size_t Outbox::flush() {
-  Reader reader(bytes_);
-  for (const Run& run : runs_) {
-    batch_.add(run.to, reader.take(run.size), run.segment);
+  for (const Class of_class : {Class::kTimed, Class::kRise, Class::kFast, Class::kSpare, Class::kExact}) {
+    for (Run& run : runs_ | std::views::filter([of_class](const Run& one) { return one.of_class == of_class; })) {
+      if (of_class == Class::kSpare) {
+        place_spare(run);
+      }
+      if (run.size > 0) {
+        batch_.add(run.to, Bytes(bytes_).subspan(run.begin, run.size), run.segment);
+      }
+    }
   }
   const std::size_t refused = batch_.send(MSG_DONTWAIT);
   bytes_.clear();
   runs_.clear();
+  padding_ = 0;
   return refused;
 }
 

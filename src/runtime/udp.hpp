@@ -56,6 +56,7 @@ class Socket {
   [[nodiscard]] std::size_t buffer_bytes(int option) const;
   /// The least MTU of this host's routes to the other nodes, when the socket was opened.
   [[nodiscard]] std::size_t route_mtu() const { return route_mtu_; }
+  [[nodiscard]] std::size_t datagram_bytes() const { return datagram_bytes_; }
   /// A device's queue has dropped a send. These four may be called from any thread.
   void note_queue_drop() const { queue_dropped_at_ = Clock::now(); }
   [[nodiscard]] Time queue_dropped_at() const { return queue_dropped_at_; }
@@ -75,6 +76,7 @@ class Socket {
 
   NodeId self_;
   std::size_t shards_;
+  std::size_t datagram_bytes_;
   /// By shard.
   std::vector<sockaddr_in> addresses_;
   absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
@@ -92,8 +94,9 @@ class Socket {
 /// Sends trains in one system call. One for each sending thread.
 class SendBatch {
  public:
-  /// Sends through one of Socket::open_sender, which must outlive it.
-  SendBatch(const Socket& socket, const Descriptor& sender) : socket_(&socket), fd_(sender.fd()) {}
+  /// Sends through one of Socket::open_sender, which must outlive it. Even one for Queue::kFast expedites only the fast
+  /// lane.
+  SendBatch(const Socket& socket, const Descriptor& sender);
 
   /// The bytes must stay valid until send().
   void add(NodeId to, Bytes train, std::size_t segment);
@@ -105,43 +108,65 @@ class SendBatch {
  private:
   struct Parts {
     iovec bytes{};
-    alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+    std::size_t segment = 0;
+    alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control{};
   };
 
-  /// For a message that has just failed: sends its datagrams one by one if that can help, and says whether it did.
-  [[nodiscard]] bool retry(const msghdr& message, int flags) const;
+  /// For a message that has just failed: sends its datagrams in another way if that can help, and says whether it did.
+  [[nodiscard]] bool retry(const msghdr& message, std::size_t segment, int flags) const;
 
   const Socket* socket_;
   int fd_;
+  bool expedites_ = false;
   std::uint64_t datagrams_ = 0;
   std::vector<mmsghdr> messages_;
   std::vector<Parts> parts_;
 };
 
-/// Collects single datagrams, and joins those that can share a train. It pads updates that are nearly of one size.
+/// Collects single datagrams, and sends them as few trains in one system call. A switch or a leaf gets the frames of
+/// one class as a train, end to end or padded, in the order in which they were added.
 class Outbox {
  public:
+  /// With Queue::kFast it expedites the fast lane.
   explicit Outbox(const Socket& socket, Queue lane = Queue::kUrgent)
-      : sender_(socket.open_sender(lane)), batch_(socket, sender_) {}
+      : sender_(socket.open_sender(lane)), batch_(socket, sender_), datagram_bytes_(socket.datagram_bytes()) {}
 
   void add(NodeId to, Bytes datagram);
   /// Never blocks. Returns how many trains the kernel refused.
   std::size_t flush();
 
  private:
+  /// In the order of sending.
+  enum class Class : std::uint8_t {
+    /// A FastHello times the path, so it is neither padded nor behind anything.
+    kTimed,
+    /// A train goes to the socket of its first frame, and these have their own.
+    kRise,
+    kFast,
+    /// It joins the updates if they are few. Otherwise it loses its mark, and goes before them.
+    kSpare,
+    kExact,
+  };
+  /// A train, within `bytes_`.
   struct Run {
     NodeId to{};
     std::uint8_t shard = 0;
+    Class of_class{};
+    std::size_t begin = 0;
     std::size_t size = 0;
     std::size_t segment = 0;
-    bool has_only_updates = false;
   };
 
-  /// Makes the last run ready for another datagram, if it can take it.
-  bool extend(std::size_t size, bool is_update);
+  static Class class_of(Bytes datagram);
+  /// Adds room for a frame to a run, at the end of `bytes_`, if it can take one.
+  bool extend(Run& run, std::size_t size);
+  void place_spare(Run& spare);
 
   Descriptor sender_;
   SendBatch batch_;
+  std::size_t datagram_bytes_;
+  /// Since the last flush.
+  std::size_t padding_ = 0;
   Buffer bytes_;
   std::vector<Run> runs_;
 };

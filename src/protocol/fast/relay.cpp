@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fast/spare.hpp"
 #include "protocol/switch/batches.hpp"
 #include "protocol/switch/trains.hpp"
 
@@ -59,10 +60,6 @@ FastRelay::FastRelay(Context& context, Time now)
 }
 
 void FastRelay::receive(NodeId from, Bytes datagram, Time now) {
-  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
-}
-
-void FastRelay::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (const std::optional<Frame> frame = Frame::open(datagram);
       frame && is_relayed(frame->kind()) && frame->layout() == context_->layout.tag()) {
     enqueue(from, *frame, now);
@@ -97,6 +94,7 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
     return;
   }
   Writer(batch.frames).append(frame.bytes());
+  set_spare(&batch.frames[batch.frames.size() - frame.bytes().size()], false);
   batch.due = std::min(batch.due, upstream_ ? now : now + batch.wait);
 }
 
@@ -128,7 +126,7 @@ void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now, bool gree
   // The node's clock may run slower, and the round trip must not seem quicker to it than it was.
   const auto since = std::chrono::duration_cast<Duration>((now - greeting.read) * (1 - kMostDrift));
   context_->send(to, FastWelcome{greeting.run, greeting.asked, epoch_, clock_.reckoning(now), context_->host_clock(),
-                                 greeting.waited + since, greet_again});
+                                 greeting.waited + since, greet_again, now - crowded_at_ <= timers::kFastSilence});
 }
 
 Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now) {

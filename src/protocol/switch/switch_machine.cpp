@@ -53,10 +53,6 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
-  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
-}
-
-void SwitchMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = Frame::open(datagram);
   // A replica hands its leaf the repairs that it has fetched, and the leaf copies them to its neighbours.
   if (relay_ && frame && frame->kind() == Kind::kRepair && frame->sender() == from && role_of(from) == Role::kReplica) {

@@ -34,7 +34,6 @@ class SwitchMachine final : public Machine {
 
   static Return make_echo(NodeId to, Bytes frame);
   [[nodiscard]] bool may_multicast(NodeId from, const Frame& frame) const;
-  void receive_frame(NodeId from, Bytes datagram, Time now);
   void enqueue(NodeId from, const Frame& frame);
   void control(NodeId from, Bytes datagram, Time now);
   /// False if the topic has no register.

@@ -16,15 +16,21 @@ SwitchPipeline::SwitchPipeline(std::deque<Context>& contexts, Time now)
 
 void SwitchPipeline::receive(NodeId from, Bytes datagram, Time now) {
   has_input_ = true;
-  if (Frame::is_for_fast_lane(datagram)) {
-    contexts_->back().waited = contexts_->front().waited;
-    relay_.receive(from, datagram, now);
-  } else {
-    shards_.receive(from, datagram, now);
+  const Context& first = contexts_->front();
+  contexts_->back().waited = first.waited;
+  if (first.waited > timers::kCrowdedWait) {
+    relay_.note_crowding(now);
   }
+  split_trunk(datagram, [&](Bytes frame) {
+    Frame::is_for_fast_lane(frame) ? relay_.receive(from, frame, now) : shards_.receive(from, frame, now);
+  });
 }
 
 Time SwitchPipeline::poll(Time now) {
+  const Context& first = contexts_->front();
+  if (std::exchange(overflows_, first.metrics.dropped_receive) != first.metrics.dropped_receive || first.backlogged) {
+    relay_.note_crowding(now);
+  }
   const Time rises_due = relay_.send_rises(now);
   if (now >= batch_ends_) {
     const Time relay_due = relay_.poll(now);

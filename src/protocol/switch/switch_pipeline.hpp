@@ -31,6 +31,8 @@ class SwitchPipeline final : public Machine {
   /// Of this round. Zero once a whole round has brought nothing.
   unsigned batches_left_ = 0;
   bool has_input_ = false;
+  /// Metrics::dropped_receive at the last poll.
+  std::uint64_t overflows_ = 0;
 };
 
 }  // namespace tallycast

@@ -42,6 +42,10 @@ unsigned spare_thinning(const Context& context) {
 
 }  // namespace
 
+NodeId home_switch(const Context& context) {
+  return node_id(Role::kSwitch, place_in_deal(context) % context.cluster.switches.size());
+}
+
 Duration batch_interval(const Cluster& cluster) {
   if (cluster.tuning.switch_batch > Duration{}) {
     return cluster.tuning.switch_batch;
@@ -63,7 +67,7 @@ SwitchLink::SwitchLink(Context& context, Interest interest, const Buffer& groups
       base_(subscription_for(context, interest, groups)),
       batch_(batch_interval(context.cluster)),
       round_trip_(batch_),
-      home_(place_in_deal(context) % context.cluster.switches.size()),
+      home_(index_of(home_switch(context))),
       current_(home_),
       successors_(make_successors(context.cluster.switches.size(), place_in_deal(context))),
       spare_thinning_(spare_thinning(context)) {

@@ -16,6 +16,9 @@
 
 namespace tallycast {
 
+/// The switch that a node sends through while nothing has failed.
+NodeId home_switch(const Context& context);
+
 /// How long a switch gathers frames before it sends them. Each batch costs a send and a wake-up for every port.
 Duration batch_interval(const Cluster& cluster);
 

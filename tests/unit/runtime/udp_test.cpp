@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/fast/spare.hpp"
 #include "runtime/egress.hpp"
 #include "unit/runtime/own_network.hpp"
 #include "unit/runtime/support.hpp"
@@ -64,27 +65,143 @@ class Udp : public testing::Test {
 
 TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whole(sender, receiver); }
 
-TEST_F(Udp, UpdatesOfNearlyOneSizeArePaddedIntoOneTrain) {
-  rig::Random random(1);
-  Outbox outbox(sender);
-  std::vector<Buffer> expected;
-  const auto add = [&](Kind kind, std::size_t size, std::size_t padded) {
-    Buffer& frame = expected.emplace_back(random.bytes(size));
+/// What a replica sends to the switch.
+class Uplink : public Udp {
+ protected:
+  using Sizes = std::vector<std::size_t>;
+
+  void add(Kind kind, std::size_t size, bool is_spare = false, NodeId to = kSwitch) {
+    Buffer frame = random.bytes(size);
     Frame::set_shape(frame.data(), kind, size);
-    Frame::set_scope(frame.data(), {}, kAnyNode, 0);
-    outbox.add(replica(0), frame);
-    frame.resize(padded);
-  };
-  for (const std::size_t size : {1450, 1440, 1460, 1455}) {
-    add(Kind::kUpdate, size, 1460);
+    frame[0] = kWireVersion;
+    set_spare(frame.data(), false);
+    if (to == kSwitch) {
+      unseen.push_back(frame);
+    }
+    set_spare(frame.data(), is_spare);
+    outbox.add(to, frame);
   }
-  add(Kind::kUpdate, 360, 360);
-  // Each of these would need too much padding before it, or is no update.
-  add(Kind::kUpdate, 350, 350);
-  add(Kind::kUpdate, 700, 700);
-  add(Kind::kRepair, 710, 710);
+  /// The datagrams of each of so many trains. Their frames must be whole, and those of one kind in order.
+  std::vector<Sizes> take(Queue queue, std::size_t count = 1) {
+    std::vector<Sizes> trains;
+    EXPECT_EQ(outbox.flush(), 0U);
+    EXPECT_TRUE(rig::eventually([&] {
+      for (const Delivery& delivery : inbox.receive(queue)) {
+        trains.emplace_back();
+        delivery.for_each([&](Bytes datagram) {
+          trains.back().push_back(datagram.size());
+          split_trunk(datagram, [this](Bytes frame) { see(frame); });
+        });
+      }
+      return trains.size() >= count;
+    }));
+    return trains;
+  }
+  void see(Bytes padded) {
+    const Frame frame = Frame::open(padded).value();
+    EXPECT_THAT(Buffer(padded.begin() + std::ssize(frame.bytes()), padded.end()), testing::Each(0));
+    Buffer got(frame.bytes().begin(), frame.bytes().end());
+    set_spare(got.data(), false);
+    const auto first = std::ranges::find(unseen, frame.kind(), [](Bytes one) { return Frame(one).kind(); });
+    ASSERT_TRUE(first != unseen.end() && *first == got);
+    unseen.erase(first);
+  }
+  void TearDown() override { EXPECT_TRUE(unseen.empty()); }
+
+  rig::Random random{1};
+  Outbox outbox{receiver, Queue::kFast};
+  Inbox inbox{sender};
+  std::vector<Buffer> unseen;
+};
+
+TEST_F(Uplink, ALightTickIsOneTrainAndAQuietOneOneDatagram) {
+  constexpr NodeId kOther = node_id(Role::kSwitch, 1);
+  add(Kind::kSignal, 1000, true);
+  add(Kind::kSignal, 1000, false, kOther);
+  for (const std::size_t size : {1450, 700, 1460, 360}) {
+    add(Kind::kUpdate, size);
+  }
+  add(Kind::kHello, 100, false, kOther);
+  add(Kind::kHello, 100);
+  EXPECT_EQ(take(SwitchQueues::kUpdates), std::vector(1, Sizes(4, 1460)));
+  add(Kind::kSignal, 300, true);
+  add(Kind::kUpdate, 200);
+  add(Kind::kUpdate, 100);
+  EXPECT_EQ(take(SwitchQueues::kUpdates), std::vector<Sizes>{{600}});
+}
+
+TEST_F(Uplink, PaddingIsBounded) {
+  for (const std::size_t size : {1450, 100, 1440, 100, 1460, 1455, 400, 1460, 1450, 1470}) {
+    add(Kind::kUpdate, size);
+  }
+  EXPECT_EQ(take(SwitchQueues::kUpdates, 2),
+            (std::vector<Sizes>{{1460, 1460, 1460, 1460, 1460, 1460, 400}, {1470, 1470, 1470}}));
+}
+
+TEST_F(Uplink, AnyFramesArriveWhole) {
+  for (int flush = 0; flush < 200; ++flush) {
+    const std::size_t range = 1 + random.below(kMaxDatagram - 100);
+    for (std::size_t left = 1 + random.below(30); left > 0; --left) {
+      add(Kind::kUpdate, 100 + random.below(range), false, node_id(Role::kSwitch, random.below(2)));
+    }
+    while (!unseen.empty() && !HasFailure()) {
+      EXPECT_THAT(take(SwitchQueues::kUpdates), testing::Each(testing::Each(testing::Le(kMaxDatagram))));
+    }
+  }
+}
+
+TEST_F(Uplink, TheSignalOfAHeavyTickKeepsItsSocketAndSoDoHellosAndRises) {
+  add(Kind::kSignal, 1000, true);
+  for (int count = 0; count < 17; ++count) {
+    add(Kind::kUpdate, kMaxDatagram);
+  }
+  add(Kind::kFastHello, 150);
+  EXPECT_EQ(take(SwitchQueues::kSignals, 2), (std::vector<Sizes>{{150}, {1000}}));
+  EXPECT_EQ(take(SwitchQueues::kUpdates).front().size(), 17U);
+  add(Kind::kRatesLater, 200);
+  add(Kind::kRates, 200);
+  EXPECT_EQ(take(SwitchQueues::kRises), take(SwitchQueues::kSignals));
+}
+
+TEST_F(Uplink, OnlyTheFastLaneIsExpedited) {
+  add(Kind::kUpdate, 500);
+  add(Kind::kSignal, 500, true);
+  add(Kind::kSignal, 500);
   ASSERT_EQ(outbox.flush(), 0U);
-  EXPECT_EQ(receive(receiver, expected.size()), expected);
+  for (const auto& [queue, service] : {std::pair(SwitchQueues::kUpdates, 0), {SwitchQueues::kSignals, 46 << 2}}) {
+    const int on = 1;
+    ASSERT_EQ(setsockopt(sender.fd(queue), IPPROTO_IP, IP_RECVTOS, &on, sizeof on), 0);
+    alignas(cmsghdr) std::array<std::uint8_t, 256> control{};
+    msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+    ASSERT_TRUE(rig::eventually([&] { return recvmsg(sender.fd(queue), &message, MSG_PEEK | MSG_DONTWAIT) >= 0; }));
+    int found = -1;
+    for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
+      found = note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_TOS ? *CMSG_DATA(note) : found;
+    }
+    EXPECT_EQ(found, service);
+    take(queue);
+  }
+}
+
+TEST_F(Udp, UpdatesThatWaitForANarrowLinkCrowdNoSignalOutOfTheSender) {
+  std::jthread([this] {
+    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): a fixed command, which acts on this thread's own network.
+    if (!rig::enter_network(1500) || std::system("tc qdisc add dev lo root tbf rate 8kbit burst 2k limit 200m") != 0) {
+      GTEST_SKIP() << "needs tc, and the privilege to make a network namespace";
+    }
+    const Socket socket(cluster, replica(0));
+    Outbox outbox(socket, Queue::kFast);
+    const auto is_taken = [&outbox](Kind kind) {
+      Buffer frame(kMaxDatagram);
+      Frame::set_shape(frame.data(), kind, frame.size());
+      outbox.add(kSwitch, frame);
+      return outbox.flush() == 0;
+    };
+    while (is_taken(Kind::kUpdate)) {
+    }
+    EXPECT_TRUE(socket.was_full());
+    EXPECT_TRUE(is_taken(Kind::kSignal) && is_taken(Kind::kSignal));
+  }).join();
 }
 
 TEST_F(Udp, TheFastLaneHasASocketOfItsOwn) {
