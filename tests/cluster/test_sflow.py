@@ -200,6 +200,50 @@ def test_a_router_that_is_moved_and_then_passed_on_by_a_clean_stop_counts_exactl
     assert flagged(cluster.replicas[0]) == set()
 
 
+def test_an_owner_that_is_stopped_just_after_a_restart_passes_on_its_router(collecting):
+    cluster, collectors = collecting
+    router, owner = Router(1, collectors[1:2]), cluster.replicas[1]
+    with router.playing(HOST, 0.3):
+        await_owner(cluster, 1, at=[1])
+        router.collectors = collectors[1:]
+        eventually(lambda: '"wanted_by":[2]' in "".join((owner.data_dir / "owned-exporters").read_text().split()))
+    eventually(lambda: counted(cluster) == router.samples)
+    before = router.samples
+    with router.playing(LAST, 0.3):
+        owner.stop(signal.SIGKILL)
+        router.collectors = collectors[2:]
+        owner.start()
+        eventually(owner.ready)
+        owner.send(signal.SIGTERM)
+        time.sleep(0.5)
+    elsewhere, router.collectors = router.samples - before, collectors[1:]
+    with router.playing(HOST, 0.3):
+        await_owner(cluster, 2, at=[2])
+    eventually(lambda: counted(cluster) == router.samples - elsewhere)
+
+
+def test_a_datagram_that_a_stopped_owner_never_got_counts_and_one_that_it_got_does_not(collecting):
+    """With no uptime, both of them look like the start of another run."""
+    cluster, collectors = collecting
+    router = Router(1, [], older_ms=0)
+    datagrams = [router.datagram(0, HOST, 1) for _ in range(700)]
+    seen, unseen = datagrams[5], datagrams[600]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
+        out.sendto(datagrams[0], collectors[1])
+        await_owner(cluster, 1, at=[1])
+        for datagram in datagrams[1:]:
+            time.sleep(0.002)
+            for collector in {seen: collectors[1:2], unseen: []}.get(datagram, collectors[1:]):
+                out.sendto(datagram, collector)
+        await_owner(cluster, 1, at=[2])
+        cluster.run("exporters", "move", "0.0.0.1", 2)
+        out.sendto(seen, collectors[2])
+        cluster.replicas[1].stop(signal.SIGTERM)
+        assert counted(cluster) < router.samples
+        out.sendto(unseen, collectors[2])
+    eventually(lambda: counted(cluster) == router.samples)
+
+
 def test_a_new_router_waits_for_the_witnesses_and_then_counts_once_from_its_start(collecting):
     cluster, collectors = collecting
     for witness in cluster.witnesses[1:]:

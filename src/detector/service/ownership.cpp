@@ -175,7 +175,7 @@ OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, co
   keep(cell, meanwhile);
   for (const std::size_t i : others) {
     if (before[i].owner == id_) {
-      hand_over(records[i], before[i].handover, now);
+      hand_over(records[i], before[i].handover, heard, now);
       continue;
     }
     for (const ingest::Address& sender : records[i].senders) {
@@ -189,16 +189,18 @@ OwnerRecords Ownership::prepare(std::size_t cell, const OwnerRecords& before, co
     }
   }
   // A release must not fail for lack of room. Without the numbers, its heir leaves out stragglers and says so.
+  const bool lacks_room = revised != before && encode(revised).size() > kMostOwnerBytes;
   for (OwnerRecord& record : revised) {
-    if (!record.owner && !record.handover.cut.empty() && encode(revised).size() > kMostOwnerBytes) {
+    if (lacks_room && !record.handover.cut.empty()) {
       std::ranges::for_each(record.handover.cut, [](ingest::RunCut& run) { run.counted.clear(); });
-      record.handover.complete_from_ms.reset();
+      record.handover.complete_from_ms = host_->unix_ms(now);
     }
   }
   return revised;
 }
 
-void Ownership::hand_over(OwnerRecord& record, const ingest::ExporterGate::Handover& inherited, Time now) {
+void Ownership::hand_over(OwnerRecord& record, const ingest::ExporterGate::Handover& inherited,
+                          const HeardExporters& heard, Time now) {
   std::optional<std::int64_t>& from_ms = record.handover.complete_from_ms;
   const OwnerRecord* const old = resumed(record);
   from_ms = std::max(inherited.complete_from_ms.value_or(0), old != nullptr ? host_->unix_ms(started_) : 0);
@@ -212,6 +214,13 @@ void Ownership::hand_over(OwnerRecord& record, const ingest::ExporterGate::Hando
           (old == nullptr || std::ranges::count(old->handover.cut, one) == 0)) {
         record.handover.cut.push_back(one);
       }
+    }
+  }
+  // The last run may have counted past all that this one has heard, so the marks show only which runs they are of.
+  if (old != nullptr && last_heard(record, heard) < started_ + kResumedFor) {
+    record.handover.unheard_from_ms.reset();
+    for (ingest::RunCut& one : record.handover.cut) {
+      one.earlier.push_back(std::exchange(one.mark.hash, 0));
     }
   }
 }

@@ -68,7 +68,8 @@ class Ownership {
   void enter(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard, OwnerRecords& records,
              Time now) const;
   /// Shuts the gates of a record that was this replica's, and gives it their cuts.
-  void hand_over(OwnerRecord& record, const ingest::ExporterGate::Handover& inherited, Time now);
+  void hand_over(OwnerRecord& record, const ingest::ExporterGate::Handover& inherited, const HeardExporters& heard,
+                 Time now);
   /// The record as this replica found it, if it owned that before its start.
   [[nodiscard]] const OwnerRecord* resumed(const OwnerRecord& record) const;
   /// False if the record is to be removed.

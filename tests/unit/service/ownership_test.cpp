@@ -446,6 +446,42 @@ TEST_P(Handover, IsExactIfARestartedOwnerStopsWhenItHasHeardOnlyAStraggler) {
   expect_exact();
 }
 
+TEST_P(Handover, DoublesNothingIfThatStragglerIsAllThatItHears) {
+  run(20s);
+  const Key late{next()};
+  const Time sent = now + kGap;
+  first.delayed = late;
+  run(1s);
+  first.hears = false;
+  first.start(now);
+  first.take(late, sent, now);
+  run(10s);
+  EXPECT_LE(counted(0), 3s);
+}
+
+TEST_P(Handover, DoublesNothingIfARestartedOwnerStillFindsTheCutBeforeItsOwn) {
+  run(20s);
+  move(first, 2);
+  run(2s);
+  second.hears = false;
+  second.start(now);
+  run(10s);
+  EXPECT_LE(counted(0), 3s);
+}
+
+TEST_P(Handover, IsExactAfterMoreGapsThanACutLists) {
+  run(20s);
+  for (int datagram = 0; datagram < 2000; ++datagram) {
+    // One with no flow samples comes to no gate.
+    totals.insert(totals.end(), {1, 0});
+    first.take(Key{next() - 1}, now, now);
+    second.take(Key{next() - 1}, now, now);
+  }
+  move(first, 2);
+  run(2s);
+  expect_exact();
+}
+
 TEST_P(Handover, LosesNothingIfARestartedOwnerHasNeverHeardIt) {
   run(2s);
   first.hears = second.hears = false;
@@ -596,6 +632,20 @@ TEST_P(Handover, ReportsItsLossAndDoublesNothingWithTooManySubAgents) {
   run(12s);
   EXPECT_EQ(totals.at(next() - 1 - second.lag), 1);
   EXPECT_TRUE(second.reports_loss());
+}
+
+TEST_F(SharedExporter, MovesThoughItsCellHasNoRoomForTheNumbers) {
+  run(10s);
+  const auto fill = [](const Cell& cell) {
+    OwnerRecords records = decode_owners(cell.value);
+    const std::size_t room = kMostOwnerBytes - cell.value.size() - 1000;
+    records.push_back({.boots_ms = std::vector<std::int64_t>(room / 2), .owner = 3});
+    return std::optional(encode(records));
+  };
+  ASSERT_TRUE(cells.update(owner_cell_name(owner_cell_of(kAgent)), {}, fill, 1s));
+  move(first, 2);
+  run(2s);
+  expect_exact();
 }
 
 TEST_F(SharedExporter, ReportsItsLossAfterMoreDatagramsThanAreKept) {
