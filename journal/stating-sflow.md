@@ -117,3 +117,41 @@ A second reading left five cases. These happened in scripted tests, with the sam
 
 The fifth case of the reading needs different datagrams with no uptime, so it stays an assumption. Barring everything for 10 s would end it, but would lose that much whenever the cut's datagram is lost.
 A datagram that is overtaken only on the way to a stopped owner is lost with no report, since the heir sees nothing amiss. With no uptime, one of a run's first 256 that is overtaken by over 256 others looks like a restart, and can count twice.
+
+### The cut lists what is counted
+
+Release 0.7.0 shipped with those cases open. They had one cause: the cut divided the numbers, so two replicas went on counting after it, and neither knew what the other had done.
+
+| option | verdict |
+| --- | --- |
+| Longer times for the old owner's stragglers | On paper. It cannot help once that owner has stopped. |
+| The hash of every recent datagram | On paper. It needs no runs, but 16,384 datagrams take 87 KB even at 32 bits, of a cell's 256 KiB. |
+| The holes below each mark | On paper. Nothing then describes the numbers before the first that an owner heard. |
+| Spans for each sub-agent, and no runs | On paper. Two probes, or a restart with no uptime, use the same numbers. |
+| The spans of numbers that any owner has counted, and the time from which that list is complete | Chosen. The old owner counts nothing after its cut, and the heir counts whatever the cut lacks. |
+
+Each datagram at the heir is now counted, uncounted or in doubt. One in doubt is kept, and judged again when the heir meets the run. A run's first 256 numbers are listed with a hash, which tells a straggler from a restart.
+The list covers 20 s, and is called complete for the last 10 s. An earlier owner got each datagram within 3 s of the heir, so one that comes later and is not listed was never counted, however old its number is.
+I had hoped again for less code, and was again wrong. The old owner's counting and the guess at a restart are gone, but the sets of numbers cost more lines than those did.
+
+`IsExactWhenEveryDatagramIsLateAtRandom` sends 6,000 datagrams to three replicas, each up to 3 s late by itself and one in 20 up to a minute late at all three. It orders a move about every 3 s.
+The old code lost 869 of them, or 393 with no uptime. That test, and random faults with a lag of 2.9 s in half of the seeds, found what my first drafts got wrong:
+
+| mistake | effect | rule |
+| --- | --- | --- |
+| A replica's cut listed what it held in doubt, and it then forgot those counts. | 124 of 6,000 were lost. | They are left out of its list. |
+| Only the mark's own datagram showed the run. | If that was late, doubt passed from owner to owner, and 3 seeds of 199 lost up to 13. If it was lost, 3 s were, in 0.7.0 too. | The cut has one more hash for each of the last 8 s. |
+| A lagging owner dropped its own list, since it could have counted nothing. | It had counted a straggler of over a minute, which doubled in 2 seeds of 199. | The lists are joined. |
+| A restarted owner passed on the cut that its last run had inherited. | Up to 5 s doubled, in 10 seeds of 199. | Such marks are dropped. |
+
+After those, 299 seeds of each test passed. Reading found two more cases that 0.7.0 had too. A restarted owner that heard only a straggler made it the cut, and 0.95 s doubled. An heir that was moved before it knew of its
+own claim lost 0.75 s. A gate now opens once more as it is released. A clean stop just after a restart used to keep the exporter, and now goes on counting until the owner has run for 6 s.
+
+#### What has no fix
+
+**Samples from around an owner's death.** Take a datagram that reaches the heir less than 3 s after the owner died. In one history it reached the owner just before its death, and is in the totals. In the other it came just after.
+Counts carry no numbers, so the register, the folder and the heir are the same in both, and any rule doubles in the first or loses in the second. Saving each number atomically with its counts would end that, but would not end
+the loss at a dead ingress. The heir leaves out what came until 3 s after the restart, since it does not know the time of the death.
+
+**A list of bounded size.** Of n datagrams, any subset may have reached the owner, so an exact cut can need n bits, and an heir must keep each datagram's counts until it has the cut. Both have limits, since a sender chooses n.
+Only their being finite is forced, and the values in [the manual](../docs/traffic.md#one-owner-for-each-exporter) are a choice. Past them the heir leaves samples out.

@@ -206,7 +206,8 @@ def test_an_owner_that_is_stopped_just_after_a_restart_passes_on_its_router(coll
     with router.playing(HOST, 0.3):
         await_owner(cluster, 1, at=[1])
         router.collectors = collectors[1:]
-        eventually(lambda: '"wanted_by":[2]' in "".join((owner.data_dir / "owned-exporters").read_text().split()))
+        owned = owner.data_dir / "owned-exporters"
+        eventually(lambda: owned.exists() and '"wanted_by":[2]' in "".join(owned.read_text().split()))
     eventually(lambda: counted(cluster) == router.samples)
     before = router.samples
     with router.playing(LAST, 0.3):
