@@ -9,7 +9,7 @@ option(TALLYCAST_INSTALL "Make install rules" ${PROJECT_IS_TOP_LEVEL})
 cmake_dependent_option(TALLYCAST_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL} TALLYCAST_PROGRAM OFF)
 set(TALLYCAST_SANITIZE "" CACHE STRING "A value for -fsanitize, such as address,undefined")
 # Sanitizers cannot see into that library's assembly, so their builds test the other way.
-cmake_dependent_option(TALLYCAST_IPSEC_MB "Sign with intel-ipsec-mb, which is three times as fast as OpenSSL" ON
+cmake_dependent_option(TALLYCAST_IPSEC_MB "Encrypt with intel-ipsec-mb, which is three times as fast as OpenSSL" ON
                        "CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64;NOT TALLYCAST_SANITIZE" OFF)
 
 set(CMAKE_CXX_STANDARD 20)

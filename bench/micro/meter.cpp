@@ -32,11 +32,22 @@ struct Sent {
 
 class Recorder final : public Network {
  public:
-  void send(NodeId /*to*/, Bytes datagram) override { sent.push_back({now, {datagram.begin(), datagram.end()}}); }
+  explicit Recorder(const Cluster& cluster) : cipher_(cluster, Layout(cluster.variables).digest(), {}) {}
+
+  void send(NodeId /*to*/, Bytes datagram) override {
+    Buffer plain(datagram.size());
+    if (!cipher_.decrypt(Frame(datagram), plain.data())) {
+      throw Error("a signal has a wrong signature");
+    }
+    sent.push_back({now, std::move(plain)});
+  }
   void multicast(Fanout /*fanout*/) override {}
 
   Time now;
   std::vector<Sent> sent;
+
+ private:
+  FrameCipher cipher_;
 };
 
 Duration processor_time() {
@@ -49,7 +60,7 @@ std::vector<Sent> draw(const bench::Scenario& scenario, const Cluster& cluster, 
                        const std::vector<bench::Attack>& attacks, std::uint32_t from, std::uint32_t to,
                        Duration interval) {
   bench::Traffic traffic(scenario);
-  Recorder recorder;
+  Recorder recorder(cluster);
   std::deque<Context> contexts;
   std::deque<Signaller> signallers;
   const auto end_of = [&](std::uint32_t tick, std::uint16_t replica) {
@@ -164,7 +175,7 @@ void run(const bench::Scenario& scenario, std::uint32_t from, std::uint32_t to, 
     now = std::max(now, block->end + kTurn);
     for (const Time last = std::min(now, block->end + (4 * kTurn)); block != blocks.end() && block->end <= last;
          ++block) {
-      // A lane checks the signature first, which brings the frame into the cache.
+      // A lane decrypts the frame first, which brings it into the cache.
       const Frame frame(block->frame);
       std::ranges::for_each(block->frame, [](const auto& byte) { __builtin_prefetch(&byte); });
       turn.emplace_back(index_of(frame.sender()), parse<Signal>(frame.body()).value());

@@ -36,7 +36,7 @@ Coded code(const Segments& segments, std::span<const Counts> totals, std::span<c
       Buffer& frame = coded.frames.emplace_back(kHeaderBytes);
       Writer{frame}(RollupPage{.data = page});
       frame.resize(frame.size() + kSignatureBytes);
-      Frame::set_shape(frame.data(), Kind::kRollup, frame.size());
+      Frame::set_shape(frame.data(), Kind::kRollup, frame.size(), kPlainVersion);
     }
   }
   return coded;

@@ -29,7 +29,7 @@ void play(Bytes input) {
   lane.add_listener([&](const RateReport& report, Time at) { detector.on_rates(report, at); });
   lane.set_open(true);
   lane.poll(now);
-  const FastHello hello = parse<FastHello>(Frame(own.take().at(0).bytes).body()).value();
+  const FastHello hello = parse<FastHello>(own.take().at(0).frame().body()).value();
   const FastWelcome welcome{hello.run, hello.asked, kEpoch, {.term = 1, .line = {Time(1us * kSwitchTime)}}};
   lane.receive(rig::kSwitch, fabric.context.send(own.context.self, welcome).bytes(), now);
 

@@ -163,7 +163,8 @@ class ClockRules : public testing::TestWithParam<std::uint64_t> {
         *extra + dice.between(20us, 120us), [this, from, to, copy = Buffer(datagram.begin(), datagram.end())] {
           if (const auto found = runs.find(to); found != runs.end()) {
             Run& run = *found->second;
-            run.relay ? run.relay->receive(from, copy, run.now()) : run.link.value().on_welcome(Frame(copy), run.now());
+            run.relay ? run.relay->receive(from, copy, run.now())
+                      : run.link.value().on_welcome(run.context.admit(from, copy, run.now()).value(), run.now());
             poll(to);
           }
         });

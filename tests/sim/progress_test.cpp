@@ -27,7 +27,7 @@ void offer_what_nobody_has(Script& sim, Life life) {
   sim.fabric.lift(watch);
   const auto frame = std::make_shared<const Buffer>(sender.frame(Offer{{Mark{{0, life, 40'000}}}}));
   for (const NodeId witness : {kW0, kW1, kW2}) {
-    sim.fabric.send({kR1, witness, *frame, frame});
+    sim.fabric.send({kR1, witness, *frame, frame, &sim.world.tap});
   }
 }
 

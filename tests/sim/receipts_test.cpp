@@ -26,7 +26,7 @@ struct Watch {
   }
 
   void see_leave_witness(const Packet& packet, Time now) {
-    const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
+    const Saved receipt = parse<Saved>(packet.frame().body()).value();
     for (const Mark& mark : receipt.marks) {
       if (sent.contains(mark) && named.emplace(mark, packet.from).second) {
         held_ms += to_ms(now - seen_syncing[packet.from]);
@@ -36,7 +36,7 @@ struct Watch {
 
   void see_reach_replica(const Packet& packet, Time now) {
     ++receipts;
-    const Saved receipt = parse<Saved>(Frame::open(packet.bytes).value().body()).value();
+    const Saved receipt = parse<Saved>(packet.frame().body()).value();
     for (const Mark& mark : receipt.marks) {
       const auto found = mark.publisher == index_of(packet.to) ? sent.find(mark) : sent.end();
       if (found != sent.end() && found->second.second.insert(packet.frame().sender()).second &&

@@ -37,7 +37,7 @@ inline Match signed_by(NodeId node) {
   return [node](const Packet& packet) { return packet.frame().sender() == node; };
 }
 inline Match of_kind(std::set<Kind> kinds) {
-  return [kinds = std::move(kinds)](const Packet& packet) { return kinds.contains(packet.frame().kind()); };
+  return [kinds = std::move(kinds)](const Packet& packet) { return kinds.contains(packet.kind()); };
 }
 /// Every way in which the counts in an update can travel.
 inline Match counts() { return of_kind({Kind::kUpdate, Kind::kRepair, Kind::kSnapshotPage}); }

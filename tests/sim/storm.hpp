@@ -91,14 +91,14 @@ class Storm : public Script {
 
  private:
   std::optional<Duration> enter(const Packet& packet) {
-    if (on_host(packet.from) || !on_host(packet.to) || (has_classes_ && is_fast(packet.frame().kind()))) {
+    if (on_host(packet.from) || !on_host(packet.to) || (has_classes_ && is_fast(packet.kind()))) {
       return Duration{};
     }
     const auto bytes = static_cast<double>(packet.bytes.size() + kNetworkOverhead);
     offered_ += bytes;
     const bool is_second_copy =
-        role_of(packet.to) == Role::kLeaf && packet.to != kLeaf && packet.frame().kind() != Kind::kProgress;
-    const bool is_keeping_in_touch = packet.frame().kind() == Kind::kHello || packet.frame().kind() == Kind::kWelcome;
+        role_of(packet.to) == Role::kLeaf && packet.to != kLeaf && packet.kind() != Kind::kProgress;
+    const bool is_keeping_in_touch = packet.kind() == Kind::kHello || packet.kind() == Kind::kWelcome;
     extra += (role_of(packet.from) == Role::kSwitch && !is_second_copy) || is_keeping_in_touch ? 0 : bytes;
     if (usual_bytes_per_s_ == 0) {
       return Duration{};

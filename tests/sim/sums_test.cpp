@@ -106,7 +106,7 @@ TEST(Sums, PagesThatAllHaveLostAreMulticastAgain) {
   // The echo reaches the sender, so only the replicas can tell.
   const auto lost = std::make_shared<std::set<std::pair<NodeId, std::uint32_t>>>();
   sim.fabric.drop(of_kind({Kind::kRollup}) & from({kS0, kS1}) & [lost](const Packet& packet) {
-    const std::uint32_t index = parse<RollupPage>(Frame::open(packet.bytes).value().body()).value().index;
+    const std::uint32_t index = parse<RollupPage>(packet.frame().body()).value().index;
     return index >= 3 && index < 8 && lost->emplace(packet.to, index).second;
   });
   sim.run_for(2 * sums::kRollupInterval);

@@ -123,6 +123,7 @@ void RateSender::transmit(std::span<const Part> parts, Kind kind, std::size_t si
     Context::begin(frame, {});
     Writer{frame}(RatesFrame{Moment::of(part.made, link_->common(now)), part.bytes});
     context_->finish(frame, kind);
+    context_->encrypt(frame);
   }
   for (const NodeId through : link_->alternate_switches(side, now)) {
     for (const Buffer& frame : frames) {

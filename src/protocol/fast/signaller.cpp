@@ -361,6 +361,7 @@ void Signaller::append() {
   Context::begin(frame, {});
   Writer{frame}(signal_);
   context_->finish(frame, Signal::kKind);
+  context_->encrypt(frame);
   TALLYCAST_ASSERT(frame.size() <= context_->cluster.tuning.datagram_bytes);
 }
 

@@ -87,14 +87,10 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
   return counts;
 }
 
-/// Most receipts for saving concern other publishers.
 /// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
-  if (frame && frame->kind() == Kind::kProgress) {
-    return context_->backlogged;
-  }
-  return frame && frame->kind() == Kind::kDigest && !Saved::names(frame->body(), index_of(context_->self));
+  return frame && frame->kind() == Kind::kProgress && context_->backlogged;
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
@@ -111,11 +107,16 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
     link_.hear_ignored(from, now);
     return;
   }
-  Follower* const follower = subscriber_ ? &subscriber_->follower() : nullptr;
-  const std::optional<Frame> frame = take_in(*context_, link_, follower, from, datagram, now);
+  const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (!frame) {
     return;
   }
+  // Most receipts for saving concern other publishers.
+  if (frame->kind() == Kind::kDigest && !Saved::names(frame->body(), index_of(context_->self))) {
+    link_.hear_ignored(from, now);
+    return;
+  }
+  take_in(*context_, link_, subscriber_ ? &subscriber_->follower() : nullptr, from, *frame, now);
   const std::size_t witness = index_of(frame->sender());
   switch (frame->kind()) {
     case Kind::kUpdate:

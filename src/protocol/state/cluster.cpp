@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <openssl/rand.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -197,7 +197,8 @@ bool extends(const std::vector<NodeSpec>& next, const std::vector<NodeSpec>& rep
 
 ClusterKey make_cluster_key() {
   ClusterKey key{};
-  if (RAND_bytes(key.data(), static_cast<int>(key.size())) != 1) {
+  // Nonces come from these too. A generator in this process could be copied along with it.
+  if (getentropy(key.data(), key.size()) != 0) {
     throw Error("the system has no source of random bytes");
   }
   return key;

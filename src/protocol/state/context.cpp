@@ -49,17 +49,15 @@ std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(n
 
 Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
     : cluster_(std::move(of_cluster)),
+      encrypting_(to_network, cipher_),
       layout(cluster.variables, shard(), cluster.shards),
       self(node),
-      network(to_network, metrics),
+      network(encrypting_, metrics),
       random_(make_generator(seed)),
       run_(random() >> kTokenCountBits),
-      signer_(cluster.key, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
+      cipher_(cluster, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
   cluster_.replicas.reserve(kMaxReplicas);
   set_replicas(cluster_.replicas);
-  if (cluster.other_key) {
-    other_signer_.emplace(*cluster.other_key, layout.digest(), Nonce{});
-  }
 }
 
 Cluster Context::with_replicas(const std::vector<NodeSpec>& replicas) const {
@@ -96,12 +94,11 @@ void Context::begin(Buffer& frame, Topic topic) {
   Frame::set_topic(frame.data(), topic);
 }
 
-void Context::finish(Buffer& frame, Kind kind, NodeId to) {
+void Context::finish(Buffer& frame, Kind kind, NodeId to) const {
   frame.resize(frame.size() + kSignatureBytes);
-  Frame::set_shape(frame.data(), kind, frame.size());
+  Frame::set_shape(frame.data(), kind, frame.size(), kPlainVersion);
   Frame::set_origin(frame.data(), self, layout.tag());
   Frame::set_scope(frame.data(), cluster_id, to, shard());
-  signer_.sign(frame);
 }
 
 void Context::relay(NodeId to, Bytes frame) {
@@ -120,8 +117,9 @@ std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
   } else if (frame->layout() != layout.tag()) {
     ++metrics.dropped_other_layout;
     other_layout_ = {frame->sender(), now};
-  } else if (frame->kind() == Kind::kEcho || is_signed(*frame)) {
-    return is_of_this_cluster(*frame, now) ? frame : std::nullopt;
+  } else if (const std::optional<Frame> plain =
+                 frame->kind() == Kind::kEcho ? frame : cipher_.decrypt(*frame, admitted_.data())) {
+    return is_of_this_cluster(*plain, now) ? plain : std::nullopt;
   } else {
     ++metrics.dropped_forged;
     forged_ = {frame->sender(), now};
@@ -132,13 +130,9 @@ std::optional<Frame> Context::admit(NodeId from, Bytes datagram, Time now) {
 void Context::refuse_stranger(Bytes datagram, Time now) {
   ++metrics.dropped_foreign;
   // Only a node that has the key is worth a word. Anyone can send noise.
-  if (const std::optional<Frame> frame = Frame::open(datagram); frame && is_signed(*frame)) {
+  if (const std::optional<Frame> frame = Frame::open(datagram); frame && cipher_.decrypt(*frame, admitted_.data())) {
     stranger_ = {frame->sender(), now};
   }
-}
-
-bool Context::is_signed(const Frame& frame) {
-  return signer_.verify(frame.bytes()) || (other_signer_ && other_signer_->verify(frame.bytes()));
 }
 
 bool Context::is_of_this_cluster(const Frame& frame, Time now) {

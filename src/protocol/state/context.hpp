@@ -1,4 +1,4 @@
-// What all parts of one node share: who it is, its counts, and the signing of what it sends and receives.
+// What all parts of one node share: who it is, its counts, and the cipher for what it sends and receives.
 #pragma once
 
 #include <algorithm>
@@ -10,23 +10,24 @@
 
 #include "protocol/fast/clock_line.hpp"
 #include "protocol/state/counting_network.hpp"
+#include "protocol/state/encrypting_network.hpp"
 #include "protocol/state/layout.hpp"
 #include "protocol/state/machine.hpp"
 #include "protocol/state/mark_keeper.hpp"
 #include "protocol/state/metrics.hpp"
 #include "protocol/wire/history.hpp"
 #include "protocol/wire/messages.hpp"
-#include "protocol/wire/signer.hpp"
 
 namespace tallycast {
 
-/// Random bits for one run. Nonces, epochs and lives come from it, so outside a simulation it must never repeat.
+/// Random bits for one context. Nonces, epochs and lives come from it, so outside a simulation it must never repeat.
 using Seed = std::array<std::uint32_t, 8>;
 
 class Context {
   /// First, because the public members are made from it.
   Cluster cluster_;
   bool has_takers_of_updates_ = false;
+  EncryptingNetwork encrypting_;
 
  public:
   /// A cluster of several shards must be given as the view of one. The network must outlive the context.
@@ -51,22 +52,25 @@ class Context {
 
   /// Empties `frame` and leaves room for the header. Append the body, then call finish().
   static void begin(Buffer& frame, Topic topic);
-  /// Only the node `to` will admit the frame.
-  void finish(Buffer& frame, Kind kind, NodeId to = kAnyNode);
+  /// Makes it a plain frame, which `network` encrypts as it is sent. Only the node `to` will admit it.
+  void finish(Buffer& frame, Kind kind, NodeId to = kAnyNode) const;
+  /// Encrypts a finished frame in advance, so that all its copies have one tag, by which receivers drop the second.
+  Frame encrypt(Buffer& frame) { return cipher_.encrypt(Frame(frame), frame.data()); }
 
-  /// The frame that it returns is valid until the next send.
+  /// The frame that it returns is encrypted, and valid until the next send.
   template <typename Message>
   Frame send(NodeId to, const Message& message, Topic topic = {}) {
     begin(scratch_, topic);
     Writer{scratch_}(message);
     finish(scratch_, Message::kKind, is_multicast(Message::kKind) ? kAnyNode : to);
-    network.send(to, scratch_);
+    network.send(to, encrypt(scratch_).bytes());
     return Frame(scratch_);
   }
   /// Sends another node's update with its stamp, signed by this node.
   void relay(NodeId to, Bytes frame);
 
   /// The frame in `datagram`, if it is well formed, signed, and of a kind that `from` may bring. Counts it otherwise.
+  /// The frame is plain, and valid until the next call of this or refuse_stranger().
   std::optional<Frame> admit(NodeId from, Bytes datagram, Time now);
 
   /// Counts a datagram from an address that the cluster lacks.
@@ -123,14 +127,12 @@ class Context {
 
   static constexpr unsigned kTokenCountBits = 16;
 
-  bool is_signed(const Frame& frame);
   bool is_of_this_cluster(const Frame& frame, Time now);
 
   std::mt19937_64 random_;
   std::uint64_t run_;
   std::uint64_t tokens_ = 0;
-  Signer signer_;
-  std::optional<Signer> other_signer_;
+  FrameCipher cipher_;
   Buffer scratch_;
   /// By witness: the identity in its last answer, while this node has none.
   std::array<ClusterId, kWitnesses> told_{};
@@ -139,6 +141,7 @@ class Context {
   Refusal forged_;
   Refusal other_cluster_;
   Refusal stranger_;
+  std::array<std::uint8_t, kMaxFrame> admitted_{};
 };
 
 /// As "replica 3".

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "protocol/wire/entries.hpp"
-#include "protocol/wire/signer.hpp"
+#include "protocol/wire/sha256.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast {

@@ -48,9 +48,8 @@ void Ledger::anticipate(Bytes train, std::size_t segment) const {
   if (train.size() > segment) {
     std::ranges::for_each(totals, &Totals::anticipate);
   }
-  // An update starts with its publisher.
-  for (std::size_t at = kHeaderBytes; at + 2 <= train.size(); at += segment) {
-    const std::size_t publisher = std::min<std::size_t>(load<2>(&train[at]), heard_.size() - 1);
+  for (std::size_t at = 0; at + kHeaderBytes <= train.size(); at += segment) {
+    const std::size_t publisher = std::min<std::size_t>(index_of(Frame(train.subspan(at)).sender()), heard_.size() - 1);
     streams.prefetch(publisher);
     __builtin_prefetch(&heard_[publisher], 1);
   }

@@ -45,7 +45,7 @@ Buffer convert_version_1(Bytes frame) {
   writer(head.update);
   writer.append(reader.take(reader.rest().size() - kSignature));
   converted.resize(converted.size() + kSignatureBytes);
-  Frame::set_shape(converted.data(), Kind::kUpdate, converted.size());
+  Frame::set_shape(converted.data(), Kind::kUpdate, converted.size(), kPlainVersion);
   Frame::set_stamp(converted.data(), head.stamp);
   return converted;
 }
@@ -57,8 +57,8 @@ Buffer convert_update(Bytes frame) {
     return convert_version_1(frame);
   }
   Buffer converted(frame.begin(), frame.end());
-  if (!frame.empty() && frame[0] > kWireVersion1 && frame[0] < kWireVersion) {
-    converted[0] = kWireVersion;
+  if (!frame.empty() && frame[0] > kWireVersion1 && frame[0] < kPlainVersion) {
+    converted[0] = kPlainVersion;
   }
   return converted;
 }

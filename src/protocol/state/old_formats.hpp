@@ -5,7 +5,7 @@
 
 namespace tallycast::old_formats {
 
-/// The same update as a frame of today, whatever its version. Its signature is void, and one of version 1 names no
+/// The same update as a plain frame of today, whatever its version. One of version 1 names no
 /// cluster. What is malformed gives bytes that do not open.
 Buffer convert_update(Bytes frame);
 /// The same image with its frames converted. Empty if it is malformed.

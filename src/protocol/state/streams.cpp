@@ -5,7 +5,7 @@
 
 #include "protocol/state/prefetch.hpp"
 #include "protocol/wire/instructions.hpp"
-#include "protocol/wire/signer.hpp"
+#include "protocol/wire/sha256.hpp"
 
 namespace tallycast {
 namespace {

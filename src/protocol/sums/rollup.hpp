@@ -10,7 +10,7 @@
 
 namespace tallycast {
 
-/// Frames are kept with the witness's signature, so any node can pass them on as they are.
+/// Frames are kept plain, with the witness's header, and any node can pass them on.
 class Rollup {
  public:
   /// The pool must outlive it.

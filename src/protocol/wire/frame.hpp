@@ -8,14 +8,17 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/state/invariant.hpp"
 #include "protocol/wire/bytes.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast {
 
-/// The first byte of a frame: a marker in the high four bits and the wire version in the low four.
-inline constexpr std::uint8_t kWireVersion = 0xC5;
+/// The first byte of a frame on the wire: a marker in the high four bits and the version in the low four.
+inline constexpr std::uint8_t kWireVersion = 0xC6;
+/// The first byte of a plain frame, as machines, images and files hold it. Its signature is void.
+inline constexpr std::uint8_t kPlainVersion = 0xC5;
 inline constexpr std::size_t kMaxDatagram = 1472;
 /// An update from a file of disk version 1 has a longer header now, and may no longer fit. IP then fragments its
 /// repair.
@@ -159,8 +162,8 @@ class Frame {
   explicit Frame(Bytes bytes) : bytes_(bytes) {}
 
   /// The frame at the start of `datagram`, without any padding after it.
-  static std::optional<Frame> open(Bytes datagram) {
-    if (datagram.size() < kFixedBytes || datagram[0] != kWireVersion) {
+  static std::optional<Frame> open(Bytes datagram, std::uint8_t version = kWireVersion) {
+    if (datagram.size() < kFixedBytes || datagram[0] != version) {
       return std::nullopt;
     }
     const std::size_t length = load<2>(&datagram[kLengthAt]);
@@ -180,6 +183,7 @@ class Frame {
   static bool is_for_fast_lane(Bytes datagram) { return datagram.size() > kKindAt && is_fast(Kind{datagram[kKindAt]}); }
 
   [[nodiscard]] Bytes bytes() const { return bytes_; }
+  [[nodiscard]] bool is_plain() const { return bytes_[0] == kPlainVersion; }
   [[nodiscard]] Stamp stamp() const {
     return {Epoch{load<8>(&bytes_[kEpochAt])}, Sequence{load<6>(&bytes_[kSequenceAt])}, load<6>(&bytes_[kTimeAt])};
   }
@@ -189,9 +193,11 @@ class Frame {
   [[nodiscard]] Topic topic() const { return static_cast<Topic>(load<4>(&bytes_[kTopicAt])); }
   [[nodiscard]] ClusterId cluster() const { return static_cast<ClusterId>(load<4>(&bytes_[kClusterAt])); }
   [[nodiscard]] NodeId receiver() const { return static_cast<NodeId>(load<2>(&bytes_[kReceiverAt])); }
-  /// The end of the signature, which tells this frame from all others.
+  /// The end of the signature, which tells a frame that has been encrypted from all others.
   [[nodiscard]] std::uint64_t tag() const { return load<8>(bytes_.last(8).data()); }
   [[nodiscard]] Bytes body() const {
+    // Only a right signature makes a datagram plain.
+    TALLYCAST_ASSERT(is_plain() || kind() == Kind::kEcho);
     return bytes_.subspan(kHeaderBytes, bytes_.size() - kHeaderBytes - (kind() == Kind::kEcho ? 0 : kSignatureBytes));
   }
 
@@ -200,8 +206,8 @@ class Frame {
     store<6>(frame + kSequenceAt, raw(stamp.sequence));
     store<6>(frame + kTimeAt, stamp.time_us);
   }
-  static void set_shape(std::uint8_t* frame, Kind kind, std::size_t length) {
-    frame[0] = kWireVersion;
+  static void set_shape(std::uint8_t* frame, Kind kind, std::size_t length, std::uint8_t version = kWireVersion) {
+    frame[0] = version;
     frame[kKindAt] = raw(kind);
     store<2>(frame + kLengthAt, length);
   }

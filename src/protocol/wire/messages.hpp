@@ -104,7 +104,7 @@ struct Update {
     return Update{frame, header, reader.rest()};
   }
   static std::optional<Update> open(Bytes bytes) {
-    const std::optional<Frame> frame = Frame::open(bytes);
+    const std::optional<Frame> frame = Frame::open(bytes, kPlainVersion);
     return frame ? open(*frame) : std::nullopt;
   }
 };
@@ -135,7 +135,7 @@ struct Saved {
   std::vector<Mark> marks;
   static void fields(auto& io, auto& m) { io(m.lives, m.marks); }
 
-  /// Whether a body has a mark for the publisher. Far cheaper than checking and parsing it.
+  /// Whether a body has a mark for the publisher. Far cheaper than parsing it.
   static bool names(Bytes body, std::uint16_t publisher) {
     for (std::size_t at = kMarksAt; at + Mark::kBytes <= body.size(); at += Mark::kBytes) {
       if (load<2>(&body[at]) == publisher) {

@@ -53,16 +53,17 @@ void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
 }
 
 void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
-  const bool takes_updates = !is_full(now) || is_needed(datagram);
+  const bool has_room = !is_full(now);
   const std::uint64_t refused = context_->metrics.snapshots_refused;
   const std::uint64_t foreign = context_->metrics.dropped_other_cluster;
-  const std::optional<Frame> frame = take_in(*context_, link_, &follower_, from, datagram, now, takes_updates);
+  const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (!frame) {
     if (context_->metrics.dropped_other_cluster > foreign) {
       tell_outlived(Frame(datagram).sender(), now);
     }
     return;
   }
+  take_in(*context_, link_, &follower_, from, *frame, now, has_room || is_needed(frame->bytes()));
   receipts_.on_frame(from, *frame);
   switch (frame->kind()) {
     case Kind::kIdentity:

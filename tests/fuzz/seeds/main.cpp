@@ -39,7 +39,8 @@ Seeds frame_seeds() {
   Epoch epoch{};
   std::uint8_t turn = 0;
   const auto record = [&](std::size_t from, std::size_t to, Bytes datagram) {
-    const Frame frame = Frame::open(datagram).value();
+    const Buffer plain = machines.members[to].peer.plain(datagram);
+    const Frame frame(plain);
     epoch = std::max(epoch, frame.stamp().epoch);
     auto& [count, last_turn] = taken[frame.kind()];
     if (++count > kMostOfKind) {

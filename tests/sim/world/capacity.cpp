@@ -15,7 +15,9 @@ std::size_t bytes_of_counts(Bytes datagram) {
   const std::optional<Frame> frame = Frame::open(datagram);
   const bool has_counts = frame && (carries_update(frame->kind()) || frame->kind() == Kind::kSnapshotPage ||
                                     frame->kind() == Kind::kRollup);
-  return has_counts ? std::max(frame->body().size(), kUpdateHeaderBytes) - kUpdateHeaderBytes : 0;
+  return has_counts
+             ? std::max(frame->bytes().size() - kHeaderBytes - kSignatureBytes, kUpdateHeaderBytes) - kUpdateHeaderBytes
+             : 0;
 }
 
 }  // namespace
@@ -44,7 +46,7 @@ std::optional<Time> Links::Direction::pass(const std::optional<Capacity>& capaci
   if (!capacity) {
     return passage.leaves;
   }
-  const bool urgent = capacity->links_have_classes && is_fast(packet.frame().kind());
+  const bool urgent = capacity->links_have_classes && is_fast(packet.kind());
   if ((urgent ? urgent_until : busy_until) - now > capacity->link_queue) {
     return std::nullopt;
   }

@@ -16,7 +16,7 @@ bool is_among(const auto& kinds, Kind kind) { return std::ranges::count(kinds, k
 
 /// A rollup's page that passes no switch has been asked for.
 bool is_answer(const Packet& packet) {
-  const Kind kind = packet.frame().kind();
+  const Kind kind = packet.kind();
   return is_among(kAnswers, kind) || (kind == Kind::kRollup && !is_fabric(packet.from) && !is_fabric(packet.to));
 }
 
@@ -33,8 +33,8 @@ double Census::Sent::unpaced() const {
 
 void Census::on_sent(const Packet& packet) {
   // An answer is counted against the node that asked for it.
-  if (since_ != kNever && !is_fabric(packet.from) && !is_answer(packet) && packet.frame().kind() != Kind::kReply) {
-    ++sent_[packet.from].by_kind[packet.frame().kind()];
+  if (since_ != kNever && !is_fabric(packet.from) && !is_answer(packet) && packet.kind() != Kind::kReply) {
+    ++sent_[packet.from].by_kind[packet.kind()];
   }
 }
 

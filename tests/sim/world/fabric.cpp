@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kMostReordered = 2ms;
 
 bool is_being_published(const Packet& packet) {
-  return packet.frame().kind() == Kind::kUpdate && role_of(packet.to) == Role::kSwitch;
+  return packet.kind() == Kind::kUpdate && role_of(packet.to) == Role::kSwitch;
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ void Fabric::send(const Packet& packet) {
   ++datagrams;
   bytes_of_[packet.from].second += packet.bytes.size() + kNetworkOverhead;
   bytes_of_[packet.to].first += packet.bytes.size() + kNetworkOverhead;
-  if (packet.frame().kind() == Kind::kSnapshotPage) {
+  if (packet.kind() == Kind::kSnapshotPage) {
     const SnapshotPage page = parse<SnapshotPage>(packet.frame().body()).value_or(SnapshotPage{});
     images_[packet.to] = {std::max<std::size_t>(images_[packet.to].first, page.image_bytes), scheduler_->now()};
   }

@@ -9,6 +9,7 @@
 
 #include "runtime/test_hooks.hpp"
 #include "sim/world/basics.hpp"
+#include "unit/state/tap.hpp"
 
 namespace tallycast::sim {
 
@@ -18,8 +19,17 @@ struct Packet {
   Bytes bytes;
   /// Keeps `bytes` alive. All copies of a multicast share it.
   std::shared_ptr<const Buffer> owner;
+  rig::Tap* tap = nullptr;
+  mutable std::shared_ptr<const Buffer> plain{};
 
-  [[nodiscard]] Frame frame() const { return Frame(bytes); }
+  [[nodiscard]] Kind kind() const { return Frame(bytes).kind(); }
+  /// Its first frame, decrypted.
+  [[nodiscard]] Frame frame() const {
+    if (!plain) {
+      plain = std::make_shared<const Buffer>(tap->read(bytes));
+    }
+    return Frame(*plain);
+  }
 };
 
 using Match = std::function<bool(const Packet&)>;

@@ -94,7 +94,7 @@ void SumsThread::turn() {
   busy_until_ = world_->now();
   for (Feed& feed : std::exchange(feeds_, {})) {
     if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-      for (Bytes rest = feed.updates; const std::optional<Frame> frame = Frame::open(rest);) {
+      for (Bytes rest = feed.updates; const std::optional<Frame> frame = Frame::open(rest, kPlainVersion);) {
         busy_until_ += capacity->node.time_for(frame->bytes());
         rest = rest.subspan(frame->bytes().size());
       }

@@ -73,7 +73,7 @@ void Thread::deliver(const Packet& packet) {
     return;
   }
   box.bytes += packet.bytes.size();
-  const Kind kind = packet.frame().kind();
+  const Kind kind = packet.kind();
   if (senders_ != nullptr) {
     box.packets.emplace_back(packet, local_now());
     if (!dozing_ || kind == Kind::kRates) {
@@ -107,13 +107,12 @@ Duration Thread::receive_some(Lane lane) {
   for (Inbox& box = inbox(lane); !box.packets.empty() && work < kMostInBatch; box.packets.pop_front()) {
     const auto& [packet, came] = box.packets.front();
     if (world_->now() >= world_->telling.datagrams_from) {
-      world_->tell("  {} gets from {}: {}", name_of(node_), name_of(packet.from),
-                   describe(Frame::open(packet.bytes).value_or(packet.frame())));
+      world_->tell("  {} gets from {}: {}", name_of(node_), name_of(packet.from), describe(packet.frame()));
     }
     box.bytes -= packet.bytes.size();
     work += capacity ? time_to_receive(speed(*capacity, lane), node_, packet.bytes) : 0ms;
     // As in the runtime, only a Welcome of the fast lane is given the time at which it came.
-    const bool is_dated = (lane == Lane::kExact && senders_ == nullptr) || packet.frame().kind() == Kind::kFastWelcome;
+    const bool is_dated = (lane == Lane::kExact && senders_ == nullptr) || packet.kind() == Kind::kFastWelcome;
     latest_ = std::max(latest_, is_dated ? came.value_or(now) : now);
     contexts.front().waited = now - came.value_or(now);
     machine_->receive(lane == Lane::kFast ? packet.from : world_->name_in_shard(packet.from), packet.bytes,
@@ -189,9 +188,10 @@ void Thread::multicast(Fanout fanout) {
     last_batch_taken_ = sender.rests_until_;
   }
   for (Train& train : fanout.trains) {
-    Packet packet{.from = node_, .owner = std::make_shared<const Buffer>(std::move(train.bytes))};
+    Packet packet{.from = node_, .owner = std::make_shared<const Buffer>(std::move(train.bytes)), .tap = &world_->tap};
     for (Bytes rest = *packet.owner; !rest.empty(); rest = rest.subspan(packet.bytes.size())) {
       packet.bytes = rest.first(std::min(rest.size(), train.segment));
+      packet.plain = nullptr;
       // A trunk has several frames.
       Bytes frames = packet.bytes;
       while (const std::optional<Frame> frame = Frame::open(frames)) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "bench/workload/floods.hpp"
+#include "protocol/fast/view.hpp"
+#include "protocol/shards/shard_map.hpp"
 #include "protocol/state/metrics.hpp"
 #include "protocol/sums/saved_vector.hpp"
 #include "sim/world/census.hpp"
@@ -18,6 +20,10 @@ struct World {
         dice(plan.seed),
         fabric(scheduler, dice, plan.radius, std::move(deliver)),
         histories(plan.cluster.shards, History(scheduler, plan.cluster.tuning.counters_start)) {
+    for (std::uint8_t shard = 0; shard < plan.cluster.shards; ++shard) {
+      tap.listen_to(view_of_shard(plan.cluster, shard));
+    }
+    tap.listen_to(fast_view(plan.cluster));
     if (plan.capacity) {
       use_links();
     }
@@ -55,7 +61,7 @@ struct World {
     }
     auto owner = std::make_shared<const Buffer>(datagram.begin(), datagram.end());
     const Bytes bytes = *owner;
-    const Packet packet{from, addressee(to, datagram), bytes, std::move(owner)};
+    const Packet packet{from, addressee(to, datagram), bytes, std::move(owner), &tap};
     census.on_sent(packet);
     fabric.send(packet);
   }
@@ -71,6 +77,7 @@ struct World {
   Plan plan;
   Scheduler scheduler;
   Dice dice;
+  rig::Tap tap;
   Fabric fabric;
   Links links;
   HostClocks host_clocks{plan.seed};

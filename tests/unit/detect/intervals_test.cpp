@@ -124,7 +124,7 @@ class Site {
     signaller.note_sampled(0, sampling);
     signaller.end_tick({.count = 1, .common = detector.common}, next_tick_);
     for (const rig::Datagram& datagram : peer.take()) {
-      detector.meter.receive(parse<Signal>(Frame(datagram.bytes).body()).value(),
+      detector.meter.receive(parse<Signal>(datagram.frame().body()).value(),
                              {.publisher = index, .now = next_tick_, .common = detector.common});
     }
     while (detector.meter.poll(next_tick_) <= next_tick_) {

@@ -100,7 +100,7 @@ class SumsRig {
     for (const rig::Datagram& datagram : datagrams) {
       const std::size_t index = index_of(datagram.to);
       if (Frame(datagram.bytes).kind() == Kind::kFastHello && switch_is_up.at(index)) {
-        const FastHello hello = parse<FastHello>(Frame(datagram.bytes).body()).value();
+        const FastHello hello = parse<FastHello>(datagram.frame().body()).value();
         const Time own = kStart + elapsed_ + (index * 90s);
         const Reckoning time{.term = 1, .line = {own, now() - own}};
         const Frame welcome = switches_.at(index).context.send(

@@ -30,7 +30,7 @@ TEST(RateSender, TheLargestFortyEightRisesAreAllRepeated) {
   sender.poll(rig::kStart + timers::kRepeatInterval);
   std::set<Subject> repeated;
   for (const rig::Datagram& datagram : peer.take()) {
-    const Bytes part = parse<RatesFrame>(Frame(datagram.bytes).body()).value().part;
+    const Bytes part = parse<RatesFrame>(datagram.frame().body()).value().part;
     const RateReport again = rates::decode(part, rig::kStart).value();
     for (const RatePeak& peak : again.peaks) {
       repeated.insert(peak.subject);

@@ -46,7 +46,7 @@ class Signals : public testing::Test {
     Heard heard;
     for (const rig::Datagram& datagram : sent = peer.take()) {
       EXPECT_LE(datagram.bytes.size(), kMaxDatagram);
-      const Signal& signal = heard.frames.emplace_back(parse<Signal>(Frame(datagram.bytes).body()).value());
+      const Signal& signal = heard.frames.emplace_back(parse<Signal>(datagram.frame().body()).value());
       add_up(signal.slices, heard);
       if (!signal.heads.empty() && signal.heads.back().tick.number == signal.tick.number) {
         add_up(signal.heads.back().slices, heard);

@@ -18,10 +18,10 @@ class Link : public testing::Test {
   /// Answers the Hello that is due at `now`, 100 microseconds later.
   void greet(Time now, Duration switch_clock) {
     link.poll(now);
-    const Hello hello = parse<Hello>(Frame(node.take().at(0).bytes).body()).value();
+    const Hello hello = parse<Hello>(node.take().at(0).frame().body()).value();
     const Buffer welcome =
         fabric.frame(Welcome{hello.run, hello.sent_ns, kEpoch, static_cast<std::uint64_t>(switch_clock / 1us)});
-    link.observe(rig::kSwitch, Frame(welcome), now + 100us);
+    link.observe(rig::kSwitch, Frame(node.plain(welcome)), now + 100us);
   }
 
   rig::Peer node{rig::small_cluster(), rig::witness(0)};
@@ -45,7 +45,7 @@ TEST_F(Link, AStampFromTheFutureIsNotBelieved) {
   greet(kStart, 1s);
   Buffer frame = rig::Peer(rig::small_cluster(), replica(0)).update({}, {}, {});
   Frame::set_stamp(frame.data(), {kEpoch, Sequence{1}, 3'600'000'000});
-  link.observe(rig::kSwitch, Frame(frame), kStart + 1ms);
+  link.observe(rig::kSwitch, Frame(node.plain(frame)), kStart + 1ms);
   EXPECT_LT(link.latest(rig::kSwitch).time_us, 1'020'000U);
 }
 
@@ -56,15 +56,15 @@ TEST_F(Link, ASnapshotFarLargerThanTheLayoutAllowsIsNotFetched) {
   const Buffer data(SnapshotPage::kDataBytes);
   client.on_page(node.take().at(0).to, {9, UINT32_MAX, 0, data}, kStart);
   client.poll(true, kStart + 1s);
-  EXPECT_EQ(parse<SnapshotRequest>(Frame(node.take().at(0).bytes).body()).value().image, 0U);
+  EXPECT_EQ(parse<SnapshotRequest>(node.take().at(0).frame().body()).value().image, 0U);
 }
 
 TEST(RepairServer, ARunOfNoUpdatesIsAnsweredWithNothing) {
   rig::Peer node(rig::small_cluster(), replica(0));
   const auto own = [](const UpdateId&) -> Bytes { throw Error("it looked for an update"); };
   const Buffer request = node.frame(RepairRequest{{{Mark{{0, Life{1}, 0}}, 0}}});
-  EXPECT_NO_THROW(RepairServer(node.context).serve(replica(1), Frame(request), own, kStart));
-  EXPECT_EQ(parse<Answered>(Frame(node.take().at(0).bytes).body()).value().sent, 0);
+  EXPECT_NO_THROW(RepairServer(node.context).serve(replica(1), Frame(node.plain(request)), own, kStart));
+  EXPECT_EQ(parse<Answered>(node.take().at(0).frame().body()).value().sent, 0);
 }
 
 TEST(Images, ABodyOfAnUnknownTopicIsNeverMerged) {

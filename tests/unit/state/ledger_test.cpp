@@ -230,7 +230,7 @@ TEST(Images, CarryTheBodiesThatMayExistNowhereElse) {
       continue;
     }
     const auto found = taker.ledger.retained.find(taker.ledger.streams.open(made.id), made.id.number, made.id.number);
-    ASSERT_TRUE(found.size() == 1 && std::ranges::equal(found[0].second, made.frame));
+    ASSERT_TRUE(found.size() == 1 && std::ranges::equal(found[0].second, giver.peer.plain(made.frame)));
   }
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/state/context.hpp"
 #include "protocol/state/image.hpp"
 #include "protocol/state/ledger.hpp"
+#include "unit/state/tap.hpp"
 
 namespace tallycast::rig {
 
@@ -119,15 +120,23 @@ inline std::optional<std::vector<Entry>> decode(Bytes block, KeyRange keys, Inst
 
 struct Datagram {
   NodeId to{};
+  /// As on the wire.
   Buffer bytes;
+  Buffer plain;
+
+  [[nodiscard]] Frame frame() const { return Frame(plain); }
 };
 
 /// A node's context, with a network that only records.
 class Peer final : public Network {
  public:
-  Peer(const Cluster& cluster, NodeId self) : context(cluster, self, *this, Seed{raw(self)}) {}
+  Peer(const Cluster& cluster, NodeId self) : context(cluster, self, *this, Seed{raw(self)}) {
+    tap_.listen_to(cluster);
+  }
 
-  void send(NodeId to, Bytes datagram) override { sent_.push_back({to, {datagram.begin(), datagram.end()}}); }
+  void send(NodeId to, Bytes datagram) override {
+    sent_.push_back({to, {datagram.begin(), datagram.end()}, plain(datagram)});
+  }
   void multicast(Fanout fanout) override {
     for (const NodeId port : *fanout.ports) {
       for (const Train& train : fanout.trains) {
@@ -140,12 +149,16 @@ class Peer final : public Network {
   /// What it has sent since the last call.
   std::vector<Datagram> take() { return std::exchange(sent_, {}); }
 
-  /// These return a frame that the node has signed.
+  /// Decrypts a frame, as admit() does before the parts of a machine see it.
+  Buffer plain(Bytes datagram) { return tap_.read(datagram); }
+
+  /// These return a frame that the node has encrypted and signed.
   Buffer sign(Kind kind, Bytes body, Topic topic = {}) {
     Buffer frame;
     Context::begin(frame, topic);
     Writer(frame).append(body);
     context.finish(frame, kind);
+    context.encrypt(frame);
     return frame;
   }
   template <typename Message>
@@ -161,6 +174,7 @@ class Peer final : public Network {
   Context context;
 
  private:
+  Tap tap_;
   std::vector<Datagram> sent_;
 };
 
@@ -171,7 +185,7 @@ class Holder final : private Ledger::Listener {
       : peer(cluster, replica(0)),
         ledger(peer.context, *this, cluster.tuning.replica_retain_bytes, std::move(topics)) {}
 
-  void accept(Bytes frame) { ledger.accept(Update::open(frame).value(), kStart); }
+  void accept(Bytes frame) { ledger.accept(Update::open(peer.plain(frame)).value(), kStart); }
   Buffer image() {
     const std::unique_ptr<ImageWork> work = begin_image(ledger);
     while (!work->step()) {

@@ -24,7 +24,7 @@ class QuickAnswers : public testing::Test {
   /// Gives the machine one more update of kEntry, which it has yet to add.
   void feed_update() {
     const Mark id{{0, Life{1}, ++updates}};
-    machine.take({.updates = asker.update({.id = id}, Topic{}, std::span(&kEntry, 1)),
+    machine.take({.updates = asker.plain(asker.update({.id = id}, Topic{}, std::span(&kEntry, 1))),
                   .situation = Feed::Situation{.proven = kStart, .current = kStart}});
   }
 
@@ -45,7 +45,7 @@ class QuickAnswers : public testing::Test {
     std::vector<std::uint64_t> bytes;
     Reassembler<Reply> replies;
     for (const rig::Datagram& datagram : witness.take()) {
-      if (const Frame frame(datagram.bytes); frame.kind() == Kind::kReply) {
+      if (const Frame frame = datagram.frame(); frame.kind() == Kind::kReply) {
         if (const std::optional<Reply> reply = replies.add(frame)) {
           bytes.push_back(reply->totals.at(0).bytes);
         }
@@ -93,7 +93,8 @@ TEST_F(QuickAnswers, NobodyIsServedWhileManyUpdatesWait) {
   machine.poll(kStart);
   Feed many;
   while (many.updates.size() < std::size_t{10} << 20U) {
-    Writer(many.updates).append(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1)));
+    Writer(many.updates)
+        .append(asker.plain(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1))));
   }
   machine.take(std::move(many));
   EXPECT_FALSE(ask({.keys = {kEntry.key}}));
@@ -145,7 +146,7 @@ TEST_F(QuickAnswers, OnlyTheLostFragmentsOfAQueryAndItsReplyAreSentAgain) {
     machine.take(std::move(feed));
     machine.poll(kStart);
     for (const rig::Datagram& datagram : witness.take()) {
-      if (const Frame frame(datagram.bytes); frame.kind() == Kind::kReply && !is_lost() && !reply) {
+      if (const Frame frame = datagram.frame(); frame.kind() == Kind::kReply && !is_lost() && !reply) {
         reply = talk.receive(kWitness, frame);
       }
     }

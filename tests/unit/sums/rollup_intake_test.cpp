@@ -125,7 +125,7 @@ class LostPages : public testing::Test {
     for (const Time end = now + length; now < end;) {
       intake.poll(5ms, false, now += 1ms);
       for (const rig::Datagram& datagram : replica.take()) {
-        asked[parse<PageRequest>(Frame(datagram.bytes).body()).value().rollup].insert(datagram.to);
+        asked[parse<PageRequest>(datagram.frame().body()).value().rollup].insert(datagram.to);
       }
     }
     return asked;

@@ -36,7 +36,7 @@ class Batching : public testing::TestWithParam<std::pair<std::size_t, Takes>> {
   }
 
   void turn() {
-    for (const auto& [from, bytes] : std::exchange(socket, {})) {
+    for (const auto& [from, bytes, plain] : std::exchange(socket, {})) {
       pipeline->receive(from, bytes, now);
     }
     due = pipeline->poll(now);

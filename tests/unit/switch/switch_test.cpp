@@ -174,7 +174,7 @@ TEST(Leaf, AsksTheSwitchAtOnceForWhatItsSubscribersWantAndForNoMore) {
     leaf.poll(now += 1us);
     const std::vector<rig::Datagram> sent = self.take();
     const auto upstream = std::ranges::find(sent, rig::kSwitch, &rig::Datagram::to);
-    return upstream == sent.end() ? Subscription{} : parse<Hello>(Frame(upstream->bytes).body()).value().subscription;
+    return upstream == sent.end() ? Subscription{} : parse<Hello>(upstream->frame().body()).value().subscription;
   };
   const Subscription light = upstream_after(Interest::kDigestsOnly);
   EXPECT_TRUE(light.takes(digest_topic_of(1)) && !light.takes_data());

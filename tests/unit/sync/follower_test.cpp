@@ -111,7 +111,7 @@ TEST(RepairServer, OnlyAWitnessSaysGoneOfABodyThatNoLongerFitsADatagram) {
   for (const NodeId node : {rig::witness(0), rig::replica(0)}) {
     rig::Peer self(cluster, node);
     RepairServer(self.context, &holder.ledger)
-        .serve(rig::replica(2), Frame(request), [](const UpdateId&) { return Bytes{}; }, kStart);
+        .serve(rig::replica(2), Frame(self.plain(request)), [](const UpdateId&) { return Bytes{}; }, kStart);
     EXPECT_EQ(Frame(self.take().at(0).bytes).kind(), node == rig::witness(0) ? Kind::kGone : Kind::kRepair);
   }
 }

@@ -16,7 +16,7 @@ std::vector<std::size_t> leaves_tried(SwitchLink& link, rig::Peer& self, std::si
     link.poll(now);
     for (const rig::Datagram& sent : self.take()) {
       const bool subscribes =
-          role_of(sent.to) == Role::kLeaf && !parse<Hello>(Frame(sent.bytes).body()).value().subscription.empty();
+          role_of(sent.to) == Role::kLeaf && !parse<Hello>(sent.frame().body()).value().subscription.empty();
       if (subscribes && (tried.empty() || tried.back() != index_of(sent.to))) {
         tried.push_back(index_of(sent.to));
       }

@@ -28,7 +28,7 @@ class FullSnapshotServer : public testing::Test {
     const std::vector<rig::Datagram> sent = holder_.peer.take();
     EXPECT_EQ(sent.size(), 1U);
     EXPECT_EQ(sent.at(0).to, client);
-    const Frame answer(sent.at(0).bytes);
+    const Frame answer = sent.at(0).frame();
     if (answer.kind() == Kind::kSnapshotWait) {
       return parse<SnapshotWait>(answer.body()).value().coming;
     }

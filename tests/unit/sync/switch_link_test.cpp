@@ -27,9 +27,9 @@ class Link : public testing::Test {
     link.poll(now);
     for (const rig::Datagram& sent : self.take()) {
       if (role_of(sent.to) == Role::kSwitch && round_trips.at(index_of(sent.to))) {
-        const Hello hello = parse<Hello>(Frame(sent.bytes).body()).value();
+        const Hello hello = parse<Hello>(sent.frame().body()).value();
         const Welcome welcome{hello.run, hello.sent_ns, Epoch{1U + index_of(sent.to)}, 0};
-        link.observe(sent.to, Frame(other.frame(welcome)), now + *round_trips.at(index_of(sent.to)));
+        link.observe(sent.to, Frame(other.plain(other.frame(welcome))), now + *round_trips.at(index_of(sent.to)));
       }
     }
     now += 150ms;
@@ -39,7 +39,7 @@ class Link : public testing::Test {
   bool show(std::uint64_t sequence) {
     Buffer frame = other.update({.id = {{1, Life{1}, sequence}}}, Topic{}, {});
     Frame::set_stamp(frame.data(), {Epoch{1}, Sequence{sequence}, 0});
-    return link.observe(rig::kSwitch, Frame(frame), now).has_value();
+    return link.observe(rig::kSwitch, Frame(other.plain(frame)), now).has_value();
   }
 
   Cluster cluster = with_two_switches();
@@ -105,7 +105,7 @@ class AmongManySwitches {
     for (const Time end = now + span; now < end; now += 1ms) {
       link.poll(now);
       for (const rig::Datagram& sent : self_.take()) {
-        take(sent.to, Frame(sent.bytes));
+        take(sent.to, sent.frame());
       }
     }
   }
@@ -117,7 +117,8 @@ class AmongManySwitches {
     } else if (to != dead) {
       hellos[index_of(to)] += role_of(to) == Role::kSwitch ? 1 : 0;
       const Hello hello = parse<Hello>(frame.body()).value();
-      link.observe(to, Frame(self_.frame(Welcome{hello.run, hello.sent_ns, Epoch{1U + index_of(to)}, 0})), now);
+      link.observe(to, Frame(self_.plain(self_.frame(Welcome{hello.run, hello.sent_ns, Epoch{1U + index_of(to)}, 0}))),
+                   now);
     }
   }
 

@@ -14,12 +14,13 @@ class Vectors : public testing::Test {
   std::optional<PeerVector> exchange(unsigned percent_lost) {
     asking.request(rig::replica(0));
     const Buffer request = asker.peer.take().at(0).bytes;
-    serving.serve(rig::replica(1), parse<VectorRequest>(Frame(request).body()).value(), WitnessState{}, Time{});
+    serving.serve(rig::replica(1), parse<VectorRequest>(Frame(server.peer.plain(request)).body()).value(),
+                  WitnessState{}, Time{});
     std::optional<PeerVector> vector;
     for (const rig::Datagram& page : server.peer.take()) {
       ++pages_sent;
       if (random.below(100) >= percent_lost && !vector) {
-        vector = asking.on_page(rig::replica(0), parse<VectorPage>(Frame(page.bytes).body()).value());
+        vector = asking.on_page(rig::replica(0), parse<VectorPage>(page.frame().body()).value());
       }
     }
     return vector;
@@ -59,7 +60,7 @@ TEST_F(Vectors, LostPagesAreAskedForAgainAndBelongToTheSameInstant) {
 TEST_F(Vectors, TheAnswerInHandIsFinishedThoughPagesOfAnotherCome) {
   const auto page = [this](std::uint64_t answer, std::uint16_t index) {
     asking.request(rig::replica(0));
-    const std::uint64_t token = parse<VectorRequest>(Frame(asker.peer.take().at(0).bytes).body()).value().token;
+    const std::uint64_t token = parse<VectorRequest>(asker.peer.take().at(0).frame().body()).value().token;
     return asking.on_page(rig::replica(0), {.token = token, .answer = answer, .page = index, .pages = 2});
   };
   EXPECT_FALSE(page(1, 0));

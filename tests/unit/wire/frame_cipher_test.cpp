@@ -1,9 +1,11 @@
-// Signatures, and the admission of frames.
-#include "protocol/wire/signer.hpp"
+// Encryption, signatures, and the admission of frames.
+#include "protocol/wire/frame_cipher.hpp"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <set>
 
@@ -17,59 +19,104 @@ using rig::replica;
 
 constexpr std::size_t kNonceBytes = 12;
 
-Buffer nonce_of(const Buffer& frame) {
-  return {frame.end() - kSignatureBytes, frame.end() - kSignatureBytes + kNonceBytes};
+using NonceBytes = std::array<std::uint8_t, kNonceBytes>;
+
+NonceBytes nonce_of(const Buffer& frame) {
+  NonceBytes nonce{};
+  std::copy_n(frame.end() - kSignatureBytes, nonce.size(), nonce.begin());
+  return nonce;
 }
 
-/// The tag as docs/wire.md defines it, by OpenSSL's documented interface.
-Buffer standard_tag(const ClusterKey& key, const Digest& layout, const Buffer& frame) {
+/// The encrypted frame as docs/wire.md defines it, by OpenSSL's documented interface.
+Buffer standard_frame(const ClusterKey& key, const Digest& layout, Buffer frame, const NonceBytes& nonce,
+                      std::size_t clear) {
   Buffer context{kWireVersion};
   Writer(context).append(layout);
   Digest derived{};
   HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), context.data(), context.size(), derived.data(), nullptr);
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> gcm(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
-  Buffer tag(kSignatureBytes - kNonceBytes);
+  const std::size_t end = frame.size() - kSignatureBytes;
   int size = 0;
-  EVP_EncryptInit_ex(gcm.get(), EVP_aes_256_gcm(), nullptr, derived.data(), nonce_of(frame).data());
-  EVP_EncryptUpdate(gcm.get(), nullptr, &size, &frame[kSignedFrom],
-                    static_cast<int>(frame.size() - kSignedFrom - kSignatureBytes));
-  EVP_EncryptFinal_ex(gcm.get(), tag.data(), &size);
-  EVP_CIPHER_CTX_ctrl(gcm.get(), EVP_CTRL_GCM_GET_TAG, static_cast<int>(tag.size()), tag.data());
-  return tag;
+  frame[0] = kWireVersion;
+  std::ranges::copy(nonce, &frame[end]);
+  EVP_EncryptInit_ex(gcm.get(), EVP_aes_256_gcm(), nullptr, derived.data(), nonce.data());
+  EVP_EncryptUpdate(gcm.get(), nullptr, &size, &frame[kSignedFrom], static_cast<int>(clear - kSignedFrom));
+  EVP_EncryptUpdate(gcm.get(), &frame[clear], &size, &frame[clear], static_cast<int>(end - clear));
+  EVP_EncryptFinal_ex(gcm.get(), &frame[end], &size);
+  EVP_CIPHER_CTX_ctrl(gcm.get(), EVP_CTRL_GCM_GET_TAG, kSignatureBytes - kNonceBytes, &frame[end + kNonceBytes]);
+  return frame;
 }
 
 bool admits(const Cluster& receiver, NodeId from, const Buffer& frame) {
   return rig::Peer(receiver, rig::witness(0)).context.admit(from, frame, kStart).has_value();
 }
 
-TEST(Signer, MakesStandardGmacAtEveryLength) {
+TEST(FrameCipher, MakesStandardGcmAtEveryLength) {
   rig::Random random(1);
-  const ClusterKey key = make_cluster_key();
+  const Cluster cluster{.key = make_cluster_key()};
   const Digest layout = sha256(random.bytes(9));
-  Signer signer(key, layout, {UINT64_MAX - 100, 7});
-  for (std::size_t size = kHeaderBytes + kSignatureBytes; size <= kMaxDatagram; ++size) {
-    Buffer frame = random.bytes(size);
-    signer.sign(frame);
-    ASSERT_EQ(Buffer(frame.end() - kSignatureBytes + kNonceBytes, frame.end()), standard_tag(key, layout, frame));
-    ASSERT_TRUE(signer.verify(frame));
+  FrameCipher cipher(cluster, layout, {UINT64_MAX - 100, 7});
+  for (const auto& [kind, clear] : {std::pair(Kind::kReply, kHeaderBytes), {Kind::kRollup, kFixedBytes}}) {
+    for (std::size_t size = kHeaderBytes + kSignatureBytes; size <= kMaxFrame; ++size) {
+      Buffer plain = random.bytes(size);
+      Frame::set_shape(plain.data(), kind, size, kPlainVersion);
+      Buffer frame = plain;
+      cipher.encrypt(Frame(size % 2 == 0 ? frame : plain), frame.data());
+      ASSERT_EQ(frame,
+                standard_frame(cluster.key, layout, plain, nonce_of(frame), std::min(clear, size - kSignatureBytes)));
+      Buffer back(size);
+      ASSERT_EQ(cipher.decrypt(Frame(frame), back.data()).value().tag(), Frame(frame).tag());
+      ASSERT_TRUE(std::equal(plain.begin(), plain.end() - kSignatureBytes, back.begin()));
+    }
   }
 }
 
-TEST(Signer, NeverRepeatsANonceWithinOrBetweenRuns) {
+TEST(FrameCipher, NeverRepeatsANonceThoughAFrameIsSentAgainOrPassedOn) {
   const Cluster cluster = rig::small_cluster();
-  std::set<Buffer> nonces;
+  const Buffer update = rig::Peer(cluster, replica(2)).update({}, {}, {});
+  std::set<NonceBytes> nonces{nonce_of(update)};
   for (int run = 0; run < 50; ++run) {
     rig::Peer wire(cluster, replica(0));
     Context context(cluster, replica(0), wire, std::bit_cast<Seed>(make_cluster_key()));
-    const Buffer update = wire.update({}, {}, {});
+    const Bytes plain = context.admit(rig::kSwitch, update, kStart).value().bytes();
     for (int frame = 0; frame < 200; ++frame) {
       context.send(replica(1), SnapshotWait{});
-      context.relay(replica(1), update);
+      context.relay(replica(1), plain);
+      context.network.send(replica(1), plain);
     }
     for (const rig::Datagram& sent : wire.take()) {
+      ASSERT_EQ(sent.bytes[0], kWireVersion);
       ASSERT_TRUE(nonces.insert(nonce_of(sent.bytes)).second);
     }
   }
+}
+
+TEST(FrameCipher, TheChildOfAForkDrawsOtherSeedsThanItsParent) {
+  make_cluster_key();
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const pid_t child = fork();
+  const ClusterKey own = make_cluster_key();
+  if (child == 0) {
+    _exit(write(ends[1], own.data(), own.size()) > 0 ? 0 : 1);
+  }
+  close(ends[1]);
+  ClusterKey other{};
+  EXPECT_EQ(read(ends[0], other.data(), other.size()), std::ssize(other));
+  EXPECT_NE(own, other);
+  close(ends[0]);
+  waitpid(child, nullptr, 0);
+}
+
+TEST(Admission, OnlyARightSignatureOpensABody) {
+  rig::Peer sender(rig::small_cluster(), replica(0));
+  const Buffer frame = sender.frame(Register{.token = 7});
+  EXPECT_THROW(static_cast<void>(Frame(frame).body()), std::logic_error);
+  Buffer plain = sender.plain(frame);
+  EXPECT_EQ(parse<Register>(Frame(plain).body()).value().token, 7U);
+  EXPECT_FALSE(admits(rig::small_cluster(), replica(0), plain));
+  plain[0] = kWireVersion;
+  EXPECT_FALSE(admits(rig::small_cluster(), replica(0), plain));
 }
 
 TEST(Admission, AnyFlippedBitOutsideTheStampIsRefusedAndCounted) {
