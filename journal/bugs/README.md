@@ -337,7 +337,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 1352 | [After disks were mounted late, the cluster does not start after the next power cut](1352-late-mount-is-overwritten.md) | fixed |
 | 1353 | [If witness 0 restarts just after `found`, the cluster never begins](1353-restart-just-after-found.md) | fixed |
 | 1354 | [An ingress that a restore has refused still raises alerts](1354-refused-ingress-still-signals.md) | fixed |
-| 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | open |
+| 1355 | [With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read](1355-read-prefix-refused-with-no-aggregator.md) | fixed |
 | 1356 | [Three empty folders take the identity of a replica that a restore had refused](1356-empty-folders-take-an-abandoned-identity.md) | fixed |
 | 1357 | [A restore by the new guide on release 0.5.1 stopped the next rolling upgrade](1357-restored-file-left-unread.md) | fixed |
 | 1371 | [A quiet router passes for one that batches, and a short flood is missed in silence](1371-quiet-router-taken-for-batcher.md) | fixed |
@@ -420,7 +420,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2411 | [A stall beside a reload that lets a flood pass undoes its unban](2411-stall-at-reload-undoes-unban.md) | fixed |
 | 2412 | [A wish that has been in doubt stays so](2412-doubt-never-ends.md) | fixed |
 | 2501 | [An actor that restarted quickly led beside the next, and a JSON line was repeated](2501-two-leaders-after-restart.md) | fixed |
-| 2502 | [With every aggregator dead and saving at work, replicas that take sums do not converge](2502-no-convergence-with-no-aggregator.md) | open |
+| 2502 | [With every aggregator dead and saving at work, replicas that take sums do not converge](2502-no-convergence-with-no-aggregator.md) | fixed |
 | 2601 | [`status` blames releases that work together](2601-releases-blamed-in-vain.md) | fixed |
 | 2602 | [A cluster that takes no actions cannot start with a small variable `actions`](2602-small-actions-variable-blocks-upgrade.md) | fixed |
 | 2603 | [`renumber` refuses the right change file after many returns](2603-renumber-refuses-the-right-file.md) | fixed |
