@@ -29,6 +29,7 @@ Where the switch is over 150 ms away by round trip, the aggregator also sends a 
 The finder's script at 150 ms then passed, but totals were exact only 1.15 to 1.38 s after the last publish. `FarConvergence.TakesUnderASecondWithTheSwitchesFarFromTheAggregator` covers that:
 the worst of its eight seeds took 0.91 s from the drain before the second part, and 0.37 s with it. The script then took 0.48, 0.77 and 1.08 s from the last publish, so P3 is still missed at times.
 `KnownIssues.SumsConvergeWithinASecondWithTheSwitchesAtTheGreatestDistance`, at 250 ms, is expected to fail.
+It still fails now that [the witnesses send the rollups](../one-history.md).
 
 ## Cost
 

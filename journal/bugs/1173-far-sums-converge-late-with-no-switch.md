@@ -24,6 +24,7 @@ In the simulator the worst of eight seeds went from 1,075 ms to 859 ms. The find
 ## Test
 
 `FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. `KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithEverySwitchDown`, at 250 ms, is expected to fail.
+It still fails now that [the witnesses send the rollups](../one-history.md).
 
 ## Cost
 

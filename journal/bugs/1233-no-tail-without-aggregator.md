@@ -23,8 +23,8 @@ While saving works, nothing is fetched: with every aggregator dead, own totals s
 
 ## Test
 
-`TheyAgreeWhenTheAggregatorRestartsMeanwhile`, `TheLastWitnessLevelsTakersOfSumsThatHaveNoAggregator` and `ATailFromOneWitnessDoesNotPassForSaved` in `tests/sim/split_totals_test.cpp`.
-All three failed without the fix. The finder's script runs in `cluster.split_totals`, and must pass.
+[One history](../one-history.md) has since replaced the tail: both kinds of replica add only what is saved. `tests/sim/spreading_rules_test.cpp` has the cases with one witness or none.
+The finder's script runs in `cluster.split_totals`, and must pass.
 
 ## Cost
 

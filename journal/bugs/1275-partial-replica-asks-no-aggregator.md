@@ -20,7 +20,7 @@ Without receipts, every subscriber also asks the aggregators in turn.
 
 ## Test
 
-`SplitTotals.ATakerOfSomeTopicsFetchesFromAnAggregatorWhileAllWitnessesAreDown`, which failed without the fix. The finder's script now passes.
+Aggregators [hold no totals now](../one-history.md), so the test is `SplitTotals.ATakerOfSomeTopicsFetchesFromATakerOfSumsWhileAllWitnessesAreDown`.
 
 ## Cost
 

@@ -23,7 +23,8 @@ On 0.7.0, the seeds 101 to 180 take 0.5 to 0.88 s. The times lie in steps of abo
 
 ## Test
 
-`FarSums.TheTailComesWithinASecondWhileTwoWitnessesAreDown`. Three of its six seeds took over a second without the fix.
+[One history](../one-history.md) has since replaced the tail: both kinds of replica add only what is saved. That did not end the bug.
+`FarSums.BothKindsOfReplicaAgreeWithinASecondWhileTwoWitnessesAreDown` passes at 70 ms.
 `KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithTwoWitnessesDown`, at 250 ms, is expected to fail.
 
 ## Cost

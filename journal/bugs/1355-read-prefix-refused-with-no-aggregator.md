@@ -1,6 +1,6 @@
 # 1355. With no aggregator, a replica that has fetched the tail still refuses the prefixes that were being read
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,17 +16,17 @@ A prefix was read at a replica that takes sums, and published to once more. The 
 
 ## Fix
 
-None. A reply names only the height of its vector. One witness may lack a saved update, so neither its vector nor a larger total proves that the replica has all that the earlier answer had (P2).
-With today's messages the refusal is the only safe answer. A fix needs replies that name their vectors, which changes the wire.
+A reply named only the height of its vector, so nothing could prove that a later source had all that the earlier answer had (P2).
+With [one history](../one-history.md) a reply names its whole vector, and the last witness or the replica's own totals pass once they hold it.
 
 ## Test
 
-`tests/open/cases/read_prefix_refused.py` and `KnownIssues.AKeyThatWasReadIsAnsweredWithNoAggregatorAndOneWitness`, which are expected to fail.
-`ALargerTotalIsRefusedWhileOnlyTheDeadHaveAnUpdateThatAnAnswerHad` holds the refusal that any fix must keep.
+`SplitTotals.AKeyThatWasReadIsAnsweredWithOneWitness`, and `test_a_prefix_that_was_being_read_is_answered_with_any_one_witness_left` in `tests/cluster/test_sums.py`.
+`ALargerTotalIsRefusedWhileOnlyTheDeadHaveAnUpdateThatAnAnswerHad` holds the refusal that the fix must keep.
 
 ## Cost
 
-None.
+A reply is longer by one byte for each publisher.
 
 ## Tried
 
@@ -36,4 +36,4 @@ After each answer the replica fetched the aggregator's vector, at most every 20 
 - A replica that is read fetched 28 vectors a second while nothing was wrong, each with a row for every past life. That failed `NothingIsFetchedWhileSavingWorks` and `PastLives.EveryRoleRetiresThemSoThatNoRoutineMessageNamesOne`.
   One case of `FramesThatWereHeldUpAreNoSignOfLife` failed too, which was not traced.
 
-Asking the publishers how far they have come proves nothing either, since an update of an earlier life may be saved at any time. Replies that name their vectors were not built.
+Asking the publishers how far they have come proves nothing either, since an update of an earlier life may be saved at any time.

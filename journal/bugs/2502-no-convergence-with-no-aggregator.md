@@ -1,6 +1,6 @@
 # 2502. With every aggregator dead and saving at work, replicas that take sums do not converge
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -13,15 +13,15 @@ The answers were marked stale, and `status` named the aggregator.
 
 ## Cause
 
-Only aggregators make rollups. A replica fetches its tail from other nodes only once saving has stopped, as [1233](1233-no-tail-without-aggregator.md) left it.
+Only aggregators made rollups. A replica fetched its tail from other nodes only once saving had stopped, as [1233](1233-no-tail-without-aggregator.md) left it.
 
 ## Fix
 
-None. Some other node would have to make rollups.
+[The witnesses make the rollups](../one-history.md), so totals need no aggregator.
 
 ## Test
 
-`KnownIssues.TakersOfSumsConvergeWithNoAggregatorWhileSavingWorks` in `tests/sim/split_totals_test.cpp`, which is expected to fail.
+`SplitTotals.TakersOfSumsConvergeWithNoAggregator`, and `test_any_one_aggregator_is_enough_for_flags_and_totals_need_none` in `tests/cluster/test_sums.py`.
 
 ## Cost
 

@@ -26,11 +26,10 @@ Where no aggregator answers, it asks other nodes: see [bug 1233](1233-no-tail-wi
 
 ## Test
 
-- `tests/sim/split_totals_test.cpp`, and `SumsRules.NoAggregatorAnswersUntilTheTailThatWasShownIsSaved` with its mutant.
-- `test_own_totals_take_in_unsaved_updates_while_two_witnesses_are_down` in `tests/cluster/test_sums.py`.
-- The finder's script passed in three runs of three, and shows the bug on 0.5.0.
+[One history](../one-history.md) has since replaced the tail: both kinds of replica add only what is saved. `tests/sim/split_totals_test.cpp` checks that,
+as does `test_totals_hold_only_what_is_saved_while_two_witnesses_are_down` in `tests/cluster/test_sums.py`.
 
-The script that first showed it runs as `cluster.split_totals`, and must pass.
+The script that first showed the bug, on 0.5.0, runs as `cluster.split_totals`, and must pass.
 
 ## Cost
 
