@@ -194,10 +194,12 @@ class TwoFoldersEmptied : public TwoFoldersLost {};
 INSTANTIATE_TEST_SUITE_P(, TwoFoldersEmptied,
                          testing::Values(Loss{"FirstIsLeft", 0, false}, Loss{"LastIsLeft", 2, false}));
 
-TEST_P(TwoFoldersEmptied, AReplicaNeverGoesBackThoughTheAggregatorsAreLostToo) {
+TEST_P(TwoFoldersEmptied, ATakerOfSumsNeverGoesBackThoughALossIsAccepted) {
   take_sums();
   start();
   save_and_lose_folders();
+  // It can no longer say what it had published, so the witnesses wait.
+  replicas[2]->stop(0s);
   start_aggregator();
   start_witnesses();
   const auto never_goes_back = [&](Duration length) {
