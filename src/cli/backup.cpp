@@ -27,7 +27,7 @@ struct Source {
   ClusterId history{};
   /// As in Cut.
   std::int64_t saved_ms = 0;
-  /// As any of the nodes says, since an aggregator does not know.
+  /// As any of the nodes says.
   bool may_follow_loss = false;
 };
 /// Those of one shard, the most recent first.
@@ -39,10 +39,10 @@ service::Call call_of(const char* path, const Json& body, Duration timeout) {
   return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
 }
 
-Sources find_sources(const service::Client& client, std::initializer_list<Role> roles, std::uint8_t shard) {
+Sources find_sources(const service::Client& client, Role role, std::uint8_t shard) {
   std::vector<NodeName> nodes = service::names_of(client.cluster());
   std::erase_if(nodes, [&](NodeName node) {
-    return std::ranges::count(roles, node.role) == 0 || node.shard_in(client.cluster()).value_or(shard) != shard;
+    return node.role != role || node.shard_in(client.cluster()).value_or(shard) != shard;
   });
   const std::int64_t asked_ms = unix_ms();
   const std::vector<service::Answer> answers = client.ask_all(nodes, call_of(calls::kHoldings, Json::object(), 2s));
@@ -95,15 +95,15 @@ Cut fetch(const service::Client& client, const Source& source, std::uint8_t shar
 
 Cut take_cut(const service::Client& client, std::uint8_t shard, std::int64_t began_ms) {
   const Cluster& cluster = client.cluster();
-  Sources sources = find_sources(client, {Role::kWitness}, shard);
+  Sources sources = find_sources(client, Role::kWitness, shard);
   for (const Time limit = Clock::now() + kProofPatience;
        sources.size() >= 2 && sources.front().saved_ms < began_ms && Clock::now() < limit;) {
     std::this_thread::sleep_for(kPause);
-    sources = find_sources(client, {Role::kWitness}, shard);
+    sources = find_sources(client, Role::kWitness, shard);
   }
   const bool from_register = sources.size() >= 2;
   if (!from_register) {
-    sources = find_sources(client, {Role::kReplica}, shard);
+    sources = find_sources(client, Role::kReplica, shard);
   }
   require_one_history(sources, cluster);
   sources.resize(std::min(sources.size(), kMostAttempts));
