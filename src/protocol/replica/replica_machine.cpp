@@ -143,10 +143,10 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kPublished:
-      context_->with<Published>(*frame, [&](const Published& question) { on_published(from, question); });
+      context_->with<Published>(*frame, [&](const Published& question) { on_published(from, question, now); });
       break;
     case Kind::kRepairRequest:
-      repair_server().serve(from, *frame, std::bind_front(&Publisher::find, &publisher_), now);
+      serve_repair(from, *frame, now);
       break;
     default:
       if (sums_) {
@@ -156,8 +156,19 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   }
 }
 
-void ReplicaMachine::on_published(NodeId from, const Published& question) {
+/// Saved updates are for the witnesses to serve, which spares the uplink, unless the witnesses have lost them.
+void ReplicaMachine::serve_repair(NodeId to, const Frame& request, Time now) {
+  const bool serves_saved = role_of(to) == Role::kWitness && now - questioned_at_ < timers::kHopeless;
+  const auto find = [&](const UpdateId& id) {
+    const bool is_saved = id.life != Life{} && id.life == publisher_.life() && id.number <= publisher_.extent().second;
+    return is_saved && !serves_saved ? Bytes{} : publisher_.find(id);
+  };
+  repair_server().serve(to, request, find, now);
+}
+
+void ReplicaMachine::on_published(NodeId from, const Published& question, Time now) {
   if (role_of(from) == Role::kWitness) {
+    questioned_at_ = now;
     const bool takes_all = subscriber_ ? !subscriber_->follower().ledger.partial() : sums_ && sums_->takes_all();
     const bool has_totals = takes_all && caught_up() && !context_->is_outlived();
     const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};

@@ -61,7 +61,8 @@ class ReplicaMachine final : public Machine {
   bool admit(std::size_t witness, const WitnessLives& named);
   Time watch_receipts(Time now);
   void take_own(Time now);
-  void on_published(NodeId from, const Published& question);
+  void serve_repair(NodeId to, const Frame& request, Time now);
+  void on_published(NodeId from, const Published& question, Time now);
   void on_saved(std::size_t witness, const Saved& receipt, Time now);
 
   Context* context_;
@@ -75,6 +76,8 @@ class ReplicaMachine final : public Machine {
   std::uint64_t saved_ = 0;
   Time saved_since_ = kLongAgo;
   Time told_at_ = kLongAgo;
+  /// When a witness last asked what it had published, as one does all the time after a loss.
+  Time questioned_at_ = kLongAgo;
   /// A replica has at most one of these two.
   std::optional<Subscriber> subscriber_;
   std::optional<SumsTaker> sums_;
