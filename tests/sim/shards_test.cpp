@@ -149,7 +149,7 @@ class ShardedWorld final : private Observer {
     }
     for (const Member& to : members_) {
       if (to.place.node == datagram.to && std::ranges::count(to.place.shards, shard) > 0) {
-        to.machine->receive(from.place.node, datagram.bytes, now_);
+        split_trunk(datagram.bytes, [&](Bytes frame) { to.machine->receive(from.place.node, frame, now_); });
       }
     }
   }
