@@ -21,21 +21,21 @@ std::uint32_t sample_gap(const Scenario& scenario) {
 Arrivals::Arrivals(const Scenario& scenario, Record& record)
     : record_(record),
       takes_sums_(scenario.cluster.takes_sums()),
-      random_(impairment_of(scenario, record.orders.node).seed),
-      sample_gap_(sample_gap(scenario)) {}
+      samples_{Random(impairment_of(scenario, record.orders.node).seed), sample_gap(scenario)},
+      sightings_(samples_) {}
 
-bool Arrivals::is_drawn(std::uint32_t& countdown) {
+bool Arrivals::Draw::takes_next() {
   if (countdown-- > 0) {
     return false;
   }
-  countdown = random_.below((2 * sample_gap_) - 1);
+  countdown = random.below((2 * gap) - 1);
   return true;
 }
 
 void Arrivals::on_witnessed(const UpdateId& id, bool is_summed) {
-  if (!is_summed && is_drawn(until_sighting_)) {
+  if (!is_summed && sightings_.takes_next()) {
     record_.sightings.push({id, record_.now()});
-  } else if (is_summed && takes_sums_ && is_drawn(until_sample_)) {
+  } else if (is_summed && takes_sums_ && samples_.takes_next()) {
     record_.samples.push({id, record_.now()});
   }
 }
@@ -49,7 +49,7 @@ void Arrivals::on_applied(const AppliedUpdate& update, Time now) {
     record_.deliveries.store(++deliveries_, std::memory_order_relaxed);
   }
   record_.last_change.store(elapsed, std::memory_order_relaxed);
-  if (is_drawn(until_sample_)) {
+  if (samples_.takes_next()) {
     record_.samples.push({update.id, record_.now()});
   }
   // An update is stamped and saved after its span ends, so only one that ends this early was owed to an answer.

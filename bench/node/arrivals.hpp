@@ -22,17 +22,20 @@ class Arrivals final : public Observer {
   [[nodiscard]] bool is_prompt() const override { return true; }
 
  private:
-  /// Counts one update off, and says whether it is to be timed.
-  bool is_drawn(std::uint32_t& countdown);
+  /// Takes one update in `gap`, on average. A witness has one for each of two threads.
+  struct Draw {
+    Random random;
+    std::uint32_t gap = 1;
+    std::uint32_t countdown = 0;
+
+    bool takes_next();
+  };
 
   Record& record_;
   bool takes_sums_;
-  Random random_;
-  /// On average one update in this many is timed.
-  std::uint32_t sample_gap_;
-  std::uint32_t until_sample_ = 0;
-  std::uint32_t until_sighting_ = 0;
   std::uint64_t deliveries_ = 0;
+  Draw samples_;
+  Draw sightings_;
 };
 
 }  // namespace tallycast::bench

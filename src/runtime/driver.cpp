@@ -9,6 +9,7 @@
 #include "protocol/fast/view.hpp"
 #include "runtime/host_clock.hpp"
 #include "runtime/switch_loop.hpp"
+#include "runtime/witness_loop.hpp"
 
 namespace tallycast {
 namespace {
@@ -35,6 +36,9 @@ Place checked_place(const Cluster& cluster, Role role, std::uint16_t id) {
 std::unique_ptr<Loop> make_loop(const Cluster& cluster, NodeId self, Socket& socket, Loop::Work& work) {
   if (is_fabric(self)) {
     return std::make_unique<SwitchLoop>(cluster, self, socket, work);
+  }
+  if (role_of(self) == Role::kWitness) {
+    return std::make_unique<WitnessLoop>(socket, work);
   }
   return std::make_unique<Loop>(socket, Queue::kUrgent, work);
 }

@@ -9,6 +9,7 @@
 #include <memory>
 #include <utility>
 
+#include "protocol/wire/records.hpp"
 #include "runtime/founding.hpp"
 #include "runtime/real_time_turns.hpp"
 #include "runtime/thread.hpp"
@@ -26,7 +27,7 @@ constexpr const char* kSpare = "spare-log";
 /// The largest sector of common devices, which is also an alignment that direct writes accept.
 constexpr std::size_t kBlock = 4096;
 /// The memory for a larger write, as after a stall, is given back.
-constexpr std::size_t kUsualWrite = std::size_t{8} << 20U;
+constexpr std::size_t kUsualWrite = std::size_t{4} << 20U;
 /// How soon a witness that has nothing to write finds that its files are gone.
 constexpr std::chrono::milliseconds kIdleCheck{100};
 
@@ -62,7 +63,7 @@ bool set_direct(const Descriptor& file, bool direct) {
   return flags >= 0 && ((flags & O_DIRECT) != 0) != direct && fcntl(file.fd(), F_SETFL, flags ^ O_DIRECT) == 0;
 }
 
-void write_and_sync(const Descriptor& file, Bytes bytes) {
+void write_all(const Descriptor& file, Bytes bytes) {
   while (!bytes.empty()) {
     // On a network or FUSE file system, one of the host program's signals can interrupt these.
     const ssize_t written = TEMP_FAILURE_RETRY(write(file.fd(), bytes.data(), bytes.size()));
@@ -72,7 +73,13 @@ void write_and_sync(const Descriptor& file, Bytes bytes) {
     }
     bytes = bytes.subspan(static_cast<std::size_t>(checked(written, "cannot write")));
   }
-  checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync");
+}
+
+void sync_data(const Descriptor& file) { checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync"); }
+
+void write_and_sync(const Descriptor& file, Bytes bytes) {
+  write_all(file, bytes);
+  sync_data(file);
 }
 
 }  // namespace
@@ -116,6 +123,7 @@ void FileDisk::Worker::run(Duration real_time, const std::stop_token& stop) {
 FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()>& wake)
     : path_(path),
       folder_(std::in_place, path),
+      blocks_(kUsualWrite, Touch::kNow),
       log_writer_(RealTimeTurns::allowance_here(), wake,
                   [this, wake] {
                     if ((!replaced_ && is_replaced()) || (!lost_ && check())) {
@@ -235,12 +243,10 @@ bool FileDisk::read(const std::function<void(Bytes file, Ending ending)>& take) 
   return whole && !(names_last && segment_named({file.begin(), file.end()}) >= segment_);
 }
 
-void FileDisk::append(Buffer& records) {
-  records_.clear();
-  records_.swap(records);
+void FileDisk::append(LogWrite write) {
   const LogPlace place{segment_, segment_bytes_};
-  segment_bytes_ += framed_size(records_.size(), kBlock);
-  log_writer_.start([this, place] { run_and_check([&] { write_log(place); }); });
+  segment_bytes_ += framed_size(size_of(write), kBlock);
+  log_writer_.start([this, write = std::move(write), place] { run_and_check([&] { write_log(write, place); }); });
 }
 
 void FileDisk::open_segment(std::uint64_t segment) {
@@ -261,7 +267,7 @@ void FileDisk::open_segment(std::uint64_t segment) {
   write_and_sync(last, Buffer(name.begin(), name.end()));
 }
 
-void FileDisk::write_log(LogPlace place) {
+void FileDisk::write_log(const LogWrite& write, LogPlace place) {
   if (std::exchange(reopens_, false)) {
     folder_.emplace(path_);
     sync_ancestors(path_);
@@ -269,19 +275,14 @@ void FileDisk::write_log(LogPlace place) {
   if (place.offset == 0) {
     open_segment(place.segment);
   }
-  const std::size_t size = framed_size(records_.size(), kBlock);
-  blocks_.resize(std::max(blocks_.size(), size + kBlock));
-  void* start = blocks_.data();
-  std::size_t room = blocks_.size();
-  const std::span blocks(static_cast<std::uint8_t*>(std::align(kBlock, size, start, room)), size);
-  frame_write(records_, place, blocks);
+  const std::size_t size = framed_size(size_of(write), kBlock);
+  std::optional<Pages<std::uint8_t>> larger;
+  const std::span blocks = (size > blocks_.size() ? larger.emplace(size, Touch::kNow) : blocks_).all().first(size);
+  frame_write(write, place, blocks);
   // The write could hide that the file was cut short.
   if (!check()) {
     write_and_sync(log_, blocks);
     remember(log_path_, log_, place.offset + size);
-  }
-  if (size > kUsualWrite) {
-    blocks_ = Buffer();
   }
 }
 
@@ -303,15 +304,22 @@ void FileDisk::retire(std::uint64_t segment) {
   spare_ = stamp_of(path_ / kSpare);
 }
 
-void FileDisk::checkpoint(Buffer file) {
-  checkpoint_writer_.start([this, bytes = std::move(file), first_kept = segment_] {
-    run_and_check([&] { write_checkpoint(bytes, first_kept); });
+void FileDisk::checkpoint(Buffer records, std::shared_ptr<const Buffer> image) {
+  checkpoint_writer_.start([this, records = std::move(records), image = std::move(image), first_kept = segment_] {
+    run_and_check([&] { write_checkpoint(records, *image, first_kept); });
   });
 }
 
-void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
+void FileDisk::write_checkpoint(Bytes records, Bytes image, std::uint64_t first_kept) {
   const Descriptor written = folder_->open(kNewCheckpoint, O_WRONLY | O_CREAT | O_TRUNC);
-  write_and_sync(written, file);
+  std::size_t size = 0;
+  const auto write = [&](Bytes bytes) {
+    write_all(written, bytes);
+    size += bytes.size();
+  };
+  write(records);
+  write_image(image, write);
+  sync_data(written);
   require_own();
   struct stat own{};
   checked(fstat(written.fd(), &own), "cannot stat");
@@ -325,7 +333,7 @@ void FileDisk::write_checkpoint(Bytes file, std::uint64_t first_kept) {
     const std::scoped_lock lock(files_mutex_);
     found_ = written_;
   }
-  remember(path_ / kCheckpoint, written, file.size());
+  remember(path_ / kCheckpoint, written, size);
   folder_->sync();
   // From here on, a folder that loses its files must not pass for a new one.
   if (std::filesystem::remove(path_ / kFoundingFile)) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <thread>
 
+#include "protocol/state/pages.hpp"
 #include "protocol/witness/log_file.hpp"
 #include "runtime/folder.hpp"
 
@@ -22,11 +23,11 @@ class FileDisk final : public Disk {
   FileDisk(const std::filesystem::path& path, const std::function<void()>& wake);
 
   bool read(const std::function<void(Bytes file, Ending ending)>& take) override;
-  void append(Buffer& records) override;
+  void append(LogWrite write) override;
   [[nodiscard]] bool syncing() const override { return log_writer_.busy(); }
   [[nodiscard]] std::size_t segment_bytes() const override { return segment_bytes_; }
   void next_segment() override;
-  void checkpoint(Buffer file) override;
+  void checkpoint(Buffer records, std::shared_ptr<const Buffer> image) override;
   [[nodiscard]] bool checkpointing() const override { return checkpoint_writer_.busy(); }
   [[nodiscard]] bool has_lost_files() const override { return lost_; }
   [[nodiscard]] std::string failure() const override;
@@ -57,10 +58,10 @@ class FileDisk final : public Disk {
 
   [[nodiscard]] std::vector<std::uint64_t> segments() const;
   void open_segment(std::uint64_t segment);
-  void write_log(LogPlace place);
+  void write_log(const LogWrite& write, LogPlace place);
   /// Deletes a segment, or keeps its file as the spare.
   void retire(std::uint64_t segment);
-  void write_checkpoint(Bytes file, std::uint64_t first_kept);
+  void write_checkpoint(Bytes records, Bytes image, std::uint64_t first_kept);
   /// A job that fails because the files are gone is no failure of the disk.
   void run_and_check(const std::function<void()>& job);
   /// Returns whether files are lost.
@@ -90,8 +91,7 @@ class FileDisk final : public Disk {
   std::uint64_t segment_ = 1;
   std::size_t segment_bytes_ = 0;
   // The log's thread has these while it is busy.
-  Buffer records_;
-  Buffer blocks_;
+  Pages<std::uint8_t> blocks_;
   Descriptor log_;
   std::filesystem::path log_path_;
 

@@ -255,7 +255,7 @@ Time Loop::arrival_of(const Delivery& delivery, Queue queue, Time now) {
   return latest_ = has_waited ? std::max(latest_, now - delivery.waited) : now;
 }
 
-void Loop::receive() {
+bool Loop::receive() {
   Time limit = kNever;
   bool unfinished = false;
   // What has waited comes first, so that the machine's time never runs backwards.
@@ -270,6 +270,7 @@ void Loop::receive() {
     deliver({from, datagram, datagram.size()}, Clock::now());
   }
   end_receiving(unfinished);
+  return unfinished;
 }
 
 void Loop::end_receiving(bool unfinished) {

@@ -86,7 +86,8 @@ class Loop : public Network {
   /// The queues that end a wait, besides its deadline and wake().
   using Wakers = std::bitset<kQueues>;
   void wait_until(Time deadline, Wakers wakers);
-  /// Returns true if it had to leave some.
+  /// These two return true if they had to leave some.
+  bool receive();
   bool receive(Queue queue, Time& limit);
   void end_receiving(bool unfinished);
   /// Delivers what the Impairer has delayed until now, and returns when more is due.
@@ -97,7 +98,6 @@ class Loop : public Network {
   [[nodiscard]] Queue can_wait_queue() const { return is_fast() ? Queue::kFastCanWait : Queue::kCanWait; }
   [[nodiscard]] Duration tick() const { return work_->contexts().front().cluster.tuning.tick; }
   [[nodiscard]] Wakers wakers(bool dozing) const;
-  void receive();
   /// For a stand-in. False if the turn needs the thread after all.
   bool take_turn_as_guest();
   /// For another thread: one batch. Kinds that do not belong in the queue are left for the loop's own.

@@ -20,6 +20,11 @@ void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
   add_up(metrics, copy.list());
 }
 
+void SumsThread::watch(std::function<void(const Update&)> sees) {
+  const std::scoped_lock held(mutex_);
+  new_watcher_ = std::move(sees);
+}
+
 void SumsThread::take(Feed feed) {
   {
     const std::scoped_lock held(mutex_);
@@ -27,7 +32,7 @@ void SumsThread::take(Feed feed) {
       context_.metrics.dropped_send += outbox_.flush();
       return;
     }
-    backlog_ += feed.updates.size();
+    backlog_ += feed.updates.bytes();
     feeds_.push_back(std::move(feed));
   }
   fed_.notify_one();
@@ -64,11 +69,14 @@ void SumsThread::run(const std::stop_token& stop) {
     }
     backlog_ = machine_.backlog();
     for (const Feed& feed : feeds_) {
-      backlog_ += feed.updates.size();
+      backlog_ += feed.updates.bytes();
     }
     if (const Time now = Clock::now(); due > now) {
       fed_.wait_for(held, stop, std::min<Duration>(due - now, std::chrono::seconds(1)),
                     [this] { return !feeds_.empty(); });
+    }
+    if (new_watcher_) {
+      machine_.watch(std::exchange(new_watcher_, nullptr));
     }
     feeds.swap(feeds_);
     working_ = true;

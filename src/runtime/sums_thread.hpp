@@ -20,6 +20,8 @@ class SumsThread final : public FeedSink, private Network {
 
   /// Adds its counts to the first thread's.
   void add_metrics(std::vector<Metric>& metrics) const;
+  /// See SumsMachine::watch().
+  void watch(std::function<void(const Update&)> sees);
 
   void take(Feed feed) override;
   [[nodiscard]] std::size_t backlog() const override;
@@ -39,6 +41,7 @@ class SumsThread final : public FeedSink, private Network {
   mutable std::mutex mutex_;
   std::condition_variable_any fed_;
   std::vector<Feed> feeds_;
+  std::function<void(const Update&)> new_watcher_;
   std::size_t backlog_ = 0;
   bool is_cutting_ = false;
   std::optional<Feed::Image> image_;

@@ -29,12 +29,16 @@ void TestHooks::watch_sums(Node& node, std::function<void(const UpdateId&, bool 
   auto& driver = dynamic_cast<WitnessDriver&>(node.driver());
   const auto held = driver.lock();
   const std::uint8_t shard = std::as_const(driver).context().shard();
-  driver.machine().watch([shard, sees = std::move(sees)](const Update& update, bool is_summed) {
+  const auto watcher = [shard, sees = std::move(sees)](bool is_summed, const Update& update) {
     if (UpdateId id = update.header.id; !update.block.empty()) {
       id.shard = shard;
       sees(id, is_summed);
     }
-  });
+  };
+  driver.machine().watch(std::bind_front(watcher, false));
+  if (SumsThread* const sums = driver.sums()) {
+    sums->watch(std::bind_front(watcher, true));
+  }
 }
 
 }  // namespace tallycast

@@ -6,7 +6,6 @@
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
-#include "runtime/real_time_turns.hpp"
 #include "runtime/sums_thread.hpp"
 
 namespace tallycast {
@@ -17,15 +16,13 @@ class WitnessDriver final : public Driver {
 
   /// Only under the lock.
   WitnessMachine& machine() override { return machine_; }
+  /// Null unless the witness serves sums.
+  [[nodiscard]] SumsThread* sums() { return sums_.get(); }
   NodeStatus status() override;
   /// See Node::accept_loss().
   bool accept_loss();
 
  private:
-  void before_poll() override { (turns_ ? *turns_ : turns_.emplace()).end_turn(); }
-
-  /// The first thread's.
-  std::optional<RealTimeTurns> turns_;
   FileDisk disk_;
   std::unique_ptr<SumsThread> sums_;
   WitnessMachine machine_;

@@ -6,6 +6,7 @@
 
 #include "protocol/shards/sharded_replica.hpp"
 #include "protocol/switch/switch_machine.hpp"
+#include "protocol/witness/log_file.hpp"
 #include "protocol/witness/witness_machine.hpp"
 #include "unit/state/rig.hpp"
 
@@ -43,11 +44,11 @@ class InstantDisk final : public Disk {
     take(file, Ending::kClean);
     return true;
   }
-  void append(Buffer& records) override { written += std::exchange(records, {}).size(); }
+  void append(LogWrite write) override { written += size_of(write); }
   [[nodiscard]] bool syncing() const override { return false; }
   [[nodiscard]] std::size_t segment_bytes() const override { return written; }
   void next_segment() override { written = 0; }
-  void checkpoint(Buffer /*file*/) override {}
+  void checkpoint(Buffer /*records*/, std::shared_ptr<const Buffer> /*image*/) override {}
   [[nodiscard]] bool checkpointing() const override { return false; }
   [[nodiscard]] bool has_lost_files() const override { return false; }
   [[nodiscard]] std::string failure() const override { return {}; }

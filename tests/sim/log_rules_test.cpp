@@ -29,10 +29,10 @@ class LogFileRules : public testing::TestWithParam<std::size_t> {
     void finish() { scheduler.run_until(scheduler.now() + 1s); }
     /// Returns what the log holds if the write ends.
     Buffer begin_write(std::uint8_t fill) {
-      Buffer records(GetParam(), fill);
+      const Buffer records(GetParam(), fill);
       Buffer all = saved;
       Writer(all).append(records);
-      disk.append(records);
+      disk.append({records});
       return all;
     }
     void write(std::uint8_t fill) {

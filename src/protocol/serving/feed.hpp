@@ -1,23 +1,27 @@
 // What a witness's first thread, which follows the updates, hands to its second, which keeps the sums.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "protocol/state/frames.hpp"
 #include "protocol/state/machine.hpp"
 #include "protocol/state/outlet.hpp"
 #include "protocol/wire/sums_messages.hpp"
+#include "tallycast/cluster.hpp"
 
 namespace tallycast {
 
 /// Its parts are taken in the order of their fields. After any of the updates, the totals are those of a vector of
 /// saved updates that holds every earlier one.
 struct Feed {
-  /// The start of an image, to which the totals are to be appended, or the whole.
+  /// It is handed over with its start, and comes back with all its bytes.
   struct Image {
     std::uint64_t id = 0;
+    ImageStart start;
     Buffer bytes;
   };
 
@@ -35,8 +39,7 @@ struct Feed {
 
   /// Replaces the totals, after a checkpoint or a snapshot.
   std::optional<Recount> restart;
-  /// Frames, end to end.
-  Buffer updates;
+  Frames updates;
   std::optional<Image> image;
   std::optional<Situation> situation;
   /// Not yet checked. They need not wait for the rest.
@@ -44,6 +47,11 @@ struct Feed {
 
   [[nodiscard]] bool empty() const { return !restart && updates.empty() && !image && !situation && datagrams.empty(); }
 };
+
+/// With more than this to add, the witness stops listening. What waits lies in its ring, which is sized by the stream.
+inline std::size_t most_backlog(const Cluster& cluster) {
+  return std::max(std::size_t{32} << 20U, cluster.tuning.witness_retain_bytes / 2);
+}
 
 class FeedSink {
  public:

@@ -21,6 +21,13 @@ constexpr std::size_t kSlack = 128;
 
 std::uint64_t add_saturating(std::uint64_t one, std::uint64_t other) { return one + std::min(other, ~one); }
 
+/// The processor drops most of so many prefetches.
+void load_all(std::span<const std::uint32_t> residuals) {
+  for (std::size_t key = 0; key < residuals.size(); key += kKeysInLine) {
+    [[maybe_unused]] const std::uint32_t loaded = *static_cast<const volatile std::uint32_t*>(&residuals[key]);
+  }
+}
+
 /// Looks at the counts only where a stretch of keys has the wanted one. The last stretch reaches past `size`.
 TALLYCAST_CLONES Counts sum_of_key(const std::uint16_t* keys, const std::uint32_t* counts, std::size_t size,
                                    std::uint16_t key) {
@@ -143,7 +150,7 @@ void Layer::empty_bucket(std::size_t segment) {
   std::uint16_t* const keys = &waiting_keys_[segment * bucket_size_];
   std::uint32_t* const counts = &waiting_counts_[segment * bucket_size_];
   if (size * kKeysInLine > residuals.size()) {
-    prefetch_all(residuals);
+    load_all(residuals);
   }
   // Spills are only noted here, in place, so that their cache misses overlap.
   std::size_t spills = 0;

@@ -15,7 +15,10 @@ SavedTotals::SavedTotals(const Layout& layout, const Segments& segments)
 
 void SavedTotals::add(const Update& update) {
   const UpdateId& id = update.header.id;
-  cut_.moved.try_emplace({id.publisher, id.life}, vector_.advance(id));
+  const std::uint64_t before = vector_.advance(id);
+  if (std::exchange(moved_.at(id.publisher), id.life) != id.life) {
+    cut_.moved.try_emplace({id.publisher, id.life}, before);
+  }
   empty_ticks_ += update.block.empty() && !update.header.holding() ? 1 : 0;
   const Topic topic = update.frame.topic();
   // A ledger takes a malformed block as empty too.
@@ -39,6 +42,7 @@ void SavedTotals::restart(const Recount& totals) {
   }
   thawed_ = SIZE_MAX;
   cut_ = base_ = {};
+  moved_ = {};
 }
 
 Counts SavedTotals::get(std::uint32_t variable, Key key) const {
@@ -69,6 +73,7 @@ void SavedTotals::cut(bool from_last_cut) {
     base_.moved.merge(cut_.moved);
   }
   cut_ = vector_.remember();
+  moved_ = {};
   live_ = 1 - live_;
 }
 

@@ -68,6 +68,8 @@ class SavedTotals {
   std::size_t thawed_ = SIZE_MAX;
   SavedVector vector_;
   SavedVector::Earlier cut_;
+  /// By publisher: a life that `cut_` has, which spares the usual update a search.
+  std::array<Life, kMaxReplicas> moved_{};
   SavedVector::Earlier base_;
   std::uint64_t added_ = 0;
   std::uint64_t empty_ticks_ = 0;

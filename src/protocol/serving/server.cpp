@@ -12,13 +12,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMostInFeed = std::size_t{1} << 20U;
-constexpr std::size_t kMostBacklog = std::size_t{32} << 20U;
 
 }  // namespace
 
 class Server::Imaging final : public ImageWork {
  public:
-  Imaging(Server& server, std::function<Buffer()> start) : server_(&server), start_(std::move(start)) {}
+  Imaging(Server& server, std::function<ImageStart()> start) : server_(&server), start_(std::move(start)) {}
 
   bool step() override {
     FeedSink& sink = *server_->sink_;
@@ -36,13 +35,13 @@ class Server::Imaging final : public ImageWork {
 
  private:
   Server* server_;
-  std::function<Buffer()> start_;
+  std::function<ImageStart()> start_;
   std::uint64_t id_ = 0;
 };
 
-void Server::add(const Update& update) {
-  Writer(feed_.updates).append(update.frame.bytes());
-  if (feed_.updates.size() >= kMostInFeed) {
+void Server::add(Bytes update, const Retained& lender) {
+  lender.lend(update, feed_.updates);
+  if (feed_.updates.bytes() >= kMostInFeed) {
     flush();
   }
 }
@@ -52,15 +51,11 @@ void Server::replace(Recount totals) {
   flush();
 }
 
-std::unique_ptr<ImageWork> Server::begin_image(std::function<Buffer()> start) {
+std::unique_ptr<ImageWork> Server::begin_image(std::function<ImageStart()> start) {
   return std::make_unique<Imaging>(*this, std::move(start));
 }
 
-void Server::flush() {
-  const std::size_t usual = feed_.updates.size();
-  sink_->take(std::exchange(feed_, {}));
-  feed_.updates.reserve(usual + (usual / 2));
-}
+void Server::flush() { sink_->take(std::exchange(feed_, {})); }
 
 bool Server::pass_on(NodeId from, Bytes datagram) {
   const std::optional<Frame> frame = Frame::open(datagram);
@@ -107,7 +102,7 @@ void Server::poll(const Proof& proof, bool has_recovered, Time now) {
     if (!feed_.empty()) {
       flush();
     }
-    is_overwhelmed_ = sink_->backlog() > kMostBacklog;
+    is_overwhelmed_ = sink_->backlog() > most_backlog(context_->cluster);
   }
   if (serves && !datagrams.empty()) {
     sink_->take(std::move(datagrams));

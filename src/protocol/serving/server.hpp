@@ -13,9 +13,9 @@ class Server final : public Outlet {
   Server(const Context& context, const SwitchLink& link, FeedSink& sink)
       : context_(&context), link_(&link), sink_(&sink) {}
 
-  void add(const Update& update) override;
+  void add(Bytes update, const Retained& lender) override;
   void replace(Recount totals) override;
-  std::unique_ptr<ImageWork> begin_image(std::function<Buffer()> start) override;
+  std::unique_ptr<ImageWork> begin_image(std::function<ImageStart()> start) override;
 
   /// Returns whether the datagram was the second thread's.
   bool pass_on(NodeId from, Bytes datagram);

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "protocol/state/invariant.hpp"
-#include "protocol/state/prefetch.hpp"
 #include "protocol/sums/timing.hpp"
 #include "tallycast/replica.hpp"
 
@@ -15,9 +14,8 @@ namespace {
 constexpr std::size_t kBytesAddedInTurn = std::size_t{512} << 10U;
 constexpr std::size_t kKeysReadInTurn = 16'384;
 constexpr std::size_t kDatagramsInTurn = 256;
-/// With more to add than this it serves nobody, because a backlog that grew would stop the witness from saving.
-constexpr std::size_t kServingBacklog = std::size_t{8} << 20U;
-constexpr std::size_t kReadAhead = 2 * kMaxDatagram;
+/// Past one part in this many of the most backlog it serves nobody, because more would stop the witness from saving.
+constexpr std::size_t kServingPart = 4;
 /// Past these the oldest are dropped. Their askers have given up on them.
 constexpr std::size_t kMostDatagrams = 16'384;
 constexpr std::size_t kMostWaiting = 2048;
@@ -40,7 +38,7 @@ void SumsMachine::take(Feed feed) {
     ++context_->metrics.dropped_rate_limited;
   }
   if (!feed.empty()) {
-    backlog_ += feed.updates.size();
+    backlog_ += feed.updates.bytes();
     feeds_.push_back(std::move(feed));
   }
 }
@@ -56,19 +54,18 @@ void SumsMachine::add_updates(Time now) {
         rollups_->abandon_cut();
       }
     }
-    while (added_bytes_ < feed.updates.size()) {
+    for (; added_ < feed.updates.size(); ++added_) {
       if (done >= kBytesAddedInTurn) {
         return;
       }
-      const std::optional<Update> update = Update::open(Bytes(feed.updates).subspan(added_bytes_));
+      const std::optional<Update> update = Update::open(feed.updates.read(added_));
       TALLYCAST_ASSERT(update.has_value());
-      // Another core wrote them, and decoding jumps about in each.
-      const Bytes ahead = Bytes(feed.updates).subspan(std::min(added_bytes_ + kReadAhead, feed.updates.size()));
-      prefetch_all(ahead.first(std::min(ahead.size(), update->frame.bytes().size())));
       totals_.add(*update);
+      if (sees_) {
+        sees_(*update);
+      }
       ++context_->metrics.updates_applied;
       context_->metrics.entries_applied = totals_.entries();
-      added_bytes_ += update->frame.bytes().size();
       done += update->frame.bytes().size();
     }
     if (feed.image) {
@@ -81,7 +78,8 @@ void SumsMachine::add_updates(Time now) {
         rollups_.emplace(*context_, segments_, totals_, pool_, run_, now);
       }
     }
-    backlog_ -= std::exchange(added_bytes_, 0);
+    backlog_ -= feed.updates.bytes();
+    added_ = 0;
     feeds_.pop_front();
   }
 }
@@ -93,6 +91,18 @@ void SumsMachine::begin_image(Feed::Image start) {
   }
   totals_.freeze();
   image_ = std::move(start);
+}
+
+/// While updates wait it goes slowly, as a rollup does.
+void SumsMachine::advance_image(Feed::Image& image, Time now) {
+  if (!feeds_.empty() && now - imaged_at_ < sums::kBurstInterval) {
+    return;
+  }
+  imaged_at_ = now;
+  if (!image.start || image.start(context_->layout, image.bytes)) {
+    image.start = nullptr;
+    totals_.thaw(image.bytes);
+  }
 }
 
 std::optional<Feed::Image> SumsMachine::take_image() {
@@ -206,10 +216,10 @@ bool SumsMachine::answer_at_once(Feed& feed, Time now) {
 Time SumsMachine::poll(Time now) {
   add_updates(now);
   if (image_ && totals_.is_frozen()) {
-    totals_.thaw(image_->bytes);
+    advance_image(*image_, now);
   }
   const bool has_work = !feeds_.empty() || totals_.is_frozen();
-  if (!rollups_ || backlog_ > kServingBacklog) {
+  if (!rollups_ || backlog_ > most_backlog(context_->cluster) / kServingPart) {
     datagrams_.clear();
     return has_work ? now + kAtLeisure : kNever;
   }

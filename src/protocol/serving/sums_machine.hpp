@@ -28,6 +28,9 @@ class SumsMachine final : public FeedSink {
   /// what is left of the feed must be taken as usual.
   bool answer_at_once(Feed& feed, Time now);
 
+  /// `sees` gets each update once it is in the totals.
+  void watch(std::function<void(const Update&)> sees) { sees_ = std::move(sees); }
+
   [[nodiscard]] std::uint64_t run() const { return run_; }
   [[nodiscard]] const SavedTotals& totals() const { return totals_; }
 
@@ -44,6 +47,7 @@ class SumsMachine final : public FeedSink {
   void queue(NodeId from, Query query, Time now);
   void add_updates(Time now);
   void begin_image(Feed::Image start);
+  void advance_image(Feed::Image& image, Time now);
   [[nodiscard]] Standing standing(Time at) const;
   void answer(const Waiting& waiting, Time now);
   void take_turns();
@@ -53,16 +57,18 @@ class SumsMachine final : public FeedSink {
   std::uint64_t run_;
   Segments segments_;
   SavedTotals totals_;
+  std::function<void(const Update&)> sees_;
   PagePool pool_{std::size_t{segments_.keys()} * sizeof(Counts)};
   /// Made when the first proof comes.
   std::optional<RollupMaker> rollups_;
   Feed::Situation situation_;
   /// Complete unless the totals are frozen.
   std::optional<Feed::Image> image_;
+  Time imaged_at_ = kLongAgo;
 
   std::deque<Feed> feeds_;
-  /// How much of the first feed's updates has been added.
-  std::size_t added_bytes_ = 0;
+  /// How many of the first feed's updates have been added.
+  std::size_t added_ = 0;
   std::deque<std::pair<NodeId, Buffer>> datagrams_;
   std::size_t backlog_ = 0;
   Conversation<Reply, Query> talk_{*context_};

@@ -7,6 +7,7 @@ namespace tallycast {
 namespace {
 
 constexpr std::uint32_t kKeysPerStep = 16'384;
+constexpr std::size_t kBodyBytesPerStep = std::size_t{512} << 10U;
 constexpr std::size_t kBlockBytes = 8192;
 
 struct Block {
@@ -130,40 +131,63 @@ void replace_totals(Ledger& ledger, Recount totals) {
   ledger.outlet->replace(std::move(totals));
 }
 
-/// All of an image but the totals.
-Buffer start_of_image(const Ledger& ledger) {
-  std::vector<StreamRow> rows;
-  Buffer unsummed;
-  BlockCopier copier(ledger.layout());
-  for (const Stream& stream : ledger.streams.worth_telling()) {
-    StreamRow& row = rows.emplace_back(StreamRow{stream.at(stream.through), std::min(stream.released, stream.summed)});
-    for (const auto& [number, body] : ledger.retained.find(stream, row.released + 1, stream.through)) {
-      row.bodies.push_back(body);
-      if (number > stream.summed) {
-        copier.append(unsummed, body);
+/// All of an image but the totals. It borrows the bodies, and copies them a few at a time.
+class CapturedRows {
+ public:
+  explicit CapturedRows(const Ledger& ledger) {
+    for (const Stream& stream : ledger.streams.worth_telling()) {
+      StreamRow& row =
+          rows_.emplace_back(StreamRow{stream.at(stream.through), std::min(stream.released, stream.summed)});
+      for (const auto& [number, body] : ledger.retained.find(stream, row.released + 1, stream.through)) {
+        ledger.retained.lend(body, bodies_);
+        row.bodies.push_back(bodies_.all().back());
+        if (number > stream.summed) {
+          unsummed_.push_back(row.bodies.back());
+        }
       }
     }
   }
-  // Untouched room costs nothing, and growing a large buffer would stall the node.
-  std::size_t keys = 0;
-  for (const VariableSpec& variable : ledger.layout().variables()) {
-    keys += variable.keys;
+
+  bool operator()(const Layout& layout, Buffer& image) {
+    if (image.empty()) {
+      // Untouched room costs nothing, and growing a large buffer would stall the node.
+      std::size_t room = 2 * bodies_.bytes();
+      for (const VariableSpec& variable : layout.variables()) {
+        room += std::size_t{12} * variable.keys;
+      }
+      image.reserve(room);
+      Writer{image}(static_cast<std::uint32_t>(rows_.size()));
+    }
+    const std::size_t limit = image.size() + kBodyBytesPerStep;
+    for (; next_row_ < rows_.size() && image.size() < limit; ++next_row_) {
+      Writer{image}(rows_[next_row_]);
+    }
+    for (BlockCopier copier(layout); next_unsummed_ < unsummed_.size() && image.size() < limit; ++next_unsummed_) {
+      copier.append(image, unsummed_[next_unsummed_]);
+    }
+    return image.size() < limit;
   }
-  Buffer start;
-  start.reserve(keys * 12);
-  Writer{start}(rows);
-  Writer(start).append(unsummed);
-  return start;
-}
+
+ private:
+  Frames bodies_;
+  std::vector<StreamRow> rows_;
+  std::vector<Bytes> unsummed_;
+  std::size_t next_row_ = 0;
+  std::size_t next_unsummed_ = 0;
+};
 
 class FrozenImage final : public ImageWork {
  public:
-  FrozenImage(std::deque<Totals>& totals, Buffer start) : totals_(&totals) {
-    image_ = std::move(start);
-    std::ranges::for_each(totals, &Totals::freeze);
+  explicit FrozenImage(Ledger& ledger)
+      : layout_(&ledger.layout()), totals_(&ledger.totals), start_(CapturedRows(ledger)) {
+    std::ranges::for_each(*totals_, &Totals::freeze);
   }
 
   bool step() override {
+    if (start_ && !start_(*layout_, image_)) {
+      return false;
+    }
+    start_ = nullptr;
     entries_.clear();
     const bool more = (*totals_)[variable_].read_frozen(kKeysPerStep, entries_);
     append_totals(image_, variable_, entries_);
@@ -172,7 +196,9 @@ class FrozenImage final : public ImageWork {
   }
 
  private:
+  const Layout* layout_;
   std::deque<Totals>* totals_;
+  ImageStart start_;
   std::uint32_t variable_ = 0;
   std::vector<Entry> entries_;
 };
@@ -210,9 +236,9 @@ void append_totals(Buffer& image, std::uint32_t variable, Key first, std::span<c
 
 std::unique_ptr<ImageWork> begin_image(Ledger& ledger) {
   if (ledger.outlet != nullptr) {
-    return ledger.outlet->begin_image([&ledger] { return start_of_image(ledger); });
+    return ledger.outlet->begin_image([&ledger] { return CapturedRows(ledger); });
   }
-  return std::make_unique<FrozenImage>(ledger.totals, start_of_image(ledger));
+  return std::make_unique<FrozenImage>(ledger);
 }
 
 std::optional<Recount> saved_part(const Layout& layout, Bytes image) {

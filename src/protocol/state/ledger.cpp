@@ -161,13 +161,15 @@ bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
   return predecessor.through >= header.predecessor.number;
 }
 
-void Ledger::merge(Stream& stream, const Update& update, Time now) {
-  const Topic topic = update.frame.topic();
+void Ledger::merge(Stream& stream, Bytes body, Time now) {
   if (outlet != nullptr) {
-    outlet->add(update);
-    listener_->on_summed(stream, update, 0, now);
+    outlet->add(body, retained);
     return;
   }
+  // The ring is written past the cache.
+  prefetch_all(body);
+  const Update update = Update::open(body).value();
+  const Topic topic = update.frame.topic();
   if (!subscribed(topic)) {
     return;
   }
@@ -191,17 +193,17 @@ void Ledger::sum(Stream& stream, Time now) {
   }
   Retained::Found bodies = retained.find(stream, stream.summed + 1, end, std::move(bodies_));
   for (const auto& [number, body] : bodies) {
-    // The ring is written past the cache.
-    prefetch_all(body);
-    const Update update = Update::open(body).value();
-    // An image may have brought this one, and left the end of the earlier life unsummed.
-    if (Stream* const earlier = update.header.has_predecessor() ? streams.find(update.header.predecessor) : nullptr;
-        earlier != nullptr && earlier->publisher == stream.publisher && earlier->life < stream.life) {
-      note_saved(*earlier, update.header.predecessor.number);
-      sum(*earlier, now);
+    if (number == streams.start() + 1) {
+      // An image may have brought this one, and left the end of the earlier life unsummed.
+      const UpdateHeader header = Update::open(body).value().header;
+      if (Stream* const earlier = header.has_predecessor() ? streams.find(header.predecessor) : nullptr;
+          earlier != nullptr && earlier->publisher == stream.publisher && earlier->life < stream.life) {
+        note_saved(*earlier, header.predecessor.number);
+        sum(*earlier, now);
+      }
     }
     streams.sum(stream, number);
-    merge(stream, update, now);
+    merge(stream, body, now);
   }
   bodies_ = std::move(bodies);
   // A partial subscriber has no bodies of what it has passed over.

@@ -21,7 +21,7 @@ class Ledger {
   class Listener {
    public:
     virtual void on_applied(Stream& stream, const Update& update, Time now) = 0;
-    /// Its `entries` have been added to `totals`, or none if it went to the outlet. Only for subscribed topics.
+    /// Its `entries` have been added to `totals`. Only for subscribed topics, and not with an outlet.
     virtual void on_summed(Stream& /*stream*/, const Update& /*update*/, std::uint32_t /*entries*/, Time /*now*/) {}
     virtual ~Listener() = default;
   };
@@ -105,7 +105,7 @@ class Ledger {
   void note_saved(Stream& stream, std::uint64_t number);
   /// Adds to the totals what is both applied and saved.
   void sum(Stream& stream, Time now);
-  void merge(Stream& stream, const Update& update, Time now);
+  void merge(Stream& stream, Bytes body, Time now);
   void pass_over(Stream& stream, Time now);
   bool has_turn(const Stream& stream, const Update& update, Time now);
   void apply(Stream& stream, const Update& update, Time now);

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/state/frames.hpp"
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/frame.hpp"
 #include "tallycast/node.hpp"
@@ -65,6 +66,13 @@ enum class Ending : std::uint8_t {
   kDamaged,
 };
 
+/// One write to a log: whole records, then updates that each become one, and more records.
+struct LogWrite {
+  Buffer first;
+  Frames updates;
+  Buffer last;
+};
+
 /// A witness's folder: one checkpoint, and the segments of log written since. No call waits for the device.
 /// When a sync or a checkpoint ends, the machine is polled.
 class Disk {
@@ -72,15 +80,16 @@ class Disk {
   /// At start: passes the checkpoint, empty if there is none, and then each segment in order. Appends go to a new one.
   /// Returns false if the device could not read all of a file, or if the last segment has been deleted.
   virtual bool read(const std::function<void(Bytes file, Ending ending)>& take) = 0;
-  /// Appends and syncs. Only while not syncing(). Leaves `records` empty.
-  virtual void append(Buffer& records) = 0;
+  /// Appends and syncs. Only while not syncing().
+  virtual void append(LogWrite write) = 0;
   [[nodiscard]] virtual bool syncing() const = 0;
   /// The room that the appends to this segment take, which is more than their records.
   [[nodiscard]] virtual std::size_t segment_bytes() const = 0;
   /// Later appends go to a new segment. Only while not syncing() or checkpointing().
   virtual void next_segment() = 0;
-  /// Replaces the checkpoint atomically, and then drops the segments before the current one.
-  virtual void checkpoint(Buffer file) = 0;
+  /// Replaces the checkpoint atomically, and then drops the segments before the current one. The file has `records`,
+  /// and then those of the image.
+  virtual void checkpoint(Buffer records, std::shared_ptr<const Buffer> image) = 0;
   [[nodiscard]] virtual bool checkpointing() const = 0;
   /// A file has been deleted, replaced or cut short since it was written, so no write that has ended since counts. The
   /// machine is polled when this is found. It holds until next_segment(), which then starts the folder afresh.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/state/layout.hpp"
+#include "protocol/state/retained.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace tallycast {
@@ -20,6 +21,10 @@ struct Recount {
   /// Adding up all that it passes gives the totals. A key may come several times.
   void for_each(const Layout& layout, const std::function<void(std::uint32_t variable, Key, Counts)>& add) const;
 };
+
+/// Appends the next piece of what comes before an image's totals, and returns true once that is complete. It may be
+/// called on any thread.
+using ImageStart = std::function<bool(const Layout& layout, Buffer& image)>;
 
 /// An image that is being made.
 class ImageWork {
@@ -39,11 +44,11 @@ class ImageWork {
 /// Calls take effect in their order.
 class Outlet {
  public:
-  virtual void add(const Update& update) = 0;
+  virtual void add(Bytes update, const Retained& lender) = 0;
   /// Voids an image that is being made.
   virtual void replace(Recount totals) = 0;
-  /// In one of its steps it calls `start`, and appends the totals as they are then to what that gives.
-  virtual std::unique_ptr<ImageWork> begin_image(std::function<Buffer()> start) = 0;
+  /// In one of its steps it calls `start`, and puts the totals as they are then behind what that gives.
+  virtual std::unique_ptr<ImageWork> begin_image(std::function<ImageStart()> start) = 0;
 
   virtual ~Outlet() = default;
 };

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
+#include "protocol/state/invariant.hpp"
 #include "protocol/state/uncached_copy.hpp"
 
 namespace tallycast {
@@ -19,25 +21,54 @@ std::uint64_t droppable(const Stream& stream) { return std::min(stream.released,
 }  // namespace
 
 Retained::Retained(std::size_t bytes, Metrics& metrics)
-    : metrics_(&metrics),
-      ring_(whole_lines(bytes), Touch::kNow),
-      slots_(std::bit_floor(bytes / kBytesPerSlot), Touch::kNow) {}
+    : metrics_(&metrics), bytes_(whole_lines(bytes)), slots_(std::bit_floor(bytes / kBytesPerSlot), Touch::kNow) {
+  for (std::size_t at = 0; at < bytes_; at += kPartBytes) {
+    parts_.push_back(std::make_shared<Part>(std::min(bytes_ - at, kPartBytes + kOverhang), Touch::kNow));
+  }
+}
+
+/// A borrower that has stalled for a whole lap keeps its part, and the ring goes on in a copy.
+void Retained::enter(std::size_t part) {
+  // Letting go of this holder puts the writes that follow after the borrowers' reads.
+  if (const std::shared_ptr<Part> old = parts_[part]; old.use_count() > 2) {
+    parts_[part] = std::make_shared<Part>(old->size(), Touch::kNow);
+    std::ranges::copy(old->all(), parts_[part]->all().begin());
+  }
+  part_ = part;
+}
+
+void Retained::lend(Bytes frame, Frames& to) const {
+  for (std::size_t back = 0; back < parts_.size(); ++back) {
+    const std::shared_ptr<Part>& part = parts_[back <= part_ ? part_ - back : part_ + parts_.size() - back];
+    const Bytes safe = part->all().first(back == 0 ? filled_ : part->size());
+    if (!std::less()(frame.data(), safe.data()) && std::less()(frame.data(), std::to_address(safe.end()))) {
+      to.share(frame, part);
+      return;
+    }
+  }
+  to.copy(frame);
+}
 
 void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
   const Bytes bytes = frame.bytes();
   const std::size_t room = whole_lines(bytes.size());
-  std::size_t at = position_ % ring_.size();
-  if (at + room > ring_.size()) {
-    position_ += ring_.size() - at;
+  std::size_t at = position_ % bytes_;
+  if (at + room > bytes_) {
+    position_ += bytes_ - at;
     at = 0;
   }
   if (!has_room(room, 1)) {
     // Each drop misses the cache on its stream. Many in a row overlap their misses.
-    while (!has_room(room + (ring_.size() / kDroppedAtOnce), 1 + (slots_.size() / kDroppedAtOnce))) {
+    while (!has_room(room + (bytes_ / kDroppedAtOnce), 1 + (slots_.size() / kDroppedAtOnce))) {
       drop_oldest();
     }
   }
-  uncached_copy(&ring_[at], bytes);
+  if (at / kPartBytes != part_ || at == 0) {
+    enter(at / kPartBytes);
+  }
+  TALLYCAST_ASSERT(room <= kOverhang);
+  uncached_copy(&(*parts_[part_])[at % kPartBytes], bytes);
+  filled_ = (at % kPartBytes) + room;
   std::construct_at(&slot(next_), &stream, number, stream.last_kept, position_,
                     static_cast<std::uint32_t>(raw(frame.stamp().sequence)), static_cast<std::uint32_t>(bytes.size()));
   stream.last_kept = next_++;
@@ -48,7 +79,7 @@ void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
 
 bool Retained::has_room(std::size_t bytes, std::size_t slots) const {
   return oldest_ == next_ ||
-         (next_ - oldest_ + slots <= slots_.size() && slot(oldest_).position + ring_.size() >= position_ + bytes);
+         (next_ - oldest_ + slots <= slots_.size() && slot(oldest_).position + bytes_ >= position_ + bytes);
 }
 
 void Retained::drop_oldest() {
@@ -96,12 +127,19 @@ Retained::Found Retained::find(const Stream& stream, std::uint64_t first, std::u
     if (slot(index).number <= last) {
       found.emplace_back(slot(index).number, bytes_of(slot(index)));
     }
+    // The one before is in no cache.
+    if (slot(index).number == first) {
+      break;
+    }
   }
-  for (auto pinned = stream.pinned.lower_bound(first); pinned != stream.pinned.end() && pinned->first <= last;
-       ++pinned) {
-    found.emplace_back(pinned->first, pinned->second);
+  std::ranges::reverse(found);
+  if (stream.has_pinned) {
+    for (auto pinned = stream.pinned.lower_bound(first); pinned != stream.pinned.end() && pinned->first <= last;
+         ++pinned) {
+      found.emplace_back(pinned->first, pinned->second);
+    }
+    std::ranges::sort(found, {}, &Found::value_type::first);
   }
-  std::ranges::sort(found, {}, &Found::value_type::first);
   return found;
 }
 

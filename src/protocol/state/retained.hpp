@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <utility>
 #include <vector>
 
+#include "protocol/state/frames.hpp"
 #include "protocol/state/metrics.hpp"
 #include "protocol/state/pages.hpp"
 #include "protocol/state/streams.hpp"
@@ -41,7 +43,19 @@ class Retained {
   /// What is here of a range of stamps, among the most recent frames, oldest first.
   [[nodiscard]] std::vector<Bytes> find(Topic topic, const RangeRequest& range) const;
 
+  /// The frame that was kept last.
+  [[nodiscard]] Bytes newest() const { return bytes_of(slot(next_ - 1)); }
+  /// Starts fetching into the cache where find() will begin.
+  void anticipate(const Stream& stream) const { __builtin_prefetch(&slot(stream.last_kept)); }
+  /// Adds a frame that is here to a list for another thread. Only one that is about to go is copied.
+  void lend(Bytes frame, Frames& to) const;
+
  private:
+  /// A frame lies in the part of the ring in which it starts, so each has room beyond its share.
+  using Part = Pages<std::uint8_t>;
+  static constexpr std::size_t kOverhang = 65'536;
+  static constexpr std::size_t kPartBytes = (std::size_t{4} << 20U) - kOverhang;
+
   struct Slot {
     Stream* stream;
     std::uint64_t number;
@@ -55,14 +69,20 @@ class Retained {
 
   [[nodiscard]] Slot& slot(std::uint64_t index) const { return slots_[index & (slots_.size() - 1)]; }
   [[nodiscard]] Bytes bytes_of(const Slot& kept) const {
-    return ring_.all().subspan(kept.position % ring_.size(), kept.size);
+    const std::size_t at = kept.position % bytes_;
+    return parts_[at / kPartBytes]->all().subspan(at % kPartBytes, kept.size);
   }
   [[nodiscard]] bool has_room(std::size_t bytes, std::size_t slots) const;
+  void enter(std::size_t part);
   void drop_oldest();
   void unpin(Stream& stream);
 
   Metrics* metrics_;
-  Pages<std::uint8_t> ring_;
+  std::size_t bytes_;
+  std::vector<std::shared_ptr<Part>> parts_;
+  /// The part that is being filled, and how much of it is.
+  std::size_t part_ = 0;
+  std::size_t filled_ = 0;
   Pages<Slot> slots_;
   /// Slots count from 1, so that 0 means none.
   std::uint64_t oldest_ = 1;

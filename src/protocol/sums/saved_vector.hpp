@@ -48,7 +48,7 @@ class SavedVector {
 
   /// Sorted.
   [[nodiscard]] std::vector<UpdateId> positions() const;
-  [[nodiscard]] bool empty() const { return streams_.empty(); }
+  [[nodiscard]] bool empty() const { return latest_.empty(); }
   /// The sum of weight * number over all streams, with the weights of a receipt's digest.
   [[nodiscard]] std::uint64_t digest() const { return name_.digest; }
   /// The sum of its numbers. A vector that covers another is at least as high.
@@ -56,13 +56,17 @@ class SavedVector {
 
  private:
   struct Row {
+    Life life{};
     std::uint64_t number = 0;
     std::uint64_t weight = 0;
   };
 
-  std::map<std::pair<std::uint16_t, Life>, Row> streams_;
-  /// By publisher: its latest life, and the weight of that.
-  std::vector<std::pair<Life, std::uint64_t>> latest_;
+  [[nodiscard]] const Row* find(const UpdateId& stream) const;
+  Row& open(const UpdateId& stream);
+
+  /// By publisher: its latest life, if it has one.
+  std::vector<Row> latest_;
+  std::map<std::pair<std::uint16_t, Life>, Row> past_;
   VectorName name_;
   std::uint64_t height_ = 0;
 };

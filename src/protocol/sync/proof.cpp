@@ -98,6 +98,10 @@ bool Proof::on_receipt(std::size_t witness, const Progress& receipt, std::option
   if (!target) {
     return false;
   }
+  for (const Stream* const stream : target->needs() | std::views::keys) {
+    __builtin_prefetch(&stream->disks, 1);
+    ledger_->retained.anticipate(*stream);
+  }
   for (const auto& [stream, number] : target->needs()) {
     ledger_->want(*stream, number, std::nullopt, now);
     on_disk(witness, *stream, number, now);

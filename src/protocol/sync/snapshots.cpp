@@ -57,9 +57,9 @@ std::uint64_t SnapshotServer::build(Time now) {
   return next_.id;
 }
 
-const Buffer* SnapshotServer::image(std::uint64_t id) const {
+std::shared_ptr<const Buffer> SnapshotServer::image(std::uint64_t id) const {
   const auto found = std::ranges::find(images_, id, &Image::id);
-  return found == images_.end() ? nullptr : &found->bytes;
+  return found == images_.end() ? nullptr : found->bytes;
 }
 
 /// Sending the rest elsewhere keeps a mass restart from piling on to one node. A witness has nowhere else to go.
@@ -96,16 +96,16 @@ void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) 
 void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageRun>& runs, Time now) {
   image.used = now;
   if (runs.empty()) {
-    context_->send(to, SnapshotPage{.image = image.id, .image_bytes = image.bytes.size()});
+    context_->send(to, SnapshotPage{.image = image.id, .image_bytes = image.bytes->size()});
   }
   for (const PageRun& run : runs) {
-    for (std::uint32_t page = run.first; page - run.first < run.count && page < pages_in(image.bytes.size()); ++page) {
+    for (std::uint32_t page = run.first; page - run.first < run.count && page < pages_in(image.bytes->size()); ++page) {
       // Saving waits for a witness, so replicas must not use up its share.
       if (!pages_.spend(1, now) && role_of(to) != Role::kWitness) {
         ++context_->metrics.dropped_rate_limited;
         return;
       }
-      context_->send(to, SnapshotPage{image.id, image.bytes.size(), page, page_of(Bytes(image.bytes), page)});
+      context_->send(to, SnapshotPage{image.id, image.bytes->size(), page, page_of(Bytes(*image.bytes), page)});
     }
   }
 }
@@ -113,7 +113,7 @@ void SnapshotServer::send_pages(NodeId to, Image& image, const std::vector<PageR
 Time SnapshotServer::poll(Time now) {
   std::erase_if(images_, [now](const Image& image) { return now - image.used > kKeptAfterUse; });
   if (builder_ && builder_->step()) {
-    images_.push_back({next_.id, next_.captured, now, builder_->take()});
+    images_.push_back({next_.id, next_.captured, now, std::make_shared<const Buffer>(builder_->take())});
     builder_.reset();
   }
   return builder_ ? now + builder_->pause() : kNever;

@@ -28,7 +28,7 @@ class SnapshotServer {
   std::uint64_t build(Time now);
   [[nodiscard]] bool building() const { return builder_ != nullptr; }
   /// A finished image, which is kept for a while after its last use.
-  [[nodiscard]] const Buffer* image(std::uint64_t id) const;
+  [[nodiscard]] std::shared_ptr<const Buffer> image(std::uint64_t id) const;
   /// The totals have been replaced, so the one being built is void.
   void abandon() { builder_.reset(); }
 
@@ -37,7 +37,7 @@ class SnapshotServer {
     std::uint64_t id = 0;
     Time captured;
     Time used;
-    Buffer bytes;
+    std::shared_ptr<const Buffer> bytes;
   };
 
   bool has_room_for(NodeId client, Time now);

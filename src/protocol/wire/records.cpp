@@ -20,17 +20,33 @@ std::uint32_t checksum(const Record& record) {
 
 }  // namespace
 
+std::span<std::uint8_t> put_record(std::span<std::uint8_t> room, RecordType type, Bytes payload) {
+  TALLYCAST_ASSERT(payload.size() <= UINT32_MAX && Record::kOverhead + payload.size() <= room.size());
+  store<4>(room.data(), checksum({type, payload}));
+  room[4] = static_cast<std::uint8_t>(type);
+  store<4>(&room[5], payload.size());
+  std::copy_n(payload.data(), payload.size(), room.subspan(Record::kOverhead).data());
+  return room.subspan(Record::kOverhead + payload.size());
+}
+
 void append_record(Buffer& out, RecordType type, Bytes payload) {
-  TALLYCAST_ASSERT(payload.size() <= UINT32_MAX);
-  Writer{out}(checksum({type, payload}), type, payload);
+  out.resize(out.size() + Record::kOverhead + payload.size());
+  put_record(std::span(out).last(Record::kOverhead + payload.size()), type, payload);
+}
+
+void write_image(Bytes image, const std::function<void(Bytes record)>& write) {
+  Buffer record;
+  for (; image.size() > kImagePartBytes; image = image.subspan(kImagePartBytes), record.clear()) {
+    append_record(record, RecordType::kImagePart, image.first(kImagePartBytes));
+    write(record);
+  }
+  append_record(record, RecordType::kImage, image);
+  write(record);
 }
 
 void append_image(Buffer& out, Bytes image) {
   out.reserve(out.size() + image.size() + (((image.size() / kImagePartBytes) + 1) * Record::kOverhead));
-  for (; image.size() > kImagePartBytes; image = image.subspan(kImagePartBytes)) {
-    append_record(out, RecordType::kImagePart, image.first(kImagePartBytes));
-  }
-  append_record(out, RecordType::kImage, image);
+  write_image(image, [&out](Bytes record) { Writer(out).append(record); });
 }
 
 std::optional<Record> take_record(Bytes& file) {

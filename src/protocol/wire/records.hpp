@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -75,9 +76,13 @@ struct Record {
   Bytes payload;
 };
 
+/// Writes one at the start of `room`, and returns the rest.
+std::span<std::uint8_t> put_record(std::span<std::uint8_t> room, RecordType type, Bytes payload);
 void append_record(Buffer& out, RecordType type, Bytes payload);
 /// Takes as many records as it needs, since a record's length has only 32 bits.
 void append_image(Buffer& out, Bytes image);
+/// The same, but passes each record to `write`.
+void write_image(Bytes image, const std::function<void(Bytes record)>& write);
 
 /// Takes the next record off `file`. At a torn or corrupt one, or at the end, returns nothing and leaves `file` alone.
 std::optional<Record> take_record(Bytes& file);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/witness/log_file.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -49,9 +51,10 @@ void Log::touch(Stream& stream) {
   }
 }
 
-void Log::on_applied(Stream& stream, Bytes frame) {
+void Log::on_applied(Stream& stream) {
   if (meets_demand_) {
-    append_record(pending_, RecordType::kUpdate, frame);
+    const Retained& retained = follower_->ledger.retained;
+    retained.lend(retained.newest(), pending_.updates);
     touch(stream);
   }
 }
@@ -72,12 +75,12 @@ bool Log::outlasts_ring() const {
 
 bool Log::overwhelmed() const {
   return (sync_ || stage_ == Stage::kWriting) &&
-         pending_.size() + follower_->ledger.retained.pinned_bytes() > most_backlog_ &&
-         (awaits_checkpoint_ || pending_.size() > most_backlog_ / 4);
+         size_of(pending_) + follower_->ledger.retained.pinned_bytes() > most_backlog_ &&
+         (awaits_checkpoint_ || size_of(pending_) > most_backlog_ / 4);
 }
 
 bool Log::has_work() const {
-  return !pending_.empty() || cells_->has_changes() || trim_is_urgent_ || disk_->segment_bytes() == 0 ||
+  return !pending_.updates.empty() || cells_->has_changes() || trim_is_urgent_ || disk_->segment_bytes() == 0 ||
          cluster_logged_ != context_->cluster_id || lives_logged_ < follower_->ledger.streams.all().size() ||
          lives_on_disk_ != lives_->all() || (!unsynced_.empty() && !awaits_checkpoint_);
 }
@@ -126,14 +129,14 @@ void Log::begin_sync(Time now) {
   std::deque<Stream>& streams = follower_->ledger.streams.all();
   for (; lives_logged_ < streams.size(); ++lives_logged_) {
     if (Stream& stream = streams[lives_logged_]; !follower_->ledger.streams.is_void(stream)) {
-      append_record(pending_, RecordType::kPublisherLife, serialize(stream.at(0)));
+      append_record(pending_.last, RecordType::kPublisherLife, serialize(stream.at(0)));
       touch(stream);
     }
   }
   if (lives_on_disk_ != lives_->all()) {
-    append_record(pending_, RecordType::kWitnessLives, serialize(lives_->all()));
+    append_record(pending_.last, RecordType::kWitnessLives, serialize(lives_->all()));
   }
-  cells_->write_changes(pending_);
+  cells_->write_changes(pending_.last);
   if (std::exchange(trim_is_urgent_, false) ||
       (trimmed_at_ >= trim_logged_ && trimmed_at_ != kLongAgo && now - trim_logged_ >= kTrimInterval)) {
     log_trim();
@@ -178,19 +181,17 @@ void Log::log_trim() {
   }
   std::ranges::sort(marks);
   marks.erase(std::ranges::unique(marks).begin(), marks.end());
-  append_record(pending_, RecordType::kTrim, serialize(marks));
+  append_record(pending_.last, RecordType::kTrim, serialize(marks));
 }
 
 void Log::write() {
   if (std::exchange(cluster_logged_, context_->cluster_id) != context_->cluster_id || disk_->segment_bytes() == 0) {
-    Buffer start;
-    start_file(start);
-    pending_.insert(pending_.begin(), start.begin(), start.end());
+    start_file(pending_.first);
   }
   record_.clear();
   Writer{record_}(Synced{.checkpointed = checkpointed_});
-  append_record(pending_, RecordType::kSynced, record_);
-  disk_->append(pending_);
+  append_record(pending_.last, RecordType::kSynced, record_);
+  disk_->append(std::exchange(pending_, {}));
 }
 
 void Log::end_sync(std::vector<Stream*>& synced) {
@@ -255,14 +256,13 @@ void Log::advance_checkpoint(Time now) {
     meets_demand_ = true;
     stage_ = Stage::kImaging;
   }
-  if (const Buffer* const image = stage_ == Stage::kImaging ? images.image(image_) : nullptr) {
+  if (std::shared_ptr<const Buffer> image = stage_ == Stage::kImaging ? images.image(image_) : nullptr) {
     Buffer file;
     start_file(file);
     // The image comes last, so a checkpoint that has it is whole.
     cells_->write_all(file);
-    append_image(file, *image);
-    image_bytes_ = file.size();
-    disk_->checkpoint(std::move(file));
+    image_bytes_ = file.size() + Record::kOverhead + image->size();
+    disk_->checkpoint(std::move(file), std::move(image));
     stage_ = Stage::kWriting;
   }
 }

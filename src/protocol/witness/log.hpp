@@ -21,7 +21,8 @@ class Log {
   /// See read_folder(). Nothing is written until the first poll, by which the context must know its cluster.
   FolderContents replay(Time now);
 
-  void on_applied(Stream& stream, Bytes frame);
+  /// For the update that the ledger has kept last.
+  void on_applied(Stream& stream);
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
   void demand_checkpoint();
   /// Releases the bodies up to another witness's disk vector, all of which this disk has too.
@@ -73,7 +74,7 @@ class Log {
   CellStore* cells_;
   std::size_t most_backlog_;
 
-  Buffer pending_;
+  LogWrite pending_;
   /// Kept for its memory.
   Buffer record_;
   std::vector<Stream*> unsynced_;

@@ -68,15 +68,23 @@ bool is_whole(Bytes file, const Head& head) {
 
 }  // namespace
 
+std::size_t size_of(const LogWrite& write) {
+  return write.first.size() + (write.updates.size() * Record::kOverhead) + write.updates.bytes() + write.last.size();
+}
+
 std::size_t framed_size(std::size_t records, std::size_t block) {
   return (kHeadBytes + records + block - 1) / block * block;
 }
 
-void frame_write(Bytes records, LogPlace place, std::span<std::uint8_t> blocks) {
+void frame_write(const LogWrite& write, LogPlace place, std::span<std::uint8_t> blocks) {
   const std::span<std::uint8_t> body = blocks.subspan(kHeadBytes);
-  std::ranges::copy(records, body.begin());
-  std::ranges::fill(body.subspan(records.size()), 0);
-  const Head head{place.segment, place.offset, records.size(), body.size() - records.size(), checksum(body)};
+  std::ranges::copy(write.first, body.begin());
+  std::span<std::uint8_t> rest = body.subspan(write.first.size());
+  for (std::size_t index = 0; index < write.updates.size(); ++index) {
+    rest = put_record(rest, RecordType::kUpdate, write.updates.read(index));
+  }
+  std::ranges::fill(std::ranges::copy(write.last, rest.begin()).out, rest.end(), 0);
+  const Head head{place.segment, place.offset, size_of(write), body.size() - size_of(write), checksum(body)};
   std::ranges::copy(record_of(head), blocks.begin());
 }
 

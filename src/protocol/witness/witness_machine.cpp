@@ -174,17 +174,11 @@ bool WitnessMachine::is_needed(Bytes datagram) const {
   return found != needed_.end() && update->header.id.number <= found->second;
 }
 
-void WitnessMachine::on_summed(Stream& /*stream*/, const Update& update, std::uint32_t /*entries*/, Time /*now*/) {
-  if (sees_) {
-    sees_(update, true);
-  }
-}
-
 void WitnessMachine::on_applied(Stream& stream, const Update& update, Time now) {
-  log_.on_applied(stream, update.frame.bytes());
+  log_.on_applied(stream);
   proof_.on_applied(stream, update, now);
   if (sees_) {
-    sees_(update, false);
+    sees_(update);
   }
   if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair && lost_.is_known()) {
     lost_.last_chance.on_fetched();

@@ -38,8 +38,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
   [[nodiscard]] SnapshotServer& snapshots() { return follower_.snapshots; }
-  /// `sees` gets each update twice: as it is applied, and on its way into the totals.
-  void watch(std::function<void(const Update&, bool is_summed)> sees) { sees_ = std::move(sees); }
+  /// `sees` gets each update as it is applied.
+  void watch(std::function<void(const Update&)> sees) { sees_ = std::move(sees); }
   /// When the latest vector came that another witness had on disk, and that this one has covered since.
   [[nodiscard]] Time covered_at() const { return covered_at_; }
 
@@ -77,7 +77,6 @@ class WitnessMachine final : public Machine, private Follower::Host {
   };
 
   void on_applied(Stream& stream, const Update& update, Time now) override;
-  void on_summed(Stream& stream, const Update& update, std::uint32_t entries, Time now) override;
   void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
   void on_snapshot(Time now) override;
   WitnessState describe_self(NodeId to, const VectorRequest& request) override;
@@ -123,7 +122,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Follower follower_;
   Proof proof_{*context_, link_, follower_.ledger};
   DiskExchange disks_;
-  std::function<void(const Update&, bool is_summed)> sees_;
+  std::function<void(const Update&)> sees_;
   Log log_;
   Receipts receipts_;
   LostUpdates lost_{*context_, follower_.ledger, follower_.vectors, acceptor_};

@@ -50,7 +50,7 @@ endfunction()
 
 mutant(no_deduplication ADoubledUpdateCountsOnce P1 state/ledger.cpp
        "if (header.id.number <= stream.through) {"
-       "if (header.id.number <= stream.through) { merge(stream, update, now);")
+       "if (header.id.number <= stream.through) { merge(stream, update.frame.bytes(), now);")
 
 # The other mutants, a file for each topic.
 file(GLOB topics CONFIGURE_DEPENDS *.cmake)

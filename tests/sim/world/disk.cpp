@@ -1,5 +1,6 @@
 #include "sim/world/disk.hpp"
 
+#include "protocol/wire/records.hpp"
 #include "protocol/witness/log_file.hpp"
 
 namespace tallycast::sim {
@@ -77,14 +78,14 @@ Duration SimulatedDisk::time_to_write(std::size_t bytes, Duration least_sync, Du
   return sync + bench::from_seconds(static_cast<double>(bytes) / (share * plan_->capacity->disk_bytes_per_s));
 }
 
-void SimulatedDisk::append(Buffer& records) {
+void SimulatedDisk::append(LogWrite write) {
   if (std::exchange(syncing_, true)) {
     throw Violation("P6", "a witness appends during a sync");
   }
-  blocks_.resize(framed_size(records.size(), kBlock));
-  frame_write(records, {segment_, end_}, blocks_);
+  const std::size_t bytes = size_of(write);
+  blocks_.resize(framed_size(bytes, kBlock));
+  frame_write(write, {segment_, end_}, blocks_);
   end_ += blocks_.size();
-  const std::size_t bytes = std::exchange(records, {}).size();
   segment_bytes_ += bytes;
   when_written(time_to_write(bytes, plan_->longest_sync / 8, plan_->longest_sync), [this] {
     std::ranges::copy(blocks_, &file_for_write()[end_ - blocks_.size()]);
@@ -112,9 +113,10 @@ void SimulatedDisk::next_segment() {
   lost_files_ = false;
 }
 
-void SimulatedDisk::checkpoint(Buffer file) {
+void SimulatedDisk::checkpoint(Buffer records, std::shared_ptr<const Buffer> image) {
   checkpointing_ = true;
-  new_checkpoint_ = std::move(file);
+  new_checkpoint_ = std::move(records);
+  append_image(new_checkpoint_, *image);
   const Duration takes = time_to_write(new_checkpoint_.size(), plan_->longest_sync, 4 * plan_->longest_sync);
   when_written(takes, [this] {
     medium_->checkpoint = std::move(new_checkpoint_);

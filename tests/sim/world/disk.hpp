@@ -38,11 +38,11 @@ class SimulatedDisk final : public Disk {
   SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, const Plan& plan, std::function<void()> wake);
 
   bool read(const std::function<void(Bytes file, Ending ending)>& take) override;
-  void append(Buffer& records) override;
+  void append(LogWrite write) override;
   [[nodiscard]] bool syncing() const override { return syncing_; }
   [[nodiscard]] std::size_t segment_bytes() const override { return segment_bytes_; }
   void next_segment() override;
-  void checkpoint(Buffer file) override;
+  void checkpoint(Buffer records, std::shared_ptr<const Buffer> image) override;
   [[nodiscard]] bool checkpointing() const override { return checkpointing_; }
   [[nodiscard]] bool has_lost_files() const override { return lost_files_; }
   [[nodiscard]] std::string failure() const override { return failed_ ? "no space left" : ""; }

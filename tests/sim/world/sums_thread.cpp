@@ -45,7 +45,7 @@ std::size_t SumsThread::backlog() const {
   }
   std::size_t bytes = machine_ ? machine_->backlog() : 0;
   for (const Feed& feed : feeds_) {
-    bytes += feed.updates.size();
+    bytes += feed.updates.bytes();
   }
   return bytes;
 }
@@ -94,9 +94,8 @@ void SumsThread::turn() {
   busy_until_ = world_->now();
   for (Feed& feed : std::exchange(feeds_, {})) {
     if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-      for (Bytes rest = feed.updates; const std::optional<Frame> frame = Frame::open(rest, kPlainVersion);) {
-        busy_until_ += capacity->node.time_for(frame->bytes());
-        rest = rest.subspan(frame->bytes().size());
+      for (const Bytes frame : feed.updates.all()) {
+        busy_until_ += capacity->node.time_for(frame);
       }
     }
     machine_->take(std::move(feed));

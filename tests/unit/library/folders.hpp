@@ -55,7 +55,7 @@ class Folders : public Unstarted {
   /// The blocks of a write to `log`.
   static Buffer framed(const fs::path& log, Bytes records, std::size_t offset = 0) {
     Buffer blocks(framed_size(records.size(), kBlock));
-    frame_write(records, {segment_of(log), offset}, blocks);
+    frame_write({{records.begin(), records.end()}}, {segment_of(log), offset}, blocks);
     return blocks;
   }
   void wipe_witnesses() {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include "protocol/wire/records.hpp"
 #include "unit/runtime/support.hpp"
 
 namespace tallycast {
@@ -36,9 +37,14 @@ class Disks : public testing::Test {
   static constexpr std::size_t kRoom = 1U << 20U;
 
   void SetUp() override { ASSERT_EQ(reopen(), Files(1)); }
+  /// Gives the image in the checkpoint, and then each segment.
   Files reopen() {
     Files files;
     disk.emplace(folder, [this] { ++wakes; }).read([&](Bytes file, Ending ending) {
+      if (Bytes rest = file; files.empty()) {
+        const std::optional<Record> image = take_record(rest);
+        file = image && rest.empty() ? image->payload : file;
+      }
       files.emplace_back(file.begin(), file.end());
       EXPECT_NE(ending, Ending::kDamaged);
     });
@@ -51,11 +57,10 @@ class Disks : public testing::Test {
     ASSERT_TRUE(rig::eventually([&] { return wakes > before; }));
   }
   void append(Buffer records) {
-    finish([&] { disk->append(records); });
-    EXPECT_TRUE(records.empty());
+    finish([&] { disk->append({std::move(records)}); });
   }
-  void checkpoint(const Buffer& file) {
-    finish([&] { disk->checkpoint(file); });
+  void checkpoint(const Buffer& image) {
+    finish([&] { disk->checkpoint({}, std::make_shared<const Buffer>(image)); });
   }
   /// Begins a segment with one write, and replaces the earlier ones by a checkpoint.
   void turn_over(std::uint8_t record) {

@@ -24,8 +24,9 @@ class QuickAnswers : public testing::Test {
   /// Gives the machine one more update of kEntry, which it has yet to add.
   void feed_update() {
     const Mark id{{0, Life{1}, ++updates}};
-    machine.take({.updates = asker.plain(asker.update({.id = id}, Topic{}, std::span(&kEntry, 1))),
-                  .situation = Feed::Situation{.proven = kStart, .current = kStart}});
+    Feed feed{.situation = Feed::Situation{.proven = kStart, .current = kStart}};
+    feed.updates.copy(asker.update({.id = id}, Topic{}, std::span(&kEntry, 1)));
+    machine.take(std::move(feed));
   }
 
   /// As the first thread does. Returns whether the second may sleep on.
@@ -92,9 +93,8 @@ TEST_F(QuickAnswers, NobodyIsServedWhileManyUpdatesWait) {
   feed_update();
   machine.poll(kStart);
   Feed many;
-  while (many.updates.size() < std::size_t{10} << 20U) {
-    Writer(many.updates)
-        .append(asker.plain(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1))));
+  while (many.updates.bytes() < std::size_t{10} << 20U) {
+    many.updates.copy(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1)));
   }
   machine.take(std::move(many));
   EXPECT_FALSE(ask({.keys = {kEntry.key}}));

@@ -1,0 +1,64 @@
+#include "runtime/witness_loop.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/sums/timing.hpp"
+#include "runtime/real_time_turns.hpp"
+
+namespace tallycast {
+namespace {
+
+/// The machine's shortest timer is a multiple of it.
+const Duration kCycle = std::chrono::microseconds(getenv("WC") ? atoi(getenv("WC")) : 1250);
+
+/// Whether so much arrives that the saving is worth the wait.
+class Load {
+ public:
+  bool is_heavy(std::uint64_t bytes_received, Time now) {
+    if (now - since_ >= kSpan) {
+      const auto spans = static_cast<std::uint64_t>((now - std::exchange(since_, now)) / kSpan);
+      is_heavy_ = (bytes_received - std::exchange(bytes_, bytes_received)) / spans >= kHeavyBytes;
+    }
+    return is_heavy_;
+  }
+
+ private:
+  /// That is 50 MB a second.
+  static constexpr Duration kSpan = std::chrono::milliseconds(20);
+  static constexpr std::uint64_t kHeavyBytes = 1'000'000;
+
+  Time since_ = kLongAgo;
+  std::uint64_t bytes_ = 0;
+  bool is_heavy_ = false;
+};
+
+}  // namespace
+
+void WitnessLoop::run(const std::stop_token& stop) {
+  Machine& machine = work().machine();
+  RealTimeTurns turns;
+  Load load;
+  while (!stop.stop_requested()) {
+    auto held = lock();
+    const Time began = Clock::now();
+    const bool is_unfinished = receive();
+    const Time now = Clock::now();
+    const Time delayed = release_delayed(now);
+    const Time due = machine.poll(now);
+    ++metrics().turns;
+    flush();
+    const bool rests = load.is_heavy(metrics().bytes_received, now) && !is_unfinished && due > now + kAtLeisure;
+    held.unlock();
+    turns.end_turn();
+    if (rests) {
+      std::this_thread::sleep_until(began + kCycle);
+    } else if (is_unfinished || due <= now + kAtLeisure) {
+      // Whoever waits for the lock or the core gets it, and the kernel looks for an idle core when the thread wakes.
+      std::this_thread::sleep_for(std::chrono::microseconds(20));
+    }
+    wait_until(std::min(due, delayed), Wakers().set(raw(Queue::kUrgent)));
+  }
+}
+
+}  // namespace tallycast
