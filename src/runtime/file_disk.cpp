@@ -26,7 +26,7 @@ constexpr const char* kLastLog = "last-log";
 constexpr const char* kSpare = "spare-log";
 /// The largest sector of common devices, which is also an alignment that direct writes accept.
 constexpr std::size_t kBlock = 4096;
-/// The memory for a larger write, as after a stall, is given back.
+/// A larger write, as after a stall, goes in pieces. Touching fresh memory for it would prolong the stall.
 constexpr std::size_t kUsualWrite = std::size_t{4} << 20U;
 /// How soon a witness that has nothing to write finds that its files are gone.
 constexpr std::chrono::milliseconds kIdleCheck{100};
@@ -63,24 +63,21 @@ bool set_direct(const Descriptor& file, bool direct) {
   return flags >= 0 && ((flags & O_DIRECT) != 0) != direct && fcntl(file.fd(), F_SETFL, flags ^ O_DIRECT) == 0;
 }
 
-void write_all(const Descriptor& file, Bytes bytes) {
+void write_at(const Descriptor& file, Bytes bytes, std::uint64_t offset) {
   while (!bytes.empty()) {
     // On a network or FUSE file system, one of the host program's signals can interrupt these.
-    const ssize_t written = TEMP_FAILURE_RETRY(write(file.fd(), bytes.data(), bytes.size()));
+    const ssize_t written =
+        TEMP_FAILURE_RETRY(pwrite(file.fd(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
     // Others refuse only the write, or want larger blocks.
     if (written < 0 && errno == EINVAL && set_direct(file, false)) {
       continue;
     }
     bytes = bytes.subspan(static_cast<std::size_t>(checked(written, "cannot write")));
+    offset += static_cast<std::uint64_t>(written);
   }
 }
 
 void sync_data(const Descriptor& file) { checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync"); }
-
-void write_and_sync(const Descriptor& file, Bytes bytes) {
-  write_all(file, bytes);
-  sync_data(file);
-}
 
 }  // namespace
 
@@ -264,7 +261,8 @@ void FileDisk::open_segment(std::uint64_t segment) {
   const Descriptor last = folder_->open(kLastLog, O_WRONLY | O_CREAT);
   // Until this, a power cut could give a recycled file its old name back, under which a write would look like damage.
   folder_->sync();
-  write_and_sync(last, Buffer(name.begin(), name.end()));
+  write_at(last, Buffer(name.begin(), name.end()), 0);
+  sync_data(last);
 }
 
 void FileDisk::write_log(const LogWrite& write, LogPlace place) {
@@ -275,14 +273,11 @@ void FileDisk::write_log(const LogWrite& write, LogPlace place) {
   if (place.offset == 0) {
     open_segment(place.segment);
   }
-  const std::size_t size = framed_size(size_of(write), kBlock);
-  std::optional<Pages<std::uint8_t>> larger;
-  const std::span blocks = (size > blocks_.size() ? larger.emplace(size, Touch::kNow) : blocks_).all().first(size);
-  frame_write(write, place, blocks);
   // The write could hide that the file was cut short.
   if (!check()) {
-    write_and_sync(log_, blocks);
-    remember(log_path_, log_, place.offset + size);
+    frame_write(write, place, kBlock, blocks_.all(), std::bind_front(write_at, std::cref(log_)));
+    sync_data(log_);
+    remember(log_path_, log_, place.offset + framed_size(size_of(write), kBlock));
   }
 }
 
@@ -314,7 +309,7 @@ void FileDisk::write_checkpoint(Bytes records, Bytes image, std::uint64_t first_
   const Descriptor written = folder_->open(kNewCheckpoint, O_WRONLY | O_CREAT | O_TRUNC);
   std::size_t size = 0;
   const auto write = [&](Bytes bytes) {
-    write_all(written, bytes);
+    write_at(written, bytes, size);
     size += bytes.size();
   };
   write(records);

@@ -9,8 +9,8 @@
 namespace tallycast {
 namespace {
 
-/// The machine's shortest timer is a multiple of it.
-const Duration kCycle = std::chrono::microseconds(getenv("WC") ? atoi(getenv("WC")) : 1250);
+/// A query waits for up to this long, and is repeated after twice as long.
+constexpr Duration kCycle = sums::kDiskPoll / 2;
 
 /// Whether so much arrives that the saving is worth the wait.
 class Load {

@@ -19,7 +19,7 @@ class LogFileRules : public testing::TestWithParam<std::size_t> {
         write(old);
       }
       disk.next_segment();
-      disk.checkpoint({1});
+      disk.checkpoint({1}, std::make_shared<const Buffer>());
       finish();
       saved.clear();
       for (std::size_t nth = 0; nth < synced; ++nth) {

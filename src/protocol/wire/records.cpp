@@ -20,13 +20,12 @@ std::uint32_t checksum(const Record& record) {
 
 }  // namespace
 
-std::span<std::uint8_t> put_record(std::span<std::uint8_t> room, RecordType type, Bytes payload) {
-  TALLYCAST_ASSERT(payload.size() <= UINT32_MAX && Record::kOverhead + payload.size() <= room.size());
+void put_record(std::span<std::uint8_t> room, RecordType type, Bytes payload) {
+  TALLYCAST_ASSERT(payload.size() <= UINT32_MAX && Record::kOverhead + payload.size() == room.size());
   store<4>(room.data(), checksum({type, payload}));
   room[4] = static_cast<std::uint8_t>(type);
   store<4>(&room[5], payload.size());
   std::copy_n(payload.data(), payload.size(), room.subspan(Record::kOverhead).data());
-  return room.subspan(Record::kOverhead + payload.size());
 }
 
 void append_record(Buffer& out, RecordType type, Bytes payload) {

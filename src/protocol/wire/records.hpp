@@ -76,8 +76,8 @@ struct Record {
   Bytes payload;
 };
 
-/// Writes one at the start of `room`, and returns the rest.
-std::span<std::uint8_t> put_record(std::span<std::uint8_t> room, RecordType type, Bytes payload);
+/// `room` has exactly its size.
+void put_record(std::span<std::uint8_t> room, RecordType type, Bytes payload);
 void append_record(Buffer& out, RecordType type, Bytes payload);
 /// Takes as many records as it needs, since a record's length has only 32 bits.
 void append_image(Buffer& out, Bytes image);

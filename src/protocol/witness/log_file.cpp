@@ -3,7 +3,9 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "protocol/state/invariant.hpp"
 #include "protocol/wire/records.hpp"
 
 namespace tallycast {
@@ -22,7 +24,9 @@ struct Head {
 
 constexpr std::size_t kHeadBytes = Record::kOverhead + sizeof(Head);
 
-std::uint64_t checksum(Bytes body) { return crc64_ecma_refl(0, body.data(), body.size()); }
+std::uint64_t checksum(Bytes body, std::uint64_t before = 0) {
+  return crc64_ecma_refl(before, body.data(), body.size());
+}
 
 Buffer record_of(const Head& head) {
   Buffer record;
@@ -66,6 +70,68 @@ bool is_whole(Bytes file, const Head& head) {
          checksum(rest.first(head.records + head.padding)) == head.checksum;
 }
 
+/// Lays out one write. Its first block stays in the room until the end, when the head is known.
+class Framer {
+ public:
+  using Put = std::function<void(Bytes blocks, std::uint64_t offset)>;
+
+  Framer(LogPlace place, std::size_t block, std::span<std::uint8_t> room, const Put& put)
+      : head_{place.segment, place.offset}, block_(block), room_(room), put_(&put) {}
+
+  void add(Bytes records) {
+    while (!records.empty()) {
+      const std::size_t size = std::min(records.size(), block_);
+      std::ranges::copy(records.first(size), take(size).begin());
+      records = records.subspan(size);
+    }
+  }
+
+  void add_update(Bytes frame) { put_record(take(Record::kOverhead + frame.size()), RecordType::kUpdate, frame); }
+
+  void finish() {
+    head_.records = passed_ + used_ - kHeadBytes;
+    head_.padding = (block_ - (used_ % block_)) % block_;
+    std::ranges::fill(take(head_.padding), 0);
+    sum_up();
+    std::ranges::copy(record_of(head_), room_.begin());
+    if (passed_ > 0) {
+      pass_on();
+    }
+    (*put_)(room_.first(used_), head_.offset);
+  }
+
+ private:
+  std::span<std::uint8_t> take(std::size_t size) {
+    if (used_ + size > room_.size()) {
+      pass_on();
+    }
+    TALLYCAST_ASSERT(used_ + size <= room_.size());
+    return room_.subspan(std::exchange(used_, used_ + size), size);
+  }
+
+  void sum_up() {
+    head_.checksum = checksum(room_.first(used_).subspan(std::exchange(summed_, used_)), head_.checksum);
+  }
+
+  void pass_on() {
+    sum_up();
+    const std::size_t whole = used_ / block_ * block_;
+    (*put_)(room_.first(whole).subspan(block_), head_.offset + block_ + passed_);
+    passed_ += whole - block_;
+    std::ranges::copy(room_.first(used_).subspan(whole), room_.subspan(block_).begin());
+    summed_ = used_ -= whole - block_;
+  }
+
+  Head head_;
+  std::size_t block_;
+  std::span<std::uint8_t> room_;
+  const Put* put_;
+  /// How much of the room is filled, how much of that is in the checksum, and how many bytes have left it.
+  std::size_t used_ = kHeadBytes;
+  std::size_t summed_ = kHeadBytes;
+  std::size_t passed_ = 0;
+};
+
 }  // namespace
 
 std::size_t size_of(const LogWrite& write) {
@@ -76,16 +142,15 @@ std::size_t framed_size(std::size_t records, std::size_t block) {
   return (kHeadBytes + records + block - 1) / block * block;
 }
 
-void frame_write(const LogWrite& write, LogPlace place, std::span<std::uint8_t> blocks) {
-  const std::span<std::uint8_t> body = blocks.subspan(kHeadBytes);
-  std::ranges::copy(write.first, body.begin());
-  std::span<std::uint8_t> rest = body.subspan(write.first.size());
+void frame_write(const LogWrite& write, LogPlace place, std::size_t block, std::span<std::uint8_t> room,
+                 const Framer::Put& put) {
+  Framer framer(place, block, room, put);
+  framer.add(write.first);
   for (std::size_t index = 0; index < write.updates.size(); ++index) {
-    rest = put_record(rest, RecordType::kUpdate, write.updates.read(index));
+    framer.add_update(write.updates.read(index));
   }
-  std::ranges::fill(std::ranges::copy(write.last, rest.begin()).out, rest.end(), 0);
-  const Head head{place.segment, place.offset, size_of(write), body.size() - size_of(write), checksum(body)};
-  std::ranges::copy(record_of(head), blocks.begin());
+  framer.add(write.last);
+  framer.finish();
 }
 
 Ending unframe_log(Buffer& file, std::uint64_t segment) {

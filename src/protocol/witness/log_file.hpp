@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "protocol/state/machine.hpp"
@@ -20,8 +21,10 @@ std::size_t size_of(const LogWrite& write);
 /// The room for a write. It shares no block with another, since a power cut may spoil each block that is being written.
 std::size_t framed_size(std::size_t records, std::size_t block);
 
-/// Fills `blocks`, whose size framed_size() gave.
-void frame_write(const LogWrite& write, LogPlace place, std::span<std::uint8_t> blocks);
+/// Passes the blocks of a write to `put`, each once, with their place in the file. They are laid out in `room`, so a
+/// write that is longer comes in pieces. That must be whole blocks, and three more than a datagram takes.
+void frame_write(const LogWrite& write, LogPlace place, std::size_t block, std::span<std::uint8_t> room,
+                 const std::function<void(Bytes blocks, std::uint64_t offset)>& put);
 
 /// Reduces a log's file to the records of its own whole writes, up to the first that is not whole. A file from before
 /// disk version 5 has only records, and is left as it is.

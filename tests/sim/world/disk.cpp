@@ -84,7 +84,11 @@ void SimulatedDisk::append(LogWrite write) {
   }
   const std::size_t bytes = size_of(write);
   blocks_.resize(framed_size(bytes, kBlock));
-  frame_write(write, {segment_, end_}, blocks_);
+  // So little that many writes come in pieces.
+  std::array<std::uint8_t, 32 * kBlock> room{};
+  frame_write(write, {segment_, end_}, kBlock, room, [this](Bytes blocks, std::uint64_t offset) {
+    std::ranges::copy(blocks, std::span(blocks_).subspan(offset - end_).begin());
+  });
   end_ += blocks_.size();
   segment_bytes_ += bytes;
   when_written(time_to_write(bytes, plan_->longest_sync / 8, plan_->longest_sync), [this] {

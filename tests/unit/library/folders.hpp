@@ -55,7 +55,9 @@ class Folders : public Unstarted {
   /// The blocks of a write to `log`.
   static Buffer framed(const fs::path& log, Bytes records, std::size_t offset = 0) {
     Buffer blocks(framed_size(records.size(), kBlock));
-    frame_write({{records.begin(), records.end()}}, {segment_of(log), offset}, blocks);
+    Buffer room(4 * kBlock);
+    frame_write({{records.begin(), records.end()}}, {segment_of(log), offset}, kBlock, room,
+                [&](Bytes piece, std::uint64_t at) { std::ranges::copy(piece, &blocks[at - offset]); });
     return blocks;
   }
   void wipe_witnesses() {

@@ -86,6 +86,20 @@ TEST_F(Disks, EachStartReadsTheSegmentsInOrderAndAppendsToANewOne) {
   }
 }
 
+TEST_F(Disks, AWriteThatIsLongerThanItsBufferComesBackWhole) {
+  LogWrite write{.first = {1}, .last = Buffer(10'000, 2)};
+  Buffer expected = write.first;
+  for (std::size_t nth = 0; expected.size() < 9 * kRoom; ++nth) {
+    const Buffer frame(1 + (nth % kMaxDatagram), static_cast<std::uint8_t>(nth));
+    write.updates.copy(frame);
+    append_record(expected, RecordType::kUpdate, frame);
+  }
+  Writer(expected).append(write.last);
+  finish([&] { disk->append(write); });
+  append({expected.emplace_back(3)});
+  EXPECT_TRUE(reopen().back() == expected);
+}
+
 TEST_F(Disks, ACheckpointReplacesOnlyTheSegmentsBeforeTheCurrentOne) {
   append({1});
   disk->next_segment();
