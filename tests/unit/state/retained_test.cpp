@@ -47,6 +47,35 @@ TEST(Retained, NeverLosesAnUnreleasedBodyAndFreesTheRest) {
   }
 }
 
+TEST(Retained, WhatIsLentOutlastsManyLapsAndTheRingItself) {
+  for (const std::size_t bytes : {20'000, 9'000'000}) {
+    rig::Random random(bytes);
+    std::vector<std::pair<Frames, Buffer>> loans;
+    Metrics metrics;
+    std::optional<Retained> retained(std::in_place, bytes, metrics);
+    Stream stream{.summed = UINT64_MAX, .released = UINT64_MAX};
+    const auto frame_of = [](std::uint64_t number) { return Buffer(900 + (number % 499), number % 251); };
+    const std::uint64_t lap = bytes / 1000;
+    for (std::uint64_t number = 1; number < 4 * lap; ++number) {
+      const Buffer frame = frame_of(number);
+      retained->keep(stream, number, Frame(frame));
+      if (random.below(lap / 20) == 0) {
+        const Retained::Found found = retained->find(stream, 1, UINT64_MAX);
+        const auto& [lent, body] = found.at(random.below(found.size()));
+        retained->lend(body, loans.emplace_back(Frames(), frame_of(lent)).first);
+      }
+    }
+    Frames newest;
+    retained->lend(retained->newest(), newest);
+    EXPECT_EQ(newest.read(0).data(), retained->newest().data());
+    retained.reset();
+    ASSERT_GT(loans.size(), 40U);
+    for (const auto& [frames, expected] : loans) {
+      ASSERT_TRUE(std::ranges::equal(frames.read(0), expected));
+    }
+  }
+}
+
 TEST(Retained, FindsARangeOfStampsInOneTopicAndEpochAcrossThe32BitBoundary) {
   constexpr std::uint64_t kFirst = (std::uint64_t{1} << 32U) - 5;
   rig::Peer author(rig::small_cluster(), rig::replica(0));
