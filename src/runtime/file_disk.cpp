@@ -112,8 +112,10 @@ void FileDisk::Worker::run(Duration real_time, const std::stop_token& stop) {
       failure_ = error.what();
       failed_ = true;
     }
+    lock.unlock();
     wake_();
     turns.end_turn();
+    lock.lock();
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <ctime>
+#include <thread>
+#include <utility>
 
 #include "runtime/scheduling.hpp"
 
@@ -13,6 +15,10 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kPeriod = std::chrono::milliseconds(10);
 /// A very long turn, such as a start, is not paid for beyond this.
 constexpr Duration kMostOwed = 10 * kPeriod;
+/// The kernel's own threads for a core, which pass on every write to a disk, cannot move to another. They get this
+/// long after this much running.
+constexpr Duration kRest = std::chrono::microseconds(50);
+constexpr Duration kLongestRun = std::chrono::milliseconds(1);
 constexpr unsigned kFewestCores = 8;
 /// The witnesses of a shard have nine such threads, and so leave most of the host to others.
 constexpr unsigned kCoresForWholePeriod = 24;
@@ -29,6 +35,12 @@ Duration processor_time() {
   return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
 }
 
+std::int64_t times_slept() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
 }  // namespace
 
 Duration RealTimeTurns::allowance(unsigned cores) {
@@ -43,8 +55,20 @@ RealTimeTurns::RealTimeTurns(Duration allowance)
   set_real_time(allowance_ > Duration{});
 }
 
+void RealTimeTurns::give_way(Time now) {
+  if (!is_real_time_ || now - rested_at_ < kLongestRun) {
+    return;
+  }
+  if (const std::int64_t sleeps = times_slept(); std::exchange(sleeps_, sleeps) == sleeps) {
+    std::this_thread::sleep_for(kRest);
+    sleeps_ = times_slept();
+  }
+  rested_at_ = now;
+}
+
 void RealTimeTurns::end_turn() {
   const Time now = Clock::now();
+  give_way(now);
   // The thread cannot have used more time than has passed.
   if (allowance_ == Duration{} || (is_real_time_ && now - counted_at_ < left_)) {
     return;

@@ -1,6 +1,8 @@
 // Real time for a thread whose work has no bound.
 #pragma once
 
+#include <cstdint>
+
 #include "tallycast/types.hpp"
 
 namespace tallycast {
@@ -16,10 +18,11 @@ class RealTimeTurns {
   /// Make it on the thread itself. With no allowance, the thread gets only a witness's nice value.
   explicit RealTimeTurns(Duration allowance = allowance_here());
 
-  /// Call after each piece of work.
+  /// Call after each piece of work, with no lock held. It may sleep for a moment.
   void end_turn();
 
  private:
+  void give_way(Time now);
   void set_real_time(bool is_wanted);
 
   Duration allowance_;
@@ -28,6 +31,9 @@ class RealTimeTurns {
   Duration left_;
   Time counted_at_;
   Duration used_;
+  /// When it last made sure that the thread had slept, and how often that had by then.
+  Time rested_at_;
+  std::int64_t sleeps_ = 0;
 };
 
 }  // namespace tallycast

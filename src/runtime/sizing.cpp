@@ -40,7 +40,7 @@ void size_retention(Cluster& cluster) {
   cluster.tuning.replica_retain_bytes = std::clamp(wanted / kMebibyte, std::size_t{8}, std::size_t{64}) * kMebibyte;
   cluster.tuning.witness_retain_bytes =
       std::clamp(3 * second / cluster.shards / kMebibyte, std::size_t{32}, std::size_t{1024}) * kMebibyte;
-  // A checkpoint holds up both of a witness's threads, and its disk.
+  // A checkpoint of two million keys costs as much as merging a fifth of a second of their stream.
   cluster.tuning.witness_log_bytes = std::max(cluster.tuning.witness_log_bytes, cluster.tuning.witness_retain_bytes);
 }
 

@@ -31,7 +31,8 @@ struct TestHooks {
   static void cut(Node& node, bool deaf, bool mute);
   /// The node's host carries this many datagrams a second each way, behind a queue of 5 ms. Zero ends that.
   static void throttle(Node& node, double datagrams_per_s);
-  /// At a witness, `sees` gets each update with entries twice: as it is applied, and on its way into the totals.
+  /// At a witness, `sees` gets each update with entries as it is applied. At one that serves sums it gets it again, on
+  /// another thread, once it is in the totals.
   static void watch_sums(Node& node, std::function<void(const UpdateId&, bool is_summed)> sees);
   /// From now on, every node of this process takes its host's clock for synchronised, and reads it this much ahead.
   static void offset_host_clock(Duration offset);

@@ -53,9 +53,11 @@ void WitnessLoop::run(const std::stop_token& stop) {
     turns.end_turn();
     if (rests) {
       std::this_thread::sleep_until(began + kCycle);
-    } else if (is_unfinished || due <= now + kAtLeisure) {
-      // Whoever waits for the lock or the core gets it, and the kernel looks for an idle core when the thread wakes.
-      std::this_thread::sleep_for(std::chrono::microseconds(20));
+    } else if (is_unfinished) {
+      // The kernel looks for an idle core when a thread wakes.
+      std::this_thread::sleep_for(kAtLeisure);
+    } else if (due <= now + kAtLeisure) {
+      std::this_thread::yield();
     }
     wait_until(std::min(due, delayed), Wakers().set(raw(Queue::kUrgent)));
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -30,6 +31,20 @@ void spin_and_rest() {
 }
 
 TEST(RealTimeTurns, AThreadThatNeverRestsLosesRealTimeUntilItHasEarnedMore) { std::jthread(spin_and_rest).join(); }
+
+void spin_until_it_sleeps() {
+  RealTimeTurns turns(9ms);
+  if (!is_real_time()) {
+    GTEST_SKIP() << "real time is not allowed here";
+  }
+  rusage usage{};
+  for (const Time end = Clock::now() + 5s; usage.ru_nvcsw < 30 && Clock::now() < end; turns.end_turn()) {
+    getrusage(RUSAGE_THREAD, &usage);
+  }
+  EXPECT_GE(usage.ru_nvcsw, 30);
+}
+
+TEST(RealTimeTurns, LongWorkLeavesGapsForTheKernelsOwnThreads) { std::jthread(spin_until_it_sleeps).join(); }
 
 TEST(RealTimeTurns, ASmallHostGivesNoneAndNoHostGivesAll) {
   EXPECT_EQ(RealTimeTurns::allowance(7), 0ms);

@@ -53,7 +53,8 @@ TEST(Retained, WhatIsLentOutlastsManyLapsAndTheRingItself) {
     std::vector<std::pair<Frames, Buffer>> loans;
     Metrics metrics;
     std::optional<Retained> retained(std::in_place, bytes, metrics);
-    Stream stream{.summed = UINT64_MAX, .released = UINT64_MAX};
+    Stream stream;
+    stream.summed = stream.released = UINT64_MAX;
     const auto frame_of = [](std::uint64_t number) { return Buffer(900 + (number % 499), number % 251); };
     const std::uint64_t lap = bytes / 1000;
     for (std::uint64_t number = 1; number < 4 * lap; ++number) {

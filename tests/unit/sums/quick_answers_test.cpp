@@ -25,7 +25,7 @@ class QuickAnswers : public testing::Test {
   void feed_update() {
     const Mark id{{0, Life{1}, ++updates}};
     Feed feed{.situation = Feed::Situation{.proven = kStart, .current = kStart}};
-    feed.updates.copy(asker.update({.id = id}, Topic{}, std::span(&kEntry, 1)));
+    feed.updates.copy(asker.plain(asker.update({.id = id}, Topic{}, std::span(&kEntry, 1))));
     machine.take(std::move(feed));
   }
 
@@ -94,7 +94,7 @@ TEST_F(QuickAnswers, NobodyIsServedWhileManyUpdatesWait) {
   machine.poll(kStart);
   Feed many;
   while (many.updates.bytes() < std::size_t{10} << 20U) {
-    many.updates.copy(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1)));
+    many.updates.copy(asker.plain(asker.update({.id = {{0, Life{1}, ++updates}}}, Topic{}, std::span(&kEntry, 1))));
   }
   machine.take(std::move(many));
   EXPECT_FALSE(ask({.keys = {kEntry.key}}));
