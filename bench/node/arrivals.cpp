@@ -10,7 +10,7 @@ std::uint32_t sample_gap(const Scenario& scenario) {
   const ClusterShape& cluster = scenario.cluster;
   const double entries = scenario.traffic.prefixes_per_tick;
   const double updates_a_tick = std::max(std::min<double>(cluster.topics, entries), entries / 250);
-  const double takers = cluster.takes_sums() ? kWitnesses : cluster.subscribers;
+  const auto takers = static_cast<double>(cluster.takes_sums() ? kWitnesses : cluster.subscribers);
   const double samples = 1e6 / std::max(3.0, takers);
   return static_cast<std::uint32_t>(
       std::clamp(updates_a_tick * cluster.replicas * scenario.ticks() / samples, 1.0, 1e9));

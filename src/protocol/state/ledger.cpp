@@ -186,6 +186,7 @@ void Ledger::merge(Stream& stream, Bytes body, Time now) {
   listener_->on_summed(stream, update, entries.value_or(0), now);
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): each step goes to an earlier life of one publisher.
 void Ledger::sum(Stream& stream, Time now) {
   const std::uint64_t end = std::min(stream.through, std::max(stream.saved, stream.released));
   if (end <= stream.summed) {
