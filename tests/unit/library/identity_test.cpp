@@ -1,4 +1,5 @@
 // Folders and frames of another cluster, and folders that have lost what was saved.
+#include "protocol/wire/frame_cipher.hpp"
 #include "protocol/wire/records.hpp"
 #include "runtime/udp.hpp"
 #include "unit/library/folders.hpp"
@@ -59,11 +60,14 @@ TEST_F(Folders, TheyOutlastAChangeOfKeyAndAnOldCopyIsStillTheClusters) {
 
 TEST_F(Folders, AReplayFromBeforeAWipeIsNotCounted) {
   run_and_save(1, {666, 1});
+  // The log has the frames plain, and the network had them encrypted.
+  FrameCipher cipher(cluster, Layout(cluster.variables).digest(), Nonce{});
   std::vector<Buffer> recorded;
   const Buffer log = records_of(files(0, "log-").back());
   for (Bytes rest = log; const std::optional<Record> record = take_record(rest);) {
     if (record->type == RecordType::kUpdate) {
-      recorded.emplace_back(record->payload.begin(), record->payload.end());
+      Buffer& frame = recorded.emplace_back(record->payload.size());
+      cipher.encrypt(Frame(record->payload), frame.data());
     }
   }
   ASSERT_FALSE(recorded.empty());

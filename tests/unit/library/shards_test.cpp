@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::Contains;
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 constexpr std::uint8_t kShards = 3;
