@@ -20,8 +20,9 @@ from record import ALLOWED_KEY, CONFIRM_S, HOLD_S, LINGER_S, TOPICS, Recorder, p
 
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
-# A Register whose life is not zero. The offsets are those of docs/wire.md, in bits from the UDP header.
-ASKS_FOR_LIFE = "@th,232,8 20 @th,440,64 != 0"
+# A Register that names its cluster. The life is encrypted, but the same answers give a starting replica both.
+# The offsets are those of docs/wire.md, in bits from the UDP header.
+ASKS_FOR_LIFE = "@th,232,8 20 @th,320,32 != 0"
 
 
 def enter_private_network() -> bool:
