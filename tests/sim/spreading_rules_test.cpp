@@ -131,6 +131,24 @@ TEST_P(SpreadingRules, NodesSayWhatIsSavedOnlyWhileSavingHasStoppedAndSeldom) {
   }
 }
 
+TEST(Spreading, TheLastWitnessAsksHundredsOfReplicasWhatIsSavedAtABoundedRate) {
+  SumsScript sim(with_sums(small_plan(160), 1));
+  sim.hosts.kill(kW1);
+  sim.hosts.kill(kW2);
+  int frames = 0;
+  std::set<NodeId> asked;
+  sim.fabric.drop(of_kind({Kind::kSummed}) & from({kW0}) & [&](const Packet& packet) {
+    ++frames;
+    asked.insert(packet.to);
+    return false;
+  });
+  sim.run_for(400ms);
+  EXPECT_EQ(asked.size(), 160);
+  frames = 0;
+  sim.run_for(2s);
+  EXPECT_LE(frames, 2500);
+}
+
 TEST_P(SpreadingRules, ATakerOfUpdatesAddsOnlyWhatTwoDisksHave) {
   SumsScript sim(plan({kR0, kR1, kR2}));
   sim.stall(kW1, 300ms);

@@ -13,6 +13,8 @@ constexpr std::size_t kLeastKeptForImage = std::size_t{8} << 20U;
 /// Over a link that carries 1.5 times the stream, twice an image's size is published while it crosses. The pull does
 /// not use all the room, and short updates take more memory than bytes.
 constexpr std::size_t kImagesHeld = 6;
+/// The mean time between frames when a witness repeats its whole vector to every replica.
+constexpr Duration kSummedGap = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -243,8 +245,11 @@ void Follower::on_summed(NodeId from, const std::vector<Mark>& marks, Time now) 
   }
   // A publisher's word of its own stream asks a witness what that knows to be saved.
   if (role_of(context_->self) == Role::kWitness && marks.size() == 1 &&
-      from == node_id(Role::kReplica, marks.front().publisher)) {
+      from == node_id(Role::kReplica, marks.front().publisher) &&
+      now >= answer_due_.try_emplace(from, now).first->second) {
     ledger.streams.for_each_unretired([&answer](const Stream& stream) { answer.push_back(stream.at(stream.saved)); });
+    const std::size_t frames_to_all = context_->cluster.replicas.size() * (1 + (answer.size() / Summed::kMaxMarks));
+    answer_due_[from] = now + (kSummedGap * static_cast<std::int64_t>(frames_to_all));
   }
   vectors.tell_summed(from, std::move(answer));
 }

@@ -1,6 +1,7 @@
 // What replicas and witnesses have in common: a ledger, and every way of keeping it level with other nodes.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -81,6 +82,8 @@ class Follower {
   std::uint64_t promised_image_ = 0;
   std::set<NodeId> diverged_;
   std::optional<Told> told_;
+  /// At a witness: when each replica may next be told all that is saved.
+  std::map<NodeId, Time> answer_due_;
   Time peers_due_ = kLongAgo;
 };
 
