@@ -7,6 +7,10 @@
  * moment that any pair of receipts allows, which is the worst case for every property below. So does a witness
  * add an update to its totals, and from then on the update must be as safe as one that was acknowledged.
  *
+ * A receipt is what one life of a witness says of its disk. It reaches a publisher in a digest, which is the witness's
+ * own or that of a speaker who passes it on with that life's name. So who speaks makes no difference, but for one
+ * thing: a digest names the newest life of a publisher that its speaker knows.
+ *
  * Parameters:
  *   UPDATES    1 or 2
  *   FAULTS     how many restarts there are, at any moment. Each time the witness may come back with an old or empty
@@ -118,6 +122,9 @@ inline receipts_that_count(sender, judge) {
 #ifdef SUCCESSOR
 #ifdef NO_SUPERSEDED_STOP
 #define OLD_LIFE_GOES_ON(first, second) true
+#elif defined(NO_SAME_NEWEST)
+/* The second speaks, and passes on the word of a witness that knows a newer life than it does. */
+#define OLD_LIFE_GOES_ON(first, second) ((second & NEW_LIFE) == 0)
 #else
 #define OLD_LIFE_GOES_ON(first, second) (((first | second) & NEW_LIFE) == 0)
 #endif

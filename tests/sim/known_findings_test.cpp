@@ -80,7 +80,7 @@ TEST(Doubts, ThoseThatWereIdleDelayNoAcknowledgmentWhenALeafLosesASwitch) {
     return false;
   });
   for (int doubt = 0; doubt < 8; ++doubt, sim.run_for(11ms)) {
-    const Fabric::RuleId gap = sim.fabric.drop(to({kL0}) & of_kind({Kind::kDigest}));
+    const Fabric::RuleId gap = sim.fabric.drop(to({kL0}) & of_kind({Kind::kDigest, Kind::kProgress}));
     has_asked = false;
     ASSERT_TRUE(sim.run_until([&] { return has_asked; }, 200ms));
     sim.fabric.lift(gap);

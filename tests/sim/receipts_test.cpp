@@ -1,4 +1,5 @@
-// How many receipts a replica gets, and how long it waits for them.
+// How many digests a replica gets, and how long it waits for them.
+#include "protocol/wire/digest.hpp"
 #include "sim/script.hpp"
 
 namespace tallycast::sim {
@@ -7,53 +8,58 @@ namespace {
 struct Receipted {
   /// For one replica.
   double per_tick = 0;
-  /// From an update's first sending until the switch sends the replica its second receipt.
+  /// From an update's first sending until the switch sends the replica a digest that has it on two disks.
   double mean_wait_ms = 0;
-  /// From the end of a witness's last sync until it first names an update in a receipt.
+  /// From the moment that two disks have the only update of a block until a digest that says so leaves a witness.
   double mean_hold_ms = 0;
 };
 
-/// Follows updates and their receipts through the fabric.
+/// Follows updates and their digests through the fabric.
 struct Watch {
   void see(const Packet& packet, Time now) {
     if (const std::optional<Update> update = Update::open(packet.frame()); update && is_fabric(packet.to)) {
-      sent.try_emplace(update->header.id, now, std::set<NodeId>{});
-    } else if (packet.frame().kind() == Kind::kDigest && seen_syncing.contains(packet.from)) {
-      see_leave_witness(packet, now);
-    } else if (packet.frame().kind() == Kind::kDigest && role_of(packet.to) == Role::kReplica) {
-      see_reach_replica(packet, now);
-    }
-  }
-
-  void see_leave_witness(const Packet& packet, Time now) {
-    const Saved receipt = parse<Saved>(packet.frame().body()).value();
-    for (const Mark& mark : receipt.marks) {
-      if (sent.contains(mark) && named.emplace(mark, packet.from).second) {
-        held_ms += to_ms(now - seen_syncing[packet.from]);
+      sent.try_emplace(update->header.id, now);
+      unsaved.insert(update->header.id);
+      Block& block = blocks[digest_block_of(update->header.id.publisher)];
+      block = {now, now - block.sent > Tuning{}.tick / 2};
+    } else if (packet.frame().kind() == Kind::kDigest) {
+      digests += role_of(packet.to) == Role::kReplica ? 1 : 0;
+      Bytes rows = parse<BlockDigest>(packet.frame().body()).value().rows;
+      while (std::optional<DigestRow> row = DigestRow::take(rows)) {
+        std::ranges::sort(row->disks);
+        see_saved(packet, {row->publisher, row->life, row->disks[1]}, now);
       }
     }
   }
 
-  void see_reach_replica(const Packet& packet, Time now) {
-    ++receipts;
-    const Saved receipt = parse<Saved>(packet.frame().body()).value();
-    for (const Mark& mark : receipt.marks) {
-      const auto found = mark.publisher == index_of(packet.to) ? sent.find(mark) : sent.end();
-      if (found != sent.end() && found->second.second.insert(packet.frame().sender()).second &&
-          found->second.second.size() == 2) {
-        waited_ms += to_ms(now - found->second.first);
-        ++saved;
+  void see_saved(const Packet& packet, const UpdateId& id, Time now) {
+    if (role_of(packet.from) == Role::kWitness && unsaved_at.contains(id)) {
+      const Time saved_at = unsaved_at.extract(id).mapped();
+      if (blocks[digest_block_of(id.publisher)].is_alone) {
+        held_ms += to_ms(now - saved_at);
+        ++told;
       }
+    } else if (packet.to == replica_id(id.publisher) && sent.contains(id)) {
+      waited_ms += to_ms(now - sent.extract(id).mapped());
+      ++saved;
     }
   }
 
-  double receipts = 0;
+  /// Its last update, and whether that is the only one of its tick.
+  struct Block {
+    Time sent = kLongAgo;
+    bool is_alone = false;
+  };
+
+  std::array<Block, kDigestBlocks> blocks;
+  double digests = 0;
   double waited_ms = 0;
   double saved = 0;
   double held_ms = 0;
-  std::set<std::pair<UpdateId, NodeId>> named;
-  std::map<NodeId, Time> seen_syncing;
-  std::map<UpdateId, std::pair<Time, std::set<NodeId>>> sent;
+  double told = 0;
+  std::set<UpdateId> unsaved;
+  std::map<UpdateId, Time> unsaved_at;
+  std::map<UpdateId, Time> sent;
 };
 
 /// 400 replicas that only publish, of which every `nth` has counts at every tick.
@@ -78,20 +84,18 @@ Receipted measure(std::uint16_t nth) {
     return false;
   });
   for (const Time end = sim.world.now() + (kTicks * Tuning{}.tick); sim.world.now() < end; sim.run_for(20us)) {
-    for (const NodeId witness : {kW0, kW1, kW2}) {
-      if (sim.hosts.process(witness).disk()->syncing()) {
-        watch.seen_syncing[witness] = sim.world.now();
-      }
-    }
+    std::erase_if(watch.unsaved, [&](const UpdateId& id) {
+      const auto has_it = [&](NodeId witness) { return sim.hosts.witness(witness).has_on_disk(id); };
+      watch.unsaved_at[id] = sim.world.now();
+      return std::ranges::count_if(std::array{kW0, kW1, kW2}, has_it) >= 2;
+    });
   }
-  return {watch.receipts / kReplicas / kTicks, watch.waited_ms / watch.saved,
-          watch.held_ms / static_cast<double>(watch.named.size())};
+  return {watch.digests / kReplicas / kTicks, watch.waited_ms / watch.saved, watch.held_ms / watch.told};
 }
 
-/// A receipt after every sync makes 4.1 a tick, after 8.1 ms.
-TEST(Receipts, EachWitnessSendsABlockOneATick) {
+TEST(Receipts, AReplicaGetsOneDigestATick) {
   const Receipted found = measure(1);
-  EXPECT_LT(found.per_tick, 3.2);
+  EXPECT_LT(found.per_tick, 1.2);
   EXPECT_LT(found.mean_wait_ms, 9.5);
 }
 

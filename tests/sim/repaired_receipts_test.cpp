@@ -40,10 +40,10 @@ TEST(Receipts, AWitnessThatLivesOnRepairsSendsNoMoreOfThem) {
   EXPECT_LT(count() / healthy, 1.25);
 }
 
-/// A further receipt for each block at each repeat makes 1.4 times as many.
+/// A copy of each digest would make twice as many.
 TEST(Receipts, ADetourForAllBlocksAddsNone) {
   Plan plan = publishers();
-  plan.topics[0].reset();
+  plan.cluster.leaves.resize(1);
   Script sim(std::move(plan));
   std::map<NodeId, double> receipts;
   sim.fabric.drop(from({kW0}) & of_kind({Kind::kDigest}) & [&](const Packet& packet) {
@@ -56,7 +56,7 @@ TEST(Receipts, ADetourForAllBlocksAddsNone) {
     return receipts[kS0] + receipts[kS1];
   };
   const double healthy = count();
-  sim.fabric.drop(from({kS0}) & to({kR0}));
+  sim.fabric.drop(from({kS0}) & to({kL0}));
   sim.run_for(100ms);
   EXPECT_LT(count() / healthy, 1.1);
   EXPECT_GT(receipts[kS1] / healthy, 0.3);

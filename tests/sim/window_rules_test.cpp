@@ -146,11 +146,11 @@ TEST_P(WindowRules, AnUnansweredPublisherOnlyProbes) {
   sim.finish();
 }
 
-TEST_P(WindowRules, OnlyPublishersGetSaved) {
+TEST_P(WindowRules, APublisherGetsOnlyTheDigestsOfItsBlock) {
   SumsScript sim(with_sums(plan_for(2, steady(10)), 1));
-  const Match saved = of_kind({Kind::kDigest});
-  require(!count_sent(sim, 100ms, saved & to({kR0})).empty(), "a publisher gets no Saved");
-  require(count_sent(sim, 100ms, saved & to({kW0, kW1, kW2, kA0})).empty(), "others get Saved");
+  const Match first = [](const Packet& packet) { return packet.frame().topic() == digest_topic_of(0); };
+  require(!count_sent(sim, 100ms, first & to({kR0})).empty(), "a publisher gets no digest");
+  require(count_sent(sim, 100ms, first & to({kR1, kA0})).empty(), "others get its digests");
 }
 
 TEST_P(WindowRules, AWindowThatLostItsReceiptsOpensWithoutAsking) {
@@ -166,12 +166,23 @@ TEST_P(WindowRules, AWindowThatLostItsReceiptsOpensWithoutAsking) {
   sim.finish();
 }
 
-TEST_P(WindowRules, ALostEchoAloneCausesNoResend) {
+TEST_P(WindowRules, ALostDigestAloneCausesNoResend) {
   Script sim(plan_for(2, steady(1000)));
-  sim.fabric.drop(of_kind({Kind::kEcho}) & to({kR1}) & [&sim](const Packet&) { return sim.world.dice.chance(0.3); });
+  sim.fabric.drop(of_kind({Kind::kDigest}) & to({kR1}) & [nth = 0](const Packet&) mutable { return ++nth % 3 == 0; });
   require(rise(sim, &Metrics::updates_resent, 500ms) == 0, "updates that the witnesses have were sent again");
-  EXPECT_GT(sim.metrics(kR1).stamps_fetched, 20);
+  require(sim.metrics(kR1).stamps_fetched == 0, "the next digest did not make up for it");
   EXPECT_GT(sim.hosts.replica(kR1).waiting_since(), sim.world.now() - 30ms);
+  sim.finish();
+}
+
+TEST_P(WindowRules, StampsThatNoDigestRepeatsAreFetched) {
+  Script sim(plan_for(2, steady(8000)));
+  sim.run_for(300ms);
+  const Fabric::RuleId deaf = sim.fabric.drop(of_kind({Kind::kDigest}) & to({kR1}));
+  sim.run_for(150ms);
+  sim.fabric.lift(deaf);
+  require(rise(sim, &Metrics::updates_resent, 100ms) <= 1, "more than a probe was sent again");
+  require(sim.metrics(kR1).stamps_fetched > 20, "it did not ask for its stamps");
   sim.finish();
 }
 

@@ -91,7 +91,7 @@ void Credit::begin_sample(Time now) {
   sample_ = {};
 }
 
-void Credit::on_echo(Time sent, Time stamped, Time now) {
+void Credit::on_stamped(Time sent, Time stamped, Time now) {
   const Duration took = std::max(stamped - sent, Duration{});
   quickest_stamp_.observe(took, now);
   count(sent, took > (2 * quickest_stamp_.least()) + kTooLate ? Sample{.late = 1} : Sample{.prompt = 1}, now);

@@ -30,7 +30,7 @@ class Credit {
   void spend_again() { --left_; }
 
   /// A frame that was sent at `sent` has been stamped at `stamped`, or has to be sent again.
-  void on_echo(Time sent, Time stamped, Time now);
+  void on_stamped(Time sent, Time stamped, Time now);
   void on_loss(Time sent, Time now) { count(sent, {.lost = 1}, now); }
   /// Nothing gets through. That says nothing of how much the path will carry when it returns.
   void on_silence(Time now) { begin_sample(now); }

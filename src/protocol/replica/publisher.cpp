@@ -24,7 +24,7 @@ Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, Tim
       registration_(std::in_place, context, link),
       span_begin_(now) {}
 
-void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
+void Publisher::on_returned(const Frame& frame, Time now) {
   // Nearly all are others' updates, so the publisher is looked at before anything is parsed.
   if (!window_ || load<2>(&frame.bytes()[kHeaderBytes]) != index_of(context_->self)) {
     return;
@@ -32,7 +32,7 @@ void Publisher::on_returned(NodeId from, const Frame& frame, Time now) {
   Mark id;
   Reader{frame.body()}(id);
   if (id.life == window_->life()) {
-    window_->on_returned(from, id.number, frame, now);
+    window_->on_returned(id.number, frame, now);
   }
 }
 
@@ -58,27 +58,38 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
   published_at_ = kLongAgo;
 }
 
-void Publisher::on_saved(std::size_t witness, const Saved& receipt, Time now) {
-  receipts_.state(witness, now);
-  for (const Mark& mark : receipt.marks) {
-    if (mark.publisher != index_of(context_->self) || !window_) {
-      continue;
+void Publisher::on_digest(const BlockDigest& digest, const WitnessLives& known, Time now) {
+  for (Bytes rows = digest.rows; std::optional<DigestRow> row = DigestRow::take(rows, index_of(context_->self));) {
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      // A witness that has restarted since may have lost what its earlier life told the speaker.
+      row->disks[witness] = digest.lives[witness] == known[witness] ? row->disks[witness] : 0;
+      present_.state(witness, ((digest.present >> witness) & 1U) != 0 ? now : kLongAgo);
     }
-    if (mark.life == window_->life()) {
-      window_->on_disk(witness, mark.number, now);
-    } else if (mark.life > window_->life()) {
-      on_later_life(mark);
+    if (window_ && row->life == life()) {
+      on_row(*row, known, now);
+    } else if (window_ && row->life > life()) {
+      on_later_life(*row);
+    }
+  }
+}
+
+void Publisher::on_row(const DigestRow& row, const WitnessLives& lives, Time now) {
+  window_->on_row(row, now);
+  const Mark saved{{row.publisher, row.life, saved_through()}};
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (std::min(saved.number, row.disks[witness]) > context_->cluster.tuning.counters_start) {
+      context_->marks.on_disk(witness, lives[witness], row.disks[witness], saved, now);
     }
   }
 }
 
 /// A life that has not published may be a successor, or a run that died while registering. The witnesses can tell, and
 /// let this process register again only in the second case.
-void Publisher::on_later_life(const Mark& mark) {
-  if (mark.number > context_->cluster.tuning.counters_start) {
+void Publisher::on_later_life(const DigestRow& row) {
+  if (std::ranges::max(row.disks) > context_->cluster.tuning.counters_start) {
     stop();
   } else if (!registration_) {
-    registration_.emplace(*context_, *link_, life(), mark.life);
+    registration_.emplace(*context_, *link_, life(), row.life);
   }
 }
 
@@ -244,14 +255,16 @@ void Publisher::add_problems(std::vector<std::string>& problems, Time now) const
   if (!window_ || (!window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled)) {
     return;
   }
-  if (window_->unheard(now)) {
+  // Only digests bring stamps, so with none of those, a switch that answers is taken to work.
+  const bool hears_witness = now - present_.of_any() <= timers::kUnanswered;
+  if (window_->unheard(now) && (hears_witness || !link_->answers(index_of(link_->current()), now))) {
     problems.emplace_back(
-        "No switch echoes this replica's updates, so its counts are held back. Check the switches and the way to "
+        "No switch carries this replica's updates, so its counts are held back. Check the switches and the way to "
         "them.");
   } else if (link_->has_lost_leaf(now)) {
     problems.emplace_back(
-        "No leaf answers, so no receipts or updates arrive here and counts are held back. Check the leaves.");
-  } else if (now - receipts_.of_two() > timers::kUnanswered) {
+        "No leaf answers, so no digests or updates arrive here and counts are held back. Check the leaves.");
+  } else if (now - present_.of_two() > timers::kUnanswered) {
     problems.emplace_back(
         "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check the "
         "witnesses.");

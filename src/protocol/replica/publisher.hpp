@@ -7,6 +7,7 @@
 #include "protocol/replica/pending_tick.hpp"
 #include "protocol/replica/registration.hpp"
 #include "protocol/replica/send_window.hpp"
+#include "protocol/wire/digest.hpp"
 
 namespace tallycast {
 
@@ -34,11 +35,11 @@ class Publisher {
   void begin_tick(Time due, Time now);
   void end_tick(Time now);
 
-  /// A frame that may be one of this life's own updates, or its fixed bytes, coming back.
-  void on_returned(NodeId from, const Frame& frame, Time now);
-  /// These two must come from a witness life that counts.
+  /// A multicast or a repair, which may be one of this life's own updates coming back with its stamp.
+  void on_returned(const Frame& frame, Time now);
+  /// These two must come from a witness life that counts. `known` has the latest lives, those in the digest included.
   void on_registered(std::size_t witness, const Registered& answer, Time now);
-  void on_saved(std::size_t witness, const Saved& receipt, Time now);
+  void on_digest(const BlockDigest& digest, const WitnessLives& known, Time now);
   void forget(std::size_t witness);
   Time poll(Time now);
   /// Sends what the last tick has left to send, and runs no timer.
@@ -86,7 +87,8 @@ class Publisher {
   void make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now);
   /// Call just before the window sends.
   void send_manifests();
-  void on_later_life(const Mark& mark);
+  void on_row(const DigestRow& row, const WitnessLives& lives, Time now);
+  void on_later_life(const DigestRow& row);
   /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
   void retire(std::uint64_t safe_through);
   void stop();
@@ -117,8 +119,8 @@ class Publisher {
 
   Time span_begin_;
   Time tick_due_;
-  /// When each witness last sent a receipt.
-  Tally<Time> receipts_{kLongAgo};
+  /// When a digest last called each witness present.
+  Tally<Time> present_{kLongAgo};
   Time published_at_ = kLongAgo;
 };
 

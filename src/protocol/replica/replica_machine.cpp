@@ -87,10 +87,15 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
   return counts;
 }
 
+/// A replica that takes updates gets the digests of all blocks.
 /// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
-  return frame && frame->kind() == Kind::kProgress && context_->backlogged;
+  if (frame && frame->kind() == Kind::kProgress) {
+    return context_->backlogged;
+  }
+  return frame && frame->kind() == Kind::kDigest && frame->topic() != kDigestTopic &&
+         frame->topic() != digest_topic_of(index_of(context_->self));
 }
 
 void ReplicaMachine::anticipate(Bytes train, std::size_t segment) const {
@@ -111,18 +116,12 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
   if (!frame) {
     return;
   }
-  // Most receipts for saving concern other publishers.
-  if (frame->kind() == Kind::kDigest && !Saved::names(frame->body(), index_of(context_->self))) {
-    link_.hear_ignored(from, now);
-    return;
-  }
   take_in(*context_, link_, subscriber_ ? &subscriber_->follower() : nullptr, from, *frame, now);
   const std::size_t witness = index_of(frame->sender());
   switch (frame->kind()) {
     case Kind::kUpdate:
     case Kind::kRepair:
-    case Kind::kEcho:
-      publisher_.on_returned(from, *frame, now);
+      publisher_.on_returned(*frame, now);
       break;
     case Kind::kProgress:
       progress_heard_.state(witness, now);
@@ -133,7 +132,7 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       });
       break;
     case Kind::kDigest:
-      context_->with<Saved>(*frame, [&](const Saved& receipt) { on_saved(witness, receipt, now); });
+      context_->with<BlockDigest>(*frame, [&](const BlockDigest& digest) { on_digest(witness, digest, now); });
       break;
     case Kind::kRegistered:
       context_->with<Registered>(*frame, [&](const Registered& answer) {
@@ -200,19 +199,22 @@ bool ReplicaMachine::tell_saved(Time now) {
   return has_stopped;
 }
 
-void ReplicaMachine::on_saved(std::size_t witness, const Saved& receipt, Time now) {
-  if (admit(witness, receipt.lives)) {
-    publisher_.on_saved(witness, receipt, now);
-    if (publisher_.life() != Life{}) {
-      const auto [made, saved] = publisher_.extent();
-      context_->marks.on_receipt(witness, receipt, {{made.publisher, made.life, saved}},
-                                 context_->cluster.tuning.counters_start, now);
-      // A caller that has its acknowledgment finds its counts in the totals.
-      if (subscriber_) {
-        Ledger& ledger = subscriber_->follower().ledger;
-        ledger.save(ledger.streams.open(made), saved, now);
-      }
+void ReplicaMachine::on_digest(std::size_t witness, const BlockDigest& digest, Time now) {
+  if (!admit(witness, digest.lives)) {
+    return;
+  }
+  // The acknowledgment will drop the publisher's copy of what the subscriber may lack.
+  if (Bytes rows = digest.rows; subscriber_ && publisher_.life() != Life{}) {
+    if (const auto row = DigestRow::take(rows, index_of(context_->self)); row && row->life == publisher_.life()) {
+      take_own(std::ranges::max(row->disks), now);
     }
+  }
+  publisher_.on_digest(digest, witness_lives_.all(), now);
+  // A caller that has its acknowledgment finds its counts in the totals.
+  if (subscriber_ && publisher_.life() != Life{}) {
+    const auto [made, saved] = publisher_.extent();
+    Ledger& ledger = subscriber_->follower().ledger;
+    ledger.save(ledger.streams.open(made), saved, now);
   }
 }
 
@@ -230,11 +232,11 @@ Time ReplicaMachine::watch_receipts(Time now) {
 }
 
 /// What the replica lacks of its own unsaved updates, it need not ask anyone for.
-void ReplicaMachine::take_own(Time now) {
+void ReplicaMachine::take_own(std::uint64_t on_disk, Time now) {
   Ledger& ledger = subscriber_->follower().ledger;
   const Stream* const own = ledger.streams.find({index_of(context_->self), publisher_.life(), 0});
   // A life's first update may have to wait for the life before it, so it is left to repair.
-  while (own != nullptr && own->through > ledger.streams.start() && own->through < own->wanted) {
+  while (own != nullptr && own->through > ledger.streams.start() && own->through < std::max(own->wanted, on_disk)) {
     const std::optional<Update> update = Update::open(publisher_.find(own->at(own->through + 1)));
     if (!update) {
       return;
@@ -253,7 +255,7 @@ Time ReplicaMachine::poll(Time now) {
   const bool is_full = context_->metrics.held_keys > 0 && link_.last_round_trip() > timers::kFeedback;
   repair_server().limit(is_full ? context_->metrics.window_frames : 0);
   if (subscriber_) {
-    take_own(now);
+    take_own(0, now);
   }
   const Time watch = watch_receipts(now);
   const auto made = publisher_.life() != Life{} ? std::optional(publisher_.extent().first) : std::nullopt;

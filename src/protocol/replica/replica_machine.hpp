@@ -26,7 +26,7 @@ class ReplicaMachine final : public Machine {
     const Time link = link_.poll(now);
     return std::min(link, publisher_.poll(now));
   }
-  /// Waking costs a replica that takes no updates more than all its work, so it looks at its echoes, receipts and
+  /// Waking costs a replica that takes no updates more than all its work, so it looks at its digests and
   /// timers once a tick.
   [[nodiscard]] bool dozes() const override {
     const bool has_settled = !sums_ || (sums_->caught_up() && !sums_->is_fetching());
@@ -60,10 +60,10 @@ class ReplicaMachine final : public Machine {
   bool tell_saved(Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
   Time watch_receipts(Time now);
-  void take_own(Time now);
+  void take_own(std::uint64_t on_disk, Time now);
   void serve_repair(NodeId to, const Frame& request, Time now);
   void on_published(NodeId from, const Published& question, Time now);
-  void on_saved(std::size_t witness, const Saved& receipt, Time now);
+  void on_digest(std::size_t witness, const BlockDigest& digest, Time now);
 
   Context* context_;
   Observer* observer_;

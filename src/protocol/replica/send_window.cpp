@@ -13,7 +13,7 @@ constexpr std::size_t kMostUnsavedBytes = std::size_t{2} << 20U;
 constexpr std::size_t kMostSpareFrames = 64;
 /// So few updates are no load, however long they wait.
 constexpr std::size_t kFewUpdates = 16;
-/// After this many probes for receipts, the switch is suspected of echoing without reaching the witnesses.
+/// After this many probes for saving, the switch is suspected of stamping without reaching two witnesses.
 constexpr unsigned kProbesBeforeMoving = 3;
 
 void mark_holding(Context& context, Buffer& frame) {
@@ -61,7 +61,7 @@ SendWindow::State SendWindow::state(Time now) const {
 bool SendWindow::unheard(Time now) const {
   const auto oldest = std::ranges::find_if_not(updates_, &Outgoing::is_stamped);
   return oldest != updates_.end() &&
-         now - std::max(heard_at_, oldest->made) > std::max(timers::kReceiptsOverdue, 2 * link_->timeout());
+         now - std::max(heard_at_, oldest->made) > std::max(timers::kReceiptsOverdue, 2 * patience_in_silence());
 }
 
 bool SendWindow::accepting(Time now) const {
@@ -103,54 +103,84 @@ void SendWindow::push(Buffer frame, Time due) {
   updates_.push_back({.frame = std::move(frame), .made = due});
 }
 
-void SendWindow::on_returned(NodeId from, std::uint64_t number, const Frame& frame, Time now) {
-  strikes_ = from == link_->current() ? 0 : strikes_;
+/// A digest comes by way of a witness. It may wait there for the disks, and as long again for another speaker.
+Duration SendWindow::patience_in_silence() const {
+  if (returned_at_ > told_at_ + timers::kSavingStalled) {
+    return patience();
+  }
+  return std::max({link_->timeout(), telling_.timeout(), 2 * timers::kDigestHold});
+}
+
+SendWindow::Outgoing* SendWindow::find_unstamped(std::uint64_t number) {
   const std::uint64_t index = number - saved_ - 1;
-  const Stamp stamp = frame.stamp();
-  if (index >= sent_ || updates_[index].is_stamped()) {
+  return index < sent_ && !updates_[index].is_stamped() ? &updates_[index] : nullptr;
+}
+
+void SendWindow::set_stamp(Outgoing& update, const Stamp& stamp, Time now) {
+  update.stamp = stamp;
+  heard_at_ = now;
+  probes_ = &update == &updates_.front() ? 0 : probes_;
+}
+
+void SendWindow::on_returned(std::uint64_t number, const Frame& frame, Time now) {
+  Outgoing* const update = find_unstamped(number);
+  if (update == nullptr) {
     return;
   }
-  Outgoing& update = updates_[index];
-  if (stamp.epoch == Epoch{}) {
+  if (frame.stamp().epoch == Epoch{}) {
     // The witness has it from this node, and no switch may have seen it.
-    if (update.is_fetched()) {
-      resend(update, now);
+    if (update->is_fetched()) {
+      resend(*update, now);
     }
     return;
   }
-  update.stamp = stamp;
-  heard_at_ = now;
-  probes_ = index == 0 ? 0 : probes_;
-  if (frame.kind() != Kind::kRepair) {
-    on_echo(update, now);
+  set_stamp(*update, frame.stamp(), now);
+  if (frame.kind() == Kind::kUpdate) {
+    returned_at_ = now;
+    if (on_stamped(*update, now)) {
+      link_->sample_round_trip(update->first_sent, now);
+    }
   }
   acknowledge(now);
 }
 
-void SendWindow::on_echo(const Outgoing& update, Time now) {
+bool SendWindow::on_stamped(const Outgoing& update, Time now) {
   const std::optional<Time> stamped = link_->earliest(update.stamp.epoch, update.stamp.time_us);
-  echoed_at_ = now;
-  // A resend goes through another switch if there is one, so the epoch usually tells which sending this is the echo of.
+  strikes_ = update.stamp.epoch == link_->latest(link_->current()).epoch ? 0 : strikes_;
+  // A resend goes through another switch if there is one, so the epoch usually tells which sending has this stamp.
   const bool is_first = update.resends == 0 || link_->latest(update.through).epoch != update.stamp.epoch;
   const Time sent = is_first ? update.first_sent : update.sent;
-  if (is_first && update.resends <= 1) {
-    link_->sample_round_trip(sent, now);
-  }
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
-  // If two sendings went through that switch, it may be the echo of either.
+  // If two sendings went through that switch, it may be the stamp of either.
   if (is_first || update.resends == 1) {
-    credit_.on_echo(sent, stamped.value_or(sent), now);
+    credit_.on_stamped(sent, stamped.value_or(sent), now);
   }
+  return is_first && update.resends <= 1;
 }
 
-void SendWindow::on_disk(std::size_t witness, std::uint64_t number, Time now) {
-  // The witnesses have heard this node, even if it misses its echoes.
-  if (number > disks_.of(witness)) {
-    heard_at_ = now;
-    recovery_due_ = recovery_due_ == kNever ? kNever : now;
+void SendWindow::on_row(const DigestRow& row, Time now) {
+  for (StampReader stamps(row.stamps); const std::optional<NumberedStamp> told = stamps.next();) {
+    if (Outgoing* const update = find_unstamped(told->number)) {
+      set_stamp(*update, told->stamp, now);
+      const Stamp& stamp = told->stamp;
+      const bool is_first = on_stamped(*update, now);
+      // One digest is one sample.
+      if (told_at_ < now) {
+        const auto began = is_first ? update->first_sent : link_->earliest(stamp.epoch, stamp.time_us);
+        telling_.sample(began.value_or(update->first_sent), now);
+      }
+      told_at_ = now;
+    }
   }
-  disks_.state(witness, number);
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    // The witnesses have heard this node, even if it has missed its stamps.
+    if (row.disks[witness] > disks_.of(witness)) {
+      heard_at_ = now;
+      recovery_due_ = recovery_due_ == kNever ? kNever : now;
+      disks_.state(witness, row.disks[witness]);
+    }
+  }
   acknowledge(now);
 }
 
@@ -181,13 +211,13 @@ Time SendWindow::poll(Time now) {
   if (now >= recovery_due_) {
     recover_stamps(now);
   }
-  const Time next = std::min(watch_receipts(now), probe(now));
+  const Time next = std::min(watch_saving(now), probe(now));
   send_new(now);
   return std::min(next, recovery_due_);
 }
 
-/// Finding another way for receipts takes a few round trips and a repeat, so it begins before any probe is due.
-Time SendWindow::watch_receipts(Time now) {
+/// Finding another way for digests takes a few round trips and a repeat, so it begins before any probe is due.
+Time SendWindow::watch_saving(Time now) {
   if (sent_ == 0 || !updates_.front().is_stamped() || doubted_for_ > saved_) {
     return kNever;
   }
@@ -273,7 +303,7 @@ void SendWindow::recover_stamps(Time now) {
       continue;
     }
     if (const Mark id = id_at(index); now < update.tried() + patience()) {
-      // Its echo may yet come.
+      // Its stamp may yet come.
     } else if (!update.is_fetched() && id.number <= disks_.of(witness) && fetch.runs.size() < RepairRequest::kMaxRuns) {
       fetch.runs.push_back({id, 1});
       update.fetched_at = now;
@@ -300,11 +330,12 @@ Time SendWindow::probe(Time now) {
   }
   const auto sent_end = updates_.begin() + static_cast<std::ptrdiff_t>(sent_);
   const auto unstamped = std::ranges::find_if_not(updates_.begin(), sent_end, &Outgoing::is_stamped);
-  const bool for_echo = unstamped != sent_end && unstamped->sent > answered_until_;
-  const Duration first_wait = for_echo ? patience() : timers::kDigestRepeat + patience() + usual_saving();
+  const bool for_stamp = unstamped != sent_end && unstamped->sent > answered_until_;
+  const Duration first_wait = for_stamp ? patience_in_silence() : timers::kDigestRepeat + patience() + usual_saving();
   const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
   const Time due =
-      std::max(for_echo ? std::max(unstamped->tried(), echoed_at_) : updates_.front().sent, probed_at_) + wait;
+      std::max(for_stamp ? std::max({unstamped->tried(), told_at_, returned_at_}) : updates_.front().sent, probed_at_) +
+      wait;
   if (now < due) {
     return due;
   }
@@ -313,13 +344,12 @@ Time SendWindow::probe(Time now) {
   }
   probed_at_ = now;
   ++probes_;
-  if (for_echo) {
+  // What is lost may as well be the digests.
+  link_->doubt_switches(now);
+  if (for_stamp) {
     strike(now);
-  } else {
-    link_->doubt_switches(now);
-    if (probes_ % kProbesBeforeMoving == 0) {
-      link_->move(now);
-    }
+  } else if (probes_ % kProbesBeforeMoving == 0) {
+    link_->move(now);
   }
   return now + wait;
 }

@@ -8,12 +8,13 @@
 #include "protocol/state/recent_least.hpp"
 #include "protocol/state/witnesses.hpp"
 #include "protocol/sync/switch_link.hpp"
+#include "protocol/wire/digest.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast {
 
-/// Sends each update through a switch until it has a stamp, and hands out its acknowledgment once two witnesses have it
-/// on disk. Only that makes room in the window for more.
+/// Sends each update through a switch until it learns its stamp, and hands out its acknowledgment once two witnesses
+/// have it on disk. Only that makes room in the window for more.
 class SendWindow {
  public:
   struct Outgoing {
@@ -38,7 +39,7 @@ class SendWindow {
   /// From the best to the worst. It follows from how long nothing has been saved.
   enum class State : std::uint8_t {
     kOpen,
-    /// Receipts are overdue. Counts are held back, and only heartbeats and counts in order go.
+    /// Saving is overdue. Counts are held back, and only heartbeats and counts in order go.
     kShut,
     /// Nothing has been saved for long, and nothing new goes.
     kStalled,
@@ -56,7 +57,7 @@ class SendWindow {
   [[nodiscard]] Bytes find(const UpdateId& id) const;
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] State state(Time now) const;
-  /// Whether an update waits for its echo, and nothing has shown for long that any gets through.
+  /// Whether an update waits for its stamp, and nothing has shown for long that any gets through.
   [[nodiscard]] bool unheard(Time now) const;
   /// Whether it takes updates that cannot be held back.
   [[nodiscard]] bool accepting(Time now) const;
@@ -68,9 +69,10 @@ class SendWindow {
   /// The frame must carry next_id().
   void push(Buffer frame, Time due);
 
-  /// One of this life's frames came back from `from`: as its echo, or as a repair, which may have no stamp.
-  void on_returned(NodeId from, std::uint64_t number, const Frame& frame, Time now);
-  void on_disk(std::size_t witness, std::uint64_t number, Time now);
+  /// One of this life's frames came back: in a multicast, or as a repair, which may have no stamp.
+  void on_returned(std::uint64_t number, const Frame& frame, Time now);
+  /// It must be this life's, and have only the word of witness lives that count.
+  void on_row(const DigestRow& row, Time now);
   void forget(std::size_t witness) { disks_.forget(witness); }
   Time poll(Time now);
   /// The part of poll() that is no timer.
@@ -80,15 +82,20 @@ class SendWindow {
   [[nodiscard]] Mark id_at(std::size_t index) const { return {{index_of(context_->self), life_, saved_ + 1 + index}}; }
   /// From a sending to its acknowledgment, in good times.
   [[nodiscard]] Duration usual_saving() const { return std::min(saving_.least(), timers::kSlowestSaving); }
-  /// The wait for an echo.
+  /// The wait for a stamp once a later update has its own, and while none has.
   [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
+  [[nodiscard]] Duration patience_in_silence() const;
   [[nodiscard]] bool is_stalled_by_loss(Time now) const;
-  void on_echo(const Outgoing& update, Time now);
+  /// The sent update with that number, if it lacks its stamp.
+  Outgoing* find_unstamped(std::uint64_t number);
+  void set_stamp(Outgoing& update, const Stamp& stamp, Time now);
+  /// Learns about the way from a stamp that came unasked. Returns whether it is surely that of the first sending.
+  bool on_stamped(const Outgoing& update, Time now);
   void acknowledge(Time now);
   void transmit(Outgoing& update, Time now);
   bool resend(Outgoing& update, Time now);
   void recover_stamps(Time now);
-  Time watch_receipts(Time now);
+  Time watch_saving(Time now);
   Time probe(Time now);
   void strike(Time now);
 
@@ -110,19 +117,23 @@ class SendWindow {
   RecentLeast saving_;
   Time saved_at_ = kLongAgo;
 
-  /// The latest sending that has been echoed. Those before it are lost, and not merely late.
+  /// The latest sending that is known to be stamped. Those before it are lost, and not merely late.
   Time answered_until_ = kLongAgo;
-  /// While echoes keep coming, those that have not may be in the same queue.
-  Time echoed_at_ = kLongAgo;
+  /// When a digest last brought a stamp, and when a multicast did. While stamps keep coming, those that have not may be
+  /// in the same queue.
+  Time told_at_ = kLongAgo;
+  Time returned_at_ = kLongAgo;
+  /// From a sending until a digest brings its stamp.
+  RoundTrip telling_{timers::kDigestHold};
   Time recovery_due_ = kNever;
   /// The latest sign that updates get through.
   Time heard_at_ = kLongAgo;
   /// The last probe, and how many there have been since the oldest update last gained anything.
   Time probed_at_ = kLongAgo;
   unsigned probes_ = 0;
-  /// The last update whose receipts were overdue.
+  /// The last update whose saving was overdue.
   std::uint64_t doubted_for_ = 0;
-  /// Times that something was overdue since the current switch last echoed.
+  /// Times that something was overdue since a stamp of the current switch last came.
   unsigned strikes_ = 0;
 };
 

@@ -36,25 +36,14 @@ class MarkKeeper {
     is_in_doubt_ = false;
   }
 
-  /// After on_registered(), for each receipt that counts. `saved` is how far the present life is saved, and `start` is
-  /// where a life with no update stands.
-  void on_receipt(std::size_t witness, const Saved& receipt, const Mark& saved, std::uint64_t start, Time now) {
-    if (saved.number <= start) {
-      return;
-    }
-    mark_.saved = saved;
+  /// After on_registered(). `saved` is the last update of the present life that is saved, and that life of the witness
+  /// has said that its disk has them up to `on_disk`. Both must be updates, and not the start of a life.
+  void on_disk(std::size_t witness, Life life, std::uint64_t on_disk, const Mark& saved, Time now) {
     Mark& acknowledged = mark_.acknowledged[witness];
-    const bool is_news = receipt.lives[witness] != mark_.lives[witness] || acknowledged.life != saved.life;
-    if (!is_news && now < look_due_[witness]) {
-      return;
-    }
-    const auto own = std::ranges::find(receipt.marks, saved.publisher, &Mark::publisher);
-    if (own == receipt.marks.end() || own->life != saved.life || own->number <= start) {
-      return;
-    }
-    mark_.lives[witness] = receipt.lives[witness];
-    acknowledged = own->number < saved.number ? *own : saved;
-    look_due_[witness] = now + timers::kHeartbeat;
+    const bool is_news = life != mark_.lives[witness] || acknowledged.life != saved.life;
+    mark_.lives[witness] = life;
+    mark_.saved = acknowledged = saved;
+    acknowledged.number = std::min(on_disk, saved.number);
     if (is_news || now >= store_due_) {
       store();
       store_due_ = now + kStoreInterval;
@@ -81,7 +70,6 @@ class MarkKeeper {
   ReplicaMark mark_;
   bool is_in_doubt_ = false;
   Store store_;
-  std::array<Time, kWitnesses> look_due_{};
   Time store_due_ = kLongAgo;
 };
 

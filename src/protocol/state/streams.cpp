@@ -79,6 +79,9 @@ Stream& Streams::open_other(const UpdateId& id) {
   stream.weight = weight_of(id);
   std::vector<Stream*>& lives = lives_[id.publisher];
   stream.newest = lives.empty() || lives.back()->life < id.life;
+  if (stream.newest) {
+    newest_digest_ += stream.weight - (lives.empty() ? 0 : lives.back()->weight);
+  }
   if (!lives.empty()) {
     past_.push_back(stream.newest ? lives.back() : &stream);
     past_.back()->newest = false;

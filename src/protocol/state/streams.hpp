@@ -195,6 +195,8 @@ class Streams {
   }
   /// The part of the vector's digest that comes from retired lives.
   [[nodiscard]] std::uint64_t retired_digest() const { return retired_digest_; }
+  /// The sum of the weights of each publisher's newest life, even if that has no update.
+  [[nodiscard]] std::uint64_t newest_digest() const { return newest_digest_; }
 
   /// Puts the disk's whole vector in a receipt whose body may have `room` bytes. `storage` holds its bytes.
   void describe(Progress& receipt, Buffer& storage, std::size_t room) const;
@@ -218,6 +220,7 @@ class Streams {
   /// The sum of weight * (through - start) over all streams.
   std::uint64_t digest_ = 0;
   std::uint64_t retired_digest_ = 0;
+  std::uint64_t newest_digest_ = 0;
   std::deque<Stream> all_;
   /// Those that are neither their publisher's newest nor retired.
   std::deque<Stream*> past_;

@@ -60,8 +60,8 @@ inline constexpr Duration kLeafBatch = 200us;
 inline constexpr Duration kHeartbeat = 100ms;
 /// A publisher that has not been heard for this long counts as silent, so two heartbeats may be lost.
 inline constexpr Duration kSilent = 3 * kHeartbeat;
-/// An echo is waited for at least this long. By then a receipt has usually shown whether only the echo was lost, and
-/// the next tick has not yet shown the hole to every subscriber.
+/// An update whose stamp a digest lacks is waited for at least this long. By then the witness has usually repaired a
+/// loss of its own, and the next tick has not yet shown the hole to every subscriber.
 inline constexpr Duration kLeastResendWait = 8ms;
 /// A pull of pages slows down when they queue for longer than this. Signals may share the queue, and links drop from 5
 /// ms on.
@@ -82,7 +82,11 @@ inline constexpr Duration kLeftoverInterval = 50ms;
 
 /// Each witness reports its progress this often, so a few reports may be lost within the freshness bound of 20 ms.
 inline constexpr Duration kProgressInterval = 2500us;
-/// A witness repeats its Saved receipt for a publisher that it has not named in this time, in case that was lost.
+/// Where no replica takes updates, Progress only shows its sender that the switch works, and the switch's time.
+inline constexpr Duration kUnreadProgress = 25ms;
+/// A digest waits at most this long for its block's latest updates to be saved, so that most ticks need only one.
+inline constexpr Duration kDigestHold = 7ms;
+/// While a publisher may be waiting, a digest is repeated after this long, in case it was lost.
 inline constexpr Duration kDigestRepeat = 25ms;
 /// A queue that has not emptied for this long is standing, and no burst. It is longer than a switch's batch.
 inline constexpr Duration kQueuePeriod = 5ms;

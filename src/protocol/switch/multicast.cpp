@@ -87,8 +87,6 @@ void Multicast::regroup() {
   }
 }
 
-bool Multicast::reaches(NodeId port, std::uint16_t group) const { return ports_[raw(port)].subscription.takes(group); }
-
 void Multicast::send_chosen(const Audience& audience, const Members& members) {
   if (chosen_.empty()) {
     return;

@@ -26,7 +26,6 @@ class Multicast {
   void subscribe(NodeId port, const Hello& hello, Time now);
   void expire(Time now);
 
-  [[nodiscard]] bool reaches(NodeId port, std::uint16_t group) const;
   /// All that any port wants.
   [[nodiscard]] const Subscription& wanted() {
     regroup();

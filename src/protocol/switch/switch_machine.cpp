@@ -76,7 +76,8 @@ void SwitchMachine::enqueue(NodeId from, const Frame& frame) {
     relay_->add(frame);
   } else if (arrived_.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
-  } else {
+  } else if (frame.kind() != Kind::kUpdate || multicast_.wanted().takes(group_of(context_->layout, frame.topic()))) {
+    // Nobody would learn the stamp of an update that nobody takes.
     arrivals_.push_back(
         {from, static_cast<std::uint32_t>(arrived_.size()), static_cast<std::uint32_t>(frame.bytes().size())});
     Writer(arrived_).append(frame.bytes());
@@ -115,11 +116,7 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
   }
   ++context_->metrics.frames_stamped;
   departures_.push_back({frame, *group});
-  // A rollup's page is echoed whatever its sender subscribes to. Nobody waits for that of a manifest or an
-  // acknowledgment.
-  const Kind kind = Frame(frame).kind();
-  if (kind == Kind::kRollup ||
-      (kind != Kind::kManifest && kind != Kind::kDigest && !multicast_.reaches(arrival.from, *group))) {
+  if (Frame(frame).kind() == Kind::kRollup) {
     returns_.push_back(make_echo(arrival.from, frame));
   }
   return true;
@@ -151,7 +148,6 @@ void SwitchMachine::serve_misses(Slots& slots, Time now) {
   misses_.clear();
 }
 
-/// Echoes leave as frames do, since one thread could not wake a thousand publishers in each tick.
 void SwitchMachine::send_echoes() {
   std::ranges::stable_sort(returns_, {}, &Return::to);
   std::vector<Bytes> echoes;

@@ -18,6 +18,8 @@ class HeardLives {
     return !outranked_[witness];
   }
 
+  [[nodiscard]] const WitnessLives& all() const { return lives_.all(); }
+
   /// A life that died before it was announced may be known here alone. Its witness must hear of it and take a higher
   /// one, or nothing that it says would ever count here again.
   void tell_outranked(Time now) {

@@ -1,29 +1,12 @@
 #include "protocol/sync/interest.hpp"
 
 namespace tallycast {
-namespace {
-
-/// A leaf that nobody uses still takes the witnesses' progress, which shows those that take updates how late its frames
-/// are.
-Subscription of_idle_leaf(const Cluster& cluster) {
-  Subscription subscription;
-  if (std::ranges::count(cluster.replicas, Takes::kUpdates, &NodeSpec::takes) > 0) {
-    subscription.add(kProgressTopic);
-  }
-  return subscription;
-}
-
-}  // namespace
 
 Subscription subscription_for(const Context& context, Interest interest, Bytes groups) {
-  if (interest == Interest::kRelay) {
-    return of_idle_leaf(context.cluster);
-  }
   Subscription subscription;
-  // Witnesses publish nothing.
-  if (role_of(context.self) != Role::kReplica) {
+  // Progress comes steadily, and so shows a leaf whether it has lost a switch, and how late its frames are.
+  if (interest == Interest::kRelay) {
     subscription.add(kProgressTopic);
-    subscription.add_all_data();
     return subscription;
   }
   subscription.add(kDigestTopic);

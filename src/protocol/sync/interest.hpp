@@ -6,11 +6,11 @@
 namespace tallycast {
 
 enum class Interest : std::uint8_t {
-  /// No updates, and only the node's own acknowledgments: a replica that only publishes, or that takes sums.
+  /// No updates, and only the digests of its block: a replica that only publishes, or that takes sums.
   kDigestsOnly,
-  /// Some multicast groups, with the manifests and all receipts.
+  /// Some multicast groups, with the manifests, Progress and all digests.
   kSomeTopics,
-  /// Every update and all Progress. Replicas also take all Saved, so that one copy of the stream serves them all.
+  /// Every update, Progress and all digests, so that one copy of the stream serves all such nodes.
   kAllTopics,
   /// A leaf. Whatever its subscribers want comes on top of this.
   kRelay,

@@ -153,7 +153,7 @@ void SwitchLink::hear_relayed(NodeId from, const Frame& frame, Time now) {
     leaf_->hear(from, now);
   } else if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kDigest) {
     // Only receipts come steadily, so only their end is a sign of anything.
-    const Duration gap = base_.takes(kProgressTopic) ? Duration{} : timers::kDigestRepeat;
+    const Duration gap = context_->has_takers_of_updates() ? Duration{} : timers::kUnreadProgress;
     switches_.at(index_of(from)).contact.hear(now + gap + timers::kSuspectedAfter);
   }
   if (const std::optional<std::size_t> index = find(stamp.epoch); index && (!leaf_ || from == leaf_->source())) {
@@ -362,7 +362,7 @@ Time SwitchLink::poll_detour(Time now) {
   if (now < due) {
     return due;
   }
-  const Topic topic = is_light() ? digest_topic_of(index_of(context_->self)) : Topic{};
+  const Topic topic = is_light() ? Topic{} : kProgressTopic;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     context_->send(node_id(Role::kWitness, witness), detour, topic);
   }

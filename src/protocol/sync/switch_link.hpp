@@ -55,6 +55,7 @@ class SwitchLink {
   [[nodiscard]] std::optional<NodeId> shared_leaf() const { return leaf_ ? leaf_->shared() : std::nullopt; }
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
+  [[nodiscard]] bool answers(std::size_t index, Time now) const;
   /// The switch answers, and its frames come here.
   [[nodiscard]] bool usable(std::size_t index, Time now) const;
   /// Where to resend what went through `last`. Losses come in bursts, so the switches that answer take turns.
@@ -108,10 +109,9 @@ class SwitchLink {
   void on_switch_welcome(std::size_t index, const Welcome& welcome, Time now);
   /// At a leaf: notes whether a frame with this time has come late.
   void judge_delay(std::size_t index, std::uint64_t time_us, Time now);
-  [[nodiscard]] bool answers(std::size_t index, Time now) const;
   /// Between the frames of a switch that works. A replica that takes no progress gets them only once a tick.
   [[nodiscard]] Duration longest_gap() const;
-  /// A replica that gets no receipts but those of its own block.
+  /// A replica that gets no Progress, and only the digests of its own block.
   [[nodiscard]] bool is_light() const;
   /// Those that do not answer.
   [[nodiscard]] SwitchSet silent(Time now) const;

@@ -88,7 +88,7 @@ enum class Kind : std::uint8_t {
   kDigest,
   kManifest,
   kRollup = 7,
-  // A frame's fixed bytes, returned to its sender by a switch. Not signed.
+  // A rollup page's fixed bytes, returned to its sender by a switch. Not signed.
   kEcho,
   // Between a node and a switch's control plane.
   kHello,
@@ -145,8 +145,8 @@ constexpr bool may_make_relayed(Role role, Kind kind) {
 }
 
 /// Most of what a replica receives, unless it takes updates. Where nothing is lost, no flag or read waits for these.
-inline constexpr std::array kKindsThatCanWait{Kind::kEcho,   Kind::kDigest,     Kind::kWelcome,
-                                              Kind::kRollup, Kind::kRatesLater, Kind::kFastWelcome};
+inline constexpr std::array kKindsThatCanWait{Kind::kDigest, Kind::kWelcome, Kind::kRollup, Kind::kRatesLater,
+                                              Kind::kFastWelcome};
 constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 
 struct Stamp {

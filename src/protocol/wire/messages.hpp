@@ -126,26 +126,6 @@ struct Progress {
   static void fields(auto& io, auto& m) { io(m.lives, m.epoch, U48(m.tau_us), m.digest, m.width, m.low_bits); }
 };
 
-/// How far a witness's disk has got, in the newest registered life of some publishers.
-struct Saved {
-  static constexpr Kind kKind = Kind::kDigest;
-  static constexpr std::size_t kMarksAt = 28;
-  static constexpr std::size_t kMaxMarks = (kLeastMaxBody - kMarksAt) / Mark::kBytes;
-  WitnessLives lives{};
-  std::vector<Mark> marks;
-  static void fields(auto& io, auto& m) { io(m.lives, m.marks); }
-
-  /// Whether a body has a mark for the publisher. Far cheaper than parsing it.
-  static bool names(Bytes body, std::uint16_t publisher) {
-    for (std::size_t at = kMarksAt; at + Mark::kBytes <= body.size(); at += Mark::kBytes) {
-      if (load<2>(&body[at]) == publisher) {
-        return true;
-      }
-    }
-    return false;
-  }
-};
-
 /// The topics of consecutive updates, so that a partial subscriber can tell which it need not wait for.
 struct Manifest {
   static constexpr Kind kKind = Kind::kManifest;
@@ -348,7 +328,8 @@ struct Registered {
   static void fields(auto& io, auto& m) { io(m.token, m.lives, m.newest, m.on_disk, m.predecessor, m.history); }
 };
 
-/// Asks a witness that sends its receipts through one of the `avoided` switches to send them through another too.
+/// Asks a witness that sends through one of the `avoided` switches to send through another too. A replica asks for its
+/// digests, and for Progress if the frame has that topic. A leaf asks for all.
 struct Detour {
   static constexpr Kind kKind = Kind::kDetour;
   std::uint16_t through_switch = 0;

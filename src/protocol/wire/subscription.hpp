@@ -18,13 +18,12 @@ constexpr std::uint16_t own_group(Topic topic) { return static_cast<std::uint16_
 /// Where a publisher's tick falls in the interval, in 65,536ths. Any number of publishers is spread evenly.
 constexpr std::uint16_t tick_phase(std::size_t publisher) { return static_cast<std::uint16_t>(publisher * 40'503U); }
 
-/// A witness may split its acknowledgments over this many topics, so that a publisher need not hear everyone else's.
+/// A witness may split its digests over this many topics, so that a publisher need not hear everyone else's.
 /// Publishers whose ticks fall together share a topic, because one sync saves the updates of them all.
 inline constexpr std::size_t kDigestBlocks = 32;
 constexpr Topic digest_topic(std::size_t block) { return own_topic(own_index(kProgressTopic) - kDigestBlocks + block); }
-constexpr Topic digest_topic_of(std::size_t publisher) {
-  return digest_topic(tick_phase(publisher) * kDigestBlocks / 65'536);
-}
+constexpr std::size_t digest_block_of(std::size_t publisher) { return tick_phase(publisher) * kDigestBlocks / 65'536; }
+constexpr Topic digest_topic_of(std::size_t publisher) { return digest_topic(digest_block_of(publisher)); }
 constexpr bool is_digest_topic(Topic topic) {
   return topic == kDigestTopic || (topic >= digest_topic(0) && topic < digest_topic(kDigestBlocks));
 }

@@ -183,10 +183,12 @@ struct DiskVector {
   std::uint64_t sent_us = 0;
   /// It has no epoch. Its time is on the clock of the receiver's life that it names, or zero.
   Progress progress;
+  /// As Streams::newest_digest().
+  std::uint64_t newest = 0;
 
   static void fields(auto& io, auto& m) {
     auto& receipt = m.progress;
-    io(U48(m.sent_us), receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width, receipt.low_bits);
+    io(U48(m.sent_us), m.newest, receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width, receipt.low_bits);
   }
 };
 

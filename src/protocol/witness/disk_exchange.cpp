@@ -25,16 +25,19 @@ void DiskExchange::receive(std::size_t witness, const DiskVector& vector, Time n
   const std::size_t self = index_of(context_->self);
   const bool is_dated = receipt.tau_us != 0 && receipt.lives[self] == lives_->all()[self];
   const Time after = began_ + std::chrono::microseconds(receipt.tau_us);
-  if (!proof_->on_receipt(witness, receipt, is_dated ? std::optional(after) : std::nullopt, now)) {
+  // Digests pass its word on, and must not do so for a life that it knows to be superseded.
+  if (vector.newest != streams_->newest_digest() ||
+      !proof_->on_receipt(witness, receipt, is_dated ? std::optional(after) : std::nullopt, now)) {
     ++context_->metrics.receipts_unreadable;
   }
 }
 
-Time DiskExchange::poll(Time now) {
-  if (now < due_) {
+Time DiskExchange::poll(bool has_synced, Time now) {
+  if (now < due_ && !has_synced) {
     return due_;
   }
   DiskVector vector{static_cast<std::uint64_t>((now - began_) / 1us), {.lives = lives_->all()}};
+  vector.newest = streams_->newest_digest();
   streams_->describe(vector.progress, low_bits_, max_body(context_->cluster.tuning));
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     const Reading& clock = clocks_[witness];
@@ -46,7 +49,8 @@ Time DiskExchange::poll(Time now) {
       context_->send(node_id(Role::kWitness, witness), vector);
     }
   }
-  return due_ = now + sums::kDiskPoll;
+  // With no aggregators no witness serves sums, and so none needs a proof.
+  return due_ = now + (context_->cluster.aggregators.empty() ? timers::kUnreadProgress : sums::kDiskPoll);
 }
 
 }  // namespace tallycast

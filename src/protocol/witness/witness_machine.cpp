@@ -64,7 +64,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     return;
   }
   take_in(*context_, link_, &follower_, from, *frame, now, has_room || is_needed(frame->bytes()));
-  receipts_.on_frame(from, *frame);
+  receipts_.on_frame(from, *frame, now);
   switch (frame->kind()) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
@@ -95,9 +95,6 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
       break;
     case Kind::kRegister:
       context_->with<Register>(*frame, [&](const Register& request) { on_register(from, request, now); });
-      break;
-    case Kind::kDetour:
-      context_->with<Detour>(*frame, [&](const Detour& detour) { receipts_.on_detour(from, detour, now); });
       break;
     case Kind::kDisk:
       context_->with<DiskVector>(*frame, [&](const DiskVector& vector) {
@@ -398,12 +395,20 @@ void WitnessMachine::trim(Time now) {
 
 Time WitnessMachine::serve(Time now) {
   const bool is_active = phase_ == Phase::kActive;
-  const Time next = server_ && is_active ? disks_.poll(now) : kNever;
+  const Time next = is_active ? disks_.poll(!synced_.empty(), now) : kNever;
   proof_.advance(now);
   if (server_) {
     server_->poll(proof_, is_active, now);
   }
   return next;
+}
+
+std::uint8_t WitnessMachine::present(Time now) const {
+  unsigned bits = 1U << self_;
+  for (const std::size_t witness : others()) {
+    bits |= others_[witness].active && now - others_[witness].heard < timers::kUnanswered ? 1U << witness : 0;
+  }
+  return static_cast<std::uint8_t>(bits);
 }
 
 Time WitnessMachine::ask_others(Time now) {
@@ -467,11 +472,12 @@ Time WitnessMachine::poll(Time now) {
     identity_.on_recovered();
   }
   if (phase_ == Phase::kActive) {
-    for (const Stream* const stream : synced_) {
-      receipts_.list(stream->publisher, now);
+    if (!synced_.empty()) {
+      receipts_.on_synced();
     }
     trim(now);
-    next = std::min(next, receipts_.poll(now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
+    next = std::min(next,
+                    receipts_.poll(present(now), now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
   next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
   next = std::min(next, serve(now));

@@ -107,6 +107,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   void add_problems(NodeStatus& status, Time now) const;
   void trim(Time now);
   Time serve(Time now);
+  /// As in BlockDigest.
+  [[nodiscard]] std::uint8_t present(Time now) const;
   Time ask_others(Time now);
   [[nodiscard]] std::array<std::size_t, 2> others() const {
     return {(self_ + 1) % kWitnesses, (self_ + 2) % kWitnesses};

@@ -4,9 +4,14 @@ mutant(rises_sent_once ARiseIsRepeatedForLongerThanABurstOfLoss P8 fast/rate_sen
 # Trouble never adds traffic.
 mutant(hellos_never_back_off NoStallRaisesWhatANodeSends P10 sync/contact.cpp "is_unsure ? 0 : unanswered_" "0")
 mutant(probes_never_back_off AnUnansweredPublisherOnlyProbes P10 replica/send_window.cpp "std::max(probes_, 2U)" "2")
-mutant(all_take_saved OnlyPublishersGetSaved P10 sync/interest.cpp "role_of(context.self) != Role::kReplica" "false")
-mutant(saved_only_once AWindowThatLostItsReceiptsOpensWithoutAsking P10 witness/receipts.cpp "!named_[publisher]" "false")
-mutant(lost_echo_resends ALostEchoAloneCausesNoResend P10 replica/send_window.cpp "!update.is_fetched() &&" "false &&")
+mutant(all_blocks_to_all APublisherGetsOnlyTheDigestsOfItsBlock P10 sync/interest.cpp
+       "interest == Interest::kDigestsOnly" "false")
+mutant(digest_only_once AWindowThatLostItsReceiptsOpensWithoutAsking P10 witness/digests.cpp "member.stamps.size() > 1"
+       "false")
+mutant(stamps_told_once ALostDigestAloneCausesNoResend P10 witness/digests.cpp "writer.add(seen);"
+       "if (!seen.is_told) writer.add(seen);")
+mutant(missed_stamps_resend StampsThatNoDigestRepeatsAreFetched P10 replica/send_window.cpp "!update.is_fetched() &&"
+       "false &&")
 mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 serving/rollup_maker.cpp
        "says_empty && situation.holding.empty()" "true")
 

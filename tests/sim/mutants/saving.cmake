@@ -1,5 +1,5 @@
 # Saving.
-mutant(echo_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp "saved_ < disks_.of_two()" "true")
+mutant(stamp_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp "saved_ < disks_.of_two()" "true")
 mutant(one_receipt_acknowledges OneDiskSavesNothing P1 replica/send_window.cpp
        "saved_ < disks_.of_two()" "saved_ < std::max({disks_.of(0), disks_.of(1), disks_.of(2)})")
 mutant(receipt_before_sync AnUpdateIsSavedOnlyOnceItIsSynced P5 witness/log.cpp "sync_ && !syncing"
@@ -11,6 +11,5 @@ mutant(registers_on_one_disk ANewLifeWaitsForTheSavedEndOfTheLast P2 replica/reg
 mutant(no_wait_for_predecessor ANewLifeWaitsForTheSavedEndOfTheLast P2 state/ledger.cpp
        "predecessor.through >= header.predecessor.number" "true")
 mutant(superseded_life_goes_on ASupersededLifeGetsNoAcknowledgmentAndStops P2 replica/publisher.cpp
-       "on_later_life(mark);" "")
-edit(superseded_life_goes_on witness/receipts.cpp "receipt_.marks.push_back(newest.at(newest.on_disk));"
-     "for (const Stream* life : streams_->lives_of(publisher)) { receipt_.marks.push_back(life->at(life->on_disk)); }")
+       "on_later_life(*row);" "")
+edit(superseded_life_goes_on witness/digests.cpp "lives.back()" "lives.front()")

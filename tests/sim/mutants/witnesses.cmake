@@ -13,6 +13,7 @@ mutant(counted_receipt_stays ASupersededWitnessReceiptIsUncounted P6 replica/rep
        "publisher_.forget(restarted);" "")
 mutant(late_receipt_counts ASupersededWitnessReceiptInFlightIsIgnored P6 replica/replica_machine.cpp
        "return counts;" "return true;")
+edit(late_receipt_counts replica/publisher.cpp "digest.lives[witness] == known[witness]" "true")
 mutant(counted_proof_stays ASupersededWitnessProvesNoFreshness P4 replica/subscriber.cpp "proof_.forget(witness);" "")
 
 # Dropping bodies.

@@ -67,7 +67,7 @@ void History::on_overtaken(const UpdateId& life, std::size_t count) {
 }
 
 void History::check_no_gaps() const {
-  // Every stamped update is seen, because its sender gets either the frame or an echo.
+  // Every stamped update is seen, because a switch stamps none that nobody takes.
   for (const auto& [of, counter] : counters_) {
     if (of.second < kFirstOwnTopic && std::ranges::count(counter, std::optional<Issued>()) > 0) {
       throw Violation("P7", "a switch has skipped a sequence number");

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/switch/switch_machine.hpp"
+#include "protocol/wire/digest.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -102,12 +103,12 @@ class Switch : public testing::Test {
   const Metrics& metrics = self.context.metrics;
 };
 
-TEST_F(Switch, SendsAFrameOnlyToItsSubscribersAndEchoesIfTheSenderIsNone) {
+TEST_F(Switch, SendsAFrameOnlyToItsSubscribers) {
   subscribe(1, Interest::kAllTopics);
   subscribe(2, Interest::kSomeTopics, {0, 0b10});
   subscribe(3, Interest::kDigestsOnly);
   publish(9);
-  EXPECT_EQ(deliveries(), (Got{{0, Kind::kEcho}, {1, Kind::kUpdate}, {2, Kind::kUpdate}}));
+  EXPECT_EQ(deliveries(), (Got{{1, Kind::kUpdate}, {2, Kind::kUpdate}}));
   subscribe(0, Interest::kAllTopics);
   publish(8);
   EXPECT_EQ(deliveries(), (Got{{0, Kind::kUpdate}, {1, Kind::kUpdate}}));
@@ -144,7 +145,7 @@ TEST_F(Switch, APublisherHearsOnlyTheAcknowledgmentsOfItsBlock) {
   subscribe(1, Interest::kDigestsOnly);
   subscribe(2, Interest::kDigestsOnly);
   subscribe(3, Interest::kAllTopics);
-  machine.receive(rig::witness(0), rig::Peer(cluster, rig::witness(0)).frame(Saved{}, digest_topic_of(1)), now);
+  machine.receive(rig::witness(0), rig::Peer(cluster, rig::witness(0)).frame(BlockDigest{}, digest_topic_of(1)), now);
   EXPECT_EQ(deliveries(), (Got{{1, Kind::kDigest}, {3, Kind::kDigest}}));
 }
 
@@ -153,7 +154,7 @@ TEST_F(Switch, ThreeWitnessesAcknowledgmentsShareATrain) {
   const Time first = now;
   for (std::size_t index = 0; index < kWitnesses; ++index, now += 500us) {
     const NodeId witness = rig::witness(index);
-    machine.receive(witness, rig::Peer(cluster, witness).frame(Saved{}, digest_topic_of(1)), now);
+    machine.receive(witness, rig::Peer(cluster, witness).frame(BlockDigest{}, digest_topic_of(1)), now);
     EXPECT_EQ(machine.poll(now), first + Batches(self.context).patience());
   }
   EXPECT_EQ(deliveries().count({1, Kind::kDigest}), kWitnesses);
@@ -221,6 +222,7 @@ TEST_F(Switch, AMissIsMappedAndStampedInTheSameTurn) {
 
 TEST_F(Switch, AStormOfMissesIsCutToTheWriteBudgetAndSparesMappedTopics) {
   constexpr std::uint64_t kMapped = 98;
+  subscribe(0, Interest::kAllTopics);
   for (std::uint32_t topic = kTopics; topic-- > 0;) {
     publish(topic);
   }
@@ -238,7 +240,7 @@ TEST_F(Switch, StampsNothingInAnothersNameOrRoleOrOfAnUnknownTopic) {
   publish(self.context.layout.all_topics());
   publish(raw(kDigestTopic));
   machine.receive(replica(2), publisher.update({}, {}, {}), now);
-  machine.receive(replica(0), publisher.frame(Saved{}, kDigestTopic), now);
+  machine.receive(replica(0), publisher.frame(BlockDigest{}, kDigestTopic), now);
   EXPECT_EQ(deliveries(), Got{});
   EXPECT_EQ(metrics.dropped_foreign, 4U);
 }
@@ -246,6 +248,7 @@ TEST_F(Switch, StampsNothingInAnothersNameOrRoleOrOfAnUnknownTopic) {
 TEST_F(Switch, DropsTheTailOfABatchThatOutgrowsItsBuffer) {
   const Buffer frame = publisher.sign(Kind::kUpdate, Buffer(kMaxBody));
   constexpr std::size_t kFrames = 20'000;
+  subscribe(0, Interest::kAllTopics);
   for (std::size_t count = 0; count < kFrames; ++count) {
     machine.receive(replica(0), frame, now);
   }

@@ -9,6 +9,7 @@
 
 #include <set>
 
+#include "protocol/wire/digest.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -205,8 +206,8 @@ TEST(Admission, EachKindComesOnlyFromWhoMayBringIt) {
   rig::Peer publisher(cluster, replica(0));
   rig::Peer witness(cluster, rig::witness(1));
   EXPECT_TRUE(admits(cluster, rig::kSwitch, publisher.update({}, {}, {})));
-  EXPECT_TRUE(admits(cluster, rig::kSwitch, witness.frame(Saved{})));
-  EXPECT_FALSE(admits(cluster, rig::kSwitch, publisher.frame(Saved{})));
+  EXPECT_TRUE(admits(cluster, rig::kSwitch, witness.frame(BlockDigest{})));
+  EXPECT_FALSE(admits(cluster, rig::kSwitch, publisher.frame(BlockDigest{})));
   EXPECT_FALSE(admits(cluster, rig::kSwitch, publisher.frame(Register{})));
   EXPECT_FALSE(admits(cluster, rig::witness(1), witness.frame(Progress{})));
   EXPECT_FALSE(admits(cluster, replica(1), publisher.frame(Register{})));

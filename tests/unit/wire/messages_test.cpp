@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/wire/digest.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -48,7 +49,7 @@ class Filler {
 
 template <typename Message>
 class EveryMessage : public testing::Test {};
-using Messages = testing::Types<UpdateHeader, Progress, Saved, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
+using Messages = testing::Types<UpdateHeader, Progress, BlockDigest, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
                                 Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage, SnapshotWait,
                                 Register, Registered, Detour, Answered>;
 TYPED_TEST_SUITE(EveryMessage, Messages);
@@ -80,7 +81,6 @@ void expect_limit(std::vector<Item> Message::* list, std::size_t most) {
 }
 
 TEST(Messages, TheLongestListOfEachKindJustFitsADatagram) {
-  expect_limit(&Saved::marks, Saved::kMaxMarks);
   expect_limit(&Manifest::topics, Manifest::kMaxTopics);
   expect_limit(&RepairRequest::runs, RepairRequest::kMaxRuns);
   expect_limit(&Gone::marks, Gone::kMaxMarks);
@@ -107,17 +107,6 @@ TEST(Messages, TheOtherLargestBodiesFitADatagram) {
   EXPECT_LE(RepairRequest::kMaxRuns, Gone::kMaxMarks);
 }
 
-TEST(Messages, TheQuickLookAtASavedReceiptAgreesWithItsMarks) {
-  for (std::uint64_t seed = 0; seed < 200; ++seed) {
-    Saved receipt;
-    Filler{seed}(receipt);
-    for (std::uint16_t publisher = 0; publisher < 10; ++publisher) {
-      ASSERT_EQ(Saved::names(serialize(receipt), publisher),
-                std::ranges::count(receipt.marks, publisher, &Mark::publisher) > 0);
-    }
-  }
-}
-
 TEST(Messages, AListThatClaimsMoreThanItHasIsRefused) {
   EXPECT_FALSE(parse<Offer>(Buffer{0xFF, 0xFF, 0xFF, 0xFF, 1, 2, 3}));
   EXPECT_FALSE(parse<Bytes>(Buffer{0xFF, 0xFF, 0xFF, 0xFF, 1, 2, 3}));
@@ -128,7 +117,7 @@ TEST(Frames, HaveTheDocumentedHeader) {
   peer.context.cluster_id = ClusterId{0x4443'4241};
   Buffer frame = peer.sign(Kind::kUpdate, Buffer{0xAA}, Topic{0x0403'0201});
   Frame::set_stamp(frame.data(), {Epoch{0x1817'1615'1413'1211}, Sequence{0x2625'2423'2221}, 0x3635'3433'3231});
-  const Digest& layout = peer.context.layout.digest();
+  const BlockDigest& layout = peer.context.layout.digest();
   const Buffer expected{kWireVersion, 0x11, 0x12, 0x13, 0x14,      0x15,      0x16, 0x17, 0x18, 0x21, 0x22,
                         0x23,         0x24, 0x25, 0x26, 0x31,      0x32,      0x33, 0x34, 0x35, 0x36, 1,
                         64,           0,    3,    2,    layout[0], layout[1], 1,    2,    3,    4,    0x41,

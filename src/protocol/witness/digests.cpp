@@ -1,0 +1,270 @@
+#include "protocol/witness/digests.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// With fewer registers, the topics of the blocks would keep evicting those of the data.
+constexpr std::uint32_t kRegistersForBlocks = 2 * kDigestBlocks;
+/// Each witness waits this much longer than the one before it, so that it hears that one's digest first.
+constexpr Duration kTakeoverStep = 4ms;
+/// A publisher's oldest stamps are told until it has them. Those past one row are told for this long, which outlasts
+/// two lost digests or a change of speaker. After that it must fetch them.
+constexpr Duration kRetold = 30ms;
+
+}  // namespace
+
+Digests::Digests(Context& context, const SwitchLink& link, const Detours& detours, const Streams& streams,
+                 const KnownLives& lives)
+    : context_(&context),
+      link_(&link),
+      detours_(&detours),
+      streams_(&streams),
+      lives_(&lives),
+      self_(index_of(context.self)) {
+  for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
+    Block& block = blocks_[digest_block_of(publisher)];
+    block.topic = context.cluster.tuning.registers >= kRegistersForBlocks ? digest_topic_of(publisher) : kDigestTopic;
+    block.members.push_back(publisher);
+    block.voice = self_ == 0 ? Voice::kSpeaking : Voice::kListening;
+  }
+}
+
+const Stream* Digests::follow(std::uint16_t publisher) {
+  const std::vector<Stream*>& lives = streams_->lives_of(publisher);
+  if (lives.empty()) {
+    return nullptr;
+  }
+  // Naming only the newest life is what stops the earlier ones from being acknowledged.
+  const Stream* const newest = lives.back();
+  if (members_[publisher].life != newest->life) {
+    members_[publisher] = {.life = newest->life};
+  }
+  return newest;
+}
+
+Tally<std::uint64_t> Digests::disks_of(const Stream& stream) const {
+  Tally<std::uint64_t> disks = stream.disks;
+  disks.state(self_, stream.on_disk);
+  return disks;
+}
+
+void Digests::on_update(const Update& update, Time now) {
+  const Mark& id = update.header.id;
+  if (!Streams::valid(id) || follow(id.publisher) == nullptr) {
+    return;
+  }
+  Block& block = blocks_[digest_block_of(id.publisher)];
+  Member& member = members_[id.publisher];
+  const bool is_repair = update.frame.kind() == Kind::kRepair;
+  block.has_changed = true;
+  if (id.life != member.life) {
+    // Its publisher has yet to learn that it has a successor.
+    block.wanted_since = std::min(block.wanted_since, is_repair ? kNever : now);
+    return;
+  }
+  member.heard = now;
+  std::vector<Seen>& stamps = member.stamps;
+  if (id.number > member.acknowledged + update.header.unsaved) {
+    member.acknowledged = id.number - update.header.unsaved;
+    stamps.erase(stamps.begin(), std::ranges::upper_bound(stamps, member.acknowledged, {}, &Seen::number));
+  }
+  // A repair most likely brings what the speaker has told already.
+  const Seen seen{{id.number, update.frame.stamp()}, now, is_repair && block.voice == Voice::kListening};
+  if (id.number <= member.acknowledged || seen.stamp.epoch == Epoch{}) {
+    return;
+  }
+  const auto place = std::ranges::lower_bound(stamps, id.number, {}, &Seen::number);
+  if (place == stamps.end() || place->number != id.number) {
+    stamps.insert(place, seen);
+  } else if (!is_repair && place->is_told) {
+    *place = seen;
+  }
+}
+
+void Digests::on_digest(NodeId through, const Frame& frame, const BlockDigest& digest, Time now) {
+  const std::size_t speaker = index_of(frame.sender());
+  Block* block = nullptr;
+  bool is_behind = false;
+  Bytes rows = digest.lives[speaker] == told_lives_[speaker] ? digest.rows : Bytes{};
+  while (const std::optional<DigestRow> row = DigestRow::take(rows)) {
+    if (row->publisher >= kMaxReplicas || members_[row->publisher].life != row->life) {
+      continue;
+    }
+    block = &blocks_[digest_block_of(row->publisher)];
+    Member& member = members_[row->publisher];
+    Tally<std::uint64_t> disks;
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      disks.state(witness, digest.lives[witness] == told_lives_[witness] ? row->disks[witness] : 0);
+      member.told.state(witness, disks.of(witness));
+    }
+    is_behind = is_behind || disks.of_two() < member.told.of_two();
+    auto own = member.stamps.begin();
+    for (StampReader stamps(row->stamps); const std::optional<NumberedStamp> told = stamps.next();) {
+      for (; own != member.stamps.end() && own->number <= told->number; ++own) {
+        own->is_told = own->is_told || own->number == told->number;
+      }
+    }
+  }
+  if (block == nullptr) {
+    return;
+  }
+  block->has_changed = true;
+  if (detours_->around(through, block->topic, now).empty()) {
+    block->heard = now;
+    block->wanted_since = kNever;
+    block->voice = speaker < self_ && !is_behind ? Voice::kListening : block->voice;
+  } else if (now - block->heard > timers::kDigestRepeat && block->voice == Voice::kListening) {
+    // The speaker has not heard of the detour, or cannot take it.
+    block->wanted_since = std::min(block->wanted_since, now);
+  }
+}
+
+void Digests::on_disks() {
+  for (Block& block : blocks_) {
+    block.has_changed = true;
+  }
+}
+
+void Digests::repeat(std::optional<Topic> topic, Time since) {
+  for (Block& block : blocks_) {
+    if (block.voice == Voice::kSpeaking && topic.value_or(block.topic) == block.topic && block.sent >= since) {
+      block.repeats_now = true;
+    }
+  }
+}
+
+Time Digests::review(Member& member, const Tally<std::uint64_t>& disks, Time now) const {
+  const auto is_told = [&](std::uint64_t number) {
+    const std::uint64_t saved = member.told.of_two();
+    return saved >= std::min(number, disks.of_two()) && std::max(saved, member.told.of(self_)) >= number;
+  };
+  if (member.owed_since == kNever || is_told(member.owed)) {
+    member.owed = std::max(disks.of_two(), disks.of(self_));
+    member.owed_since = is_told(member.owed) ? kNever : now;
+  }
+  std::vector<Seen>& stamps = member.stamps;
+  if (stamps.size() > DigestRow::kMaxStamps) {
+    const auto is_old = [now](const Seen& seen) { return seen.is_told && now - seen.at > kRetold; };
+    stamps.erase(std::remove_if(stamps.begin() + DigestRow::kMaxStamps, stamps.end(), is_old), stamps.end());
+  }
+  Time since = member.owed_since;
+  for (const Seen& seen : stamps) {
+    since = std::min(since, seen.is_told ? kNever : seen.at);
+  }
+  return since;
+}
+
+/// Returns when the block's next digest is due, if nothing changes.
+Time Digests::review(Block& block, Time now) {
+  Time owed_since = block.wanted_since;
+  bool has_saved = false;
+  bool expects_more = false;
+  bool repeats = block.was_lent;
+  for (const std::uint16_t publisher : block.members) {
+    const Stream* const stream = follow(publisher);
+    if (stream == nullptr) {
+      continue;
+    }
+    Member& member = members_[publisher];
+    const Tally<std::uint64_t> disks = disks_of(*stream);
+    owed_since = std::min(owed_since, review(member, disks, now));
+    has_saved = has_saved || disks.of_two() > member.told.of_two();
+    const Seen* const last = member.stamps.empty() ? nullptr : &member.stamps.back();
+    expects_more = expects_more || (last != nullptr && !last->is_told && last->number > disks.of_two()) ||
+                   stream->through < disks.of_two();
+    // One whose window has filled sends little that would bring another digest.
+    repeats = repeats || (member.stamps.size() > 1 && now - member.heard < timers::kSavingStalled);
+  }
+  const Time overdue = owed_since == kNever ? kNever : owed_since + timers::kDigestHold;
+  if (block.voice == Voice::kListening) {
+    // The speaker's digest must go to a switch and come here.
+    const Duration way = std::min(link_->timeout(), link_->last_round_trip());
+    return overdue == kNever ? kNever : overdue + way + (static_cast<int>(self_) * kTakeoverStep);
+  }
+  const Time repeat_due = repeats ? std::max(block.sent, block.heard) + timers::kDigestRepeat : kNever;
+  return has_saved && !expects_more ? now : std::min(overdue, repeat_due);
+}
+
+/// While a block has a digest in each tick, detours take every other one, so that they add none.
+Detours::Switches Digests::choose_switches(Block& block, Time now) {
+  Detours::Switches switches = detours_->around(link_->current(), block.topic, now);
+  const bool is_busy = now - block.sent < 3 * std::min(context_->cluster.tuning.tick, Tuning{}.tick) / 2;
+  const bool takes_turns = is_busy && !block.repeats_now && !switches.empty();
+  block.was_lent = takes_turns && !block.was_lent;
+  if (!block.was_lent) {
+    switches.resize(takes_turns ? 0 : switches.size());
+    switches.push_back(link_->current());
+  }
+  return switches;
+}
+
+void Digests::send(Block& block, std::uint8_t present, Time now) {
+  const Detours::Switches switches = choose_switches(block, now);
+  const auto send_rows = [&](std::size_t bytes) {
+    for (const NodeId through : switches) {
+      context_->send(through, BlockDigest{lives_->all(), present, Bytes(rows_).first(bytes)}, block.topic);
+    }
+    went_straight_ = went_straight_ || !block.was_lent;
+    rows_.erase(rows_.begin(), rows_.begin() + static_cast<std::ptrdiff_t>(bytes));
+  };
+  for (const std::uint16_t publisher : block.members) {
+    const Stream* const stream = follow(publisher);
+    if (stream == nullptr) {
+      continue;
+    }
+    Member& member = members_[publisher];
+    DigestRow row{.publisher = publisher, .life = member.life};
+    const Tally<std::uint64_t> disks = disks_of(*stream);
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      member.told.state(witness, row.disks[witness] = disks.of(witness));
+    }
+    for (std::size_t first = 0; first == 0 || first < member.stamps.size(); first += DigestRow::kMaxStamps) {
+      stamps_.clear();
+      StampWriter writer(stamps_);
+      for (Seen& seen : member.stamps | std::views::drop(first) | std::views::take(DigestRow::kMaxStamps)) {
+        writer.add(seen);
+        seen.is_told = true;
+      }
+      row.stamps = stamps_;
+      const std::size_t before = rows_.size();
+      row.append_to(rows_);
+      if (rows_.size() > max_body(context_->cluster.tuning) - BlockDigest::kOverhead) {
+        send_rows(before);
+      }
+    }
+  }
+  if (!rows_.empty()) {
+    send_rows(rows_.size());
+    block.sent = now;
+  }
+  block.wanted_since = kNever;
+  block.repeats_now = false;
+}
+
+Time Digests::poll(std::uint8_t present, Time now) {
+  // The publishers will forget what the earlier life said.
+  if (std::exchange(told_lives_, lives_->all()) != lives_->all()) {
+    std::ranges::for_each(members_, [](Member& member) { member.told = Tally<std::uint64_t>(); });
+    on_disks();
+  }
+  Time next = kNever;
+  for (Block& block : blocks_) {
+    if (std::exchange(block.has_changed, false)) {
+      block.due = review(block, now);
+    }
+    if (now >= block.due || block.repeats_now) {
+      block.voice = Voice::kSpeaking;
+      send(block, present, now);
+      block.due = review(block, now);
+    }
+    next = std::min(next, block.due);
+  }
+  return next;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,139 @@
+// Who sends digests, how many, and what a publisher may take from one. The mutants folder takes each rule away in turn.
+#include "protocol/wire/digest.hpp"
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+/// The parameter seeds the clocks and delays.
+class DigestRules : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, DigestRules, testing::Values(1, 2, 3, 4));
+
+/// All replicas but the first only publish, so they learn their stamps only from digests.
+Plan plan_for(std::size_t replicas) {
+  Plan plan = small_plan(replicas);
+  plan.seed = DigestRules::GetParam();
+  for (std::size_t replica = 1; replica < replicas; ++replica) {
+    plan.cluster.replicas[replica].serves_peers = false;
+    plan.topics[replica].emplace();
+  }
+  return plan;
+}
+
+Plan ticking(Plan plan) {
+  plan.background = [](std::uint16_t, Time, const auto& add) { add(0, Entry{kKey, kCounts}); };
+  return plan;
+}
+
+Match digests() { return of_kind({Kind::kDigest}); }
+
+/// For that long, no update of the second replica waits longer than `most`.
+void require_acknowledgments(Script& sim, Duration most, Duration length) {
+  if (sim.run_until([&] { return sim.hosts.replica(kR1).waiting_since() < sim.world.now() - most; }, length)) {
+    throw Violation("P10", "an acknowledgment takes over {:.0f} ms", to_ms(most));
+  }
+}
+
+std::size_t count(Script& sim, const Match& match, Duration length) {
+  std::size_t seen = 0;
+  const Fabric::RuleId watch = sim.fabric.drop(match & [&seen](const Packet&) { return ++seen == 0; });
+  sim.run_for(length);
+  sim.fabric.lift(watch);
+  return seen;
+}
+
+TEST_P(DigestRules, TheNextWitnessSpeaksWithinATickOfAnyFailureOfTheFirst) {
+  const std::vector<std::function<void(Script&)>> failures{
+      [](Script& sim) { sim.hosts.kill(kW0); }, [](Script& sim) { sim.stall(kW0, 1h); },
+      [](Script& sim) { sim.fabric.drop(from({kW0}) & digests()); },
+      [](Script& sim) { sim.fabric.drop(to({kW0}) & counts()); },
+      [](Script& sim) { sim.fabric.drop(from({kW0, kW1, kW2}) & to({kW0, kW1, kW2})); }};
+  for (const auto& fail : failures) {
+    Script sim(ticking(plan_for(3)));
+    fail(sim);
+    require_acknowledgments(sim, 31ms, 300ms);
+    EXPECT_EQ(sim.metrics(kR1).updates_resent, 0);
+    sim.finish();
+  }
+}
+
+TEST_P(DigestRules, OnlyTheFirstWitnessSpeaksOnceItIsBack) {
+  Script sim(ticking(plan_for(3)));
+  sim.restart(kW0, Fate::kKept);
+  sim.run_for(100ms);
+  if (count(sim, digests() & from({kW1, kW2}), 300ms) > 0) {
+    throw Violation("P10", "two witnesses go on speaking");
+  }
+  EXPECT_LE(count(sim, digests() & to({kR1}), 300ms), 31);
+}
+
+TEST_P(DigestRules, AnIdleReplicaGetsOneDigestForEachHeartbeat) {
+  SumsScript sim(with_sums(plan_for(8), 1));
+  EXPECT_LE(count(sim, digests() & to({kR1}), 1s), 1s / timers::kHeartbeat);
+  EXPECT_LE(count(sim, of_kind({Kind::kProgress}) & from({kW0}), 1s), 1s / timers::kUnreadProgress);
+}
+
+TEST_P(DigestRules, TheDeathOfTheSwitchInUseCostsAFewTicks) {
+  for (Duration moment{}; moment < Tuning{}.tick; moment += 1300us) {
+    SumsScript sim(with_sums(ticking(plan_for(3)), 1));
+    sim.run_for(moment);
+    sim.hosts.kill(kS0);
+    require_acknowledgments(sim, 51ms, 200ms);
+  }
+}
+
+TEST_P(DigestRules, AnotherWitnessTakesADetourThatTheSpeakerHasNotHeardOf) {
+  Script sim(ticking(plan_for(2)));
+  sim.fabric.drop((from({kS0}) & to({kR1})) | (from({kR1}) & to({kW0})));
+  sim.run_for(200ms);
+  require_acknowledgments(sim, 75ms, 500ms);
+  sim.finish();
+}
+
+TEST_P(DigestRules, NoSpeakerPassesOnWordOfALifeThatTheOtherKnowsToBeSuperseded) {
+  Script sim(plan_for(2));
+  ReplicaProcess& zombie = sim.hosts.replica(kR1);
+  const Match old = updates_of(kR1, sim.life(kR1));
+  // Only the first witness speaks, and it hears nothing of the new life.
+  sim.fabric.drop(digests() & from({kW1, kW2}));
+  sim.fabric.drop(to({kW0}) & of_kind({Kind::kRegister, Kind::kVectorPage}));
+  sim.fabric.drop(updates_of(kR1) & ~old);
+  sim.hosts.make_zombie(kR1, Fate::kEmpty, 1);
+  sim.run_for(60ms);
+  ASSERT_NE(sim.life(kR1), Life{});
+  zombie.add(0, {kKey, kCounts});
+  zombie.pause(false);
+  sim.run_for(100ms);
+  if (zombie.drained()) {
+    throw Violation("P2", "an update is acknowledged that lies past the end which the next life names");
+  }
+  sim.finish();
+}
+
+TEST_P(DigestRules, WhatASpeakerPassesOnFromASupersededWitnessIsIgnored) {
+  Script sim(plan_for(1));
+  // The first witness passes on the second one's word, and that is held up until the second has lost its disk.
+  const Match with_entries = [](const Packet& packet) {
+    const std::optional<Update> update = Update::open(packet.frame());
+    return update && !update->block.empty();
+  };
+  sim.fabric.drop(with_entries & to({kW0}));
+  const Fabric::RuleId third = sim.fabric.drop(with_entries & to({kW2}));
+  sim.fabric.drop(digests() & from({kW1}));
+  const Fabric::RuleId late = sim.fabric.hold(digests() & from({kW0}));
+  sim.publish(kR0);
+  sim.run_for(150ms);
+  sim.fabric.drop(with_entries & to({kW1}));
+  sim.restart(kW1, Fate::kEmpty);
+  ASSERT_TRUE(sim.ready(kW1));
+  sim.fabric.lift(third);
+  sim.run_for(200ms);
+  sim.fabric.lift(late);
+  sim.run_for(20ms);
+  EXPECT_FALSE(sim.saved(kR0));
+  sim.finish();
+}
+
+}  // namespace
+}  // namespace tallycast::sim

@@ -1,0 +1,10 @@
+# Digests.
+mutant(nobody_takes_over TheNextWitnessSpeaksWithinATickOfAnyFailureOfTheFirst P10 witness/digests.cpp
+       "overdue == kNever ? kNever" "true ? kNever")
+mutant(all_go_on_speaking OnlyTheFirstWitnessSpeaksOnceItIsBack P10 witness/digests.cpp "speaker < self_" "false")
+mutant(detour_left_to_speaker AnotherWitnessTakesADetourThatTheSpeakerHasNotHeardOf P10 witness/digests.cpp
+       "detours_->around(through, block->topic, now).empty()" "true")
+mutant(any_newest_life NoSpeakerPassesOnWordOfALifeThatTheOtherKnowsToBeSuperseded P2 witness/disk_exchange.cpp
+       "vector.newest != streams_->newest_digest()" "false")
+mutant(passed_on_word_counts WhatASpeakerPassesOnFromASupersededWitnessIsIgnored "P[16]" replica/publisher.cpp
+       "digest.lives[witness] == known[witness]" "true")
