@@ -16,6 +16,8 @@ constexpr std::size_t kMostKept = 8;
 /// A page that this many have asked for was lost before it was copied, so one more multicast serves them all.
 constexpr std::uint8_t kAskersOfOneMulticast = 4;
 constexpr std::size_t kBurstsInFlight = 1;
+/// Of a train's datagrams.
+constexpr std::size_t kLeftToDigests = 3;
 /// What each page that is sent earns for sending others again. An echo is lost when the switch's output is full, and
 /// every resend fills that further, so past this share the replicas fetch what they lack.
 constexpr double kResentShare = 0.125;
@@ -94,7 +96,7 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
   const Rollup& rollup = sending.rollup;
   const Duration timeout = situation.timeout + sums::kBurstInterval;
   // The shards' rollups share each replica's link, and so its pace.
-  std::size_t train = Train::most_datagrams(kMaxDatagram) / context_->cluster.shards;
+  std::size_t train = 1 + ((Train::most_datagrams(kMaxDatagram) - kLeftToDigests - 1) / context_->cluster.shards);
   if (now - lost_at_ < sums::kLull) {
     train = std::min<std::size_t>(train, 1 + (rollup.pages() / (sums::kRollupInterval / sums::kBurstInterval)));
   }
@@ -136,7 +138,7 @@ void RollupSender::send_burst(const Feed::Situation& situation, Duration span, T
     send((sending.next++ + rollup.head_pages()) % rollup.pages());
     resends_.earn(kResentShare);
   }
-  sending.burst_due = std::max(sending.burst_due + sums::kBurstInterval, now + (sums::kBurstInterval / 2));
+  sending.burst_due = sums::next_beat(now + (sums::kBurstInterval / 4));
 }
 
 void RollupSender::finish(bool multicast, Time now) {

@@ -12,7 +12,9 @@ namespace tallycast::sums {
 inline constexpr Duration kRollupInterval = std::chrono::milliseconds(400);
 /// A train of pages leaves this often, which comes to 75 Mbit/s. A rollup that takes longer than the interval at this
 /// pace puts off the next cut, so a replica's cost stays the same as the load grows.
-inline constexpr Duration kBurstInterval = std::chrono::milliseconds(7);
+inline constexpr Duration kBurstInterval = std::chrono::microseconds(6500);
+/// Trains leave on a beat of the witness's clock, so that its digests can meet them at the switch.
+constexpr Time next_beat(Time after) { return after + kBurstInterval - (after.time_since_epoch() % kBurstInterval); }
 /// A rollup goes faster if it would otherwise take longer than this.
 inline constexpr Duration kLongestSending = std::chrono::milliseconds(900);
 /// It takes at most this once traffic has stopped, since totals must then converge.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/sums/timing.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr Duration kTakeoverStep = 4ms;
 /// A publisher's oldest stamps are told until it has them. Those past one row are told for this long, which outlasts
 /// two lost digests or a change of speaker. After that it must fetch them.
 constexpr Duration kRetold = 30ms;
+/// A digest leaves this long before the train that it is to share. The switch lets it wait a little longer.
+constexpr Duration kBeforeTrain = 1ms;
+constexpr Duration kTrainOverdue = 3 * sums::kBurstInterval / 2;
 
 }  // namespace
 
@@ -124,6 +129,16 @@ void Digests::on_digest(NodeId through, const Frame& frame, const BlockDigest& d
   }
 }
 
+void Digests::on_page(NodeId through, Time now) {
+  const bool goes_on = through == trains_.through && now - trains_.last < kTrainOverdue;
+  trains_ = {through, goes_on ? trains_.first : now, now};
+}
+
+bool Digests::rides(const Block& block, Time now) const {
+  return now - trains_.last < kTrainOverdue && trains_.last - trains_.first > sums::kBurstInterval / 2 &&
+         detours_->around(trains_.through, block.topic, now).empty();
+}
+
 void Digests::on_disks() {
   for (Block& block : blocks_) {
     block.has_changed = true;
@@ -187,11 +202,18 @@ Time Digests::review(Block& block, Time now) {
     return overdue == kNever ? kNever : overdue + way + (static_cast<int>(self_) * kTakeoverStep);
   }
   const Time repeat_due = repeats ? std::max(block.sent, block.heard) + timers::kDigestRepeat : kNever;
+  if (const Time wanted = std::min(owed_since, repeat_due); wanted != kNever && rides(block, now)) {
+    return sums::next_beat(wanted + kBeforeTrain) - kBeforeTrain;
+  }
   return has_saved && !expects_more ? now : std::min(overdue, repeat_due);
 }
 
 /// While a block has a digest in each tick, detours take every other one, so that they add none.
 Detours::Switches Digests::choose_switches(Block& block, Time now) {
+  if (rides(block, now)) {
+    block.was_lent = false;
+    return {trains_.through};
+  }
   Detours::Switches switches = detours_->around(link_->current(), block.topic, now);
   const bool is_busy = now - block.sent < 3 * std::min(context_->cluster.tuning.tick, Tuning{}.tick) / 2;
   const bool takes_turns = is_busy && !block.repeats_now && !switches.empty();
@@ -209,7 +231,7 @@ void Digests::send(Block& block, std::uint8_t present, Time now) {
     for (const NodeId through : switches) {
       context_->send(through, BlockDigest{lives_->all(), present, Bytes(rows_).first(bytes)}, block.topic);
     }
-    went_straight_ = went_straight_ || !block.was_lent;
+    went_straight_ = went_straight_ || switches.back() == link_->current();
     rows_.erase(rows_.begin(), rows_.begin() + static_cast<std::ptrdiff_t>(bytes));
   };
   for (const std::uint16_t publisher : block.members) {

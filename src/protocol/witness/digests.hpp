@@ -26,6 +26,8 @@ class Digests {
   void on_update(const Update& update, Time now);
   /// For another witness's.
   void on_digest(NodeId through, const Frame& frame, const BlockDigest& digest, Time now);
+  /// That switch has sent a page of this witness's rollup on to all replicas that take sums.
+  void on_page(NodeId through, Time now);
   /// Some disk may be known to have more by the next poll.
   void on_disks();
   /// The next poll repeats the digests of that topic, or of all, that have left since then.
@@ -73,6 +75,15 @@ class Digests {
     bool was_lent = false;
   };
 
+  /// The trains of a rollup that have left one switch without a break.
+  struct Trains {
+    NodeId through{};
+    Time first = kLongAgo;
+    Time last = kLongAgo;
+  };
+
+  /// Whether the block's digests go with the trains, which spares the switch a send to each member.
+  [[nodiscard]] bool rides(const Block& block, Time now) const;
   /// The publisher's newest life, if it has any. Its member begins afresh with each.
   const Stream* follow(std::uint16_t publisher);
   [[nodiscard]] Tally<std::uint64_t> disks_of(const Stream& stream) const;
@@ -92,6 +103,7 @@ class Digests {
   std::vector<Member> members_{kMaxReplicas};
   /// Those whose word `Member::told` has.
   WitnessLives told_lives_{};
+  Trains trains_;
   bool went_straight_ = false;
   /// Kept for their memory.
   Buffer rows_;

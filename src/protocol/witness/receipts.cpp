@@ -42,6 +42,12 @@ void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
   }
 }
 
+void Receipts::on_passed(NodeId from, const Frame& frame, Time now) {
+  if (frame.kind() == Kind::kEcho && role_of(from) == Role::kSwitch && frame.topic() < rollup_topic(true, 0)) {
+    digests_.on_page(from, now);
+  }
+}
+
 Time Receipts::poll(std::uint8_t present, bool with_progress, Time now) {
   if (unreturned_since_ != kNever && now - unreturned_since_ >= link_->timeout()) {
     const NodeId left = link_->current();

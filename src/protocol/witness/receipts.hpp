@@ -13,6 +13,8 @@ class Receipts {
 
   /// Shows it every admitted frame, after the ledger has seen it.
   void on_frame(NodeId from, const Frame& frame, Time now);
+  /// In place of that, for a frame that is the second thread's. It has not been checked.
+  void on_passed(NodeId from, const Frame& frame, Time now);
   void on_synced() { digests_.on_disks(); }
   /// Only while this witness's word counts. `present` is as in BlockDigest. Without `with_progress` it proves no
   /// freshness.

@@ -43,10 +43,12 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Founding founding, 
 void WitnessMachine::receive(NodeId from, Bytes datagram, Time now) {
   split_trunk(datagram, [&](Bytes frame) {
     // A witness whose disk has failed must not answer, or the others would wait for it with nothing to report.
-    if (failed_ || is_overwhelmed() || (server_ && server_->pass_on(from, frame))) {
+    if (failed_ || is_overwhelmed()) {
       return;
     }
-    if (identity_.may_hear(frame, phase_ == Phase::kActive)) {
+    if (server_ && server_->pass_on(from, frame)) {
+      receipts_.on_passed(from, Frame(frame), now);
+    } else if (identity_.may_hear(frame, phase_ == Phase::kActive)) {
       receive_frame(from, frame, now);
     }
   });

@@ -49,9 +49,9 @@ class Filler {
 
 template <typename Message>
 class EveryMessage : public testing::Test {};
-using Messages = testing::Types<UpdateHeader, Progress, BlockDigest, Manifest, Hello, Welcome, RangeRequest, RepairRequest,
-                                Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage, SnapshotWait,
-                                Register, Registered, Detour, Answered>;
+using Messages = testing::Types<UpdateHeader, Progress, BlockDigest, Manifest, Hello, Welcome, RangeRequest,
+                                RepairRequest, Gone, Offer, VectorRequest, VectorPage, SnapshotRequest, SnapshotPage,
+                                SnapshotWait, Register, Registered, Detour, Answered>;
 TYPED_TEST_SUITE(EveryMessage, Messages);
 
 TYPED_TEST(EveryMessage, RoundTripsAndRefusesAnyOtherLength) {
