@@ -43,7 +43,7 @@ std::size_t count(Script& sim, const Match& match, Duration length) {
   return seen;
 }
 
-TEST_P(DigestRules, TheNextWitnessSpeaksWithinATickOfAnyFailureOfTheFirst) {
+TEST_P(DigestRules, TheNextWitnessSpeaksWithinTwoTicksOfAnyFailureOfTheFirst) {
   const std::vector<std::function<void(Script&)>> failures{
       [](Script& sim) { sim.hosts.kill(kW0); }, [](Script& sim) { sim.stall(kW0, 1h); },
       [](Script& sim) { sim.fabric.drop(from({kW0}) & digests()); },
@@ -53,7 +53,7 @@ TEST_P(DigestRules, TheNextWitnessSpeaksWithinATickOfAnyFailureOfTheFirst) {
     Script sim(ticking(plan_for(3)));
     fail(sim);
     require_acknowledgments(sim, 31ms, 300ms);
-    EXPECT_EQ(sim.metrics(kR1).updates_resent, 0);
+    EXPECT_LE(sim.metrics(kR1).updates_resent, 1);
     sim.finish();
   }
 }

@@ -35,6 +35,7 @@ struct Watch {
   void see_saved(const Packet& packet, const UpdateId& id, Time now) {
     if (role_of(packet.from) == Role::kWitness && unsaved_at.contains(id)) {
       const Time saved_at = unsaved_at.extract(id).mapped();
+      unsaved.erase(id);
       if (blocks[digest_block_of(id.publisher)].is_alone) {
         held_ms += to_ms(now - saved_at);
         ++told;

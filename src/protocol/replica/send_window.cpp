@@ -97,7 +97,10 @@ Buffer SendWindow::spare_frame() {
 }
 
 void SendWindow::push(Buffer frame, Time due) {
-  credit_.spend();
+  // A heartbeat is no call, and must not lift the limit that losses have set.
+  if (const std::optional<Update> update = Update::open(frame); update && !update->block.empty()) {
+    credit_.spend();
+  }
   bytes_ += frame.size();
   ++context_->metrics.updates_published;
   updates_.push_back({.frame = std::move(frame), .made = due});

@@ -162,7 +162,8 @@ void RollupMaker::sign(Time now) {
 
 void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
   // Entries that trickle in never add up to a busy spell.
-  if (totals_->entries() - entries_ >= kEntriesOfBusyLull) {
+  // But through a far switch, even a short rollup takes long.
+  if (totals_->entries() - entries_ >= (situation.timeout > sums::kStalled ? 1 : kEntriesOfBusyLull)) {
     busy_at_ = now - counted_at_ < sums::kLull ? now : busy_at_;
     counted_at_ = now;
     entries_ = totals_->entries();

@@ -154,7 +154,8 @@ void SwitchLink::hear_relayed(NodeId from, const Frame& frame, Time now) {
   } else if (frame.kind() == Kind::kProgress || frame.kind() == Kind::kDigest) {
     // Only receipts come steadily, so only their end is a sign of anything.
     const Duration gap = context_->has_takers_of_updates() ? Duration{} : timers::kUnreadProgress;
-    switches_.at(index_of(from)).contact.hear(now + gap + timers::kSuspectedAfter);
+    switches_.at(index_of(from)).relayed_at = now;
+    switches_[index_of(from)].contact.hear(now + gap + timers::kSuspectedAfter);
   }
   if (const std::optional<std::size_t> index = find(stamp.epoch); index && (!leaf_ || from == leaf_->source())) {
     judge_delay(*index, stamp.time_us, now);
@@ -216,6 +217,10 @@ void SwitchLink::on_switch_welcome(std::size_t index, const Welcome& welcome, Ti
   sample_round_trip(sent, now);
   if (role_of(context_->self) == Role::kLeaf && !leaf_) {
     judge_delay(index, welcome.time_us, now);
+    // An answer does not show that its frames will come again.
+    if (now - source.relayed_at < timers::kHelloInterval) {
+      source.contact.expect_by(now + timers::kUnreadProgress + timers::kSuspectedAfter);
+    }
   }
   const bool home_is_back = index == home_ && sent > moved_at_ && now - source.running_since > timers::kUnanswered;
   // Hellos may leave together every time, so that the current switch's answer always seems to be on its way.

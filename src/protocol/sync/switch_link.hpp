@@ -93,8 +93,9 @@ class SwitchLink {
   struct Switch {
     Contact contact;
     RecentLeast round_trips;
-    /// When it last brought a frame.
+    /// When it last brought a frame, and at a leaf, one of the witnesses' steady ones.
     Time heard_at = kLongAgo;
+    Time relayed_at = kLongAgo;
     /// These three begin again when the switch restarts.
     SwitchClock clock;
     SequenceGaps sequences;

@@ -13,7 +13,10 @@ using namespace std::chrono_literals;
 /// With fewer registers, the topics of the blocks would keep evicting those of the data.
 constexpr std::uint32_t kRegistersForBlocks = 2 * kDigestBlocks;
 /// Each witness waits this much longer than the one before it, so that it hears that one's digest first.
-constexpr Duration kTakeoverStep = 4ms;
+constexpr Duration kTakeoverStep = 3ms;
+/// A speaker that has been heard within this time gets one more tick to make up for a lost digest or update. Otherwise
+/// all three would speak on a full network.
+constexpr Duration kSpeakerSilent = 2 * Tuning{}.tick;
 /// A publisher's oldest stamps are told until it has them. Those past one row are told for this long, which outlasts
 /// two lost digests or a change of speaker. After that it must fetch them.
 constexpr Duration kRetold = 30ms;
@@ -114,6 +117,7 @@ void Digests::on_digest(NodeId through, const Frame& frame, const BlockDigest& d
         own->is_told = own->is_told || own->number == told->number;
       }
     }
+    is_behind = is_behind || (own != member.stamps.end() && own->number <= disks.of_two());
   }
   if (block == nullptr) {
     return;
@@ -199,7 +203,11 @@ Time Digests::review(Block& block, Time now) {
   if (block.voice == Voice::kListening) {
     // The speaker's digest must go to a switch and come here.
     const Duration way = std::min(link_->timeout(), link_->last_round_trip());
-    return overdue == kNever ? kNever : overdue + way + (static_cast<int>(self_) * kTakeoverStep);
+    if (overdue == kNever) {
+      return kNever;
+    }
+    const Time given_up = std::clamp(block.heard + kSpeakerSilent, overdue, overdue + Tuning{}.tick);
+    return given_up + way + (static_cast<int>(self_) * kTakeoverStep);
   }
   const Time repeat_due = repeats ? std::max(block.sent, block.heard) + timers::kDigestRepeat : kNever;
   if (const Time wanted = std::min(owed_since, repeat_due); wanted != kNever && rides(block, now)) {

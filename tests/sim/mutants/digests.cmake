@@ -1,6 +1,6 @@
 # Digests.
-mutant(nobody_takes_over TheNextWitnessSpeaksWithinATickOfAnyFailureOfTheFirst P10 witness/digests.cpp
-       "overdue == kNever ? kNever" "true ? kNever")
+mutant(nobody_takes_over TheNextWitnessSpeaksWithinTwoTicksOfAnyFailureOfTheFirst P10 witness/digests.cpp
+       "overdue == kNever" "true")
 mutant(all_go_on_speaking OnlyTheFirstWitnessSpeaksOnceItIsBack P10 witness/digests.cpp "speaker < self_" "false")
 mutant(detour_left_to_speaker AnotherWitnessTakesADetourThatTheSpeakerHasNotHeardOf P10 witness/digests.cpp
        "detours_->around(through, block->topic, now).empty()" "true")
