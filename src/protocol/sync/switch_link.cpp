@@ -378,7 +378,8 @@ Time SwitchLink::poll_detour(Time now) {
 
 void SwitchLink::add_problems(std::vector<std::string>& problems, Time now) const {
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    if (!answers(index, now)) {
+    // A short queue on the way can make a switch count as lost, and is nothing for an operator to check.
+    if (!answers(index, now) && now - switches_[index].contact.answered() >= timers::kUnanswered) {
       problems.push_back(
           fmt::format("Switch {} does not answer. Check that it runs, that UDP reaches {}, and that its cluster file "
                       "has this node and the same variables.",

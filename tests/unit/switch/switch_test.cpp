@@ -130,6 +130,7 @@ TEST_F(Switch, SendsRollupsToThoseWhoNameTheirTopicsAndEchoesThem) {
 
 TEST_F(Switch, AStormOfMissesHoldsUpNoRollup) {
   subscribe(1, Interest::kDigestsOnly, {}, OwnTopicSet{}.set(0));
+  subscribe(0, Interest::kAllTopics);
   for (int round = 0; round < 3; ++round) {
     for (std::uint32_t topic = 0; topic < kTopics; ++topic) {
       publish(topic);
