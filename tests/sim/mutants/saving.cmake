@@ -1,6 +1,6 @@
 # Saving.
 mutant(stamp_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp "saved_ < disks_.of_two()" "true")
-mutant(one_receipt_acknowledges OneDiskSavesNothing P1 replica/send_window.cpp
+mutant(one_receipt_acknowledges OneDiskSavesNothing P6 replica/send_window.cpp
        "saved_ < disks_.of_two()" "saved_ < std::max({disks_.of(0), disks_.of(1), disks_.of(2)})")
 mutant(receipt_before_sync AnUpdateIsSavedOnlyOnceItIsSynced P5 witness/log.cpp "sync_ && !syncing"
        "sync_ && !awaits_checkpoint_ && disk_->syncing()) { for (Stream* s : unsynced_) { if (std::exchange(s->on_disk, s->through) != s->through) { synced.push_back(s); } } } if (sync_ && !syncing")
