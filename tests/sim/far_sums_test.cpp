@@ -117,7 +117,7 @@ TEST(FarSums, BothKindsOfReplicaAgreeWithinASecondWhileTwoWitnessesAreDown) {
 /// With `site` 250 ms away, `dead` are killed as the traffic stops. Whether the far replica 0, which takes sums, is
 /// level with the near replica 1, which takes updates, a second later.
 bool converges_from_afar(const std::set<NodeId>& site, const std::set<NodeId>& dead) {
-  return std::ranges::all_of(std::array{0ms, 100ms, 200ms, 300ms}, [&](Duration phase) {
+  return std::ranges::all_of(std::array{50ms, 150ms, 250ms, 350ms, 0ms, 100ms, 200ms, 300ms}, [&](Duration phase) {
     Plan plan = many_pages(4, 1000);
     plan.cluster.replicas[1].takes = Takes::kUpdates;
     SumsScript sim(std::move(plan));
