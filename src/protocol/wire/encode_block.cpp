@@ -3,35 +3,22 @@
 #include <array>
 #include <utility>
 
-#include "protocol/wire/block_layout.hpp"
-#include "protocol/wire/entries.hpp"
+#include "protocol/wire/encoders.hpp"
 
 namespace tallycast {
 namespace {
 
+using block::Census;
 using block::Group;
+using block::kWidths;
+using block::Members;
 using block::Shape;
 using block::width;
 
-constexpr std::size_t kWidths = 65;
 /// Each group also costs its reader some time, so it must save at least this much.
 constexpr std::size_t kGroupPenaltyBytes = 16;
 /// Writing goes so far past the end.
 constexpr std::size_t kSpareBytes = 8;
-
-/// The entries that may go into a block, by the width of their bytes.
-struct Census {
-  std::size_t size = 0;
-  std::array<std::uint16_t, kWidths> counts{};
-  /// Every bit that their packets have.
-  std::array<std::uint64_t, kWidths> packets{};
-  /// By entry.
-  std::array<std::uint8_t, kMaxBlockEntries> widths;
-
-  [[nodiscard]] Group of_width(std::size_t bits) const {
-    return {counts[bits], static_cast<std::uint8_t>(bits), static_cast<std::uint8_t>(width(packets[bits]))};
-  }
-};
 
 struct Plan {
   /// Lightest first. An entry belongs to the first group that is wide enough for its bytes. A group may be empty.
@@ -40,20 +27,25 @@ struct Plan {
   std::array<std::uint8_t, kWidths> group_of_width;
 };
 
-/// Takes entries until they could not fit even if no bit were wasted.
 TALLYCAST_CLONES void take_census(std::span<const Entry> entries, std::size_t room, Census& census) {
+  std::array<std::uint64_t, kWidths> packets{};
   std::size_t size = 0;
   std::uint32_t last_key = raw(entries.front().key);
-  for (std::size_t bits = 0; size < entries.size() && bits < 8 * room; ++size) {
+  for (std::size_t bits = 0; size < entries.size() && (bits < 8 * room || size % Census::kStride != 0); ++size) {
     const auto& [key, counts] = entries[size];
     const unsigned own = width(counts.bytes);
     census.widths[size] = static_cast<std::uint8_t>(own);
     ++census.counts[own];
-    census.packets[own] |= counts.packets;
+    packets[own] |= counts.packets;
     bits += own + width(counts.packets) + width(raw(key) - last_key);
     last_key = raw(key);
   }
   census.size = size;
+  census.narrowest = std::ranges::min(std::span(census.widths).first(size));
+  census.widest = std::ranges::max(std::span(census.widths).first(size));
+  for (unsigned bits = census.narrowest; bits <= census.widest; ++bits) {
+    census.packets_bits[bits] = static_cast<std::uint8_t>(width(packets[bits]));
+  }
 }
 
 Group joined(const Group& lighter, const Group& heavier) {
@@ -62,13 +54,12 @@ Group joined(const Group& lighter, const Group& heavier) {
 }
 
 /// Finds the cheapest way to cut the widths into groups.
-void choose_groups(const Census& census, std::uint32_t span, Plan& plan) {
+TALLYCAST_CLONES void choose_groups(const Census& census, std::uint32_t span, Plan& plan) {
   std::array<Group, kWidths + 1> classes;
   std::size_t used = 0;
-  for (std::size_t bits = 0; bits < kWidths; ++bits) {
-    if (census.counts[bits] > 0) {
-      classes[used++] = census.of_width(bits);
-    }
+  for (unsigned bits = census.narrowest; bits <= census.widest; ++bits) {
+    classes[used] = census.of_width(bits);
+    used += census.counts[bits] > 0 ? 1 : 0;
   }
   // For a class and all heavier ones: their least cost, above 8 bits that say where their second group begins.
   std::array<std::uint32_t, kWidths + 1> best;
@@ -104,10 +95,9 @@ void shorten(std::size_t size, Census& census, Plan& plan) {
   while (census.size > size) {
     --census.counts[census.widths[--census.size]];
   }
-  const std::size_t widest = plan.groups[plan.size - 1].bytes_bits;
   std::fill_n(plan.groups.begin(), plan.size, Group{});
   std::size_t last = 0;
-  for (std::size_t bits = 0; bits <= widest; ++bits) {
+  for (unsigned bits = census.narrowest; bits <= census.widest; ++bits) {
     if (census.counts[bits] > 0) {
       last = plan.group_of_width[bits];
       plan.groups[last] = joined(plan.groups[last], census.of_width(bits));
@@ -141,19 +131,15 @@ class BitWriter {
   unsigned filled_ = 0;
 };
 
-/// Writes the entries whose bytes have at least `least_bits` and fit the group, and returns where they end.
-TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const Census& census, unsigned least_bits,
-                                           block::Header header, Group group, std::uint8_t* to) {
-  const Shape shape(group, header.span);
+/// Writes a group's records and bitmap.
+TALLYCAST_CLONES void write_plain(const Entry* entries, const Members& of, std::uint8_t* to) {
+  const auto [census, least_bits, group, shape] = of;
+  const std::uint32_t first_key = raw(entries->key);
   std::array<std::uint16_t, kMaxBlockEntries> members;
   for (std::size_t index = 0, count = 0; count < group.count; ++index) {
     members[count] = static_cast<std::uint16_t>(index);
     count += census.widths[index] - least_bits <= group.bytes_bits - least_bits ? 1 : 0;
   }
-  store<2>(to, group.count);
-  to[2] = group.bytes_bits;
-  to[3] = group.packets_bits;
-  to += Group::kBytes;
   BitWriter records(to);
   const std::uint64_t low_mask = block::mask(shape.low_bits);
   const std::span<const std::uint16_t> own = std::span(members).first(group.count);
@@ -161,14 +147,14 @@ TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const Census& c
   if (shape.record_bits <= BitWriter::kMostAtOnce) {
     for (const std::uint16_t index : own) {
       const auto& [key, counts] = entries[index];
-      records.put(((raw(key) - header.first_key) & low_mask) |
+      records.put(((raw(key) - first_key) & low_mask) |
                       ((counts.bytes | (counts.packets << group.bytes_bits)) << shape.low_bits),
                   shape.record_bits);
     }
   } else {
     for (const std::uint16_t index : own) {
       const auto& [key, counts] = entries[index];
-      records.put((raw(key) - header.first_key) & low_mask, shape.low_bits);
+      records.put((raw(key) - first_key) & low_mask, shape.low_bits);
       records.put_wide(counts.bytes, group.bytes_bits);
       records.put_wide(counts.packets, group.packets_bits);
     }
@@ -177,24 +163,18 @@ TALLYCAST_CLONES std::uint8_t* write_group(const Entry* entries, const Census& c
   std::array<std::uint64_t, 3 * kMaxBlockEntries / 64> bitmap{};
   std::uint64_t word = 0;
   for (std::size_t nth = 0, word_at = 0; nth < own.size(); ++nth) {
-    const std::size_t bit = (std::size_t{raw(entries[own[nth]].key) - header.first_key} >> shape.low_bits) + nth;
+    const std::size_t bit = (std::size_t{raw(entries[own[nth]].key) - first_key} >> shape.low_bits) + nth;
     // Reading the word back would make each entry wait for the last.
     word = (word & (0 - static_cast<std::uint64_t>(bit / 64 == word_at))) | (std::uint64_t{1} << (bit % 64));
     word_at = bit / 64;
     bitmap[word_at] = word;
   }
   std::memcpy(to + shape.record_bytes, bitmap.data(), shape.bitmap_bytes);
-  return to + shape.record_bytes + shape.bitmap_bytes;
 }
 
-}  // namespace
-
-std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffer& out) {
-  if (entries.empty()) {
-    return 0;
-  }
-  Census census;
-  take_census(entries.first(std::min({entries.size(), kMaxBlockEntries, room / 2})), room, census);
+/// Appends a block with as many of the census as fit, and returns how many.
+std::size_t append_block(std::span<const Entry> entries, Census& census, std::size_t room, Buffer& out,
+                         const auto& write) {
   const auto span = [&] { return raw(entries[census.size - 1].key) - raw(entries.front().key); };
   Plan plan;
   choose_groups(census, span(), plan);
@@ -203,20 +183,51 @@ std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffe
     shorten(std::max<std::size_t>(1, census.size * room / bytes), census, plan);
   }
 
-  const block::Header header{raw(entries.front().key), span()};
   const std::size_t end = out.size() + bytes;
   out.reserve(std::bit_ceil(end + kSpareBytes));
-  Writer{out}(header);
   out.resize(end + kSpareBytes);
-  std::uint8_t* to = &out[end - bytes + block::Header::kBytes];
+  std::uint8_t* to = &out[end - bytes];
+  store<4>(to, raw(entries.front().key));
+  store<4>(to + 4, span());
+  to += block::Header::kBytes;
   unsigned least_bits = 0;
   for (const Group& group : std::span(plan.groups).first(plan.size)) {
     if (group.count > 0) {
-      to = write_group(entries.data(), census, std::exchange(least_bits, group.bytes_bits + 1), header, group, to);
+      const Shape shape(group, span());
+      store<2>(to, group.count);
+      to[2] = group.bytes_bits;
+      to[3] = group.packets_bits;
+      write(Members{census, std::exchange(least_bits, group.bytes_bits + 1), group, shape}, to + Group::kBytes);
+      to += shape.bytes();
     }
   }
   out.resize(end);
   return census.size;
+}
+
+}  // namespace
+
+std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffer& out,
+                         [[maybe_unused]] Instructions instructions) {
+  if (entries.empty()) {
+    return 0;
+  }
+  entries = entries.first(std::min({entries.size(), kMaxBlockEntries, room / 2}));
+  const auto plainly = [entries](const Members& members, std::uint8_t* to) {
+    write_plain(entries.data(), members, to);
+  };
+  Census census;
+#ifdef TALLYCAST_AVX512
+  if (block::Avx512Writer writer; instructions == Instructions::kAvx512 && writer.take_census(entries, room, census)) {
+    return append_block(entries, census, room, out, [&](const Members& members, std::uint8_t* to) {
+      if (!writer.write(members, to)) {
+        plainly(members, to);
+      }
+    });
+  }
+#endif
+  take_census(entries, room, census);
+  return append_block(entries, census, room, out, plainly);
 }
 
 }  // namespace tallycast

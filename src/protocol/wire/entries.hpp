@@ -20,7 +20,8 @@ inline constexpr std::size_t kMinBlockBytes = 32;
 
 /// Appends a block of at most `room` bytes that holds as many of the first entries as fit, and returns how many.
 /// The keys must rise.
-std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffer& out);
+std::size_t encode_block(std::span<const Entry> entries, std::size_t room, Buffer& out,
+                         Instructions instructions = best_instructions());
 
 /// The half-open range in which a block's keys must lie.
 struct KeyRange {

@@ -4,9 +4,17 @@
 #include <cstdint>
 
 #ifdef __x86_64__
+// GCC 12 warns of the vectors that its own header leaves undefined on purpose.
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wuninitialized"
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
 #include <immintrin.h>
+#pragma GCC diagnostic pop
 #define TALLYCAST_AVX2 __attribute__((target("avx2,bmi,bmi2,popcnt")))
-#define TALLYCAST_AVX512 __attribute__((target("avx512f,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi,bmi2,popcnt")))
+#define TALLYCAST_AVX512 \
+  __attribute__((target("avx512f,avx512cd,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,bmi,bmi2,popcnt")))
 #endif
 
 /// Compiles a plain function again for processors with wider vectors, and picks one copy at start.

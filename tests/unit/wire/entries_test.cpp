@@ -26,6 +26,9 @@ void expect_round_trip(std::span<const Entry> entries, std::size_t room, KeyRang
   while (!entries.empty()) {
     Buffer out = before;
     const std::size_t taken = encode_block(entries, room, out);
+    Buffer plain = before;
+    ASSERT_EQ(encode_block(entries, room, plain, Instructions::kPlain), taken);
+    ASSERT_EQ(plain, out);
     ASSERT_TRUE(taken > 0 && taken <= std::min(entries.size(), kMaxBlockEntries)) << taken;
     ASSERT_TRUE(std::ranges::equal(Bytes(out).first(before.size()), before));
     const Bytes block = Bytes(out).subspan(before.size());
