@@ -4,6 +4,8 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/state/prefetch.hpp"
+
 namespace tallycast::detect {
 namespace {
 
@@ -20,6 +22,12 @@ constexpr Duration kSumsLast = std::chrono::milliseconds(1500);
 /// Two sources list the same traffic within this time of each other.
 constexpr Duration kListsApart = std::chrono::milliseconds(300);
 
+/// Of this many alerts, so many of the first bytes are fetched together.
+constexpr std::size_t kMostFetched = 64;
+constexpr std::size_t kBytesFetched = 3 * kCacheLine;
+
+constexpr std::size_t kSparse = 64;
+
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
 
@@ -27,7 +35,23 @@ double size_of(const Alert& alert) { return share_of(alert.peak, alert.limit); }
 
 }  // namespace
 
+AlertBook::Calm& AlertBook::Active::calm_of(std::uint16_t source) {
+  auto* const found = std::ranges::find(calm, source, &Calm::source);
+  return found != calm.end() ? *found : calm.emplace_back(Calm{source});
+}
+
+void AlertBook::anticipate(const RateCoverage& coverage) const {
+  auto active = active_.lower_bound(coverage.first);
+  for (std::size_t nth = 0; nth < kMostFetched && active != active_.end() && active->first <= coverage.last;
+       ++nth, ++active) {
+    prefetch_all(std::as_bytes(std::span(active->second.get(), 1)).first(kBytesFetched));
+  }
+}
+
 Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now) {
+  if (report.coverage) {
+    anticipate(*report.coverage);
+  }
   Judgment judgment;
   for (const RatePeak& peak : report.peaks) {
     take_peak(peak, report, rules, now, judgment);
@@ -41,11 +65,16 @@ Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time
     listed =
         std::find_if(listed, report.peaks.end(), [&](const RatePeak& peak) { return peak.subject >= active->first; });
     const bool is_listed = listed != report.peaks.end() && listed->subject == active->first;
-    const bool is_calm = prove_calm(*active, is_listed ? &*listed : nullptr, report, coverage, rules);
+    const bool is_calm =
+        prove_calm(active->first, *active->second, is_listed ? &*listed : nullptr, report, coverage, rules);
     active = is_calm ? end(active, coverage.current_to.value_or(now), now) : std::next(active);
   }
   if (coverage.last == kLastSubject) {
-    std::erase_if(just_ended_, [now](const auto& ended) { return now - ended.second > kOldPeak; });
+    absl::erase_if(just_ended_, [now](const auto& ended) { return now - ended.second > kOldPeak; });
+    // A carpet leaves a large table behind, which each list would go through.
+    if (just_ended_.capacity() > kSparse * (just_ended_.size() + 1)) {
+      just_ended_.rehash(0);
+    }
   }
   bar_ = active_.size() <= max_alerts_ / 2 ? 1 : bar_;
   return judgment;
@@ -116,7 +145,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
   const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
                        peak.samples >= rules.min_samples();
   if (const auto found = active_.find(peak.subject); found != active_.end()) {
-    Active& active = found->second;
+    Active& active = *found->second;
     active.metered = peak.limit.rate;
     active.interval = std::max(active.interval, peak.interval);
     if (peak.last_over && peak.limit.rate == rule.limit) {
@@ -134,22 +163,22 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     if (active_.size() >= max_alerts_) {
       end_smallest(now);
     }
-    Active active{.alert = {.id = ++started_,
-                            .key = key_of(peak.subject),
-                            .rule = rule.name,
-                            .limit = rule.limit,
-                            .rate = peak.rate,
-                            .peak = peak.rate,
-                            .started = now,
-                            .fresh = report.fresh,
-                            .age = report.age,
-                            .ingresses = peak.ingresses,
-                            .name = peak.name},
-                  .last_over = peak.at,
-                  .metered = peak.limit.rate,
-                  .interval = peak.interval};
+    Active& active = *active_.emplace(peak.subject, std::make_unique<Active>()).first->second;
+    active.last_over = peak.at;
+    active.metered = peak.limit.rate;
+    active.interval = peak.interval;
+    const Alert& alert = active.alert = {.id = ++started_,
+                                         .key = key_of(peak.subject),
+                                         .rule = rule.name,
+                                         .limit = rule.limit,
+                                         .rate = peak.rate,
+                                         .peak = peak.rate,
+                                         .started = now,
+                                         .fresh = report.fresh,
+                                         .age = report.age,
+                                         .ingresses = peak.ingresses,
+                                         .name = peak.name};
     take_sum(active, peak, report);
-    const Alert& alert = active_.emplace(peak.subject, std::move(active)).first->second.alert;
     if (on_alert_) {
       on_alert_(alert);
     }
@@ -161,13 +190,12 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
   }
 }
 
-bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,
+bool AlertBook::prove_calm(Subject subject, Active& active, const RatePeak* listed, const RateReport& report,
                            const RateCoverage& coverage, const RuleTable& rules) {
-  auto& [subject, active] = entry;
   const Rule& rule = rules.rule(subject);
   const Rate& metered =
       listed == nullptr && rules.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
-  Calm& calm = active.calm[report.source];
+  Calm& calm = active.calm_of(report.source);
   // A list says nothing of rates under its floor, unless they may be over the meter's own limit. No alert can start
   // there either, so one that a lower rule has raised ends there too.
   const bool lists_all = coverage.floor < 1.01 * kRateFloor && coverage.shortfall < kMostHidden;
@@ -185,7 +213,7 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
       share_of(listed->rate, rule.limit) + share_of(metered * coverage.shortfall, rule.limit) <= 1) {
     from = std::min(from, joined(coverage.peaks_since));
   }
-  calm = {from, coverage.made};
+  calm = {report.source, from, coverage.made};
   // Windows that overlap the last one over the limit may be over it too, and are not looked at unless traffic comes.
   // Nor does a list speak for a window that began before it.
   const Time needed = std::max(calm.from, active.last_over) + rules.window(rule) + rule.hold + active.interval;
@@ -193,8 +221,8 @@ bool AlertBook::prove_calm(Book::value_type& entry, const RatePeak* listed, cons
 }
 
 AlertBook::Book::iterator AlertBook::end(Book::iterator active, Time calm_to, Time now) {
-  active->second.alert.last_over = active->second.last_over;
-  changes_.emplace_back(std::move(active->second.alert)).ended = now;
+  active->second->alert.last_over = active->second->last_over;
+  changes_.emplace_back(std::move(active->second->alert)).ended = now;
   just_ended_[active->first] = calm_to;
   const auto next = active_.erase(active);
   if (on_alert_) {
@@ -207,7 +235,7 @@ void AlertBook::end_smallest(Time now) {
   std::vector<std::pair<double, Subject>> smallest;
   smallest.reserve(active_.size());
   for (const auto& [subject, active] : active_) {
-    smallest.emplace_back(size_of(active.alert), subject);
+    smallest.emplace_back(size_of(active->alert), subject);
   }
   std::ranges::sort(smallest);
   smallest.resize((smallest.size() + kEndedPart - 1) / kEndedPart);
@@ -219,9 +247,10 @@ void AlertBook::end_smallest(Time now) {
 
 void AlertBook::follow(const RuleTable& rules, Time now) {
   for (auto active = active_.begin(); active != active_.end();) {
-    active = rules.name_of(active->first) != active->second.alert.name ? end(active, now, now) : std::next(active);
+    active = rules.name_of(active->first) != active->second->alert.name ? end(active, now, now) : std::next(active);
   }
-  for (auto& [subject, active] : active_) {
+  for (const auto& [subject, owned] : active_) {
+    Active& active = *owned;
     const Rule& rule = rules.rule(subject);
     if (rule.limit != Rate{} && (rule.limit != active.alert.limit || rule.name != active.alert.rule)) {
       active.alert.rule = rule.name;

@@ -1,10 +1,14 @@
 // Starts, updates and ends alerts, by reports of rates and this node's own rules.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -45,6 +49,7 @@ class AlertBook {
  private:
   /// A time throughout which one source saw no rate over the limit.
   struct Calm {
+    std::uint16_t source = 0;
     Time from = Time::min();
     Time to = Time::min();
   };
@@ -60,29 +65,34 @@ class AlertBook {
     Time last_over;
     std::optional<Time> doubted;
   };
+  /// What every list needs of it comes first.
   struct Active {
-    Alert alert;
+    Calm& calm_of(std::uint16_t source);
+
     Time last_over;
     /// The limit of the meter that last listed it.
     Rate metered;
     /// The longest interval of the counts that were over the limit. Those of the present may come that much later.
     Duration interval{};
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
-    std::map<std::uint16_t, Calm> calm;
+    absl::InlinedVector<Calm, 3> calm;
     Counter counter;
     IngressLoads carried;
     /// What has passed since a meter last named the ingresses, in seconds at the limit.
     double unshared_s = 0;
+    Alert alert;
   };
-  using Book = std::map<Subject, Active>;
+  /// A report finds every alert cold, so a search must not touch them.
+  using Book = absl::btree_map<Subject, std::unique_ptr<Active>>;
 
+  void anticipate(const RateCoverage& coverage) const;
   void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
   /// These two are true if the alert has changed.
   static bool take_shares(Active& active, const RatePeak& peak);
   static bool take_sum(Active& active, const RatePeak& peak, const RateReport& report);
   [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
   /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.
-  static bool prove_calm(Book::value_type& entry, const RatePeak* listed, const RateReport& report,
+  static bool prove_calm(Subject subject, Active& active, const RatePeak* listed, const RateReport& report,
                          const RateCoverage& coverage, const RuleTable& rules);
   Book::iterator end(Book::iterator active, Time calm_to, Time now);
   void end_smallest(Time now);
@@ -91,7 +101,7 @@ class AlertBook {
   std::function<void(const Alert&)> on_alert_;
   Book active_;
   /// For each alert that has just ended, the time up to which it was proved calm.
-  std::map<Subject, Time> just_ended_;
+  absl::flat_hash_map<Subject, Time> just_ended_;
   std::vector<Alert> changes_;
   std::uint64_t started_ = 0;
   double bar_ = 1;

@@ -7,42 +7,50 @@
 namespace tallycast::service {
 
 void FloodBoard::note(const detect::Alert& alert) {
-  const Flood flood{alert.peak, share_of(alert.peak, alert.limit), alert.ended, alert.name};
-  const std::pair subject(alert.key, alert.rule);
+  Flood flood{alert.key, alert.rule, alert.peak, share_of(alert.peak, alert.limit), alert.ended, alert.name};
+  const auto same_key = std::ranges::equal_range(floods_, alert.key, {}, &Flood::key);
   // A reload may have moved the prefix's alert to another rule.
-  for (auto next = floods_.lower_bound({alert.key, ""});
-       alert.key && next != floods_.end() && next->first.first == alert.key; ++next) {
-    if (Flood& former = next->second; next->first != subject && !former.ended) {
+  for (Flood& former : same_key) {
+    if (alert.key && former.rule != alert.rule && !former.ended) {
       former.ended = alert.ended.value_or(Clock::now());
       least_ = std::min(least_, former.rank());
     }
   }
-  if (floods_.size() >= kMostFloodSeries && !floods_.contains(subject)) {
-    if (flood.rank() <= least_) {
+  auto place = std::ranges::lower_bound(same_key, alert.rule, {}, &Flood::rule);
+  if (place == same_key.end() || place->rule != alert.rule) {
+    if (floods_.size() < kMostFloodSeries) {
+      place = floods_.emplace(place);
+    } else if (const auto least = least_under(flood); least == floods_.end()) {
       return;
+    } else if (least < place) {
+      place = std::move(least + 1, place, least);
+    } else {
+      std::move_backward(place, least, least + 1);
     }
-    const auto least = std::ranges::min_element(floods_, {}, [](const auto& one) { return one.second.rank(); });
-    least_ = least->second.rank();
-    if (flood.rank() <= least_) {
-      return;
-    }
-    floods_.erase(least);
   }
-  floods_[subject] = flood;
   least_ = std::min(least_, flood.rank());
+  *place = std::move(flood);
+}
+
+std::vector<FloodBoard::Flood>::iterator FloodBoard::least_under(const Flood& flood) {
+  if (flood.rank() <= least_) {
+    return floods_.end();
+  }
+  const auto least = std::ranges::min_element(floods_, {}, &Flood::rank);
+  least_ = least->rank();
+  return flood.rank() <= least_ ? floods_.end() : least;
 }
 
 std::vector<FloodSeries> FloodBoard::list(const ingest::PrefixTable& table, Time now) {
-  std::erase_if(floods_, [&](const auto& one) {
-    const std::optional<Key> key = one.first.first;
-    return now - one.second.ended.value_or(now) > kFloodSeriesLinger || (key && table.name_of(*key) != one.second.name);
+  std::erase_if(floods_, [&](const Flood& one) {
+    return now - one.ended.value_or(now) > kFloodSeriesLinger || (one.key && table.name_of(*one.key) != one.name);
   });
   std::vector<FloodSeries> series;
-  for (const auto& [subject, flood] : floods_) {
-    const auto& [key, rule] = subject;
+  for (const Flood& flood : floods_) {
+    const std::optional<Key> key = flood.key;
     // A prefix that another node has added has no name here, and two of them must not share a series.
     if (const std::optional<ingest::Prefix> prefix = key ? table.prefix_of(*key) : std::nullopt; prefix || !key) {
-      series.push_back({prefix, rule, flood.peak, !flood.ended});
+      series.push_back({prefix, flood.rule, flood.peak, !flood.ended});
     }
   }
   return series;

@@ -1,7 +1,6 @@
 // The alerts that /metrics names.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -29,6 +28,8 @@ class FloodBoard {
 
  private:
   struct Flood {
+    std::optional<Key> key;
+    std::string rule;
     Rate peak;
     /// The peak over the limit.
     double size = 0;
@@ -39,7 +40,11 @@ class FloodBoard {
     [[nodiscard]] std::pair<bool, double> rank() const { return {!ended, size}; }
   };
 
-  std::map<std::pair<std::optional<Key>, std::string>, Flood> floods_;
+  /// The one that ranks lowest, or the end if that is not under `flood`.
+  std::vector<Flood>::iterator least_under(const Flood& flood);
+
+  /// By key, and then by rule. They are few and cold, so moving them costs less than a walk through a tree.
+  std::vector<Flood> floods_;
   /// No flood on a full board ranks below this, so that thousands of small alerts cost no search.
   std::pair<bool, double> least_;
 };
