@@ -41,9 +41,7 @@ void Feeder::feed(Duration due, Duration now) {
     });
     for (std::uint32_t tick = before.ticks; tick < feed.ticks; ++tick) {
       mark(feed.end_of(tick) - kTick);
-      for (const Entry entry : tape_.read_tick(tick)) {
-        add(entry.key, entry.counts);
-      }
+      add_tick(tick);
     }
   }
   for (std::size_t shard = 0; shard < added_.size(); ++shard) {
@@ -55,6 +53,20 @@ void Feeder::feed(Duration due, Duration now) {
   for (std::size_t shard = 0; shard < added_.size(); ++shard) {
     record_.streams.at(shard).fed.push(added_[shard]);
   }
+}
+
+void Feeder::add_tick(std::uint32_t tick) {
+  if (added_.size() > 1) {
+    std::ranges::for_each(tape_.read_tick(tick), [this](Entry entry) { add(entry.key, entry.counts); });
+    return;
+  }
+  // One sum can stay in registers.
+  Counts sum;
+  for (const auto [key, counts] : tape_.read_tick(tick)) {
+    inlet_.add(key, counts);
+    sum += checksum_of(key, counts);
+  }
+  added_.front() += sum;
 }
 
 void Feeder::mark(Duration at) { inlet_.mark(record_.orders.start.load(std::memory_order_relaxed) + at); }

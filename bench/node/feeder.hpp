@@ -23,6 +23,7 @@ class Feeder {
  private:
   void before_tick(Duration due, Duration now);
   void feed(Duration due, Duration now);
+  void add_tick(std::uint32_t tick);
   void mark(Duration at);
   void add(Key key, Counts counts) {
     inlet_.add(key, counts);
