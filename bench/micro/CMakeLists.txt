@@ -19,3 +19,7 @@ target_link_libraries(skeleton PRIVATE tallycast_library fmt::fmt)
 add_executable(rollups_benchmark rollups.cpp)
 tallycast_defaults(rollups_benchmark)
 target_link_libraries(rollups_benchmark PRIVATE tallycast_library tallycast_workload)
+
+add_executable(tick_benchmark tick.cpp)
+tallycast_defaults(tick_benchmark)
+target_link_libraries(tick_benchmark PRIVATE tallycast_library tallycast_workload)

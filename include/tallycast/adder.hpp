@@ -17,6 +17,36 @@ namespace tallycast {
 
 class OnFork;
 
+/// Adds as they wait for a tick. Most take 8 bytes, since the memory that an add touches is most of its cost.
+struct PackedAdds {
+  /// From the top: a key, bytes and packets. Counts that do not fit lie in `wide`, and are kWide here.
+  using Word = std::uint64_t;
+  static constexpr unsigned kKeyAt = 32;
+  static constexpr unsigned kBytesAt = 10;
+  static constexpr std::uint32_t kWide = UINT32_MAX;
+
+  /// It touches `if_wide` only for counts that do not fit.
+  static Word pack(Key key, Counts counts, Counts& if_wide) noexcept {
+    const Word high = Word{raw(key)} << kKeyAt;
+    if (((counts.bytes >> (kKeyAt - 1 - kBytesAt)) | (counts.packets >> kBytesAt)) != 0) [[unlikely]] {
+      if_wide = counts;
+      return high | kWide;
+    }
+    return high | (counts.bytes << kBytesAt) | counts.packets;
+  }
+  static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
+
+  [[nodiscard]] std::size_t size() const { return words.size(); }
+  [[nodiscard]] Entry operator[](std::size_t nth) const {
+    const Word counts = words[nth] & kWide;
+    return {key_of(words[nth]), counts == kWide ? wide[nth] : Counts{counts >> kBytesAt, counts % (1U << kBytesAt)}};
+  }
+
+  /// These two have the same length.
+  std::span<const Word> words;
+  std::span<const Counts> wide;
+};
+
 /// Takes counts from one thread, with no lock, allocation or system call, and never drops any.
 /// The replica collects them at each tick. Get one from Variable::make_adder.
 ///
@@ -27,6 +57,7 @@ class Adder {
  public:
   /// The period is empty for counts that were added before the first mark.
   using Take = std::function<void(std::span<const Entry>, std::optional<Period>)>;
+  using TakePacked = std::function<void(PackedAdds, std::optional<Period>)>;
 
   /// `when_full` is called on the adding thread. If that thread may collect, it does so. With
   /// `expects_overflow`, the slower table has its memory from the start.
@@ -63,7 +94,8 @@ class Adder {
   /// both, and none if the two are over kMaxInterval apart.
   void mark(Time from, Time to) noexcept;
 
-  /// These are for the replica's thread. The first hands over all that has been added.
+  /// These are for the replica's thread. The first two hand over all that has been added.
+  void collect_packed(const TakePacked& take);
   void collect(const Take& take);
   [[nodiscard]] bool is_marked() const { return is_marked_.load(std::memory_order_relaxed); }
 
@@ -78,19 +110,22 @@ class Adder {
     if (head == end_) [[unlikely]] {
       return push_slowly(key, counts);
     }
-    Entry& entry = queue_[head & mask_];
-    entry.key = key;
-    entry.counts = counts;
+    put(head, key, counts);
     head_.store(head + 1, std::memory_order_release);
     return true;
+  }
+  void put(std::size_t position, Key key, Counts counts) noexcept {
+    const std::size_t at = position & mask_;
+    queue_[at] = PackedAdds::pack(key, counts, wide_[at]);
   }
   bool push_slowly(Key key, Counts counts) noexcept;
   void overflow(Key key, Counts counts) noexcept;
 
   std::uint32_t keys_;
   std::size_t mask_;
-  /// A mark is an entry whose key no variable has.
-  std::vector<Entry> queue_;
+  /// A mark is an add whose key no variable has.
+  std::vector<PackedAdds::Word> queue_;
+  std::vector<Counts> wide_;
   std::unique_ptr<Overflow> overflow_;
   std::function<void()> when_full_;
   std::atomic<bool> is_marked_{false};

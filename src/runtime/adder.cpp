@@ -14,6 +14,12 @@ namespace tallycast {
 namespace {
 
 constexpr Key kMark{UINT32_MAX};
+constexpr std::size_t kUnpackedAtOnce = 256;
+
+std::size_t before_mark(std::span<const PackedAdds::Word> words) {
+  const auto mark = std::ranges::find(words, kMark, [](auto word) { return PackedAdds::key_of(word); });
+  return static_cast<std::size_t>(mark - words.begin());
+}
 
 }  // namespace
 
@@ -46,7 +52,7 @@ class Adder::Overflow {
     waiting_.store(&intervals_.at(begun_ % 2), std::memory_order_release);
   }
 
-  void collect(const Take& take) {
+  void collect(const TakePacked& take) {
     Interval* const taken = waiting_.exchange(nullptr);
     for (std::uint32_t word = 0; word < dirty_.size(); ++word) {
       std::uint64_t bits =
@@ -55,7 +61,8 @@ class Adder::Overflow {
         collect(Key{(word * 64) + static_cast<std::uint32_t>(std::countr_zero(bits))});
       }
       if (taken_.size() >= kTakenAtOnce || word + 1 == dirty_.size()) {
-        take(taken_, passed());
+        take({taken_, taken_wide_}, passed());
+        taken_wide_.clear();
         taken_.clear();
       }
     }
@@ -146,7 +153,7 @@ class Adder::Overflow {
     if (packed >= small::kTooLarge) {
       counts += wide_[raw(key)].take();
     }
-    taken_.push_back({key, counts});
+    taken_.push_back(PackedAdds::pack(key, counts, taken_wide_.emplace_back()));
   }
 
   /// Packed counts, with small::kTooLarge once the wide cell is in use.
@@ -160,13 +167,15 @@ class Adder::Overflow {
   /// The adder's.
   std::size_t begun_ = 0;
   /// The collector's.
-  std::vector<Entry> taken_;
+  std::vector<PackedAdds::Word> taken_;
+  std::vector<Counts> taken_wide_;
 };
 
 Adder::Adder(std::uint32_t keys, std::size_t queue, std::function<void()> when_full, bool expects_overflow)
     : keys_(keys),
       mask_(std::bit_ceil(std::max<std::size_t>(queue, 2)) - 1),
       queue_(mask_ + 1),
+      wide_(mask_ + 1),
       overflow_(std::make_unique<Overflow>(keys, expects_overflow ? Touch::kNow : Touch::kLater)),
       when_full_(std::move(when_full)),
       on_fork_(std::make_unique<OnFork>([this] { keys_ = 0; })) {}
@@ -198,10 +207,9 @@ bool Adder::push_slowly(Key key, Counts counts) noexcept {
     return false;
   }
   if (std::exchange(mark_waits_, false) && marked_) {
-    queue_[head++ & mask_] = {kMark,
-                              {std::bit_cast<std::uint64_t>(marked_->from), std::bit_cast<std::uint64_t>(marked_->to)}};
+    put(head++, kMark, {std::bit_cast<std::uint64_t>(marked_->from), std::bit_cast<std::uint64_t>(marked_->to)});
   }
-  queue_[head & mask_] = {key, counts};
+  put(head, key, counts);
   head_.store(head + 1, std::memory_order_release);
   return true;
 }
@@ -216,7 +224,9 @@ bool Adder::add(std::span<const Entry> entries) noexcept {
     const std::size_t head = head_.load(std::memory_order_relaxed);
     const std::size_t count = std::min({entries.size(), end_ - head, queue_.size() - (head & mask_)});
     if (count > 0) {
-      std::ranges::copy(entries.first(count), &queue_[head & mask_]);
+      for (std::size_t nth = 0; nth < count; ++nth) {
+        put(head + nth, entries[nth].key, entries[nth].counts);
+      }
       head_.store(head + count, std::memory_order_release);
     } else if (!push(entries.front().key, entries.front().counts)) {
       overflow_->add(entries, marked_);
@@ -228,19 +238,31 @@ bool Adder::add(std::span<const Entry> entries) noexcept {
 }
 
 void Adder::collect(const Take& take) {
+  collect_packed([&take](PackedAdds adds, std::optional<Period> passed) {
+    std::array<Entry, kUnpackedAtOnce> entries;
+    for (std::size_t at = 0; at < adds.size(); at += entries.size()) {
+      const std::span part = std::span(entries).first(std::min(entries.size(), adds.size() - at));
+      std::ranges::generate(part, [&adds, nth = at]() mutable { return adds[nth++]; });
+      take(part, passed);
+    }
+  });
+}
+
+void Adder::collect_packed(const TakePacked& take) {
   prefetch_all(std::span(overflow_.get(), 1));
   const auto collect_queue = [&] {
     const std::size_t head = head_.load(std::memory_order_acquire);
     for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head;) {
-      const std::span<const Entry> rest =
+      const std::span<const PackedAdds::Word> rest =
           std::span(queue_).subspan(at & mask_, std::min(head - at, queue_.size() - (at & mask_)));
-      const auto mark = std::ranges::find(rest, kMark, &Entry::key);
-      if (mark == rest.begin()) {
-        collected_mark_ = {std::bit_cast<Time>(mark->counts.bytes), std::bit_cast<Time>(mark->counts.packets)};
-        ++at;
+      const std::span<const Counts> wide = std::span(wide_).subspan(at & mask_, rest.size());
+      if (const std::size_t count = before_mark(rest); count > 0) {
+        take({rest.first(count), wide.first(count)}, collected_mark_);
+        at += count;
       } else {
-        take({rest.begin(), mark}, collected_mark_);
-        at += static_cast<std::size_t>(mark - rest.begin());
+        const Counts times = PackedAdds{rest, wide}[0].counts;
+        collected_mark_ = {std::bit_cast<Time>(times.bytes), std::bit_cast<Time>(times.packets)};
+        ++at;
       }
     }
     tail_.store(head, std::memory_order_release);

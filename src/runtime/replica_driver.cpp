@@ -261,7 +261,11 @@ void ReplicaDriver::before_poll() {
   }
 }
 
-void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) { collect(); }
+void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) {
+  collect();
+  ticks_.lend_ending(
+      [this](std::uint32_t variable, std::span<const Entry> entries) { machine_.lend(variable, entries); });
+}
 
 void ReplicaDriver::on_published(const PublishedUpdate& update) {
   waiters_[update.id.shard].on_published(update);

@@ -144,12 +144,12 @@ void TickSource::collect_undated(Time now) {
 void TickSource::collect(Source& source) {
   const Time last = std::exchange(source.collected, Clock::now());
   Time now = source.collected;
-  const auto take = [&](std::span<const Entry> entries, std::optional<Period> passed) {
+  const auto take = [&](PackedAdds adds, std::optional<Period> passed) {
     now = passed && passed->to <= now ? now : Clock::now();
-    ticker_->signaller().add(source.variable, entries, until(now, passed.value_or(Period{last, now})));
+    ticker_->signaller().add_packed(source.variable, adds, until(now, passed.value_or(Period{last, now})));
   };
   // A copy of it would be allocated.
-  source.adder->collect(std::cref(take));
+  source.adder->collect_packed(std::cref(take));
 }
 
 void TickSource::call_hooks(Time due, Time now) {
@@ -246,9 +246,12 @@ void TickSource::take_counts(const std::function<void(std::uint32_t, std::span<c
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     variables_[index].ended.collect(
         [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
-    if (stands_in_) {
-      take(index, ticker_->signaller().ended(index));
-    }
+  }
+}
+
+void TickSource::lend_ending(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
+  for (std::uint32_t index = 0; stands_in_ && index < variables_.size(); ++index) {
+    take(index, ticker_->signaller().ended(index));
   }
 }
 

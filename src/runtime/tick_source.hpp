@@ -53,8 +53,9 @@ class TickSource final : private Ticker::Host {
   std::optional<Due> take_due();
   /// Gives `take` the counts of all ticks that have ended, each tick's in key order.
   void take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
-  /// Inside FirstThread::stand_in: has take_counts give the ending tick too, during `work`.
+  /// Inside FirstThread::stand_in: has lend_ending give the ending tick, during `work`.
   void with_ending_tick(const std::function<void()>& work);
+  void lend_ending(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
   /// Puts counts that the exact lane has already into the next signal. False if they will be in no rate.
   bool signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed, Time now);
 

@@ -1,5 +1,6 @@
 #include "protocol/fast/choice.hpp"
 
+#include <array>
 #include <bit>
 
 #include "protocol/wire/instructions.hpp"
@@ -9,6 +10,7 @@ namespace {
 
 /// The next tick's cut is seldom under this part of the last.
 constexpr float kLikelyPart = 0.85F;
+constexpr std::uint32_t kWeighedAtOnce = 256;
 
 struct Sifted {
   /// How many are above the sieve, and above the two levels of the terms.
@@ -24,18 +26,27 @@ TALLYCAST_CLONES Sifted sift(std::span<const Entry> entries, const KeyLimits& li
   const auto bits = [](float weight) { return std::bit_cast<std::int32_t>(weight); };
   const std::int32_t wanted = bits(terms.wanted);
   const std::int32_t heavy = bits(terms.heavy);
-  Sifted sifted;
+  std::uint32_t count = 0;
+  std::uint32_t above_wanted = 0;
+  std::uint32_t above_heavy = 0;
   std::int32_t dropped = 0;
-  limits.weigh(entries, [&](std::uint32_t position, float weight) {
-    const std::int32_t is_kept = bits(weight) > bits(sieve) ? 1 : 0;
-    kept[sifted.kept] = {weight, position};
-    sifted.kept += static_cast<std::size_t>(is_kept);
-    sifted.wanted += bits(weight) > wanted ? 1 : 0;
-    sifted.heavy += bits(weight) > heavy ? 1 : 0;
-    dropped = std::max(dropped, bits(weight) & (is_kept - 1));
-  });
-  sifted.largest_dropped = std::bit_cast<float>(dropped);
-  return sifted;
+  for (std::uint32_t at = 0; at < entries.size(); at += kWeighedAtOnce) {
+    const std::span part = entries.subspan(at, std::min<std::size_t>(kWeighedAtOnce, entries.size() - at));
+    std::array<float, kWeighedAtOnce> weights;
+    limits.weigh(part, weights.data());
+    for (const float weight : std::span(weights).first(part.size())) {
+      above_wanted += bits(weight) > wanted ? 1 : 0;
+      above_heavy += bits(weight) > heavy ? 1 : 0;
+      dropped = std::max(dropped, bits(weight) & (bits(weight) > bits(sieve) ? 0 : -1));
+    }
+    // Only this loop takes one entry at a time.
+#pragma GCC unroll 4
+    for (std::uint32_t nth = 0; nth < part.size(); ++nth) {
+      kept[count] = {weights[nth], at + nth};
+      count += bits(weights[nth]) > bits(sieve) ? 1 : 0;
+    }
+  }
+  return {count, above_wanted, above_heavy, std::bit_cast<float>(dropped)};
 }
 
 }  // namespace

@@ -21,6 +21,9 @@ class KeyLimits {
     float per_byte = 8e-15F;
     float per_packet = 4e-12F;
 
+    [[nodiscard]] float weight_of(const Counts& counts) const {
+      return std::max(static_cast<float>(counts.bytes) * per_byte, static_cast<float>(counts.packets) * per_packet);
+    }
     void lower_to(const Rate& limit);
     friend bool operator==(const Scale&, const Scale&) = default;
   };
@@ -32,16 +35,18 @@ class KeyLimits {
 
   void anticipate() const { __builtin_prefetch(scales_.data()); }
   [[nodiscard]] const Scale& scale_of(Key key) const { return scales_[scale_of_.empty() ? 0 : scale_of_[raw(key)]]; }
-  /// Calls `take` with each entry's position and weight. That is for how many seconds the key's limit would have to
-  /// last to bring its counts, by whichever counter gives more.
-  void weigh(std::span<const Entry> entries, const auto& take) const {
-    const Scale general = scales_.front();
-    const bool is_general = scale_of_.empty();
-    for (std::uint32_t position = 0; position < entries.size(); ++position) {
-      const auto& [key, counts] = entries[position];
-      const Scale scale = is_general ? general : scales_[scale_of_[raw(key)]];
-      take(position, std::max(static_cast<float>(counts.bytes) * scale.per_byte,
-                              static_cast<float>(counts.packets) * scale.per_packet));
+  /// Writes each entry's weight. That is for how many seconds the key's limit would have to last to bring its counts,
+  /// by whichever counter gives more. It is compiled for the vectors that its caller has.
+  [[gnu::always_inline]] void weigh(std::span<const Entry> entries, float* weights) const {
+    if (scale_of_.empty()) {
+      const Scale general = scales_.front();
+      for (std::size_t nth = 0; nth < entries.size(); ++nth) {
+        weights[nth] = general.weight_of(entries[nth].counts);
+      }
+    } else {
+      for (std::size_t nth = 0; nth < entries.size(); ++nth) {
+        weights[nth] = scales_[scale_of_[raw(entries[nth].key)]].weight_of(entries[nth].counts);
+      }
     }
   }
   /// The rate at which a key that no group names weighs one second in each second.

@@ -95,7 +95,7 @@ void Signaller::anticipate() const {
   }
 }
 
-void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes) {
+Signaller::Variable& Signaller::ready_to_add(std::uint32_t variable) {
   Variable& own = variables_[variable];
   if (own.has_next_limits && own.counts.empty()) {
     own.has_next_limits = false;
@@ -104,7 +104,17 @@ void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Peri
       own.heads = {};
     }
   }
+  return own;
+}
+
+void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes) {
+  Variable& own = ready_to_add(variable);
   own.counts.add(entries, passed, lanes, own.limits.sums());
+}
+
+void Signaller::add_packed(std::uint32_t variable, PackedAdds adds, Period passed) {
+  Variable& own = ready_to_add(variable);
+  own.counts.add(adds, passed, Lanes::kBoth, own.limits.sums());
 }
 
 void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {

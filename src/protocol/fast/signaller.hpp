@@ -32,6 +32,7 @@ class Signaller {
   /// Only for counts that the replica has accepted, and for each once. They passed at unknown moments of the period,
   /// which must end by the tick's end.
   void add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes = Lanes::kBoth);
+  void add_packed(std::uint32_t variable, PackedAdds adds, Period passed);
   /// They hold from the next tick on. The limits before them come back, to be freed on another thread.
   void swap_limits(std::uint32_t variable, KeyLimits& limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
@@ -75,6 +76,8 @@ class Signaller {
     float likely_cut = 0;
   };
 
+  /// Gives it its new limits first, if its tick is still empty.
+  Variable& ready_to_add(std::uint32_t variable);
   /// Whether a signal of the tick with this number must carry it.
   static bool is_repeated(const Head& head, std::uint64_t tick);
   static bool is_busy(const Variable& variable, std::uint64_t tick);

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/state/prefetch.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr double kLeastTopicBurst = 8;
 constexpr std::size_t kUsualEntriesInFrame = 256;
 /// Counts that are added between ticks wait for the next to say how much room there is.
 constexpr std::size_t kRoomBetweenTicks = 1024;
+constexpr std::size_t kMostBytesFetched = 2048;
 /// A switch maps about this many topics when it starts.
 constexpr std::size_t kTopicsMappedAtStart = 500;
 
@@ -37,6 +40,13 @@ PendingTick::PendingTick(Context& context) : context_(&context), topic_frames_(t
   }
 }
 
+void PendingTick::prepare(std::size_t room) {
+  room_ = room;
+  prefetch_all(std::span(order_));
+  prefetch_all(std::span(pieces_.all));
+  prefetch_all(std::span(blocks_).first(std::min(blocks_.size(), kMostBytesFetched)));
+}
+
 bool PendingTick::empty() const {
   return calls_.empty() &&
          std::ranges::all_of(variables_, [](const Variable& variable) { return variable.size() == 0; });
@@ -47,12 +57,21 @@ std::size_t PendingTick::held() const {
                          [](std::size_t sum, const Variable& variable) { return sum + variable.held.size(); });
 }
 
+std::span<const Entry> PendingTick::hold_excess(Variable& variable, std::span<const Entry> entries) const {
+  const std::size_t most = variable.held.size() > 0 ? 0 : room_ * kMaxBlockEntries;
+  const std::size_t count = std::min(entries.size(), most - std::min(most, variable.gathered.adds().size()));
+  if (count < entries.size()) {
+    variable.held.add(entries.subspan(count));
+  }
+  return entries.first(count);
+}
+
 void PendingTick::add(std::uint32_t variable, std::span<const Entry> entries) {
-  Variable& to = variables_[variable];
-  const std::size_t most = to.held.size() > 0 ? 0 : room_ * kMaxBlockEntries;
-  const std::size_t count = std::min(entries.size(), most - std::min(most, to.gathered.adds().size()));
-  to.gathered.add(entries.first(count));
-  to.held.add(entries.subspan(count));
+  variables_[variable].gathered.add(hold_excess(variables_[variable], entries));
+}
+
+void PendingTick::lend(std::uint32_t variable, std::span<const Entry> entries) {
+  variables_[variable].gathered.lend(hold_excess(variables_[variable], entries));
 }
 
 std::uint64_t PendingTick::add_call(std::uint32_t variable, std::span<const Entry> entries) {
@@ -103,7 +122,9 @@ PendingTick::Pieces& PendingTick::take(Time begin, Time now) {
   room_ = kRoomBetweenTicks;
   // A switch sorts each batch with the largest first, and would otherwise reorder them.
   std::ranges::sort(pieces.all, {}, [](const Piece& piece) { return std::pair(~piece.block_bytes, piece.block_at); });
-  take_calls(begin, pieces, now);
+  if (has_calls()) {
+    take_calls(begin, pieces, now);
+  }
   return pieces;
 }
 
@@ -160,7 +181,10 @@ void PendingTick::take_gathered(const Piece& model, std::size_t end, Pieces& pie
 
 std::span<const Entry> PendingTick::cut_up(std::span<const Entry> entries, const Piece& model, std::size_t end,
                                            Pieces& pieces, Time now) {
-  const bool by_topic = affords_topics(model.variable, entries, end - pieces.all.size(), pieces, now);
+  // Witnesses take every topic. Only a replica that takes updates, and a caller in its acknowledgments, tell them
+  // apart.
+  const bool topics_matter = context_->has_takers_of_updates() || model.first_call != model.end_call;
+  const bool by_topic = topics_matter && affords_topics(model.variable, entries, end - pieces.all.size(), pieces, now);
   while (!entries.empty() && pieces.all.size() < end) {
     Piece& piece = pieces.all.emplace_back(model);
     std::span<const Entry> candidates = entries;

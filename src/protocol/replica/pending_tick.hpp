@@ -42,8 +42,10 @@ class PendingTick {
   explicit PendingTick(Context& context);
 
   /// The tick whose counts are about to be added has room for this many frames.
-  void prepare(std::size_t room) { room_ = room; }
+  void prepare(std::size_t room);
   void add(std::uint32_t variable, std::span<const Entry> entries);
+  /// The same with no copy. The keys must rise, and the entries must stay valid as long as this tick's pieces.
+  void lend(std::uint32_t variable, std::span<const Entry> entries);
   /// Adds the entries of a call, which are never held back. No piece has a part of it unless the variable's earlier
   /// calls are whole by then in that topic. Returns its number.
   std::uint64_t add_call(std::uint32_t variable, std::span<const Entry> entries);
@@ -82,6 +84,8 @@ class PendingTick {
     std::size_t end = 0;
   };
 
+  /// Holds back those that the tick cannot have room for, and returns the others.
+  std::span<const Entry> hold_excess(Variable& variable, std::span<const Entry> entries) const;
   void take_calls(Time begin, Pieces& pieces, Time now);
   /// Appends pieces that are like `model`, until there are `end` in all, and returns the entries that are left.
   std::span<const Entry> cut_up(std::span<const Entry> entries, const Piece& model, std::size_t end, Pieces& pieces,

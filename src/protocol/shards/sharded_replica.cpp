@@ -106,6 +106,8 @@ void ShardedReplica::add(std::uint32_t variable, std::span<const Entry> entries)
   }
 }
 
+void ShardedReplica::lend(std::uint32_t variable, std::span<const Entry> entries) { add(variable, entries); }
+
 std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::uint32_t variable,
                                                                           std::span<const Entry> entries, Time now) {
   std::vector<Share> shares(machines_.size());

@@ -67,6 +67,8 @@ class ShardedReplica final : public Multiplexer {
 
   void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
   void add(std::uint32_t variable, std::span<const Entry> entries);
+  /// The same within a tick, as Publisher::lend.
+  void lend(std::uint32_t variable, std::span<const Entry> entries);
   /// Puts all the entries into their shards' next ticks, or if any of those shards is not accepting, none of them.
   /// Returns the shares, of which a call with no entries has none.
   std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries, Time now);

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "tallycast/types.hpp"
+#include "tallycast/adder.hpp"
 
 namespace tallycast {
 
@@ -17,7 +17,12 @@ class AddWords {
   /// in `wide_`.
   using Word = std::uint64_t;
   static constexpr unsigned kKeyBits = 27;
-  static constexpr std::uint32_t kWide = UINT8_MAX;
+  static constexpr unsigned kBytesAt = 10;
+  static constexpr unsigned kTagAt = 29;
+  static constexpr unsigned kKeyAt = 64 - kKeyBits;
+  static constexpr std::uint32_t kWide = (1U << (kKeyAt - kTagAt)) - 1;
+  /// A store of a plain byte could change any member, for all that the compiler knows.
+  enum class Tag : std::uint8_t {};
 
   struct Add {
     Counts counts;
@@ -33,6 +38,7 @@ class AddWords {
   }
   /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small.
   void add(std::span<const Entry> entries, std::uint32_t tag = 0);
+  void add(PackedAdds adds, std::uint32_t tag);
   [[nodiscard]] bool empty() const { return size_ == 0; }
   void clear() {
     size_ = 0;
@@ -43,31 +49,28 @@ class AddWords {
   /// One entry for each key, in key order. They stay valid until the next call.
   std::span<const Entry> sum();
   [[nodiscard]] std::span<const Word> all() const { return {words_.data(), size_}; }
+  /// After sum(): of all keys together.
+  [[nodiscard]] Counts total() const { return total_; }
   /// After sum(): the tag of the add that made its nth entry, if that was one narrow word. Otherwise kWide.
   [[nodiscard]] std::uint32_t lone_tag(std::size_t nth) const { return static_cast<std::uint32_t>(lone_tags_[nth]); }
   /// After sum(): those that went into its nth entry.
   [[nodiscard]] std::span<const Word> of_sum(std::size_t nth) const;
 
   static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
+  static std::uint32_t tag_of(Word word) { return static_cast<std::uint32_t>(word >> kTagAt) & kWide; }
+  static Counts narrow_counts(Word word) {
+    return {word % (Word{1} << kTagAt) >> kBytesAt, word % (Word{1} << kBytesAt)};
+  }
   [[nodiscard]] Add open(Word word) const {
     const std::uint32_t tag = tag_of(word);
-    const Word rest = word % (Word{1} << kTagAt);
     if (tag == kWide) [[unlikely]] {
-      return wide_[rest];
+      return wide_[word % (Word{1} << kTagAt)];
     }
-    return {{rest >> kBytesAt, rest % (Word{1} << kBytesAt)}, tag};
+    return {narrow_counts(word), tag};
   }
 
  private:
-  static constexpr unsigned kBytesAt = 10;
-  static constexpr unsigned kTagAt = 29;
-  static constexpr unsigned kKeyAt = 64 - kKeyBits;
-  static_assert(kWide + 1 == 1U << (kKeyAt - kTagAt));
-
-  /// A store of a plain byte could change any member, for all that the compiler knows.
-  enum class Tag : std::uint8_t {};
-
-  static std::uint32_t tag_of(Word word) { return static_cast<std::uint32_t>(word >> kTagAt) & kWide; }
+  Word word_of(const Entry& entry, std::uint32_t tag);
   Word put_aside(Add add);
   void sort();
 
@@ -78,6 +81,7 @@ class AddWords {
   std::vector<Add> wide_;
   std::size_t size_ = 0;
   std::size_t sum_count_ = 0;
+  Counts total_;
   /// Every bit that any word has.
   Word any_ = 0;
 };

@@ -33,22 +33,27 @@ TickCounts::Bins bins_of(const Period& passed, const BinGrid& grid) {
 
 }  // namespace
 
-void TickCounts::add(std::span<const Entry> entries, Period passed, Lanes lanes, const SumGroups& groups) {
-  if (entries.empty()) {
+template <typename Adds>
+void TickCounts::add(Adds adds, Period passed, Lanes lanes, const SumGroups& groups) {
+  if (adds.size() == 0) {
     return;
   }
   if (runs_.empty() || runs_.back().passed != passed || runs_.back().lanes != lanes) {
     runs_.push_back({passed, lanes});
   }
-  adds_.add(entries, static_cast<std::uint32_t>(runs_.size() - 1));
+  adds_.add(adds, static_cast<std::uint32_t>(runs_.size() - 1));
   if (groups.size() > 0) {
-    add_to_sums(entries, groups);
+    add_to_sums(adds, groups);
   }
 }
 
-void TickCounts::add_to_sums(std::span<const Entry> entries, const SumGroups& groups) {
+template void TickCounts::add(PackedAdds, Period, Lanes, const SumGroups&);
+template void TickCounts::add(std::span<const Entry>, Period, Lanes, const SumGroups&);
+
+void TickCounts::add_to_sums(const auto& adds, const SumGroups& groups) {
   sums_.resize(groups.size());
-  for (const Entry& entry : entries) {
+  for (std::size_t nth = 0; nth < adds.size(); ++nth) {
+    const Entry entry = adds[nth];
     for (const std::uint32_t sum : groups.of(entry.key)) {
       if (sums_[sum] == Counts{}) {
         touched_sums_.push_back(sum);
@@ -113,7 +118,10 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
   const auto is_brief = [](const Run& run) { return run.bins.count > 0 && kBin * run.bins.count < kLastingInterval; };
   Counts brief;
   if (std::ranges::all_of(runs_, is_brief)) {
-    std::ranges::for_each(of_keys(), [&brief](const Entry& entry) { brief += entry.counts; });
+    brief = adds_.total();
+    for (const Entry& sum : summed_.subspan(of_keys().size())) {
+      brief = {brief.bytes - sum.counts.bytes, brief.packets - sum.counts.packets};
+    }
     return {brief, {}};
   }
   double bytes = 0;

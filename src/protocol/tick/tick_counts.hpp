@@ -65,7 +65,9 @@ class TickCounts {
     __builtin_prefetch(runs_.data());
   }
   /// Also adds them to their groups' sums, whose keys follow the variable's.
-  void add(std::span<const Entry> entries, Period passed, Lanes lanes, const SumGroups& groups);
+  /// `Adds` is PackedAdds, or a span of entries.
+  template <typename Adds>
+  void add(Adds adds, Period passed, Lanes lanes, const SumGroups& groups);
   [[nodiscard]] bool empty() const { return adds_.empty(); }
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
@@ -94,7 +96,7 @@ class TickCounts {
     Bins bins;
   };
 
-  void add_to_sums(std::span<const Entry> entries, const SumGroups& groups);
+  void add_to_sums(const auto& adds, const SumGroups& groups);
 
   std::uint32_t keys_;
   /// An add's tag is a position in `runs_`.

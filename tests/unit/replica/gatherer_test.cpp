@@ -73,6 +73,54 @@ TEST(AddWords, KeepEachAddAndItsTagOnBothSidesOfEveryWidth) {
   }
 }
 
+// Runs of narrow adds, and of keys with one add, are taken many at a time.
+TEST(AddWords, SumPackedAddsWhereverAWideOrRepeatedOneFalls) {
+  rig::Random random(3);
+  AddWords words;
+  for (int tick = 0; tick < 1000; ++tick, words.clear()) {
+    const auto tag = static_cast<std::uint32_t>(random.below(300));
+    const std::uint64_t rarity = 1 + random.wide(9);
+    std::vector<Counts> wide(1 + random.below(600));
+    std::vector<PackedAdds::Word> packed;
+    std::map<Key, std::pair<Counts, std::uint32_t>> expected;
+    Counts total;
+    Key key{};
+    for (Counts& if_wide : wide) {
+      key = random.below(rarity) == 0 ? key : static_cast<Key>(random.below(1U << AddWords::kKeyBits));
+      const bool is_wide = random.below(rarity) == 0;
+      const Counts counts{is_wide ? 1U << (19 + random.below(5)) : random.wide(19), random.wide(10)};
+      packed.push_back(PackedAdds::pack(key, counts, if_wide));
+      const bool is_lone = !expected.contains(key) && !is_wide;
+      expected[key].first += counts;
+      expected[key].second = is_lone ? std::min(tag, AddWords::kWide) : AddWords::kWide;
+      total += counts;
+    }
+    words.add(PackedAdds{packed, wide}, tag);
+    const std::span<const Entry> sums = words.sum();
+    ASSERT_EQ(sums.size(), expected.size());
+    for (std::size_t nth = 0; const auto& [own_key, own] : expected) {
+      ASSERT_EQ(sums[nth], (Entry{own_key, own.first}));
+      ASSERT_EQ(words.lone_tag(nth++), own.second);
+    }
+    ASSERT_EQ(words.total(), total);
+  }
+}
+
+TEST(Gatherer, LentEntriesAreNotCopiedUnlessOthersJoinThem) {
+  Gatherer gatherer;
+  const std::array lent{Entry{Key{2}, {5, 1}}, Entry{Key{7}, {5, 1}}};
+  const std::array joined{Entry{Key{2}, {10, 2}}, lent[1]};
+  gatherer.lend(lent);
+  EXPECT_EQ(gatherer.take().data(), lent.data());
+  gatherer.lend(lent);
+  gatherer.add(lent[0]);
+  EXPECT_TRUE(std::ranges::equal(gatherer.take(), joined));
+  gatherer.add(lent[0]);
+  gatherer.lend(lent);
+  EXPECT_TRUE(std::ranges::equal(gatherer.take(), joined));
+  EXPECT_TRUE(gatherer.empty());
+}
+
 TEST(Gatherer, ATakenTickIsUntouchedByTheNextOnesEntries) {
   Gatherer gatherer;
   const Entry first{Key{7}, {5, 1}};

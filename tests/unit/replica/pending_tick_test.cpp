@@ -106,6 +106,26 @@ TEST_F(Ticks, NoPieceHasPartOfACallBeforeTheEarlierOnesAreWholeInItsTopic) {
   }
 }
 
+TEST_F(Ticks, TopicsShareFramesUntilAReplicaTakesUpdates) {
+  Cluster summed = cluster;
+  summed.aggregators.resize(1);
+  std::ranges::for_each(summed.replicas, [](NodeSpec& replica) { replica.takes = Takes::kSums; });
+  rig::Peer publisher{summed, rig::replica(0)};
+  PendingTick own{publisher.context};
+  const auto topics = [&] {
+    const std::array entries{Entry{Key{0}, {1, 1}}, Entry{Key{kKeys - 1}, {1, 1}}};
+    own.prepare(4);
+    own.lend(0, entries);
+    std::vector<Topic> taken;
+    std::ranges::transform(own.take(now, now).all, std::back_inserter(taken), &PendingTick::Piece::topic);
+    return taken;
+  };
+  EXPECT_EQ(topics(), std::vector{publisher.context.layout.catch_all(0)});
+  summed.replicas.push_back({.takes = Takes::kUpdates});
+  publisher.context.set_replicas(summed.replicas);
+  EXPECT_EQ(topics(), (std::vector{Topic{0}, Topic{3}}));
+}
+
 TEST_F(Ticks, SmallCallsShareAnUpdate) {
   for (std::uint32_t call = 0; call < 100; ++call) {
     pending.add_call(1, std::array{Entry{Key{100 - call}, {1500, 1}}});

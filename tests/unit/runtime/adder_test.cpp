@@ -31,6 +31,25 @@ TEST(Adder, HandsOverEachCountWithItsMark) {
   EXPECT_EQ(dates, (std::vector<std::optional<Period>>{std::nullopt, span, span, moment, moment}));
 }
 
+TEST(Adder, QueuesCountsExactlyOnBothSidesOfEveryWidth) {
+  Adder adder(UINT16_MAX, 1024);
+  for (unsigned bytes_bits = 0; bytes_bits < 64; ++bytes_bits) {
+    std::vector<Entry> added;
+    for (std::uint32_t nth = 0; nth < 5 * 64; ++nth) {
+      const Counts counts{(std::uint64_t{1} << bytes_bits) - (nth % 2),
+                          (std::uint64_t{1} << (nth / 5)) - (nth / 2 % 2)};
+      added.push_back({Key{nth * bytes_bits}, counts});
+    }
+    adder.add(added.front().key, added.front().counts);
+    adder.add(std::span(added).subspan(1));
+    std::vector<Entry> taken;
+    adder.collect([&](std::span<const Entry> entries, std::optional<Period>) {
+      taken.insert(taken.end(), entries.begin(), entries.end());
+    });
+    ASSERT_EQ(taken, added);
+  }
+}
+
 TEST(Adder, KeepsBytesAndPacketsTogetherWhateverTheirSizeWhileItOverflows) {
   constexpr std::uint64_t kAdds = 200'000;
   const auto packets_of = [](std::uint64_t nth) { return nth % 7 == 0 ? nth << 20U : nth % 300; };
