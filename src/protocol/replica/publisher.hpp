@@ -34,6 +34,8 @@ class Publisher {
   /// A tick's counts are added between these two calls.
   void begin_tick(Time due, Time now);
   void end_tick(Time now);
+  /// As add(), with no copy, and only between those two. The keys must rise, and the entries must outlast end_tick().
+  void lend(std::uint32_t variable, std::span<const Entry> entries) { pending_.lend(variable, entries); }
 
   /// A multicast or a repair, which may be one of this life's own updates coming back with its stamp.
   void on_returned(const Frame& frame, Time now);

@@ -106,7 +106,9 @@ void ShardedReplica::add(std::uint32_t variable, std::span<const Entry> entries)
   }
 }
 
-void ShardedReplica::lend(std::uint32_t variable, std::span<const Entry> entries) { add(variable, entries); }
+void ShardedReplica::lend(std::uint32_t variable, std::span<const Entry> entries) {
+  machines_.size() == 1 ? machines_[0].publisher().lend(variable, entries) : add(variable, entries);
+}
 
 std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::uint32_t variable,
                                                                           std::span<const Entry> entries, Time now) {
