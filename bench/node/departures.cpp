@@ -22,7 +22,8 @@ void Departures::on_published(const PublishedUpdate& update) {
   } else if (update.id.life != stream.life || update.id.number != stream.first_number + before) {
     record_.complain(fmt::format("published update {} out of order", update.id.number));
   }
-  const Duration now = record_.now();
+  // An observer that is told late would otherwise take that for counts that were held back.
+  const Duration now = record_.since_start(update.end);
   if (!update.entries.empty()) {
     if (journal_) {
       journal_->write(journal_offset(update.id.shard, shard.entries), update.entries);
