@@ -74,7 +74,6 @@ Time Proof::date_of(Stream& stream, const Update& update, Time now) {
       return stamped;
     }
     ledger_->glimpse(stream.publisher, stamped);
-    return kLongAgo;
   }
   // It may be of any age. But if it calls an update saved that was lacking under a proof, it is later than
   // that.
