@@ -252,7 +252,11 @@ TEST_P(FreshnessRules, FramesThatWereHeldUpAreNoSignOfLife) {
     sim.run_until([&] { return sim.world.now() > died + 500ms; }, 1s);
     sim.fabric.lift(held);
     // A live publisher is heard after one Hello has checked the switch's clock, and two heartbeats its own.
-    const auto is_unnamed = [&] { return std::ranges::count(answer_of(sim, kR0).silent_publishers, 1) == 0; };
+    const auto is_unnamed = [&] {
+      const Freshness said = answer_of(sim, kR0);
+      // A witness's answer always has an age. With none, the reader has had no answer lately.
+      return (said.age || reader == kR0) && std::ranges::count(said.silent_publishers, 1) == 0;
+    };
     EXPECT_FALSE(sim.run_until(is_unnamed, timers::kHelloInterval + timers::kHelloSlack + (2 * timers::kHeartbeat)));
     EXPECT_EQ(answer_of(sim, kR0).silent_publishers, Publishers{1});
   }
