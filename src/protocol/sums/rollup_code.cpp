@@ -17,6 +17,8 @@ constexpr unsigned kWidthBits = 7;
 constexpr unsigned kMostBitsAtOnce = 56;
 constexpr unsigned kMostGapBits = 16;
 constexpr std::size_t kPageHeader = 7;
+/// A total takes about as long to fetch as this many records take to read.
+constexpr std::size_t kMostWaiting = 256;
 constexpr std::size_t kLongestRecordBits = 4 + kMostGapBits + (2 * (kWidthBits + 64));
 
 constexpr std::uint64_t mask_of(unsigned bits) { return bits >= 64 ? UINT64_MAX : (std::uint64_t{1} << bits) - 1; }
@@ -165,9 +167,14 @@ struct Cursor {
   std::size_t key = 0;
 };
 
-/// Applies the records from `first` up to `last`.
+[[gnu::always_inline]] inline void raise_total(Counts& total, std::uint64_t counts, const Widths& widths) {
+  total.bytes += (counts - total.bytes) & widths.bytes_mask;
+  total.packets += ((counts >> widths.bytes_bits) - total.packets) & widths.packets_mask;
+}
+
+/// Applies the records from `first` up to `last`. Those that are not spelled out go to `apply`, as to raise_total().
 [[gnu::always_inline]] inline bool apply_records(Cursor& page, std::size_t first, std::size_t last,
-                                                 std::span<Counts> totals) {
+                                                 std::span<Counts> totals, const auto& apply) {
   const unsigned gap_bits = page.shape.gap_bits;
   const std::uint64_t gap_mask = mask_of(gap_bits);
   const std::uint8_t* const kinds = page.kinds;
@@ -184,9 +191,7 @@ struct Cursor {
     }
     Counts& total = totals[key];
     if (widths.bits <= kMostBitsAtOnce) [[likely]] {
-      const std::uint64_t counts = word >> gap_bits;
-      total.bytes += (counts - total.bytes) & widths.bytes_mask;
-      total.packets += ((counts >> widths.bytes_bits) - total.packets) & widths.packets_mask;
+      apply(total, word >> gap_bits, widths);
       at += widths.bits;
     } else {
       at = take_wide(bits, take_wide(bits, at + gap_bits, end, total.bytes), end, total.packets);
@@ -200,29 +205,37 @@ struct Cursor {
   return true;
 }
 
-/// Keys with gaps between them each miss the cache. Finding them all first lets the misses overlap.
-[[gnu::always_inline]] inline void prefetch_keys(const Cursor& page, std::size_t count, std::span<Counts> totals) {
-  const unsigned gap_bits = page.shape.gap_bits;
-  const std::uint64_t gap_mask = mask_of(gap_bits);
-  std::size_t key = page.key;
-  for (std::size_t index = 0, at = page.at; index < count && at <= page.end && key < totals.size(); ++index, ++key) {
-    key += bits_at(page.bits, at) & gap_mask;
-    __builtin_prefetch(&totals[std::min(key, totals.size() - 1)], 1, 2);
-    if (const unsigned bits = page.classes[(page.kinds[index / 2] >> (4 * (index % 2))) & 15U].bits;
-        bits <= kMostBitsAtOnce) [[likely]] {
-      at += bits;
-    } else {
-      Counts unused;
-      at = take_wide(page.bits, take_wide(page.bits, at + gap_bits, page.end, unused.bytes), page.end, unused.packets);
-    }
-  }
+[[gnu::always_inline]] inline bool apply_records(Cursor& page, std::size_t first, std::size_t last,
+                                                 std::span<Counts> totals) {
+  return apply_records(page, first, last, totals, [](auto&&... record) { raise_total(record...); });
 }
 
 TALLYCAST_CLONES bool apply_plain(Cursor& page, std::size_t count, std::span<Counts> totals) {
-  if (page.shape.gap_bits > 0) {
-    prefetch_keys(page, count, totals);
+  if (page.shape.gap_bits == 0) {
+    return apply_records(page, 0, count, totals);
   }
-  return apply_records(page, 0, count, totals);
+  // Keys with gaps between them each miss the cache. So a record waits while its total is fetched.
+  struct Waiting {
+    Counts* total;
+    std::uint64_t counts;
+    const Widths* widths;
+  };
+  std::array<Waiting, kMostWaiting> waiting;
+  std::size_t read = 0;
+  const bool is_whole =
+      apply_records(page, 0, count, totals, [&](Counts& total, std::uint64_t counts, const Widths& widths) {
+        __builtin_prefetch(&total, 1, 2);
+        Waiting& oldest = waiting[read % kMostWaiting];
+        if (read++ >= kMostWaiting) {
+          raise_total(*oldest.total, oldest.counts, *oldest.widths);
+        }
+        oldest = {&total, counts, &widths};
+      });
+  for (std::size_t nth = read - std::min(read, kMostWaiting); nth < read; ++nth) {
+    const Waiting& oldest = waiting[nth % kMostWaiting];
+    raise_total(*oldest.total, oldest.counts, *oldest.widths);
+  }
+  return is_whole;
 }
 
 #ifdef TALLYCAST_AVX512
