@@ -19,6 +19,7 @@ void IngressLoads::add(const IngressLoads& other) {
 
 void IngressLoads::add(std::span<const IngressShare> shares, double load) {
   const double total = total_ + load;
+  loads_.reserve(shares.size());
   for (const auto& [replica, share] : shares) {
     add(replica, share * load);
   }

@@ -16,6 +16,7 @@ using std::chrono::microseconds;
 
 constexpr std::size_t kMostPartBytes = kLeastMaxBody - RatesFrame::kFixedBytes;
 constexpr std::size_t kMostIngresses = 5;
+constexpr std::size_t kLeastPeakBytes = 25;
 /// In a key of a survey: its name follows.
 constexpr std::uint32_t kNamed = 1U << 31U;
 
@@ -87,7 +88,7 @@ class In {
   }
 
   [[nodiscard]] bool ok() const { return ok_ && read_.ok(); }
-  [[nodiscard]] bool has_more() const { return !read_.rest().empty(); }
+  [[nodiscard]] std::size_t left() const { return read_.rest().size(); }
 
  private:
   template <typename T>
@@ -252,7 +253,8 @@ std::optional<RateReport> decode(Bytes part, Time made) {
   RateReport report;
   In in(part, made);
   head_fields(in, report);
-  while (in.ok() && in.has_more()) {
+  report.peaks.reserve(in.left() / kLeastPeakBytes);
+  while (in.ok() && in.left() > 0) {
     peak_fields(in, report.peaks.emplace_back(), report.limit);
   }
   const bool is_sorted = !report.coverage || std::ranges::is_sorted(report.peaks, {}, &RatePeak::subject);
