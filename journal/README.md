@@ -36,6 +36,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [signal-contents](signal-contents.md) | A signal holds a tick's largest entries, and states how much it leaves out. |
 | [signal-time](signal-time.md) | Ticks were dated on two switches' clocks. **Replaced** by common-clock. |
 | [dated-tick](dated-tick.md) | The tick ends on the fast thread, is sorted once, and says in which 5 ms bins its counts passed. |
+| [cold-tick](cold-tick.md) | Adds wait in 8 bytes, blocks are coded with vectors, and frames are filled across topics. |
 | [lean-tick](lean-tick.md) | A tick is sorted as 8-byte words, and the last cut only speeds the choice of its signal. |
 | [common-clock](common-clock.md) | One switch keeps the time, nodes carry it to the others, and the hosts' clocks measure lopsided paths. |
 | [clocks-that-disagree](clocks-that-disagree.md) | Traffic that may be misdated counts for less, so clocks that disagree cost a flag and raise none. |
