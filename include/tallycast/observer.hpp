@@ -58,7 +58,7 @@ struct AppliedUpdate {
   bool drained = false;
 };
 
-/// An update that is about to be sent for the first time.
+/// An update that has just been made. Only a replica that takes updates always tells of it before sending it.
 struct PublishedUpdate {
   UpdateId id;
   std::uint32_t variable = 0;
@@ -126,10 +126,10 @@ class Observer {
   virtual void on_rates(const RateReport& /*report*/, Time /*now*/) {}
   /// Whether the observer does its job without on_applied. A replica that takes sums refuses one that does not.
   [[nodiscard]] virtual bool works_with_sums() const { return false; }
-  /// If this is true of all its observers, a replica that takes no updates publishes most ticks on its real-time
-  /// thread, which saves a wake-up in each. It then calls on_published, on_saved and on_turn there too, still one at a
-  /// time. It is off because those must then never wait, and call nothing of the replica: turn it on if they do not.
-  /// See journal/one-wake-up.md.
+  /// If this is true of all its observers, a replica that takes no updates calls on_published, on_saved and on_turn
+  /// on the real-time thread that publishes, still one at a time, which saves a wake-up in each tick.
+  /// It is off because those must then never wait, and call nothing of the replica: turn it on if they do not.
+  /// See journal/one-owner.md.
   [[nodiscard]] virtual bool is_prompt() const { return false; }
   /// Ends each turn of the replica's loop: at least once a tick, and after every batch of updates.
   virtual void on_turn(Time /*now*/) {}

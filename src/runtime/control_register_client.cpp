@@ -21,7 +21,7 @@ std::optional<Proposer::Result> RegisterClient::run(const std::function<Proposer
   const Time deadline = Clock::now() + std::min<Duration>(limit, std::chrono::years(1));
   auto held = loop_->lock();
   const Proposer::CallId call = begin();
-  for (Time now = Clock::now(); !is_closed_ && now < deadline; now = Clock::now()) {
+  for (Time now = Clock::now(); held.owns_lock() && !is_closed_ && now < deadline; now = Clock::now()) {
     const Time due = proposer_.poll(now);
     loop_->flush();
     if (proposer_.is_done(call)) {

@@ -30,7 +30,7 @@ class RegisterClient final : public ControlRegister {
 
   Loop* loop_;
   Proposer proposer_;
-  std::condition_variable_any changed_;
+  std::condition_variable changed_;
   bool is_closed_ = false;
 };
 

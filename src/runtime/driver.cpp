@@ -40,7 +40,7 @@ std::unique_ptr<Loop> make_loop(const Cluster& cluster, NodeId self, Socket& soc
   if (role_of(self) == Role::kWitness) {
     return std::make_unique<WitnessLoop>(socket, work);
   }
-  return std::make_unique<Loop>(socket, Queue::kUrgent, work);
+  return std::make_unique<Loop>(socket, work);
 }
 
 Urgency urgency_of(const Context& context) {
@@ -67,11 +67,12 @@ Urgency urgency_of(const Context& context) {
 
 }  // namespace
 
-Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id)
-    : Driver(cluster, role, id, checked_place(cluster, role, id)) {}
+Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes)
+    : Driver(cluster, role, id, fast_publishes, checked_place(cluster, role, id)) {}
 
-Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place& place)
-    : socket_(cluster, place.node, place.shards.front()), loop_(make_loop(cluster, place.node, socket_, *this)) {
+Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes, const Place& place)
+    : socket_(cluster, place.node, place.shards.front(), fast_publishes),
+      loop_(make_loop(cluster, place.node, socket_, *this)) {
   for (const std::uint8_t shard : place.shards) {
     contexts_.emplace_back(view_of_shard(cluster, shard), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key()));
     registers_.try_emplace(shard, contexts_.back(), *loop_);
@@ -80,8 +81,7 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place&
     contexts_.emplace_back(fast_view(cluster), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key())).host_clock =
         HostClockReader{};
   } else if (role != Role::kWitness) {
-    const auto receive = [this](NodeId from, Bytes datagram) { pass_on(from, datagram); };
-    fast_.emplace(cluster, node_id(role, id), socket_, FastThread::FirstThread{[this] { wake(); }, receive});
+    fast_.emplace(cluster, node_id(role, id), fast_publishes, socket_, *loop_);
   }
 }
 
@@ -116,12 +116,7 @@ void Driver::halt() {
 }
 
 void Driver::exclusively(const std::function<void()>& work) {
-  const auto held = lock();
-  if (fast_) {
-    fast_->exclusively(work);
-  } else {
-    work();
-  }
+  loop_->call_out([&] { fast_ ? fast_->exclusively(work) : work(); });
 }
 
 void Driver::add_meter(RateMeter& meter) {
@@ -141,7 +136,12 @@ NodeStatus Driver::status() {
   context().metrics.datagrams_sent = socket_.datagrams_sent();
   NodeStatus status = machine().status(Clock::now());
   if (fast_) {
-    fast_->add_status(status);
+    NodeStatus other = fast_->status();
+    // The thread that publishes says whether the replica is ready.
+    if (fast_->publishes()) {
+      std::swap(status, other);
+    }
+    add_fast_status(status, other);
   }
   if (const std::size_t needed = context().cluster.replicas.size() * kBufferPerPublisher;
       granted < needed && context().metrics.dropped_receive > 0) {
@@ -166,16 +166,21 @@ NodeStatus Driver::status() {
   return status;
 }
 
+/// The fast thread makes its own part of the change, so that it never waits for the caller.
 void Driver::set_replicas(const std::vector<NodeSpec>& replicas) {
-  exclusively([&] {
-    socket_.learn({.replicas = context().with_replicas(replicas).replicas});
-    for (Context& shard : contexts_) {
-      shard.set_replicas(replicas);
-    }
-    if (fast_) {
-      fast_->set_replicas(replicas);
-    }
-  });
+  const auto held = lock();
+  const Cluster next{.replicas = context().with_replicas(replicas).replicas};
+  if (fast_) {
+    fast_->run([&] {
+      socket_.learn(next);
+      fast().set_replicas(replicas);
+    });
+  } else {
+    socket_.learn(next);
+  }
+  for (Context& shard : contexts_) {
+    shard.set_replicas(replicas);
+  }
 }
 
 void Driver::impair(const Impairment& impairment) {
@@ -190,16 +195,11 @@ void Driver::throttle(double datagrams_per_s) {
   socket_.impairer().throttle(datagrams_per_s);
 }
 
-void Driver::pass_on(NodeId from, Bytes datagram) {
-  if (fast_ && Frame::is_for_fast_lane(datagram)) {
-    fast_->take(from, datagram);
-  } else if (is_for_proposer(datagram) && registers_.contains(Frame::shard_of(datagram))) {
-    registers_.at(Frame::shard_of(datagram)).receive(from, datagram);
-  } else {
-    if (Proposer::overhears(datagram) && registers_.contains(Frame::shard_of(datagram))) {
-      registers_.at(Frame::shard_of(datagram)).receive(from, datagram);
-    }
-    machine().receive(from, datagram, Clock::now());
+void Driver::tell_proposer(NodeId from, Bytes datagram) {
+  if (const auto found = registers_.find(Frame::shard_of(datagram)); found != registers_.end()) {
+    found->second.receive(from, datagram);
+  } else if (is_for_proposer(datagram)) {
+    ++context().metrics.dropped_other_layout;
   }
 }
 

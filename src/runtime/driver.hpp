@@ -14,10 +14,11 @@
 
 namespace tallycast {
 
-/// A subclass owns the machine of the exact lane, and must call halt() before it destroys it.
+/// A subclass owns the first thread's machine, and must call halt() before it destroys it.
 class Driver : protected Loop::Work {
  public:
-  Driver(const Cluster& cluster, Role role, std::uint16_t id);
+  /// `fast_publishes` is as in FastThread.
+  Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes = false);
 
   void start();
   /// Ends the threads. Safe to repeat.
@@ -25,12 +26,12 @@ class Driver : protected Loop::Work {
   /// Makes the first thread poll the machine. May be called from any thread.
   void wake() const { loop_->wake(); }
 
-  /// Whoever holds it may use the machine of the exact lane.
-  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return loop_->lock(); }
+  /// As Loop::lock, for the first thread's machine.
+  [[nodiscard]] std::unique_lock<std::mutex> lock() const { return loop_->lock(); }
   /// That machine and its contexts.
   [[nodiscard]] Loop::Work& exact_lane() { return *this; }
   /// Runs `work` while both lanes stand still.
-  virtual void exclusively(const std::function<void()>& work);
+  void exclusively(const std::function<void()>& work);
   /// Only at a replica or an aggregator.
   [[nodiscard]] FastThread& fast() { return fast_.value(); }
   /// The meter runs here until either is destroyed.
@@ -57,9 +58,9 @@ class Driver : protected Loop::Work {
   void before_poll() override;
 
  private:
-  Driver(const Cluster& cluster, Role role, std::uint16_t id, const Place& place);
+  Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes, const Place& place);
 
-  void pass_on(NodeId from, Bytes datagram) override;
+  void tell_proposer(NodeId from, Bytes datagram) override;
 
   Socket socket_;
   std::unique_ptr<Loop> loop_;

@@ -1,4 +1,4 @@
-// Drives a replica's or an aggregator's part of the fast lane.
+// The real-time thread of a replica or an aggregator.
 #pragma once
 
 #include <atomic>
@@ -9,24 +9,21 @@
 #include <thread>
 #include <vector>
 
+#include "protocol/state/handoff.hpp"
+#include "protocol/tick/division.hpp"
 #include "protocol/tick/ticker.hpp"
-#include "runtime/handoff.hpp"
 #include "runtime/loop.hpp"
+#include "runtime/train_queue.hpp"
 
 namespace tallycast {
 
-/// It has its own thread and socket, and owns its machine. Other threads have it do their work, so it waits for none of
+/// It owns its machine and its sockets, and takes no lock. Other threads have it do their work, so it waits for none of
 /// them, unless an application stops it on purpose with exclusively().
-class FastThread final : private Loop::Work {
+class FastThread final : private Network {
  public:
-  struct FirstThread {
-    std::function<void()> wake;
-    /// Called on the first thread, with a datagram of the exact lane that came to this one.
-    std::function<void(NodeId from, Bytes datagram)> receive;
-  };
-
-  /// Takes the whole cluster. The socket must outlive it. A replica must call make_ticker before anything else.
-  FastThread(const Cluster& cluster, NodeId self, Socket& socket, FirstThread first);
+  /// Takes the whole cluster. It `publishes` at a replica that takes no updates. The socket and the first thread must
+  /// outlive it. A replica must call make_ticker before anything else.
+  FastThread(const Cluster& cluster, NodeId self, bool publishes, Socket& socket, Loop& first);
   /// The host must last until halt().
   Ticker& make_ticker(Ticker::Host& host);
 
@@ -37,27 +34,39 @@ class FastThread final : private Loop::Work {
   void run(const std::function<void()>& work);
   /// Does `work` on the caller's thread while this one stands still. Take the first thread's lock before.
   void exclusively(const std::function<void()>& work);
-  /// For the thread itself: sends what the machine has sent so far.
-  void flush() { loop_.flush(); }
+  /// These two are for the thread itself. The first sends what the machine has sent so far.
+  void flush() { context_.metrics.dropped_send += outbox_.flush(); }
+  /// The task is dropped, and this returns false, while the first thread is far behind.
+  bool leave_for_first(std::function<void()> task);
 
-  /// Use it inside run(), except for set_open.
+  /// Use these two inside run(), except for set_open.
   [[nodiscard]] FastLane& lane() { return *lane_; }
+  /// If it publishes: its context for each shard.
+  [[nodiscard]] std::deque<Context>& shards() { return shards_; }
+
   /// These may be called from any thread.
-  /// The first returns what takes the meter off again, for a caller that holds both threads still.
+  [[nodiscard]] bool publishes() const { return publishes_; }
+  [[nodiscard]] bool handles(Bytes datagram) const { return is_for_fast_thread(datagram, publishes_); }
+  /// Returns what takes the meter off again, for a caller that holds both threads still.
   [[nodiscard]] std::function<void()> add_meter(RateMeter& meter);
   void add_listener(RateCallback listener);
-  /// Makes a callback that has the first thread call this one: at once if `wakes`, or else in its next turn.
-  [[nodiscard]] RateCallback on_first_thread(RateCallback callback, bool wakes);
+  /// Makes a callback that has the first thread call this one.
+  [[nodiscard]] RateCallback on_first_thread(RateCallback callback);
   /// As the last list said.
   [[nodiscard]] Shortfall shortfall(std::uint32_t variable) const;
-  void add_status(NodeStatus& status);
+  [[nodiscard]] NodeStatus status();
+  /// Makes the thread poll all of its machine.
+  void wake() const { receiver_.wake(); }
 
-  /// For the first thread: does the work that has been left for it.
+  /// The rest are for the first thread. This does the work that has been left for it.
   void run_tasks() { for_first_.run(); }
-  /// For the first thread, with a datagram of the fast lane that came to it.
-  void take(NodeId from, Bytes datagram);
-  /// Only inside exclusively().
-  void set_replicas(const std::vector<NodeSpec>& replicas) { contexts_.front().set_replicas(replicas); }
+  [[nodiscard]] bool has_tasks() const { return for_first_.size() > 0; }
+  /// Trains that came here. The datagrams in them that this thread handles() are done.
+  [[nodiscard]] TrainQueue& passed() { return passed_; }
+  /// Takes a datagram that it handles(), and that came to the first thread. False if there is no room.
+  bool take(NodeId from, Bytes datagram, Time now);
+  /// Only inside run().
+  void set_replicas(const std::vector<NodeSpec>& replicas);
 
  private:
   struct SharedShortfall {
@@ -66,32 +75,60 @@ class FastThread final : private Loop::Work {
     std::atomic<double> share;
   };
 
-  Machine& machine() override { return *machine_; }
-  std::deque<Context>& contexts() override { return contexts_; }
-  bool dozes() override { return machine_->dozes(); }
-  void pass_on(NodeId from, Bytes datagram) override;
-  void before_poll() override;
+  void send(NodeId to, Bytes datagram) override { outbox_.add(to, datagram); }
+  void multicast(Fanout /*fanout*/) override { throw std::logic_error("only a switch or a leaf can multicast"); }
 
+  void take_turns(const std::stop_token& stop);
+  /// Returns the time for the turn's poll.
+  Time take_input(const Receiver::Wakening& wakening, Time due);
+  /// Returns true if it had to leave some.
+  bool receive(Queue queue, Time limit);
+  /// Returns whether the first thread should wake for what it has been passed.
+  bool deliver(const Delivery& delivery, Time now);
+  void note_backlog(bool unfinished);
+  /// Returns whether there was one.
+  bool obey_order();
+  [[nodiscard]] bool is_callers_own() const;
+  /// Between these two, exclusively() waits. The first waits for that to end.
+  void begin_turn(Receiver::Wakening& wakening);
+  void end_turn();
   [[nodiscard]] RateCallback noting_shortfall(RateCallback callback);
 
-  FirstThread first_;
-  std::deque<Context> contexts_;
-  std::unique_ptr<Machine> machine_;
+  Socket* socket_;
+  Loop* first_;
+  bool publishes_;
+  /// The last turn left datagrams in a socket.
+  bool unfinished_ = false;
+  /// What can wait does not wake it.
+  bool is_dozing_ = false;
+  /// When it last polled the machine, or the latest time since then that it has given a frame of the exact lane.
+  Time latest_ = kLongAgo;
+  /// Null at an aggregator.
+  Ticker* ticker_ = nullptr;
   FastLane* lane_ = nullptr;
+  TrainQueue passed_;
+  TrainQueue from_first_;
   Handoff for_first_;
-  Handoff from_first_;
   /// When a report last found the first thread's queue full.
   Time report_dropped_ = kLongAgo;
   std::vector<SharedShortfall> shortfalls_;
 
-  /// Held by the one caller of run() whose turn it is, and while the thread starts or ends.
+  /// Held by the one caller of run() or exclusively() whose turn it is, and while the thread starts or ends.
   std::mutex callers_;
   std::atomic<const std::function<void()>*> order_{nullptr};
   std::exception_ptr order_failure_;
-  /// The thread that is inside exclusively().
+  /// The thread itself, and the one that is inside exclusively().
+  std::atomic<std::thread::id> own_thread_;
   std::atomic<std::thread::id> holder_;
+  std::atomic<bool> stands_still_{false};
+  std::atomic<bool> is_in_turn_{false};
 
-  Loop loop_;
+  Outbox outbox_;
+  Receiver receiver_;
+  Context context_;
+  std::deque<Context> shards_;
+  std::unique_ptr<Machine> machine_;
+  std::jthread thread_;
 };
 
 }  // namespace tallycast

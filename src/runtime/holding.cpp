@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "protocol/shards/sharded_replica.hpp"
 #include "protocol/witness/witness_machine.hpp"
-#include "runtime/driver.hpp"
+#include "runtime/replica_driver.hpp"
 
 namespace tallycast {
 namespace {
@@ -37,18 +36,24 @@ struct Holder {
   }
 };
 
-std::optional<Holder> holder_in(ReplicaMachine& replica, const Context& context, Time now) {
+std::optional<Holder> holder_in(ShardedTotals& totals, const Context& context, Time now) {
+  OwnTotals& own = totals.shard(context.shard());
   for (std::uint32_t topic = 0; topic < context.layout.topics(); ++topic) {
-    if (!replica.subscribed(Topic{topic}) || !replica.caught_up()) {
+    if (!own.subscribed(Topic{topic}) || !own.caught_up()) {
       return std::nullopt;
     }
   }
-  const Subscriber* const subscriber = replica.subscriber();
-  return Holder{&context, replica.freshness(now).age, subscriber != nullptr ? &subscriber->follower().ledger : nullptr,
-                replica.sums()};
+  Holder holder{&context, own.freshness(now).age};
+  if (KeeperMachine* const keeper = totals.keeper(context.shard())) {
+    holder.sums = keeper->sums();
+    return keeper->publisher_state().is_outlived ? std::nullopt : std::optional(holder);
+  }
+  holder.ledger = &dynamic_cast<ReplicaMachine&>(own).subscriber()->follower().ledger;
+  return holder;
 }
 
-std::optional<Holder> holder_in(Loop::Work& work, std::uint8_t shard) {
+std::optional<Holder> holder_in(Driver& driver, std::uint8_t shard) {
+  Loop::Work& work = driver.exact_lane();
   const Time now = Clock::now();
   const auto context = std::ranges::find(work.contexts(), shard, &Context::shard);
   if (context == work.contexts().end() || context->is_outlived()) {
@@ -62,14 +67,14 @@ std::optional<Holder> holder_in(Loop::Work& work, std::uint8_t shard) {
                   .age = witness->covered_at() == kLongAgo ? std::nullopt : std::optional(age),
                   .witness = witness};
   }
-  auto* const replica = dynamic_cast<ShardedReplica*>(&work.machine());
-  return replica != nullptr ? holder_in(replica->shard(shard), *context, now) : std::nullopt;
+  auto* const replica = dynamic_cast<ReplicaDriver*>(&driver);
+  return replica != nullptr ? holder_in(replica->totals(), *context, now) : std::nullopt;
 }
 
 /// A witness's totals may be on its second thread, so they are taken as a snapshot is. Returns false until they are.
 bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::vector<std::vector<Counts>>& totals) {
   auto held = driver.lock();
-  const std::optional<Holder> holder = holder_in(driver.exact_lane(), shard);
+  const std::optional<Holder> holder = holder_in(driver, shard);
   if (!holder) {
     throw Error("it does not have all totals");
   }
@@ -97,7 +102,7 @@ bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::
 
 std::optional<Holding> holding_of(const Node& node, std::uint8_t shard) {
   const auto held = driver_of(node).lock();
-  const std::optional<Holder> holder = holder_in(driver_of(node).exact_lane(), shard);
+  const std::optional<Holder> holder = holder_in(driver_of(node), shard);
   return holder ? std::optional(Holding{holder->context->cluster_id, holder->age}) : std::nullopt;
 }
 

@@ -106,7 +106,7 @@ void Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
   const bool beside = std::ranges::find(impairment_.beside, role_of(from)) != impairment_.beside.end();
   const Time due = now - delivery.waited + (beside ? Duration{} : impairment_.delay);
   const Duration jitter = beside ? Duration{} : impairment_.jitter;
-  Writer on_time(post(due, from, delivery.segment, reader));
+  Buffer* on_time = nullptr;
   const auto alone = [&](Bytes datagram, Duration later) {
     Writer(post(due + later, from, datagram.size(), reader)).append(datagram);
   };
@@ -123,7 +123,8 @@ void Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
     } else if (jitter > Duration{}) {
       alone(datagram, up_to(jitter));
     } else {
-      on_time.append(datagram);
+      on_time = on_time != nullptr ? on_time : &post(due, from, delivery.segment, reader);
+      Writer(*on_time).append(datagram);
     }
   });
 }

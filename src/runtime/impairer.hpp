@@ -18,8 +18,8 @@ namespace tallycast {
 /// all of the node's sockets. A node that is not impaired takes no lock, and none is held across a send.
 class Impairer {
  public:
-  /// Each thread that receives has a number below this, and gets back the deliveries that it gave.
-  static constexpr std::size_t kReaders = 2;
+  /// The reader of each socket has a number below this, and gets back the deliveries that it gave.
+  static constexpr std::size_t kReaders = kQueues;
 
   /// The socket must outlive it. Without one, nothing that is sent can be throttled.
   explicit Impairer(NodeId self, const Socket* socket = nullptr) : self_(self), socket_(socket) {}
@@ -33,12 +33,14 @@ class Impairer {
   [[nodiscard]] bool impairs_receiving() const { return deaf_ || damages_ || throttled_; }
   /// `delivery.from` must be set.
   void take(const Delivery& delivery, Time now, std::size_t reader = 0);
-  /// Passes on the deliveries that are due, and returns when to call it next. Call it in every turn.
+  /// Passes on the deliveries that are due, as having waited since they were, and returns when more will be.
   Time release(Time now, const auto& deliver, std::size_t reader = 0) {
     Time next = kNever;
     for (Parcels::node_type node; readers_.at(reader).parcels > 0 && pop(node, now, reader, next);) {
       const Parcel& parcel = node.mapped();
-      deliver(Delivery{parcel.from, parcel.train.bytes, parcel.train.segment});
+      if (!parcel.train.bytes.empty()) {
+        deliver(Delivery{parcel.from, parcel.train.bytes, parcel.train.segment, now - node.key()});
+      }
     }
     return next;
   }
@@ -67,7 +69,7 @@ class Impairer {
     bool losing = false;
     std::uint64_t left = 0;
   };
-  static constexpr std::size_t kMostSpare = 16;
+  static constexpr std::size_t kMostSpare = 256;
 
   double uniform() { return static_cast<double>(random_() >> 11U) * 0x1p-53; }
   /// How many trials it takes to succeed once. One draw then serves a whole run of datagrams.

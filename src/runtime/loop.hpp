@@ -1,8 +1,8 @@
-// A thread that drives one machine with a real socket and a real clock.
+// A node's first thread, which drives one machine with a real socket and a real clock.
 #pragma once
 
 #include <atomic>
-#include <bitset>
+#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -10,13 +10,17 @@
 #include <thread>
 
 #include "protocol/state/context.hpp"
-#include "runtime/impairer.hpp"
+#include "runtime/receiver.hpp"
 #include "runtime/scheduling.hpp"
-#include "runtime/udp.hpp"
 
 namespace tallycast {
 
-/// A node has one for each lane, or a SwitchLoop for both.
+class FastThread;
+
+/// Sets Context::route_bytes.
+void tell_route(const Socket& socket, Context& context);
+
+/// It shares its machine with the application's threads, under one lock.
 class Loop : public Network {
  public:
   /// All calls are made under the lock.
@@ -25,48 +29,56 @@ class Loop : public Network {
     virtual Machine& machine() = 0;
     /// The machine's contexts. The first also has the loop's own counts.
     virtual std::deque<Context>& contexts() = 0;
-    /// As Machine::dozes.
-    virtual bool dozes() { return false; }
-    /// Whether another thread may take the turn of a tick.
-    virtual bool takes_stand_in() { return false; }
-    /// Whether that thread may poll the machine too, which must then be short and call nothing that could wait.
-    virtual bool polls_lightly() { return false; }
     /// While this holds, a turn is only before_poll, and input waits in the socket.
     virtual bool is_frozen() { return false; }
-    /// Takes a datagram of the other lane. A network card may join datagrams of both into one train.
-    virtual void pass_on(NodeId from, Bytes datagram) = 0;
+    /// Takes a datagram that is for a Proposer, or that it overhears.
+    virtual void tell_proposer(NodeId from, Bytes datagram) = 0;
     /// Between a turn's input and its poll.
     virtual void before_poll() = 0;
     virtual ~Work() = default;
   };
 
-  /// It receives from `queue`, which is kUrgent or kFast, and from that lane's queue for what can wait. The socket
-  /// and the work must outlive it.
-  Loop(Socket& socket, Queue queue, Work& work);
+  /// A read that waits for a witness. Whoever ends it calls finish(), under the lock.
+  class Awaited {
+   public:
+    void finish() {
+      is_finished_ = true;
+      finished_.notify_one();
+    }
+
+   private:
+    friend class Loop;
+    bool is_finished_ = false;
+    std::condition_variable finished_;
+  };
+
+  /// The socket and the work must outlive it.
+  Loop(Socket& socket, Work& work);
+  /// Before either starts: from now on, each passes the other's datagrams on.
+  void pair_with(FastThread& fast) { fast_ = &fast; }
 
   void start(Urgency urgency);
   /// Ends the thread. Safe to repeat.
   void halt();
-  /// Makes the thread poll the machine. May be called from any thread.
-  void wake() const;
+  /// These two may be called from any thread. The first makes the thread poll the machine.
+  void wake() const { receiver_.wake(); }
+  [[nodiscard]] bool is_dozing() const { return is_dozing_.load(std::memory_order_relaxed); }
 
-  /// Whoever holds it may use the machine. It is recursive so that observers can read.
-  [[nodiscard]] std::unique_lock<std::recursive_mutex> lock() const { return std::unique_lock(mutex_); }
+  /// Whoever has called this may use the machine. The application's code that runs under the lock, in a turn or in
+  /// call_out(), gets one that owns nothing, and must not wait for the thread.
+  [[nodiscard]] std::unique_lock<std::mutex> lock() const {
+    const bool is_inside = inside_.load(std::memory_order_relaxed) == std::this_thread::get_id();
+    return is_inside ? std::unique_lock<std::mutex>() : std::unique_lock(mutex_);
+  }
+  /// Runs the application's code under the lock.
+  void call_out(const std::function<void()>& work);
   /// Sends what the machine has sent so far. Only under the lock.
   void flush() { metrics().dropped_send += outbox_.flush(); }
-  [[nodiscard]] bool is_own_thread() const { return own_thread_ == std::this_thread::get_id(); }
   [[nodiscard]] bool started() const { return thread_.joinable(); }
 
-  /// Waking the thread costs more than most of its turns, so these three let a thread that is awake stand in for it.
-  /// Has the caller take in what can wait, and then calls `work`, all without waiting for anything. It does not call it
-  /// if the loop is busy, or has more to do than that. At the end of each nap the caller takes the thread's turn too.
-  void stand_in(const std::function<void(Time now)>& work);
-  /// Waits for replies and takes them in, until `is_done` or `until`. It lets go of the lock meanwhile. Only one caller
-  /// at a time listens, and any other returns at once.
-  void listen(std::unique_lock<std::recursive_mutex>& held, const std::function<bool()>& is_done, Time until);
-  /// Waits without the lock for a reply that a listener or the thread will take in. `wait` gives up at its argument.
-  void await_reply(std::unique_lock<std::recursive_mutex>& held, const std::function<bool(Time until)>& wait,
-                   Time overdue);
+  /// Lets go of the lock until the read is finished. One caller at a time takes in the replies itself, so that no
+  /// other thread wakes unless the read is `overdue`.
+  void await(std::unique_lock<std::mutex>& held, Awaited& read, Time overdue);
 
   void send(NodeId to, Bytes datagram) override {
     // A witness calls its own register too, and the kernel would hand that to the sending socket, which nobody reads.
@@ -84,52 +96,42 @@ class Loop : public Network {
   [[nodiscard]] Work& work() const { return *work_; }
   [[nodiscard]] Metrics& metrics() const { return work_->contexts().front().metrics; }
   /// The queues that end a wait, besides its deadline and wake().
-  using Wakers = std::bitset<kQueues>;
-  void wait_until(Time deadline, Wakers wakers);
+  using Wakers = Receiver::Queues;
+  void wait_until(Time deadline, Wakers wakers) { wakening_ = receiver_.wait_until(deadline, wakers); }
   /// These two return true if they had to leave some.
   bool receive();
   bool receive(Queue queue, Time& limit);
   void end_receiving(bool unfinished);
-  /// Delivers what the Impairer has delayed until now, and returns when more is due.
-  Time release_delayed(Time now);
 
  private:
-  [[nodiscard]] bool is_fast() const { return queue_ == Queue::kFast; }
-  [[nodiscard]] Queue can_wait_queue() const { return is_fast() ? Queue::kFastCanWait : Queue::kCanWait; }
-  [[nodiscard]] Duration tick() const { return work_->contexts().front().cluster.tuning.tick; }
-  [[nodiscard]] Wakers wakers(bool dozing) const;
-  /// For a stand-in. False if the turn needs the thread after all.
-  bool take_turn_as_guest();
-  /// For another thread: one batch. Kinds that do not belong in the queue are left for the loop's own.
-  void receive_as_guest(Queue queue);
-  /// When the machine is to take a delivery as having come.
-  Time arrival_of(const Delivery& delivery, Queue queue, Time now);
+  /// Returns when the next is due.
+  Time take_turn();
+  void listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time until);
   void deliver(const Delivery& delivery, Time now);
+  void deliver(NodeId from, Bytes datagram, Time now);
 
   Socket* socket_;
-  Queue queue_;
-  /// How long rollups may lie in their socket.
-  Duration nap_;
   Work* work_;
-  Descriptor wake_;
-  Inbox inbox_;
-  Outbox outbox_;
-  /// The queues in which the last wait found nothing, and when it ended.
-  Wakers empty_;
-  Time looked_;
-  /// What guests have left for the thread, and what the node has sent to itself.
-  std::vector<std::pair<NodeId, Buffer>> strays_;
+  /// The work's, from the start of the thread.
+  Machine* machine_ = nullptr;
+  Metrics* counts_ = nullptr;
+  FastThread* fast_ = nullptr;
+  mutable std::mutex mutex_;
+  /// The thread that has the lock, if it may be running the application's code.
+  std::atomic<std::thread::id> inside_;
+  /// Replies and pages do not wake the thread.
+  std::atomic<bool> is_dozing_{false};
   bool has_listener_ = false;
-  std::atomic<unsigned> awaited_replies_{0};
+  unsigned awaited_reads_ = 0;
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;
-  /// The latest time that the machine has been given.
+  /// The latest time that the thread has given the machine.
   Time latest_ = kLongAgo;
-  /// When another thread last stood in, and when any last polled the machine.
-  Time stood_in_ = kLongAgo;
-  Time polled_ = kLongAgo;
-  mutable std::recursive_mutex mutex_;
-  std::atomic<std::thread::id> own_thread_;
+  Receiver::Wakening wakening_;
+  /// What listeners have left for the thread, and what the node has sent to itself.
+  std::vector<std::pair<NodeId, Buffer>> strays_;
+  Outbox outbox_;
+  Receiver receiver_;
   std::jthread thread_;
 };
 

@@ -11,7 +11,7 @@
 namespace tallycast {
 namespace {
 
-const Layout& layout_of(ReplicaDriver& driver) { return driver.machine().map().whole(); }
+const Layout& layout_of(ReplicaDriver& driver) { return driver.map().whole(); }
 
 void require_in_range(const Variable& variable, Key key) {
   if (raw(key) >= variable.keys()) {
@@ -45,7 +45,7 @@ Topic Variable::topic_of(Key key) const {
 }
 
 // A subscription never changes, so this takes no lock.
-bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->machine().subscribed(index_, key); }
+bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->totals().subscribed(index_, key); }
 
 Adder& Variable::make_adder(std::size_t queue) const { return driver_->ticks().make_adder(index_, queue); }
 
@@ -94,7 +94,7 @@ std::future<PublishResult> Variable::publish(std::span<const Entry> entries, Tim
 }
 
 OptionalReading Variable::read(std::span<const Key> keys) const {
-  if (!driver_->machine().takes_sums()) {
+  if (!driver_->totals().takes_sums()) {
     return read_local(keys);
   }
   require_subscribed(*this, keys);
@@ -102,13 +102,7 @@ OptionalReading Variable::read(std::span<const Key> keys) const {
     throw Error(fmt::format("a read from a witness has at most {} keys, not {}; read_local takes any number",
                             kMaxReadKeys, keys.size()));
   }
-  std::optional<WholeAnswer> answer = driver_->read_sums(index_, keys);
-  if (!answer) {
-    return std::nullopt;
-  }
-  const auto held = driver_->lock();
-  const Time now = Clock::now();
-  return Reading(answer->freshness(std::as_const(*driver_).context().cluster, now), std::move(answer->totals), now);
+  return OptionalReading(driver_->read_sums(index_, keys));
 }
 
 OptionalReading Variable::read_local(std::span<const Key> keys) const {
@@ -117,10 +111,10 @@ OptionalReading Variable::read_local(std::span<const Key> keys) const {
 }
 
 Watch& Variable::watch() const {
-  if (driver_->machine().takes_sums()) {
+  if (driver_->totals().takes_sums()) {
     throw Error(R"(a Watch needs every update, and this replica takes sums; give it takes = "updates")");
   }
-  Watch* const watch = driver_->machine().watch(index_);
+  Watch* const watch = driver_->watch(index_);
   if (watch == nullptr) {
     throw Error("a replica that only publishes has nothing to watch");
   }
@@ -160,38 +154,34 @@ void Replica::before_tick(std::function<void(Time due, Time now)> hook) {
 void Replica::start() { self_->begin(); }
 
 void Replica::release(std::uint8_t shard) {
-  const auto held = self_->lock();
-  if (shard >= self_->machine().map().shards()) {
+  if (shard >= self_->map().shards()) {
     throw Error(fmt::format("there is no shard {}", shard));
   }
-  self_->machine().shard(shard).publisher().set_paused(false);
+  self_->release(shard);
 }
 
-void Replica::note_holding(bool is_holding) {
-  const auto held = self_->lock();
-  self_->machine().tell_publishers([is_holding](Publisher& publisher) { publisher.set_holding(is_holding); });
-}
+void Replica::note_holding(bool is_holding) { self_->note_holding(is_holding); }
 
 bool Replica::stop(Duration limit) { return self_->stop(limit); }
 
 bool Replica::caught_up() const {
   const auto held = self_->lock();
-  return self_->machine().caught_up();
+  return self_->totals().caught_up();
 }
 
 bool Replica::caught_up_in_any_shard() const {
   const auto held = self_->lock();
-  return self_->machine().caught_up_in_part();
+  return self_->totals().caught_up_in_part();
 }
 
 Freshness Replica::freshness() const {
   const auto held = self_->lock();
-  return self_->machine().freshness(Clock::now());
+  return self_->totals().freshness(Clock::now());
 }
 
 std::vector<Position> Replica::positions() const {
   const auto held = self_->lock();
-  return self_->machine().positions();
+  return self_->totals().positions();
 }
 
 void Replica::exclusively(const std::function<void()>& work) const { self_->exclusively(work); }

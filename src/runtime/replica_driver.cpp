@@ -9,8 +9,12 @@ namespace {
 
 /// A longer read lets ticks pass between its parts.
 constexpr std::size_t kKeysReadAtOnce = 16'384;
+constexpr Duration kRestOfLongRead = std::chrono::microseconds(50);
+/// Moving so many counts that are held back takes about 0.1 ms.
+constexpr std::size_t kKeysMovedAtOnce = 4096;
 /// A longer wait would overflow the clock.
 constexpr Duration kLongestStop = std::chrono::years(100);
+constexpr Duration kBetweenLooksAtDrain = std::chrono::microseconds(500);
 
 std::future<PublishResult> settled(Outcome outcome) {
   std::promise<PublishResult> promise;
@@ -27,32 +31,49 @@ std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
 }  // namespace
 
 ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
-    : Driver(cluster, Role::kReplica, id),
-      waiters_(cluster.shards),
-      ticks_(cluster.variables, fast(), {[this] { wake(); }, [this](Time due) { return stand_in(due); }}),
-      machine_(pointers_to(contexts()), *this, options.topics, Clock::now()) {
-  machine_.tell_publishers([&](Publisher& publisher) { publisher.set_paused(options.holds_counts); });
-  if (!spec().data_dir.empty()) {
-    MarkFile& file = mark_file_.emplace(cluster, id, context().layout.digest());
-    for (Context& shard : contexts()) {
-      shard.marks.resume(file.mark(shard.shard()), std::bind_front(&MarkFile::store, &file, shard.shard()));
-    }
+    : Driver(cluster, Role::kReplica, id,
+             id < cluster.replicas.size() && !takes_updates(cluster.replicas[id], options.topics)),
+      Audience(cluster.shards, [this] { wake(); }),
+      ticks_(cluster.variables, fast(), loop(), *this),
+      replica_(resume(cluster), fast().publishes() ? static_cast<Observer&>(relay_) : *this, options.topics,
+               Clock::now()),
+      totals_(replica_, pointers_to(contexts()), *this, options.topics) {
+  replica_.tell_publishers([&](Publisher& publisher) { publisher.set_paused(options.holds_counts); });
+  if (fast().publishes()) {
+    ticks_.publish_to(replica_);
+    replica_.connect([this] { wake(); }, [this] { fast().wake(); });
   }
 }
 
+std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
+  std::deque<Context>& shards = fast().publishes() ? fast().shards() : contexts();
+  if (!spec().data_dir.empty()) {
+    MarkFile& file = mark_file_.emplace(cluster, index_of(context().self), context().layout.digest());
+    for (Context& context : shards) {
+      context.marks.resume(file.mark(context.shard()), [this, &file, shard = context.shard()](const ReplicaMark& mark) {
+        // Storing takes a lock.
+        const auto store = [&file, shard, mark] { file.store(shard, mark); };
+        fast().publishes() ? void(fast().leave_for_first(store)) : store();
+      });
+    }
+  }
+  return pointers_to(shards);
+}
+
+void ReplicaDriver::with_replica(const std::function<void()>& work) { fast().publishes() ? fast().run(work) : work(); }
+
 void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
-  if (machine_.takes_sums() && !observer.works_with_sums()) {
+  if (totals_.takes_sums() && !observer.works_with_sums()) {
     throw Error(
         R"(this replica takes sums, so on_applied would never be called; give it takes = "updates", or override Observer::works_with_sums)");
   }
   const auto held = lock();
-  observers_.push_back(&observer);
+  with_replica([&] { add(observer); });
   if (overrides.on_tick) {
     ticks_.wait_for_first_thread();
   }
-  if (machine_.takes_sums() && overrides.on_rates && !std::exchange(observes_rates_, true)) {
-    fast().add_listener(
-        fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }, false));
+  if (totals_.takes_sums() && overrides.on_rates && !std::exchange(observes_rates_, true)) {
+    fast().add_listener(fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }));
   }
 }
 
@@ -60,7 +81,9 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
                                                   std::optional<Period> passed) {
   const auto held = lock();
   const Time now = Clock::now();
-  const auto shares = stopping_ ? std::nullopt : machine_.publish(variable, entries, now);
+  expect_call();
+  const absl::Cleanup recount = [this] { recount_calls(); };
+  const auto shares = stopping_ ? std::nullopt : replica_.publish(variable, entries);
   if (!shares) {
     ticks_.note_omitted(variable);
   }
@@ -69,41 +92,34 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   }
   const auto call = std::make_shared<PublishCall>(shares->size(), ticks_.signal(variable, entries, passed, now));
   for (const ShardedReplica::Share& share : *shares) {
-    waiters_[share.shard].add(variable, share.entries, share.call, call);
+    waiters(share.shard).add(variable, share.entries, share.call, call);
   }
   return call->result();
 }
 
-std::optional<WholeAnswer> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
+std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
+  Loop::Awaited read;
+  std::optional<WholeAnswer> answer;
+  const auto take = [&read, &answer](std::optional<WholeAnswer> given) {
+    answer = std::move(given);
+    read.finish();
+  };
   auto held = lock();
-  const auto promise = std::make_shared<std::promise<std::optional<WholeAnswer>>>();
-  std::future<std::optional<WholeAnswer>> future = promise->get_future();
-  const auto is_done = std::make_shared<bool>(false);
-  const Time overdue = machine_.read_sums(
-      variable, keys, may_wait(),
-      [promise, is_done](std::optional<WholeAnswer> answer) {
-        *is_done = true;
-        promise->set_value(std::move(answer));
-      },
-      Clock::now());
-  if (overdue != kNever) {
-    loop().flush();
-    const auto has_come = [&future](Time until) {
-      return future.wait_for(std::min<Duration>(until - Clock::now(), kLongestStop)) == std::future_status::ready;
-    };
-    loop().listen(held, [&] { return *is_done; }, overdue);
-    if (!*is_done) {
-      loop().await_reply(held, has_come, overdue);
-    }
+  if (const Time overdue = totals_.read_sums(variable, keys, may_wait(held), take, Clock::now()); overdue != kNever) {
+    loop().await(held, read, overdue);
   }
-  return future.get();
+  if (!answer) {
+    return std::nullopt;
+  }
+  const Time now = Clock::now();
+  return Reading(answer->freshness(context().cluster, now), std::move(answer->totals), now);
 }
 
 std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys) {
   std::vector<Counts> totals(keys.size());
   std::unique_lock alone(reading_long_, std::defer_lock);
   auto held = lock();
-  const bool is_long = keys.size() > kKeysReadAtOnce && may_wait();
+  const bool is_long = keys.size() > kKeysReadAtOnce && may_wait(held);
   if (is_long) {
     held.unlock();
     alone.lock();
@@ -118,40 +134,65 @@ std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span
     }
   };
   ShardSet shards;
+  Time rested = is_long ? Clock::now() : Time{};
   for (std::size_t at = 0; at == 0 || at < keys.size(); at += kKeysReadAtOnce) {
     const std::size_t count = std::min(kKeysReadAtOnce, keys.size() - at);
-    if (!machine_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards)) {
+    if (!totals_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards)) {
       return std::nullopt;
     }
     if (is_long) {
       turned_.wait(held, [this] { return !ticks_.is_due() || stopping_; });
     }
-  }
-  const Time now = Clock::now();
-  return Reading(machine_.freshness(shards, now), std::move(totals), now);
-}
-
-void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise) {
-  const auto held = lock();
-  ticks_.end_tick();
-  collect();
-  const ShardMap& map = machine_.map();
-  std::vector<Entry> revised;
-  for (std::uint8_t shard = 0; shard < map.shards(); ++shard) {
-    for (const Entry& entry : machine_.shard(shard).publisher().take_back(variable)) {
-      const Entry next = revise({map.whole_key(shard, variable, entry.key), entry.counts});
-      if (next.counts != Counts{} && raw(next.key) < map.whole().variables()[variable].keys) {
-        revised.push_back(next);
-      }
+    // The ticks need no lock there, but other callers do.
+    if (is_long && fast().publishes() && Clock::now() - rested > context().cluster.tuning.tick) {
+      turned_.wait_for(held, kRestOfLongRead, [this] { return stopping_; });
+      rested = Clock::now();
     }
   }
-  machine_.add(variable, revised);
+  const Time now = Clock::now();
+  return Reading(totals_.freshness(shards, now), std::move(totals), now);
 }
 
-void ReplicaDriver::exclusively(const std::function<void()>& work) {
+/// The thread that publishes moves the counts in parts, and signals between them. It makes no update meanwhile, which
+/// would say that nothing is held back.
+void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise) {
+  loop().call_out([&] {
+    ticks_.set_suspended(true);
+    ticks_.end_tick();
+    collect();
+    std::vector<Entry> revised;
+    for (std::uint8_t shard = 0; shard < map().shards();) {
+      std::vector<Entry> part;
+      with_replica([&] { part = replica_.shard(shard).publisher().take_back(variable, kKeysMovedAtOnce); });
+      for (const Entry& entry : part) {
+        const Entry next = revise({map().whole_key(shard, variable, entry.key), entry.counts});
+        if (next.counts != Counts{} && raw(next.key) < map().whole().variables()[variable].keys) {
+          revised.push_back(next);
+        }
+      }
+      if (part.size() < kKeysMovedAtOnce) {
+        ++shard;
+      }
+    }
+    for (std::span<const Entry> rest = revised; !rest.empty();) {
+      const std::size_t count = std::min(rest.size(), kKeysMovedAtOnce);
+      with_replica([&] { replica_.hold(variable, rest.first(count)); });
+      rest = rest.subspan(count);
+    }
+    ticks_.set_suspended(false);
+  });
+}
+
+void ReplicaDriver::release(std::uint8_t shard) {
   const auto held = lock();
-  const absl::Cleanup restore = [this, before = std::exchange(is_exclusive_, true)] { is_exclusive_ = before; };
-  Driver::exclusively(work);
+  with_replica([&] { replica_.shard(shard).publisher().set_paused(false); });
+}
+
+void ReplicaDriver::note_holding(bool is_holding) {
+  const auto held = lock();
+  if (std::exchange(is_holding_, is_holding) != is_holding) {
+    with_replica([&] { replica_.tell_publishers([&](Publisher& publisher) { publisher.set_holding(is_holding); }); });
+  }
 }
 
 void ReplicaDriver::begin() {
@@ -161,37 +202,60 @@ void ReplicaDriver::begin() {
   }
 }
 
+void ReplicaDriver::drain(std::unique_lock<std::mutex>& held, Duration limit) {
+  bool has_ended = !loop().started();
+  std::size_t backlog = 0;
+  // Returns the largest backlog that it has seen. The last counts join that only when they are published.
+  const auto wait = [&] {
+    std::size_t most = 0;
+    for (const Time end = Clock::now() + limit;;) {
+      with_replica([&] {
+        has_ended = has_ended || replica_.drained() || replica_.superseded();
+        backlog = replica_.backlog();
+      });
+      most = std::max(most, backlog);
+      if (has_ended || Clock::now() >= end) {
+        return most;
+      }
+      held.unlock();
+      std::this_thread::sleep_for(kBetweenLooksAtDrain);
+      held.lock();
+    }
+  };
+  for (std::size_t least = wait(); !has_ended && backlog < least; wait()) {
+    least = backlog;
+  }
+}
+
 bool ReplicaDriver::stop(Duration limit) {
   const std::scoped_lock alone(starting_or_stopping_);
-  auto held = lock();
-  if (!std::exchange(stopping_, true)) {
+  if (auto held = lock(); !std::exchange(stopping_, true)) {
     // A long read may be waiting for a turn, and there may be no more.
     turned_.notify_all();
     ticks_.end_tick(true);
     collect();
-    const auto has_ended = [&] { return !loop().started() || machine_.drained() || machine_.superseded(); };
-    most_backlog_ = machine_.backlog();
-    turned_.wait_for(held, std::min(limit, kLongestStop), has_ended);
-    // A drain that advances is not given up.
-    for (std::size_t least = most_backlog_; !has_ended() && machine_.backlog() < least;) {
-      least = machine_.backlog();
-      turned_.wait_for(held, std::min(limit, kLongestStop), has_ended);
-    }
+    drain(held, std::min(limit, kLongestStop));
   }
-  held.unlock();
   halt();
-  held.lock();
-  abandon_calls();
+  loop().call_out([this] {
+    abandon_calls();
+    totals_.refuse_reads();
+    for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
+      with_replica([&] { replica_.shard(shard).marks().store(); });
+    }
+    fast().run_tasks();
+  });
   if (mark_file_) {
-    std::ranges::for_each(contexts(), &MarkKeeper::store, &Context::marks);
-    held.unlock();
     mark_file_->close();
-    held.lock();
   }
   // Packet threads may have gone on to the end.
+  const auto held = lock();
+  ticks_.set_suspended(true);
   ticks_.end_tick(true);
   collect();
-  return machine_.drained() && !machine_.superseded();
+  bool has_saved_all = false;
+  with_replica([&] { has_saved_all = replica_.drained() && !replica_.superseded(); });
+  return has_saved_all;
 }
 
 bool ReplicaDriver::is_stopping() {
@@ -211,7 +275,7 @@ NodeStatus ReplicaDriver::status() {
     status.problems.push_back(std::move(problem));
   }
   // A replica that does not hear itself is the one that is cut off.
-  const std::vector<std::uint16_t> silent = machine_.freshness(Clock::now()).silent_publishers;
+  const std::vector<std::uint16_t> silent = totals_.freshness(Clock::now()).silent_publishers;
   if (status.ready && std::ranges::count(silent, index_of(context().self)) == 0) {
     if (std::string text = describe_silence(context().cluster, silent); !text.empty()) {
       status.problems.push_back(std::move(text));
@@ -221,110 +285,45 @@ NodeStatus ReplicaDriver::status() {
 }
 
 void ReplicaDriver::collect() {
-  ticks_.take_counts(
-      [this](std::uint32_t variable, std::span<const Entry> entries) { machine_.add(variable, entries); });
-}
-
-bool ReplicaDriver::takes_stand_in() {
-  return dozes() && !is_frozen_ && machine_.holds_nothing() && !machine_.superseded() &&
-         std::ranges::all_of(observers_, &Observer::is_prompt);
-}
-
-bool ReplicaDriver::stand_in(Time due) {
-  bool published = false;
-  loop().stand_in([&](Time now) {
-    // A receipt may just have said that a later run has taken over.
-    if (!machine_.superseded()) {
-      machine_.expect_tick(due);
-      ticks_.with_ending_tick([&] { machine_.poll_ticks(true, now); });
-      published = true;
-    }
-  });
-  return published;
+  if (!fast().publishes()) {
+    ticks_.take_counts(
+        [this](std::uint32_t variable, std::span<const Entry> entries) { replica_.add(variable, entries); });
+  }
 }
 
 void ReplicaDriver::before_poll() {
+  take_events();
   if (const std::optional<TickSource::Due> tick = ticks_.take_due()) {
-    for (Observer* const observer : stopping_ ? std::span<Observer*>{} : observers_) {
-      observer->on_tick(tick->due, Clock::now());
+    if (!stopping_) {
+      tell(&Observer::on_tick, tick->due, Clock::now());
     }
     if (tick->waits) {
       ticks_.end_tick();
     }
-    machine_.expect_tick(tick->due);
+    if (!fast().publishes()) {
+      replica_.expect_tick(tick->due);
+    }
   }
   if (is_frozen_) {
-    machine_.poll_ticks(false, Clock::now());
+    fast().publishes() ? on_turn(Clock::now()) : replica_.poll_ticks(Clock::now());
     turned_.notify_all();
-  } else {
-    Driver::before_poll();
+  } else if (fast().has_tasks()) {
+    alone([this] { fast().run_tasks(); });
   }
 }
 
-void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) {
-  collect();
-  ticks_.lend_ending(
-      [this](std::uint32_t variable, std::span<const Entry> entries) { machine_.lend(variable, entries); });
-}
-
-void ReplicaDriver::on_published(const PublishedUpdate& update) {
-  waiters_[update.id.shard].on_published(update);
-  for (Observer* const observer : observers_) {
-    observer->on_published(update);
-  }
-}
-
-void ReplicaDriver::on_saved(const Ack& ack, Time now) {
-  for (Observer* const observer : observers_) {
-    observer->on_saved(ack, now);
-  }
-  waiters_[ack.update.shard].on_saved(ack);
-}
-
-void ReplicaDriver::on_applied(const AppliedUpdate& update, Time now) {
-  for (Observer* const observer : observers_) {
-    observer->on_applied(update, now);
-  }
-}
-
-void ReplicaDriver::on_snapshot(Time now) {
-  for (Observer* const observer : observers_) {
-    observer->on_snapshot(now);
-  }
-}
-
-void ReplicaDriver::on_rollup(const AppliedRollup& rollup, Time now) {
-  for (Observer* const observer : observers_) {
-    observer->on_rollup(rollup, now);
-  }
-}
-
-void ReplicaDriver::abandon_calls() {
-  for (Waiters& waiters : waiters_) {
-    waiters.abandon(true);
-  }
-  machine_.refuse_reads();
-}
-
-void ReplicaDriver::on_rates(const RateReport& report, Time now) {
-  for (Observer* const observer : observers_) {
-    observer->on_rates(report, now);
-  }
-}
+void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) { collect(); }
 
 void ReplicaDriver::on_turn(Time now) {
-  fast().lane().set_open(machine_.may_flag());
-  std::ranges::for_each(waiters_, &Waiters::end_turn);
-  if (machine_.superseded()) {
+  if (!fast().publishes()) {
+    fast().lane().set_open(replica_.may_flag());
+    end_publishing();
+  }
+  if (fast().publishes() ? totals_.keeper(0)->publisher_state().is_superseded : replica_.superseded()) {
     abandon_calls();
   }
-  for (Observer* const observer : observers_) {
-    observer->on_turn(now);
-  }
-  if (stopping_) {
-    most_backlog_ = std::max(most_backlog_, machine_.backlog());
-  }
-  if (stopping_ || (!is_frozen_ && !std::exchange(has_thawed_, true))) {
+  Audience::on_turn(now);
+  if (!is_frozen_ && !std::exchange(has_thawed_, true)) {
     turned_.notify_all();
   }
 }

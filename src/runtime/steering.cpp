@@ -64,7 +64,7 @@ std::vector<sock_filter> steering_program(std::size_t queues, std::span<const so
   choose_for(program, Kind::kReply, queues);
   std::vector<Kind> waiting;
   std::ranges::copy_if(kKindsThatCanWait, std::back_inserter(waiting),
-                       [queues](Kind kind) { return raw(queue_of(kind)) < queues; });
+                       [queues](Kind kind) { return is_fast(kind) || queues == kQueues; });
   std::size_t left = waiting.size() + 1;
   program.push_back(step(BPF_JMP | BPF_JGE | BPF_K, raw(Kind::kSignal), left));
   for (const Kind kind : waiting) {

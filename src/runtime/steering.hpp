@@ -18,25 +18,23 @@ enum class Queue : std::uint8_t {
   kUrgent,
   /// At all nodes but witnesses.
   kFast,
-  /// At a replica: the fast lane's kinds that can wait for its next tick.
-  kFastCanWait,
-  /// At a replica that takes few updates: the same for the exact lane, rollups included.
+  /// At a replica: all that its fast thread receives and that can wait for the next tick.
   kCanWait,
-  /// At a replica that takes sums.
+  /// At a replica that takes no updates. Only such a one gets any of the exact lane in kCanWait.
   kReplies,
 };
-inline constexpr std::size_t kQueues = 5;
+inline constexpr std::size_t kQueues = 4;
 
-/// A switch or a leaf has the first four, and puts them to other uses.
+/// A switch or a leaf has all four, and puts them to other uses.
 struct SwitchQueues {
   /// All of the exact lane, and spare signals. It can overflow.
   static constexpr Queue kUpdates = Queue::kUrgent;
   /// Only these cut a batch short.
   static constexpr Queue kRises = Queue::kFast;
   /// The rest of the fast lane, which no flood of updates can crowd out.
-  static constexpr Queue kSignals = Queue::kFastCanWait;
+  static constexpr Queue kSignals = Queue::kCanWait;
   /// A switch runs in real time, so these never wake it, and it reads only a few in each turn.
-  static constexpr Queue kStrangers = Queue::kCanWait;
+  static constexpr Queue kStrangers = Queue::kReplies;
 };
 
 /// At a node that has them all.
@@ -44,10 +42,10 @@ constexpr Queue queue_of(Kind kind) {
   if (kind == Kind::kReply) {
     return Queue::kReplies;
   }
-  if (is_fast(kind)) {
-    return can_wait(kind) ? Queue::kFastCanWait : Queue::kFast;
+  if (can_wait(kind)) {
+    return Queue::kCanWait;
   }
-  return can_wait(kind) ? Queue::kCanWait : Queue::kUrgent;
+  return is_fast(kind) ? Queue::kFast : Queue::kUrgent;
 }
 
 /// For SO_ATTACH_REUSEPORT_CBPF, on the first `queues` sockets. Only `fast_peers` reach those that the fast thread

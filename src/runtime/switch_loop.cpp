@@ -26,9 +26,7 @@ unsigned port_senders(const Cluster& cluster, NodeId self) {
 }  // namespace
 
 SwitchLoop::SwitchLoop(const Cluster& cluster, NodeId self, Socket& socket, Work& work)
-    : Loop(socket, Queue::kUrgent, work),
-      fast_outbox_(socket, Queue::kFast),
-      egress_(socket, port_senders(cluster, self)) {}
+    : Loop(socket, work), fast_outbox_(socket, Queue::kFast), egress_(socket, port_senders(cluster, self)) {}
 
 void SwitchLoop::send(NodeId to, Bytes datagram) {
   if (Frame::is_for_fast_lane(datagram)) {
@@ -58,11 +56,10 @@ void SwitchLoop::run(const std::stop_token& stop) {
     auto held = lock();
     const bool is_behind = egress_.is_behind(Clock::now());
     take_input(!is_behind);
-    const Time delayed = release_delayed(Clock::now());
     // A Welcome that waited for the batch would put an error into the common time.
     flush_fast();
     const Time now = Clock::now();
-    const Time due = std::min({machine.poll(now), delayed, is_behind ? now + timers::kShortestBatch : kNever});
+    const Time due = std::min(machine.poll(now), is_behind ? now + timers::kShortestBatch : kNever);
     ++metrics().turns;
     flush_fast();
     flush();

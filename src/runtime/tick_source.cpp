@@ -15,8 +15,6 @@ constexpr std::size_t kMostEnded = std::size_t{1} << 16U;
 /// Past these, calls with times wait for the fast thread no longer, and are in no rate.
 constexpr std::size_t kMostDatedCalls = std::size_t{1} << 13U;
 constexpr std::size_t kMostDatedEntries = std::size_t{1} << 20U;
-/// Coding this many takes about a quarter of a millisecond. A larger tick is left to the first thread.
-constexpr std::size_t kMostInRealTime = 16'384;
 constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 /// Ten million packets a second, at 80 bytes of memory each.
 constexpr std::size_t kAddsOfSpray = 100'000;
@@ -28,18 +26,20 @@ Period until(Time now, Period period) {
 
 }  // namespace
 
-TickSource::Variable::Variable(std::uint32_t of_keys)
-    : keys(of_keys),
-      // It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
-      ended(keys, std::min(kTicksQueued * keys, kMostEnded), {},
-            keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched) {}
+TickSource::Variable::Variable(std::uint32_t of_keys, bool is_handed_over) : keys(of_keys) {
+  if (is_handed_over) {
+    // It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
+    ended = std::make_unique<Adder>(keys, std::min(kTicksQueued * keys, kMostEnded), nullptr,
+                                    keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched);
+  }
+}
 
-TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, FirstThread first)
-    : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(std::move(first)), dated_(kMostDatedCalls) {
+TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, Loop& first, const Audience& audience)
+    : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(&first), audience_(&audience), dated_(kMostDatedCalls) {
   for (const VariableSpec& variable : variables) {
     ticker_->signaller().make_room(static_cast<std::uint32_t>(variables_.size()),
                                    std::min<std::size_t>(variable.keys, kAddsOfSpray));
-    variables_.emplace_back(variable.keys);
+    variables_.emplace_back(variable.keys, !fast.publishes());
   }
 }
 
@@ -175,24 +175,18 @@ void TickSource::on_due(Time due, Time now) {
     due_waits_ = true;
   } else {
     signal_tick();
-    std::size_t entries = 0;
-    for (std::uint32_t index = 0; index < variables_.size(); ++index) {
-      entries += ticker_->signaller().ended(index).size();
-    }
-    if (entries <= kMostInRealTime && !is_due() && first_.stand_in(due)) {
+    if (fast_->publishes()) {
       return;
     }
-    hand_over();
   }
   Time none = kNever;
   due_.compare_exchange_strong(none, due);
-  first_.wake();
+  first_->wake();
 }
 
 void TickSource::end_tick(bool is_last) {
   fast_->run([&] {
     signal_tick();
-    hand_over();
     if (is_last) {
       stopped_ = true;
       ticker_->fall_silent();
@@ -219,12 +213,12 @@ void TickSource::signal_tick() {
     signaller.note_sampled(index, std::max(sampling, std::exchange(variable.sampling_before, sampling)));
   }
   ticker_->end_tick(Clock::now());
+  if (fast_->publishes()) {
+    return;
+  }
   fast_->flush();
-}
-
-void TickSource::hand_over() {
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
-    variables_[index].ended.add(ticker_->signaller().ended(index));
+    variables_[index].ended->add(ticker_->signaller().ended(index));
   }
 }
 
@@ -236,22 +230,10 @@ std::optional<TickSource::Due> TickSource::take_due() {
   return Due{due, due_waits_.exchange(false)};
 }
 
-void TickSource::with_ending_tick(const std::function<void()>& work) {
-  stands_in_ = true;
-  work();
-  stands_in_ = false;
-}
-
 void TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
-    variables_[index].ended.collect(
+    variables_[index].ended->collect(
         [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
-  }
-}
-
-void TickSource::lend_ending(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
-  for (std::uint32_t index = 0; stands_in_ && index < variables_.size(); ++index) {
-    take(index, ticker_->signaller().ended(index));
   }
 }
 

@@ -1,4 +1,5 @@
-// Brings a replica's counts from the application's threads to its fast thread, and on to its first.
+// Brings a replica's counts from the application's threads to its fast thread, and on to its first if that
+// publishes.
 #pragma once
 
 #include <atomic>
@@ -9,8 +10,8 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/audience.hpp"
 #include "runtime/fast_thread.hpp"
-#include "runtime/handoff.hpp"
 #include "tallycast/adder.hpp"
 
 namespace tallycast {
@@ -21,15 +22,11 @@ class TickSource final : private Ticker::Host {
  public:
   using Hook = std::function<void(Time due, Time now)>;
 
-  struct FirstThread {
-    std::function<void()> wake;
-    /// Called on the fast thread once the signal has left. True if it has taken the tick up in the first thread's
-    /// place.
-    std::function<bool(Time due)> stand_in;
-  };
+  /// The fast thread must be halted before this or the audience is destroyed.
+  TickSource(std::span<const VariableSpec> variables, FastThread& fast, Loop& first, const Audience& audience);
 
-  /// The fast thread must be halted before this is destroyed.
-  TickSource(std::span<const VariableSpec> variables, FastThread& fast, FirstThread first);
+  /// As Ticker::own.
+  void publish_to(ShardedReplica& replica) { ticker_->own(replica); }
 
   /// These may be called from any thread.
   Adder& make_adder(std::uint32_t variable, std::size_t queue);
@@ -42,6 +39,8 @@ class TickSource final : private Ticker::Host {
   void wait_for_first_thread() { waits_ = true; }
   /// Ends the tick with all that the adders have. The last is the last to have a signal, or to call the hooks.
   void end_tick(bool is_last = false);
+  /// While this is set, a fast thread that publishes makes no update, and holds its counts back.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   /// The rest are for the holder of the first thread's lock.
   /// When the oldest tick that it has not yet taken up was due, and whether that tick waits for end_tick.
@@ -53,9 +52,6 @@ class TickSource final : private Ticker::Host {
   std::optional<Due> take_due();
   /// Gives `take` the counts of all ticks that have ended, each tick's in key order.
   void take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
-  /// Inside FirstThread::stand_in: has lend_ending give the ending tick, during `work`.
-  void with_ending_tick(const std::function<void()>& work);
-  void lend_ending(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
   /// Puts counts that the exact lane has already into the next signal. False if they will be in no rate.
   bool signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed, Time now);
 
@@ -66,10 +62,11 @@ class TickSource final : private Ticker::Host {
     Time collected;
   };
   struct Variable {
-    explicit Variable(std::uint32_t of_keys);
+    Variable(std::uint32_t of_keys, bool is_handed_over);
 
     std::uint32_t keys;
-    Adder ended;
+    /// Null where the fast thread publishes.
+    std::unique_ptr<Adder> ended;
     /// Of the present tick and the one before, since counts may be collected after their note.
     std::atomic<std::uint32_t> sampling{0};
     std::uint32_t sampling_before = 0;
@@ -81,21 +78,25 @@ class TickSource final : private Ticker::Host {
   void anticipate() const override;
   [[nodiscard]] bool has_undated() const override;
   void collect_undated(Time now) override;
+  void flush() override { fast_->flush(); }
+  [[nodiscard]] bool may_publish() const override { return !is_suspended_ && !audience_->is_behind(); }
+  [[nodiscard]] bool awaits_acknowledgment() const override { return audience_->is_awaited(); }
 
   bool leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed);
   void call_hooks(Time due, Time now);
   void collect(Source& source);
   void signal_tick();
-  void hand_over();
 
   FastThread* fast_;
   Ticker* ticker_;
-  FirstThread first_;
+  Loop* first_;
+  const Audience* audience_;
   std::deque<Variable> variables_;
   /// The calls that give times, and how many of their entries have been left there and taken.
   Handoff dated_;
   std::size_t dated_left_ = 0;
   std::atomic<std::size_t> dated_taken_{0};
+  std::atomic<bool> is_suspended_{false};
   std::atomic<bool> waits_{false};
   std::atomic<Time> due_{kNever};
   std::atomic<bool> due_waits_{false};
@@ -108,8 +109,6 @@ class TickSource final : private Ticker::Host {
   /// Nothing says since when the counts of a hook's first call have gathered, so those get no time.
   Time hooked_at_;
   bool stopped_ = false;
-  /// Set and read under the first thread's lock, while the signaller still has the tick.
-  bool stands_in_ = false;
 };
 
 }  // namespace tallycast

@@ -17,7 +17,6 @@ namespace {
 
 /// The kernel caps it at net.core.rmem_max and net.core.wmem_max.
 constexpr int kSocketBufferBytes = 16 << 20;
-constexpr std::size_t kLargestReceive = 65'536;
 constexpr std::size_t kMostMessages = 1024;
 /// An Outbox spends this much padding in a flush to save sends, and after that one part in so many of a datagram.
 constexpr std::size_t kFreePadding = 2 * kMaxDatagram;
@@ -82,7 +81,7 @@ std::size_t mtu_of_route(const sockaddr_in& to) {
 
 }  // namespace
 
-Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
+Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard, bool fast_publishes)
     : self_(self),
       shards_(cluster.shards),
       datagram_bytes_(cluster.tuning.datagram_bytes),
@@ -99,8 +98,7 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard)
   if (is_fabric(self)) {
     open_further_queues(SwitchQueues::kStrangers);
   } else if (role_of(self) != Role::kWitness) {
-    const Queue last_with_updates = nodes[id].serves_peers ? Queue::kFastCanWait : Queue::kCanWait;
-    const Queue last_of_replica = nodes[id].takes == Takes::kSums ? Queue::kReplies : last_with_updates;
+    const Queue last_of_replica = fast_publishes ? Queue::kReplies : Queue::kCanWait;
     open_further_queues(role_of(self) == Role::kReplica ? last_of_replica : Queue::kFast);
   }
   // Nodes of one host are usually listed together.
@@ -120,7 +118,7 @@ void Socket::open_further_queues(Queue last) {
   while (queues_.size() <= raw(last)) {
     const Descriptor& further = queues_.emplace_back(open_for_sending());
     prepare_for_receiving(further);
-    set_option(further, SOL_SOCKET, SO_TIMESTAMPNS, further.fd() == fd(Queue::kReplies) ? 0 : 1);
+    set_option(further, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     set_option(further, SOL_SOCKET, SO_REUSEPORT, 1);
     checked(bind(further.fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
             "cannot open a second socket");
@@ -161,7 +159,8 @@ void Socket::learn(const Cluster& cluster) {
     addresses_[slot] = address;
   }
   nodes_ = std::move(known);
-  if (queues_.size() > 1) {
+  // Other nodes steer by the switches and leaves alone, and those never change.
+  if (queues_.size() > 1 && is_fabric(self_)) {
     steer();
   }
 }
@@ -378,9 +377,9 @@ std::size_t Outbox::flush() {
   return refused;
 }
 
-Inbox::Inbox(const Socket& socket, Touch touch) : socket_(&socket), buffers_(kBatch * kLargestReceive, touch) {
+Inbox::Inbox(const Socket& socket, Touch touch) : socket_(&socket), buffers_(kBatch * kLargestTrain, touch) {
   for (std::size_t index = 0; index < kBatch; ++index) {
-    parts_[index].bytes = {&buffers_[index * kLargestReceive], kLargestReceive};
+    parts_[index].bytes = {&buffers_[index * kLargestTrain], kLargestTrain};
     prepare(index);
   }
 }
@@ -391,13 +390,14 @@ void Inbox::prepare(std::size_t index) {
                               1,           parts.control.data(), parts.control.size()};
 }
 
-std::span<const Delivery> Inbox::receive(Queue queue) {
+std::span<const Delivery> Inbox::receive(Queue queue, std::span<std::uint8_t> room) {
+  parts_[0].bytes.iov_base = room.empty() ? buffers_.all().data() : room.data();
   const auto count = static_cast<std::size_t>(
-      std::max(0, recvmmsg(socket_->fd(queue), messages_.data(), kBatch, MSG_DONTWAIT, nullptr)));
+      std::max(0, recvmmsg(socket_->fd(queue), messages_.data(), room.empty() ? kBatch : 1, MSG_DONTWAIT, nullptr)));
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& message = messages_[index];
     Delivery& delivery = deliveries_[index];
-    const Bytes bytes(&buffers_[index * kLargestReceive], message.msg_len);
+    const Bytes bytes(static_cast<const std::uint8_t*>(parts_[index].bytes.iov_base), message.msg_len);
     delivery = {socket_->node_at(parts_[index].from), bytes, bytes.size()};
     for (cmsghdr* note = CMSG_FIRSTHDR(&message.msg_hdr); note != nullptr; note = CMSG_NXTHDR(&message.msg_hdr, note)) {
       const auto value = static_cast<std::uint32_t>(load<4>(CMSG_DATA(note)));

@@ -25,8 +25,8 @@ class Impairer;
 /// The socket, and the address of every node.
 class Socket {
  public:
-  /// Takes the whole cluster. Witnesses go by their names within their shards.
-  Socket(const Cluster& cluster, NodeId self, std::uint8_t shard = 0);
+  /// Takes the whole cluster. Witnesses go by their names within their shards. `fast_publishes` is as in FastThread.
+  Socket(const Cluster& cluster, NodeId self, std::uint8_t shard = 0, bool fast_publishes = false);
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
   Socket(Socket&&) = delete;
@@ -176,7 +176,7 @@ struct Delivery {
   std::optional<NodeId> from;
   Bytes bytes;
   std::size_t segment = 0;
-  /// How long it lay in the socket. In Queue::kUrgent and kReplies, zero unless Socket::time_arrivals was called.
+  /// How long it lay in the socket. In Queue::kUrgent, zero unless Socket::time_arrivals was called.
   Duration waited{};
 
   void for_each(const auto& take) const {
@@ -191,11 +191,13 @@ struct Delivery {
 class Inbox {
  public:
   static constexpr std::size_t kBatch = 32;
+  static constexpr std::size_t kLargestTrain = 65'536;
 
   explicit Inbox(const Socket& socket, Touch touch = Touch::kNow);
 
   /// What is waiting, up to kBatch trains. Valid until the next call. Never blocks.
-  std::span<const Delivery> receive(Queue queue = Queue::kUrgent);
+  /// With `room` for kLargestTrain, it takes only one, and puts it there.
+  std::span<const Delivery> receive(Queue queue = Queue::kUrgent, std::span<std::uint8_t> room = {});
   /// The kernel's count of receives dropped because the socket was full.
   [[nodiscard]] std::uint32_t overflows() const { return std::reduce(overflows_.begin(), overflows_.end()); }
 

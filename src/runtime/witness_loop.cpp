@@ -44,7 +44,6 @@ void WitnessLoop::run(const std::stop_token& stop) {
     const Time began = Clock::now();
     const bool is_unfinished = receive();
     const Time now = Clock::now();
-    const Time delayed = release_delayed(now);
     const Time due = machine.poll(now);
     ++metrics().turns;
     flush();
@@ -59,7 +58,7 @@ void WitnessLoop::run(const std::stop_token& stop) {
     } else if (due <= now + kAtLeisure) {
       std::this_thread::yield();
     }
-    wait_until(std::min(due, delayed), Wakers().set(raw(Queue::kUrgent)));
+    wait_until(due, Wakers().set(raw(Queue::kUrgent)));
   }
 }
 

@@ -96,7 +96,7 @@ class Script : public Simulation {
   [[nodiscard]] bool ready(NodeId node) const { return hosts.process(node).status().ready; }
   [[nodiscard]] Life life(NodeId node) const { return Life{hosts.process(node).status().run}; }
   [[nodiscard]] Counts total(NodeId replica, Key key = kKey) const { return hosts.replica(replica).total(key); }
-  [[nodiscard]] const Metrics& metrics(NodeId node) const { return hosts.process(node).metrics(); }
+  [[nodiscard]] Metrics metrics(NodeId node) const { return hosts.process(node).metrics(); }
 
   /// Heals everything, and demands that the cluster recovers and converges.
   void finish() {

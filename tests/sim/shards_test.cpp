@@ -10,7 +10,8 @@
 #include "protocol/aggregator/aggregator_machine.hpp"
 #include "protocol/fast/view.hpp"
 #include "protocol/serving/sums_machine.hpp"
-#include "protocol/shards/sharded_replica.hpp"
+#include "protocol/shards/sharded_totals.hpp"
+#include "protocol/tick/division.hpp"
 
 namespace tallycast {
 namespace {
@@ -43,6 +44,8 @@ class Member {
   std::deque<Context> contexts;
   Machine* machine = nullptr;
   SumsMachine* sums = nullptr;
+  /// At a replica that takes sums.
+  ShardedTotals* keeper = nullptr;
 
  private:
   /// The last made is first, and so is destroyed first.
@@ -74,9 +77,9 @@ class ShardedWorld final : private Observer {
   void run(Duration span, bool busy) {
     for (const Time end = now_ + span; now_ < end && !testing::Test::HasFailure(); now_ += kStep) {
       if (busy) {
-        ShardedReplica& replica = *replicas_[random_.below(kReplicas)];
-        count(replica);
-        read(replica);
+        const std::size_t index = random_.below(kReplicas);
+        count(*replicas_[index]);
+        read(*totals_[index]);
       }
       if (now_ >= tick_due_) {
         std::ranges::for_each(replicas_, [this](ShardedReplica* replica) { replica->expect_tick(now_); });
@@ -86,6 +89,9 @@ class ShardedWorld final : private Observer {
         member.machine->poll(now_);
         if (member.sums != nullptr) {
           member.sums->poll(now_);
+        }
+        if (member.keeper != nullptr) {
+          member.keeper->poll(now_);
         }
         for (const rig::Datagram& datagram : member.wire.take()) {
           carry(member, datagram);
@@ -97,6 +103,8 @@ class ShardedWorld final : private Observer {
   void expect_every_replica_exact() {
     for (ShardedReplica* const replica : replicas_) {
       EXPECT_TRUE(replica->drained());
+    }
+    for (ShardedTotals* const replica : totals_) {
       for (std::uint32_t key = 0; key < kKeys; ++key) {
         Counts total;
         ShardSet shards;
@@ -131,6 +139,12 @@ class ShardedWorld final : private Observer {
       std::vector<Context*> contexts;
       std::ranges::transform(member.contexts, std::back_inserter(contexts), [](Context& one) { return &one; });
       member.machine = replicas_.emplace_back(&member.make<ShardedReplica>(contexts, host, std::nullopt, now_));
+      const bool takes_sums = replicas_.back()->board(0) != nullptr;
+      for (Context*& context : takes_sums ? contexts : std::span<Context*>()) {
+        context = &member.make<Context>(context->cluster, first.self, member.wire, Seed{2, context->shard()});
+      }
+      totals_.push_back(&member.make<ShardedTotals>(*replicas_.back(), contexts, host, std::nullopt));
+      member.keeper = takes_sums ? totals_.back() : nullptr;
     } else {
       auto& all = member.make<Multiplexer>();
       for (Context& context : member.contexts) {
@@ -149,13 +163,15 @@ class ShardedWorld final : private Observer {
     }
     for (const Member& to : members_) {
       if (to.place.node == datagram.to && std::ranges::count(to.place.shards, shard) > 0) {
-        split_trunk(datagram.bytes, [&](Bytes frame) { to.machine->receive(from.place.node, frame, now_); });
+        const bool is_keepers = to.keeper != nullptr && !is_for_fast_thread(datagram.bytes, true);
+        Machine* const machine = is_keepers ? to.keeper : to.machine;
+        split_trunk(datagram.bytes, [&](Bytes frame) { machine->receive(from.place.node, frame, now_); });
       }
     }
   }
 
-  [[nodiscard]] Calls& calls_for(const ShardedReplica& replica, std::span<const Key> keys) {
-    const auto is_cut = [&](Key key) { return replica.map().shard_of(0, key) == cut_shard; };
+  [[nodiscard]] Calls& calls_for(std::span<const Key> keys) {
+    const auto is_cut = [&](Key key) { return replicas_[0]->map().shard_of(0, key) == cut_shard; };
     return std::ranges::any_of(keys, is_cut) ? needing : elsewhere;
   }
   std::array<Key, 2> draw_keys() {
@@ -167,18 +183,18 @@ class ShardedWorld final : private Observer {
     replica.add(0, {added, {1, 1}});
     ++taken_[raw(added)];
     const std::array keys = draw_keys();
-    Calls& calls = calls_for(replica, keys);
+    Calls& calls = calls_for(keys);
     ++calls.all;
-    if (replica.publish(0, std::array{Entry{keys[0], {1, 1}}, Entry{keys[1], {1, 1}}}, now_)) {
+    if (replica.publish(0, std::array{Entry{keys[0], {1, 1}}, Entry{keys[1], {1, 1}}})) {
       std::ranges::for_each(keys, [this](Key key) { ++taken_[raw(key)]; });
     } else {
       ++calls.refused;
     }
   }
 
-  void read(ShardedReplica& replica) {
+  void read(ShardedTotals& replica) {
     const std::array keys = draw_keys();
-    Calls* const calls = &calls_for(replica, keys);
+    Calls* const calls = &calls_for(keys);
     if (!replica.takes_sums()) {
       std::vector<Counts> totals(keys.size());
       ShardSet shards;
@@ -222,6 +238,7 @@ class ShardedWorld final : private Observer {
   Time tick_due_ = now_;
   std::deque<Member> members_;
   std::vector<ShardedReplica*> replicas_;
+  std::vector<ShardedTotals*> totals_;
   /// By key: how many packets the replicas have taken, and when each was saved.
   std::array<std::uint64_t, kKeys> taken_{};
   std::array<std::vector<Time>, kKeys> saved_;

@@ -95,7 +95,8 @@ TEST_P(SpreadingRules, TakersOfSumsGiveBackAllThatTwoLostDisksHad) {
     sim.hosts.kill(kW2);
     sim.run_for(absence);
     sim.publish(kR0, Key{1});
-    ASSERT_TRUE(sim.run_until([&] { return sim.saved(kR0); }, 100ms));
+    const Time published = sim.world.now();
+    ASSERT_TRUE(sim.run_until([&] { return sim.hosts.replica(kR0).waiting_since() > published; }, 100ms));
     kill_all(sim, {kW0, kW1});
     sim.hosts.folder(kW0) = {};
     sim.hosts.folder(kW1) = {};

@@ -195,8 +195,13 @@ void TrafficReplica::follow_actors() {
     std::unique_ptr<AttackTracker> tracker = make_tracker(*actions_);
     replica_.exclusively([&] { tracker_.swap(tracker); });
   }
+  // No signal leaves inside exclusively(), so a reload must not enter it for nothing.
+  if (is_actor == is_actor_) {
+    return;
+  }
   replica_.exclusively([&] {
-    if (!is_actor_.exchange(is_actor) && is_actor) {
+    is_actor_ = is_actor;
+    if (is_actor) {
       detection_.detector().catch_up();
       std::ranges::for_each(detection_.detector().active_alerts(),
                             [this](const detect::Alert& alert) { on_alert(alert); });

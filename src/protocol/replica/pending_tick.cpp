@@ -80,12 +80,12 @@ std::uint64_t PendingTick::add_call(std::uint32_t variable, std::span<const Entr
   return next_call_ + calls_.size() - 1;
 }
 
-std::vector<Entry> PendingTick::take_back(std::uint32_t variable) {
+std::vector<Entry> PendingTick::take_back(std::uint32_t variable, std::size_t most) {
   Variable& from = variables_[variable];
   from.held.add(from.gathered.take());
   std::vector<Entry> all;
-  while (from.held.size() > 0) {
-    from.held.take(from.held.size(), true, all);
+  while (from.held.size() > 0 && all.size() < most) {
+    from.held.take(std::min(from.held.size(), most - all.size()), true, all);
   }
   return all;
 }

@@ -49,8 +49,9 @@ class PendingTick {
   /// Adds the entries of a call, which are never held back. No piece has a part of it unless the variable's earlier
   /// calls are whole by then in that topic. Returns its number.
   std::uint64_t add_call(std::uint32_t variable, std::span<const Entry> entries);
-  /// Removes and returns all that add() has brought, and that is in no piece yet.
-  std::vector<Entry> take_back(std::uint32_t variable);
+  void hold(std::uint32_t variable, std::span<const Entry> entries) { variables_[variable].held.add(entries); }
+  /// Removes and returns what add() and hold() have brought and is in no piece yet, for up to `most` keys.
+  std::vector<Entry> take_back(std::uint32_t variable, std::size_t most = SIZE_MAX);
   /// Ends the tick that spans from `begin` to `now`. The pieces stay valid until the next call. Only calls
   /// make them more than the room.
   Pieces& take(Time begin, Time now);

@@ -28,8 +28,12 @@ class Publisher {
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   /// The application holds counts back, which its updates then say too.
   void set_holding(bool is_holding) { is_holding_ = is_holding; }
-  /// Takes back a variable's counts that are in no update yet.
-  std::vector<Entry> take_back(std::uint32_t variable) { return pending_.take_back(variable); }
+  /// Takes back up to `most` of a variable's counts that are in no update yet.
+  std::vector<Entry> take_back(std::uint32_t variable, std::size_t most) { return pending_.take_back(variable, most); }
+  /// Adds counts to those that are held back, so that no one tick has to sort them all.
+  void hold(std::uint32_t variable, std::span<const Entry> entries) { pending_.hold(variable, entries); }
+  /// A later run has taken over. Safe to repeat.
+  void stop();
 
   /// A tick's counts are added between these two calls.
   void begin_tick(Time due, Time now);
@@ -93,7 +97,6 @@ class Publisher {
   void on_later_life(const DigestRow& row);
   /// Ends the present life. Its updates are known to be on two disks up to number `safe_through`.
   void retire(std::uint64_t safe_through);
-  void stop();
   Time offer_leftovers(Time now);
 
   Context* context_;

@@ -5,11 +5,13 @@
 #include "protocol/sums/timing.hpp"
 #include "protocol/sync/intake.hpp"
 #include "protocol/wire/identity.hpp"
+#include "protocol/wire/sums_messages.hpp"
 
 namespace tallycast {
 namespace {
 
-using Topics = std::optional<std::vector<Topic>>;
+/// Of its own updates in 10 ms, where the fast thread serves them. That takes it under half a millisecond.
+constexpr std::size_t kMostServedInRealTime = 256;
 
 bool takes_sums(const Context& context) {
   return context.cluster.replicas.at(index_of(context.self)).takes == Takes::kSums;
@@ -47,27 +49,57 @@ Buffer groups_of(const Topics& topics, const Layout& layout) {
   return groups;
 }
 
-std::vector<bool> flags_of(const Topics& topics, const Layout& layout) {
-  std::vector<bool> flags(topics ? layout.topics() : 0);
-  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
-    flags[raw(topic)] = true;
-  }
-  return flags;
-}
-
 }  // namespace
 
-ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topics& topics, Time now)
+ReplicaMachine::ReplicaMachine(Context& context, Observer& observer, const Topics& topics, Board* board, Time now)
     : context_(&context),
-      observer_(&observer),
+      board_(board),
       link_(context, interest_in(context, topics), groups_of(updates_of(context, topics), context.layout)),
       publisher_(context, link_, observer, now) {
-  if (takes_sums(context)) {
-    sums_.emplace(context, link_, observer, topics, flags_of(topics, context.layout));
-  } else if (interest_in(context, topics) != Interest::kDigestsOnly) {
+  tell_keeper(false, now);
+  if (interest_in(context, topics) != Interest::kDigestsOnly) {
     subscriber_.emplace(context, link_, observer, flags_of(topics, context.layout),
                         [this](std::size_t witness, const WitnessLives& named) { return admit(witness, named); });
   }
+}
+
+void ReplicaMachine::tell_keeper(bool has_saving_stopped, Time now) {
+  if (board_ == nullptr) {
+    return;
+  }
+  const PublisherNews::State state{context_->cluster_id, publisher_.life() != Life{}, publisher_.superseded(),
+                                   context_->is_outlived(), has_saving_stopped};
+  PublisherNews& news = board_->publisher.draft();
+  news.state = state;
+  news.history = context_->history;
+  news.made = state.is_registered ? publisher_.extent().first : Mark{};
+  news.at = now;
+  news.path = {link_.timeout(), link_.last_round_trip()};
+  board_->publisher.publish();
+  if (std::exchange(told_, state) != state) {
+    board_->wake_keeper();
+  }
+}
+
+void ReplicaMachine::follow_keeper() {
+  if (board_ == nullptr) {
+    return;
+  }
+  const KeeperNews& news = board_->keeper.get();
+  context_->marks.on_votes(news.history, news.votes);
+  if (std::exchange(rollup_topics_, news.topics) != news.topics) {
+    link_.subscribe_own(news.topics);
+  }
+}
+
+MarkKeeper& ReplicaMachine::marks() {
+  follow_keeper();
+  return context_->marks;
+}
+
+bool ReplicaMachine::caught_up() const {
+  return (subscriber_ ? subscriber_->caught_up() : board_ != nullptr && board_->keeper.get().caught_up) &&
+         !publisher_.superseded() && !context_->marks.is_in_doubt();
 }
 
 RepairServer& ReplicaMachine::repair_server() {
@@ -87,12 +119,12 @@ bool ReplicaMachine::admit(std::size_t witness, const WitnessLives& named) {
   return counts;
 }
 
-/// A replica that takes updates gets the digests of all blocks.
+/// Pages are the KeeperMachine's. A replica that takes updates gets the digests of all blocks.
 /// A receipt for progress that has waited in a backlog proves nothing that a later one will not.
 bool ReplicaMachine::ignores(Bytes datagram) const {
   const std::optional<Frame> frame = Frame::open(datagram);
-  if (frame && frame->kind() == Kind::kProgress) {
-    return context_->backlogged;
+  if (frame && (frame->kind() == Kind::kRollup || frame->kind() == Kind::kProgress)) {
+    return frame->kind() == Kind::kRollup || context_->backlogged;
   }
   return frame && frame->kind() == Kind::kDigest && frame->topic() != kDigestTopic &&
          frame->topic() != digest_topic_of(index_of(context_->self));
@@ -148,9 +180,6 @@ void ReplicaMachine::receive(NodeId from, Bytes datagram, Time now) {
       serve_repair(from, *frame, now);
       break;
     default:
-      if (sums_) {
-        sums_->receive(from, *frame, now);
-      }
       break;
   }
 }
@@ -168,10 +197,11 @@ void ReplicaMachine::serve_repair(NodeId to, const Frame& request, Time now) {
 void ReplicaMachine::on_published(NodeId from, const Published& question, Time now) {
   if (role_of(from) == Role::kWitness) {
     questioned_at_ = now;
-    const bool takes_all = subscriber_ ? !subscriber_->follower().ledger.partial() : sums_ && sums_->takes_all();
+    const bool takes_all =
+        subscriber_ ? !subscriber_->follower().ledger.partial() : board_ != nullptr && board_->keeper.get().takes_all;
     const bool has_totals = takes_all && caught_up() && !context_->is_outlived();
     const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};
-    context_->send(from, Published{question.token, context_->marks.mark(), made, has_totals});
+    context_->send(from, Published{question.token, marks().mark(), made, has_totals});
   }
 }
 
@@ -247,50 +277,41 @@ void ReplicaMachine::take_own(std::uint64_t on_disk, Time now) {
 
 Time ReplicaMachine::poll(Time now) {
   if (publisher_.superseded()) {
-    observer_->on_turn(now);
+    tell_keeper(false, now);
     return kNever;
   }
+  follow_keeper();
   witness_lives_.tell_outranked(now);
   // Its signals need the uplink. While that is full, it serves no more updates than it may publish.
   const bool is_full = context_->metrics.held_keys > 0 && link_.last_round_trip() > timers::kFeedback;
-  repair_server().limit(is_full ? context_->metrics.window_frames : 0);
+  const std::size_t usual_limit = board_ != nullptr ? kMostServedInRealTime : 0;
+  repair_server().limit(is_full ? context_->metrics.window_frames : usual_limit);
   if (subscriber_) {
     take_own(0, now);
   }
   const Time watch = watch_receipts(now);
-  const auto made = publisher_.life() != Life{} ? std::optional(publisher_.extent().first) : std::nullopt;
   const bool has_saving_stopped = tell_saved(now);
   // The subscriber goes first, so that observers see a proof that counts this turn's updates.
-  const Time next = std::min(
-      {subscriber_ ? subscriber_->poll(now) : kNever, sums_ ? sums_->poll(made, has_saving_stopped, now) : kNever});
-  const Time publisher = poll_publisher(now);
-  observer_->on_turn(now);
+  const Time next = subscriber_ ? subscriber_->poll(now) : kNever;
+  const Time link = link_.poll(now);
+  const Time publisher = std::min(link, publisher_.poll(now));
+  tell_keeper(has_saving_stopped, now);
   return std::min({next, watch, dozes() ? kNever : publisher});
 }
 
 bool ReplicaMachine::subscribed(Topic topic) const {
-  return subscriber_ ? subscriber_->follower().ledger.subscribed(topic) : sums_ && sums_->subscribed(topic);
+  return subscriber_ && subscriber_->follower().ledger.subscribed(topic);
 }
 
 std::optional<std::vector<Counts>> ReplicaMachine::read_own(std::uint32_t variable, std::span<const Key> keys) {
-  if (sums_) {
-    return sums_->show_own(variable, keys);
-  }
   std::vector<Counts> totals(keys.size());
-  subscriber_->follower().ledger.totals[variable].read(keys, totals);
+  subscriber_.value().follower().ledger.totals[variable].read(keys, totals);
   return totals;
 }
 
-Freshness ReplicaMachine::freshness(Time now) const {
-  return sums_ ? sums_->freshness(now) : subscriber_->freshness(now);
-}
-
 std::vector<UpdateId> ReplicaMachine::positions() const {
-  if (!subscriber_) {
-    return sums_ ? sums_->positions() : std::vector<UpdateId>{};
-  }
   std::vector<UpdateId> positions;
-  const Streams& streams = subscriber_->follower().ledger.streams;
+  const Streams& streams = subscriber_.value().follower().ledger.streams;
   for (const Stream& stream : streams.all()) {
     if (stream.summed > streams.start()) {
       positions.push_back(stream.at(stream.summed));
@@ -304,15 +325,12 @@ NodeStatus ReplicaMachine::status(Time now) const {
   NodeStatus status = context_->status(now);
   status.run = raw(publisher_.life());
   status.failed = publisher_.superseded();
-  status.ready = publisher_.life() != Life{} && ((!subscriber_ && !sums_) || caught_up());
+  status.ready = publisher_.life() != Life{} && ((!subscriber_ && !takes_sums(*context_)) || caught_up());
   if (status.failed) {
     status.problems.emplace_back("A later run of this replica has taken over, so this one has stopped. Run only one.");
     return status;
   }
   link_.add_problems(status.problems, now);
-  if (sums_) {
-    sums_->add_problems(status, now);
-  }
   if (!status.ready) {
     status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
   } else if (subscriber_ && subscriber_->follower().is_behind(now)) {

@@ -1,61 +1,53 @@
-// A replica's protocol.
+// A replica's dealings with the switches and witnesses of one shard: it publishes, and merges any updates.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "protocol/replica/board.hpp"
+#include "protocol/replica/own_totals.hpp"
 #include "protocol/replica/publisher.hpp"
 #include "protocol/replica/subscriber.hpp"
-#include "protocol/sums/sums_taker.hpp"
 #include "protocol/sync/heard_lives.hpp"
 #include "protocol/wire/identity.hpp"
 
 namespace tallycast {
 
-class ReplicaMachine final : public Machine {
+class ReplicaMachine final : public Machine, public OwnTotals {
  public:
-  /// `topics` is as in ReplicaOptions. The context and the observer must outlive it.
-  ReplicaMachine(Context& context, Observer& observer, const std::optional<std::vector<Topic>>& topics, Time now);
+  /// A replica that takes no updates has a `board`, which leads to its KeeperMachine. That, the context and the
+  /// observer must outlive it.
+  ReplicaMachine(Context& context, Observer& observer, const Topics& topics, Board* board, Time now);
 
   void anticipate(Bytes train, std::size_t segment) const override;
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  /// The part of poll() that publishing needs.
-  Time poll_publisher(Time now) {
-    const Time link = link_.poll(now);
-    return std::min(link, publisher_.poll(now));
-  }
   /// Waking costs a replica that takes no updates more than all its work, so it looks at its digests and
-  /// timers once a tick.
+  /// timers once a tick, unless the KeeperMachine is waiting for pages.
   [[nodiscard]] bool dozes() const override {
-    const bool has_settled = !sums_ || (sums_->caught_up() && !sums_->is_fetching());
-    return !subscriber_ && has_settled && publisher_.can_doze() && !link_.suspects();
+    return board_ != nullptr && board_->keeper.get().dozes && publisher_.can_doze() && !link_.suspects();
   }
   [[nodiscard]] NodeStatus status(Time now) const override;
 
   [[nodiscard]] Publisher& publisher() { return publisher_; }
   /// Null unless the replica takes updates.
   [[nodiscard]] Subscriber* subscriber() { return subscriber_ ? &*subscriber_ : nullptr; }
-  /// Null unless it takes sums.
-  [[nodiscard]] SumsTaker* sums() { return sums_ ? &*sums_ : nullptr; }
+  /// With all of the register's votes so far.
+  [[nodiscard]] MarkKeeper& marks();
 
-  /// Whether it may give totals and flags.
-  [[nodiscard]] bool caught_up() const {
-    return (subscriber_ ? subscriber_->caught_up() : sums_ && sums_->caught_up()) && !publisher_.superseded() &&
-           !context_->marks.is_in_doubt();
-  }
-  /// This never changes.
-  [[nodiscard]] bool subscribed(Topic topic) const;
-  /// These three concern the totals in its own memory. Read them only once it has caught up. The first gives nothing
-  /// where SumsTaker::show_own does.
-  [[nodiscard]] std::optional<std::vector<Counts>> read_own(std::uint32_t variable, std::span<const Key> keys);
-  [[nodiscard]] Freshness freshness(Time now) const;
-  [[nodiscard]] std::vector<UpdateId> positions() const;
+  /// With sums, this goes by the KeeperMachine's word.
+  [[nodiscard]] bool caught_up() const override;
+  [[nodiscard]] bool subscribed(Topic topic) const override;
+  [[nodiscard]] std::optional<std::vector<Counts>> read_own(std::uint32_t variable, std::span<const Key> keys) override;
+  [[nodiscard]] Freshness freshness(Time now) const override { return subscriber_.value().freshness(now); }
+  [[nodiscard]] std::vector<UpdateId> positions() const override;
 
  private:
   [[nodiscard]] bool ignores(Bytes datagram) const;
   RepairServer& repair_server();
+  void follow_keeper();
+  void tell_keeper(bool has_saving_stopped, Time now);
   /// Returns whether saving has stopped.
   bool tell_saved(Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
@@ -66,7 +58,10 @@ class ReplicaMachine final : public Machine {
   void on_digest(std::size_t witness, const BlockDigest& digest, Time now);
 
   Context* context_;
-  Observer* observer_;
+  Board* board_;
+  /// What the KeeperMachine was last told, and the topics that it last wanted.
+  PublisherNews::State told_;
+  OwnTopicSet rollup_topics_;
   SwitchLink link_;
   HeardLives witness_lives_{*context_};
   /// When each witness's progress last came.
@@ -78,9 +73,7 @@ class ReplicaMachine final : public Machine {
   Time told_at_ = kLongAgo;
   /// When a witness last asked what it had published, as one does all the time after a loss.
   Time questioned_at_ = kLongAgo;
-  /// A replica has at most one of these two.
   std::optional<Subscriber> subscriber_;
-  std::optional<SumsTaker> sums_;
   /// Only without a subscriber, which has one.
   std::optional<RepairServer> publishers_server_;
 };

@@ -1,7 +1,7 @@
 // A replica of a whole cluster: one ReplicaMachine for each shard, shown to the application as one.
 #pragma once
 
-#include <bitset>
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -11,26 +11,20 @@
 #include "protocol/replica/replica_machine.hpp"
 #include "protocol/shards/multiplexer.hpp"
 #include "protocol/shards/whole_view.hpp"
+#include "protocol/state/handoff.hpp"
 
 namespace tallycast {
 
-using ShardSet = std::bitset<kMaxShards>;
+/// Such a replica has its ShardedReplica on the first thread, which merges what the switches send. Any other has it on
+/// the fast thread, in its Ticker.
+inline bool takes_updates(const NodeSpec& replica, const Topics& topics) {
+  return replica.takes == Takes::kUpdates && (!topics || !topics->empty());
+}
 
-/// Totals of several shards, each read at one instant.
-struct WholeAnswer {
-  struct Part {
-    std::uint8_t shard = 0;
-    Standing standing;
-    Time current;
-  };
+/// Those of the whole cluster's topics that one shard has, by its own numbers.
+Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics);
 
-  std::vector<Counts> totals;
-  std::vector<Part> parts;
-
-  [[nodiscard]] Freshness freshness(const Cluster& cluster, Time now) const;
-};
-
-/// All keys and topics here are the whole cluster's.
+/// It publishes, and merges any updates. ShardedTotals does the reading. All keys and topics are the whole cluster's.
 class ShardedReplica final : public Multiplexer {
  public:
   /// The entries of one call that lie in one shard.
@@ -42,95 +36,81 @@ class ShardedReplica final : public Multiplexer {
   };
 
   /// Takes a context for each shard. Otherwise as ReplicaMachine.
-  ShardedReplica(std::span<Context* const> contexts, Observer& host, const std::optional<std::vector<Topic>>& topics,
-                 Time now);
+  ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now);
 
-  /// A Ticker has ended a tick. The next poll calls Observer::on_tick for its counts, and publishes them.
+  /// A tick's counts are added between these two calls, and the next poll sends them.
+  void begin_tick(Time due, Time now);
+  void end_tick(Time now);
+  /// In their place, where the Ticker is another thread's: the next poll calls Observer::on_tick for the counts.
   void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }
   Time poll(Time now) override;
-  /// Only publishes the tick that is expected, and changes no total. The publishers' timers may run only if their input
-  /// has been received.
-  void poll_ticks(bool runs_timers, Time now);
-  /// Whether the next tick has only its own counts to publish.
-  [[nodiscard]] bool holds_nothing();
-  /// As SumsTaker::polls_lightly, in every shard.
-  [[nodiscard]] bool polls_lightly();
+  /// Only publishes the tick that is expected. It runs no timer, and changes no total.
+  void poll_ticks(Time now);
 
   [[nodiscard]] const ShardMap& map() const { return view_.map(); }
-  [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return machines_[shard]; }
+  [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return shards_[shard].machine; }
+  /// Null if the replica takes updates.
+  [[nodiscard]] Board* board(std::uint8_t shard) { return takes_updates_ ? nullptr : &shards_[shard].board; }
+  /// Sets the wakers of every board. Call it before either thread runs.
+  void connect(const std::function<void()>& wake_keeper, const std::function<void()>& wake_publisher);
   /// Calls a method of every shard's Publisher.
   void tell_publishers(const auto& tell) {
-    for (ReplicaMachine& machine : machines_) {
-      std::invoke(tell, machine.publisher());
+    for (Shard& shard : shards_) {
+      std::invoke(tell, shard.machine.publisher());
     }
   }
 
   void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
-  void add(std::uint32_t variable, std::span<const Entry> entries);
-  /// The same within a tick, as Publisher::lend.
-  void lend(std::uint32_t variable, std::span<const Entry> entries);
-  /// Puts all the entries into their shards' next ticks, or if any of those shards is not accepting, none of them.
-  /// Returns the shares, of which a call with no entries has none.
-  std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries, Time now);
+  void add(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::add, variable, entries); }
+  /// These two are as in Publisher.
+  void lend(std::uint32_t variable, std::span<const Entry> entries) {
+    deal(shards_.size() == 1 ? &Publisher::lend : static_cast<Give>(&Publisher::add), variable, entries);
+  }
+  void hold(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::hold, variable, entries); }
+  /// Puts all the entries into their shards' next ticks, or none of them if any of those shards was not accepting at
+  /// the last poll. Returns the shares, of which a call with no entries has none.
+  /// One thread at a time may call this while another has the rest.
+  std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries);
+  /// Whether the next tick has only its own counts to publish.
+  [[nodiscard]] bool holds_nothing() { return calls_.size() == 0 && all_publishers(&Publisher::holds_nothing); }
   /// Whether all that has been added is saved.
-  [[nodiscard]] bool drained();
+  [[nodiscard]] bool drained() { return calls_.size() == 0 && all_publishers(&Publisher::drained); }
   /// As Publisher::backlog, in all shards.
   [[nodiscard]] std::size_t backlog();
   /// A later run has taken over in some shard.
-  [[nodiscard]] bool superseded();
+  [[nodiscard]] bool superseded() { return !all_publishers(std::not_fn(&Publisher::superseded)); }
 
-  /// These three never change.
-  [[nodiscard]] bool takes_sums() const { return takes_sums_; }
-  [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const;
-  /// Null unless the replica takes updates.
+  /// Null unless the replica takes updates. This never changes.
   [[nodiscard]] Watch* watch(std::uint32_t variable) const { return view_.watch(variable); }
-
-  /// In every shard of which it keeps totals, and in at least one.
-  [[nodiscard]] bool caught_up() const;
-  [[nodiscard]] bool caught_up_in_part() const;
   /// For FastLane::set_open. Once it has caught up in any shard, only a later run can stop its flags.
   [[nodiscard]] bool may_flag() const { return may_flag_; }
-  [[nodiscard]] Freshness freshness(Time now) const { return freshness(ShardSet().set(), now); }
-  [[nodiscard]] std::vector<UpdateId> positions() const;
-
-  /// A read concerns the shards of its keys, or with no keys, those that have any of the variable. It gives nothing
-  /// unless they have all caught up.
-  /// This one fills `totals`, and adds those shards to `shards`.
-  [[nodiscard]] bool read_own(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals,
-                              ShardSet& shards);
-  /// Of its own totals in those shards.
-  [[nodiscard]] Freshness freshness(const ShardSet& shards, Time now) const;
-  /// As SumsTaker::read, or unless `may_wait`, as read_without_waiting. `done` may be called before this returns.
-  Time read_sums(std::uint32_t variable, std::span<const Key> keys, bool may_wait,
-                 std::function<void(std::optional<WholeAnswer>)> done, Time now);
-  void refuse_reads();
 
  private:
-  class Part final : public WholeView::Part {
-   public:
-    using WholeView::Part::Part;
-    void on_turn(Time /*now*/) override {}
-  };
-  /// The keys of a read that lie in one shard, by its own numbers, and the place of each in the read.
-  struct Query {
-    std::uint8_t shard = 0;
-    std::vector<Key> keys;
-    std::vector<std::size_t> places;
+  using Give = void (Publisher::*)(std::uint32_t variable, std::span<const Entry>);
+  struct Shard {
+    Shard(ShardedReplica& whole, Context& context, const Topics& topics, Time now);
+
+    WholeView::Part part;
+    /// For publish(): the Publisher's word at the last poll, and the number that it will give the next call.
+    std::atomic<bool> is_accepting{false};
+    std::uint64_t next_call = 0;
+    Board board;
+    ReplicaMachine machine;
   };
 
-  [[nodiscard]] std::optional<std::vector<Query>> plan_read(std::uint32_t variable, std::span<const Key> keys) const;
-
-  void tick(Time now);
+  bool all_publishers(const auto& holds) {
+    return std::ranges::all_of(shards_, [&](Shard& shard) { return std::invoke(holds, shard.machine.publisher()); });
+  }
+  void deal(Give give, std::uint32_t variable, std::span<const Entry> entries);
+  void take_expected_tick(Time now);
+  void end_turn(Time now);
 
   Observer* host_;
-  /// As one shard sees it.
-  const Cluster* cluster_;
-  bool takes_sums_;
+  bool takes_updates_;
+  bool keeps_totals_;
   WholeView view_;
-  std::deque<Part> parts_;
-  std::deque<ReplicaMachine> machines_;
-  /// The shards of which it keeps totals, or takes sums.
-  std::vector<std::uint8_t> followed_;
+  std::deque<Shard> shards_;
+  Handoff calls_;
   Time tick_due_ = kNever;
   bool may_flag_ = false;
 };

@@ -28,8 +28,6 @@ class WholeView {
     void on_saved(const Ack& ack, Time now) override;
     void on_applied(const AppliedUpdate& update, Time now) override;
     void on_snapshot(Time now) override { view_->observer_->on_snapshot(now); }
-    void on_rollup(const AppliedRollup& rollup, Time now) override { view_->observer_->on_rollup(rollup, now); }
-    void on_turn(Time now) override { view_->observer_->on_turn(now); }
 
    private:
     template <typename Update>

@@ -20,10 +20,14 @@ class Latest {
   /// Readers wait only for each other. Returns what `use` does.
   auto read(const auto& use) const {
     const std::scoped_lock held(readers_);
+    return use(get());
+  }
+  /// For one reader at a time. Valid until the next call.
+  [[nodiscard]] const T& get() const {
     if ((middle_.load(std::memory_order_relaxed) & kIsNew) != 0) {
       shown_ = middle_.exchange(shown_, std::memory_order_acq_rel) & ~kIsNew;
     }
-    return use(values_[shown_]);
+    return values_[shown_];
   }
 
  private:

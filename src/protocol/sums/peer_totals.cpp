@@ -50,10 +50,10 @@ bool covers(const std::vector<UpdateId>& vector, const std::vector<UpdateId>& ot
 
 }  // namespace
 
-PeerTotals::PeerTotals(Context& context, const SwitchLink& link, const Segments& segments, RolledTotals& totals,
+PeerTotals::PeerTotals(Context& context, const PathTimes& path, const Segments& segments, RolledTotals& totals,
                        std::function<void(Time)> on_replaced)
     : context_(&context),
-      link_(&link),
+      path_(&path),
       totals_(&totals),
       on_replaced_(std::move(on_replaced)),
       server_(context, [&segments, &totals] { return std::make_unique<RolledImage>(segments, totals); }) {}
@@ -138,7 +138,7 @@ void PeerTotals::ask_peers() {
 }
 
 Time PeerTotals::poll(bool lacks_witnesses, Time now) {
-  const Duration interval = std::max(sums::kComparison, link_->timeout());
+  const Duration interval = std::max(sums::kComparison, path_->timeout);
   if (lacks_witnesses && now - asked_at_ >= interval) {
     asked_at_ = now;
     ask_peers();

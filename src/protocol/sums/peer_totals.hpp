@@ -16,7 +16,7 @@ namespace tallycast {
 class PeerTotals {
  public:
   /// The first four must outlive it. `on_replaced` is called when it has taken another node's totals.
-  PeerTotals(Context& context, const SwitchLink& link, const Segments& segments, RolledTotals& totals,
+  PeerTotals(Context& context, const PathTimes& path, const Segments& segments, RolledTotals& totals,
              std::function<void(Time now)> on_replaced);
 
   /// It ignores the kinds that do not concern it, and serves only if the replica `has_caught_up`.
@@ -33,7 +33,7 @@ class PeerTotals {
   [[nodiscard]] bool is_further(const std::vector<UpdateId>& vector) const;
 
   Context* context_;
-  const SwitchLink* link_;
+  const PathTimes* path_;
   RolledTotals* totals_;
   std::function<void(Time)> on_replaced_;
   Peers peers_{*context_};
@@ -41,7 +41,7 @@ class PeerTotals {
   Streams no_streams_{0, 0};
   VectorExchange vectors_{*context_, no_streams_};
   SnapshotServer server_;
-  SnapshotClient client_{*context_, *link_, peers_};
+  SnapshotClient client_{*context_, [this] { return *path_; }, peers_};
   /// The last node whose totals were further, and when that was seen.
   NodeId source_{};
   Time source_at_ = kLongAgo;

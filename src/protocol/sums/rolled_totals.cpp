@@ -11,9 +11,7 @@ namespace tallycast {
 namespace {
 
 /// A replica that was paused does not make up for all of it in one turn.
-constexpr Duration kMostOverdue = std::chrono::milliseconds(30);
-/// Each takes up to a tenth of a millisecond.
-constexpr int kFewSegments = 4;
+constexpr Duration kMostOverdue = sums::kNap;
 
 /// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes nearly
 /// four bytes in each. More keys than these are seldom all busy.
@@ -120,8 +118,6 @@ void RolledTotals::read(std::uint32_t variable, std::span<const Key> keys, std::
 Duration RolledTotals::pause() const {
   return sums::kFolding / std::ssize(taken_) / (1 << std::min<std::size_t>(adopted_.size() - 2, 8));
 }
-
-bool RolledTotals::folds_little() const { return adopted_.size() <= 1 || kFewSegments * pause() > kMostOverdue; }
 
 void RolledTotals::work(Time now) {
   fold_due_ = std::max(fold_due_, now - (adopted_.size() > 1 ? kMostOverdue : Duration{}));

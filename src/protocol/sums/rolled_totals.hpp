@@ -39,10 +39,8 @@ class RolledTotals {
   void read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals);
   /// All totals of a segment that is taken.
   std::span<const Counts> read(std::size_t segment);
-  /// Folds the segments whose turn has come. Call at least once a tick.
+  /// Folds the segments whose turn has come. Call at least once in sums::kNap.
   void work(Time now);
-  /// Whether that takes only a few segments, however late it is.
-  [[nodiscard]] bool folds_little() const;
 
  private:
   struct Adopted {

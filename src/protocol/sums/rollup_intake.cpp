@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "protocol/fast/timers.hpp"
 #include "protocol/state/timers.hpp"
 #include "protocol/sums/timing.hpp"
 
@@ -53,6 +54,8 @@ Fit fit_after(const RollupHead& adopted, bool has_moved, const RollupHead& other
 Time time_of_progress(const RollupHead& head, bool was_multicast, Time now) {
   return head.whole || was_multicast ? now : kLongAgo;
 }
+
+Time if_to_come(Time time, Time now) { return time > now ? time : kNever; }
 
 }  // namespace
 
@@ -150,8 +153,8 @@ void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only
   if (Assembly* const assembly = sent.id == 0 ? nullptr : open(sender, sent, only_whole, now)) {
     assembly->was_multicast = assembly->was_multicast || (sent.multicast && assembly->arrived > 0);
     assembly->was_given_up = !sent.multicast;
-    // The word may have overtaken the last pages.
-    seal(*assembly, now + sums::kBurstInterval);
+    // The word may have overtaken the last pages, which the fast thread passes on only when it wakes.
+    seal(*assembly, now + sums::kBurstInterval + timers::kFastDoze);
   }
 }
 
@@ -330,7 +333,8 @@ bool RollupIntake::is_advancing(const Assembly& assembly, Duration timeout, Time
 
 Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_behind, Time now) {
   // With two senders, the rollup of the one that it follows may be yet to come, but only if a switch brings any.
-  const bool has_waited = now - std::min(adopted_at_, multicast_at_) > kNextRollup;
+  const Time wait_ends = std::min(adopted_at_, multicast_at_) + kNextRollup;
+  const bool has_waited = now >= wait_ends;
   const SavedVector* const target = target_of(whole);
   const Assembly* first = nullptr;
   Time next = kNever;
@@ -346,6 +350,7 @@ Time RollupIntake::fetch_chain(const Assembly* whole, Duration timeout, bool is_
         is_superseded(assembly, has_waited, timeout, now)) {
       assembly.progressed = now;
       assembly.pull.reset();
+      next = std::min(next, if_to_come(wait_ends, now));
       continue;
     }
     // Several senders' rollups lead to much the same place, so only those of the first are fetched while it answers.
@@ -384,6 +389,17 @@ void RollupIntake::give_up_stalled(Duration of_link, Time now) {
     wants_whole_since_ = has_stalled && assembly.only_whole ? kNever : wants_whole_since_;
     return has_stalled;
   });
+}
+
+Time RollupIntake::misses_head_at(Duration timeout, Time now) const {
+  Time next = kNever;
+  for (const Assembly& assembly : assemblies_) {
+    if (assembly.sealed == kNever && 2 * (assembly.arrived + kFewPages) > assembly.rollup.pages()) {
+      const Time quiet = assembly.progressed + (2 * timeout_of(assembly, timeout)) + kAtLeisure;
+      next = std::min({next, if_to_come(quiet + sums::kLull, now), if_to_come(quiet + sums::kStalled, now)});
+    }
+  }
+  return next;
 }
 
 Time RollupIntake::poll(Duration timeout, bool is_starved, Time now) {

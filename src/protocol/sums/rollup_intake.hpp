@@ -39,6 +39,8 @@ class RollupIntake {
   /// unless another is coming.
   Time poll(Duration timeout, bool is_starved, Time now);
 
+  /// When a poll could first take the head of a rollup for lost. No page would wake the replica for that.
+  [[nodiscard]] Time misses_head_at(Duration timeout, Time now) const;
   /// The next poll adopts nothing.
   [[nodiscard]] bool is_settled() const { return !unsettled_; }
   /// When it last adopted a rollup, or got a page of an ordinary one.

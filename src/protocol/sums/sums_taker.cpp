@@ -48,10 +48,10 @@ OwnTopicSet rollup_topics(const Segments& segments, const RolledTotals& totals, 
 
 }  // namespace
 
-SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, const Topics& topics,
+SumsTaker::SumsTaker(Context& context, const PublisherNews& publisher, Observer& observer, const Topics& topics,
                      std::vector<bool> flags)
     : context_(&context),
-      link_(&link),
+      publisher_(&publisher),
       observer_(&observer),
       run_(context.random()),
       topics_(std::move(flags)),
@@ -63,7 +63,7 @@ SumsTaker::SumsTaker(Context& context, SwitchLink& link, Observer& observer, con
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
     intake_.emplace(context, segments_, *totals_, std::bind_front(&SumsTaker::on_adopted, this));
-    peers_.emplace(context, link, segments_, *totals_, [this](Time now) {
+    peers_.emplace(context, publisher.path, segments_, *totals_, [this](Time now) {
       intake_->forget_all();
       on_advanced(true, now);
     });
@@ -96,7 +96,7 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const ClockReading clock = ClockReading::of(reply); clock.sent > witness.clock.sent) {
     witness.clock = clock;
     witness.replied = now;
-    witness.round_trip.sample(clock.sent, now);
+    witness.round_trip.sample(clock.sent, std::max(clock.sent, now - context_->waited));
     witness.lag = Duration(reply.standing.at_ns - reply.standing.proven_ns);
     witness.on_schedule = reply.on_schedule;
     // The reply to a read serves as that to a poll, but only a poll can ask for a whole rollup.
@@ -177,7 +177,7 @@ void SumsTaker::prove_by_own_updates() {
 }
 
 Duration SumsTaker::timeout(const Witness& witness) const {
-  return std::max(link_->timeout(), witness.round_trip.timeout());
+  return std::max(publisher_->path.timeout, witness.round_trip.timeout());
 }
 
 Duration SumsTaker::least_timeout(Time now) const {
@@ -187,7 +187,7 @@ Duration SumsTaker::least_timeout(Time now) const {
       least = std::min(timeout(one), least.value_or(Duration::max()));
     }
   }
-  return least.value_or(link_->timeout());
+  return least.value_or(publisher_->path.timeout);
 }
 
 bool SumsTaker::answers(const Witness& witness, Time now) const {
@@ -269,13 +269,17 @@ Time SumsTaker::poll_witnesses(Time now) {
   const std::size_t whole_source = wants_whole ? choose_whole_source(now) : witnesses_.size();
   // With no switch, only a reply tells of a rollup.
   const Duration quiet = intake_ ? now - intake_->heard_at() : Duration{};
-  const bool is_overdue = quiet > sums::kRollupInterval + sums::kLull && quiet < 2 * sums::kRollupOverdue;
-  Time next = kNever;
+  const bool is_overdue = quiet >= sums::kRollupInterval + sums::kLull && quiet < 2 * sums::kRollupOverdue;
+  const Duration until_overdue = sums::kRollupInterval + sums::kLull - quiet;
+  Time next = until_overdue > Duration{} ? now + until_overdue : kNever;
+  is_keen_ = !caught_up_ || wants_whole || is_overdue;
+  // All idle polls leave with the first, so that they share a wake-up.
+  const bool polls_all = !is_keen_ && std::ranges::min_element(witnesses_, {}, &Witness::poll_due)->poll_due <= now;
   for (std::size_t index = 0; index < witnesses_.size(); ++index) {
     Witness& witness = witnesses_[index];
     const bool is_keen = !caught_up_ || index == whole_source || is_overdue;
     witness.poll_due = std::min(witness.poll_due, now + (is_keen ? 2 * sums::kKeenPoll : sums::kIdlePoll));
-    if (now >= witness.poll_due) {
+    if (now >= witness.poll_due || polls_all) {
       Query query{.ticket = {run_, to_ns(now)}};
       if (index == whole_source) {
         const std::int64_t stuck_us = (now - intake_->wants_whole_since()) / std::chrono::microseconds(1);
@@ -283,42 +287,48 @@ Time SumsTaker::poll_witnesses(Time now) {
       }
       talk_.send(node_id(Role::kWitness, index), query);
       witness.poll_due = now + sums::kIdlePoll;
+      polled_witness_at_ = now;
     }
-    next = std::min(next, is_keen ? witness.poll_due : kNever);
+    next = std::min(next, witness.poll_due);
   }
-  return next;
+  // The replies wake nobody, and are taken in together.
+  const Time replies_due = polled_witness_at_ + (2 * sums::kKeenPoll);
+  return std::min(next, replies_due > now ? replies_due : kNever);
 }
 
-Time SumsTaker::poll(const std::optional<Mark>& published, bool has_saving_stopped, Time now) {
+Time SumsTaker::poll(Time now) {
   if (started_ == kNever) {
     started_ = now;
     reads_.begin(now);
   }
   Time next = kNever;
   if (intake_) {
-    if (published && (milestones_.empty() || now - milestones_.back().at >= sums::kLull)) {
-      milestones_.push_back({*published, now});
+    if (publisher_->state.is_registered &&
+        (milestones_.empty() || publisher_->at - milestones_.back().at >= sums::kLull)) {
+      milestones_.push_back({publisher_->made, publisher_->at});
       if (milestones_.size() > kMostMilestones) {
         milestones_.pop_front();
       }
     }
-    next = intake_->poll(link_->timeout(), is_starved(now), now);
+    next = intake_->poll(publisher_->path.timeout, is_starved(now), now);
     // The proof that makes the totals readable may come after the last rollup that changed them.
     if (caught_up_ && !std::exchange(has_told_catch_up_, true)) {
       observer_->on_rollup({.changed = true}, now);
     }
     const auto replies = [&](const Witness& one) { return answers(one, now); };
-    const Time peers = peers_->poll(caught_up_ && has_saving_stopped && std::ranges::none_of(witnesses_, replies), now);
+    const Time peers = peers_->poll(
+        caught_up_ && publisher_->state.has_saving_stopped && std::ranges::none_of(witnesses_, replies), now);
     is_fetching_ = next != kNever || peers_->is_busy();
-    next = std::min(next, peers);
+    // Which rollup is best to fetch changes as time passes.
+    const Time keen = is_fetching_ ? now + (sums::kKeenPoll / 2) : kNever;
+    next = std::min({next, peers, keen, intake_->misses_head_at(publisher_->path.timeout, now)});
     totals_->work(now);
     stuck_since_ = intake_->needs_whole() ? std::optional(stuck_since_.value_or(now)) : std::nullopt;
   }
   if (std::exchange(subscribed_to_whole_, stuck_since_.has_value()) != stuck_since_.has_value()) {
-    link_->subscribe_own(totals_ ? rollup_topics(segments_, *totals_, stuck_since_.has_value()) : OwnTopicSet{});
+    wanted_topics_ = totals_ ? rollup_topics(segments_, *totals_, stuck_since_.has_value()) : OwnTopicSet{};
   }
-  // Idle polls ride on the replica's ticks, so they cost no wake-up of their own.
-  return std::min({next, poll_witnesses(now), reads_.poll(now)});
+  return std::min({next, poll_witnesses(now), reads_.poll(now), now + sums::kNap});
 }
 
 void SumsTaker::add_problems(NodeStatus& status, Time now) const {
@@ -332,7 +342,7 @@ void SumsTaker::add_problems(NodeStatus& status, Time now) const {
   if (!totals_ || !caught_up_) {
     return;
   }
-  if (intake_->is_behind(link_->timeout(), now)) {
+  if (intake_->is_behind(publisher_->path.timeout, now)) {
     status.problems.emplace_back(
         "This replica has fallen behind the rollups and is catching up, so its own totals are old. If that lasts, give "
         "it more bandwidth.");

@@ -7,13 +7,13 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/replica/board.hpp"
 #include "protocol/sums/fragments.hpp"
 #include "protocol/sums/given_totals.hpp"
 #include "protocol/sums/peer_totals.hpp"
 #include "protocol/sums/reads.hpp"
 #include "protocol/sums/rollup_intake.hpp"
 #include "protocol/sync/round_trip.hpp"
-#include "protocol/sync/switch_link.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast {
@@ -21,23 +21,20 @@ namespace tallycast {
 class SumsTaker {
  public:
   /// `topics` is as in ReplicaOptions, and `flags` has one for each topic or is empty for all.
-  /// The context, link and observer must outlive it.
-  SumsTaker(Context& context, SwitchLink& link, Observer& observer, const std::optional<std::vector<Topic>>& topics,
-            std::vector<bool> flags);
+  /// The first three must outlive it, and the caller keeps `publisher` up to date.
+  SumsTaker(Context& context, const PublisherNews& publisher, Observer& observer,
+            const std::optional<std::vector<Topic>>& topics, std::vector<bool> flags);
 
   /// Handles the kinds of frame that concern sums, and ignores the rest.
   void receive(NodeId from, const Frame& frame, Time now);
-  /// `published` is the last update that this replica has sent, and is empty until it is registered.
-  Time poll(const std::optional<Mark>& published, bool has_saving_stopped, Time now);
+  Time poll(Time now);
 
   /// Its totals, or a witness's if it keeps none, have been proved to hold all that was saved before it started.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
-  /// It awaits pages that it has asked for, or is making a snapshot.
-  [[nodiscard]] bool is_fetching() const { return is_fetching_; }
-  /// The next poll is short, and changes no total that can be read, so it does not call Observer::on_rollup.
-  [[nodiscard]] bool polls_lightly() const {
-    return !intake_ || (has_told_catch_up_ && intake_->is_settled() && !peers_->is_busy() && totals_->folds_little());
-  }
+  /// Replies and pages can wait for the time that poll() gave, unless they end a rollup or a read.
+  [[nodiscard]] bool dozes() const { return !is_keen_ && !is_fetching_ && (!intake_ || intake_->is_settled()); }
+  /// Of the rollups that the replica should subscribe to, as of the last poll.
+  [[nodiscard]] const OwnTopicSet& wanted_topics() const { return wanted_topics_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   [[nodiscard]] bool takes_all() const { return totals_ && totals_->takes_all(); }
   /// These two describe its own totals.
@@ -101,7 +98,7 @@ class SumsTaker {
   Time poll_witnesses(Time now);
 
   Context* context_;
-  SwitchLink* link_;
+  const PublisherNews* publisher_;
   Observer* observer_;
   /// When it was first polled, which may be long after it was made.
   Time started_ = kNever;
@@ -131,10 +128,15 @@ class SumsTaker {
   Counts sum_;
   bool caught_up_ = false;
   bool has_told_catch_up_ = false;
+  /// It awaits pages that it has asked for, or is making a snapshot.
   bool is_fetching_ = false;
+  /// It waits for what some witness's next reply may say.
+  bool is_keen_ = false;
+  Time polled_witness_at_ = kLongAgo;
   /// Since when it has needed a whole rollup.
   std::optional<Time> stuck_since_;
   std::optional<bool> subscribed_to_whole_;
+  OwnTopicSet wanted_topics_;
 };
 
 }  // namespace tallycast

@@ -29,6 +29,8 @@ inline constexpr Duration kTakeoverStep = std::chrono::milliseconds(40);
 inline constexpr Duration kKeenPoll = std::chrono::milliseconds(20);
 /// Otherwise a replica asks each this often, to read its clock and to learn of a rollup that no switch brought.
 inline constexpr Duration kIdlePoll = std::chrono::milliseconds(250);
+/// A replica that waits for nothing takes in its pages, folds, and looks for a lost head at least this often.
+inline constexpr Duration kNap = std::chrono::milliseconds(110);
 /// A sending or a repair that has made no progress for this long is given up. The next rollup makes up for it.
 inline constexpr Duration kStalled = std::chrono::milliseconds(150);
 /// Even an idle replica saves heartbeats, so saving has stopped when none of its updates has been saved for this long.

@@ -119,8 +119,8 @@ Time SnapshotServer::poll(Time now) {
   return builder_ ? now + builder_->pause() : kNever;
 }
 
-SnapshotClient::SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers)
-    : context_(&context), link_(&link), peers_(&peers) {}
+SnapshotClient::SnapshotClient(Context& context, std::function<PathTimes()> path, const Peers& peers)
+    : context_(&context), path_(std::move(path)), peers_(&peers) {}
 
 Time SnapshotClient::poll(bool wanted, Time now, std::optional<NodeId> server) {
   if (transfer_ && transfer_->image == 0 && !wanted) {
@@ -161,7 +161,7 @@ NodeId SnapshotClient::choose_server() {
 
 /// The servers may all be farther than the switch, so each attempt waits longer. So does a transfer with much to lose.
 bool SnapshotClient::has_stalled(const Transfer& transfer, Time now) const {
-  const Duration timeout = pace_.timeout(std::max(link_->timeout(), link_->last_round_trip()));
+  const Duration timeout = pace_.timeout(std::max(path_().timeout, path_().last_round_trip));
   if (transfer.image == 0) {
     const Duration extra = std::min(kBetweenImages * (attempts_ - 1), timers::kLongestTimeout);
     return now - transfer.heard.value_or(transfer.began) > (kTimeoutsForImage * timeout) + extra;
@@ -178,13 +178,13 @@ Time SnapshotClient::ask_for_image(const Transfer& transfer, Time now) {
     const Duration most_age = now - std::max(transfer.began - kRecent, finished_);
     const auto most_age_us = static_cast<std::uint32_t>(std::min<std::int64_t>(most_age / 1us, UINT32_MAX));
     context_->send(transfer.server, SnapshotRequest{.most_age_us = most_age_us});
-    due_ = now + std::min(link_->timeout() + timers::kLeastTimeoutMargin, kBetweenImages);
+    due_ = now + std::min(path_().timeout + timers::kLeastTimeoutMargin, kBetweenImages);
   }
   return due_;
 }
 
 Time SnapshotClient::ask_for_pages(Transfer& transfer, Time now) {
-  const Duration timeout = link_->timeout();
+  const Duration timeout = path_().timeout;
   transfer.pull.expire(timeout, now);
   const auto has = [&](std::uint32_t page) -> bool { return transfer.have[page]; };
   if (const SnapshotRequest request{transfer.image, transfer.pull.next(has, timeout, now)}; !request.runs.empty()) {

@@ -9,6 +9,7 @@
 #include "protocol/state/budget.hpp"
 #include "protocol/state/image.hpp"
 #include "protocol/sync/page_pull.hpp"
+#include "protocol/sync/path_times.hpp"
 #include "protocol/sync/peers.hpp"
 #include "protocol/sync/switch_link.hpp"
 
@@ -57,7 +58,9 @@ class SnapshotServer {
 /// Finds a node that has a recent image, and pulls it.
 class SnapshotClient {
  public:
-  SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers);
+  SnapshotClient(Context& context, std::function<PathTimes()> path, const Peers& peers);
+  SnapshotClient(Context& context, const SwitchLink& link, const Peers& peers)
+      : SnapshotClient(context, [&link] { return PathTimes{link.timeout(), link.last_round_trip()}; }, peers) {}
 
   /// Works while `wanted`, and finishes a transfer that has begun. With a `server`, it asks no other.
   Time poll(bool wanted, Time now, std::optional<NodeId> server = {});
@@ -102,7 +105,7 @@ class SnapshotClient {
   Time ask_for_pages(Transfer& transfer, Time now);
 
   Context* context_;
-  const SwitchLink* link_;
+  std::function<PathTimes()> path_;
   const Peers* peers_;
   PullPace pace_;
   std::optional<Transfer> transfer_;

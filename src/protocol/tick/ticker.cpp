@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/shards/sharded_replica.hpp"
 #include "protocol/wire/subscription.hpp"
 
 namespace tallycast {
@@ -10,6 +11,8 @@ namespace tallycast {
 namespace {
 
 constexpr int kLeastPartOfTick = 10;
+/// A signal waits for the coding of this many entries, about 0.1 ms, to share one send with them.
+constexpr std::size_t kMostBeforeSignal = 8192;
 
 }  // namespace
 
@@ -36,28 +39,88 @@ void Ticker::end_tick(Time now) {
   signaller_.end_tick(ways, now);
   // A small step of the common time must not end the same tick again.
   due_ = due_after(now + (length_ / kLeastPartOfTick));
+  if (replica_ != nullptr) {
+    publish(now);
+  }
+}
+
+void Ticker::publish(Time now) {
+  const auto variables = static_cast<std::uint32_t>(replica_->map().whole().variables().size());
+  std::size_t entries = 0;
+  for (std::uint32_t variable = 0; variable < variables; ++variable) {
+    entries += signaller_.ended(variable).size();
+  }
+  if (entries > kMostBeforeSignal || !replica_->holds_nothing()) {
+    host_->flush();
+  }
+  const Time due = std::min(std::exchange(ending_due_, kNever), now);
+  if (host_->may_publish() && !replica_->superseded()) {
+    replica_->begin_tick(due, now);
+    for (std::uint32_t variable = 0; variable < variables; ++variable) {
+      replica_->lend(variable, signaller_.ended(variable));
+    }
+    replica_->end_tick(now);
+  } else {
+    for (std::uint32_t variable = 0; variable < variables; ++variable) {
+      replica_->hold(variable, signaller_.ended(variable));
+    }
+  }
+  ended_at_ = now;
+  replica_due_ = kLongAgo;
+}
+
+void Ticker::receive(NodeId from, Bytes datagram, Time now) {
+  if (replica_ == nullptr || Frame::is_for_fast_lane(datagram)) {
+    lane_.receive(from, datagram, now);
+  } else {
+    replica_->receive(from, datagram, std::max(now, ended_at_));
+    replica_due_ = kLongAgo;
+  }
+}
+
+void Ticker::poll_replica(Time now) {
+  const bool is_stirred = is_stirred_.load(std::memory_order_relaxed) && is_stirred_.exchange(false);
+  if (is_stirred || now >= replica_due_) {
+    // The host reads the clock again for end_tick.
+    replica_due_ = replica_->poll(std::max(now, ended_at_));
+    replica_dozes_ = replica_->dozes();
+    lane_.set_open(replica_->may_flag());
+  }
+}
+
+bool Ticker::dozes() const {
+  return lane_.dozes() && (replica_ == nullptr || (replica_dozes_ && !host_->awaits_acknowledgment()));
 }
 
 Time Ticker::poll(Time now) {
   // Hellos leave just before a tick, so that they cost no wake-up, and no queue behind the tick skews their round trip.
   if (now >= due_ && lane_.greet_early(now)) {
-    return now;
+    host_->flush();
   }
   if (now >= due_) {
     host_->anticipate();
     signaller_.anticipate();
-    host_->on_due(std::exchange(due_, kNever), now);
+    ending_due_ = std::exchange(due_, kNever);
+    host_->on_due(ending_due_, now);
   } else if (now >= bin_ends_) {
     host_->collect_undated(now);
   }
   bin_ends_ = host_->has_undated() ? end_of_bin(now, now) : kNever;
-  return std::min({lane_.poll(now), due_, bin_ends_});
+  if (replica_ != nullptr) {
+    poll_replica(now);
+  }
+  return std::min({lane_.poll(now), due_, bin_ends_, replica_ != nullptr ? replica_due_ : kNever});
 }
 
 NodeStatus Ticker::status(Time now) const {
   NodeStatus status = lane_.status(now);
   signaller_.add_status(status, now);
-  return status;
+  if (replica_ == nullptr) {
+    return status;
+  }
+  NodeStatus whole = replica_->status(now);
+  add_fast_status(whole, status);
+  return whole;
 }
 
 }  // namespace tallycast

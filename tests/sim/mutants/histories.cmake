@@ -1,6 +1,6 @@
 # Marks, and accepted losses.
 mutant(mark_not_shown MarksShowThreeOldFoldersAfterAPowerCut P5 replica/replica_machine.cpp
-       "question.token, context_->marks.mark()," "question.token, ReplicaMark{},")
+       "question.token, marks().mark()," "question.token, ReplicaMark{},")
 mutant(own_receipts_unchecked TwoOldFoldersShowThoughTheThirdCoversEveryMark P5 witness/witness_machine.cpp
        "identity_.on_mark(answer.mark);" "")
 mutant(replicas_not_awaited AReplicaWithNoMarkDoesNotSpeakForTheRest P5 witness/lost_updates.cpp

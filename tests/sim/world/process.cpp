@@ -1,5 +1,7 @@
 #include "sim/world/process.hpp"
 
+#include <bit>
+
 #include "protocol/fast/view.hpp"
 #include "protocol/shards/shard_map.hpp"
 #include "protocol/switch/switch_pipeline.hpp"
@@ -50,6 +52,28 @@ FastLane& Process::run_fast_lane() {
   return lane;
 }
 
+void Process::deliver(const Packet& packet) {
+  const Kind kind = packet.kind();
+  const bool waits_for_tick = fast_.publishes() && can_wait(kind) && is_fabric(packet.from);
+  ((is_fast(kind) || waits_for_tick) && !is_fabric(node_) ? fast_ : main_).deliver(packet);
+}
+
+void Process::set_backlogged(bool backlogged) {
+  main_.set_backlogged(backlogged);
+  for (std::size_t index = 1; fast_.publishes() && index < fast_.contexts.size(); ++index) {
+    fast_.contexts[index].backlogged = backlogged;
+  }
+}
+
+Metrics Process::metrics() const {
+  using Words = std::array<std::uint64_t, sizeof(Metrics) / sizeof(std::uint64_t)>;
+  auto sum = std::bit_cast<Words>(main_.contexts.front().metrics);
+  if (fast_.publishes()) {
+    std::ranges::transform(sum, std::bit_cast<Words>(fast_.contexts.at(1).metrics), sum.begin(), std::plus<>());
+  }
+  return std::bit_cast<Metrics>(sum);
+}
+
 void Process::pause(bool paused) {
   main_.pause(paused);
   fast_.pause(paused);
@@ -58,7 +82,11 @@ void Process::pause(bool paused) {
 NodeStatus Process::status() const {
   NodeStatus whole = main_.machine().status(local_now());
   if (fast_.running()) {
-    add_fast_status(whole, fast_.machine().status(local_now()));
+    NodeStatus other = fast_.machine().status(local_now());
+    if (fast_.publishes()) {
+      std::swap(whole, other);
+    }
+    add_fast_status(whole, other);
   }
   return whole;
 }

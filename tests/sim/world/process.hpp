@@ -21,9 +21,8 @@ class Process {
   Process& operator=(Process&&) = delete;
   virtual ~Process() = default;
 
-  void deliver(const Packet& packet) {
-    (Frame::is_for_fast_lane(packet.bytes) && !is_fabric(node_) ? fast_ : main_).deliver(packet);
-  }
+  /// To the thread whose socket the kernel would choose.
+  void deliver(const Packet& packet);
   /// A paused process's clock runs on, and its sockets fill.
   virtual void pause(bool paused);
   /// A witness's fast thread runs nothing. At a switch or a leaf, the fast lane's is the whole pipeline, and the exact
@@ -31,7 +30,8 @@ class Process {
   [[nodiscard]] Thread& thread(Thread::Lane lane) {
     return (lane == Thread::Lane::kFast) != is_fabric(node_) ? fast_ : main_;
   }
-  void set_backlogged(bool backlogged) { main_.set_backlogged(backlogged); }
+  /// For the exact lane.
+  void set_backlogged(bool backlogged);
   virtual void kill();
   [[nodiscard]] bool running() const { return main_.running(); }
   [[nodiscard]] bool awake() const { return main_.awake(); }
@@ -40,8 +40,8 @@ class Process {
   [[nodiscard]] NodeId node() const { return node_; }
   /// A witness has one shard. Any other node has them all, and this is the first.
   [[nodiscard]] std::uint8_t shard() const { return main_.contexts.front().shard(); }
-  /// Of that shard.
-  [[nodiscard]] const Metrics& metrics() const { return main_.contexts.front().metrics; }
+  /// Of the exact lane in that shard.
+  [[nodiscard]] Metrics metrics() const;
   /// One for each shard on each of its threads.
   [[nodiscard]] virtual std::vector<const Metrics*> all_metrics() const;
   /// Only while running.

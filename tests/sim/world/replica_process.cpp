@@ -16,19 +16,44 @@ ReplicaProcess::ReplicaProcess(World& world, NodeId node, Medium files)
   Ticker::Host& host = *this;
   auto ticker = std::make_unique<Ticker>(fast_.contexts.front(), host, local_now());
   ticker_ = ticker.get();
-  fast_.run(std::move(ticker));
   Observer& observer = *this;
-  std::vector<Context*> contexts;
-  std::ranges::transform(main_.contexts, std::back_inserter(contexts), [](Context& own) { return &own; });
-  auto machine = std::make_unique<ShardedReplica>(contexts, observer, world.plan.topics[index_of(node)], local_now());
-  replica_ = machine.get();
-  calls_.emplace(replica_->map().whole());
+  const Cluster& cluster = world.plan.cluster;
+  const Topics& topics = world.plan.topics[index_of(node)];
+  if (!takes_updates(cluster.replicas[index_of(node)], topics)) {
+    fast_.publish_beside(main_);
+  }
+  std::vector<Context*> reading;
+  std::vector<Context*> publishing;
   for (Context& own : main_.contexts) {
-    own.marks.resume(medium.marks[own.shard()],
-                     [this, shard = own.shard()](const ReplicaMark& mark) { medium.marks[shard] = mark; });
+    const std::uint8_t shard = own.shard();
+    reading.push_back(&own);
+    publishing.push_back(
+        fast_.publishes() ? &fast_.contexts.emplace_back(view_of_shard(cluster, shard), node, fast_, world.dice.seed())
+                          : &own);
+    publishing.back()->marks.resume(medium.marks[shard],
+                                    [this, shard](const ReplicaMark& mark) { medium.marks[shard] = mark; });
+  }
+  auto replica = std::make_unique<ShardedReplica>(publishing, observer, topics, local_now());
+  auto totals = std::make_unique<ShardedTotals>(*replica, reading, observer, topics);
+  replica_ = replica.get();
+  totals_ = totals.get();
+  std::unique_ptr<Machine> machine = std::move(replica);
+  other_ = std::move(totals);
+  if (fast_.publishes()) {
+    machine.swap(other_);
+    ticker_->own(*replica_);
+    replica_->connect([this] { main_.wake(world_->now()); },
+                      [this] {
+                        ticker_->stir();
+                        fast_.wake(world_->now());
+                      });
+  }
+  fast_.run(std::move(ticker));
+  calls_.emplace(replica_->map().whole());
+  for (const Context& own : main_.contexts) {
     follow(own.shard());
   }
-  if (replica_->takes_sums()) {
+  if (totals_->takes_sums()) {
     world.scheduler.after(0ms, [this] { keep_reading(); });
   }
   start_detector();
@@ -63,8 +88,9 @@ void ReplicaProcess::follow(std::uint8_t in_shard) {
   own.life = world_->histories[in_shard].latest_life(index_of(node()));
   if (Subscriber* const subscriber = replica_->shard(in_shard).subscriber()) {
     audit_ledger(main_.contexts[in_shard], subscriber->follower().ledger);
-  } else if (SumsTaker* const taker = replica_->shard(in_shard).sums()) {
-    own.client = std::make_unique<SumsClient>(*world_, main_.contexts[in_shard], clock_, *taker);
+  } else if (SumsTaker* const taker = totals_->takes_sums() ? totals_->keeper(in_shard)->sums() : nullptr) {
+    own.client = std::make_unique<SumsClient>(*world_, main_.contexts[in_shard], clock_, *taker,
+                                              [this] { main_.wake(world_->now()); });
     const auto is_here = [&](Topic topic) { return replica_->map().local_topic(in_shard, topic).has_value(); };
     if (const auto& topics = world_->plan.topics[index_of(node())]; !topics || std::ranges::any_of(*topics, is_here)) {
       audits_[in_shard] = own.client->audit_own();
@@ -76,6 +102,8 @@ void ReplicaProcess::kill() {
   replica_ = nullptr;
   calls_.reset();
   Process::kill();
+  totals_ = nullptr;
+  other_.reset();
   detector_.reset();
   for (Shard& own : shards_) {
     own.client.reset();
@@ -126,7 +154,7 @@ void ReplicaProcess::add(std::uint32_t variable, const Entry& entry, Period pass
 }
 
 bool ReplicaProcess::publish(std::uint32_t variable, std::span<const Entry> entries) {
-  if (!replica_->publish(variable, entries, local_now())) {
+  if (!replica_->publish(variable, entries)) {
     return false;
   }
   ticker_->signaller().add(variable, entries, {local_now(), local_now()}, Lanes::kFastOnly);
@@ -156,10 +184,9 @@ void ReplicaProcess::make_calls() {
 
 Counts ReplicaProcess::total(Key key) const {
   const std::uint8_t in_shard = replica_->map().shard_of(0, key);
-  ReplicaMachine& machine = replica_->shard(in_shard);
   const std::array keys{replica_->map().local_key(in_shard, 0, key)};
-  const std::optional<std::vector<Counts>> shown = machine.read_own(0, keys);
-  return shown ? shown->at(0) : machine.sums()->read_own(0, keys).totals.at(0);
+  const std::optional<std::vector<Counts>> shown = totals_->shard(in_shard).read_own(0, keys);
+  return shown ? shown->at(0) : totals_->keeper(in_shard)->sums()->read_own(0, keys).totals.at(0);
 }
 
 bool ReplicaProcess::drained() const {
@@ -199,6 +226,10 @@ void ReplicaProcess::on_due(Time due, Time now) {
     }
   }
   ticker_->end_tick(now);
+  if (fast_.publishes()) {
+    has_unended_ = has_untaken_ = false;
+    return;
+  }
   for (std::uint32_t variable = 0; variable < ended_.size(); ++variable) {
     std::ranges::copy(ticker_->signaller().ended(variable), std::back_inserter(ended_[variable]));
   }
@@ -320,8 +351,10 @@ void ReplicaProcess::on_rollup(const AppliedRollup& /*rollup*/, Time /*now*/) {
 }
 
 void ReplicaProcess::on_turn(Time /*now*/) {
-  has_caught_up_ = has_caught_up_ || replica_->caught_up_in_part();
-  ticker_->lane().set_open(replica_->may_flag());
+  has_caught_up_ = has_caught_up_ || totals_->caught_up_in_part();
+  if (!fast_.publishes()) {
+    ticker_->lane().set_open(replica_->may_flag());
+  }
   if (replica_->drained() && !has_untaken_ && !(drained() && calls_.value().all_published())) {
     throw Violation("P6", "{} says that all is saved, and it is not", name_of(node()));
   }
@@ -331,16 +364,16 @@ void ReplicaProcess::on_turn(Time /*now*/) {
 std::optional<Freshness> ReplicaProcess::ask() {
   std::optional<Freshness> whole;
   for (const Context& own : main_.contexts) {
-    if (replica_->shard(own.shard()).caught_up()) {
+    if (totals_->shard(own.shard()).caught_up()) {
       add_freshness(whole, ask(own.shard()), own.shard(), own.cluster);
     }
   }
-  return replica_->caught_up() ? whole : std::nullopt;
+  return totals_->caught_up() ? whole : std::nullopt;
 }
 
 Freshness ReplicaProcess::ask(std::uint8_t in_shard) {
   const SumsClient* const reader = shards_[in_shard].client.get();
-  Freshness freshness = replica_->shard(in_shard).freshness(local_now());
+  Freshness freshness = totals_->shard(in_shard).freshness(local_now());
   if (Audit* const kept = audit(in_shard)) {
     kept->require_saved(started_, "P5");
     kept->require_age(*world_, clock_, freshness,
@@ -354,9 +387,8 @@ void ReplicaProcess::keep_reading() {
     return;
   }
   for (const Context& own : main_.contexts) {
-    if (awake() && !replica_->superseded() && replica_->shard(own.shard()).caught_up()) {
+    if (awake() && !replica_->superseded() && totals_->shard(own.shard()).caught_up()) {
       shards_[own.shard()].client->read_at_random();
-      main_.wake(world_->now());
     }
   }
   // Some reads overlap.

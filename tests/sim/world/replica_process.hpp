@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/shards/sharded_replica.hpp"
+#include "protocol/shards/sharded_totals.hpp"
 #include "protocol/tick/ticker.hpp"
 #include "sim/world/calls.hpp"
 #include "sim/world/flags.hpp"
@@ -32,12 +32,12 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   /// That of the first shard. Null unless it takes sums.
   [[nodiscard]] SumsClient* client() { return shards_.front().client.get(); }
   /// These two hold only while it is running.
-  [[nodiscard]] bool subscribes() const { return replica_->takes_sums() || replica_->watch(0) != nullptr; }
+  [[nodiscard]] bool subscribes() const { return totals_->takes_sums() || replica_->watch(0) != nullptr; }
   [[nodiscard]] bool detects() const { return detector_.has_value(); }
   /// From its own memory, even if a client would be refused it. Only where it keeps totals.
   [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
-  [[nodiscard]] MarkKeeper& marks() { return context().marks; }
+  [[nodiscard]] MarkKeeper& marks() { return replica_->shard(0).marks(); }
   [[nodiscard]] const Flags& flags() const { return flags_; }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const;
@@ -97,6 +97,9 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   void keep_reading();
 
   ShardedReplica* replica_ = nullptr;
+  ShardedTotals* totals_ = nullptr;
+  /// The one of those two that is not the first thread's machine.
+  std::unique_ptr<Machine> other_;
   std::vector<Shard> shards_;
   Ticker* ticker_ = nullptr;
   /// By variable: the counts of the ticks that have ended and that the first thread has not yet taken.

@@ -9,11 +9,13 @@ constexpr Duration kLastAnswerCounts = 30ms;
 
 }  // namespace
 
-SumsClient::SumsClient(World& world, const Context& context, const LocalClock& clock, SumsTaker& taker)
+SumsClient::SumsClient(World& world, const Context& context, const LocalClock& clock, SumsTaker& taker,
+                       std::function<void()> wake)
     : world_(&world),
       context_(&context),
       clock_(&clock),
       taker_(&taker),
+      wake_(std::move(wake)),
       started_(world.now()),
       dice_(world.dice.bits()),
       // It only adds up the vector. check() compares the keys that were read.
@@ -48,7 +50,9 @@ void SumsClient::on_rollup() {
 
 void SumsClient::read(std::uint32_t variable, const std::vector<Key>& keys,
                       const std::function<void(const Answer&)>& given) {
-  const auto done = [this, variable, keys, given, asked = world_->now()](const std::optional<Answer>& answer) {
+  const auto is_done = std::make_shared<bool>(false);
+  const auto done = [this, variable, keys, given, is_done, asked = world_->now()](const std::optional<Answer>& answer) {
+    *is_done = true;
     freshness_ = check(variable, keys, answer);
     answered_ = world_->now();
     last_wait_ = keys.empty() ? last_wait_ : answered_ - asked;
@@ -56,7 +60,13 @@ void SumsClient::read(std::uint32_t variable, const std::vector<Key>& keys,
       given(*answer);
     }
   };
-  taker_->read(variable, keys, done, local_now());
+  if (const Time overdue = taker_->read(variable, keys, done, local_now()); overdue != kNever) {
+    world_->scheduler.at(clock_->real(overdue), [is_done, wake = wake_] {
+      if (!*is_done) {
+        wake();
+      }
+    });
+  }
 }
 
 void SumsClient::read_without_waiting(std::uint32_t variable, const std::vector<Key>& keys) {

@@ -14,7 +14,9 @@ inline constexpr Duration kStampedBoundWithSums = 100ms;
 class SumsClient {
  public:
   /// All four must outlive it.
-  SumsClient(World& world, const Context& context, const LocalClock& clock, SumsTaker& taker);
+  /// `wake` has the taker polled, which a read needs only once it is overdue.
+  SumsClient(World& world, const Context& context, const LocalClock& clock, SumsTaker& taker,
+             std::function<void()> wake);
 
   /// An audit of the replica's own totals, which is valid while this lives.
   [[nodiscard]] std::unique_ptr<Audit> audit_own() const;
@@ -46,6 +48,7 @@ class SumsClient {
   const Context* context_;
   const LocalClock* clock_;
   SumsTaker* taker_;
+  std::function<void()> wake_;
   Time started_;
   Dice dice_;
   SavedVector own_;

@@ -1,6 +1,7 @@
 #include "sim/world/thread.hpp"
 
 #include "protocol/fast/timers.hpp"
+#include "protocol/tick/division.hpp"
 
 namespace tallycast::sim {
 namespace {
@@ -10,6 +11,8 @@ constexpr unsigned kMostSpins = 200;
 /// As in the runtime: how much a node receives before it reads its clock again, and before it runs its timers.
 constexpr Duration kMostInBatch = 1ms;
 constexpr Duration kMostReceiving = 6ms;
+/// As in a TrainQueue.
+constexpr std::size_t kMostPassed = 4096;
 
 std::string describe(const Frame& frame) {
   if (const auto page = frame.kind() == Kind::kRollup ? parse<RollupPage>(frame.body()) : std::nullopt) {
@@ -60,12 +63,12 @@ void Thread::pause(bool paused) {
 }
 
 void Thread::deliver(const Packet& packet) {
-  if (!running()) {
+  if (!running() || take_reply(packet)) {
     return;
   }
   const Plan& plan = world_->plan;
   const Lane lane = lane_of(packet.bytes);
-  Inbox& box = inbox(lane);
+  Inbox& box = inbox(publishes() && can_wait(packet.kind()) ? Lane::kExact : lane);
   if (box.packets.size() >= plan.socket_room ||
       (plan.capacity &&
        box.bytes > (lane == Lane::kFast ? plan.capacity->fast_socket_bytes : plan.capacity->socket_bytes))) {
@@ -79,12 +82,52 @@ void Thread::deliver(const Packet& packet) {
     if (!dozing_ || kind == Kind::kRates) {
       wake(lane == Lane::kFast ? world_->now() : std::max(world_->now(), behind_until()));
     }
-  } else if (dozing_ && can_wait(kind)) {
+  } else if (dozing_ && lane_ == Lane::kFast && can_wait(kind)) {
     box.packets.emplace_back(packet, local_now());
   } else {
     box.packets.emplace_back(packet, kind == Kind::kFastWelcome ? std::optional(local_now()) : std::nullopt);
     wake(world_->now());
   }
+}
+
+bool Thread::take_reply(const Packet& packet) {
+  const bool is_free = awake() && world_->now() >= std::max(stalled_until_, rests_until_);
+  if (other_ == nullptr || !dozing_ || !is_free || packet.kind() != Kind::kReply) {
+    return false;
+  }
+  if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
+    spend(time_to_receive(capacity->node, node_, packet.bytes));
+  }
+  contexts.front().waited = {};
+  machine_->receive(world_->name_in_shard(packet.from), packet.bytes, local_now());
+  if (!machine_->dozes()) {
+    wake(world_->now());
+  }
+  return true;
+}
+
+bool Thread::pass_on(const Packet& packet, Time came) {
+  if (other_ == nullptr || is_for_fast_thread(packet.bytes, true) == publishes()) {
+    return false;
+  }
+  const bool can_wait = publishes() && is_page_before_head(packet.bytes);
+  if (can_wait) {
+    machine_->receive(packet.from, packet.bytes, latest_ = std::max(latest_, came));
+  }
+  Inbox& box = other_->inbox(Lane::kExact);
+  if (box.packets.size() >= kMostPassed) {
+    ++contexts.front().metrics.dropped_egress;
+    return true;
+  }
+  box.bytes += packet.bytes.size();
+  box.packets.emplace_back(packet, publishes() ? std::optional(came) : std::nullopt);
+  const Plan& plan = world_->plan;
+  const bool is_filling =
+      4 * box.packets.size() > plan.socket_room || (plan.capacity && 4 * box.bytes > plan.capacity->socket_bytes);
+  if (!can_wait || !other_->dozing_ || is_filling) {
+    other_->wake(world_->now());
+  }
+  return true;
 }
 
 void Thread::wake(Time when) {
@@ -100,16 +143,20 @@ void Thread::wake(Time when) {
   });
 }
 
-Duration Thread::receive_some(Lane lane) {
+Duration Thread::receive_some(Lane of_socket) {
   const std::optional<Capacity>& capacity = world_->plan.capacity;
   const Time now = local_now();
   Duration work{};
-  for (Inbox& box = inbox(lane); !box.packets.empty() && work < kMostInBatch; box.packets.pop_front()) {
+  for (Inbox& box = inbox(of_socket); !box.packets.empty() && work < kMostInBatch; box.packets.pop_front()) {
     const auto& [packet, came] = box.packets.front();
     if (world_->now() >= world_->telling.datagrams_from) {
       world_->tell("  {} gets from {}: {}", name_of(node_), name_of(packet.from), describe(packet.frame()));
     }
     box.bytes -= packet.bytes.size();
+    if (pass_on(packet, came.value_or(now))) {
+      continue;
+    }
+    const Lane lane = work_of(packet.bytes, of_socket);
     work += capacity ? time_to_receive(speed(*capacity, lane), node_, packet.bytes) : 0ms;
     // As in the runtime, only a Welcome of the fast lane is given the time at which it came.
     const bool is_dated = (lane == Lane::kExact && senders_ == nullptr) || packet.kind() == Kind::kFastWelcome;
@@ -131,8 +178,9 @@ void Thread::receive_as_switch() {
 }
 
 bool Thread::receive_batch() {
-  const Duration work = receive_some(lane_);
-  const bool has_more = !inbox(lane_).packets.empty();
+  Duration work = receive_some(lane_);
+  work += publishes() ? receive_some(Lane::kExact) : 0ms;
+  const bool has_more = has_input();
   if (!world_->plan.capacity) {
     return true;
   }
@@ -148,7 +196,7 @@ bool Thread::receive_batch() {
 
 void Thread::turn() {
   turn_due_ = kNever;
-  const bool had_input = !inbox(Lane::kExact).packets.empty() || !inbox(Lane::kFast).packets.empty();
+  const bool had_input = has_input();
   if (senders_ != nullptr) {
     receive_as_switch();
   } else if (!receive_batch()) {
@@ -156,10 +204,11 @@ void Thread::turn() {
     return;
   }
   const Time now = local_now();
+  ++contexts.front().metrics.turns;
   const Time polled = machine_->poll(latest_ = now);
   dozing_ = machine_->dozes() &&
             (lane_ == Lane::kExact || (role_of(node_) == Role::kReplica && polled - now <= timers::kFastDoze));
-  const bool has_more = !inbox(lane_).packets.empty();
+  const bool has_more = publishes() ? has_input() : !inbox(lane_).packets.empty();
   if (senders_ != nullptr && has_more && !dozing_) {
     wake(std::max(world_->now(), behind_until()));
   }
@@ -177,7 +226,7 @@ void Thread::send(NodeId to, Bytes datagram) {
   on_sent_(Frame(datagram));
   world_->send(node_, to, datagram);
   if (const std::optional<Capacity>& capacity = world_->plan.capacity) {
-    spend(time_to_send(speed(*capacity, lane_of(datagram)), node_, datagram));
+    spend(time_to_send(speed(*capacity, work_of(datagram, lane_of(datagram))), node_, datagram));
   }
 }
 

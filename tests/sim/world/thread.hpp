@@ -28,6 +28,12 @@ class Thread final : public Network {
   /// Makes it a switch's or a leaf's, which has a socket for each lane. `senders` runs no machine, and only spends the
   /// time of sending the exact lane. While it is behind or stalled, that lane's socket is left to fill.
   void send_through(Thread& senders) { senders_ = &senders; }
+  /// Makes it the fast thread of a replica that takes no updates. Each of the two then passes on what is the other's.
+  void publish_beside(Thread& first) {
+    other_ = &first;
+    first.other_ = this;
+  }
+  [[nodiscard]] bool publishes() const { return other_ != nullptr && lane_ == Lane::kFast; }
   void run(std::unique_ptr<Machine> machine);
   void stop();
   /// While a thread is paused or stalled, its clock runs on and its socket fills.
@@ -59,11 +65,21 @@ class Thread final : public Network {
   /// False if the turn goes on with another batch, once this one's time has passed.
   bool receive_batch();
   void receive_as_switch();
+  /// Returns false for a packet that is its own.
+  bool pass_on(const Packet& packet, Time came);
+  /// A reader takes in its reply itself, with no turn of the thread. Returns false if it cannot.
+  bool take_reply(const Packet& packet);
   /// Returns the time that it takes.
-  Duration receive_some(Lane lane);
+  Duration receive_some(Lane of_socket);
   [[nodiscard]] Lane lane_of(Bytes datagram) const {
     return senders_ != nullptr && Frame::is_for_fast_lane(datagram) ? Lane::kFast : lane_;
   }
+  /// The exact lane's work takes as long on a fast thread as on any other.
+  [[nodiscard]] Lane work_of(Bytes datagram, Lane lane) const {
+    const Lane own = Frame::is_for_fast_lane(datagram) ? Lane::kFast : Lane::kExact;
+    return publishes() ? own : lane;
+  }
+  [[nodiscard]] bool has_input() const { return !inboxes_[0].packets.empty() || !inboxes_[1].packets.empty(); }
   [[nodiscard]] Inbox& inbox(Lane lane) { return inboxes_.at(raw(lane)); }
   [[nodiscard]] Time behind_until() const { return std::max(last_batch_taken_, senders_->stalled_until_); }
   void spend(Duration work) { rests_until_ = std::max(rests_until_, world_->now()) + work; }
@@ -78,8 +94,10 @@ class Thread final : public Network {
   const LocalClock* clock_;
   std::function<void(const Frame&)> on_sent_;
   std::unique_ptr<Machine> machine_;
+  /// By lane. At a fast thread that publishes, the exact lane's is the socket for all that can wait.
   std::array<Inbox, 2> inboxes_;
   Thread* senders_ = nullptr;
+  Thread* other_ = nullptr;
   /// When the senders get to the latest batch of updates.
   Time last_batch_taken_;
   bool dozing_ = false;

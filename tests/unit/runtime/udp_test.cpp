@@ -210,8 +210,8 @@ TEST_F(Udp, TheFastLaneHasASocketOfItsOwn) {
   for (const auto& [kind, queue] : {std::pair(Kind::kSignal, Queue::kFast),
                                     {Kind::kRates, Queue::kFast},
                                     {Kind::kRatesAgain, Queue::kFast},
-                                    {Kind::kRatesLater, Queue::kFastCanWait},
-                                    {Kind::kFastWelcome, Queue::kFastCanWait},
+                                    {Kind::kRatesLater, Queue::kCanWait},
+                                    {Kind::kFastWelcome, Queue::kCanWait},
                                     {Kind::kUpdate, Queue::kUrgent}}) {
     Buffer frame(kMaxDatagram);
     Frame::set_shape(frame.data(), kind, frame.size());
@@ -223,7 +223,7 @@ TEST_F(Udp, TheFastLaneHasASocketOfItsOwn) {
 
 TEST_F(Udp, EachSocketOfAReplicaThatTakesSumsCountsItsOverflow) {
   cluster.replicas[1].takes = Takes::kSums;
-  const Socket taker(cluster, replica(1));
+  const Socket taker(cluster, replica(1), 0, true);
   Outbox outbox(sender);
   Inbox inbox(taker);
   for (const Kind kind : {Kind::kDigest, Kind::kRollup, Kind::kReply}) {
