@@ -109,7 +109,8 @@ class SendBatch {
   struct Parts {
     iovec bytes{};
     std::size_t segment = 0;
-    alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control{};
+    /// ThreadSanitizer reads a header's length past the last note.
+    alignas(cmsghdr) std::array<std::uint8_t, (2 * CMSG_SPACE(sizeof(int))) + sizeof(cmsghdr)> control{};
   };
 
   /// For a message that has just failed: sends its datagrams in another way if that can help, and says whether it did.
