@@ -58,7 +58,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [one-wake-up](one-wake-up.md) | The fast thread publishes a light tick itself, and a reader takes in its own reply. |
 | [fixed-cost-of-a-tick](fixed-cost-of-a-tick.md) | The fast thread takes the first one's light turns too. `epoll`, huge pages and prefetching gain nothing. |
 | [light-stream](light-stream.md) | The switch sends in three classes, and acknowledgments are split by blocks of publishers. |
-| [one-receipt-a-tick](one-receipt-a-tick.md) | A receipt for a block waits up to 3 ms for publishers that are due, so a replica gets three a tick. |
+| [digest](digest.md) | One witness tells each block of publishers their stamps and what all three disks have. It replaces the echo and [one-receipt-a-tick](one-receipt-a-tick.md). |
 
 ## Failure and overload
 
