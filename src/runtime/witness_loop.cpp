@@ -15,21 +15,21 @@ constexpr Duration kCycle = sums::kDiskPoll / 2;
 /// Whether so much arrives that the saving is worth the wait.
 class Load {
  public:
-  bool is_heavy(std::uint64_t bytes_received, Time now) {
+  bool is_heavy(std::uint64_t updates, Time now) {
     if (now - since_ >= kSpan) {
       const auto spans = static_cast<std::uint64_t>((now - std::exchange(since_, now)) / kSpan);
-      is_heavy_ = (bytes_received - std::exchange(bytes_, bytes_received)) / spans >= kHeavyBytes;
+      is_heavy_ = (updates - std::exchange(updates_, updates)) / spans >= kHeavyUpdates;
     }
     return is_heavy_;
   }
 
  private:
-  /// That is 50 MB a second.
+  /// That is 20,000 a second.
   static constexpr Duration kSpan = std::chrono::milliseconds(20);
-  static constexpr std::uint64_t kHeavyBytes = 1'000'000;
+  static constexpr std::uint64_t kHeavyUpdates = 400;
 
   Time since_ = kLongAgo;
-  std::uint64_t bytes_ = 0;
+  std::uint64_t updates_ = 0;
   bool is_heavy_ = false;
 };
 
@@ -47,7 +47,7 @@ void WitnessLoop::run(const std::stop_token& stop) {
     const Time due = machine.poll(now);
     ++metrics().turns;
     flush();
-    const bool rests = load.is_heavy(metrics().bytes_received, now) && !is_unfinished && due > now + kAtLeisure;
+    const bool rests = load.is_heavy(metrics().updates_applied, now) && !is_unfinished && due > now + kAtLeisure;
     held.unlock();
     turns.end_turn();
     if (rests) {

@@ -64,7 +64,6 @@ void SumsMachine::add_updates(Time now) {
       if (sees_) {
         sees_(*update);
       }
-      ++context_->metrics.updates_applied;
       context_->metrics.entries_applied = totals_.entries();
       done += update->frame.bytes().size();
     }

@@ -164,6 +164,7 @@ bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
 void Ledger::merge(Stream& stream, Bytes body, Time now) {
   if (outlet != nullptr) {
     outlet->add(body, retained);
+    ++context_->metrics.updates_applied;
     return;
   }
   // The ring is written past the cache.
