@@ -29,6 +29,7 @@ Other changes landed in the same hour, and the machine was shared, so no pair of
 | This change and encryption | 13.6 | 0.995 | 23.8 | 50 | 110 |
 | With the digest, one train and the leaner tick too | 11.2 | 0.996 | 18.7 | 20 | 110 |
 | With digests in the pages' trains and the witness's ring too | 13.2 | 0.995 | 21.7 | 30 | 109 |
+| The same, with digests in trains of their own | 12.6 | 0.995 | 22.4 | 30 | 110 |
 
 In the second, a tick took 193 µs on the fast thread, 50 on the first and 28 in the reader. A replica woke 2.0 times a tick. In the simulator its first thread takes 16 turns a second.
 Decrypting pages that had left the caches took 11 µs of the 50, so the next page is now prefetched. That was not measured by itself.
@@ -59,6 +60,7 @@ These are µs for one call at a replica that takes sums, as the medians of three
 - **The impairer lies below `Receiver`.** Before, every delayed datagram woke a thread when it was due, and an impaired replica neither dozed nor stood in. Now it wakes only a thread that watches its socket, and counts as
   having lain there since it was due. Loss, delay and jitter are drawn as before. `receiver_test.cpp` checks that nothing comes early.
 - **`TakersOfSumsGiveBackAllThatTwoLostDisksHad`** waited for a moment with nothing unsaved. A busy replica has none now, since one turn takes its digest and publishes. The test waits as long for the acknowledgment of its own update.
+- **`ARunThatDiedWhileRegisteringDelaysNoFlagWhenItTurnsUp`** needs a dead run that outranks the live one, and had that only by its random bits. The dead run now hears of the life before it. The checks are the same.
 - **A simulated read no longer wakes the first thread,** unless it is overdue. That is stricter.
 
 ## Not done

@@ -497,8 +497,11 @@ TEST(Faults, ARunThatDiedWhileRegisteringDelaysNoFlagWhenItTurnsUp) {
         sim.fabric.drop(signed_by(kW0) & ~of_kind({Kind::kRegistered, Kind::kHello, Kind::kProgress}));
     const Fabric::RuleId unregistered = sim.fabric.drop(to({kW1, kW2}) & new_life());
     sim.restart(kR0, Fate::kEmpty);
+    // The second must hear of the first before it chooses, or only random bits would rank it.
+    const Fabric::RuleId unheard = sim.fabric.drop(from({kW2}) & to({kR0}));
     sim.restart(kR0, Fate::kEmpty);
     sim.hosts.kill(kR0);
+    sim.fabric.lift(unheard);
     sim.fabric.lift(unregistered);
     const Fabric::RuleId unasked = sim.fabric.drop(from({kR0}) & to({kW0}));
     sim.restart(kR0, Fate::kEmpty);
