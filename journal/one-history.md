@@ -88,33 +88,7 @@ The first thread waits with an image while a rollup is being swept, so that read
 
 ## The digest, which is the second half
 
-It is not built. Publishers still get an echo from the switch and a Saved receipt from each witness. This fixes its format and rules.
-
-Every 7.5 ms one witness, the *speaker*, sends one frame for each block of up to 100 publishers, on that block's topic, and the switch stamps it. Blocks follow `tick_phase`, as those of Saved do. It leaves in the rollup's train when there is one.
-
-| field | bytes | meaning |
-| --- | --- | --- |
-| `lives` | 24 | The latest life of each witness that the speaker knows. |
-| `disks` | 1 | One bit for each witness whose disk it counted for any row. |
-| `epoch`, `proven_us` | 14 | The switch's time before which all that was saved is in the speaker's totals, or zero. |
-| `epochs` | 1 + 8 each | The switches' runs that the rows name. |
-| `lives_digest` | 8 | The sum of the weights of the block's newest lives, by which a publisher knows that its row is of its own life. |
-| For each publisher: `saved` | 2 | The low bits of the number up to which two disks hold its newest life. |
-| `applied` | 1 | How much further the speaker has it with no hole, up to 255. This replaces the echo. |
-| `credit` | 1 | Its grant, as a power of 1.1. |
-| `stamp` | 7 | An index into `epochs`, and the sequence of the last saved update. |
-
-A hundred rows take 1,100 bytes. A publisher with several topics in a tick, or with a gap between two digests, needs more stamps than its row has. So a second frame, *Stamps*, lists `mark`, topic, epoch and sequence, and goes to each publisher
-that has a caller or an observer waiting for acknowledgments, which it says by a flag in its updates. Adders need no stamps.
-
-1. **A row acknowledges only the newest registered life.** When `lives_digest` differs from the last that the publisher has confirmed, it asks a witness for its own mark in full, which is also how a superseded life learns to stop.
-2. **A digest counts only if its speaker's life is the latest that the publisher knows,** and the speaker counts a disk only by that disk's latest life. A replica's mark records the lives in `disks`, and the number, as that witness's receipt. So `disks` must name a witness only if it has every row, or the frame is split.
-3. **A resent update has several stamps, and is acknowledged with the one that the speaker applied.** Another speaker may know another. The publisher keeps the first that it hears, so each update has one acknowledgment, and P7 holds since each stamp was issued once.
-4. **The speaker is the lowest witness that has a proof of the last 7.5 ms.** The others know that from the disks' vectors, which say whether their sender speaks, and see its digests. One takes over after 10 ms with no digest, and the next after 15. Two speakers cost only bandwidth, since `saved` only rises.
-5. **A publisher leaves a switch when `applied` has not moved in two digests that were made after its update should have arrived, or when no digest has come for 20 ms.** It resends through the next switch, and asks for digests through that one, as a Detour does now.
-6. **P4 across a dead speaker.** A digest's time proves nothing to a replica unless its own totals, or the answer that it gives, come from that witness's run or cover its vector. A taker of updates rebuilds the vector from the rows of all blocks, so Progress can go too.
-
-`model/witnesses.pml` already lets one witness's judgement of two disks count as an acknowledgment, in `sum_up`.
+[digest.md](digest.md) has its first plan, and what was built.
 
 ## What it measured
 

@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 
 /// With fewer registers, the topics of the blocks would keep evicting those of the data.
 constexpr std::uint32_t kRegistersForBlocks = 2 * kDigestBlocks;
-/// Each witness waits this much longer than the one before it, so that it hears that one's digest first.
+/// Each witness waits this much longer than the one before it, so that it hears that one's digest first. One that
+/// listens looks at a block no more often than this.
 constexpr Duration kTakeoverStep = 3ms;
 /// A speaker that has been heard within this time gets one more tick to make up for a lost digest or update. Otherwise
 /// all three would speak on a full network.
@@ -37,7 +38,6 @@ Digests::Digests(Context& context, const SwitchLink& link, const Detours& detour
   for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
     Block& block = blocks_[digest_block_of(publisher)];
     block.topic = context.cluster.tuning.registers >= kRegistersForBlocks ? digest_topic_of(publisher) : kDigestTopic;
-    block.members.push_back(publisher);
     block.voice = self_ == 0 ? Voice::kSpeaking : Voice::kListening;
   }
 }
@@ -50,7 +50,7 @@ const Stream* Digests::follow(std::uint16_t publisher) {
   // Naming only the newest life is what stops the earlier ones from being acknowledged.
   const Stream* const newest = lives.back();
   if (members_[publisher].life != newest->life) {
-    members_[publisher] = {.life = newest->life};
+    members_[publisher] = {.life = newest->life, .heard = members_[publisher].heard};
   }
   return newest;
 }
@@ -70,12 +70,14 @@ void Digests::on_update(const Update& update, Time now) {
   Member& member = members_[id.publisher];
   const bool is_repair = update.frame.kind() == Kind::kRepair;
   block.has_changed = true;
+  if (std::exchange(member.heard, now) == kLongAgo) {
+    block.members.push_back(id.publisher);
+  }
   if (id.life != member.life) {
     // Its publisher has yet to learn that it has a successor.
     block.wanted_since = std::min(block.wanted_since, is_repair ? kNever : now);
     return;
   }
-  member.heard = now;
   std::vector<Seen>& stamps = member.stamps;
   if (id.number > member.acknowledged + update.header.unsaved) {
     member.acknowledged = id.number - update.header.unsaved;
@@ -145,7 +147,7 @@ bool Digests::rides(const Block& block, Time now) const {
 
 void Digests::on_disks() {
   for (Block& block : blocks_) {
-    block.has_changed = true;
+    block.has_changed = block.has_changed || block.awaits_disks;
   }
 }
 
@@ -184,6 +186,7 @@ Time Digests::review(Block& block, Time now) {
   bool has_saved = false;
   bool expects_more = false;
   bool repeats = block.was_lent;
+  block.awaits_disks = false;
   for (const std::uint16_t publisher : block.members) {
     const Stream* const stream = follow(publisher);
     if (stream == nullptr) {
@@ -192,6 +195,7 @@ Time Digests::review(Block& block, Time now) {
     Member& member = members_[publisher];
     const Tally<std::uint64_t> disks = disks_of(*stream);
     owed_since = std::min(owed_since, review(member, disks, now));
+    block.awaits_disks = block.awaits_disks || stream->wanted > member.told.of_two();
     has_saved = has_saved || disks.of_two() > member.told.of_two();
     const Seen* const last = member.stamps.empty() ? nullptr : &member.stamps.back();
     expects_more = expects_more || (last != nullptr && !last->is_told && last->number > disks.of_two()) ||
@@ -280,11 +284,13 @@ Time Digests::poll(std::uint8_t present, Time now) {
   // The publishers will forget what the earlier life said.
   if (std::exchange(told_lives_, lives_->all()) != lives_->all()) {
     std::ranges::for_each(members_, [](Member& member) { member.told = Tally<std::uint64_t>(); });
-    on_disks();
+    std::ranges::for_each(blocks_, [](Block& block) { block.has_changed = true; });
   }
   Time next = kNever;
   for (Block& block : blocks_) {
-    if (std::exchange(block.has_changed, false)) {
+    if (block.has_changed && block.voice == Voice::kListening && now < block.due) {
+      block.due = std::min(block.due, now + kTakeoverStep);
+    } else if (std::exchange(block.has_changed, false)) {
       block.due = review(block, now);
     }
     if (now >= block.due || block.repeats_now) {

@@ -60,11 +60,14 @@ class Digests {
   /// Publishers whose ticks fall together, so that the same syncs save their updates.
   struct Block {
     Topic topic{};
+    /// Those that have sent an update since this witness started.
     std::vector<std::uint16_t> members;
     Voice voice = Voice::kListening;
-    /// Of its next digest. It is reckoned again once `has_changed`.
+    /// Of its next digest, or of its next review if it `has_changed`.
     Time due = kNever;
     bool has_changed = false;
+    /// It has an update that no digest has called saved. Only then can the disks bring news.
+    bool awaits_disks = false;
     bool repeats_now = false;
     /// Some member needs a digest, though there may be nothing new in it.
     Time wanted_since = kNever;
