@@ -83,6 +83,29 @@ TEST_P(DigestRules, TheDeathOfTheSwitchInUseCostsAFewTicks) {
   }
 }
 
+TEST_P(DigestRules, TheDeathOfTheSwitchInUseHoldsNothingBack) {
+  for (Duration moment{}; moment < 80ms; moment += 27ms) {
+    Plan plan = plan_for(3);
+    plan.cluster.variables[0].keys = 100'000;
+    plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{4} << 20U;
+    plan.cluster.tuning.witness_log_bytes = std::size_t{16} << 20U;
+    plan.inspections_per_read = 1000;
+    plan.background = [](std::uint16_t, Time, const auto& add) {
+      for (std::uint32_t nth = 0; nth < 1500; ++nth) {
+        add(0, Entry{Key{kFloodKeys + (60 * nth)}, {64 + nth, 1}});
+      }
+    };
+    Script sim(std::move(plan));
+    sim.run_for(moment);
+    const std::uint64_t held = sim.hosts.sum(&Metrics::ticks_held);
+    sim.hosts.kill(kS0);
+    sim.run_for(250ms);
+    if (sim.hosts.sum(&Metrics::ticks_held) > held) {
+      throw Violation("P10", "what was lost with the switch has held counts back");
+    }
+  }
+}
+
 TEST_P(DigestRules, AnotherWitnessTakesADetourThatTheSpeakerHasNotHeardOf) {
   Script sim(ticking(plan_for(2)));
   sim.fabric.drop((from({kS0}) & to({kR1})) | (from({kR1}) & to({kW0})));

@@ -15,6 +15,10 @@ constexpr std::size_t kMostSpareFrames = 64;
 constexpr std::size_t kFewUpdates = 16;
 /// After this many probes for saving, the switch is suspected of stamping without reaching two witnesses.
 constexpr unsigned kProbesBeforeMoving = 3;
+/// Leaving a dead switch or leaf takes up to this long. What is lost with it says nothing of how much a path carries.
+constexpr Duration kFailover = std::chrono::milliseconds(50);
+/// Probes that are closer together than this have some other cause.
+constexpr Duration kFailoversApart = std::chrono::milliseconds(400);
 
 void mark_holding(Context& context, Buffer& frame) {
   std::optional<Update> update = Update::open(frame);
@@ -267,11 +271,14 @@ void SendWindow::transmit(Outgoing& update, Time now) {
 }
 
 bool SendWindow::resend(Outgoing& update, Time now) {
-  if (!credit_.may_resend()) {
-    return false;
+  const bool fails_over = now - failed_at_ < kFailover;
+  if (!fails_over) {
+    if (!credit_.may_resend()) {
+      return false;
+    }
+    credit_.spend_again();
   }
-  credit_.spend_again();
-  if (now - heard_at_ > timers::kReceiptsOverdue) {
+  if (fails_over || now - heard_at_ > timers::kReceiptsOverdue) {
     credit_.on_silence(now);
   } else if (!update.is_stamped()) {
     credit_.on_loss(update.sent, now);
@@ -342,6 +349,7 @@ Time SendWindow::probe(Time now) {
   if (now < due) {
     return due;
   }
+  failed_at_ = for_stamp && now - probed_at_ > kFailoversApart ? now : failed_at_;
   if (!resend(unstamped != sent_end ? *unstamped : updates_[sent_ - 1], now)) {
     return now + patience();
   }

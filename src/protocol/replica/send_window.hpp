@@ -131,6 +131,8 @@ class SendWindow {
   /// The last probe, and how many there have been since the oldest update last gained anything.
   Time probed_at_ = kLongAgo;
   unsigned probes_ = 0;
+  /// The first probe after a calm time, which most likely met a dead switch or leaf.
+  Time failed_at_ = kLongAgo;
   /// The last update whose saving was overdue.
   std::uint64_t doubted_for_ = 0;
   /// Times that something was overdue since a stamp of the current switch last came.

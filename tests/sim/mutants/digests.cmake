@@ -8,3 +8,5 @@ mutant(any_newest_life NoSpeakerPassesOnWordOfALifeThatTheOtherKnowsToBeSupersed
        "vector.newest != streams_->newest_digest()" "false")
 mutant(passed_on_word_counts WhatASpeakerPassesOnFromASupersededWitnessIsIgnored "P[16]" replica/publisher.cpp
        "digest.lives[witness] == known[witness]" "true")
+mutant(failover_is_loss TheDeathOfTheSwitchInUseHoldsNothingBack P10 replica/send_window.cpp
+       "now - failed_at_ < kFailover" "false")
