@@ -40,6 +40,8 @@ The first plan had rows of 11 bytes for blocks of 100, with the speaker's own ve
 | A witness on a link of 2 Mbit/s did not recover. | Disk vectors now also flow in a cluster with no aggregators, 800 a second. | There they follow each sync, and otherwise leave every 25 ms. |
 | A spray kept a queue at 90 ms. | A heartbeat lifted the limit that losses had set, as a call does. | Heartbeats take no credit. |
 | Totals took just over a second to converge through a far switch, on one or two seeds of eight. | A cut came 20 ms before the last update, and the traffic was too light to hurry the next. | Through a far switch any traffic does. |
+| A switch's death halved the credit 252 times among 400 publishers, and 2,631 ticks held counts back. | Without the echo it takes a tick longer to notice, and three lost ticks are over a quarter of a sample. | For 50 ms after the first probe in 400 ms, resends are free and count as no loss. No credit halved, and 167 ticks held counts back, against 150 in a run with no fault. |
+| Reviewing blocks took 0.3 core in `quiet-400`. | Each disk vector made all three witnesses look at all 1,300 possible publishers. | Only blocks that await the disks are reviewed, and at a listener only every 3 ms. |
 
 Counting a stamp that reached the speaker by repair as a loss was weighed, and not built. A speaker that is cut off from one switch would have halved every publisher for good.
 
@@ -47,6 +49,19 @@ Counting a stamp that reached the speaker by repair as a loss was weighed, and n
 
 The witness's two threads share nothing for it. Trains leave on a beat of its clock, with 41 pages every 6.5 ms where they had 44 every 7. The first thread sees the pages' echoes pass, and while they do,
 it sends the digests through that switch 1 ms before each beat. If another witness than the speaker sends the rollups, digests travel alone.
+
+## What it measured
+
+These are single runs of `kestrel` for 8 s, on a machine whose skeleton takes 6.1 cores. Other changes lie between them, so only the counts of datagrams are the digest's alone.
+In none did the switch yet join digests and pages in one train, so riding has not been timed by itself.
+
+| | before | the digest | with a switch's death | the same, with the last two rules above |
+| --- | --- | --- | --- | --- |
+| Small datagrams to a replica in a tick | 9 | 3.9 | | |
+| Echoes and receipts, or digests, that switches send in a second | 268,000 | 68,000 | 71,000 | |
+| Cores of replicas, switches and witnesses | 12.1, 3.3, 2.7 | 11.2, 2.6, 3.4 | 13.7, 2.7, 3.0 | 12.0, 2.5, 2.5 |
+| Acknowledgment, p50 and p99 in ms | | 10, 20 | 20, 40 | 10, 21 |
+| Share of fresh reads | 0.91 | 0.9997 | 0.9979 | 0.9999 |
 
 ## Tests that were replaced
 

@@ -498,7 +498,7 @@ TEST_F(JudgeTest, CountsTheDatagramsOfStampingSwitchesAndListsThemByKind) {
   }
   const Report report = verdict();
   EXPECT_EQ(report.get("switch_datagrams_per_s"), 700);
-  EXPECT_THAT(report.details, Contains("every switch sent: 700 datagrams a second, update 500.0, saved 200.0"));
+  EXPECT_THAT(report.details, Contains("every switch sent: 700 datagrams a second, update 500.0, digests 200.0"));
 }
 
 TEST_F(JudgeTest, CatchesAFinishedFloodThatIsFlaggedAgain) {
