@@ -138,6 +138,14 @@ but on a machine too busy to prove the cause. A publisher now serves them only w
 
 With all three folders lost, `backup` still has only what a replica's last rollup had, and says how old that is. So it is if a publisher dies with the two disks.
 
+## Two faults that more seeds found
+
+**A restarted witness named live publishers silent** for about 20 ms, which made its answers stale. It dates a publisher by what its updates call saved until it can read the switch's clock, and by stamps once the publisher's clock is settled.
+Between the two it dated nothing, which cost an idle publisher one heartbeat. It now goes on by the first way. `FramesThatWereHeldUpAreNoSignOfLife` failed for that in 51 of 400 seeds, and now in none.
+
+**The last witness answered every replica with its whole vector five times a second,** which grows with the square of the replicas. It still answers each at once, and then spaces its answers to about 1,000 frames a second in all.
+With 160 replicas it had sent 2,360 a second.
+
 ## Tests that were changed
 
 A second reader checked each of these.
@@ -160,6 +168,9 @@ These were ported afterwards:
 | `lose_the_prefix` in `test_lost_register.py` | The holder is a replica that slept through the change of prefixes, or restarted after it. A backup from a replica waits for its rollup. |
 | `ATakerOfSumsNeverGoesBackThoughALossIsAccepted` | Losing the aggregator no longer makes the witnesses wait, so it stops a publisher too. |
 | `test_a_node_that_missed_a_restore_gives_takers_of_sums_no_later_total` | A replica misses it too, and the others are also read with no witness. |
+| The history checker's `dead_run_turns_up` | Its filter read a life in a frame's body, so with encryption the fault passed and did nothing. It now goes by the header. |
+| `AReplayFromBeforeAWipeIsNotCounted` | It encrypts the log's frames before it replays them. |
+| `FramesThatWereHeldUpAreNoSignOfLife` | In 6 of 400 seeds the simulated reader had no answer for 30 ms, which the test took for an answer that names nobody. It now judges only answers. |
 | `narrow-uplinks`, `mirage`, `test_bench.py` and the history checker | They keep their faults at the aggregators, and strike witnesses in the same ways. `witness-faults` does that for `kestrel-faults`. |
 
 ## Seeds that failed on the first build
