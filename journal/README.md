@@ -50,6 +50,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | file | decision |
 | --- | --- |
 | [one-history](one-history.md) | Witnesses merge saved updates once and serve the sums. Aggregators only meter, and publishers keep the spare copy of their last updates. |
+| [prompt-witnesses](prompt-witnesses.md) | Witnesses stalled while they waited for cores. They run in real time, in bounded turns, and their threads share one ring. |
 | [rollups](rollups.md) | A rollup carries the low bits of totals, so a takeover has nothing to undo. |
 | [fresh-reads](fresh-reads.md) | Aggregators answer from saved updates only, and prove it by asking the witnesses directly. |
 | [missing-publishers](missing-publishers.md) | An answer is stale when most publishers are silent or hold counts back, and only a dated update is a sign of life. |
