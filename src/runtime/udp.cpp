@@ -360,11 +360,14 @@ void Outbox::place_spare(Run& spare) {
 }
 
 std::size_t Outbox::flush() {
+  // This can move all the bytes, so it comes before the batch points at any.
+  for (Run& run : runs_) {
+    if (run.of_class == Class::kSpare) {
+      place_spare(run);
+    }
+  }
   for (const Class of_class : {Class::kTimed, Class::kRise, Class::kFast, Class::kSpare, Class::kExact}) {
     for (Run& run : runs_ | std::views::filter([of_class](const Run& one) { return one.of_class == of_class; })) {
-      if (of_class == Class::kSpare) {
-        place_spare(run);
-      }
       if (run.size > 0) {
         batch_.add(run.to, Bytes(bytes_).subspan(run.begin, run.size), run.segment);
       }
