@@ -76,8 +76,7 @@ void SwitchMachine::enqueue(NodeId from, const Frame& frame) {
     relay_->add(frame);
   } else if (arrived_.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
-  } else if (frame.kind() != Kind::kUpdate || multicast_.wanted().takes(group_of(context_->layout, frame.topic()))) {
-    // Nobody would learn the stamp of an update that nobody takes.
+  } else {
     arrivals_.push_back(
         {from, static_cast<std::uint32_t>(arrived_.size()), static_cast<std::uint32_t>(frame.bytes().size())});
     Writer(arrived_).append(frame.bytes());
@@ -123,6 +122,11 @@ bool SwitchMachine::stamp(Slots& slots, const Arrival& arrival, Time now) {
 }
 
 void SwitchMachine::stamp_batch(Slots& slots, Time now) {
+  // Nobody would learn the stamp of an update that nobody takes.
+  std::erase_if(arrivals_, [this](const Arrival& arrival) {
+    const Frame frame(Bytes(arrived_).subspan(arrival.at));
+    return frame.kind() == Kind::kUpdate && !multicast_.wanted().takes(group_of(context_->layout, frame.topic()));
+  });
   // Frames of like size share a train. Sorting them before they are stamped keeps the sequence in order on the wire.
   std::ranges::sort(
       arrivals_, [](const Arrival& a, const Arrival& b) { return std::pair(b.size, a.at) < std::pair(a.size, b.at); });
