@@ -38,6 +38,8 @@ The two builds of `tick_benchmark` ran alternately:
 ## What failed, and wrong guesses
 
 - **Mapping the benchmark's tape,** 256 KiB at a time, in place of a `pread` at each tick. The read's 8.8 µs became 5.1 of `madvise` and about 2.5 (est.) of misses, and each unmapping interrupted other cores. It was taken out.
+- **A branch in `Adder::add` for counts that do not fit 8 bytes,** as in all the figures above. An add took 1.6 to 2.0 ns if all fitted, but 5.5 to 5.9 if half did, against 1.8 to 2.9 in the queue of 24 bytes.
+  Each add now writes its counts to the next place of a second ring, and only a wide one moves on. That takes 2.0 to 3.4 ns in any mix.
 - **That a reply's byte for each publisher makes reads dear.** Parsing replies takes 0.2 to 0.4 µs a tick. Over half of the reading thread's time is the kernel's, for two wake-ups and a datagram, and the rest has no function over 3 µs.
 - **That the monitor matters.** Its thread took 1 to 4 µs a tick.
 - Highway was not tried. The coder needs instructions of one processor family only, and the plain coder must stay for wide counts anyway.

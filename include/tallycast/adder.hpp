@@ -19,30 +19,29 @@ class OnFork;
 
 /// Adds as they wait for a tick. Most take 8 bytes, since the memory that an add touches is most of its cost.
 struct PackedAdds {
-  /// From the top: a key, bytes and packets. Counts that do not fit lie in `wide`, and are kWide here.
+  /// From the top: a key, bytes and packets. Counts that do not fit are kWide, plus their position in `wide`.
   using Word = std::uint64_t;
   static constexpr unsigned kKeyAt = 32;
   static constexpr unsigned kBytesAt = 10;
-  static constexpr std::uint32_t kWide = UINT32_MAX;
+  static constexpr std::uint32_t kWide = 1U << 31U;
 
-  /// It touches `if_wide` only for counts that do not fit.
-  static Word pack(Key key, Counts counts, Counts& if_wide) noexcept {
-    const Word high = Word{raw(key)} << kKeyAt;
-    if (((counts.bytes >> (kKeyAt - 1 - kBytesAt)) | (counts.packets >> kBytesAt)) != 0) [[unlikely]] {
-      if_wide = counts;
-      return high | kWide;
-    }
-    return high | (counts.bytes << kBytesAt) | counts.packets;
+  /// All ones if they do not fit a word, and otherwise zero. A branch would be guessed wrong in mixed traffic.
+  static Word if_wide(Counts counts) noexcept {
+    return 0 - static_cast<Word>(((counts.bytes >> (kKeyAt - 1 - kBytesAt)) | (counts.packets >> kBytesAt)) != 0);
+  }
+  static Word pack(Key key, Counts counts, std::size_t position) noexcept {
+    const Word narrow = (counts.bytes << kBytesAt) | counts.packets;
+    return (Word{raw(key)} << kKeyAt) | (narrow ^ ((narrow ^ (kWide | position)) & if_wide(counts)));
   }
   static Key key_of(Word word) { return Key{static_cast<std::uint32_t>(word >> kKeyAt)}; }
 
   [[nodiscard]] std::size_t size() const { return words.size(); }
   [[nodiscard]] Entry operator[](std::size_t nth) const {
-    const Word counts = words[nth] & kWide;
-    return {key_of(words[nth]), counts == kWide ? wide[nth] : Counts{counts >> kBytesAt, counts % (1U << kBytesAt)}};
+    const Word counts = words[nth] & UINT32_MAX;
+    return {key_of(words[nth]),
+            counts >= kWide ? wide[counts - kWide] : Counts{counts >> kBytesAt, counts % (1U << kBytesAt)}};
   }
 
-  /// These two have the same length.
   std::span<const Word> words;
   std::span<const Counts> wide;
 };
@@ -115,8 +114,10 @@ class Adder {
     return true;
   }
   void put(std::size_t position, Key key, Counts counts) noexcept {
-    const std::size_t at = position & mask_;
-    queue_[at] = PackedAdds::pack(key, counts, wide_[at]);
+    const std::size_t wide_at = wide_adds_ & mask_;
+    queue_[position & mask_] = PackedAdds::pack(key, counts, wide_at);
+    wide_[wide_at] = counts;
+    wide_adds_ = wide_at - PackedAdds::if_wide(counts);
   }
   bool push_slowly(Key key, Counts counts) noexcept;
   void overflow(Key key, Counts counts) noexcept;
@@ -125,6 +126,7 @@ class Adder {
   std::size_t mask_;
   /// A mark is an add whose key no variable has.
   std::vector<PackedAdds::Word> queue_;
+  /// A ring as long as the queue, so its next place is free whenever the queue's is.
   std::vector<Counts> wide_;
   std::unique_ptr<Overflow> overflow_;
   std::function<void()> when_full_;
@@ -135,6 +137,7 @@ class Adder {
   /// The adding thread's. The queue has room up to `end_`, and unless `mark_waits_`, has the latest mark.
   alignas(64) std::atomic<std::size_t> head_{0};
   std::size_t end_ = 0;
+  std::size_t wide_adds_ = 0;
   std::optional<Period> marked_;
   bool mark_waits_ = false;
 

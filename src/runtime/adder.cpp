@@ -153,7 +153,8 @@ class Adder::Overflow {
     if (packed >= small::kTooLarge) {
       counts += wide_[raw(key)].take();
     }
-    taken_.push_back(PackedAdds::pack(key, counts, taken_wide_.emplace_back()));
+    taken_.push_back(PackedAdds::pack(key, counts, taken_wide_.size()));
+    taken_wide_.push_back(counts);
   }
 
   /// Packed counts, with small::kTooLarge once the wide cell is in use.
@@ -173,7 +174,7 @@ class Adder::Overflow {
 
 Adder::Adder(std::uint32_t keys, std::size_t queue, std::function<void()> when_full, bool expects_overflow)
     : keys_(keys),
-      mask_(std::bit_ceil(std::max<std::size_t>(queue, 2)) - 1),
+      mask_(std::bit_ceil(std::clamp<std::size_t>(queue, 2, PackedAdds::kWide)) - 1),
       queue_(mask_ + 1),
       wide_(mask_ + 1),
       overflow_(std::make_unique<Overflow>(keys, expects_overflow ? Touch::kNow : Touch::kLater)),
@@ -255,12 +256,11 @@ void Adder::collect_packed(const TakePacked& take) {
     for (std::size_t at = tail_.load(std::memory_order_relaxed); at != head;) {
       const std::span<const PackedAdds::Word> rest =
           std::span(queue_).subspan(at & mask_, std::min(head - at, queue_.size() - (at & mask_)));
-      const std::span<const Counts> wide = std::span(wide_).subspan(at & mask_, rest.size());
       if (const std::size_t count = before_mark(rest); count > 0) {
-        take({rest.first(count), wide.first(count)}, collected_mark_);
+        take({rest.first(count), wide_}, collected_mark_);
         at += count;
       } else {
-        const Counts times = PackedAdds{rest, wide}[0].counts;
+        const Counts times = PackedAdds{rest, wide_}[0].counts;
         collected_mark_ = {std::bit_cast<Time>(times.bytes), std::bit_cast<Time>(times.packets)};
         ++at;
       }

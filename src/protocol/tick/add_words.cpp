@@ -40,9 +40,9 @@ TALLYCAST_CLONES std::size_t copy_narrow(std::span<const PackedAdds::Word> adds,
       const Word add = adds[at + nth];
       bits |= add;
       to[at + nth] =
-          (add >> PackedAdds::kKeyAt << AddWords::kKeyAt) | (Word{tag} << AddWords::kTagAt) | (add & PackedAdds::kWide);
+          (add >> PackedAdds::kKeyAt << AddWords::kKeyAt) | (Word{tag} << AddWords::kTagAt) | (add & UINT32_MAX);
     }
-    if ((bits & PackedAdds::kWide) >> AddWords::kTagAt != 0) {
+    if ((bits & UINT32_MAX) >> AddWords::kTagAt != 0) {
       break;
     }
     keys |= bits;

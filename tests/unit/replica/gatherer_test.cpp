@@ -89,7 +89,8 @@ TEST(AddWords, SumPackedAddsWhereverAWideOrRepeatedOneFalls) {
       key = random.below(rarity) == 0 ? key : static_cast<Key>(random.below(1U << AddWords::kKeyBits));
       const bool is_wide = random.below(rarity) == 0;
       const Counts counts{is_wide ? 1U << (19 + random.below(5)) : random.wide(19), random.wide(10)};
-      packed.push_back(PackedAdds::pack(key, counts, if_wide));
+      if_wide = counts;
+      packed.push_back(PackedAdds::pack(key, counts, packed.size()));
       const bool is_lone = !expected.contains(key) && !is_wide;
       expected[key].first += counts;
       expected[key].second = is_lone ? std::min(tag, AddWords::kWide) : AddWords::kWide;
