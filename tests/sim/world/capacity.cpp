@@ -1,5 +1,7 @@
 #include "sim/world/capacity.hpp"
 
+#include "protocol/fast/spare.hpp"
+
 namespace tallycast::sim {
 namespace {
 
@@ -46,7 +48,7 @@ std::optional<Time> Links::Direction::pass(const std::optional<Capacity>& capaci
   if (!capacity) {
     return passage.leaves;
   }
-  const bool urgent = capacity->links_have_classes && is_fast(packet.kind());
+  const bool urgent = capacity->links_have_classes && is_expedited(packet.bytes);
   if ((urgent ? urgent_until : busy_until) - now > capacity->link_queue) {
     return std::nullopt;
   }

@@ -171,10 +171,8 @@ Duration Thread::receive_some(Lane of_socket) {
 void Thread::receive_as_switch() {
   const Duration work = world_->now() < behind_until() ? 0ms : receive_some(Lane::kExact);
   spend(work + receive_some(Lane::kFast));
-  if (world_->plan.capacity) {
-    const bool has_more = !inbox(Lane::kExact).packets.empty();
-    set_backlogged(std::exchange(unfinished_, has_more) && has_more);
-  }
+  const bool has_more = !inbox(Lane::kExact).packets.empty();
+  set_backlogged(std::exchange(unfinished_, has_more) && has_more);
 }
 
 bool Thread::receive_batch() {
