@@ -13,8 +13,7 @@ namespace {
 constexpr unsigned kKeyBits = 27;
 /// A slice reaches no more windows than two pages are sure to hold.
 constexpr std::size_t kPagesOfSlice = 2;
-/// Records are unpacked in runs of this many, which the compiler turns into vector instructions, and are fetched as far
-/// ahead.
+/// Records are unpacked in runs of this many, which the compiler turns into vector instructions.
 constexpr std::size_t kRun = 16;
 constexpr std::size_t kLanes = sizeof(Cell) / sizeof(float);
 
@@ -140,7 +139,7 @@ void Cells::set_bars(float warm, float limit) { bars_ = {warm, limit, -1, std::n
   return &cell;
 }
 
-/// A record's slot is fetched first and its cells later, while earlier records are added.
+/// One pass fetches the slots and the next the cells, so that the misses of each overlap.
 template <typename Floats, std::size_t kPages>
 [[gnu::always_inline]] inline void Cells::add_to_pages(const Batch& batch, std::int64_t first_page) {
   const std::array froms{open(first_page), open(first_page + kPages - 1)};
@@ -152,22 +151,17 @@ template <typename Floats, std::size_t kPages>
   const std::size_t size = batch.size;
   const std::size_t scale_mask = batch.scales.size() == 1 ? 0 : SIZE_MAX;
   Batch::Column<std::array<Cell*, kPages>> cells;  // NOLINT(*-member-init): only what is written is read.
-  for (std::size_t record = 0; record < std::min(kRun, size); ++record) {
+  for (std::size_t record = 0; record < size; ++record) {
     __builtin_prefetch(&index[batch.slots[record]], 1);
   }
-  for (std::size_t ahead = 0; ahead < size + kRun; ++ahead) {
-    if (ahead < size) {
-      __builtin_prefetch(&index[batch.slots[std::min(ahead + kRun, size - 1)]], 1);
+  for (std::size_t record = 0; record < size; ++record) {
 #pragma GCC unroll 2
-      for (std::size_t nth = 0; nth < kPages; ++nth) {
-        const std::int64_t page = first_page + static_cast<std::int64_t>(nth);
-        cells[ahead][nth] = place(index[batch.slots[ahead] + (page & 1)], froms[nth], tag_of(batch.keys[ahead], page));
-      }
+    for (std::size_t nth = 0; nth < kPages; ++nth) {
+      const std::int64_t page = first_page + static_cast<std::int64_t>(nth);
+      cells[record][nth] = place(index[batch.slots[record] + (page & 1)], froms[nth], tag_of(batch.keys[record], page));
     }
-    if (ahead < kRun) {
-      continue;
-    }
-    const std::size_t record = ahead - kRun;
+  }
+  for (std::size_t record = 0; record < size; ++record) {
     const auto amount = std::bit_cast<std::uint64_t>(batch.amounts[record]);
     const auto scale = std::bit_cast<std::uint64_t>(batch.scales[record & scale_mask]);
     const float first = batch.firsts[record];
