@@ -68,25 +68,42 @@ std::size_t Egress::sender_of(NodeId port) const {
   return has_sender ? 1 + (tick_phase(index_of(port)) * port_senders_ / (UINT16_MAX + 1)) : 0;
 }
 
-void Egress::send(const Fanouts& fanouts, std::size_t sender, SendBatch& batch, const auto& between) {
+void Egress::send(const Fanouts& fanouts, const Fanouts& bulk, std::size_t sender, SendBatch& batch,
+                  const auto& between) {
   const auto flush = [&] { refused_.fetch_add(batch.send(MSG_DONTWAIT), std::memory_order_relaxed); };
   std::size_t work = 0;
-  for (const std::shared_ptr<const Fanout>& fanout : fanouts) {
-    for (const NodeId port : *fanout->ports) {
-      if (sender_of(port) != sender) {
-        continue;
-      }
-      for (const Train& train : fanout->trains) {
-        batch.add(port, train.bytes, train.segment);
-        work += kSendCostBytes + train.bytes.size();
-      }
-      if (work >= kMostAtOnce) {
-        work = 0;
-        flush();
-        between();
+  const auto add = [&](NodeId port, std::span<const Train> trains) {
+    for (const Train& train : trains) {
+      batch.add(port, train.bytes, train.segment);
+      work += kSendCostBytes + train.bytes.size();
+    }
+  };
+  const auto for_each_port = [&](const Fanouts& some, const auto& serve) {
+    for (const std::shared_ptr<const Fanout>& fanout : some) {
+      for (const NodeId port : *fanout->ports) {
+        if (sender_of(port) == sender) {
+          serve(port, fanout->trains);
+        }
+        if (work >= kMostAtOnce) {
+          work = 0;
+          flush();
+          between();
+        }
       }
     }
-  }
+  };
+  std::bitset<kNodeIds> has_first;
+  for_each_port(fanouts, [&](NodeId port, std::span<const Train> trains) {
+    add(port, trains);
+    if (!bulk.empty() && !has_first[raw(port)] && std::ranges::binary_search(*bulk.front()->ports, port)) {
+      has_first.set(raw(port));
+      add(port, std::span(bulk.front()->trains).first(1));
+    }
+  });
+  for_each_port(bulk, [&](NodeId port, std::span<const Train> trains) {
+    add(port, trains.subspan(has_first[raw(port)] ? 1 : 0));
+    has_first.reset(raw(port));
+  });
   flush();
 }
 
@@ -105,20 +122,27 @@ void Egress::push(Fanout fanout, Metrics& metrics) {
   const Time now = Clock::now();
   for (Sender& sender : senders_) {
     if (const std::size_t ports = shares_[sender.index]; ports > 0) {
-      std::unique_lock lock(sender.mutex);
+      const std::scoped_lock lock(sender.mutex);
       EgressQueue& queue = (is_fast ? sender.fast : sender.exact).at(raw(outgoing->traffic_class));
-      const bool is_news = queue.empty();
+      sender.has_news = sender.has_news || queue.empty();
       metrics.dropped_egress += queue.push(outgoing, now) ? 0 : datagrams * ports;
-      lock.unlock();
-      if (is_news) {
-        sender.has_work.notify_one();
-      }
     }
   }
+  if (is_fast) {
+    start();
+  }
   if (sends_itself) {
-    send({outgoing}, 0, own_batch_, [] {});
+    send({outgoing}, {}, 0, own_batch_, [] {});
   }
   metrics.dropped_send += refused_.exchange(0, std::memory_order_relaxed);
+}
+
+void Egress::start() {
+  for (Sender& sender : senders_) {
+    if (std::exchange(sender.has_news, false)) {
+      sender.has_work.notify_one();
+    }
+  }
 }
 
 bool Egress::is_behind(Time now) {
@@ -129,15 +153,18 @@ bool Egress::is_behind(Time now) {
   });
 }
 
-Egress::Fanouts Egress::take(Sender& sender, Queues& queues) {
+Egress::Fanouts Egress::take(Sender& sender, Queues& queues, Fanouts* bulk) {
   const std::scoped_lock lock(sender.mutex);
   auto* const first = std::ranges::find(queues, false, &EgressQueue::empty);
+  if (bulk != nullptr && first == queues.begin() && queues[raw(TrafficClass::kUpdates)].empty()) {
+    *bulk = queues[raw(TrafficClass::kBulk)].take();
+  }
   return first == queues.end() ? Fanouts{} : first->take();
 }
 
 void Egress::send_fast(Sender& sender) {
   for (Fanouts fanouts; !(fanouts = take(sender, sender.fast)).empty();) {
-    send(fanouts, sender.index, sender.fast_batch, [] {});
+    send(fanouts, {}, sender.index, sender.fast_batch, [] {});
   }
 }
 
@@ -150,7 +177,9 @@ void Egress::run(Sender& sender, const std::stop_token& stop) {
   for (std::unique_lock lock(sender.mutex); sender.has_work.wait(lock, stop, has_work); lock.lock()) {
     lock.unlock();
     send_fast(sender);
-    send(take(sender, sender.exact), sender.index, sender.exact_batch, [&] { send_fast(sender); });
+    Fanouts bulk;
+    const Fanouts first = take(sender, sender.exact, &bulk);
+    send(first, bulk, sender.index, sender.exact_batch, [&] { send_fast(sender); });
   }
 }
 

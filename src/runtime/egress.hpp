@@ -51,6 +51,8 @@ class Egress {
   Egress(const Socket& socket, unsigned port_senders);
 
   void push(Fanout fanout, Metrics& metrics);
+  /// Wakes the senders for all that has been pushed. The fast lane does not wait for this.
+  void start();
   /// Updates are still waiting for a sender, so the switch should take no more, and slow down as a whole. An update
   /// that it dropped after stamping would cost a repair for each port, and starve it further.
   [[nodiscard]] bool is_behind(Time now);
@@ -71,16 +73,20 @@ class Egress {
     std::condition_variable_any has_work;
     Queues fast;
     Queues exact;
+    /// Only for the caller of push(): it must be woken.
+    bool has_news = false;
     std::jthread thread;
   };
 
   [[nodiscard]] std::size_t sender_of(NodeId port) const;
   void run(Sender& sender, const std::stop_token& stop);
-  /// Empties the first class that has any. These two take the sender's lock.
-  static Fanouts take(Sender& sender, Queues& queues);
+  /// Empties the first class that has any. If that is the prompt one and no updates wait, `bulk` gets the last class.
+  /// These two take the sender's lock.
+  static Fanouts take(Sender& sender, Queues& queues, Fanouts* bulk = nullptr);
   void send_fast(Sender& sender);
-  /// To the ports of that sender. Calls `between` after every few sends.
-  void send(const Fanouts& fanouts, std::size_t sender, SendBatch& batch, const auto& between);
+  /// To the ports of that sender. A port's first train of `bulk` comes right behind its first fanout, so that one send
+  /// can take both, and the rest comes last. Calls `between` after every few sends.
+  void send(const Fanouts& fanouts, const Fanouts& bulk, std::size_t sender, SendBatch& batch, const auto& between);
 
   std::size_t port_senders_;
   Descriptor fast_socket_;

@@ -61,6 +61,7 @@ void SwitchLoop::run(const std::stop_token& stop) {
     const Time now = Clock::now();
     const Time due = std::min(machine.poll(now), is_behind ? now + timers::kShortestBatch : kNever);
     ++metrics().turns;
+    egress_.start();
     flush_fast();
     flush();
     Wakers wakers;

@@ -69,6 +69,10 @@ void prepare_for_receiving(const Descriptor& socket) {
   set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
 
+/// The kernel only reads through it.
+iovec piece_of(Bytes bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
+Bytes bytes_of(const iovec& piece) { return {static_cast<const std::uint8_t*>(piece.iov_base), piece.iov_len}; }
+
 /// Connecting a UDP socket sends nothing. Returns the largest size if there is no route yet.
 std::size_t mtu_of_route(const sockaddr_in& to) {
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
@@ -227,8 +231,7 @@ void SendBatch::add_unimpaired(NodeId to, Bytes train, std::size_t segment) {
   if (address.sin_family == 0) {
     return;
   }
-  // The kernel only reads through these pointers.
-  Parts& parts = parts_.emplace_back(Parts{{const_cast<std::uint8_t*>(train.data()), train.size()}, segment});
+  Parts& parts = parts_.emplace_back(Parts{{piece_of(train)}, segment});
   msghdr& message = messages_.emplace_back().msg_hdr;
   message = {.msg_name = const_cast<sockaddr_in*>(&address), .msg_namelen = sizeof address, .msg_iovlen = 1};
   const auto note = [&](int level, int option, auto value) {
@@ -244,29 +247,59 @@ void SendBatch::add_unimpaired(NodeId to, Bytes train, std::size_t segment) {
   if (expedites_ && !is_expedited(train)) {
     note(IPPROTO_IP, IP_TOS, 0);
   }
+  if (messages_.size() > 1 && train.size() > segment && role_of(to) == Role::kReplica) {
+    take_riders();
+  }
+}
+
+void SendBatch::take_riders() {
+  static constexpr std::array<std::uint8_t, kMaxDatagram> kPadding{};
+  Parts& parts = parts_.back();
+  msghdr& message = messages_.back().msg_hdr;
+  const Bytes pages = bytes_of(parts.pieces.front());
+  const Delivery riders{.bytes = bytes_of(parts_.rbegin()[1].pieces.front()), .segment = parts_.rbegin()[1].segment};
+  const msghdr& before = messages_.rbegin()[1].msg_hdr;
+  const auto is_of = [](Bytes train, Kind kind) { return train.size() >= kHeaderBytes && Frame(train).kind() == kind; };
+  if (before.msg_name != message.msg_name || before.msg_iovlen > 1 || !is_of(pages, Kind::kRollup) ||
+      !is_of(riders.bytes, Kind::kDigest) || riders.segment > parts.segment || parts.segment > kPadding.size()) {
+    return;
+  }
+  const std::size_t count = (riders.bytes.size() + riders.segment - 1) / riders.segment;
+  if (count > kMostRiders || pages.size() > (Train::most_datagrams(parts.segment) - count) * parts.segment) {
+    return;
+  }
+  message.msg_iovlen = 0;
+  riders.for_each([&](Bytes rider) {
+    parts.pieces.at(message.msg_iovlen++) = piece_of(rider);
+    parts.pieces.at(message.msg_iovlen++) = piece_of(Bytes(kPadding).first(parts.segment - rider.size()));
+  });
+  parts.pieces.at(message.msg_iovlen++) = piece_of(pages);
+  messages_.erase(messages_.end() - 2);
+  parts_.erase(parts_.end() - 2);
 }
 
 bool SendBatch::retry(const msghdr& message, std::size_t segment, int flags) const {
-  const Delivery train{.bytes = {static_cast<const std::uint8_t*>(message.msg_iov->iov_base), message.msg_iov->iov_len},
-                       .segment = segment};
   if (errno == EAGAIN) {
     socket_->note_full();
     // Updates that wait for a narrow link have filled the sender. The first socket sends nothing else.
-    return is_expedited(train.bytes) && sendmsg(socket_->fd(), &message, flags) >= 0;
+    return is_expedited(bytes_of(*message.msg_iov)) && sendmsg(socket_->fd(), &message, flags) >= 0;
   }
   if (errno == ENOBUFS) {
     socket_->note_queue_drop();
   }
   // The kernel will not segment a train whose datagrams exceed the route's MTU (EMSGSIZE, or EINVAL in older kernels),
   // or that leaves through IPsec or, in older kernels, a device without checksum offload (EIO).
-  if (train.bytes.size() <= segment || (errno != EMSGSIZE && errno != EINVAL && errno != EIO)) {
+  const std::span pieces(message.msg_iov, message.msg_iovlen);
+  if (pieces.back().iov_len <= segment || (errno != EMSGSIZE && errno != EINVAL && errno != EIO)) {
     return false;
   }
   bool all_sent = true;
-  train.for_each([&](Bytes datagram) {
-    all_sent = all_sent && sendto(fd_, datagram.data(), datagram.size(), flags,
-                                  static_cast<const sockaddr*>(message.msg_name), message.msg_namelen) >= 0;
-  });
+  for (std::size_t index = 0; index < pieces.size(); index += 2) {
+    Delivery{.bytes = bytes_of(pieces[index]), .segment = segment}.for_each([&](Bytes datagram) {
+      all_sent = all_sent && sendto(fd_, datagram.data(), datagram.size(), flags,
+                                    static_cast<const sockaddr*>(message.msg_name), message.msg_namelen) >= 0;
+    });
+  }
   return all_sent;
 }
 
@@ -275,7 +308,7 @@ std::size_t SendBatch::send(int flags) {
     socket_->datagrams_sent() += std::exchange(datagrams_, 0);
   }
   for (std::size_t index = 0; index < messages_.size(); ++index) {
-    messages_[index].msg_hdr.msg_iov = &parts_[index].bytes;
+    messages_[index].msg_hdr.msg_iov = parts_[index].pieces.data();
     messages_[index].msg_hdr.msg_control = parts_[index].control.data();
   }
   std::size_t refused = 0;

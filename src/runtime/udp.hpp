@@ -98,7 +98,7 @@ class SendBatch {
   /// lane.
   SendBatch(const Socket& socket, const Descriptor& sender);
 
-  /// The bytes must stay valid until send().
+  /// The bytes must stay valid until send(). A rollup's pages take along the digests that were added just before.
   void add(NodeId to, Bytes train, std::size_t segment);
   /// The same, for a train that has been counted and has passed the Impairer.
   void add_unimpaired(NodeId to, Bytes train, std::size_t segment);
@@ -106,13 +106,18 @@ class SendBatch {
   std::size_t send(int flags);
 
  private:
+  static constexpr std::size_t kMostRiders = 3;
+
   struct Parts {
-    iovec bytes{};
+    /// Any riders, each with its padding, and then the train.
+    std::array<iovec, (2 * kMostRiders) + 1> pieces{};
     std::size_t segment = 0;
     /// ThreadSanitizer reads a header's length past the last note.
     alignas(cmsghdr) std::array<std::uint8_t, (2 * CMSG_SPACE(sizeof(int))) + sizeof(cmsghdr)> control{};
   };
 
+  /// Puts the message before the last at the front of the last, if it can go there.
+  void take_riders();
   /// For a message that has just failed: sends its datagrams in another way if that can help, and says whether it did.
   [[nodiscard]] bool retry(const msghdr& message, std::size_t segment, int flags) const;
 

@@ -49,7 +49,7 @@ class Multicast {
   /// has trains of its own and those are made once for all.
   struct Audience {
     TrafficClass traffic_class{};
-    /// Its replicas read receipts only at their ticks, so those of all three witnesses may wait to share a send.
+    /// Its replicas read only at their ticks, so digests and a rollup's pages may wait to share a send.
     bool gathers = false;
     std::size_t trunk_bytes = 0;
     bool is_far = false;
@@ -70,7 +70,7 @@ class Multicast {
   void send_gathered(const Audience& audience, Members& members);
 
   Context* context_;
-  Duration patience_;
+  Batches batches_;
   /// By node id.
   std::vector<Port> ports_;
   /// In the order of sending.

@@ -374,10 +374,65 @@ TEST_F(Udp, EgressReachesEveryPortOnceWithAnyNumberOfThreads) {
     Metrics metrics;
     Egress egress(sender, threads);
     egress.push({both, {{{mark, 1, 2, 3, 4}, 2}, {{5}, 1}}}, metrics);
+    egress.start();
     const std::vector<Buffer> expected{{mark, 1}, {2, 3}, {4}, {5}};
     EXPECT_EQ(receive(receiver, 4), expected);
     EXPECT_EQ(receive(second, 4), expected);
     EXPECT_EQ(metrics.dropped_egress + metrics.dropped_send, 0U);
+  }
+}
+
+Train train_of(Kind kind, std::size_t count, std::size_t size) {
+  Train train{Buffer(count * size, raw(kind)), size};
+  train.bytes.back() = 1;
+  return train;
+}
+
+TEST_F(Udp, DigestsRideAtTheFrontOfARollupsTrainIfItHasRoom) {
+  const Descriptor descriptor = sender.open_sender();
+  cluster.replicas[1].takes = Takes::kSums;
+  const Socket taker(cluster, replica(1));
+  SendBatch batch(sender, descriptor);
+  Inbox inbox(taker);
+  const Train digests = train_of(Kind::kDigest, 2, 200);
+  for (const auto& [count, unchecked, trains] : {std::tuple(42U, 0, 1U), {43U, 0, 2U}, {5U, 1, 7U}}) {
+    ASSERT_EQ(setsockopt(descriptor.fd(), SOL_SOCKET, SO_NO_CHECK, &unchecked, sizeof unchecked), 0);
+    const Train pages = train_of(Kind::kRollup, count, kMaxDatagram);
+    std::vector<Buffer> expected;
+    for (const Train* const train : {&digests, &pages}) {
+      batch.add(replica(1), train->bytes, train->segment);
+      Delivery{.bytes = train->bytes, .segment = train->segment}.for_each([&](Bytes datagram) {
+        expected.emplace_back(datagram.begin(), datagram.end()).resize(trains == 1 ? kMaxDatagram : datagram.size());
+      });
+    }
+    ASSERT_EQ(batch.send(MSG_DONTWAIT), 0U);
+    std::vector<Buffer> got;
+    std::size_t deliveries = 0;
+    ASSERT_TRUE(rig::eventually([&] {
+      for (const Delivery& delivery : inbox.receive(queue_of(Kind::kRollup))) {
+        ++deliveries;
+        delivery.for_each([&](Bytes datagram) { got.emplace_back(datagram.begin(), datagram.end()); });
+      }
+      return got.size() >= expected.size();
+    }));
+    EXPECT_EQ(got, expected);
+    EXPECT_EQ(deliveries, trains);
+  }
+}
+
+TEST_F(Udp, BulkThatIsBroughtForwardReachesEachPortOnceAndInOrder) {
+  const Socket second(cluster, replica(1));
+  const auto first = std::make_shared<const std::vector<NodeId>>(1, replica(0));
+  const auto both = std::make_shared<const std::vector<NodeId>>(std::vector{replica(0), replica(1)});
+  Metrics metrics;
+  Egress egress(sender, 1);
+  for (int round = 0; round < 20; ++round) {
+    egress.push({first, {{{1}, 1}}}, metrics);
+    egress.push({both, {{{2}, 1}, {{3}, 1}}, TrafficClass::kBulk}, metrics);
+    egress.push({both, {{{4}, 1}}, TrafficClass::kBulk}, metrics);
+    egress.start();
+    ASSERT_EQ(receive(receiver, 4), (std::vector<Buffer>{{1}, {2}, {3}, {4}}));
+    ASSERT_EQ(receive(second, 3), (std::vector<Buffer>{{2}, {3}, {4}}));
   }
 }
 
@@ -402,6 +457,7 @@ TEST(Egress, LargeAndSmallTrainsReachManyPortsWholeAndInOrder) {
   Metrics metrics;
   Egress egress(sender, 2);
   egress.push(std::move(fanout), metrics);
+  egress.start();
   for (const Socket& receiver : receivers) {
     ASSERT_EQ(receive(receiver, expected.size()), expected);
   }
