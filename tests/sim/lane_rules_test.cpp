@@ -39,10 +39,15 @@ class Quiet : public Script {
   }
 };
 
+Match named() {
+  return [](const Packet& packet) { return RecentRises::is_named(packet.frame()); };
+}
+
 TEST_P(LaneRules, AReplicaThatLosesNothingHearsFewCopiesFromTwoSwitches) {
   for (const std::size_t switches : {2U, 6U}) {
     Quiet sim(switches);
-    EXPECT_EQ(sim.count_in_flood(Key{1}, to({kR0}) & of_kind({Kind::kRates})), 5U);
+    EXPECT_EQ(sim.count_in_flood(Key{1}, to({kR0}) & of_kind({Kind::kRates})), 3 * 2U) << "trains, of two copies each";
+    EXPECT_EQ(sim.count_in_flood(Key{6}, to({kR0}) & reports() & named()), 7U);
     EXPECT_EQ(sim.count_in_flood(Key{2}, to({kR0}) & of_kind({Kind::kRatesAgain})), 0U);
     // Hellos leave up to a tick early, so a window of one beat may hold two rounds. Their spacing is what is bounded.
     std::map<NodeId, Time> greeted;
@@ -75,6 +80,30 @@ TEST_P(LaneRules, TheLastRepeatReachesAReplicaThatHasLostNothingBefore) {
   sim.run_for(30ms);
   sim.fabric.lift(burst);
   sim.run_for(30ms);
+}
+
+TEST_P(LaneRules, AChanceLossOnEachPathDelaysNoFlag) {
+  Quiet sim(2);
+  std::set<NodeId> struck;
+  sim.fabric.drop(to({kR1}) & reports() & named() & [&](const Packet& one) { return struck.insert(one.from).second; });
+  sim.flood(Key{1}, 2, 30ms, 5);
+  ASSERT_TRUE(sim.run_until([&] { return sim.hosts.replica(kR0).has_flagged(Key{1}); }, 50ms));
+  sim.run_for(2ms);
+  if (!sim.hosts.replica(kR1).has_flagged(Key{1})) {
+    throw Violation("P8", "replica 1 has to wait for the last repeat");
+  }
+}
+
+TEST_P(LaneRules, OneAggregatorWakesAReplicaThroughAnyOneSwitch) {
+  for (std::size_t alive = 0; alive < 6; ++alive) {
+    Quiet sim(2);
+    for (const NodeId node : {node_id(Role::kAggregator, (alive + 1) % 3), node_id(Role::kAggregator, (alive + 2) % 3),
+                              switch_id(alive / 3)}) {
+      sim.service.doubt(node);
+      sim.hosts.kill(node);
+    }
+    EXPECT_GT(sim.count_in_flood(Key{1}, to({kR0}) & of_kind({Kind::kRates})), 0U);
+  }
 }
 
 TEST_P(LaneRules, AnyAggregatorAndAnySwitchMayDieAtOnce) {

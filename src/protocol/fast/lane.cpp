@@ -24,7 +24,8 @@ void FastLane::receive(NodeId from, Bytes datagram, Time now) {
 
 void FastLane::receive_frame(NodeId from, Bytes datagram, Time now) {
   if (const std::optional<Frame> copy = Frame::open(datagram);
-      copy && is_relayed(copy->kind()) && (seen_.has(*copy) || !open_.load(std::memory_order_relaxed))) {
+      copy && is_relayed(copy->kind()) &&
+      (rises_.has(*copy, now) || seen_.has(*copy) || !open_.load(std::memory_order_relaxed))) {
     return;
   }
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
@@ -71,6 +72,7 @@ void FastLane::on_rates(const Frame& frame, Time now) {
       ++context_->metrics.dropped_malformed;
       return;
     }
+    rises_.add(frame, now);
     report->source = index_of(frame.sender());
     if (report->age) {
       *report->age += now - made;

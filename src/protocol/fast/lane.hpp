@@ -46,6 +46,7 @@ class FastLane final : public Machine {
   Context* context_;
   FastLink link_;
   RateSender sender_{*context_, link_};
+  RecentRises rises_;
   RecentTags seen_;
   std::vector<SignalSink*> meters_;
   std::vector<RateCallback> listeners_;

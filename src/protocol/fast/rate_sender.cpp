@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/rates/frames.hpp"
+#include "protocol/wire/sha256.hpp"
 
 namespace tallycast {
 namespace {
@@ -13,22 +14,59 @@ namespace {
 constexpr std::size_t kMostParts = 4096;
 /// They usually fill two frames.
 constexpr std::size_t kMostRepeated = 48;
+/// Names change this often, so a recorded frame cannot pass for the first copy of a later rise.
+constexpr std::uint64_t kNameLastsUs = 250'000;
 
 double size_of(const RatePeak& peak) { return share_of(peak.proven, peak.limit.rate); }
 
+/// It leaves out the rates, in which meters differ a little. One that has fallen behind differs in its peaks' ages.
+Buffer gist_of(const RateReport& report, Time now) {
+  std::vector<RatePeak> peaks = report.peaks;
+  std::ranges::sort(peaks, {}, &RatePeak::subject);
+  Buffer gist;
+  Writer write(gist);
+  write(report.variable, report.digest);
+  for (const RatePeak& peak : peaks) {
+    write(peak.subject, peak.name, (now - peak.at) / timers::kRound, peak.limit.window.count(),
+          Single::of(peak.limit.rate.bits_per_s), Single::of(peak.limit.rate.packets_per_s));
+  }
+  return gist;
+}
+
 }  // namespace
 
-void RateSender::Queue::push(const RateReport& report, std::optional<std::size_t> list_number, Time now) {
+std::vector<RateSender::Part> RateSender::parts_of(const RateReport& report, std::optional<std::size_t> list_number,
+                                                   Time now) {
+  std::vector<Part> parts;
   for (Buffer& bytes : rates::encode(report, now)) {
     parts.push_back({std::move(bytes), now, list_number});
   }
+  if (parts.size() == 1 && !list_number) {
+    parts.front().gist = gist_of(report, now);
+  }
+  return parts;
+}
+
+/// A header is not encrypted, so the key keeps the name from telling who is flooded.
+Topic RateSender::name_of(const Part& part, Kind kind, Moment made) const {
+  if (part.gist.empty() || kind == Kind::kRatesAgain) {
+    return {};
+  }
+  const std::array<std::uint64_t, 3> scope{raw(kind), made.era, made.time_us / kNameLastsUs};
+  return static_cast<Topic>(load<4>(sha256({std::as_bytes(std::span(context_->cluster.key)),
+                                            std::as_bytes(std::span(scope)), std::as_bytes(std::span(part.gist))})
+                                        .data()));
+}
+
+void RateSender::Queue::push(std::vector<Part> more) {
+  std::ranges::move(more, std::back_inserter(parts));
   parts.erase(parts.begin(), parts.end() - static_cast<std::ptrdiff_t>(std::min(parts.size(), kMostParts)));
 }
 
 void RateSender::send(const RateReport& report, Time now) {
   if (report.coverage || report.survey) {
     lists_made_ += report.coverage ? 1 : 0;
-    lists_.push(report, lists_made_, now);
+    lists_.push(parts_of(report, lists_made_, now));
   } else if (RateReport& waiting = rises_[report.variable].waiting; waiting.peaks.empty()) {
     waiting = report;
   } else {
@@ -42,7 +80,7 @@ void RateSender::queue_rises(Rises& rises, Time now) {
     return;
   }
   std::ranges::sort(peaks, std::greater<>(), size_of);
-  news_.push(rises.waiting, {}, now);
+  news_.push(parts_of(rises.waiting, {}, now));
   for (RatePeak& peak : peaks | std::views::take(kMostRepeated)) {
     // The next list brings them, and twice as many rises fit a frame without.
     peak.ingresses.resize(peaks.size() > 1 ? 0 : peak.ingresses.size());
@@ -63,18 +101,12 @@ void RateSender::repeat(Rises& rises, Time now) {
   for (const auto& [peak, until] : rises.recent) {
     report.peaks.push_back(peak);
   }
-  std::vector<Part> parts;
-  for (Buffer& bytes : rates::encode(report, now)) {
-    parts.push_back({std::move(bytes), now});
-  }
-  transmit(parts, Kind::kRatesAgain, 0, now);
-  transmit(parts, Kind::kRatesAgain, 1, now);
+  const std::vector<Part> parts = parts_of(report, {}, now);
   // The last repeat goes to all, for the sake of a replica that has lost nothing before.
   const auto ends = [now](const auto& rise) { return rise.second < now + (timers::kRepeatInterval / 2); };
-  if (std::erase_if(rises.recent, ends) > 0) {
-    const std::size_t own = index_of(context_->self);
-    transmit(parts, own == 0 ? Kind::kRates : Kind::kRatesLater, own, now);
-  }
+  const bool is_last = std::erase_if(rises.recent, ends) > 0;
+  transmit(parts, is_last ? Kind::kRates : Kind::kRatesAgain, 0, now);
+  transmit(parts, is_last ? Kind::kRatesLater : Kind::kRatesAgain, 1, now);
   repeat_due_ = now + timers::kRepeatInterval;
 }
 
@@ -87,11 +119,8 @@ Time RateSender::send_burst(Queue& queue, Time now) {
     if (const std::optional<std::size_t> list_number = burst.front().list_number) {
       transmit(burst, Kind::kRatesLater, *list_number, now);
     } else {
-      // Any two of three aggregators wake a replica through both of its switches.
-      const std::size_t own = index_of(context_->self);
-      const bool wakes_twice = context_->cluster.aggregators.size() < 3 || own % 3 == 2;
-      transmit(burst, Kind::kRates, own, now);
-      transmit(burst, wakes_twice ? Kind::kRates : Kind::kRatesLater, own + 1, now);
+      transmit(burst, Kind::kRates, 0, now);
+      transmit(burst, Kind::kRates, 1, now);
     }
     queue.next = now + queue.pause;
   }
@@ -120,8 +149,9 @@ void RateSender::transmit(std::span<const Part> parts, Kind kind, std::size_t si
   std::vector<Buffer> frames;
   for (const Part& part : parts) {
     Buffer& frame = frames.emplace_back();
-    Context::begin(frame, {});
-    Writer{frame}(RatesFrame{Moment::of(part.made, link_->common(now)), part.bytes});
+    const Moment made = Moment::of(part.made, link_->common(now));
+    Context::begin(frame, name_of(part, kind, made));
+    Writer{frame}(RatesFrame{made, part.bytes});
     context_->finish(frame, kind);
     context_->encrypt(frame);
   }

@@ -28,6 +28,8 @@ class RateSender {
     Time made;
     /// Lists take the two sides in turn. Anything else goes through both.
     std::optional<std::size_t> list_number;
+    /// Of rises that fit one frame: all that decides what a replica does with them. Otherwise empty.
+    Buffer gist;
   };
   /// Parts that leave a few at a time, so that a storm stays within a socket's buffer.
   struct Queue {
@@ -36,7 +38,7 @@ class RateSender {
     std::deque<Part> parts;
     Time next = kLongAgo;
 
-    void push(const RateReport& report, std::optional<std::size_t> list_number, Time now);
+    void push(std::vector<Part> more);
   };
   /// What has risen through a limit in one variable.
   struct Rises {
@@ -46,6 +48,9 @@ class RateSender {
     std::vector<std::pair<RatePeak, Time>> recent;
   };
 
+  static std::vector<Part> parts_of(const RateReport& report, std::optional<std::size_t> list_number, Time now);
+  /// See RecentRises.
+  [[nodiscard]] Topic name_of(const Part& part, Kind kind, Moment made) const;
   void queue_rises(Rises& rises, Time now);
   void repeat(Rises& rises, Time now);
   Time send_burst(Queue& queue, Time now);

@@ -10,7 +10,7 @@
 namespace tallycast {
 namespace {
 
-/// The meters see a flood together, and their rises then share one send and one wake-up for each replica.
+/// The meters see floods together, and rises that have no name then share one send and one wake-up for each replica.
 constexpr Duration kRisesGather = std::chrono::microseconds(100);
 
 /// It has a new keeper, or has become sure.
@@ -86,7 +86,9 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
     }
     passed_.add(frame);
   }
-  Batch& batch = batch_of(kind);
+  // Each further send of a rise would wake every replica again, so only those that lose frames get any.
+  const bool is_copy = rises_.has(frame, now);
+  Batch& batch = batch_of(is_copy ? Kind::kRatesAgain : kind);
   // After a long pause, the meters would still be reading old signals when flags are owed again.
   const bool is_old = kind == Kind::kSignal && context_->waited > timers::kFastSilence;
   if (is_old || batch.frames.size() > kMostBatchBytes) {
@@ -96,6 +98,14 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
   Writer(batch.frames).append(frame.bytes());
   set_spare(&batch.frames[batch.frames.size() - frame.bytes().size()], false);
   batch.due = std::min(batch.due, upstream_ ? now : now + batch.wait);
+  if (RecentRises::is_named(frame) && !is_copy) {
+    rises_.add(frame, now);
+    // It has no copies to wait for. A second one in its train costs no send, and outlasts a chance loss.
+    if (kind == Kind::kRates) {
+      Writer(batch.frames).append(frame.bytes());
+      batch.due = now;
+    }
+  }
 }
 
 void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {

@@ -81,11 +81,11 @@ class FastRelay final : public Machine {
   /// At a leaf.
   std::optional<FastLink> upstream_;
   RecentTags passed_;
+  RecentRises rises_;
   Audience for_signals_;
   Audience for_rates_;
   Audience for_repeats_;
-  /// By kind, since a whole train goes to the socket of its first frame. The copies of all aggregators that are not
-  /// the first cost one send for each port.
+  /// By kind, since a whole train goes to the socket of its first frame.
   std::array<Batch, 4> batches_;
   std::vector<Bytes> leaving_;
 };

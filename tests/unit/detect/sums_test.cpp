@@ -75,7 +75,7 @@ TEST(Sums, FloodsThatGoOnAndBusyKeysCostFewFrames) {
     return std::ranges::count(rig.sent, kind, [](const Sent& sent) { return Frame(sent.frame).kind(); });
   };
   EXPECT_LE(frames_of(Kind::kRates), 2 + 10 + 2) << "the flood through two switches, the lists and the surveys";
-  EXPECT_EQ(frames_of(Kind::kRatesAgain), 2 * 10);
+  EXPECT_EQ(frames_of(Kind::kRatesAgain), 2 * 9) << "the tenth repeat goes to all";
 }
 
 TEST(Sums, ThousandsOfFloodsAtOnceFitAndTheirListsStayLight) {

@@ -40,5 +40,42 @@ TEST(RateSender, TheLargestFortyEightRisesAreAllRepeated) {
   EXPECT_EQ(*repeated.begin(), subject_of(Key{12}));
 }
 
+TEST(RateSender, MetersNameARiseAlikeOnlyIfAReplicaWouldTreatItAlike) {
+  struct Case {
+    Cluster cluster = rig::small_cluster();
+    RatePeak peak{.subject = subject_of(Key{1}), .limit = {{1e6}}, .rate = {2e6}, .at = rig::kStart};
+    RateReport report;
+    Time now = rig::kStart;
+  };
+  std::size_t meters = 0;
+  const auto name_with = [&meters](const auto& change) {
+    Case one;
+    change(one);
+    one.cluster.aggregators.resize(3);
+    one.report.peaks = {one.peak};
+    rig::Peer peer(one.cluster, node_id(Role::kAggregator, meters++ % 3));
+    const FastLink link(peer.context, one.now);
+    RateSender sender(peer.context, link);
+    sender.send(one.report, one.now);
+    sender.poll(one.now);
+    return Frame(peer.take().at(0).bytes).topic();
+  };
+  const Topic usual = name_with([](Case&) {});
+  EXPECT_EQ(name_with([](Case& one) { one.peak.rate = {3e6}; }), usual);
+  EXPECT_EQ(name_with([](Case& one) { one.now += 2ms; }), usual);
+  const std::vector names{Topic{},
+                          usual,
+                          name_with([](Case& one) { one.peak.subject = subject_of(Key{2}); }),
+                          name_with([](Case& one) { one.peak.name = 1; }),
+                          name_with([](Case& one) { one.peak.limit.rate = {5e5}; }),
+                          name_with([](Case& one) { one.peak.limit.window += 5ms; }),
+                          name_with([](Case& one) { one.peak.at -= 100ms; }),
+                          name_with([](Case& one) { one.peak.at = one.now += 250ms; }),
+                          name_with([](Case& one) { ++one.report.variable; }),
+                          name_with([](Case& one) { ++one.report.digest; }),
+                          name_with([](Case& one) { one.cluster.key.front() = ~one.cluster.key.front(); })};
+  EXPECT_EQ(std::set(names.begin(), names.end()).size(), names.size());
+}
+
 }  // namespace
 }  // namespace tallycast
