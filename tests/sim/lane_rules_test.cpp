@@ -8,6 +8,10 @@ class LaneRules : public testing::TestWithParam<std::uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(, LaneRules, testing::Values(1, 2));
 
+Match named() {
+  return [](const Packet& packet) { return RecentRises::is_named(packet.frame()); };
+}
+
 /// Three aggregators meter, and the cluster has run for long enough to know that nothing is lost.
 class Quiet : public Script {
  public:
@@ -29,6 +33,15 @@ class Quiet : public Script {
     return count;
   }
 
+  /// Replica 1 must flag key 1 this soon after replica 0, with no help from a list.
+  void require_second_flag_within(Duration most) {
+    fabric.drop(to({kR1}) & reports() & ~named());
+    ASSERT_TRUE(run_until([this] { return hosts.replica(kR0).has_flagged(Key{1}); }, 50ms));
+    if (!run_until([this] { return hosts.replica(kR1).has_flagged(Key{1}); }, most)) {
+      throw Violation("P8", "replica 1 has to wait for the last repeat");
+    }
+  }
+
  private:
   static Plan plan_for(std::size_t switches) {
     Plan plan = small_plan(5);
@@ -39,15 +52,11 @@ class Quiet : public Script {
   }
 };
 
-Match named() {
-  return [](const Packet& packet) { return RecentRises::is_named(packet.frame()); };
-}
-
 TEST_P(LaneRules, AReplicaThatLosesNothingHearsFewCopiesFromTwoSwitches) {
   for (const std::size_t switches : {2U, 6U}) {
     Quiet sim(switches);
     EXPECT_EQ(sim.count_in_flood(Key{1}, to({kR0}) & of_kind({Kind::kRates})), 3 * 2U) << "trains, of two copies each";
-    EXPECT_EQ(sim.count_in_flood(Key{6}, to({kR0}) & reports() & named()), 7U);
+    EXPECT_EQ(sim.count_in_flood(Key{6}, to({kR0}) & reports() & named()), 8U);
     EXPECT_EQ(sim.count_in_flood(Key{2}, to({kR0}) & of_kind({Kind::kRatesAgain})), 0U);
     // Hellos leave up to a tick early, so a window of one beat may hold two rounds. Their spacing is what is bounded.
     std::map<NodeId, Time> greeted;
@@ -87,11 +96,14 @@ TEST_P(LaneRules, AChanceLossOnEachPathDelaysNoFlag) {
   std::set<NodeId> struck;
   sim.fabric.drop(to({kR1}) & reports() & named() & [&](const Packet& one) { return struck.insert(one.from).second; });
   sim.flood(Key{1}, 2, 30ms, 5);
-  ASSERT_TRUE(sim.run_until([&] { return sim.hosts.replica(kR0).has_flagged(Key{1}); }, 50ms));
-  sim.run_for(2ms);
-  if (!sim.hosts.replica(kR1).has_flagged(Key{1})) {
-    throw Violation("P8", "replica 1 has to wait for the last repeat");
-  }
+  sim.require_second_flag_within(2ms);
+}
+
+TEST_P(LaneRules, AQueueThatIsFullForAMomentDelaysAFlagByATickAtMost) {
+  Quiet sim(2);
+  sim.fabric.drop(to({kR1}) & of_kind({Kind::kRates}));
+  sim.flood(Key{1}, 2, 30ms, 5);
+  sim.require_second_flag_within(12ms);
 }
 
 TEST_P(LaneRules, OneAggregatorWakesAReplicaThroughAnyOneSwitch) {

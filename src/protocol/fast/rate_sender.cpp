@@ -121,6 +121,10 @@ Time RateSender::send_burst(Queue& queue, Time now) {
     } else {
       transmit(burst, Kind::kRates, 0, now);
       transmit(burst, Kind::kRates, 1, now);
+      // The copies that the switches pass come together, and one full queue can drop them all. This one comes later.
+      if (!burst.front().gist.empty()) {
+        transmit(burst, Kind::kRatesLater, 1, now);
+      }
     }
     queue.next = now + queue.pause;
   }
