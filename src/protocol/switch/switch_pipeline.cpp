@@ -28,7 +28,9 @@ void SwitchPipeline::receive(NodeId from, Bytes datagram, Time now) {
 
 Time SwitchPipeline::poll(Time now) {
   const Context& first = contexts_->front();
-  if (std::exchange(overflows_, first.metrics.dropped_receive) != first.metrics.dropped_receive || first.backlogged) {
+  kept_up_at_ = first.backlogged ? kept_up_at_ : now;
+  if (std::exchange(overflows_, first.metrics.dropped_receive) != first.metrics.dropped_receive ||
+      now - kept_up_at_ > timers::kCrowdedWait) {
     relay_.note_crowding(now);
   }
   const Time rises_due = relay_.send_rises(now);

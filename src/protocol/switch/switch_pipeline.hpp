@@ -33,6 +33,8 @@ class SwitchPipeline final : public Machine {
   bool has_input_ = false;
   /// Metrics::dropped_receive at the last poll.
   std::uint64_t overflows_ = 0;
+  /// The last poll with no backlog of updates.
+  Time kept_up_at_ = kLongAgo;
 };
 
 }  // namespace tallycast
