@@ -1,6 +1,7 @@
 #include "sim/world/thread.hpp"
 
 #include "protocol/fast/timers.hpp"
+#include "protocol/state/timers.hpp"
 #include "protocol/tick/division.hpp"
 
 namespace tallycast::sim {
@@ -13,6 +14,9 @@ constexpr Duration kMostInBatch = 1ms;
 constexpr Duration kMostReceiving = 6ms;
 /// As in a TrainQueue.
 constexpr std::size_t kMostPassed = 4096;
+
+/// As in the runtime, a switch goes on turning while its senders are behind.
+Time next_look(Time now, Time behind_until) { return std::clamp(behind_until, now, now + timers::kShortestBatch); }
 
 std::string describe(const Frame& frame) {
   if (const auto page = frame.kind() == Kind::kRollup ? parse<RollupPage>(frame.body()) : std::nullopt) {
@@ -80,7 +84,7 @@ void Thread::deliver(const Packet& packet) {
   if (senders_ != nullptr) {
     box.packets.emplace_back(packet, local_now());
     if (!dozing_ || kind == Kind::kRates) {
-      wake(lane == Lane::kFast ? world_->now() : std::max(world_->now(), behind_until()));
+      wake(lane == Lane::kFast ? world_->now() : next_look(world_->now(), behind_until()));
     }
   } else if (dozing_ && lane_ == Lane::kFast && can_wait(kind)) {
     box.packets.emplace_back(packet, local_now());
@@ -208,7 +212,7 @@ void Thread::turn() {
             (lane_ == Lane::kExact || (role_of(node_) == Role::kReplica && polled - now <= timers::kFastDoze));
   const bool has_more = publishes() ? has_input() : !inbox(lane_).packets.empty();
   if (senders_ != nullptr && has_more && !dozing_) {
-    wake(std::max(world_->now(), behind_until()));
+    wake(next_look(world_->now(), behind_until()));
   }
   const Time due = has_more && senders_ == nullptr ? now : polled;
   spins_ = due <= now && !had_input ? spins_ + 1 : 0;
