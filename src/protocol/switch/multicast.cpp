@@ -17,7 +17,7 @@ bool is_far(const Context& context, NodeId port) {
 
 }  // namespace
 
-Multicast::Multicast(Context& context) : context_(&context), batches_(context), ports_(kNodeIds) {}
+Multicast::Multicast(Context& context) : context_(&context), patience_(Batches(context).patience()), ports_(kNodeIds) {}
 
 void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
   Port& known = ports_.at(raw(port));
@@ -69,8 +69,8 @@ void Multicast::regroup() {
     wanted_.add(rest);
     ++context_->metrics.subscribers;
     const auto port = static_cast<NodeId>(node);
-    const bool gathers = role_of(port) == Role::kReplica && !rest.takes_data() && rest.takes(kDigestTopic);
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
+      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kDigestTopic);
       if (!part.empty()) {
         ports[{traffic_class, gathers, ports_[node].trunk_bytes, is_far(*context_, port), part}].push_back(port);
       }
@@ -113,22 +113,19 @@ Time Multicast::send(std::span<const Departure> batch, Time now) {
   regroup();
   bool pages_leave = false;
   for (auto& [audience, members] : audiences_) {
-    const bool is_bulk = audience.traffic_class == TrafficClass::kBulk;
-    // Pages wait for the next round.
-    const Duration patience = std::min(batches_.patience(), is_bulk ? batches_.round / 2 : Duration::max());
     for (const Departure& departure : batch) {
       if (!audience.subscription.takes(departure.group)) {
         continue;
       }
       if (audience.gathers) {
         Writer(members.gathered).append(departure.frame);
-        members.due = std::min(members.due, now + patience);
+        members.due = std::min(members.due, now + patience_);
       } else {
         chosen_.push_back(departure.frame);
       }
     }
+    pages_leave = pages_leave || (audience.traffic_class == TrafficClass::kBulk && !chosen_.empty());
     send_chosen(audience, members);
-    pages_leave = pages_leave || (is_bulk && now >= members.due);
   }
   Time next = kNever;
   for (auto& [audience, members] : audiences_) {

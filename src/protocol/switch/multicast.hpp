@@ -49,7 +49,7 @@ class Multicast {
   /// has trains of its own and those are made once for all.
   struct Audience {
     TrafficClass traffic_class{};
-    /// Its replicas read only at their ticks, so digests and a rollup's pages may wait to share a send.
+    /// Its replicas read digests only at their ticks, so those may wait to share a send with a rollup's pages.
     bool gathers = false;
     std::size_t trunk_bytes = 0;
     bool is_far = false;
@@ -70,7 +70,7 @@ class Multicast {
   void send_gathered(const Audience& audience, Members& members);
 
   Context* context_;
-  Batches batches_;
+  Duration patience_;
   /// By node id.
   std::vector<Port> ports_;
   /// In the order of sending.
