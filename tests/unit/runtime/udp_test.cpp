@@ -391,7 +391,7 @@ Train train_of(Kind kind, std::size_t count, std::size_t size) {
 TEST_F(Udp, DigestsRideAtTheFrontOfARollupsTrainIfItHasRoom) {
   const Descriptor descriptor = sender.open_sender();
   cluster.replicas[1].takes = Takes::kSums;
-  const Socket taker(cluster, replica(1));
+  const Socket taker(cluster, replica(1), 0, true);
   SendBatch batch(sender, descriptor);
   Inbox inbox(taker);
   const Train digests = train_of(Kind::kDigest, 2, 200);
