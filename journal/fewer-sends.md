@@ -16,7 +16,9 @@ Runs are of `kestrel` for 6 to 12 s on 32 cores, with other work paused. The sam
 | A digest in the train of a rollup's pages | 47,000 of 52,000 digests a second need no send. | 2.3, 2.4, 2.5, 2.6, with the digest itself, which was not timed apart |
 | A spare signal in the updates' train | 99% of the signals to the first switch are spare, so a tick is two sends in one call. | The same runs |
 
-The second row's runs also ended a subscription to the repeats at once, which was then [taken out](#what-failed). With it, a short run has 4 s of repeats, and 81,000 to 85,000 wake-ups.
+The second row's runs also ended a subscription to the repeats at once, which was then [taken out](#what-failed). As it is now, a short run has 4 s of repeats, and 81,000 to 85,000 wake-ups.
+
+In one pair of runs with the digest on both sides, the first two changes together took the switches from 3.06 cores to 2.61. Other work kept 8 cores busy during the first, so that overstates the gain.
 
 ## The spare signal
 
@@ -44,6 +46,7 @@ Any one meter now wakes a replica through any one switch, where it took two of t
 - **Ending a subscription to the repeats at once.** `narrow-uplinks` went from a flag p99 of 38 ms to 53. Its links narrow at 2 s, when every replica still has the repeats that it asked for at its start. With the fault at 6 s,
   the program from before these changes also flags 2 of 216 floods after 50 ms. A Welcome comes with the tick, and can miss every burst of pages, so a replica may take seconds to see that it loses frames. Gaps in the stamps of pages would show it at once. That is not built.
 - **Copies that all come together.** A full queue drops them all. One more now follows a millisecond later, for a fifth send. With the fault at 6 s, the flag p99 was then 30 ms and the worst 44, against 42 and 61 before (one run each).
+- **Pages that wait a batch for digests.** Digests come first anyway, so the wait was taken out after the counts above. With it, two tests of convergence failed at one seed each, which may be chance: one of them passed 11 other seeds either way.
 - **Plain loads in the meter.** Variants took turns within one run. In cycles for a record: 59 for prefetches that run ahead of the adds, 83 for passes of plain loads, 70 for loads of the slots only, and **55 for passes of prefetches,** which is kept.
   With AVX2 that is 65: 9 to unpack, 34 to find the cells, and 22 to add. A local copy of the next position saved 1, and prefetching each slot twice 2.
 - **Serving the ports in opposite orders at the two switches.** The flag p50 was 17.9 ms against 17.8. A trace of 293 rises shows why: the last replica's socket has a rise after 0.9 ms, and the slowest replica leaves it there for 1.65 ms, or 4.7 at the p99.
