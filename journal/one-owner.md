@@ -55,6 +55,14 @@ These are µs for one call at a replica that takes sums, as the medians of three
 - **One queue that only the first thread emptied.** After a single clash, prompt observers were told over a second late on a full machine. The fast thread now makes up those calls itself.
 - **Dozing while the first thread fetched.** Pages that were multicast again waited for a tick, and the replicas fetched 66 by unicast where 40 are allowed.
 
+## A livelock
+
+One run of `kestrel` on a slower machine never ended. On 16 cores it came back at the first try: a minute after the traffic had stopped, the host was still full. The fast threads took 7.9 cores and the switches 5.4, all in real time.
+That left the first threads one core, too little to finish the rollups that they kept asking for. `PageLag` now makes a replica doze while its first thread is late, and unsubscribe once its queue overflows.
+Three runs on 15 or 16 cores then converged in 6.0 to 7.3 s, with over four cores for the first threads meanwhile. The two rules were not measured apart.
+
+ThreadSanitizer also reported freed memory in a send. We blamed the sanitizer and padded a buffer, which changed nothing. The outbox had grown after a batch pointed into it.
+
 ## Fault tests that changed
 
 - **The impairer lies below `Receiver`.** Before, every delayed datagram woke a thread when it was due, and an impaired replica neither dozed nor stood in. Now it wakes only a thread that watches its socket, and counts as

@@ -89,6 +89,10 @@ void FastThread::take_turns(const std::stop_token& stop) {
   Receiver::Wakening wakening{.at = Clock::now()};
   for (Time due = kLongAgo; !stop.stop_requested();) {
     begin_turn(wakening);
+    if (const auto lag = publishes_ ? lag_.review(passed_.size() == 0, wakening.at) : std::nullopt) {
+      ticker_->set_lag(*lag);
+      wakening.is_roused = true;
+    }
     const Time now = take_input(wakening, due);
     due = machine_->poll(latest_ = now);
     ++context_.metrics.turns;
@@ -162,6 +166,7 @@ bool FastThread::receive(Queue queue, Time limit) {
     looked = has_more && (!may_bring_pages || looked == before) ? Clock::now() : looked;
   }
   if (wakes_first) {
+    lag_.on_wake_up(looked);
     first_->wake();
   }
   return has_more;
@@ -200,7 +205,10 @@ bool FastThread::deliver(const Delivery& delivery, Time now) {
     // It does not read the page, but learns that the switch works.
     machine_->receive(from, passed, latest_ = came);
   }
-  context_.metrics.dropped_egress += passed_.push(delivery, now) ? 0 : 1;
+  if (!passed_.push(delivery, now)) {
+    ++context_.metrics.dropped_egress;
+    lag_.on_overflow();
+  }
   return !can_wait || !first_->is_dozing() || passed_.is_filling();
 }
 

@@ -107,6 +107,7 @@ class FastThread final : private Network {
   Ticker* ticker_ = nullptr;
   FastLane* lane_ = nullptr;
   TrainQueue passed_;
+  PageLagMeter lag_;
   TrainQueue from_first_;
   Handoff for_first_;
   /// When a report last found the first thread's queue full.

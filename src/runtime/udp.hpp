@@ -112,8 +112,7 @@ class SendBatch {
     /// Any riders, each with its padding, and then the train.
     std::array<iovec, (2 * kMostRiders) + 1> pieces{};
     std::size_t segment = 0;
-    /// ThreadSanitizer reads a header's length past the last note.
-    alignas(cmsghdr) std::array<std::uint8_t, (2 * CMSG_SPACE(sizeof(int))) + sizeof(cmsghdr)> control{};
+    alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control{};
   };
 
   /// Puts the message before the last at the front of the last, if it can go there.

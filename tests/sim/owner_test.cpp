@@ -28,5 +28,25 @@ TEST(Owner, TheFirstThreadAdoptsEveryRollupAndSeldomWakes) {
   sim.finish();
 }
 
+TEST(Owner, AReplicaThatCannotTakeItsPagesIsSentNoneUntilItCan) {
+  SumsScript sim(with_sums(busy(small_plan(3), 5), 3));
+  std::optional<Packet> page;
+  sim.fabric.drop(of_kind({Kind::kRollup}) & from({kS0, kS1}) & to({kR0}) & [&page](const Packet& packet) {
+    page = packet;
+    return false;
+  });
+  ASSERT_TRUE(sim.run_until([&page] { return page.has_value(); }, 1s));
+  sim.hosts.process(kR0).thread(Thread::Lane::kExact).stall_until(sim.world.now() + 3s);
+  for (int copy = 0; copy < 5000; ++copy) {
+    sim.hosts.deliver(page.value());
+    sim.run_for(100us);
+  }
+  page.reset();
+  sim.run_for(2s);
+  EXPECT_FALSE(page.has_value());
+  EXPECT_TRUE(sim.run_until([&page] { return page.has_value(); }, 1500ms));
+  sim.finish();
+}
+
 }  // namespace
 }  // namespace tallycast::sim

@@ -6,6 +6,7 @@
 
 #include "protocol/state/handover.hpp"
 #include "protocol/sync/path_times.hpp"
+#include "protocol/tick/division.hpp"
 #include "protocol/wire/history.hpp"
 #include "protocol/wire/messages.hpp"
 
@@ -49,6 +50,8 @@ struct KeeperNews {
 struct Board {
   Latest<PublisherNews> publisher;
   Latest<KeeperNews> keeper;
+  /// The fast thread's own.
+  PageLag lag = PageLag::kNone;
   /// Each has the named machine polled soon.
   std::function<void()> wake_keeper = [] {};
   std::function<void()> wake_publisher = [] {};

@@ -87,8 +87,9 @@ void ReplicaMachine::follow_keeper() {
   }
   const KeeperNews& news = board_->keeper.get();
   context_->marks.on_votes(news.history, news.votes);
-  if (std::exchange(rollup_topics_, news.topics) != news.topics) {
-    link_.subscribe_own(news.topics);
+  const OwnTopicSet topics = board_->lag == PageLag::kOverrun ? OwnTopicSet{} : news.topics;
+  if (std::exchange(rollup_topics_, topics) != topics) {
+    link_.subscribe_own(topics);
   }
 }
 

@@ -26,7 +26,8 @@ class ReplicaMachine final : public Machine, public OwnTotals {
   /// Waking costs a replica that takes no updates more than all its work, so it looks at its digests and
   /// timers once a tick, unless the KeeperMachine is waiting for pages.
   [[nodiscard]] bool dozes() const override {
-    return board_ != nullptr && board_->keeper.get().dozes && publisher_.can_doze() && !link_.suspects();
+    return board_ != nullptr && (board_->keeper.get().dozes || board_->lag != PageLag::kNone) &&
+           publisher_.can_doze() && !link_.suspects();
   }
   [[nodiscard]] NodeStatus status(Time now) const override;
 

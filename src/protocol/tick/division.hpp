@@ -1,9 +1,45 @@
 // Which of the two threads of a replica or an aggregator handles each datagram. Nothing in one need be valid.
 #pragma once
 
-#include "protocol/wire/frame.hpp"
+#include <optional>
+#include <utility>
+
+#include "protocol/fast/timers.hpp"
+#include "protocol/state/machine.hpp"
 
 namespace tallycast {
+
+/// How the first thread keeps up with the pages that the fast thread passes on. Bringing it more than it can take would
+/// use the processor time that it lacks, and in real time, so a full host would stay full for good.
+enum class PageLag : std::uint8_t {
+  kNone,
+  /// It has not answered a wake-up within a tick, so no page is worth waking for.
+  kLate,
+  /// The queue has overflowed, and the replica subscribes to no rollups until that is empty.
+  kOverrun,
+};
+
+/// Works that out, on the fast thread.
+class PageLagMeter {
+ public:
+  void on_wake_up(Time now) { woken_ = std::min(woken_, now); }
+  void on_overflow() { has_overflowed_ = true; }
+  /// Call before each turn's input. Returns the lag if it has changed.
+  std::optional<PageLag> review(bool is_empty, Time now) {
+    if (is_empty) {
+      woken_ = kNever;
+      has_overflowed_ = false;
+    }
+    const PageLag short_of_overrun = woken_ < now - timers::kFastDoze ? PageLag::kLate : PageLag::kNone;
+    const PageLag lag = has_overflowed_ ? PageLag::kOverrun : short_of_overrun;
+    return std::exchange(lag_, lag) != lag ? std::optional(lag) : std::nullopt;
+  }
+
+ private:
+  Time woken_ = kNever;
+  bool has_overflowed_ = false;
+  PageLag lag_ = PageLag::kNone;
+};
 
 /// Rollups, reads, peers' totals and the register.
 constexpr bool is_for_keeper(Kind kind) {

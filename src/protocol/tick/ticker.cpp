@@ -78,6 +78,13 @@ void Ticker::receive(NodeId from, Bytes datagram, Time now) {
   }
 }
 
+void Ticker::set_lag(PageLag lag) {
+  for (std::uint8_t shard = 0; shard < replica_->map().shards(); ++shard) {
+    replica_->board(shard)->lag = lag;
+  }
+  replica_due_ = kLongAgo;
+}
+
 void Ticker::poll_replica(Time now) {
   const bool is_stirred = is_stirred_.load(std::memory_order_relaxed) && is_stirred_.exchange(false);
   if (is_stirred || now >= replica_due_) {

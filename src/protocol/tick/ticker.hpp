@@ -5,6 +5,7 @@
 
 #include "protocol/fast/lane.hpp"
 #include "protocol/fast/signaller.hpp"
+#include "protocol/tick/division.hpp"
 
 namespace tallycast {
 
@@ -38,6 +39,8 @@ class Ticker final : public Machine {
   void own(ShardedReplica& replica) { replica_ = &replica; }
   /// Has the next poll include that replica, which otherwise waits for a frame, a timer or a tick. For any thread.
   void stir() { is_stirred_.store(true, std::memory_order_release); }
+  /// For that replica too. It holds until the next call.
+  void set_lag(PageLag lag);
 
   [[nodiscard]] FastLane& lane() { return lane_; }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.

@@ -2,7 +2,7 @@
 
 #include "protocol/fast/timers.hpp"
 #include "protocol/state/timers.hpp"
-#include "protocol/tick/division.hpp"
+#include "protocol/tick/ticker.hpp"
 
 namespace tallycast::sim {
 namespace {
@@ -121,6 +121,7 @@ bool Thread::pass_on(const Packet& packet, Time came) {
   Inbox& box = other_->inbox(Lane::kExact);
   if (box.packets.size() >= kMostPassed) {
     ++contexts.front().metrics.dropped_egress;
+    lag_.on_overflow();
     return true;
   }
   box.bytes += packet.bytes.size();
@@ -129,6 +130,7 @@ bool Thread::pass_on(const Packet& packet, Time came) {
   const bool is_filling =
       4 * box.packets.size() > plan.socket_room || (plan.capacity && 4 * box.bytes > plan.capacity->socket_bytes);
   if (!can_wait || !other_->dozing_ || is_filling) {
+    lag_.on_wake_up(local_now());
     other_->wake(world_->now());
   }
   return true;
@@ -198,6 +200,9 @@ bool Thread::receive_batch() {
 
 void Thread::turn() {
   turn_due_ = kNever;
+  if (const auto lag = publishes() ? lag_.review(!other_->has_input(), local_now()) : std::nullopt) {
+    dynamic_cast<Ticker&>(*machine_).set_lag(*lag);
+  }
   const bool had_input = has_input();
   if (senders_ != nullptr) {
     receive_as_switch();

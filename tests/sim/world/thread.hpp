@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "protocol/fast/spare.hpp"
+#include "protocol/tick/division.hpp"
 #include "sim/world/world.hpp"
 
 namespace tallycast::sim {
@@ -99,6 +100,7 @@ class Thread final : public Network {
   std::array<Inbox, 2> inboxes_;
   Thread* senders_ = nullptr;
   Thread* other_ = nullptr;
+  PageLagMeter lag_;
   /// When the senders get to the latest batch of updates.
   Time last_batch_taken_;
   bool dozing_ = false;

@@ -28,7 +28,10 @@ class Delayed : public testing::Test {
   /// When the datagram is said to have come, if there is one.
   std::optional<Time> receive(Queue queue) {
     std::optional<Time> came;
-    receiver.receive(queue, [&](const Delivery& delivery, Time now) { came = now - delivery.waited; });
+    receiver.receive(queue, [&](const Delivery& delivery, Time now) {
+      EXPECT_GE(delivery.waited, Duration{});
+      came = now - delivery.waited;
+    });
     return came;
   }
 
