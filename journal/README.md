@@ -158,6 +158,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [independent-check-of-detection](independent-check-of-detection.md) | The same check for the fast lane, the window and bans, which takes a replica at its word about the sure rate. |
 | [independent-check-of-dated-ticks](independent-check-of-dated-ticks.md) | The same check through HTTP and the library found four kinds of false flag, one silent miss and no wrong total. |
 | [independent-check-of-changed-tests](independent-check-of-changed-tests.md) | The fault tests that 0.5.0 changed are compared with what they replaced. Three mutants had become weaker, and one test hides a repeat. |
+| [changed-tests-0.8.0](changed-tests-0.8.0.md) | The same check for 0.8.0 lists the tests that became weaker. A reading of the new code found a witness that could spin. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
