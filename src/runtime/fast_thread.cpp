@@ -9,6 +9,7 @@
 #include "protocol/fast/timers.hpp"
 #include "protocol/fast/view.hpp"
 #include "protocol/shards/shard_map.hpp"
+#include "runtime/heap_reserve.hpp"
 #include "runtime/host_clock.hpp"
 #include "runtime/thread.hpp"
 
@@ -69,6 +70,7 @@ void FastThread::start() {
   thread_ = start_thread([this](const std::stop_token& stop) {
     const bool is_granted = prefer_this_thread(ticker_ != nullptr ? Urgency::kRealTime : Urgency::kRealTimeFirst);
     context_.metrics.real_time_refused = is_granted ? 0 : 1;
+    const HeapReserve reserve;
     own_thread_ = std::this_thread::get_id();
     take_turns(stop);
     own_thread_ = std::thread::id{};

@@ -34,6 +34,9 @@ class Pages {
     if (mapping_ == MAP_FAILED) {
       throw std::bad_alloc();
     }
+    // The first write to a mapping takes a lock of the whole process, so it is not left to a real-time thread.
+    *static_cast<volatile char*>(mapping_) = 0;
+    madvise(mapping_, mapped_, MADV_DONTNEED);
     void* start = mapping_;
     items_ = {static_cast<T*>(std::align(page, bytes, start, room)), count};
     if (touch == Touch::kNow) {
