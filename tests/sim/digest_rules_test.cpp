@@ -114,6 +114,22 @@ TEST_P(DigestRules, AnotherWitnessTakesADetourThatTheSpeakerHasNotHeardOf) {
   sim.finish();
 }
 
+TEST_P(DigestRules, ASpeakerOwesNothingThatRestedOnTheWordOfAWitnessWhichHasRestarted) {
+  Script sim(ticking(plan_for(2)));
+  sim.stall(kW0, 1h);
+  sim.fabric.drop(to({kW0}) & (digests() | of_kind({Kind::kVectorPage})));
+  // The word of the second witness comes just before that of its next life, and while the speaker waits for updates.
+  const Fabric::RuleId late = sim.fabric.hold(from({kW1}) & to({kW0}) & of_kind({Kind::kDisk}));
+  sim.run_for(20ms);
+  sim.fabric.drop(to({kW0}) & counts());
+  sim.run_for(30ms);
+  sim.crash(kW1, Fate::kKept);
+  sim.hosts.start(kW1);
+  sim.fabric.lift(late);
+  EXPECT_LE(count(sim, digests() & from({kW0}), 100ms), 30);
+  sim.finish();
+}
+
 TEST_P(DigestRules, NoSpeakerPassesOnWordOfALifeThatTheOtherKnowsToBeSuperseded) {
   Script sim(plan_for(2));
   ReplicaProcess& zombie = sim.hosts.replica(kR1);

@@ -283,7 +283,11 @@ void Digests::send(Block& block, std::uint8_t present, Time now) {
 Time Digests::poll(std::uint8_t present, Time now) {
   // The publishers will forget what the earlier life said.
   if (std::exchange(told_lives_, lives_->all()) != lives_->all()) {
-    std::ranges::for_each(members_, [](Member& member) { member.told = Tally<std::uint64_t>(); });
+    for (Member& member : members_) {
+      member.told = Tally<std::uint64_t>();
+      // What was owed may have rested on that life's word, and then no digest could tell it.
+      member.owed_since = kNever;
+    }
     std::ranges::for_each(blocks_, [](Block& block) { block.has_changed = true; });
   }
   Time next = kNever;
