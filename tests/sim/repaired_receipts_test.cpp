@@ -24,7 +24,7 @@ Plan publishers() {
 TEST(Receipts, AWitnessThatLivesOnRepairsSendsNoMoreOfThem) {
   Script sim(publishers());
   double receipts = 0;
-  sim.fabric.drop(from({kW0}) & of_kind({Kind::kDigest}) & [&](const Packet&) {
+  sim.fabric.drop(from({kW0, kW1, kW2}) & of_kind({Kind::kDigest}) & [&](const Packet&) {
     ++receipts;
     return false;
   });
