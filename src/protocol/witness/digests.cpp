@@ -25,6 +25,17 @@ constexpr Duration kRetold = 30ms;
 constexpr Duration kBeforeTrain = 1ms;
 constexpr Duration kTrainOverdue = 3 * sums::kBurstInterval / 2;
 
+/// Marks the stamps that the row lists, and returns the first that comes after all of those.
+auto mark_told(auto& seen, const DigestRow& row) {
+  auto own = seen.begin();
+  for (StampReader stamps(row.stamps); const std::optional<NumberedStamp> told = stamps.next();) {
+    for (; own != seen.end() && own->number <= told->number; ++own) {
+      own->is_told = own->is_told || own->number == told->number;
+    }
+  }
+  return own;
+}
+
 }  // namespace
 
 Digests::Digests(Context& context, const SwitchLink& link, const Detours& detours, const Streams& streams,
@@ -113,12 +124,7 @@ void Digests::on_digest(NodeId through, const Frame& frame, const BlockDigest& d
       member.told.state(witness, disks.of(witness));
     }
     is_behind = is_behind || disks.of_two() < member.told.of_two();
-    auto own = member.stamps.begin();
-    for (StampReader stamps(row->stamps); const std::optional<NumberedStamp> told = stamps.next();) {
-      for (; own != member.stamps.end() && own->number <= told->number; ++own) {
-        own->is_told = own->is_told || own->number == told->number;
-      }
-    }
+    const auto own = mark_told(member.stamps, *row);
     is_behind = is_behind || (own != member.stamps.end() && own->number <= disks.of_two());
   }
   if (block == nullptr) {
