@@ -43,6 +43,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [few-copies](few-copies.md) | Only replicas that lose frames get every repeat of a rise, and trunks need both ends' consent. |
 | [one-pipeline](one-pipeline.md) | One thread serves both lanes of a switch in shared batches, and only a rise waits for none. |
 | [fewer-sends](fewer-sends.md) | A spare signal rides with the updates, a digest with the pages, and a switch passes one copy of each rise. |
+| [address-space-lock](address-space-lock.md) | The fast thread keeps a reserve in its heap, since growing it could wait a second for a starved thread. |
 | [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
 | [intervals](intervals.md) | A count has a stated interval, and proves a rate only in spans that hold all of it. |
 
