@@ -92,6 +92,7 @@ bool PeerTotals::is_further(const std::vector<UpdateId>& vector) const {
 
 void PeerTotals::on_vector(NodeId from, const PeerVector& vector, Time now) {
   std::vector<UpdateId> summed;
+  summed.reserve(vector.rows.size());
   for (const VectorRow& row : vector.rows) {
     summed.push_back({row.applied.publisher, row.applied.life, row.on_disk});
   }

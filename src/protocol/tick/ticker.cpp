@@ -120,14 +120,14 @@ Time Ticker::poll(Time now) {
 }
 
 NodeStatus Ticker::status(Time now) const {
-  NodeStatus status = lane_.status(now);
-  signaller_.add_status(status, now);
+  NodeStatus fast = lane_.status(now);
+  signaller_.add_status(fast, now);
   if (replica_ == nullptr) {
-    return status;
+    return fast;
   }
-  NodeStatus whole = replica_->status(now);
-  add_fast_status(whole, status);
-  return whole;
+  NodeStatus status = replica_->status(now);
+  add_fast_status(status, fast);
+  return status;
 }
 
 }  // namespace tallycast
