@@ -75,6 +75,12 @@ void Publisher::on_digest(const BlockDigest& digest, const WitnessLives& known, 
 
 void Publisher::on_row(const DigestRow& row, const WitnessLives& lives, Time now) {
   window_->on_row(row, now);
+  if (row.may_repeat && last_ != Last::kOther) {
+    // Monitoring takes a counter that stands still for a sign that saving has stopped.
+    context_->metrics.updates_saved += last_ == Last::kRepeat ? 1 : 0;
+    last_ = Last::kAnswered;
+    rested_at_ = now;
+  }
   const Mark saved{{row.publisher, row.life, saved_through()}};
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     if (std::min(saved.number, row.disks[witness]) > context_->cluster.tuning.counters_start) {
@@ -156,12 +162,10 @@ void Publisher::end_tick(Time now) {
   }
   PendingTick::Pieces& pieces = pending_.take(span_begin_, now);
   if (may_publish()) {
-    if (pieces.all.empty() && now - published_at_ >= timers::kHeartbeat && window_->has_sent_all() &&
-        !window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled) {
-      pieces.all.push_back(pending_.heartbeat(span_begin_));
-    }
     if (!pieces.all.empty()) {
       publish(pieces.all, now);
+    } else if (is_heartbeat_due(now)) {
+      beat(pieces.all, now);
     }
   }
   span_begin_ = now;
@@ -171,10 +175,37 @@ void Publisher::end_tick(Time now) {
   metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
 }
 
+bool Publisher::is_heartbeat_due(Time now) const {
+  const bool rests = last_ == Last::kAnswered || last_ == Last::kRepeat;
+  return window_ && now - published_at_ >= (rests ? timers::kRepeatedHeartbeat : timers::kHeartbeat) &&
+         window_->has_sent_all() && !window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled;
+}
+
+/// A repeat passes outside the window. If it is not answered, a numbered heartbeat finds out why.
+void Publisher::beat(std::vector<PendingTick::Piece>& pieces, Time now) {
+  TALLYCAST_ASSERT(window_ && pieces.empty());
+  pieces.push_back(pending_.heartbeat(span_begin_));
+  const bool is_bare = !is_holding_ && pending_.held() == 0 && published_at_ != kLongAgo;
+  if (last_ != Last::kAnswered || !is_bare || !window_->updates().empty()) {
+    publish(pieces, now);
+    last_ = is_bare ? Last::kHeartbeat : Last::kOther;
+    return;
+  }
+  const Mark id = extent().first;
+  make_manifests(id, pieces, now);
+  send_manifests();
+  context_->network.send(link_->current(),
+                         frame_of({.id = id, .flags = UpdateHeader::kRepeated}, pieces.front(), {}, now));
+  published_at_ = now;
+  last_ = Last::kRepeat;
+  ++context_->metrics.updates_published;
+}
+
 void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
   TALLYCAST_ASSERT(window_);
   make_manifests(window_->next_id(), pieces, now);
   published_at_ = now;
+  last_ = Last::kOther;
   // Whoever has only the first updates of such a tick still lacks old counts.
   const bool is_late = std::ranges::any_of(
       pieces, [now](const PendingTick::Piece& piece) { return piece.drained || now - piece.begin > timers::kSilent; });
@@ -185,28 +216,31 @@ void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now)
 
 void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now) {
   const Mark id = window.next_id();
-  const std::uint64_t end_us = in_us(now.time_since_epoch());
   const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
   const UpdateHeader header{.id = id,
                             .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
-                            .end_us = end_us,
-                            .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
                             .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
                                                                (holding ? UpdateHeader::kHolding : 0) |
                                                                (piece.drained ? UpdateHeader::kDrained : 0)),
                             .predecessor = predecessor_};
   context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
   last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
-  Buffer frame = window.spare_frame();
+  Buffer frame = frame_of(header, piece, window.spare_frame(), now);
+  observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained(),
+                           piece.first_call, piece.end_call});
+  window.push(std::move(frame), tick_due_);
+}
+
+Buffer Publisher::frame_of(UpdateHeader header, const PendingTick::Piece& piece, Buffer frame, Time now) {
+  header.end_us = in_us(now.time_since_epoch());
+  header.span_us = std::max<std::uint64_t>(1, header.end_us - in_us(piece.begin.time_since_epoch()));
   frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block_bytes + kSignatureBytes);
   Context::begin(frame, piece.topic);
   Writer writer(frame);
   writer(header);
   writer.append(pending_.block_of(piece));
   context_->finish(frame, Kind::kUpdate);
-  observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained(),
-                           piece.first_call, piece.end_call});
-  window.push(std::move(frame), tick_due_);
+  return frame;
 }
 
 void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now) {

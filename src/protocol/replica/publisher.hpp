@@ -77,19 +77,34 @@ class Publisher {
     return pending_.empty() && !lost_track_ &&
            (!window_ || (published_at_ != kLongAgo && saved_through() >= last_with_entries_));
   }
+  /// When the witnesses last answered a heartbeat from their rest, which shows that they could save.
+  [[nodiscard]] Time rested_at() const { return rested_at_; }
   /// A later life has published, so this one has stopped for good.
   [[nodiscard]] bool superseded() const { return superseded_; }
   /// Adds whatever keeps this replica's counts from being saved.
   void add_problems(std::vector<std::string>& problems, Time now) const;
 
  private:
+  /// What it has sent last.
+  enum class Last : std::uint8_t {
+    kOther,
+    /// A heartbeat with no flag, which is not the first update of its life.
+    kHeartbeat,
+    /// Such a heartbeat or its repeat, which the witnesses have allowed it to repeat once.
+    kAnswered,
+    kRepeat,
+  };
+
   [[nodiscard]] std::uint64_t saved_through() const {
     return window_->next_id().number - 1 - window_->updates().size();
   }
   /// Two witnesses must agree on where this life ends, so it stands still for the last step of its replacement.
   [[nodiscard]] bool may_publish() const { return window_ && !(registration_ && registration_->has_chosen()); }
+  [[nodiscard]] bool is_heartbeat_due(Time now) const;
+  void beat(std::vector<PendingTick::Piece>& pieces, Time now);
   void publish(const std::vector<PendingTick::Piece>& pieces, Time now);
   void publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now);
+  Buffer frame_of(UpdateHeader header, const PendingTick::Piece& piece, Buffer frame, Time now);
   void make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now);
   /// Call just before the window sends.
   void send_manifests();
@@ -127,6 +142,8 @@ class Publisher {
   /// When a digest last called each witness present.
   Tally<Time> present_{kLongAgo};
   Time published_at_ = kLongAgo;
+  Last last_ = Last::kOther;
+  Time rested_at_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -215,7 +215,8 @@ bool ReplicaMachine::tell_saved(Time now) {
   if (std::exchange(saved_, saved) != saved || saved_since_ == kLongAgo) {
     saved_since_ = now;
   }
-  const bool has_stopped = now - saved_since_ > sums::kSavingStopped + link_.timeout();
+  const bool has_stopped =
+      now - std::max(saved_since_, publisher_.rested_at()) > sums::kSavingStopped + link_.timeout();
   if (has_stopped && now - told_at_ >= sums::kSavingStopped) {
     told_at_ = now;
     const Summed own{{{{made.publisher, made.life, saved}}}};

@@ -30,6 +30,7 @@ class Subscriber final : private Follower::Host {
 
  private:
   void on_applied(Stream& stream, const Update& update, Time now) override;
+  void on_repeated(Stream& stream, const Update& update, Time now) override { proof_.on_applied(stream, update, now); }
   void on_summed(Stream& stream, const Update& update, std::uint32_t entries, Time now) override;
   void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
   void on_snapshot(Time now) override;

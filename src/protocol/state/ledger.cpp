@@ -62,6 +62,12 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
     return;
   }
   Stream& stream = streams.open(header.id);
+  if (header.repeated() && header.id.number == stream.through) {
+    stream.clock.observe(end_of(header) + late, now);
+    save(stream, header.id.number, now);
+    listener_->on_repeated(stream, update, now);
+    return;
+  }
   if (header.id.number <= stream.through) {
     ++context_->metrics.dropped_duplicate;
     return;
@@ -100,6 +106,10 @@ void Ledger::accept(const Manifest& manifest, Time now, Time when) {
       hold(stream, number, {}, now);
     }
     ++number;
+  }
+  // That of a repeated heartbeat has nothing left to pass over.
+  if (number - 1 == stream.summed && !manifest.holding && !streams.is_overtaken(stream)) {
+    hear(stream.publisher, when);
   }
   drain(stream, now);
 }

@@ -21,6 +21,8 @@ class Ledger {
   class Listener {
    public:
     virtual void on_applied(Stream& stream, const Update& update, Time now) = 0;
+    /// The last update of the stream is a heartbeat, and has been repeated.
+    virtual void on_repeated(Stream& /*stream*/, const Update& /*update*/, Time /*now*/) {}
     /// Its `entries` have been added to `totals`. Only for subscribed topics, and not with an outlet.
     virtual void on_summed(Stream& /*stream*/, const Update& /*update*/, std::uint32_t /*entries*/, Time /*now*/) {}
     virtual ~Listener() = default;

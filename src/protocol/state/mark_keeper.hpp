@@ -44,9 +44,10 @@ class MarkKeeper {
     mark_.lives[witness] = life;
     mark_.saved = acknowledged = saved;
     acknowledged.number = std::min(on_disk, saved.number);
-    if (is_news || now >= store_due_) {
+    if (is_news || (now - stored_at_ >= kStoreInterval && mark_ != stored_) || now - stored_at_ >= kRewriteInterval) {
       store();
-      store_due_ = now + kStoreInterval;
+      stored_ = mark_;
+      stored_at_ = now;
     }
   }
 
@@ -66,11 +67,14 @@ class MarkKeeper {
 
  private:
   static constexpr Duration kStoreInterval = std::chrono::seconds(1);
+  /// The last write may have failed, or the file may be gone.
+  static constexpr Duration kRewriteInterval = std::chrono::seconds(10);
 
   ReplicaMark mark_;
   bool is_in_doubt_ = false;
   Store store_;
-  Time store_due_ = kLongAgo;
+  Time stored_at_ = kLongAgo;
+  ReplicaMark stored_;
 };
 
 }  // namespace tallycast

@@ -49,7 +49,7 @@ class FirstSamples {
     number_ = std::min(number_, number);
     return number - number_ >= std::max(unsaved, 1U);
   }
-  /// A manifest says nothing of saving, so it must be stamped after such a queue has had time to empty.
+  /// A manifest or a repeated heartbeat must instead be stamped after such a queue has had time to empty.
   bool are_over(Time stamped) {
     stamped_ = std::min(stamped_, stamped);
     return stamped - stamped_ >= timers::kHeartbeat / 2;

@@ -104,6 +104,15 @@ inline constexpr Duration kPinnedCheck = 1s;
 /// A path that has brought no progress for this long is taken to be dead rather than late, and vectors are compared.
 inline constexpr Duration kPathDead = 100ms;
 
+// Rest.
+
+/// A witness is calm after this long with neither counts nor trouble, by when all totals have converged.
+inline constexpr Duration kCalmAfter = 2s;
+/// Another witness's word that it is calm stands for this long, so one may be lost.
+inline constexpr Duration kCalmStands = 7 * kUnreadProgress;
+/// A heartbeat is repeated at the first tick after this long. Nothing repairs a repeat, so three must fit in kSilent.
+inline constexpr Duration kRepeatedHeartbeat = 85ms;
+
 // Repair.
 
 /// A hole is left alone for this long, because the network may only have reordered two frames.

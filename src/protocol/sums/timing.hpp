@@ -33,7 +33,7 @@ inline constexpr Duration kIdlePoll = std::chrono::milliseconds(250);
 inline constexpr Duration kNap = std::chrono::milliseconds(110);
 /// A sending or a repair that has made no progress for this long is given up. The next rollup makes up for it.
 inline constexpr Duration kStalled = std::chrono::milliseconds(150);
-/// Even an idle replica saves heartbeats, so saving has stopped when none of its updates has been saved for this long.
+/// Even an idle replica sends heartbeats, so saving has stopped when no update is saved or answered for this long.
 inline constexpr Duration kSavingStopped = std::chrono::milliseconds(200);
 /// If no witness answers either, it compares its totals with a peer's this often.
 inline constexpr Duration kComparison = std::chrono::milliseconds(60);

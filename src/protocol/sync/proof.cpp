@@ -67,9 +67,11 @@ Time Proof::date_of(Stream& stream, const Update& update, Time now) {
   const Stamp stamp = update.frame.stamp();
   const UpdateHeader& header = update.header;
   if (link_->knows(stamp.epoch)) {
-    stream.clock_is_settled =
-        stream.clock_is_settled || stream.first_samples.are_over(header.id.number, header.unsaved);
     const Time stamped = now - link_->since(stamp, now);
+    FirstSamples& first = stream.first_samples;
+    stream.clock_is_settled =
+        stream.clock_is_settled ||
+        (header.repeated() ? first.are_over(stamped) : first.are_over(header.id.number, header.unsaved));
     if (stream.clock_is_settled) {
       return stamped;
     }
@@ -79,7 +81,7 @@ Time Proof::date_of(Stream& stream, const Update& update, Time now) {
   // that.
   Undated& earlier = undated_[header.id.publisher];
   const bool is_same_life = earlier.id.life == header.id.life;
-  if (is_same_life && header.id.number - earlier.id.number < header.unsaved) {
+  if (header.repeated() || (is_same_life && header.id.number - earlier.id.number < header.unsaved)) {
     return kLongAgo;
   }
   const Time unsaved_at = std::exchange(earlier, {header.id, proven_}).unsaved_at;

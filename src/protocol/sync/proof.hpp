@@ -24,6 +24,7 @@ class Proof {
   Proof(const Context& context, const SwitchLink& link, Ledger& ledger)
       : context_(&context), link_(&link), ledger_(&ledger) {}
 
+  /// Also for each repeat of a heartbeat.
   void on_applied(Stream& stream, const Update& update, Time now);
   /// These two must come from a witness life that counts. The receipt's vector was captured after `after`, if that is
   /// known. Returns false if it cannot be read. `behind` is as in Streams::read.

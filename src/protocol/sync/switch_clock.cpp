@@ -46,13 +46,18 @@ void SwitchClock::sample(Time asked, std::uint64_t time_us, Time now) {
   }
 }
 
-void SwitchClock::see(std::uint64_t time_us, Time now) {
-  if (time_us <= latest_.time_us || now < promptest_.came) {
-    return;
+std::uint64_t SwitchClock::vouched_us(Time now) const {
+  if (now < promptest_.came) {
+    return 0;
   }
   const Duration passed = now - promptest_.came;
-  const auto sure_us = static_cast<std::uint64_t>((passed - (passed / kDriftDivisor)) / 1us);
-  latest_.time_us = std::max(latest_.time_us, std::min(time_us, promptest_.time_us + sure_us));
+  return promptest_.time_us + static_cast<std::uint64_t>((passed - (passed / kDriftDivisor)) / 1us);
+}
+
+void SwitchClock::see(std::uint64_t time_us, Time now) {
+  if (time_us > latest_.time_us) {
+    latest_.time_us = std::max(latest_.time_us, std::min(time_us, vouched_us(now)));
+  }
 }
 
 std::optional<Time> SwitchClock::earliest(std::uint64_t time_us) const {

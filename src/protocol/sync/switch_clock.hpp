@@ -24,6 +24,8 @@ class SwitchClock {
   [[nodiscard]] Epoch epoch() const { return latest_.epoch; }
   /// The epoch, and the latest time that has been seen.
   [[nodiscard]] Stamp latest() const { return latest_; }
+  /// What the switch's clock has surely reached, by the samples and this node's clock.
+  [[nodiscard]] std::uint64_t vouched_us(Time now) const;
   /// A time on this node's clock that is surely no later than the moment when the switch's clock showed `time_us`.
   /// Empty for a time before the samples that are kept.
   [[nodiscard]] std::optional<Time> earliest(std::uint64_t time_us) const;

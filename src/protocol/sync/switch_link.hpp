@@ -78,7 +78,10 @@ class SwitchLink {
     const std::optional<std::size_t> index = find(epoch);
     return index && switches_[*index].clock.is_checked();
   }
-  /// These three are those of SwitchClock. The last two give nothing and zero for an epoch that is not known.
+  /// These four are those of SwitchClock. The last two give nothing and zero for an epoch that is not known.
+  [[nodiscard]] std::uint64_t vouched_us(NodeId of_switch, Time now) const {
+    return switches_[index_of(of_switch)].clock.vouched_us(now);
+  }
   [[nodiscard]] Stamp latest(NodeId of_switch) const { return switches_[index_of(of_switch)].clock.latest(); }
   [[nodiscard]] std::optional<Time> earliest(Epoch epoch, std::uint64_t time_us) const;
   [[nodiscard]] Duration since(const Stamp& stamp, Time now) const;

@@ -43,7 +43,7 @@ void DigestRow::append_to(Buffer& rows) const {
   Writer writer(rows);
   writer(publisher, std::uint16_t{});
   const std::size_t begin = rows.size();
-  writer(life);
+  writer(life, may_repeat);
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     put_change(rows, witness > 0 ? disks[witness - 1] : 0, disks[witness]);
   }
@@ -60,7 +60,7 @@ std::optional<DigestRow> DigestRow::take(Bytes& rows, std::optional<std::uint16_
     Reader in(all.take(length));
     rows = all.rest();
     if (row.publisher == publisher.value_or(row.publisher)) {
-      in(row.life);
+      in(row.life, row.may_repeat);
       for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
         row.disks[witness] = get_change(in, witness > 0 ? row.disks[witness - 1] : 0);
       }

@@ -36,6 +36,8 @@ struct DigestRow {
   std::array<std::uint64_t, kWitnesses> disks{};
   /// As a StampWriter leaves them.
   Bytes stamps;
+  /// Its latest heartbeat has found the witnesses at rest, so the next may be a repeat.
+  bool may_repeat = false;
 
   void append_to(Buffer& rows) const;
   /// Takes the first row off `rows`, or with a `publisher` all up to that one's next. Nothing if there is none, or if

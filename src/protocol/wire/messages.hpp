@@ -51,6 +51,8 @@ struct UpdateHeader {
   static constexpr std::uint8_t kDrained = 4;
   /// The publisher still holds counts back.
   static constexpr std::uint8_t kHolding = 16;
+  /// A heartbeat that is saved, sent again with a new time: its publisher still has nothing to add.
+  static constexpr std::uint8_t kRepeated = 32;
   /// Updates that release 0.3.0 stored may have these flags, each with a field that is no longer read.
   static constexpr std::uint8_t kOldCut = 2;
   static constexpr std::uint8_t kOldSampling = 8;
@@ -69,6 +71,7 @@ struct UpdateHeader {
 
   [[nodiscard]] bool has_predecessor() const { return (flags & kHasPredecessor) != 0; }
   [[nodiscard]] bool holding() const { return (flags & kHolding) != 0; }
+  [[nodiscard]] bool repeated() const { return (flags & kRepeated) != 0; }
   [[nodiscard]] bool drained() const { return (flags & kDrained) != 0; }
 
   /// Of one that this release writes.

@@ -185,10 +185,13 @@ struct DiskVector {
   Progress progress;
   /// As Streams::newest_digest().
   std::uint64_t newest = 0;
+  /// As Rest::is_calm().
+  bool is_calm = false;
 
   static void fields(auto& io, auto& m) {
     auto& receipt = m.progress;
-    io(U48(m.sent_us), m.newest, receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width, receipt.low_bits);
+    io(U48(m.sent_us), m.newest, m.is_calm, receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width,
+       receipt.low_bits);
   }
 };
 

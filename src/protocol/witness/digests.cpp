@@ -61,7 +61,7 @@ Tally<std::uint64_t> Digests::disks_of(const Stream& stream) const {
   return disks;
 }
 
-void Digests::on_update(const Update& update, Time now) {
+void Digests::on_update(const Update& update, bool rests, Time now) {
   const Mark& id = update.header.id;
   if (!Streams::valid(id) || follow(id.publisher) == nullptr) {
     return;
@@ -76,6 +76,10 @@ void Digests::on_update(const Update& update, Time now) {
     return;
   }
   member.heard = now;
+  member.may_repeat = rests && !is_repair && update.block.empty();
+  if (member.may_repeat && update.header.repeated() && block.voice == Voice::kSpeaking) {
+    block.repeats_now = true;
+  }
   std::vector<Seen>& stamps = member.stamps;
   if (id.number > member.acknowledged + update.header.unsaved) {
     member.acknowledged = id.number - update.header.unsaved;
@@ -105,6 +109,7 @@ void Digests::on_digest(NodeId through, const Frame& frame, const BlockDigest& d
     }
     block = &blocks_[digest_block_of(row->publisher)];
     Member& member = members_[row->publisher];
+    member.may_repeat = member.may_repeat && !row->may_repeat;
     Tally<std::uint64_t> disks;
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
       disks.state(witness, digest.lives[witness] == told_lives_[witness] ? row->disks[witness] : 0);
@@ -248,7 +253,7 @@ void Digests::send(Block& block, std::uint8_t present, Time now) {
       continue;
     }
     Member& member = members_[publisher];
-    DigestRow row{.publisher = publisher, .life = member.life};
+    DigestRow row{.publisher = publisher, .life = member.life, .may_repeat = std::exchange(member.may_repeat, false)};
     const Tally<std::uint64_t> disks = disks_of(*stream);
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
       member.told.state(witness, row.disks[witness] = disks.of(witness));

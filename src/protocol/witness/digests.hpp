@@ -23,7 +23,7 @@ class Digests {
 
   [[nodiscard]] Topic topic_of(std::uint16_t publisher) const { return blocks_[digest_block_of(publisher)].topic; }
   /// For every copy, after the ledger has seen it.
-  void on_update(const Update& update, Time now);
+  void on_update(const Update& update, bool rests, Time now);
   /// For another witness's.
   void on_digest(NodeId through, const Frame& frame, const BlockDigest& digest, Time now);
   /// That switch has sent a page of this witness's rollup on to all replicas that take sums.
@@ -56,6 +56,8 @@ class Digests {
     /// No digest has said yet what this witness has known since then of the updates up to here.
     std::uint64_t owed = 0;
     Time owed_since = kNever;
+    /// As in DigestRow. It is told once for each heartbeat, so a publisher that is not heard is not told.
+    bool may_repeat = false;
   };
   /// Publishers whose ticks fall together, so that the same syncs save their updates.
   struct Block {

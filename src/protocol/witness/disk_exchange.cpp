@@ -33,11 +33,12 @@ void DiskExchange::receive(std::size_t witness, const DiskVector& vector, Time n
 }
 
 Time DiskExchange::poll(bool has_synced, Time now) {
-  if (now < due_ && !has_synced) {
-    return due_;
+  if (now < due() && !has_synced) {
+    return due();
   }
   DiskVector vector{static_cast<std::uint64_t>((now - began_) / 1us), {.lives = lives_->all()}};
   vector.newest = streams_->newest_digest();
+  vector.is_calm = rest_->is_calm();
   streams_->describe(vector.progress, low_bits_, max_body(context_->cluster.tuning));
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     const Reading& clock = clocks_[witness];
@@ -49,8 +50,15 @@ Time DiskExchange::poll(bool has_synced, Time now) {
       context_->send(node_id(Role::kWitness, witness), vector);
     }
   }
+  sent_at_ = now;
+  return due();
+}
+
+/// At rest all three send together, which saves wake-ups.
+Time DiskExchange::due() const {
   // With no aggregators no witness serves sums, and so none needs a proof.
-  return due_ = now + (context_->cluster.aggregators.empty() ? timers::kUnreadProgress : sums::kDiskPoll);
+  return rest_->next_pulse(sent_at_, context_->cluster.aggregators.empty() ? timers::kUnreadProgress : sums::kDiskPoll,
+                           0);
 }
 
 }  // namespace tallycast

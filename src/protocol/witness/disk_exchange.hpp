@@ -5,6 +5,7 @@
 
 #include "protocol/sync/proof.hpp"
 #include "protocol/wire/sums_messages.hpp"
+#include "protocol/witness/rest.hpp"
 
 namespace tallycast {
 
@@ -12,9 +13,10 @@ namespace tallycast {
 /// reached when the vector was captured, which dates the proof.
 class DiskExchange {
  public:
-  /// All four must outlive it.
-  DiskExchange(Context& context, const Streams& streams, const KnownLives& lives, Proof& proof, Time now)
-      : context_(&context), streams_(&streams), lives_(&lives), proof_(&proof), began_(now) {}
+  /// All five must outlive it.
+  DiskExchange(Context& context, const Rest& rest, const Streams& streams, const KnownLives& lives, Proof& proof,
+               Time now)
+      : context_(&context), rest_(&rest), streams_(&streams), lives_(&lives), proof_(&proof), began_(now) {}
 
   /// These two only while this witness's word counts. The first also needs a sender whose word does.
   void receive(std::size_t witness, const DiskVector& vector, Time now);
@@ -29,13 +31,16 @@ class DiskExchange {
     [[nodiscard]] std::uint64_t reached_us(Time now) const;
   };
 
+  [[nodiscard]] Time due() const;
+
   Context* context_;
+  const Rest* rest_;
   const Streams* streams_;
   const KnownLives* lives_;
   Proof* proof_;
   Time began_;
   std::array<Reading, kWitnesses> clocks_;
-  Time due_ = kLongAgo;
+  Time sent_at_ = kLongAgo;
   Buffer low_bits_;
 };
 

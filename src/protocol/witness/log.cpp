@@ -14,6 +14,8 @@ constexpr Duration kSyncInterval = 2ms;
 constexpr Duration kTrimInterval = 200ms;
 /// Damage to the last write looks like a crash during it, so an idle log adds a write that says the last one ended.
 constexpr Duration kSealAfter = 20ms;
+/// With blocks of 4 KiB, that comes to 0.35 GB a day.
+constexpr Duration kProbeInterval = 1s;
 constexpr std::size_t kLeastBacklog = std::size_t{1} << 20U;
 constexpr std::size_t kMostBacklog = std::size_t{256} << 20U;
 /// A checkpoint holds every body that is not trimmed, so a witness that is behind puts it off until its log is this
@@ -58,6 +60,8 @@ void Log::on_applied(Stream& stream) {
     touch(stream);
   }
 }
+
+void Log::probe(Time now) { seal_due_ = std::min(seal_due_, now + kProbeInterval); }
 
 void Log::demand_checkpoint() {
   awaits_checkpoint_ = true;

@@ -25,6 +25,8 @@ class Log {
   void on_applied(Stream& stream);
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
   void demand_checkpoint();
+  /// Makes sure of a write within a second. Only a write shows that a disk has stalled or lost its files.
+  void probe(Time now);
   /// Releases the bodies up to another witness's disk vector, all of which this disk has too.
   void trim(const Target& vector, Time now);
   /// It acknowledges nothing until what it took from a snapshot is in a checkpoint.

@@ -5,9 +5,11 @@
 
 namespace tallycast {
 
-Receipts::Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives)
+Receipts::Receipts(Context& context, SwitchLink& link, const Rest& rest, const Streams& streams,
+                   const KnownLives& lives)
     : context_(&context),
       link_(&link),
+      rest_(&rest),
       streams_(&streams),
       lives_(&lives),
       detours_(context, link),
@@ -29,7 +31,7 @@ void Receipts::on_detour(NodeId from, Topic topic, const Detour& detour, Time no
 void Receipts::on_frame(NodeId from, const Frame& frame, Time now) {
   const Kind kind = frame.kind();
   if (const std::optional<Update> update = Update::open(frame)) {
-    digests_.on_update(*update, now);
+    digests_.on_update(*update, rest_->rests(), now);
   } else if (frame.sender() == context_->self) {
     unreturned_since_ = from == link_->current() ? kNever : unreturned_since_;
   } else if (kind == Kind::kDigest) {
@@ -61,10 +63,10 @@ Time Receipts::poll(std::uint8_t present, bool with_progress, Time now) {
   if (digests_.take_went_straight()) {
     unreturned_since_ = std::min(unreturned_since_, now);
   }
-  if (with_progress && now >= progress_due_) {
+  if (with_progress && now >= progress_due()) {
     send_progress(now);
   }
-  return std::min({digests_due, with_progress ? progress_due_ : kNever,
+  return std::min({digests_due, with_progress ? progress_due() : kNever,
                    unreturned_since_ == kNever ? kNever : unreturned_since_ + link_->timeout()});
 }
 
@@ -81,10 +83,18 @@ void Receipts::send_progress(Time now) {
   streams_->describe(receipt, low_bits_, max_body(context_->cluster.tuning));
   for (const NodeId through : switches) {
     receipt.epoch = link_->latest(through).epoch;
-    receipt.tau_us = link_->latest(through).time_us;
+    // At rest, the latest stamp may be several milliseconds old.
+    receipt.tau_us = std::max(link_->latest(through).time_us, rest_->rests() ? link_->vouched_us(through, now) : 0);
     context_->send(through, receipt, kProgressTopic);
   }
-  progress_due_ = now + (context_->has_takers_of_updates() ? timers::kProgressInterval : timers::kUnreadProgress);
+  progress_sent_ = now;
+}
+
+/// At rest the witnesses take turns, so a subscriber still hears one in each interval.
+Time Receipts::progress_due() const {
+  return context_->has_takers_of_updates()
+             ? rest_->next_pulse(progress_sent_, timers::kProgressInterval, index_of(context_->self))
+             : progress_sent_ + timers::kUnreadProgress;
 }
 
 }  // namespace tallycast

@@ -2,14 +2,15 @@
 #pragma once
 
 #include "protocol/witness/digests.hpp"
+#include "protocol/witness/rest.hpp"
 
 namespace tallycast {
 
 /// Both come back to the witness, which leaves a switch that does not return them.
 class Receipts {
  public:
-  /// All four must outlive it.
-  Receipts(Context& context, SwitchLink& link, const Streams& streams, const KnownLives& lives);
+  /// All five must outlive it.
+  Receipts(Context& context, SwitchLink& link, const Rest& rest, const Streams& streams, const KnownLives& lives);
 
   /// Shows it every admitted frame, after the ledger has seen it.
   void on_frame(NodeId from, const Frame& frame, Time now);
@@ -22,10 +23,12 @@ class Receipts {
 
  private:
   void on_detour(NodeId from, Topic topic, const Detour& detour, Time now);
+  [[nodiscard]] Time progress_due() const;
   void send_progress(Time now);
 
   Context* context_;
   SwitchLink* link_;
+  const Rest* rest_;
   const Streams* streams_;
   const KnownLives* lives_;
   Detours detours_;
@@ -33,7 +36,7 @@ class Receipts {
   Buffer low_bits_;
   /// The last Progress went through the current switch.
   bool went_straight_ = false;
-  Time progress_due_ = kLongAgo;
+  Time progress_sent_ = kLongAgo;
   /// When the oldest frame was sent that the current switch has not returned.
   Time unreturned_since_ = kNever;
   /// Only the first of several moves repeats what was lost.

@@ -31,11 +31,12 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Founding founding, 
     : context_(&context),
       self_(index_of(context.self)),
       link_(context, Interest::kAllTopics, {}),
+      rest_(context, link_, now),
       server_(sums != nullptr ? std::optional<Server>(std::in_place, context, link_, *sums) : std::nullopt),
       follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}, server_ ? &*server_ : nullptr),
-      disks_(context, follower_.ledger.streams, lives_, proof_, now),
+      disks_(context, rest_, follower_.ledger.streams, lives_, proof_, now),
       log_(context, disk, follower_, lives_, cells_),
-      receipts_(context, link_, follower_.ledger.streams, lives_),
+      receipts_(context, link_, rest_, follower_.ledger.streams, lives_),
       identity_(context, follower_.ledger.streams, lives_, log_.replay(now), founding) {
   follower_.ledger.drain_all(now);
 }
@@ -66,6 +67,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     return;
   }
   take_in(*context_, link_, &follower_, from, *frame, now, has_room || is_needed(frame->bytes()));
+  rest_.on_frame(*frame, now);
   receipts_.on_frame(from, *frame, now);
   switch (frame->kind()) {
     case Kind::kIdentity:
@@ -103,6 +105,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
         if (role_of(from) == Role::kWitness && phase_ == Phase::kActive &&
             admit(index_of(from), vector.progress.lives)) {
           disks_.receive(index_of(from), vector, now);
+          rest_.on_word(index_of(from), vector.is_calm, now);
         }
       });
       break;
@@ -176,12 +179,18 @@ bool WitnessMachine::is_needed(Bytes datagram) const {
 void WitnessMachine::on_applied(Stream& stream, const Update& update, Time now) {
   log_.on_applied(stream);
   proof_.on_applied(stream, update, now);
+  rest_.on_applied(update, now);
   if (sees_) {
     sees_(update);
   }
   if (phase_ == Phase::kLearning && update.frame.kind() == Kind::kRepair && lost_.is_known()) {
     lost_.last_chance.on_fetched();
   }
+}
+
+void WitnessMachine::on_repeated(Stream& stream, const Update& update, Time now) {
+  proof_.on_applied(stream, update, now);
+  log_.probe(now);
 }
 
 void WitnessMachine::on_snapshot(Time /*now*/) { log_.demand_checkpoint(); }
@@ -414,7 +423,7 @@ std::uint8_t WitnessMachine::present(Time now) const {
 }
 
 Time WitnessMachine::ask_others(Time now) {
-  const Duration interval = phase_ == Phase::kActive ? kAskInterval : kAskInterval / 2;
+  const Duration interval = rest_.rests() ? timers::kHeartbeat : kAskInterval / (phase_ == Phase::kActive ? 1 : 2);
   Time next = kNever;
   for (const std::size_t witness : others()) {
     Other& other = others_[witness];
@@ -473,13 +482,14 @@ Time WitnessMachine::poll(Time now) {
     phase_ = Phase::kActive;
     identity_.on_recovered();
   }
+  const bool keeps_up = now - log_.synced_until() < kDiskStalled && !log_.untrimmed();
+  rest_.poll(phase_ == Phase::kActive && keeps_up && ledger().lagging.empty(), now);
   if (phase_ == Phase::kActive) {
     if (!synced_.empty()) {
       receipts_.on_synced();
     }
     trim(now);
-    next = std::min(next,
-                    receipts_.poll(present(now), now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
+    next = std::min(next, receipts_.poll(present(now), keeps_up, now));
   }
   next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
   next = std::min(next, serve(now));

@@ -77,6 +77,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   };
 
   void on_applied(Stream& stream, const Update& update, Time now) override;
+  void on_repeated(Stream& stream, const Update& update, Time now) override;
   void on_vector(NodeId from, const PeerVector& vector, Target target, Time now) override;
   void on_snapshot(Time now) override;
   WitnessState describe_self(NodeId to, const VectorRequest& request) override;
@@ -117,6 +118,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Context* context_;
   std::size_t self_;
   SwitchLink link_;
+  Rest rest_;
   KnownLives lives_;
   CellStore cells_;
   Acceptor acceptor_{*context_, cells_, lives_};

@@ -195,7 +195,18 @@ bool ReplicaProcess::drained() const {
 }
 
 Time ReplicaProcess::last_saved() const {
-  return std::ranges::min_element(shards_, {}, &Shard::last_saved)->last_saved;
+  Time last = kNever;
+  for (std::uint8_t shard = 0; shard < shards_.size(); ++shard) {
+    const Time rested = running() ? replica_->shard(shard).publisher().rested_at() : kLongAgo;
+    last = std::min(last, std::max(shards_[shard].last_saved, rested == kLongAgo ? rested : clock_.real(rested)));
+  }
+  return last;
+}
+
+void ReplicaProcess::on_sent(const Frame& frame) {
+  if (frame.kind() == Kind::kUpdate && Update::open(world_->tap.read(frame.bytes())).value().header.repeated()) {
+    last_published_ = world_->now();
+  }
 }
 
 Time ReplicaProcess::waiting_since() const {

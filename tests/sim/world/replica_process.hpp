@@ -43,7 +43,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   [[nodiscard]] bool drained() const;
   /// When all that had been added was last published, in the shard that has held counts back for longest.
   [[nodiscard]] Time last_complete() const;
-  /// In the shard that has waited longest.
+  /// In the shard that has waited longest. The answer to a repeated heartbeat counts too.
   [[nodiscard]] Time last_saved() const;
   [[nodiscard]] Time last_published() const { return last_published_; }
   /// When the oldest update that awaits its acknowledgment was published.
@@ -76,6 +76,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
 
   void start_detector();
   void follow(std::uint8_t in_shard);
+  void on_sent(const Frame& frame) override;
   /// The shard's part of ask().
   Freshness ask(std::uint8_t in_shard);
   [[nodiscard]] Topic local_topic(std::uint8_t in_shard, Topic topic) const;
