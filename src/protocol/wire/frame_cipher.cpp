@@ -22,10 +22,10 @@ Digest derive_key(const ClusterKey& key, const Digest& layout) {
   return derived;
 }
 
-/// The bytes at the start that are not encrypted: the header, and the name of a frame that is known by its echo.
+/// The bytes at the start that are not encrypted: the header, and the name by which a rollup's page is known in its
+/// echo.
 std::size_t clear_bytes(const Frame& frame) {
-  const bool is_named = frame.kind() == Kind::kUpdate || frame.kind() == Kind::kRollup;
-  return is_named ? std::min(kFixedBytes, frame.bytes().size() - kSignatureBytes) : kHeaderBytes;
+  return frame.kind() == Kind::kRollup ? std::min(kFixedBytes, frame.bytes().size() - kSignatureBytes) : kHeaderBytes;
 }
 
 /// One test of all the bits, so that the time tells a forger nothing.

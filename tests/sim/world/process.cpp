@@ -19,7 +19,7 @@ class SwitchProcess final : public Process {
  private:
   void on_sent(const Frame& frame) override {
     if (role_of(node()) == Role::kSwitch && (is_multicast(frame.kind()) || frame.kind() == Kind::kEcho)) {
-      world_->histories[Frame::shard_of(frame.bytes())].on_stamped(frame);
+      world_->histories[Frame::shard_of(frame.bytes())].on_stamped(Frame(world_->tap.read(frame.bytes())));
     }
   }
 };

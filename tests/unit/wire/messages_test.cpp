@@ -118,11 +118,11 @@ TEST(Frames, HaveTheDocumentedHeader) {
   Buffer frame = peer.sign(Kind::kUpdate, Buffer{0xAA}, Topic{0x0403'0201});
   Frame::set_stamp(frame.data(), {Epoch{0x1817'1615'1413'1211}, Sequence{0x2625'2423'2221}, 0x3635'3433'3231});
   const Digest& layout = peer.context.layout.digest();
-  const Buffer expected{kWireVersion, 0x11, 0x12, 0x13, 0x14,      0x15,      0x16, 0x17, 0x18, 0x21, 0x22,
-                        0x23,         0x24, 0x25, 0x26, 0x31,      0x32,      0x33, 0x34, 0x35, 0x36, 1,
-                        64,           0,    3,    2,    layout[0], layout[1], 1,    2,    3,    4,    0x41,
-                        0x42,         0x43, 0x44, 0xFF, 0xFF,      0,         0xAA};
-  EXPECT_EQ(Buffer(frame.begin(), frame.end() - kSignatureBytes), expected);
+  const Buffer expected{kWireVersion, 0x11,      0x12, 0x13, 0x14, 0x15, 0x16, 0x17, 0x18, 0x21, 0x22, 0x23, 0x24,
+                        0x25,         0x26,      0x31, 0x32, 0x33, 0x34, 0x35, 0x36, 1,    64,   0,    3,    2,
+                        layout[0],    layout[1], 1,    2,    3,    4,    0x41, 0x42, 0x43, 0x44, 0xFF, 0xFF, 0};
+  EXPECT_EQ(Buffer(frame.begin(), frame.begin() + kHeaderBytes), expected);
+  EXPECT_TRUE(std::ranges::equal(Frame(peer.plain(frame)).body(), Buffer{0xAA}));
 }
 
 TEST(Frames, DropPaddingAndRefuseWrongLengthsAndVersions) {
