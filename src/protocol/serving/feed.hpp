@@ -35,6 +35,8 @@ struct Feed {
     /// The switches that answer, and how long an answer may take.
     std::vector<NodeId> switches;
     Duration timeout{};
+    /// As Rest::rests().
+    bool rests = false;
   };
 
   /// Replaces the totals, after a checkpoint or a snapshot.

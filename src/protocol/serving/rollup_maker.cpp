@@ -192,7 +192,7 @@ Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situatio
   }
   watch_traffic(situation, now);
   const Duration span = traffic_ == Traffic::kEnded ? sums::kRollupSending : sums::kLongestSending;
-  return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now),
+  return std::min({next, rota_.poll(situation.rests, now), lanes_[0].sender.poll(situation, span, now),
                    lanes_[1].sender.poll(situation, sums::kRollupSending, now)});
 }
 

@@ -57,14 +57,14 @@ void Rota::step_back(Time now) {
   earliest_ = std::max(earliest_, now + (2 * sums::kKeenPoll));
 }
 
-Time Rota::poll(Time now) {
+Time Rota::poll(bool rests, Time now) {
   if (now >= poll_due_) {
     for (std::size_t index = 0; index < others_.size(); ++index) {
       if (index != index_of(context_->self)) {
         send_in_fragments(*context_, node_id(Role::kWitness, index), Query{.ticket = {run_, to_ns(now)}});
       }
     }
-    poll_due_ = now + sums::kKeenPoll;
+    poll_due_ = now + (rests ? sums::kRestingPoll : sums::kKeenPoll);
   }
   return poll_due_;
 }

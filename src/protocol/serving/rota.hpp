@@ -18,7 +18,7 @@ class Rota {
   void on_reply(std::size_t witness, const Reply& reply, bool on_schedule, Time now);
   /// For a reply to that witness.
   [[nodiscard]] Hearsay tell_of_third(std::size_t witness, Time now) const;
-  Time poll(Time now);
+  Time poll(bool rests, Time now);
 
   /// When this witness should make the cut for its next rollup. If it leads, that is `next_in_turn`.
   [[nodiscard]] Time due(Time next_in_turn) const;

@@ -89,7 +89,7 @@ Feed::Situation Server::situation(const Proof& proof, Time now) const {
   return situation;
 }
 
-void Server::poll(const Proof& proof, bool has_recovered, Time now) {
+void Server::poll(const Proof& proof, bool has_recovered, bool rests, Time now) {
   Feed datagrams = std::exchange(datagrams_, {});
   const bool serves = has_recovered && proof.proven() != kLongAgo;
   if (proof.proven() > fed_proven_ || now - fed_at_ > 2 * sums::kDiskPoll) {
@@ -97,6 +97,7 @@ void Server::poll(const Proof& proof, bool has_recovered, Time now) {
     fed_at_ = now;
     if (serves) {
       feed_.situation = situation(proof, now);
+      feed_.situation->rests = rests;
       feed_.datagrams = std::exchange(datagrams.datagrams, {});
     }
     if (!feed_.empty()) {

@@ -20,7 +20,7 @@ class Server final : public Outlet {
   /// Returns whether the datagram was the second thread's.
   bool pass_on(NodeId from, Bytes datagram);
   /// Ends a turn. Nothing is served unless the witness `has_recovered`.
-  void poll(const Proof& proof, bool has_recovered, Time now);
+  void poll(const Proof& proof, bool has_recovered, bool rests, Time now);
   /// The second thread is so far behind that taking more updates would exhaust memory.
   [[nodiscard]] bool is_overwhelmed() const { return is_overwhelmed_; }
 

@@ -198,6 +198,12 @@ Time SumsMachine::answer_queries(Time now) {
 }
 
 bool SumsMachine::answer_at_once(Feed& feed, Time now) {
+  // At rest, only a query needs a later proof before the rota's next poll.
+  if (situation_.rests && feed.situation && feed.situation->rests && feeds_.empty() && !feed.restart &&
+      feed.updates.empty()) {
+    situation_ = std::move(*feed.situation);
+    feed.situation.reset();
+  }
   const auto is_query = [](const auto& datagram) { return Frame(datagram.second).kind() == Kind::kQuery; };
   if (!rollups_ || !feeds_.empty() || !waiting_.empty() || feed.situation || feed.datagrams.size() > kQueriesAtOnce ||
       !std::ranges::all_of(feed.datagrams, is_query)) {

@@ -25,9 +25,11 @@ inline constexpr Duration kLull = std::chrono::milliseconds(50);
 inline constexpr Duration kRollupOverdue = kRollupInterval + kRollupSending + std::chrono::milliseconds(100);
 /// Each witness waits this much longer than the one before it, so that they seldom take over together.
 inline constexpr Duration kTakeoverStep = std::chrono::milliseconds(40);
-/// A node that waits for something asks a witness this often. Witnesses always ask each other so.
+/// A node that waits for something asks a witness this often. Witnesses ask each other so too.
 inline constexpr Duration kKeenPoll = std::chrono::milliseconds(20);
-/// Otherwise a replica asks each this often, to read its clock and to learn of a rollup that no switch brought.
+/// At rest they ask this often, which is still twice within kStalled.
+inline constexpr Duration kRestingPoll = 3 * kKeenPoll;
+/// Any other replica asks each this often, to read its clock and to learn of a rollup that no switch brought.
 inline constexpr Duration kIdlePoll = std::chrono::milliseconds(250);
 /// A replica that waits for nothing takes in its pages, folds, and looks for a lost head at least this often.
 inline constexpr Duration kNap = std::chrono::milliseconds(110);

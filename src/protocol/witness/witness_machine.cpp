@@ -409,7 +409,7 @@ Time WitnessMachine::serve(Time now) {
   const Time next = is_active ? disks_.poll(!synced_.empty(), now) : kNever;
   proof_.advance(now);
   if (server_) {
-    server_->poll(proof_, is_active, now);
+    server_->poll(proof_, is_active, rest_.rests(), now);
   }
   return next;
 }
