@@ -3,26 +3,34 @@
 #include <algorithm>
 
 namespace tallycast {
+namespace {
+
+/// A node that needs repairs or a detour asks again well within this time. On a busy host, most requests stand alone.
+constexpr Duration kCalmAfterRequest = timers::kUnanswered;
+
+}  // namespace
 
 /// A repeated heartbeat cannot be repaired, so a node that loses frames or is deaf to a switch needs numbered ones.
 void Rest::on_frame(const Frame& frame, Time now) {
   const Kind kind = frame.kind();
-  if (kind == Kind::kRangeRequest || kind == Kind::kRepairRequest || kind == Kind::kDetour || kind == Kind::kRegister) {
-    disturbed_at_ = now;
+  if (kind == Kind::kRangeRequest || kind == Kind::kRepairRequest || kind == Kind::kDetour) {
+    calm_from_ = std::max(calm_from_, now + kCalmAfterRequest);
+  } else if (kind == Kind::kRegister) {
+    calm_from_ = now + timers::kCalmAfter;
   }
 }
 
 void Rest::on_applied(const Update& update, Time now) {
   if (!update.block.empty() || update.header.holding()) {
-    disturbed_at_ = now;
+    calm_from_ = now + timers::kCalmAfter;
   }
 }
 
 void Rest::poll(bool is_sound, Time now) {
   if (!is_sound || link_->unheard(now) != 0) {
-    disturbed_at_ = now;
+    calm_from_ = now + timers::kCalmAfter;
   }
-  if (now - disturbed_at_ < timers::kCalmAfter) {
+  if (now < calm_from_) {
     state_ = State::kBusy;
     return;
   }

@@ -13,13 +13,13 @@ class Rest {
  public:
   /// Both must outlive it.
   Rest(const Context& context, const SwitchLink& link, Time now)
-      : context_(&context), link_(&link), disturbed_at_(now) {}
+      : context_(&context), link_(&link), calm_from_(now + timers::kCalmAfter) {}
 
   /// Shows it every admitted frame.
   void on_frame(const Frame& frame, Time now);
   void on_applied(const Update& update, Time now);
   void on_word(std::size_t witness, bool is_calm, Time now) { calm_at_.at(witness) = is_calm ? now : kLongAgo; }
-  /// A witness is sound if its word counts, its disk keeps up and it lacks no update.
+  /// A witness is sound if its word counts and its disk keeps up.
   void poll(bool is_sound, Time now);
 
   [[nodiscard]] bool is_calm() const { return state_ != State::kBusy; }
@@ -34,7 +34,7 @@ class Rest {
   const Context* context_;
   const SwitchLink* link_;
   State state_ = State::kBusy;
-  Time disturbed_at_;
+  Time calm_from_;
   /// When each witness last called itself calm.
   std::array<Time, kWitnesses> calm_at_{kLongAgo, kLongAgo, kLongAgo};
 };

@@ -483,7 +483,7 @@ Time WitnessMachine::poll(Time now) {
     identity_.on_recovered();
   }
   const bool keeps_up = now - log_.synced_until() < kDiskStalled && !log_.untrimmed();
-  rest_.poll(phase_ == Phase::kActive && keeps_up && ledger().lagging.empty(), now);
+  rest_.poll(phase_ == Phase::kActive && keeps_up, now);
   if (phase_ == Phase::kActive) {
     if (!synced_.empty()) {
       receipts_.on_synced();
