@@ -33,7 +33,7 @@ Process::Process(World& world, NodeId node, Medium files)
       started_(world.now()),
       clock_(world.dice),
       main_(world, node, Thread::Lane::kExact, clock_, [this](const Frame& frame) { on_sent(frame); }),
-      fast_(world, node, Thread::Lane::kFast, clock_, [](const Frame&) {}),
+      fast_(world, node, Thread::Lane::kFast, clock_, [this](const Frame& frame) { on_sent(frame); }),
       audits_(world.plan.cluster.shards) {
   const Place place = place_of(world.plan.cluster, role_of(node), index_of(node));
   for (const std::uint8_t own : place.shards) {
