@@ -27,4 +27,19 @@ At rest the witnesses send their vectors a third as often. At first that took th
 become rare. With τ carried forward on the witness's own clock, it is again at most 13 ms. Without a fault it is 6 to 8 ms, against 3 to 6. Slowing the Progress that no replica reads made answers from sums reach
 20 ms when a switch died, so that was undone.
 
-RESULTS
+## Results
+
+Runs of 4 to 12 s on a virtual machine whose cores were all busy with other work, so a wake-up found cold caches and cost 40 to 70 µs. The counts are surer than the cores.
+
+| aggregators | | cores | wake-ups a second | GB a day at a witness | at a replica |
+| --- | --- | --- | --- | --- | --- |
+| None | With digests, before the rest | 1.03 | 22,500 | 32 | 0.4 |
+| | At rest | 0.58 to 0.65 | 13,200 to 14,200 | 0.35 to 0.44 | 0.03 |
+| Three | With digests, before the rest | 0.96 | 14,300 | 33 | 0.35 |
+| | At rest | 0.52 | 8,100 | 0.62 | |
+| | And the thread for sums sleeps through later proofs | 0.49 | 7,300 | 0.35 | 0.04 |
+
+One run without aggregators never came to rest, when any request for repair or any lagging stream still cost 2 s of calm. A request now costs 300 ms, and the later runs all rested.
+
+**The target for writes is met, and the one for cores is missed by three to four times.** A proof of 20 ms has to be renewed several times in 20 ms, and each Progress wakes the switch and all eleven subscribers.
+These are untried: leaving Progress in a replica's socket until its next tick or read, sending both lanes' Hellos and heartbeats in one train, and having the switch's pipeline send small batches itself.
