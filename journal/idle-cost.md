@@ -43,3 +43,18 @@ One run without aggregators never came to rest, when any request for repair or a
 
 **The target for writes is met, and the one for cores is missed by three to four times.** A proof of 20 ms has to be renewed several times in 20 ms, and each Progress wakes the switch and all eleven subscribers.
 These are untried: leaving Progress in a replica's socket until its next tick or read, sending both lanes' Hellos and heartbeats in one train, and having the switch's pipeline send small batches itself.
+
+## The state of the draft
+
+It was last built just after a replica's tick got its one owner. The figures above are from before that.
+
+| check | result |
+| --- | --- |
+| `RestRules`, 36 cases | Passed on the build before the last. On the last, its three mutants were linked by hand, and each broke its promise. |
+| The other scripted tests | The run was stopped after 641 had passed, with those of clocks left out. `Backlogs.NothingIsHeldBackForANodeThatDiesOrStalls` failed, also with the rest turned off. `Leaves/MidFlood.TheLeafThatTookOverDiesToo/24` failed, and is not traced. |
+| The other mutants | Their edits apply. None was run. |
+| Fresh seeds | 270 passed on the last build, and two more batches timed out on a full machine. Few seeds are idle for 2 s, so 450 were run earlier with a calm of 60 ms that counts did not end. One failed, and did so without the rest too. |
+| Seed 7900258 of an earlier build | It failed P7 with a skipped sequence number, at 395 ms and so before any rest. It is not traced. |
+| Real processes | The cluster tests of secrecy, founding and late mounts passed. The other cluster tests, the unit tests, the model, the history checker, the sanitizers, the linters and `kestrel` were not run. |
+
+The changelog must say that observers get no heartbeats from a cluster at rest.
