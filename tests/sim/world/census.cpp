@@ -31,6 +31,14 @@ double Census::Sent::unpaced() const {
   return others + std::max(0.0, requests - answers_received);
 }
 
+double Census::Sent::rises() const {
+  double rises = 0;
+  for (const auto& [kind, count] : by_kind) {
+    rises += kind == Kind::kRates || kind == Kind::kRatesAgain ? count : 0;
+  }
+  return rises;
+}
+
 void Census::on_sent(const Packet& packet) {
   // An answer is counted against the node that asked for it.
   if (since_ != kNever && !is_fabric(packet.from) && !is_answer(packet) && packet.kind() != Kind::kReply) {
@@ -46,6 +54,7 @@ void Census::on_delivered(const Packet& packet) {
 
 void Census::begin(Time now) {
   sent_.clear();
+  floods_ = 0;
   since_ = now;
 }
 
@@ -53,16 +62,22 @@ void Census::take_as_healthy(Time now) {
   for (const auto& [node, sent] : sent_) {
     double& most = healthy_per_s_[role_of(node)];
     most = std::max(most, sent.unpaced() / bench::to_seconds(now - since_));
+    rises_per_flood_ = std::max(rises_per_flood_, sent.rises() / std::max(floods_, 1.0));
   }
+  healthy_floods_per_s_ = floods_ / bench::to_seconds(now - since_);
 }
 
 void Census::require_no_more(std::string_view trouble, Time now) const {
+  const double seconds = bench::to_seconds(now - since_);
+  // Floods are drawn at random, and a healthy cluster would have reported these too.
+  const double more_floods_per_s = std::max((floods_ / seconds) - healthy_floods_per_s_, 0.0);
   for (const auto& [node, sent] : sent_) {
-    const double healthy = healthy_per_s_.at(role_of(node));
+    const Role role = role_of(node);
+    const double healthy =
+        healthy_per_s_.at(role) + (role == Role::kAggregator ? rises_per_flood_ * more_floods_per_s : 0);
     if (sent.unpaced() <= kMargin * healthy * bench::to_seconds(now - since_ + kOutOfStep)) {
       continue;
     }
-    const double seconds = bench::to_seconds(now - since_);
     std::string kinds;
     for (const auto& [kind, count] : sent.by_kind) {
       kinds += fmt::format(" {}:{:.0f}", raw(kind), count / seconds);

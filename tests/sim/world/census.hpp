@@ -14,6 +14,9 @@ class Census {
   void on_sent(const Packet& packet);
   void on_delivered(const Packet& packet);
 
+  /// A flood begins that will pass the limit.
+  void on_flood() { ++floods_; }
+
   /// Begins a new count.
   void begin(Time now);
   /// The count was of a healthy cluster. Nodes take over each other's work, so each role's rate is that of its busiest.
@@ -27,11 +30,16 @@ class Census {
     double answers_received = 0;
 
     [[nodiscard]] double unpaced() const;
+    /// The part of those that an aggregator sends for each flood.
+    [[nodiscard]] double rises() const;
   };
 
   std::map<NodeId, Sent> sent_;
   Time since_ = kNever;
   std::map<Role, double> healthy_per_s_;
+  double floods_ = 0;
+  double healthy_floods_per_s_ = 0;
+  double rises_per_flood_ = 0;
 };
 
 }  // namespace tallycast::sim

@@ -266,6 +266,9 @@ void Simulation::await_convergence(bool saving, bool linger) {
 
 void Simulation::flood(Key key, double strength, Duration length, std::size_t ingresses) {
   world.tell("a flood of {} times the threshold starts on key {}", strength, raw(key));
+  if (strength > 1) {
+    world.census.on_flood();
+  }
   const Duration now = world.now().time_since_epoch();
   service.attack(
       {.begin = now,
