@@ -34,9 +34,39 @@ saved in the last 70 ms, all together have out what the witnesses save in 70 ms.
 
 ## What it costs
 
-A queue of 5 ms that drops at its tail is now kept from dropping much, and no longer from dropping. In the simulator's test the window lost under one frame for 50 that passed, and the credit loses under one for two.
-Aggregators no longer slow anybody, so a load that only they cannot carry makes answers stale for as long as it lasts, where the window held counts back.
 A publisher whose traffic comes in rare large ticks spreads each over several, since it earns by its mean and not by its peak.
+
+## Queues that drop
+
+The first credit landed with eased tests. Behind a queue of 5 ms it lost 12 to 36 frames for 100 that passed, where the window's limit was 2. The window had slowed down for any delay, and a busy host is full of delays.
+Loss alone is no better a sign, since a link may be lossy. So a queue now counts only once frames have been lost behind it. Its length at those losses is its *brink*, and publishers slow down past 0.55 of that.
+
+These are the frames lost for 100 that passed, in up to six seeds of the simulator.
+
+| step | past the switch, limit 2 | before it, limit 2 | at the witnesses, limit 5 |
+| --- | --- | --- | --- |
+| The window's standing queue and growth, heeded only after losses | 4.6 to 14 | not reached | 10 to 25 |
+| The wait next to each loss, since bursts overflow a queue that empties in every tick. The brink is the least of eight. | 4.7 to 9.3 | not reached | 1.8 to 11 |
+| Slower growth | 0.4 to 3.5 | 3.2 to 4.9 | 0.7 to 6.4 |
+| Two losses are enough at a publisher, which sees few. The credit's own growth, slowed for 0.8 s. | 0.5 to 1.4 | 0.7 to 1.2 | 0.6 to 3.1 |
+| Every loss with a short queue counts against the brink. Before that, a busy host with 2% loss held counts back in three seeds of four. | 0.5 to 2.2 | 0.3 to 1.7 | 0 to 0.2 |
+
+The first column is at 20,000 datagrams a second, where 1,984 to 2,152 updates are saved, against a limit of 2,000. So that rate is at the edge of both limits. At 23,000, two seeds lost 0.1 and 0.7, and saved 2,360.
+Spreading the ticks that publishers leave out at random gained nothing. The window's quicker growth let a long uplink queue for up to 147 ms.
+
+A probe for a late digest also counted as a loss, so pauses of the witnesses halved light publishers' ticks. Resends are now taken off the count when the first sending's stamp comes.
+
+| test | how it had been eased | now |
+| --- | --- | --- |
+| `AQueueShrinksTheWindowsUntilItStopsDropping` | It allowed 50 lost for 100. | It has its limits and both its rates. With no echoes and a third of the receipts, 40,000 carry all the load, so nothing need be held there. It also runs at 23,000, which is one frame a tick beside the healthy receipts. |
+| `WindowsShrinkWhenNoAggregatorKeepsUp` | It only required stale answers. | `WindowsShrinkWhenNoWitnessKeepsUp` has its limits, with three takers on the rate that two shared. |
+| `NothingThatComesBehindAHoleIsThrownAway` | Its sizes were halved. | They are restored. |
+| `LossAloneHoldsNothingBackAtALargeIngress` | It had twice the time for its resends. | It has the first time again. |
+| `AnAggregatorGetsItsDetourThroughASwitchThatTheWitnessesReach`, `WhatTheClocksDriftInASilenceIsNoQueue` | They were deleted. | The first cuts a witness off too, and the second tests `Crowding`. |
+| `ALostEchoAloneCausesNoResend` | Its successor loses every third digest, and so never two in a row. | With 30% lost at random, saving is as prompt as required, but 3 or 4 probes go out in 500 ms where none may. The test expects that failure. Asking a witness before the first probe would cure it, and slow a failover by a round trip. |
+
+The simulator's bound on an aggregator's datagrams failed in seeds 700017 and 710013. Nearly all are repeats of rises, and the floods are drawn at random, so a count with more floods than the healthy one passed the bound with no help from the trouble.
+DiskQueries used to hide that, with a slack of 300 datagrams a second. The bound now allows for each further flood what one cost in health.
 
 ## Real time for the services
 
@@ -56,3 +86,6 @@ Commit 5408e112 has the draft, which has not been tried since the switch's sende
 
 On the same loaded machine `narrow-uplinks` and `heavy-loss` met their expectations, and `held-back` did on an earlier draft. `heavy-loss` saved 13.3 of its 20 million entries a second, and drained in 4.9 s.
 On that draft, 120 seeds of overload had no failure and 564 excused misses, against one failure and 1,348 with the window.
+
+With the brink, one whole run each on 16 cores met all expectations: `heavy-loss` saved 16.6 million entries a second and drained in 0.8 s, `choked` lost 59,000 datagrams and drained in 2.2 s,
+`narrow-uplinks` drained in 2.9 s, and `held-back` in 1.4 s.
