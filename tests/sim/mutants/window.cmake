@@ -18,6 +18,7 @@ mutant(stamping_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 replica/
 mutant(other_witnesses_ignored WindowsShrinkWhenNoWitnessKeepsUp P10 witness/crowding.cpp "report.is_crowded" "false")
 mutant(slowest_witness_paces OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts P10 witness/crowding.cpp
        "heard - crowded < 2" "true")
-mutant(loss_shrinks BusyHostsHoldNothingBackThoughTheirLinksAreLossy P10 state/brink.cpp "evidence_ - 2" "evidence_")
+mutant(loss_shrinks BusyHostsHoldNothingBackThoughTheirLinksAreLossy P10 state/brink.cpp "evidence_ - kRefuted"
+       "evidence_")
 mutant(probes_are_losses ProbesForLateDigestsAreNoLosses P10 replica/send_window.cpp
        "credit_.on_needless(update.resends);" "")
