@@ -60,7 +60,7 @@ A probe for a late digest also counted as a loss, so pauses of the witnesses hal
 | --- | --- | --- |
 | `AQueueShrinksTheWindowsUntilItStopsDropping` | It allowed 50 lost for 100. | It has its limits and both its rates. With no echoes and a third of the receipts, 40,000 carry all the load, so nothing need be held there. It also runs at 23,000, which is one frame a tick beside the healthy receipts. |
 | `WindowsShrinkWhenNoAggregatorKeepsUp` | It only required stale answers. | `WindowsShrinkWhenNoWitnessKeepsUp` has its limits, with three takers on the rate that two shared. |
-| `NothingThatComesBehindAHoleIsThrownAway` | Its sizes were halved. | They are restored. |
+| `NothingThatComesBehindAHoleIsThrownAway` | Its sizes were halved. | It runs with both. |
 | `LossAloneHoldsNothingBackAtALargeIngress` | It had twice the time for its resends. | It has the first time again. |
 | `AnAggregatorGetsItsDetourThroughASwitchThatTheWitnessesReach`, `WhatTheClocksDriftInASilenceIsNoQueue` | They were deleted. | The first cuts a witness off too, and the second tests `Crowding`. |
 | `ALostEchoAloneCausesNoResend` | Its successor loses every third digest, and so never two in a row. | With 30% lost at random, saving is as prompt as required, but 3 or 4 probes go out in 500 ms where none may. The test expects that failure. Asking a witness before the first probe would cure it, and slow a failover by a round trip. |

@@ -314,19 +314,22 @@ TEST_P(WindowRules, ATimeoutShutsAndShrinksTheWindow) {
 }
 
 TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
-  Plan plan = plan_for(3, steady(4000));
-  plan.cluster.tuning.witness_retain_bytes = std::size_t{128} << 10U;
-  Script sim(std::move(plan));
-  sim.run_for(300ms);
-  std::map<std::uint16_t, std::uint64_t> holes;
-  sim.fabric.drop(to({kW0, kW1, kW2}) & [&holes](const Packet& packet) {
-    const std::optional<Update> update = Update::open(packet.frame());
-    return update && holes.try_emplace(update->header.id.publisher, update->header.id.number).first->second ==
-                         update->header.id.number;
-  });
-  require(rise(sim, &Metrics::dropped_early, 500ms) == 0, "a witness had no room for early updates");
-  EXPECT_GT(sim.metrics(kW0).held_bytes, std::size_t{200} << 10U);
-  sim.finish();
+  // With the first, the credit alone keeps within the room.
+  for (const std::size_t kib : {128, 64}) {
+    Plan plan = plan_for(3, steady(4000));
+    plan.cluster.tuning.witness_retain_bytes = kib << 10U;
+    Script sim(std::move(plan));
+    sim.run_for(300ms);
+    std::map<std::uint16_t, std::uint64_t> holes;
+    sim.fabric.drop(to({kW0, kW1, kW2}) & [&holes](const Packet& packet) {
+      const std::optional<Update> update = Update::open(packet.frame());
+      return update && holes.try_emplace(update->header.id.publisher, update->header.id.number).first->second ==
+                           update->header.id.number;
+    });
+    require(rise(sim, &Metrics::dropped_early, 500ms) == 0, "a witness had no room for early updates");
+    EXPECT_GT(sim.metrics(kW0).held_bytes, (kib * 200 / 128) << 10U);
+    sim.finish();
+  }
 }
 
 TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts) {
