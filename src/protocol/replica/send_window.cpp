@@ -159,16 +159,15 @@ bool SendWindow::on_stamped(const Outgoing& update, Time now) {
   const Time sent = is_first ? update.first_sent : update.sent;
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
-  const bool is_surely_first = is_first && update.resends <= 1;
-  if (update.resends > 0 &&
-      (is_surely_first || now - link_->since(update.stamp, now) < update.first_sent + patience())) {
+  // It was stamped before any resend was due, so only the word of that was late.
+  if (update.resends > 0 && now - link_->since(update.stamp, now) < update.first_sent + patience()) {
     credit_.on_needless(update.resends);
   }
   // If two sendings went through that switch, it may be the stamp of either.
   if (is_first || update.resends == 1) {
     credit_.on_stamped(sent, stamped.value_or(sent), now);
   }
-  return is_surely_first;
+  return is_first && update.resends <= 1;
 }
 
 void SendWindow::on_row(const DigestRow& row, Time now) {
