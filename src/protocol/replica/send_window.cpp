@@ -286,9 +286,9 @@ bool SendWindow::resend(Outgoing& update, Time now) {
     credit_.on_silence(now);
   } else if (!update.is_stamped()) {
     credit_.on_loss(update.sent, now);
-    if (strikes_ == 0) {
-      credit_.on_dropped(now);
-    }
+  }
+  if (!update.is_stamped() && strikes_ == 0 && update.through == link_->current()) {
+    credit_.on_dropped(now);
   }
   update.through = link_->after(update.through, now);
   update.sent = now;

@@ -24,7 +24,7 @@ class Crowding {
 
  private:
   /// On a lossy link there is one in every period, and a wait for a core seldom outlasts so many.
-  static constexpr int kLosses = 8;
+  static constexpr int kLosses = 16;
 
   /// From one run of one switch.
   struct Way {
