@@ -87,5 +87,25 @@ Commit 5408e112 has the draft, which has not been tried since the switch's sende
 On the same loaded machine `narrow-uplinks` and `heavy-loss` met their expectations, and `held-back` did on an earlier draft. `heavy-loss` saved 13.3 of its 20 million entries a second, and drained in 4.9 s.
 On that draft, 120 seeds of overload had no failure and 564 excused misses, against one failure and 1,348 with the window.
 
-With the brink, one whole run each on 16 cores met all expectations: `heavy-loss` saved 16.6 million entries a second and drained in 0.8 s, `choked` lost 59,000 datagrams and drained in 2.2 s,
+With an early draft of the brink, one whole run each on 16 cores met all expectations: `heavy-loss` saved 16.6 million entries a second and drained in 0.8 s, `choked` lost 59,000 datagrams and drained in 2.2 s,
 `narrow-uplinks` drained in 2.9 s, and `held-back` in 1.4 s.
+A later draft met those of `outage`, and saved all of `kestrel` for 8 s on a busy machine, with 0.996 fresh and a flag p99 of 52 ms, which both miss.
+
+### The brink is a draft
+
+The last whole run of the simulator's tests passed 1,195 and failed six: all four seeds of `ASprayOnANarrowUplinkDelaysNoFlagInSilence`, `BothKindsOfReplicaAgreeWithinASecondWhileTwoWitnessesAreDown` and `TakesUnderASecondWithEverySwitchDown/5`.
+The last two were not traced, and passed after the next change. Since that run, resends behind a late uplink count as losses again, a failover's grace no longer hides losses from the brink, and a witness needs 16 losses in place of 8.
+Only some tests have run on the present code:
+
+| test | result |
+| --- | --- |
+| `ASprayOnANarrowUplinkDelaysNoFlagInSilence` | Seed 2 of four fails, with 93 flags where over 100 are required. All pass if a loss may end a sample, but then `ProbesForLateDigestsAreNoLosses` fails. |
+| `BusyHostsHoldNothingBackThoughTheirLinksAreLossy` | Seeds 2 and 5 of eight fail at 2% loss. One publisher shrinks once, and holds counts for about 25 ticks. It is not traced. |
+| `AQueueShrinksTheWindowsUntilItStopsDropping` | Eight seeds lose 0.2 to 2.2 for 100 past the switch, so seed 1 fails. Before it they lose 0.4 to 1.8. |
+| `WindowsShrinkWhenNoWitnessKeepsUp`, `ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals`, `ProbesForLateDigestsAreNoLosses` | Eight seeds pass. |
+
+Twelve of the 14 mutants were caught on an earlier draft. `loss_shrinks` has not run. `windows_unbounded` survived the test's restored size, and has not run since the test has both.
+Of 200 seeds of `overload-sums` on an early draft, three passed a witness's bound on datagrams. The models and the history checker have not run.
+`CallsAreLinearizableUnderEveryFault/2` failed once on an earlier draft, because a witness spun.
+
+The next thing to try is to let a loss end a sample whenever the last stamp was late, whatever sample that was in.

@@ -138,8 +138,7 @@ void Credit::on_stamped(Time sent, Time stamped, Time now) {
   if (brink_.neared_at() == now && sent > crowded_at_) {
     on_crowded(now);
   }
-  was_late_ = took > (2 * quickest_stamp_.least()) + kTooLate;
-  count(sent, was_late_ ? Sample{.late = 1} : Sample{.prompt = 1}, now);
+  count(sent, took > (2 * quickest_stamp_.least()) + kTooLate ? Sample{.late = 1} : Sample{.prompt = 1}, now);
 }
 
 bool Credit::Sample::is_bad() const { return lost > kMostLost * frames() || late > kMostLate * (prompt + late); }
@@ -151,7 +150,7 @@ void Credit::count(Time sent, Sample outcome, Time now) {
   sample_began_ = sample_.frames() == 0 ? now : sample_began_;
   sample_ = {sample_.prompt + outcome.prompt, sample_.late + outcome.late, sample_.lost + outcome.lost};
   // With no queue on the uplink, the next stamp may yet show that the latest resends were needless.
-  const bool is_unsure = outcome.lost > 0 && !was_late_;
+  const bool is_unsure = outcome.lost > 0 && sample_.late == 0;
   if (is_unsure || sample_.frames() < kSampleFrames || now - sample_began_ < kSampleTime) {
     return;
   }

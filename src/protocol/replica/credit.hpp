@@ -83,8 +83,6 @@ class Credit {
   Sample sample_;
   Time sample_began_;
   RecentLeast quickest_stamp_;
-  /// Of the last frame that was stamped.
-  bool was_late_ = false;
   /// Of the way to the switches, and when the last frame left that it has been told of.
   Brink brink_{2};
   Time measured_from_ = kLongAgo;
