@@ -62,6 +62,9 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [one-owner](one-owner.md) | The fast thread owns the publisher of a replica that takes no updates, in place of standing in for the first. |
 | [fixed-cost-of-a-tick](fixed-cost-of-a-tick.md) | The fast thread takes the first one's light turns too. `epoll`, huge pages and prefetching gain nothing. |
 | [light-stream](light-stream.md) | The switch sends in three classes, and acknowledgments are split by blocks of publishers. |
+| [encryption](encryption.md) | Frames are encrypted past their header where they are signed, and stay plain on disk. |
+| [idle-cost](idle-cost.md) | A draft lets an idle cluster rest, with heartbeats that need no write. |
+| [slow-reads](slow-reads.md) | The suspects for late reads on a slower machine, none of them yet measured. |
 | [digest](digest.md) | One witness tells each block of publishers their stamps and what all three disks have. It replaces the echo and [one-receipt-a-tick](one-receipt-a-tick.md). |
 
 ## Failure and overload

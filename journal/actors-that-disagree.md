@@ -91,3 +91,8 @@ seen in the last 5 s, and the rest, each by its size when it was proved. Hidden 
 
 The backup of bans in the cluster was meant to go. Releases 0.2.0 and 0.3.0 kept their bans only there, so its reader has to stay. Without the
 writer, the reader would revive lifted bans once every actor had lost its disk. This work made `src/detector` about 700 lines longer.
+
+## A ban that was lifted under load
+
+One run of `test_unread_keys` on an overloaded machine logged an unban and three bans, and 13 later runs passed. No actor restarts in that test, so the rule for unread prefixes does not apply.
+A pause of the test's flood that outlasted its linger of 1.5 s would explain it, but the run kept neither the flood's longest pause nor the nodes' logs. It is not traced.

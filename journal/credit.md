@@ -56,3 +56,17 @@ Commit 5408e112 has the draft, which has not been tried since the switch's sende
 
 On the same loaded machine `narrow-uplinks` and `heavy-loss` met their expectations, and `held-back` did on an earlier draft. `heavy-loss` saved 13.3 of its 20 million entries a second, and drained in 4.9 s.
 On that draft, 120 seeds of overload had no failure and 564 excused misses, against one failure and 1,348 with the window.
+
+The commits from 42f186f4 to 27c7a4a4 are a draft that slows publishers for a queue which has been seen to drop, and restores the eased tests. It cuts the loss behind the 5 ms queue to 0.2 to 2.2 frames in 100,
+but three of its tests fail. Its copy of this file has the figures.
+
+## Failovers and full uplinks
+
+The first probe after a calm time began a grace of 50 ms, in which resends were free and the sample began again. A queue that builds on the uplink also draws such a probe, so the first halving came late,
+and `ASprayOnANarrowUplinkDelaysNoFlagInSilence` got 90 to 96 flags where it needs over 100.
+
+| change | outcome |
+| --- | --- |
+| The grace ends when the first sending's stamp comes. | One seed of four still had 90 flags. |
+| The grace leaves its own resends out of the sample, and keeps the rest. | Chosen. All four pass, but in one seed of `ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals` frames then queued for 112 ms. |
+| The limit stops growing while most frames are late. | A wrong guess, which left the 112 ms. The queue was still that of the first second. |

@@ -75,3 +75,8 @@ In none did the switch yet join digests and pages in one train, so riding has no
 | `Doubts.ThoseThatWereIdle...` | Its gaps drop Progress too, or the leaf would have no doubts. |
 | The three expected failures in `far_sums_test.cpp` | They try eight phases of the rollups in place of four. With two witnesses down, the old four now converge in time. |
 | Three mutants | `one_receipt_acknowledges` breaks P6 first, and `earlier_lives_unlearned` and `life_answered_before_sync` break P1 first. |
+
+## A wait that was never measured again
+
+A replica that takes its own updates gets their stamps from those, so its estimate of a digest's delay gets no new samples. In seed 1222 it stayed at 115 ms after a slow spell, and the replica waited that long for a mute switch.
+The estimate is now set aside once updates have gone on returning for that long.
