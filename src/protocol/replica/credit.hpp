@@ -37,6 +37,8 @@ class Credit {
   /// Saving has stalled for a lost update, far from the switches, though later ones got through. What the stall holds
   /// back would leave as the next burst that a policed link drops.
   void on_stalled_by_loss() { limit_ = std::min(limit_, 1.0); }
+  /// Whether a frame of the present sample was late to its switch.
+  [[nodiscard]] bool has_met_queue() const { return sample_.late > 0; }
 
  private:
   /// What has become of the frames of a short time.

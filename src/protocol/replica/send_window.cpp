@@ -112,7 +112,7 @@ void SendWindow::push(Buffer frame, Time due) {
 
 /// A digest comes by way of a witness. It may wait there for the disks, and as long again for another speaker.
 Duration SendWindow::patience_in_silence() const {
-  if (returned_at_ > told_at_ + timers::kSavingStalled) {
+  if (returned_at_ > told_at_ + telling_.timeout()) {
     return patience();
   }
   return std::max({link_->timeout(), telling_.timeout(), 2 * timers::kDigestHold});
@@ -271,7 +271,7 @@ void SendWindow::transmit(Outgoing& update, Time now) {
 }
 
 bool SendWindow::resend(Outgoing& update, Time now) {
-  const bool fails_over = now - failed_at_ < kFailover;
+  const bool fails_over = now - failed_at_ < kFailover && !credit_.has_met_queue();
   if (!fails_over) {
     if (!credit_.may_resend()) {
       return false;
