@@ -176,6 +176,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 
 | file | holds |
 | --- | --- |
+| [figures-0.8.0](figures-0.8.0.md) | The timed runs of 0.8.0, which saves Kestrel's whole load and misses the targets for reads. |
+| [figures-0.7.0](figures-0.7.0.md) | The timed runs of 0.7.0. |
 | [figures-0.6.0](figures-0.6.0.md) | The timed runs, seeds and soak of 0.6.0. |
 | [figures-0.6.1](figures-0.6.1.md) | The timed runs, seeds and soak of 0.6.1. |
 | [repro-0.6.0](repro-0.6.0.md) | The finders' first scripts, run again on 0.6.0. |
