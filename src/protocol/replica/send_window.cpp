@@ -112,7 +112,7 @@ void SendWindow::push(Buffer frame, Time due) {
 
 /// A digest comes by way of a witness. It may wait there for the disks, and as long again for another speaker.
 Duration SendWindow::patience_in_silence() const {
-  if (returned_at_ > told_at_ + timers::kSavingStalled) {
+  if (returned_at_ > told_at_ + telling_.timeout()) {
     return patience();
   }
   return std::max({link_->timeout(), telling_.timeout(), 2 * timers::kDigestHold});
@@ -278,9 +278,9 @@ bool SendWindow::resend(Outgoing& update, Time now) {
     }
     credit_.spend_again();
   }
-  if (fails_over || now - heard_at_ > timers::kReceiptsOverdue) {
+  if (now - heard_at_ > timers::kReceiptsOverdue) {
     credit_.on_silence(now);
-  } else if (!update.is_stamped()) {
+  } else if (!update.is_stamped() && !fails_over) {
     credit_.on_loss(update.sent, now);
   }
   update.through = link_->after(update.through, now);

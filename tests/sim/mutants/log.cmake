@@ -6,6 +6,7 @@ mutant(torn_write_is_read AnOldTailGivesNoRecords P1 witness/log_file.cpp
        "checksum(rest.first(head.records + head.padding)) == head.checksum" "true")
 mutant(writes_share_a_block ATornWriteLeavesWhatWasSynced P6 witness/log_file.cpp
        "(kHeadBytes + records + block - 1) / block * block" "kHeadBytes + records")
+edit(writes_share_a_block witness/log_file.cpp "(block_ - (used_ % block_)) % block_" "0")
 mutant(damage_is_the_end DamageBeforeTheLastWriteIsFound P6 witness/log_file.cpp "if (has_later_write)" "if (false)")
 mutant(damaged_log_is_whole NoWitnessServesFromThreeDamagedLogs P5 witness/folder_reader.cpp
        "ending == Ending::kDamaged" "false")
