@@ -68,5 +68,7 @@ and `ASprayOnANarrowUplinkDelaysNoFlagInSilence` got 90 to 96 flags where it nee
 | change | outcome |
 | --- | --- |
 | The grace ends when the first sending's stamp comes. | One seed of four still had 90 flags. |
-| The grace leaves its own resends out of the sample, and keeps the rest. | Chosen. All four pass, but in one seed of `ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals` frames then queued for 112 ms. |
+| The grace leaves its own resends out of the sample, and keeps the rest. | All four pass, but in one seed of `ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals` frames then queued for 112 ms. |
 | The limit stops growing while most frames are late. | A wrong guess, which left the 112 ms. The queue was still that of the first second. |
+| Resends in the grace cost credit, or a backlog allows no grace. | Frames queued for 106 and 112 ms. |
+| There is no grace once a frame of the present sample was late. | Chosen. Both tests pass. |

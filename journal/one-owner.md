@@ -76,3 +76,8 @@ ThreadSanitizer also reported freed memory in a send. We blamed the sanitizer an
 - A spray's backlog stays with the publisher, and so in real time, after the signal has left. So do registration and the serving of its own updates, which is limited to 256 in a tick.
 - There is no one arena. Hooks, listeners and `Adder::collect` are still `std::function`s, and the allocator still takes 5 µs of a tick.
 - An observer that is not prompt hears of an update just after it has left, and not just before.
+
+## Counts that nobody was named for
+
+One run of `history.sums` under the thread sanitizer broke P4 five times, during `spray_and_clean_stop`. Fresh answers named no publisher, and the two that the checker showed lacked 32 and 335 datagrams that had been sent over a second before.
+The spray took 2.3 s to drain, and nothing was lost. The datagrams may have waited unread in a replica's socket, which nothing reports as holding counts back. It is not traced.
