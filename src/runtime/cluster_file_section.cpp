@@ -91,8 +91,9 @@ void refuse_deep_keys(const std::filesystem::path& file, std::string_view text) 
 
 }  // namespace
 
-Section Section::parse(const std::filesystem::path& file) {
-  const std::string text = read_text_file(file);
+Section Section::parse(const std::filesystem::path& file) { return parse(file, read_text_file(file)); }
+
+Section Section::parse(const std::filesystem::path& file, std::string_view text) {
   refuse_deep_keys(file, text);
   try {
     auto root = std::make_shared<const toml::table>(toml::parse(text));

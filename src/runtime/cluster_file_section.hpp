@@ -21,6 +21,8 @@ class Section {
  public:
   /// The top level of `file`.
   static Section parse(const std::filesystem::path& file);
+  /// As if `file` held this text.
+  static Section parse(const std::filesystem::path& file, std::string_view text);
 
   void read(std::string_view key, bool& value);
   /// A finite number, not below zero.

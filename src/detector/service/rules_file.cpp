@@ -105,11 +105,12 @@ void read_actions(Section section, const Cluster& cluster, act::ActionConfig& ac
 
 }  // namespace
 
-RulesFile RulesFile::load(const Settings& settings) {
+RulesFile RulesFile::load(const Settings& settings) { return parse(settings, read_text_file(settings.rules_file)); }
+
+RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
   RulesFile rules{.file = settings.rules_file};
-  const std::string text = read_text_file(rules.file);
   rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
-  Section top = Section::parse(rules.file);
+  Section top = Section::parse(rules.file, text);
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);
   std::vector<act::Group> groups;

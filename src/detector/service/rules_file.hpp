@@ -22,6 +22,8 @@ struct RulesFile {
 
   /// Checks all that needs no prefixes. Throws Error with the file, the line where there is one, and the cause.
   static RulesFile load(const Settings& settings);
+  /// As if the rules file held this text.
+  static RulesFile parse(const Settings& settings, std::string_view text);
   /// A file with default limits and nothing else. Zero means no limit.
   static std::string text_for(double pps, double mbps, double window_ms);
 
