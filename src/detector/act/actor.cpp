@@ -51,10 +51,12 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
         return statutes.terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
             .flowspec;
       },
-      settings->table->is_confirmed() && settings->table->nameless_keys() == 0,
       settings->table->is_confirmed(),
       [settings](const ingest::Prefix& prefix) {
         return !settings->table->is_confirmed() && !why_forbidden(prefix, settings->policy, settings->config.exabgp);
+      },
+      [settings](const ingest::Prefix& prefix) {
+        return why_forbidden(prefix, settings->policy, settings->config.exabgp).has_value();
       }};
 }
 

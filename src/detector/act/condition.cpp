@@ -50,7 +50,7 @@ void add_orders(Coordinator& coordinator, Time now, std::vector<std::string>& pr
   if (const auto first = std::ranges::find(suspended, false, &SuspendedBan::is_restored); first != suspended.end()) {
     problems.push_back(
         fmt::format("Actions: an actor's rules forbid {} of the bans by hand, such as that of {}. They are out of "
-                    "force, and return if the rules allow them again, unless you unban them.",
+                    "force, and return once they are tracked and allowed, unless you unban them.",
                     std::ranges::count(suspended, false, &SuspendedBan::is_restored), first->prefix.to_string()));
   }
   if (const auto first = std::ranges::find(suspended, true, &SuspendedBan::is_restored); first != suspended.end()) {

@@ -41,12 +41,12 @@ class Coordinator {
     std::string digest;
     /// Whether they let a wish have Flowspec rules.
     Upholds may_filter = [](const Record&) { return true; };
-    /// False while prefixes may be tracked that this actor does not know.
-    bool knows_all_prefixes = true;
     /// False until it has read every shard's changes of prefixes.
     bool has_read_prefixes = true;
     /// Whether the veto rests only on prefixes whose changes this actor has yet to read.
     std::function<bool(const ingest::Prefix&)> is_undecided = [](const ingest::Prefix&) { return false; };
+    /// Whether the veto holds whatever is tracked. Any other only suspends a ban by hand, since routes flap.
+    std::function<bool(const ingest::Prefix&)> is_forbidden = [](const ingest::Prefix&) { return true; };
   };
   /// A script to run or a line to write, and the record that says it was done.
   struct Notification {

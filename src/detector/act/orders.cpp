@@ -229,7 +229,7 @@ void Coordinator::drop_old_exemptions(Time now) {
 // be older than the ban, and so may those of an actor that knows the ban only from the register.
 std::vector<std::string> Coordinator::lift_forbidden(Time now) {
   std::vector<std::string> sentences;
-  if (!crew_.is_unanimous(now) || rules_.config.watch_only() || !rules_.knows_all_prefixes) {
+  if (!crew_.is_unanimous(now) || rules_.config.watch_only() || !rules_.has_read_prefixes) {
     return sentences;
   }
   std::vector<Prefix> forbidden;
@@ -243,7 +243,7 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
       if (is_from_register) {
         once_upheld_.insert(prefix);
       }
-    } else if (!is_from_register || once_upheld_.contains(prefix)) {
+    } else if ((!is_from_register || once_upheld_.contains(prefix)) && rules_.is_forbidden(prefix)) {
       sentences.push_back(fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix)));
       forbidden.push_back(prefix);
     }

@@ -86,8 +86,8 @@ class World {
         {config, chosen, veto, [](const Verdict&) { return "{}"; },
          [allowance](const Record& wish) { return wish.passed.covers(allowance); },
          fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size() + retired.size()),
-         [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), unread.empty(),
-         is_unread},
+         [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), is_unread,
+         [allowed = allowed](const Prefix& prefix) { return allowed.contains(prefix); }},
         clock(id));
   }
   void reload() {

@@ -93,6 +93,21 @@ TEST_F(UnreadPrefixes, TheLeaderUnbansAPrefixThatTheOthersKnowToBeRetired) {
   EXPECT_THAT(world.at(1).dissenters(world.clock(1)), IsEmpty());
 }
 
+TEST_F(UnreadPrefixes, ABanByHandReturnsWithItsRetiredPrefix) {
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.retired = {victim(1)};
+  world.reload();
+  world.run(kGrace + 10s);
+  EXPECT_THAT(world.routes(0), IsEmpty());
+  EXPECT_EQ(world.at(0).suspended(world.clock(0)).size(), 1);
+  world.retired = {};
+  world.reload();
+  world.run(1s);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(1)));
+  EXPECT_EQ(world.told[victim(1)], "bub");
+}
+
 TEST_F(UnreadPrefixes, AnOrderToBanIsLeftToAnotherActor) {
   restart_unread(0);
   world.run(1s);
