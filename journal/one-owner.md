@@ -80,4 +80,10 @@ ThreadSanitizer also reported freed memory in a send. We blamed the sanitizer an
 ## Counts that nobody was named for
 
 One run of `history.sums` under the thread sanitizer broke P4 five times, during `spray_and_clean_stop`. Fresh answers named no publisher, and the two that the checker showed lacked 32 and 335 datagrams that had been sent over a second before.
-The spray took 2.3 s to drain, and nothing was lost. The datagrams may have waited unread in a replica's socket, which nothing reports as holding counts back. It is not traced.
+The record shows exactly one replica's third of the spray missing for three seconds, while that replica saved its clients' calls as usual. So its ticks went on, and its inputs' thread was behind. Under that sanitizer one pull can take over a second.
+
+A replica was named only if its main thread found, under the inputs' lock, that an exporter's gate held counts. Traffic that was unread in a socket or a ring was never reported, and a long pull kept the main thread from asking.
+Asking the socket for its queue would have had the same flaw: whoever must report a stall can stall too. Now the inputs' thread says until when it has added everything (`Replica::note_added_until`), and the tick marks its updates as holding once that is 300 ms old.
+The time moves from the adders to the publisher behind its counts, so the mark cannot end a tick early.
+
+With the inputs' thread of a real replica stopped by `ptrace` for 1.2 s, another replica lacked 386 samples both before and after the change. Before, it named nobody, and after, it named that replica.

@@ -202,8 +202,9 @@ class Replica final : public Node {
   void start();
   /// See ReplicaOptions::holds_counts. Throws Error for an unknown shard.
   void release(std::uint8_t shard);
-  /// Says whether the application has counts that it has not yet added, so that answers name this replica as holding.
-  void note_holding(bool is_holding);
+  /// Says that the adders have all the counts that the application had by `time`. Once that is over 300 ms ago, answers
+  /// name this replica as holding counts back. Until the first call they never do for this cause. It takes no lock.
+  void note_added_until(Time time);
   /// Publishes what has been added, waits for it to be saved, and ends the threads. It gives up when a wait of `limit`
   /// has not made the backlog smaller. True if all was saved, including what adders took meanwhile, so end the packet
   /// threads first. From the start of the call no signal leaves, and neither on_tick nor before_tick is called.

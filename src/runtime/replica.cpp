@@ -160,7 +160,7 @@ void Replica::release(std::uint8_t shard) {
   self_->release(shard);
 }
 
-void Replica::note_holding(bool is_holding) { self_->note_holding(is_holding); }
+void Replica::note_added_until(Time time) { self_->ticks().note_added_until(time); }
 
 bool Replica::stop(Duration limit) { return self_->stop(limit); }
 

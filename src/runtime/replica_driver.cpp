@@ -188,13 +188,6 @@ void ReplicaDriver::release(std::uint8_t shard) {
   with_replica([&] { replica_.shard(shard).publisher().set_paused(false); });
 }
 
-void ReplicaDriver::note_holding(bool is_holding) {
-  const auto held = lock();
-  if (std::exchange(is_holding_, is_holding) != is_holding) {
-    with_replica([&] { replica_.tell_publishers([&](Publisher& publisher) { publisher.set_holding(is_holding); }); });
-  }
-}
-
 void ReplicaDriver::begin() {
   const std::scoped_lock alone(starting_or_stopping_);
   if (!stopping_) {
@@ -286,8 +279,9 @@ NodeStatus ReplicaDriver::status() {
 
 void ReplicaDriver::collect() {
   if (!fast().publishes()) {
-    ticks_.take_counts(
+    const Time until = ticks_.take_counts(
         [this](std::uint32_t variable, std::span<const Entry> entries) { replica_.add(variable, entries); });
+    replica_.note_added_until(until, Clock::now());
   }
 }
 

@@ -31,9 +31,8 @@ class ReplicaDriver final : public Driver, private Audience {
   std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys);
   /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.
   void revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise);
-  /// These two are those of Replica.
+  /// That of Replica.
   void release(std::uint8_t shard);
-  void note_holding(bool is_holding);
   /// Starts the threads, unless the replica has been stopped.
   void begin();
   bool stop(Duration limit);
@@ -63,7 +62,6 @@ class ReplicaDriver final : public Driver, private Audience {
 
   Relay relay_{*this};
   bool observes_rates_ = false;
-  bool is_holding_ = false;
   /// Taken before the driver's lock. `stopping_` is written under both.
   std::mutex starting_or_stopping_;
   bool stopping_ = false;

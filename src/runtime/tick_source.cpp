@@ -196,6 +196,7 @@ void TickSource::end_tick(bool is_last) {
 
 void TickSource::signal_tick() {
   Signaller& signaller = ticker_->signaller();
+  collected_until_ = added_until_;
   for (Source& source : sources_) {
     collect(source);
   }
@@ -220,6 +221,7 @@ void TickSource::signal_tick() {
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     variables_[index].ended->add(ticker_->signaller().ended(index));
   }
+  ended_until_ = collected_until_;
 }
 
 std::optional<TickSource::Due> TickSource::take_due() {
@@ -230,11 +232,13 @@ std::optional<TickSource::Due> TickSource::take_due() {
   return Due{due, due_waits_.exchange(false)};
 }
 
-void TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
+Time TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
+  const Time until = ended_until_;
   for (std::uint32_t index = 0; index < variables_.size(); ++index) {
     variables_[index].ended->collect(
         [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
   }
+  return until;
 }
 
 }  // namespace tallycast

@@ -35,6 +35,7 @@ class TickSource final : private Ticker::Host {
   void set_limits(std::uint32_t variable, KeyLimits limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
   void note_omitted(std::uint32_t variable) { variables_[variable].omits = true; }
+  void note_added_until(Time time) { added_until_ = time; }
   /// From now on ticks end only when the first thread says so.
   void wait_for_first_thread() { waits_ = true; }
   /// Ends the tick with all that the adders have. The last is the last to have a signal, or to call the hooks.
@@ -50,8 +51,9 @@ class TickSource final : private Ticker::Host {
   };
   [[nodiscard]] bool is_due() const { return due_.load(std::memory_order_relaxed) != kNever; }
   std::optional<Due> take_due();
-  /// Gives `take` the counts of all ticks that have ended, each tick's in key order.
-  void take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
+  /// Gives `take` the counts of all ticks that have ended, each tick's in key order. Returns the time until which they
+  /// are complete.
+  Time take_counts(const std::function<void(std::uint32_t variable, std::span<const Entry>)>& take);
   /// Puts counts that the exact lane has already into the next signal. False if they will be in no rate.
   bool signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed, Time now);
 
@@ -81,6 +83,7 @@ class TickSource final : private Ticker::Host {
   void flush() override { fast_->flush(); }
   [[nodiscard]] bool may_publish() const override { return !is_suspended_ && !audience_->is_behind(); }
   [[nodiscard]] bool awaits_acknowledgment() const override { return audience_->is_awaited(); }
+  [[nodiscard]] Time added_until() const override { return collected_until_; }
 
   bool leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed);
   void call_hooks(Time due, Time now);
@@ -96,6 +99,10 @@ class TickSource final : private Ticker::Host {
   Handoff dated_;
   std::size_t dated_left_ = 0;
   std::atomic<std::size_t> dated_taken_{0};
+  /// The application's word moves on only behind its counts: from the adders to a tick, and from there to `ended`.
+  std::atomic<Time> added_until_{kNever};
+  Time collected_until_ = kNever;
+  std::atomic<Time> ended_until_{kNever};
   std::atomic<bool> is_suspended_{false};
   std::atomic<bool> waits_{false};
   std::atomic<Time> due_{kNever};

@@ -127,4 +127,8 @@ ExporterGate::Aside ExporterGate::open(Time asked, std::int64_t asked_ms, const 
   return std::exchange(aside_, {});
 }
 
+bool ExporterGates::hold_counts() const {
+  return std::ranges::any_of(*this, [](const auto& gate) { return gate.second.holds_counts(); });
+}
+
 }  // namespace tallycast::ingest

@@ -124,6 +124,8 @@ class ExporterGate {
 struct ExporterGates : std::map<ExporterName, ExporterGate> {
   /// A gate is new, or has begun to wait. Whoever finds the owners clears it.
   bool has_question = false;
+
+  [[nodiscard]] bool hold_counts() const;
 };
 
 }  // namespace tallycast::ingest

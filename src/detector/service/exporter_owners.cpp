@@ -135,8 +135,7 @@ void ExporterOwners::poll() {
     return;
   }
   const Time now = Clock::now();
-  bool is_holding = false;
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   inputs_->with_tally([&](ingest::Tally& tally) {
     for (const OwnerRecord& record : owned_) {
       for (const ingest::Address& sender : record.senders) {
@@ -149,12 +148,8 @@ void ExporterOwners::poll() {
         }
       }
     }
-    is_holding = std::ranges::any_of(tally.gates(), [](const auto& gate) { return gate.second.holds_counts(); });
+    is_holding_ = tally.gates().hold_counts();
   });
-  lock.unlock();
-  if (std::exchange(is_holding_, is_holding) != is_holding) {
-    replica_->note_holding(is_holding);
-  }
 }
 
 Time ExporterOwners::releases_from() const {

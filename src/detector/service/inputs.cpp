@@ -23,6 +23,7 @@ constexpr Duration kPullInterval = std::chrono::milliseconds(1);
 constexpr Duration kShortestRest = std::chrono::microseconds(50);
 /// With no traffic, sources are pulled so that they notice their silence.
 constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
+constexpr Duration kNoteInterval = std::chrono::milliseconds(20);
 constexpr Duration kTendingInterval = std::chrono::milliseconds(500);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
@@ -42,8 +43,9 @@ void write_start_file(const std::filesystem::path& file, Time start) {
   replace_file(file, fmt::format("{}\n", start.time_since_epoch().count()));
 }
 
-Inputs::Inputs(const Settings& settings, std::uint16_t id, const Replica& replica)
+Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
     : id_(id),
+      replica_(&replica),
       traffic_(replica.variable(kTrafficVariable)),
       host_interfaces_(settings.interfaces_beside(id)),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
@@ -148,12 +150,25 @@ void Inputs::pull() {
   if (tally_->gates().has_question) {
     asked_.notify_one();
   }
+  if (now >= next_note_) {
+    next_note_ = now + kNoteInterval;
+    note_added_until(now);
+  }
+}
+
+/// The replica is named as holding counts back unless this comes, so a thread that stands still need not say so.
+void Inputs::note_added_until(Time time) {
+  if (!tally_->gates().hold_counts()) {
+    replica_->note_added_until(time);
+  }
 }
 
 void Inputs::stop() {
   if (thread_.request_stop()) {
     ::eventfd_write(waker_.fd(), 1);
     thread_.join();
+    const std::scoped_lock lock(mutex_);
+    note_added_until(Time::max());
   }
 }
 

@@ -31,7 +31,7 @@ void write_start_file(const std::filesystem::path& file, Time start);
 class Inputs {
  public:
   /// Opens this replica's sources. Throws Error for one that cannot be opened, or two that see the same packets.
-  Inputs(const Settings& settings, std::uint16_t id, const Replica& replica);
+  Inputs(const Settings& settings, std::uint16_t id, Replica& replica);
   Inputs(const Inputs&) = delete;
   Inputs& operator=(const Inputs&) = delete;
   Inputs(Inputs&&) = delete;
@@ -71,10 +71,12 @@ class Inputs {
 
   void run(const std::stop_token& stop);
   void pull();
+  void note_added_until(Time time);
   void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
   void tend_interfaces();
 
   std::uint16_t id_;
+  Replica* replica_;
   Variable traffic_;
   /// Null for a replica with no input, which then needs no matcher and no thread.
   Adder* adder_ = nullptr;
@@ -97,6 +99,7 @@ class Inputs {
   /// While two interfaces have come to overlap, the interfaces' sources are null, and this says why.
   std::string overlap_;
   std::optional<ingest::Tally> tally_;
+  Time next_note_;
   std::jthread thread_;
 };
 

@@ -60,6 +60,10 @@ class ShardedReplica final : public Multiplexer {
     }
   }
 
+  /// It has been given all that the application had counted by `time`. If that is long ago, its updates say so.
+  void note_added_until(Time time, Time now) {
+    tell_publishers([&](Publisher& publisher) { publisher.set_holding(time < now - timers::kSilent); });
+  }
   void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
   void add(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::add, variable, entries); }
   /// These two are as in Publisher.

@@ -54,6 +54,7 @@ void Ticker::publish(Time now) {
     host_->flush();
   }
   const Time due = std::min(std::exchange(ending_due_, kNever), now);
+  replica_->note_added_until(host_->added_until(), now);
   if (host_->may_publish() && !replica_->superseded()) {
     replica_->begin_tick(due, now);
     for (std::uint32_t variable = 0; variable < variables; ++variable) {

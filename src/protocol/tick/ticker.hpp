@@ -25,9 +25,11 @@ class Ticker final : public Machine {
     virtual void collect_undated(Time /*now*/) {}
     /// What has been sent so far must leave now, and not with the rest of the turn.
     virtual void flush() {}
-    /// These two concern the replica of own(). While it may not publish, its counts are held back.
+    /// These three concern the replica of own(). While it may not publish, its counts are held back.
     [[nodiscard]] virtual bool may_publish() const { return true; }
     [[nodiscard]] virtual bool awaits_acknowledgment() const { return false; }
+    /// As in ShardedReplica::note_added_until, with the tick that is ending.
+    [[nodiscard]] virtual Time added_until() const { return kNever; }
     virtual ~Host() = default;
   };
 

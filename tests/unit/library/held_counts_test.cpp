@@ -1,4 +1,4 @@
-// A replica whose application has yet to learn what its keys mean.
+// A replica whose application has yet to learn what its keys mean, or to add its counts.
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -45,6 +45,18 @@ TEST_F(HeldKeys, AStopDoesNotCallThemSaved) {
   holder->variable("traffic").make_adder().add(Key{1}, {100, 1});
   EXPECT_THROW(holder->release(1), Error);
   EXPECT_FALSE(holder->stop(std::chrono::milliseconds(100)));
+}
+
+TEST_F(HeldKeys, AnApplicationThatStandsStillIsNamedUntilItSaysThatAllIsAdded) {
+  const auto reader = join(2);
+  // One that takes no updates publishes from its fast thread, and the other from its first.
+  const std::array holders{join(0), join(1, {.topics = std::vector<Topic>()})};
+  for (const auto& holder : holders) {
+    holder->note_added_until(Clock::now());
+  }
+  EXPECT_TRUE(eventually([&] { return reader->freshness().holding_publishers == std::vector<std::uint16_t>{0, 1}; }));
+  holders[0]->note_added_until(Time::max());
+  EXPECT_TRUE(eventually([&] { return reader->freshness().holding_publishers == std::vector<std::uint16_t>{1}; }));
 }
 
 }  // namespace
