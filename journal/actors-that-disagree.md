@@ -95,4 +95,15 @@ writer, the reader would revive lifted bans once every actor had lost its disk. 
 ## A ban that was lifted under load
 
 One run of `test_unread_keys` on an overloaded machine logged an unban and three bans, and 13 later runs passed. No actor restarts in that test, so the rule for unread prefixes does not apply.
-A pause of the test's flood that outlasted its linger of 1.5 s would explain it, but the run kept neither the flood's longest pause nor the nodes' logs. It is not traced.
+A pause of the test's flood that outlasted its linger of 1.5 s would explain it, but the run kept neither the flood's longest pause nor the nodes' logs. 
+Two experiments on real processes looked for a fault that lifts a ban under a steady flood, each with that linger and for 3 s:
+
+| what stood still | the ban |
+| --- | --- |
+| The ingress, the other actor, both, the switches, or all of these, each with and without an accepted loss | Stood in all ten runs. |
+| Only the thread that reads the one ingress's input | Was lifted and made again, as in the failed run. |
+
+So an overloaded host can give that log by starving either the flood's sender or its reader for longer than the linger. Which of the two it was is unknown. Neither has a fix in the actors: nothing then proves
+that the flood goes on, and the stall may last for ever, so to keep the ban would be to ban without proof. The linger is the operator's stated patience for that, and the promises now list it as an assumption.
+
+The second experiment did show a bug: `status` called detection full throughout. A replica whose inputs are further behind than any rate can use now says in its signals that it omits counts.

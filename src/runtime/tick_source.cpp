@@ -197,6 +197,7 @@ void TickSource::end_tick(bool is_last) {
 void TickSource::signal_tick() {
   Signaller& signaller = ticker_->signaller();
   collected_until_ = added_until_;
+  const bool is_stalled = collected_until_ != kNever && collected_until_ < Clock::now() - timers::kTooOld;
   for (Source& source : sources_) {
     collect(source);
   }
@@ -206,7 +207,7 @@ void TickSource::signal_tick() {
     if (variable.has_untimed.load(std::memory_order_relaxed) && variable.has_untimed.exchange(false)) {
       signaller.note_untimed(index);
     }
-    if (variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) {
+    if ((variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) || is_stalled) {
       signaller.note_omitted(index);
     }
     const std::uint32_t sampling =

@@ -65,6 +65,28 @@ TEST_F(Rates, AMeterReportsOnTheObserversThreadWhileNothingCanBeSaved) {
   replica.stop({});
 }
 
+TEST_F(Rates, AnIngressWhoseApplicationStandsStillIsReportedAsUnseen) {
+  cluster.replicas.resize(2);
+  start_nodes();
+  const auto ingress = join(1);
+  std::atomic<int> unseen = -1;
+  Replica replica(cluster, 0);
+  RateMeter meter(replica.variable("traffic").watch(), [&] { return replica.freshness(); }, plan,
+                  {.on_report = [&](const RateReport& report, Time) {
+                    if (report.coverage) {
+                      unseen = report.coverage->health.silent.count;
+                    }
+                  }});
+  replica.observe(meter);
+  replica.start();
+  EXPECT_TRUE(eventually([&] { return unseen == 0; }));
+  ingress->note_added_until(Clock::now());
+  EXPECT_TRUE(eventually([&] { return unseen == 1; }));
+  ingress->note_added_until(Time::max());
+  EXPECT_TRUE(eventually([&] { return unseen == 0; }));
+  replica.stop({});
+}
+
 TEST_F(Rates, AnAggregatorsReportsReachReplicasThatTakeSumsOrUpdates) {
   struct Taker final : Observer {
     void on_rates(const RateReport& report, Time /*now*/) override { told = told || names_the_flood(report); }
