@@ -19,12 +19,20 @@ install(FILES tallycastConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/tallycastConfigV
         DESTINATION ${config_dir} COMPONENT library)
 
 file(RELATIVE_PATH pc_to_prefix ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_PREFIX})
+set(pc_modules fmt absl_flat_hash_map libcrypto libisal tomlplusplus)
+list(JOIN pc_modules " " pc_requires)
 set(pc_libraries "-lstdc++ -lm")
 if(TALLYCAST_IPSEC_MB)
   string(PREPEND pc_libraries "-lIPSec_MB ")
 endif()
 configure_file(tallycast.pc.in tallycast.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallycast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT library)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(needed REQUIRED ${pc_modules})
+list(TRANSFORM needed_LIBRARIES PREPEND -l OUTPUT_VARIABLE needed_libraries)
+list(JOIN needed_libraries " " needed_libraries)
+configure_file(libtallycast.so.in libtallycast.so @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/libtallycast.so TYPE LIB COMPONENT library)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DATAROOTDIR}/doc/libtallycast-dev
         COMPONENT library)
 

@@ -1,6 +1,6 @@
-# The library: the state machines and the runtime that drives them.
+# The library: the state machines, the runtime that drives them, the keeping of flags, and the C functions.
 file(GLOB library_sources CONFIGURE_DEPENDS
-     protocol/*/*.cpp runtime/*.cpp)
+     protocol/*/*.cpp runtime/*.cpp detector/detect/*.cpp c/*.cpp)
 add_library(tallycast_library STATIC ${library_sources})
 add_library(tallycast::tallycast ALIAS tallycast_library)
 set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME tallycast
@@ -18,15 +18,15 @@ if(TALLYCAST_IPSEC_MB)
   target_link_libraries(tallycast_library PRIVATE IPSec_MB)
 endif()
 
-# The C functions alone, for Python and other languages that load a library. It has no plain .so name once installed, so
-# -ltallycast still finds the static one.
-add_library(tallycast_shared SHARED runtime/c_api.cpp)
+# The C functions alone, for Python and other languages that load a library. Once installed, the plain .so name is
+# a linker script, so -ltallycast still finds the static one.
+add_library(tallycast_shared SHARED c/c_api.cpp)
 add_library(tallycast::shared ALIAS tallycast_shared)
 set_target_properties(tallycast_shared PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME shared SOVERSION 0
-                                                  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/runtime/c_api.map)
+                                                  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map)
 tallycast_defaults(tallycast_shared)
 target_link_libraries(tallycast_shared PRIVATE tallycast_library fmt::fmt)
-target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/runtime/c_api.map)
+target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map)
 
 if(TALLYCAST_PROGRAM)
   foreach(module process detector/ingest detector/detect detector/act detector/service cli)
@@ -35,8 +35,6 @@ if(TALLYCAST_PROGRAM)
 endif()
 
 if(TALLYCAST_PROGRAM AND TALLYCAST_WHOLE_PROGRAM)
-  foreach(target tallycast_library tallycast_detect)
-    target_compile_options(${target} PRIVATE -flto -ffat-lto-objects --param=max-inline-insns-auto=120
-                                             --param=max-inline-insns-single=400 --param=inline-unit-growth=150)
-  endforeach()
+  target_compile_options(tallycast_library PRIVATE -flto -ffat-lto-objects --param=max-inline-insns-auto=120
+                                                   --param=max-inline-insns-single=400 --param=inline-unit-growth=150)
 endif()

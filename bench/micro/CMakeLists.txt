@@ -23,3 +23,7 @@ target_link_libraries(rollups_benchmark PRIVATE tallycast_library tallycast_work
 add_executable(tick_benchmark tick.cpp)
 tallycast_defaults(tick_benchmark)
 target_link_libraries(tick_benchmark PRIVATE tallycast_library tallycast_workload)
+
+add_executable(c_calls_benchmark c_calls.cpp)
+tallycast_defaults(c_calls_benchmark)
+target_link_libraries(c_calls_benchmark PRIVATE tallycast_library tallycast_process benchmark::benchmark)

@@ -1,10 +1,10 @@
-// The library for C programs. Link with `pkg-config --cflags --libs tallycast`.
+// The library for C programs. Link with `-ltallycast`.
 //
 // Every function may be called from any thread, except that each adder belongs to one. A function that gives NULL or
 // TALLYCAST_ERROR leaves the cause in tallycast_last_error().
 //
 // The library's threads take no signals. In the child of a fork(), every call on the parent's replicas, variables and
-// adders fails.
+// adders fails, and tallycast_is_over() and tallycast_peek() learn nothing new.
 #ifndef TALLYCAST_TALLYCAST_H
 #define TALLYCAST_TALLYCAST_H
 
@@ -21,6 +21,7 @@ typedef struct tallycast_replica tallycast_replica;
 /// A named array of counters. Variables, and adders that are not freed, last until their replica is closed.
 typedef struct tallycast_variable tallycast_variable;
 typedef struct tallycast_adder tallycast_adder;
+typedef struct tallycast_follower tallycast_follower;
 
 typedef enum tallycast_result {
   TALLYCAST_OK = 0,
@@ -61,6 +62,34 @@ typedef struct tallycast_freshness {
   uint32_t holding_publishers;
 } tallycast_freshness;
 
+/// Two values of tallycast_now().
+typedef struct tallycast_period {
+  int64_t from_ns;
+  int64_t to_ns;
+} tallycast_period;
+
+typedef enum tallycast_event_kind {
+  /// The key's network-wide rate has passed its `[[limit]]` in the cluster file.
+  TALLYCAST_OVER = 1,
+  /// That rate is proved to have been under the limit for the hold time.
+  TALLYCAST_UNDER,
+  /// tallycast_peek() has a new total for a followed key.
+  TALLYCAST_CHANGED,
+  /// A tallycast_submit() has its outcome.
+  TALLYCAST_SETTLED,
+} tallycast_event_kind;
+
+typedef struct tallycast_event {
+  tallycast_event_kind kind;
+  /// Not for TALLYCAST_SETTLED.
+  uint32_t key;
+  tallycast_variable* variable;
+  /// Only for TALLYCAST_SETTLED: the caller's tag, and what tallycast_publish() and tallycast_last_in_rates() give.
+  uint64_t tag;
+  tallycast_result result;
+  bool in_rates;
+} tallycast_event;
+
 /// The cause of this thread's last failure. It lasts until the next one.
 const char* tallycast_last_error(void);
 
@@ -72,11 +101,15 @@ tallycast_result tallycast_topic_of(const char* cluster_file, const char* variab
 /// identity to the file. A cluster that has begun before keeps its history, and the result is TALLYCAST_OK too.
 tallycast_result tallycast_found(const char* cluster_file);
 
-/// Joins the cluster as replica `id`, and starts the replica's thread. With NULL for `topics` it keeps the totals of
+/// Chooses the cores and the SCHED_FIFO priority, up to 98, of the threads that the library starts from now on. With no
+/// cores they get those of the thread that starts them. With priority 0 they keep its priority too. The default is 1.
+tallycast_result tallycast_set_threads(const unsigned* cores, size_t count, int priority);
+
+/// Joins the cluster as replica `id`, and starts the replica's threads. With NULL for `topics` it keeps the totals of
 /// every topic, and otherwise of the `topic_count` listed.
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count);
-/// Reads the cluster file again, and takes in the replicas that were added or retired. Call it after each such change,
-/// since answers are fresh only while enough of the listed replicas publish. Other changes need a restart.
+/// Reads the cluster file again, and takes in its limits and the replicas that were added or retired. Call it after
+/// each such change, since answers are fresh only while enough of the listed replicas publish. Others need a restart.
 tallycast_result tallycast_reload(tallycast_replica* replica);
 /// Whether the replica has caught up and may publish.
 bool tallycast_ready(const tallycast_replica* replica);
@@ -90,11 +123,19 @@ tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms);
 tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name);
 uint32_t tallycast_keys(const tallycast_variable* variable);
 /// Says which network-wide rate of a key the program watches for, so that this replica's signals leave out only the
-/// entries that are too light to hide it. Zero means no limit.
+/// entries that are too light to hide it. Zero means no limit. It raises no flags, and fails for a variable that has a
+/// `[[limit]]` in the cluster file, which does both.
 tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_per_s, double packets_per_s);
 
 /// A new adder for one packet thread. It takes 6 MiB.
 tallycast_adder* tallycast_make_adder(tallycast_variable* variable);
+/// The same with room for `adds` between two ticks, at 24 bytes each, rounded up to a power of two. Further adds are
+/// slower and share one interval, but none is dropped.
+tallycast_adder* tallycast_make_sized_adder(tallycast_variable* variable, size_t adds);
+/// Has `hook` called just before each tick ends, on the real-time thread, for counts that must be fetched. It may use
+/// only its own adders, and must never wait. While some adder has never been marked, it is called every 5 ms too.
+tallycast_result tallycast_before_tick(tallycast_replica* replica,
+                                       void (*hook)(void* context, int64_t due_ns, int64_t now_ns), void* context);
 /// For a packet thread that ends. What it has added is still published. A NULL adder is ignored.
 tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder);
 /// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range,
@@ -119,6 +160,11 @@ tallycast_result tallycast_publish_between(tallycast_variable* variable, const t
 /// The same for an interval of `span_ns`, which ended `age_ns` before the call.
 tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                          uint64_t age_ns, uint64_t span_ns, uint32_t limit_ms);
+/// Adds counts, and waits only for the replica's lock. `passed` may be NULL for counts with no times. After
+/// TALLYCAST_OK, one TALLYCAST_SETTLED event brings the outcome and the tag, unless the replica is closed first. It
+/// gives TALLYCAST_REFUSED as tallycast_publish() would, and while 65,536 outcomes have yet to be taken.
+tallycast_result tallycast_submit(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                  const tallycast_period* passed, uint64_t tag);
 /// Whether the counts of this thread's last publish entered rates as well as the totals.
 bool tallycast_last_in_rates(void);
 /// The acknowledgments of this thread's last tallycast_publish(), one for each update that carried some of its counts.
@@ -138,6 +184,29 @@ tallycast_result tallycast_read_local(const tallycast_variable* variable, const 
 /// up to `size` of them, and returns how many there are.
 size_t tallycast_last_silent(uint16_t* ids, size_t size);
 size_t tallycast_last_holding(uint16_t* ids, size_t size);
+
+/// Whether the key is flagged: true from its TALLYCAST_OVER to its TALLYCAST_UNDER, whether or not those are taken. It
+/// takes no lock and makes no system call. While no rates arrive no flag changes, and tallycast_problems() says so.
+bool tallycast_is_over(const tallycast_variable* variable, uint32_t key);
+
+/// Starts a thread that reads up to 16,384 keys often enough to keep their totals younger than `max_age_ms`, which is
+/// at least the freshness bound and a tick. It lasts until tallycast_unfollow(), or until the replica is closed.
+tallycast_follower* tallycast_follow(tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                     uint32_t max_age_ms);
+/// No other thread may be using the follower.
+tallycast_result tallycast_unfollow(tallycast_variable* variable, tallycast_follower* follower);
+/// Gives the total of the follower's `nth` key, with no lock or system call. `age_ns` may be NULL. It is as in
+/// tallycast_freshness, at the moment `now_ns`: call tallycast_now() once for each batch. Gives TALLYCAST_OK only if
+/// the total was fresh when it was read, and its age is within `max_age_ms`.
+tallycast_result tallycast_peek(const tallycast_follower* follower, size_t nth, int64_t now_ns, tallycast_counts* total,
+                                int64_t* age_ns);
+
+/// A descriptor for poll() or epoll, which is readable while events may be waiting, or -1. Do not read or close it.
+int tallycast_event_fd(const tallycast_replica* replica);
+/// Takes up to `size` events, and returns how many. With none waiting, it takes no lock and makes no system call.
+/// However late they are taken, each key that has risen or changed is told, and its last flag event gives its state.
+/// Events of one kind for one key may merge into one.
+size_t tallycast_take_events(tallycast_replica* replica, tallycast_event* events, size_t size);
 
 #ifdef __cplusplus
 }

@@ -58,7 +58,7 @@ Egress::Egress(const Socket& socket, unsigned port_senders)
       shares_(port_senders + 1) {
   for (std::size_t index = 0; index <= port_senders; ++index) {
     Sender& sender = senders_.emplace_back(socket, fast_socket_, index);
-    sender.thread = start_thread([this, &sender](const std::stop_token& stop) { run(sender, stop); });
+    sender.thread = start_thread([this, &sender](const std::stop_token& stop) { run(sender, stop); }, "tc-sender");
   }
 }
 

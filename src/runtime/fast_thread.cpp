@@ -67,7 +67,7 @@ void FastThread::start() {
   tell_route(*socket_, context_);
   std::ranges::for_each(shards_, [this](Context& shard) { tell_route(*socket_, shard); });
   is_in_turn_ = true;
-  thread_ = start_thread([this](const std::stop_token& stop) {
+  const auto work = [this](const std::stop_token& stop) {
     const bool is_granted = prefer_this_thread(ticker_ != nullptr ? Urgency::kRealTime : Urgency::kRealTimeFirst);
     context_.metrics.real_time_refused = is_granted ? 0 : 1;
     const HeapReserve reserve;
@@ -75,7 +75,8 @@ void FastThread::start() {
     take_turns(stop);
     own_thread_ = std::thread::id{};
     end_turn();
-  });
+  };
+  thread_ = start_thread(work, "tc-fast");
 }
 
 void FastThread::halt() {

@@ -84,7 +84,7 @@ void sync_data(const Descriptor& file) { checked(TEMP_FAILURE_RETRY(fdatasync(fi
 FileDisk::Worker::Worker(Duration real_time, std::function<void()> wake, std::function<void()> idle)
     : wake_(std::move(wake)),
       idle_(std::move(idle)),
-      thread_(start_thread([this, real_time](const std::stop_token& stop) { run(real_time, stop); })) {}
+      thread_(start_thread([this, real_time](const std::stop_token& stop) { run(real_time, stop); }, "tc-disk")) {}
 
 void FileDisk::Worker::start(std::function<void()> job) {
   {

@@ -37,13 +37,14 @@ void Loop::start(Urgency urgency) {
     std::ranges::for_each(work_->contexts(), [this](Context& context) { tell_route(*socket_, context); });
     machine_ = &work_->machine();
     counts_ = &metrics();
-    thread_ = start_thread([this, urgency](const std::stop_token& stop) {
+    const auto work = [this, urgency](const std::stop_token& stop) {
       if (!prefer_this_thread(urgency)) {
         const auto held = lock();
         metrics().real_time_refused = 1;
       }
       run(stop);
-    });
+    };
+    thread_ = start_thread(work, "tc-first");
   }
 }
 

@@ -106,7 +106,7 @@ MarkFile::MarkFile(const Cluster& cluster, std::uint16_t replica, const Digest& 
   shared_->path = cluster.replicas.at(replica).data_dir / "marks";
   shared_->copy = read_latest(shared_->path, {.owner = sha256(Buffer(owner.begin(), owner.end())),
                                               .marks = std::vector<ReplicaMark>(cluster.shards)});
-  thread_ = start_thread([shared = shared_] { shared->run(); });
+  thread_ = start_thread([shared = shared_] { shared->run(); }, "tc-marks");
 }
 
 ReplicaMark MarkFile::mark(std::uint8_t shard) const {

@@ -86,7 +86,7 @@ void RealTimeTurns::set_real_time(bool is_wanted) {
   if (is_wanted == is_real_time_) {
     return;
   }
-  const sched_param level{is_wanted ? raw(Urgency::kSwitch) - raw(Urgency::kRealTime) : 0};
+  const sched_param level{is_wanted ? chosen_priority() : 0};
   if (sched_setscheduler(0, (is_wanted ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &level) == 0) {
     is_real_time_ = is_wanted;
   } else if (is_wanted) {

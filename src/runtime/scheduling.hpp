@@ -27,10 +27,17 @@ enum class Urgency : std::int8_t {
   kRealTimeFirst = -21,
 };
 
+/// ThreadOptions::priority.
+int chosen_priority();
+
 /// Without the privilege for one it asks for the next, down to kSwitch, and without the privilege for that it does
 /// nothing. Returns false if real time was refused.
 inline bool prefer_this_thread(Urgency urgency) {
-  for (sched_param level{raw(Urgency::kSwitch) - raw(urgency)}; level.sched_priority > 0; --level.sched_priority) {
+  if (chosen_priority() == 0) {
+    return true;
+  }
+  for (sched_param level{chosen_priority() + raw(Urgency::kRealTime) - raw(urgency)};
+       urgency <= Urgency::kRealTime && level.sched_priority > 0; --level.sched_priority) {
     if (sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &level) == 0) {
       return true;
     }

@@ -11,7 +11,7 @@ SumsThread::SumsThread(const Context& first, const Socket& socket)
     : context_(first.cluster, first.self, *this, std::bit_cast<Seed>(make_cluster_key())),
       outbox_(socket),
       machine_(context_),
-      thread_(start_thread([this](const std::stop_token& stop) { run(stop); })) {}
+      thread_(start_thread([this](const std::stop_token& stop) { run(stop); }, "tc-sums")) {}
 
 void SumsThread::add_metrics(std::vector<Metric>& metrics) const {
   std::unique_lock held(mutex_);

@@ -17,7 +17,7 @@ AGGREGATOR = '\n[[aggregator]]\naddress = "127.0.0.1:7530"\n'
 
 @pytest.mark.parametrize("takes", ["updates", "sums"])
 def test_the_example_cluster_file_runs_as_it_is(tmp_path, takes):
-    text = (ROOT / "examples/cluster.toml").read_text()
+    text = (ROOT / "examples/cluster.toml").read_text().replace("packets_per_s = 50_000", "packets_per_s = 1e12")
     nodes = [("switch", 0), ("witness", 0), ("witness", 1), ("witness", 2)]
     if takes == "sums":
         text = text.replace("[[replica]]", '[[replica]]\ntakes = "sums"') + AGGREGATOR
@@ -37,7 +37,10 @@ def test_the_example_cluster_file_runs_as_it_is(tmp_path, takes):
             assert f"greetings: {total}" in said.decode()
         status = json.loads(eventually(lambda: run("status", "--json", "--cluster", file)).stdout)
         assert [node["state"] for node in status["nodes"] if node["role"] == "replica"] == ["embedded"] * 3
+        file.write_text(file.read_text().replace("packets_per_s = 1e12", "packets_per_s = 1000"))
         run("reload", "--cluster", file)
+        said = subprocess.check_output([Path(PROGRAM).parent / "examples/drop_floods", file], timeout=PATIENCE_S)
+        assert "over: 999\nunder: 999" in said.decode()
     finally:
         for process in running:
             process.terminate()

@@ -11,6 +11,11 @@ endforeach()
 # The examples are built here too, so that the linters and sanitizers see them.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/examples)
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples examples)
+# The project has no C compiler, and this example is C++ as well.
+add_executable(drop_floods ${PROJECT_SOURCE_DIR}/examples/drop_floods.c)
+set_source_files_properties(${PROJECT_SOURCE_DIR}/examples/drop_floods.c PROPERTIES LANGUAGE CXX)
+set_target_properties(drop_floods PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+target_link_libraries(drop_floods PRIVATE tallycast::tallycast)
 
 if(NOT TALLYCAST_INSTALL)
   add_test(NAME examples COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_examples.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

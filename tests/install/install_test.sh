@@ -35,6 +35,10 @@ case $1 in
     nice -n 19 cmake --build out
     read -ra flags < <(PKG_CONFIG_PATH=$(find "$work/prefix" -name pkgconfig) pkg-config --cflags --libs tallycast)
     cc -std=c11 -Wall -Wextra -Wpedantic -Werror examples/count_packets.c -o out/count_packets "${flags[@]}"
+    # With no help from pkg-config or CMake.
+    plain=(-I prefix/include -L "$(dirname "$(find prefix -name libtallycast.a)")" -ltallycast)
+    cc -std=c11 -Wall -Wextra -Wpedantic -Werror examples/drop_floods.c -o out/drop_floods "${plain[@]}"
+    c++ -std=c++20 examples/minimal.cpp -o out/minimal "${plain[@]}"
     "$here/run_examples.sh" out
     # The same example from a CMake project in C alone, with each of the two libraries.
     cmake -S "$here/c_alone" -B c_alone -G Ninja -DCMAKE_PREFIX_PATH="$work/prefix"

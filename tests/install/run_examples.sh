@@ -23,11 +23,12 @@ for total in 1 2 3; do
   expect "$(run minimal | number_after greetings) == $total"
 done
 
-# Only a test of the installed library builds the example in C. It adds more than an adder's queue holds.
+# Only a test of the installed library builds the examples in C. The first adds more than an adder's queue holds.
 if [[ -e $bin/count_packets ]]; then
   for total in 1000000 2000000; do
     expect "$(run count_packets 1000000 | number_after packets) == $total"
   done
+  expect "$(run drop_floods | number_after under) == 999"
 fi
 
 run rate_limiter 1 4000 >first &

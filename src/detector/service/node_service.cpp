@@ -8,6 +8,7 @@
 #include "detector/service/backup_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/http_server.hpp"
+#include "detector/service/library_aggregator.hpp"
 #include "detector/service/monitor.hpp"
 #include "detector/service/reloader.hpp"
 #include "detector/service/shared_run.hpp"
@@ -19,20 +20,12 @@
 namespace tallycast::service {
 namespace {
 
-/// A switch, leaf or witness, or an aggregator that flags nothing.
+/// A switch, leaf or witness.
 class PlainNode final : public NodeService {
  public:
   PlainNode(const Settings& settings, NodeName name) : cluster_(&settings.cluster), name_(name) {}
 
-  void start() override {
-    if (name_.role == Role::kAggregator) {
-      auto aggregator = std::make_unique<Aggregator>(*cluster_, name_.id);
-      aggregator->start();
-      node_ = std::move(aggregator);
-    } else {
-      node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id);
-    }
-  }
+  void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id); }
   Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
   Routes routes() override {
@@ -65,6 +58,9 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
   }
   if (name.role == Role::kAggregator && settings.detects()) {
     return std::make_unique<TrafficAggregator>(settings, roster, name.id);
+  }
+  if (name.role == Role::kAggregator) {
+    return std::make_unique<LibraryAggregator>(settings, name.id);
   }
   return std::make_unique<PlainNode>(settings, name);
 }

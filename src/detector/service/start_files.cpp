@@ -39,7 +39,7 @@ StartFiles::StartFiles(const Settings& settings, NodeName node) {
   Section top = Section::parse(settings.file);
   parts_ = top.canonical();
   for (const char* const apart :
-       {"application", "founded", "identity", "input", "key_file", "other_key_file", "replica", "version"}) {
+       {"application", "founded", "identity", "input", "key_file", "limit", "other_key_file", "replica", "version"}) {
     parts_.erase(apart);
   }
   if (node.role == Role::kReplica && node.id < settings.cluster.replicas.size()) {

@@ -3,31 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <utility>
 
-#include "tallycast/replica.hpp"
-#include "tallycast/tallycast.h"
-
-// NOLINTBEGIN(readability-identifier-naming): the names are the C header's.
-struct tallycast_variable {
-  tallycast::Variable variable;
-  tallycast::Duration freshness_bound;
-};
-
-struct tallycast_replica {
-  tallycast::Replica replica;
-  std::filesystem::path cluster_file;
-  tallycast::Duration freshness_bound;
-  std::mutex mutex;
-  std::map<std::uint32_t, tallycast_variable> variables;
-};
-// NOLINTEND(readability-identifier-naming)
+#include "c/handles.hpp"
+#include "tallycast/threads.hpp"
 
 namespace tallycast {
 namespace {
+
+/// Far more than a thread can add in a tick.
+constexpr std::size_t kMostAdds = std::size_t{1} << 24U;
 
 /// What a thread's last calls have left for it to ask for.
 struct Last {
@@ -61,13 +47,18 @@ Result guarded(Result failure, const auto& work) noexcept {
   }
 }
 
+[[noreturn]] void refuse_null(std::string_view name) { throw Error(fmt::format("{} is NULL", name)); }
+
 template <typename Value>
 Value* given(Value* pointer, std::string_view name) {
   if (pointer == nullptr) {
-    throw Error(fmt::format("{} is NULL", name));
+    refuse_null(name);
   }
   return pointer;
 }
+
+c::OpenReplica& opened(const tallycast_replica* replica) { return *given(replica, "replica")->open; }
+c::OpenReplica& owner_of(const tallycast_variable* variable) { return opened(given(variable, "variable")->owner); }
 
 template <typename Item>
 std::span<Item> given(Item* items, std::size_t count, std::string_view name) {
@@ -108,14 +99,14 @@ tallycast_result read_with(decltype(&Variable::read) read, const tallycast_varia
       *freshness = {age.count(), static_cast<std::uint32_t>(proved.silent_publishers.size()),
                     static_cast<std::uint32_t>(proved.holding_publishers.size())};
     }
-    return proved.fresh && age <= variable->freshness_bound ? TALLYCAST_OK : TALLYCAST_STALE;
+    return proved.fresh && age <= owner_of(variable).freshness_bound() ? TALLYCAST_OK : TALLYCAST_STALE;
   });
 }
 
 /// That the replica cannot be asked is a problem too.
-std::string problems_of(const Replica& replica) {
+std::string problems_of(const tallycast_replica& replica) {
   try {
-    return fmt::to_string(fmt::join(replica.status().problems, "\n"));
+    return fmt::to_string(fmt::join(replica.open->problems(), "\n"));
   } catch (const Error& error) {
     return last().error = error.what();
   }
@@ -126,24 +117,30 @@ Duration from_ns(uint64_t nanoseconds) { return Duration(std::min<uint64_t>(nano
 
 Time time_at(int64_t nanoseconds) { return Time(Duration(std::max(nanoseconds, INT64_MIN / 4))); }
 
+std::future<PublishResult> begin_publish(const tallycast_variable* variable, std::span<const tallycast_entry> entries,
+                                         std::optional<std::pair<Time, Time>> passed) {
+  std::vector<Entry> converted;
+  converted.reserve(entries.size());
+  for (const tallycast_entry& entry : entries) {
+    converted.push_back({Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
+  }
+  const Variable& target = given(variable, "variable")->variable;
+  return passed ? target.publish(converted, passed->first, passed->second) : target.publish(converted);
+}
+
 tallycast_result publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                          std::optional<std::pair<Time, Time>> passed, uint32_t limit_ms) {
   last().acks.clear();
   last().in_rates = false;
   return guarded(TALLYCAST_ERROR, [&] {
-    std::vector<Entry> converted;
-    for (const tallycast_entry& entry : given(entries, count, "entries")) {
-      converted.push_back({Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
-    }
-    const Variable& target = given(variable, "variable")->variable;
-    auto result = passed ? target.publish(converted, passed->first, passed->second) : target.publish(converted);
+    auto result = begin_publish(variable, given(entries, count, "entries"), passed);
     if (result.wait_for(std::chrono::milliseconds(limit_ms)) != std::future_status::ready) {
       return TALLYCAST_UNKNOWN;
     }
     const auto [outcome, acks, in_rates] = result.get();
     last().in_rates = in_rates;
     if (outcome != Outcome::kSaved) {
-      return outcome == Outcome::kRefused ? TALLYCAST_REFUSED : TALLYCAST_UNKNOWN;
+      return c::result_of(outcome);
     }
     for (const Ack& ack : acks) {
       last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
@@ -157,6 +154,8 @@ tallycast_result publish(tallycast_variable* variable, const tallycast_entry* en
 
 using tallycast::given;
 using tallycast::guarded;
+using tallycast::opened;
+using tallycast::owner_of;
 
 const char* tallycast_last_error() { return tallycast::last().error.c_str(); }
 
@@ -175,35 +174,38 @@ tallycast_result tallycast_found(const char* cluster_file) {
   });
 }
 
+tallycast_result tallycast_set_threads(const unsigned* cores, size_t count, int priority) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    const std::span chosen = given(cores, count, "cores");
+    tallycast::set_threads({{chosen.begin(), chosen.end()}, priority});
+    return TALLYCAST_OK;
+  });
+}
+
 tallycast_replica* tallycast_open(const char* cluster_file, uint16_t id, const uint32_t* topics, size_t topic_count) {
   return guarded<tallycast_replica*>(nullptr, [&] {
     tallycast::ReplicaOptions options;
     if (topics != nullptr) {
       options.topics = tallycast::ids_of<tallycast::Topic>({topics, topic_count});
     }
-    const tallycast::Cluster cluster = tallycast::load_cluster(given(cluster_file, "cluster_file"));
-    std::unique_ptr<tallycast_replica> opened(new tallycast_replica{
-        {cluster, id, options}, std::filesystem::absolute(cluster_file), cluster.tuning.freshness_bound});
-    opened->replica.start();
-    return opened.release();
+    return std::make_unique<tallycast_replica>(given(cluster_file, "cluster_file"), id, options).release();
   });
 }
 
 tallycast_result tallycast_reload(tallycast_replica* replica) {
   return guarded(TALLYCAST_ERROR, [&] {
-    const tallycast::Cluster cluster = tallycast::load_cluster(given(replica, "replica")->cluster_file);
-    replica->replica.set_replicas(cluster.replicas);
+    opened(replica).reload();
     return TALLYCAST_OK;
   });
 }
 
 bool tallycast_ready(const tallycast_replica* replica) {
-  return guarded(false, [&] { return given(replica, "replica")->replica.status().ready; });
+  return guarded(false, [&] { return opened(replica).replica().status().ready; });
 }
 
 size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t size) {
   return guarded<size_t>(0, [&] {
-    const std::string lines = tallycast::problems_of(given(replica, "replica")->replica);
+    const std::string lines = tallycast::problems_of(*given(replica, "replica"));
     if (const std::span out = given(text, size, "text"); !out.empty()) {
       out[lines.copy(out.data(), out.size() - 1)] = '\0';
     }
@@ -214,17 +216,16 @@ size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t s
 tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms) {
   const std::unique_ptr<tallycast_replica> owned(replica);
   return guarded(TALLYCAST_ERROR, [&] {
-    return !owned || owned->replica.stop(std::chrono::milliseconds(limit_ms)) ? TALLYCAST_OK : TALLYCAST_UNKNOWN;
+    if (!owned) {
+      return TALLYCAST_OK;
+    }
+    owned->open.abandon_if_inherited();
+    return owned->open->replica().stop(std::chrono::milliseconds(limit_ms)) ? TALLYCAST_OK : TALLYCAST_UNKNOWN;
   });
 }
 
 tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name) {
-  return guarded<tallycast_variable*>(nullptr, [&] {
-    const tallycast::Variable found = given(replica, "replica")->replica.variable(given(name, "name"));
-    const std::scoped_lock lock(replica->mutex);
-    return &replica->variables.try_emplace(found.index(), tallycast_variable{found, replica->freshness_bound})
-                .first->second;
-  });
+  return guarded<tallycast_variable*>(nullptr, [&] { return &opened(replica).variable(given(name, "name")); });
 }
 
 uint32_t tallycast_keys(const tallycast_variable* variable) {
@@ -233,7 +234,7 @@ uint32_t tallycast_keys(const tallycast_variable* variable) {
 
 tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_per_s, double packets_per_s) {
   return guarded(TALLYCAST_ERROR, [&] {
-    given(variable, "variable")->variable.set_limits({.general = {bits_per_s, packets_per_s}});
+    owner_of(variable).set_limit(variable->variable, {bits_per_s, packets_per_s});
     return TALLYCAST_OK;
   });
 }
@@ -241,6 +242,25 @@ tallycast_result tallycast_set_limit(tallycast_variable* variable, double bits_p
 tallycast_adder* tallycast_make_adder(tallycast_variable* variable) {
   return guarded<tallycast_adder*>(
       nullptr, [&] { return reinterpret_cast<tallycast_adder*>(&given(variable, "variable")->variable.make_adder()); });
+}
+
+tallycast_adder* tallycast_make_sized_adder(tallycast_variable* variable, size_t adds) {
+  return guarded<tallycast_adder*>(nullptr, [&] {
+    if (adds > tallycast::kMostAdds) {
+      throw tallycast::Error(fmt::format("an adder can have room for at most {} adds", tallycast::kMostAdds));
+    }
+    return reinterpret_cast<tallycast_adder*>(&given(variable, "variable")->variable.make_adder(adds));
+  });
+}
+
+tallycast_result tallycast_before_tick(tallycast_replica* replica,
+                                       void (*hook)(void* context, int64_t due_ns, int64_t now_ns), void* context) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    opened(replica).replica().before_tick([call = given(hook, "hook"), context](auto due, auto now) {
+      call(context, due.time_since_epoch().count(), now.time_since_epoch().count());
+    });
+    return TALLYCAST_OK;
+  });
 }
 
 tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder) {
@@ -283,6 +303,22 @@ tallycast_result tallycast_publish_between(tallycast_variable* variable, const t
                             limit_ms);
 }
 
+tallycast_result tallycast_submit(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                  const tallycast_period* passed, uint64_t tag) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    std::optional<std::pair<tallycast::Time, tallycast::Time>> times;
+    if (passed != nullptr) {
+      times = {tallycast::time_at(passed->from_ns), tallycast::time_at(passed->to_ns)};
+    }
+    const auto begin = [&] { return tallycast::begin_publish(variable, given(entries, count, "entries"), times); };
+    if (owner_of(variable).submissions().submit(begin, {.kind = TALLYCAST_SETTLED, .variable = variable, .tag = tag})) {
+      return TALLYCAST_OK;
+    }
+    variable->variable.note_omitted();
+    return TALLYCAST_REFUSED;
+  });
+}
+
 bool tallycast_last_in_rates(void) { return tallycast::last().in_rates; }
 
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size) {
@@ -305,4 +341,51 @@ size_t tallycast_last_silent(uint16_t* ids, size_t size) {
 
 size_t tallycast_last_holding(uint16_t* ids, size_t size) {
   return tallycast::hand_over(tallycast::last().freshness.holding_publishers, ids, size);
+}
+
+bool tallycast_is_over(const tallycast_variable* variable, uint32_t key) {
+  return variable != nullptr && variable->news.is_over(key);
+}
+
+tallycast_follower* tallycast_follow(tallycast_variable* variable, const uint32_t* keys, size_t count,
+                                     uint32_t max_age_ms) {
+  return guarded<tallycast_follower*>(nullptr, [&] {
+    return &owner_of(variable).follow(*variable, tallycast::ids_of<tallycast::Key>(given(keys, count, "keys")),
+                                      std::chrono::milliseconds(max_age_ms));
+  });
+}
+
+tallycast_result tallycast_unfollow(tallycast_variable* variable, tallycast_follower* follower) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    owner_of(variable).unfollow(*given(follower, "follower"));
+    return TALLYCAST_OK;
+  });
+}
+
+tallycast_result tallycast_peek(const tallycast_follower* follower, size_t nth, int64_t now_ns, tallycast_counts* total,
+                                int64_t* age_ns) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    tallycast_counts& out = *given(total, "total");
+    if (nth >= given(follower, "follower")->follower.size()) {
+      throw tallycast::Error("the follower does not have so many keys");
+    }
+    const auto kept = follower->follower.peek(nth);
+    if (!kept) {
+      return TALLYCAST_NOT_READY;
+    }
+    const tallycast::Duration age = std::max(tallycast::time_at(now_ns), kept->complete_to) - kept->complete_to;
+    out = {kept->counts.bytes, kept->counts.packets};
+    if (age_ns != nullptr) {
+      *age_ns = kept->complete_to == tallycast::Time{} ? -1 : age.count();
+    }
+    return kept->was_fresh && age <= follower->max_age ? TALLYCAST_OK : TALLYCAST_STALE;
+  });
+}
+
+int tallycast_event_fd(const tallycast_replica* replica) {
+  return guarded(-1, [&] { return opened(replica).event_fd(); });
+}
+
+size_t tallycast_take_events(tallycast_replica* replica, tallycast_event* events, size_t size) {
+  return guarded<size_t>(0, [&] { return opened(replica).take_events(given(events, size, "events")); });
 }

@@ -1,0 +1,60 @@
+#include "c/follower.hpp"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "runtime/thread.hpp"
+
+namespace tallycast::c {
+
+Follower::Follower(const Variable& variable, std::vector<Key> keys, Duration interval, KeyNews& news)
+    : variable_(variable),
+      keys_(std::move(keys)),
+      news_(&news),
+      kept_{{{std::vector<SharedCounts>(keys_.size())}, {std::vector<SharedCounts>(keys_.size())}}} {
+  if (keys_.size() > kMaxReadKeys) {
+    throw Error(fmt::format("one follower can have at most {} keys", kMaxReadKeys));
+  }
+  for (const Key key : keys_) {
+    if (raw(key) >= variable.keys() || !variable.subscribed(key)) {
+      throw Error(fmt::format("this replica keeps no total of key {}", raw(key)));
+    }
+  }
+  thread_ = start_thread([this, interval](const std::stop_token& stop) { run(interval, stop); }, "tc-follower");
+}
+
+void Follower::run(Duration interval, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock held(mutex);
+  std::condition_variable_any stopped;
+  while (!stop.stop_requested()) {
+    const Time next = Clock::now() + interval;
+    if (const std::optional<Reading> reading = variable_.read(keys_)) {
+      keep(*reading);
+    }
+    stopped.wait_for(held, stop, next - Clock::now(), [] { return false; });
+  }
+}
+
+void Follower::keep(const Reading& reading) {
+  const std::vector<Counts>& totals = reading.even_if_stale();
+  const Freshness& freshness = reading.freshness();
+  const Answer& last = kept_[answers_ % 2];
+  Answer& next = kept_[(answers_ + 1) % 2];
+  for (std::size_t nth = 0; nth < keys_.size(); ++nth) {
+    next.totals[nth].bytes.store(totals[nth].bytes, std::memory_order_release);
+    next.totals[nth].packets.store(totals[nth].packets, std::memory_order_release);
+  }
+  next.complete_to = freshness.age ? reading.at() - *freshness.age : Time{};
+  next.was_fresh = freshness.fresh;
+  ++answers_;
+  for (std::size_t nth = 0; nth < keys_.size(); ++nth) {
+    if (totals[nth] != Counts{last.totals[nth].bytes, last.totals[nth].packets}) {
+      news_->note_change(keys_[nth]);
+    }
+  }
+}
+
+}  // namespace tallycast::c
