@@ -7,6 +7,8 @@
 #include <random>
 #include <vector>
 
+#include "../../tests/unit/ingest/flow_router.hpp"
+#include "detector/ingest/ipfix_exporter.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/tally.hpp"
 
@@ -130,6 +132,59 @@ void parse_match_add(benchmark::State& state, Mix mix) {
   }
 }
 
+constexpr std::size_t kRecordsInDatagram = 16;
+constexpr Duration kBetweenDatagrams = std::chrono::microseconds(100);
+constexpr Time kFirstDatagram{std::chrono::hours(1)};
+
+/// One router's sampled headers, or its flows of up to a minute.
+std::vector<std::vector<std::uint8_t>> export_all(const Traffic& traffic, std::uint16_t version, bool as_headers) {
+  FlowRouter router{.version = version};
+  const FlowRouter::Part layout = as_headers ? router.define(300, {{315, sizeof(FrameBytes)}}) : router.templates();
+  std::vector<std::vector<std::uint8_t>> datagrams{router.datagram(kFirstDatagram, {layout, router.options(4096)})};
+  for (std::size_t next = 0; next < kFrames;) {
+    const Time now = kFirstDatagram + (kBetweenDatagrams * std::ssize(datagrams));
+    std::vector<RouterFlow> flows;
+    FlowRouter::Part headers;
+    for (; flows.size() < kRecordsInDatagram; ++next) {
+      const Address& to = traffic.destinations[next];
+      const Time first = now - std::chrono::milliseconds(to.hash() % 60'000);
+      flows.push_back({.destination = to.ipv4_bits(), .packets = 1 + (next % 3), .first = first, .last = now});
+      headers += {{traffic.frames[next].begin(), traffic.frames[next].end()}, 1};
+    }
+    datagrams.push_back(router.datagram(now, {as_headers ? FlowRouter::set(300, headers) : router.records(flows)}));
+  }
+  return datagrams;
+}
+
+void count_records(benchmark::State& state, std::uint16_t version, bool as_headers) {
+  const Traffic traffic = make_traffic(Mix::kIpv4);
+  if (traffic.frames.empty()) {
+    state.SkipWithError(kNoPrefixes);
+    return;
+  }
+  const auto datagrams = export_all(traffic, version, as_headers);
+  Adder adder(table->keys(), 2 * kAdderQueue);
+  Tally tally(Matcher(*table), adder);
+  const ExporterOptions options;
+  FlowMemory memory;
+  Unwrapper unwrapper({});
+  FlowExporter exporter(options, memory, unwrapper);
+  ExporterGate gate(ExporterGate::State::kOpen, kFirstDatagram);
+  Time now = kFirstDatagram;
+  std::size_t next = 0;
+  time_ticks(state, adder, [&](std::size_t first) {
+    for (; next <= (first + kFramesPerTick) / kRecordsInDatagram; ++next, now += kBetweenDatagrams) {
+      const Bytes bytes = datagrams[next];
+      exporter.count({parse_ipfix(bytes).value(), 0, hash_of(bytes), now}, now, [&] { return &gate; }, tally);
+      tally.flush();
+      tally.sampler().end_tick(now, now);
+    }
+  });
+  if (tally.counters().matched != kFrames) {
+    state.SkipWithError("some records were not counted");
+  }
+}
+
 void load_table(benchmark::State& state) {
   while (state.KeepRunning()) {
     benchmark::DoNotOptimize(PrefixTable(read_prefix_file(prefix_file)));
@@ -151,6 +206,10 @@ BENCHMARK_CAPTURE(match, ipv6, Mix::kIpv6)->Arg(1)->Arg(Matcher::kBatch);
 BENCHMARK_CAPTURE(parse_match_add, ipv4, Mix::kIpv4);
 BENCHMARK_CAPTURE(parse_match_add, ipv6, Mix::kIpv6);
 BENCHMARK_CAPTURE(parse_match_add, both, Mix::kBoth);
+BENCHMARK_CAPTURE(count_records, netflow5, kNetflow5, false)->Iterations(kFrames);
+BENCHMARK_CAPTURE(count_records, netflow9, kNetflow9, false)->Iterations(kFrames);
+BENCHMARK_CAPTURE(count_records, ipfix, kIpfix, false)->Iterations(kFrames);
+BENCHMARK_CAPTURE(count_records, headers, kIpfix, true)->Iterations(kFrames);
 
 void run(const std::string& file) {
   prefix_file = file;

@@ -71,8 +71,8 @@ void refuse_clashes(const service::Settings& settings) {
   }
   for (const service::InputSpec& input : settings.inputs) {
     for (const std::uint32_t id : input.replicas) {
-      if (const NodeSpec& replica = settings.cluster.replicas[id]; input.sflow && !replica.retired) {
-        places.take_port(replica, "UDP", input.sflow->listen, fmt::format("the sFlow input of replica {}", id));
+      if (const NodeSpec& replica = settings.cluster.replicas[id]; input.listener && !replica.retired) {
+        places.take_port(replica, "UDP", input.listener->listen, fmt::format("an input of replica {}", id));
       }
     }
   }

@@ -1,4 +1,4 @@
-// Showing and moving the owners of sFlow exporters.
+// Showing and moving the owners of exporters.
 #pragma once
 
 #include <filesystem>

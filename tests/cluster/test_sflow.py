@@ -181,7 +181,7 @@ def test_a_router_that_sends_to_two_replicas_has_one_owner_whatever_becomes_of_t
     assert counted(cluster) <= router.samples
     assert banned_before_a_real_flood(cluster, router) == set()
     assert flagged(cluster.replicas[0]) == {LAST_NET}
-    assert "gets no sFlow from 0.0.0.1" in cluster.run("exporters", "move", "0.0.0.1", 0, status=1).stderr
+    assert "gets no samples or flows from 0.0.0.1" in cluster.run("exporters", "move", "0.0.0.1", 0, status=1).stderr
 
 
 def test_a_router_that_is_moved_and_then_passed_on_by_a_clean_stop_counts_exactly(collecting):

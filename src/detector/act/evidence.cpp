@@ -52,7 +52,7 @@ double weight_of(const Load& load, const detect::Rate& limit) {
 Load Load::of(const ingest::Sample& sample) {
   const auto packets = static_cast<double>(sample.packets);
   const double bits = 8.0 * sample.ip_bytes;
-  const double variance = packets * std::max(packets - 1, 0.0);
+  const double variance = packets * std::max(packets - sample.rest_of_flow - 1, 0.0);
   return {{packets, variance}, {packets * bits, variance * bits * bits}};
 }
 
@@ -115,8 +115,13 @@ void Evidence::forget_after(Time time) {
 void Evidence::trim(const Allowance& allowance, Time now) {
   const Seconds for_samples(std::min(kSamplesKept * weight_of(total(), allowance.limit), kMostSecondsOfSamples));
   const Duration newest = spans_.empty() ? Duration() : spans_.rbegin()->first.second - spans_.rbegin()->first.first;
-  forget(now - kPeriodsKept * std::max<Duration>(allowance.period, std::chrono::seconds(1)) - kSpansKept * newest -
-         std::chrono::duration_cast<Duration>(for_samples));
+  const Time oldest = now - kPeriodsKept * std::max<Duration>(allowance.period, std::chrono::seconds(1)) -
+                      std::chrono::duration_cast<Duration>(for_samples);
+  // The records of short flows must not push out those of long ones.
+  std::erase_if(spans_, [&](const auto& span) {
+    const auto [begin, end] = span.first;
+    return end <= oldest - kSpansKept * std::max(newest, end - begin);
+  });
 }
 
 // A stretch that is longer than a period can be cut into periods. If it passes all their allowances, one passed its

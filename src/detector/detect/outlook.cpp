@@ -163,11 +163,10 @@ void add_if_long(NodeStatus& status, const RateLimit& limit, Duration interval, 
   }
   status.weaken(
       "long_intervals",
-      fmt::format(
-          "The counts of {} have no exact times, so floods there are flagged late, and short ones only if they are "
-          "large. Check exporter_hold_ms, the times of publishes and the host's load, or set detect_within_ms to five "
-          "times the longest interval.",
-          whose),
+      fmt::format("The counts of {} have no exact times, but intervals of up to {} ms. So floods there are flagged "
+                  "late, and short ones only if they are large. Check exporter_hold_ms, the timeouts of flows, the "
+                  "times of publishes and the host's load, or set detect_within_ms to five times that interval.",
+                  whose, std::chrono::ceil<std::chrono::milliseconds>(interval).count()),
       per_second(limit.rate * ((times * for_noise) - 1)));
 }
 

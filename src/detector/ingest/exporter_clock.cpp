@@ -61,6 +61,7 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
     const Dating dating = Dating::between(previous - hold(), arrival);
     if (admit(dating, earliest - uptime - rounding(), apparent_boot)) {
       verdict.dating = dating;
+      verdict.earliest = earliest - rounding();
     }
   }
   return verdict;

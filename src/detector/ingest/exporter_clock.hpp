@@ -1,4 +1,4 @@
-// The interval in which an sFlow datagram's samples passed, on this host's clock.
+// The interval in which a datagram's samples passed, on this host's clock.
 #pragma once
 
 #include <chrono>
@@ -16,7 +16,8 @@ inline constexpr Duration kStandardHold = std::chrono::seconds(1);
 /// delay on the way lengthens it, and cannot make traffic look denser.
 ///
 /// The uptime is laid on this host's clock by the quickest datagram so far. A quicker one shows that earlier intervals
-/// began too late, and nothing is dated again until it lies clear of them. It has no I/O and no clock.
+/// began too late, and nothing is dated again until it lies clear of them. For IPFIX and NetFlow the time of export
+/// serves as the uptime. It has no I/O and no clock.
 class ExporterClock {
  public:
   enum class Uptime : std::uint8_t {
@@ -31,6 +32,8 @@ class ExporterClock {
     Dating dating;
     /// When the datagram left, as far as that is known.
     Time sent;
+    /// The earliest moment that its uptime can stand for. It is set only with a dating.
+    Time earliest;
     /// It took too long for a flood in it to be flagged in time.
     bool is_late = false;
   };

@@ -14,19 +14,18 @@ constexpr std::size_t kMostPorts = 4096;
 
 }  // namespace
 
-bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run) {
-  const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, run.lacks_uptime ? 0 : datagram.uptime_ms, hash};
+bool ExporterGate::hear(DatagramMark mark, Time arrival, const Run& run) {
+  const std::uint32_t uptime_ms = std::exchange(mark.uptime_ms, run.lacks_uptime ? 0 : mark.uptime_ms);
   const bool is_owner = state() == State::kOpen || (state() == State::kWaiting && heard_.opened);
-  counted_ = trail_.hear(run.identity, run.is_new, mark, arrival, is_owner);
+  counted_ = trail_.hear(run.identity, run.is_new, mark, run.unused_numbers, arrival, is_owner);
   heard_.left_out = trail_.left_out();
 
   // Its owner is sought at once, so the first datagram has to do.
-  const std::optional<Time> boot =
-      run.is_new ? arrival - std::chrono::milliseconds(datagram.uptime_ms) : run.settled_boot;
+  const std::optional<Time> boot = run.is_new ? arrival - std::chrono::milliseconds(uptime_ms) : run.settled_boot;
   if (aside_.empty() || (state() == State::kShut && arrival - aside_since_ > kHandoverLasts)) {
     aside_.clear();
     aside_since_ = arrival;
-    aside_from_ms_ = datagram.uptime_ms;
+    aside_from_ms_ = uptime_ms;
     if (run.is_new) {
       heard_.aside_boot = boot;
       run_began_ = arrival;
@@ -34,8 +33,8 @@ bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time 
       heard_.aside_boot.reset();
     }
   }
-  aside_from_ms_ = std::min(aside_from_ms_, datagram.uptime_ms);
-  heard_.highest_uptime_ms = std::max(heard_.highest_uptime_ms, datagram.uptime_ms);
+  aside_from_ms_ = std::min(aside_from_ms_, uptime_ms);
+  heard_.highest_uptime_ms = std::max(heard_.highest_uptime_ms, uptime_ms);
   heard_.waited.to = state() == State::kWaiting ? std::max(arrival, heard_.waited.from) : heard_.waited.to;
 
   heard_.last = arrival;
@@ -48,15 +47,15 @@ bool ExporterGate::hear(const SflowDatagram& datagram, std::uint64_t hash, Time 
     boots.insert(boots.begin(), *boot);
     boots.resize(std::min(boots.size(), kMostBoots));
   }
-
-  for (const FlowSample& sample : datagram.samples) {
-    if (heard_.ports.size() > kMostPorts) {
-      heard_.ports.clear();
-    }
-    Period& spell = heard_.ports.try_emplace(sample.source, Period{arrival, arrival}).first->second;
-    spell = {arrival - spell.to > kLongestGapInSpell ? arrival : spell.from, arrival};
-  }
   return is_unknown && run.is_new;
+}
+
+void ExporterGate::note_port(std::uint64_t port, Time arrival) {
+  if (heard_.ports.size() > kMostPorts) {
+    heard_.ports.clear();
+  }
+  Period& spell = heard_.ports.try_emplace(port, Period{arrival, arrival}).first->second;
+  spell = {arrival - spell.to > kLongestGapInSpell ? arrival : spell.from, arrival};
 }
 
 void ExporterGate::set_aside(Key key, Counts counts) {
@@ -80,6 +79,7 @@ void ExporterGate::doubt(Time now) {
 
 void ExporterGate::shut() {
   heard_.state = State::kShut;
+  ++tenure_;
   released_.reset();
 }
 
@@ -106,6 +106,7 @@ ExporterGate::Aside ExporterGate::open(Time asked, std::int64_t asked_ms, const 
   const bool was_shut = std::exchange(heard_.state, State::kOpen) == State::kShut;
   const bool is_first = !std::exchange(heard_.opened, was_shut ? asked : heard_.opened.value_or(asked));
   if (was_shut || (is_first && !handover.cut.empty())) {
+    ++tenure_;
     heard_.waited.to = heard_.last.value_or(heard_.waited.to);
     const std::chrono::milliseconds listed(asked_ms - handover.complete_from_ms.value_or(asked_ms));
     trail_.inherit(handover.cut, handover.complete_from_ms ? asked - listed + kReplicasDiffer : Time::max(), !was_shut,

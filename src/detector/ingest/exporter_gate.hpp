@@ -49,6 +49,8 @@ class ExporterGate {
     bool lacks_uptime = false;
     /// As ExporterClock's.
     std::optional<Time> settled_boot;
+    /// As ExporterTrail's.
+    std::uint32_t unused_numbers = 0;
   };
 
   /// What the previous owner has said of its end.
@@ -85,12 +87,20 @@ class ExporterGate {
 
   ExporterGate(State state, Time now) : heard_{.state = state, .waited = {now, now}} {}
 
-  /// For each datagram with flow samples, and SflowArrival's `hash`. True if it is the first since an unknown start.
-  bool hear(const SflowDatagram& datagram, std::uint64_t hash, Time arrival, const Run& run);
+  /// For each datagram with flow samples or records. True if it is the first since an unknown start.
+  bool hear(DatagramMark mark, Time arrival, const Run& run);
+  /// For each data source that it names.
+  void note_port(std::uint64_t port, Time arrival);
   /// An earlier owner has counted that datagram.
   [[nodiscard]] bool lags() const { return counted_ == ExporterTrail::Counted::kYes; }
   /// It counts here at once.
   [[nodiscard]] bool passes() const { return state() == State::kOpen && counted_ == ExporterTrail::Counted::kNo; }
+  /// It counts here if the gate stops waiting with the same tenure().
+  [[nodiscard]] bool may_pass_later() const {
+    return state() == State::kWaiting && counted_ == ExporterTrail::Counted::kNo;
+  }
+  /// It grows whenever another replica proves to have owned the exporter.
+  [[nodiscard]] std::uint64_t tenure() const { return tenure_; }
   [[nodiscard]] const Heard& heard() const { return heard_; }
   [[nodiscard]] State state() const { return heard_.state; }
   /// For each sample, unless it lags or passes.
@@ -116,6 +126,7 @@ class ExporterGate {
   Time aside_since_;
   std::uint32_t aside_from_ms_ = 0;
   Time run_began_;
+  std::uint64_t tenure_ = 0;
   ExporterTrail trail_;
   std::optional<Handover> released_;
   ExporterTrail::Counted counted_ = ExporterTrail::Counted::kNo;

@@ -85,8 +85,8 @@ auto ExporterTrail::Numbers::find(std::uint32_t number) const -> std::vector<Dat
   return found != spans.end() && found->span.first <= number ? found : spans.end();
 }
 
-ExporterTrail::Counted ExporterTrail::hear(const void* identity, bool is_new, const DatagramMark& mark, Time arrival,
-                                           bool is_owner) {
+ExporterTrail::Counted ExporterTrail::hear(const void* identity, bool is_new, const DatagramMark& mark,
+                                           std::uint32_t unused, Time arrival, bool is_owner) {
   if (arrival - swept_ > kSweep) {
     sweep(arrival);
   }
@@ -100,7 +100,9 @@ ExporterTrail::Counted ExporterTrail::hear(const void* identity, bool is_new, co
     run.highest = datagram;
   }
   if (mark.hash != 0) {
-    run.heard.add(span_of(mark), arrival);
+    NumberSpan span = span_of(mark);
+    span.first -= span.hash == 0 ? std::min(unused, span.first - kFirstNumbers - 1) : 0;
+    run.heard.add(span, arrival);
     if (arrival - run.noted >= kSweep) {
       run.noted = arrival;
       run.earlier.insert(run.earlier.begin(), mark.hash);

@@ -17,13 +17,16 @@ namespace tallycast::ingest {
 
 /// An owner that no longer hears an exporter has released it by then.
 inline constexpr Duration kHandoverLasts = std::chrono::seconds(10);
+/// A datagram whose number is further ahead belongs to another run. One that is overtaken for longer has been lost.
+inline constexpr std::uint32_t kLargestGap = 1U << 20U;
+inline constexpr Duration kReorderingLasts = std::chrono::milliseconds(500);
 
-/// A datagram's place among those of its sub-agent.
+/// A datagram's place among those of its sub-agent or observation domain.
 struct DatagramMark {
   std::uint32_t sub_agent = 0;
   std::uint32_t sequence = 0;
   std::uint32_t uptime_ms = 0;
-  /// As SflowArrival's.
+  /// Of all its bytes. Zero for a datagram with no number of its own.
   std::uint64_t hash = 0;
   friend bool operator==(const DatagramMark&, const DatagramMark&) = default;
 };
@@ -61,7 +64,9 @@ class ExporterTrail {
   enum class Counted : std::uint8_t { kNo, kPerhaps, kYes };
 
   /// For each datagram. `identity` tells its run from the others that go on. An owner keeps only those in doubt.
-  Counted hear(const void* identity, bool is_new, const DatagramMark& mark, Time arrival, bool is_owner);
+  /// The `unused` numbers just before its own belong to no datagram that could count.
+  Counted hear(const void* identity, bool is_new, const DatagramMark& mark, std::uint32_t unused, Time arrival,
+               bool is_owner);
   /// For each sample of that datagram that has not been counted here.
   void keep(Key key, Counts counts);
   void move_keys(const std::function<std::optional<Key>(Key)>& move);

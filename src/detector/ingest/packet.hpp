@@ -8,6 +8,7 @@
 
 #include "detector/ingest/bytes.hpp"
 #include "detector/ingest/prefix.hpp"
+#include "tallycast/types.hpp"
 
 namespace tallycast::ingest {
 
@@ -19,15 +20,17 @@ enum class Tunnel : std::uint8_t { kNone, kErspan, kGre, kVxlan };
 /// As the cluster file spells them, in the order of Tunnel.
 inline constexpr std::array<std::string_view, 4> kTunnelNames{"", "erspan", "gre", "vxlan"};
 
-/// A number that IANA reserves. It stands for a protocol that an sFlow sample does not show.
+/// A number that IANA reserves. It stands for a protocol that an exporter does not show.
 inline constexpr std::uint8_t kUnknownProtocol = 255;
 
-/// What an sFlow exporter says of a packet whose header it does not send.
+/// What an exporter says of a packet whose header it does not send.
 struct ParsedFields {
   std::uint8_t protocol = kUnknownProtocol;
   std::uint8_t tcp_flags = 0;
   std::uint16_t source_port = 0;
   std::uint16_t destination_port = 0;
+  /// Any part of a fragmented packet. Few exporters say so.
+  bool fragment = false;
 };
 
 struct Packet {
@@ -51,7 +54,13 @@ struct Packet {
   std::uint32_t claimed_bytes = 0;
   /// It was inside a tunnel that anybody could have sent, so no ban rests on it at all.
   bool is_hearsay = false;
+  /// A flow's record is one packet of the mean size, and these others.
+  Counts rest_of_flow;
 
+  /// What it adds to a total, if one packet in `rate` was measured.
+  [[nodiscard]] Counts counts(std::uint32_t rate) const {
+    return {(ip_bytes + rest_of_flow.bytes) * rate, (1 + rest_of_flow.packets) * rate};
+  }
   /// For a length that a router vouches for. Even then, no packet is larger than a jumbo frame.
   void trust_stated_length() { ip_bytes = stated_bytes <= 9216 ? stated_bytes : ip_bytes; }
   /// For a frame that is known to have been cut on its way, from a length that nobody has measured.

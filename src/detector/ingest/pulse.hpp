@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "detector/ingest/packet.hpp"
 #include "tallycast/types.hpp"
@@ -50,6 +51,25 @@ class Lately {
 
  private:
   std::optional<Time> last_;
+};
+
+/// The highest value of the last two to four minutes in which there were any.
+template <typename Value>
+class RecentMost {
+ public:
+  void note(Value value, Time now) {
+    if (now >= round_ends_) {
+      older_ = std::exchange(newer_, {});
+      round_ends_ = now + std::chrono::minutes(2);
+    }
+    newer_ = std::max(newer_, value);
+  }
+  [[nodiscard]] Value value() const { return std::max(older_, newer_); }
+
+ private:
+  Value newer_{};
+  Value older_{};
+  Time round_ends_;
 };
 
 /// Fewer frames than this may be a link's own chatter.

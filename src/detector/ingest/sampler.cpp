@@ -18,18 +18,19 @@ constexpr std::size_t kSamplesPerStride = 512;
 /// Exporters send in batches what is sparse already, so they may save up this many samples between two.
 constexpr std::size_t kMostSaved = 8192;
 constexpr std::size_t kMostStaged = 2 * kMostSaved;
+constexpr unsigned kMoreFragments = 0x2000;
 
 /// An exporter that parses packets itself sends no header, so this one is made of the fields that it does send.
 void write_bare_header(const Packet& packet, Sample& sample) {
   const bool is_ipv4 = packet.destination.family == Family::kIpv4;
-  const auto& [protocol, tcp_flags, source_port, destination_port] = packet.fields;
+  const auto& [protocol, tcp_flags, source_port, destination_port, fragment] = packet.fields;
   const auto put = [&](std::uint64_t bits, unsigned size) {
     for (unsigned left = size; left > 0; --left) {
       sample.bytes[sample.size++] = static_cast<std::uint8_t>(bits >> (8 * (left - 1)));
     }
   };
   if (is_ipv4) {
-    put(std::uint64_t{0x4500'0000U | packet.ip_bytes} << 32U, 8);
+    put(std::uint64_t{0x4500'0000U | packet.ip_bytes} << 32U | (fragment ? kMoreFragments : 0), 8);
     put(unsigned{protocol} << 16U, 4);
   } else {
     put(0x6000'0000, 4);
@@ -54,20 +55,28 @@ void write_bare_header(const Packet& packet, Sample& sample) {
 // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the seed is not fixed.
 Sampler::Sampler() : random_(std::random_device()()) { staged_.reserve(kMostStaged); }
 
-Sample* Sampler::take(const Packet& packet, std::uint32_t rate) {
-  const std::uint64_t stride = stride_;
-  offered_ += stride;
-  taken_ = 1 + (rate > 1 ? taken_ : std::max(taken_, kMostSaved));
+// A flood may be one record among a million small ones, so a flow has the chances of all its packets.
+Sample* Sampler::offer_flow(const Packet& packet, std::uint32_t rate) {
+  const std::uint64_t stride = std::max<std::uint64_t>(stride_ / packet.counts(1).packets, 1);
+  return random_() % stride == 0 ? take(packet, rate, stride) : nullptr;
+}
+
+Sample* Sampler::take(const Packet& packet, std::uint32_t rate, std::uint64_t stride) {
+  const std::uint64_t packets = packet.counts(rate).packets;
+  offered_ += stride_;
+  taken_ = 1 + (packets > 1 ? taken_ : std::max(taken_, kMostSaved));
   stride_ *= taken_ > kMostSaved && taken_ % kSamplesPerStride == 0 ? 2 : 1;
   draw_skip();
   if (staged_.size() == kMostStaged) {
     return nullptr;
   }
-  Sample& sample = staged_.emplace_back(Sample{.since = packet.is_hearsay ? Time{} : backdated_,
-                                               .packets = stride * rate,
-                                               .stride = static_cast<std::uint32_t>(stride),
-                                               .ip_bytes = packet.ip_bytes - packet.claimed_bytes,
-                                               .has_claimed_bytes = packet.claimed_bytes != 0});
+  Sample& sample = staged_.emplace_back(
+      Sample{.since = packet.is_hearsay ? Time{} : backdated_,
+             .packets = stride * packets,
+             .stride = static_cast<std::uint32_t>(stride),
+             .rest_of_flow = static_cast<std::uint32_t>(std::min<std::uint64_t>(packets - rate, UINT32_MAX)),
+             .ip_bytes = packet.ip_bytes - packet.claimed_bytes,
+             .has_claimed_bytes = packet.claimed_bytes != 0});
   sample.size = static_cast<std::uint8_t>(std::min(packet.captured.size(), sample.bytes.size()));
   std::copy_n(packet.captured.begin(), sample.size, sample.bytes.begin());
   if (sample.size == 0) {

@@ -22,8 +22,10 @@ struct Sample {
   Time time;
   /// How many packets it stands for. With none it may repeat another sample, and proves nothing.
   std::uint64_t packets = 0;
-  /// The sampler was taking one in so many of the packets and sFlow samples that it was offered.
+  /// The sampler was taking one in so many of the packets, samples and records that it was offered.
   std::uint32_t stride = 1;
+  /// So many of its packets were measured with it, in one flow. They make the sample less of a matter of chance.
+  std::uint32_t rest_of_flow = 0;
   Key key{};
   /// As many as were measured.
   std::uint32_t ip_bytes = 0;
@@ -44,7 +46,12 @@ class Sampler {
   Sampler();
 
   /// The sample, if this packet is taken. It lasts until end_tick(), and the caller sets its key.
-  Sample* offer(const Packet& packet, std::uint32_t rate) { return --skip_ == 0 ? take(packet, rate) : nullptr; }
+  Sample* offer(const Packet& packet, std::uint32_t rate) {
+    if (packet.rest_of_flow.packets != 0) [[unlikely]] {
+      return offer_flow(packet, rate);
+    }
+    return --skip_ == 0 ? take(packet, rate, stride_) : nullptr;
+  }
   /// This tick's last sample, or null.
   [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
   /// The packets that are offered from now on may have passed as early as `since`.
@@ -64,7 +71,9 @@ class Sampler {
   Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
 
  private:
-  Sample* take(const Packet& packet, std::uint32_t rate);
+  Sample* offer_flow(const Packet& packet, std::uint32_t rate);
+  /// It had one chance in `stride`.
+  Sample* take(const Packet& packet, std::uint32_t rate, std::uint64_t stride);
   void draw_skip();
 
   /// One packet in `stride_` is taken, and the next is `skip_` packets away.

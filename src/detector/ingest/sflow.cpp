@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "detector/ingest/reader.hpp"
+
 namespace tallycast::ingest {
 namespace {
 
@@ -22,42 +24,6 @@ constexpr std::size_t kChecksumBytes = 4;
 /// The device itself. Linux agents write it for the port that they cannot see. Higher values stand for a discard, or
 /// for several ports.
 constexpr std::uint64_t kInternalPort = 0x3FFF'FFFF;
-
-/// Reads XDR. Past the end it gives zeros and empty spans, and stays failed.
-class Reader {
- public:
-  explicit Reader(Bytes bytes) : rest_(bytes) {}
-
-  [[nodiscard]] bool ok() const { return ok_; }
-
-  Bytes take(std::size_t size) {
-    ok_ = ok_ && size <= rest_.size();
-    if (!ok_) {
-      return {};
-    }
-    const Bytes taken = rest_.first(size);
-    rest_ = rest_.subspan(size);
-    return taken;
-  }
-
-  std::uint32_t word() {
-    const Bytes bytes = take(4);
-    return ok_ ? u32_at(bytes, 0) : 0;
-  }
-
-  /// Bytes with their length in front. Padding may be missing where nothing follows.
-  Bytes opaque() {
-    const Bytes bytes = take(word());
-    if (!rest_.empty()) {
-      take((4 - bytes.size() % 4) % 4);
-    }
-    return bytes;
-  }
-
- private:
-  Bytes rest_;
-  bool ok_ = true;
-};
 
 std::optional<Link> link_of(std::uint32_t protocol) {
   switch (protocol) {

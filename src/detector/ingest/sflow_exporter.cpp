@@ -12,7 +12,6 @@ namespace {
 using std::chrono::milliseconds;
 using Fit = SflowSequence::Fit;
 
-constexpr Duration kReorderingLasts = milliseconds(500);
 /// If what seemed to be a change of socket was a second sender, the first has been heard again by then.
 constexpr Duration kMoveInDoubt = milliseconds(1500);
 /// Runs that overlap by less may be a restart, and its last datagrams on their way.
@@ -112,8 +111,9 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
   }
   const ExporterClock::Verdict verdict = date(run, arrival, place.previous_ms, now);
   const ExporterGate::Run known{&run, run.datagram_count == 1, run.clock.is_unusable(), run.clock.settled_boot()};
+  const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, datagram.uptime_ms, arrival.hash};
   // A router that has restarted may now send to another replica too, from an address that nobody knows as its own.
-  if (gate->hear(datagram, arrival.hash, arrival.time, known) && options_->is_contested) {
+  if (gate->hear(mark, arrival.time, known) && options_->is_contested) {
     gate->doubt(now);
     tally.gates().has_question = true;
   }
@@ -124,6 +124,7 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
   std::uint64_t place_hash = arrival.hash;
   bool repeats = false;
   for (FlowSample& sample : datagram.samples) {
+    gate->note_port(sample.source, arrival.time);
     const bool is_unique = sample.rate != 0 && follow_sample(run, sample, place.is_overtaken, now, tally);
     sample.packet = unwrapper.unwrap(sample.packet, tally);
     kinds.add(sample.packet.kind);
@@ -135,14 +136,7 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     }
     const Worth worth = worth_of(agent + (2 * arrival.sender.address.hash()), sample, now, tally);
     repeats = repeats || !worth.counts;
-    if (gate->lags()) {
-      ++tally.counters().left_to_owner;
-    } else if (gate->passes()) {
-      tally.date(verdict.dating);
-      tally.count(sample.packet, sample.rate, worth);
-    } else if (worth.counts) {
-      tally.set_aside(sample.packet, sample.rate, *gate);
-    }
+    tally.count_at(*gate, verdict.dating, sample.packet, sample.rate, worth);
   }
   tally.counters().duplicates += repeats ? 1 : 0;
   legibility_.note(kinds, now);

@@ -12,23 +12,17 @@
 #include "detector/ingest/exporter_clock.hpp"
 #include "detector/ingest/exporter_gate.hpp"
 #include "detector/ingest/exporter_hold.hpp"
+#include "detector/ingest/exporter_source.hpp"
 #include "detector/ingest/pulse.hpp"
 #include "detector/ingest/sflow_port.hpp"
 #include "detector/ingest/sflow_sequence.hpp"
-#include "detector/ingest/source.hpp"
 
 namespace tallycast::ingest {
 
 /// A datagram as it came.
 struct SflowArrival {
-  struct Socket {
-    Address address;
-    std::uint16_t port = 0;
-    friend bool operator==(const Socket&, const Socket&) = default;
-  };
-
   SflowDatagram datagram;
-  Socket sender;
+  ExporterSocket sender;
   /// Of all its bytes. Zero for a datagram with no number, of which an exporter may well send two alike.
   std::uint64_t hash = 0;
   Time time;
@@ -38,7 +32,7 @@ struct SflowArrival {
 class SflowExporter {
  public:
   /// `options` must outlive it.
-  explicit SflowExporter(const SflowOptions& options) : options_(&options) {}
+  explicit SflowExporter(const ExporterOptions& options) : options_(&options) {}
 
   /// Whether the datagram goes on from one of this exporter's, wherever it comes from.
   [[nodiscard]] bool is_continued_by(const SflowArrival& arrival) const;
@@ -65,7 +59,7 @@ class SflowExporter {
  private:
   /// What one process sends from its start to its end. Several may run at once under one name.
   struct Run {
-    SflowArrival::Socket sender;
+    ExporterSocket sender;
     Time began;
     /// Its first arrival, if the uptime then showed that the run before it had ended.
     std::optional<Time> restarted;
@@ -95,7 +89,7 @@ class SflowExporter {
   void add_losses(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
   void add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
 
-  const SflowOptions* options_;
+  const ExporterOptions* options_;
   /// The one that was heard last comes first.
   std::list<Run> runs_;
   /// The most that have sampled side by side, and when there last were as many.

@@ -4,12 +4,13 @@
 #include <chrono>
 #include <utility>
 
+#include "detector/ingest/exporter_trail.hpp"
+
 namespace tallycast::ingest {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::uint32_t kLargestGap = 1U << 20U;
 /// How far behind a datagram may be where no uptime shows that it is older, or where it precedes all that were heard.
 constexpr std::uint32_t kLargestReordering = 256;
 constexpr std::uint32_t kFirstDetourMs = 5000;

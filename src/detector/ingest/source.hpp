@@ -132,10 +132,13 @@ std::vector<std::string> interfaces_below(const std::string& interface);
 
 inline constexpr Duration kLongestHold = std::chrono::minutes(1);
 
-struct SflowOptions {
+enum class ExportProtocol : std::uint8_t { kSflow, kIpfixOrNetflow };
+
+struct ExporterOptions {
+  ExportProtocol protocol = ExportProtocol::kSflow;
   /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".
   std::string listen = "127.0.0.1:6343";
-  /// Datagrams from other addresses are refused, since sFlow has no authentication. Empty: loopback only.
+  /// Datagrams from other addresses are refused, since exporters have no authentication. Empty: loopback only.
   std::vector<Prefix> exporters;
   /// How long a sample may wait in its exporter before it enters a datagram, if the operator has said. Absent: the
   /// standard's second.
@@ -143,12 +146,21 @@ struct SflowOptions {
   Mirror inside;
   /// The largest packet that the sampled links carry.
   std::uint16_t mtu = 1500;
-  /// Other replicas take sFlow too, and may get the same routers' from other addresses. So samples wait at their gates
+  /// Other replicas have exporters too, which may be the same routers. So samples wait at their gates
   /// until someone opens those.
   bool is_contested = false;
+  /// For IPFIX and NetFlow: one packet in so many is measured, wherever an exporter has not said. Zero: unknown.
+  std::uint32_t sampling = 0;
 };
 
 /// Receives sFlow version 5, and scales each flow sample by its own rate.
-std::unique_ptr<Source> open_sflow(const SflowOptions& options);
+std::unique_ptr<Source> open_sflow(const ExporterOptions& options);
+
+/// Receives IPFIX and NetFlow 9 and 5, and gives each record the interval in which its packets passed.
+std::unique_ptr<Source> open_ipfix(const ExporterOptions& options);
+
+inline std::unique_ptr<Source> open_listener(const ExporterOptions& options) {
+  return options.protocol == ExportProtocol::kSflow ? open_sflow(options) : open_ipfix(options);
+}
 
 }  // namespace tallycast::ingest

@@ -7,23 +7,29 @@ namespace tallycast::ingest {
 
 std::vector<Metric> TrafficCounters::metrics() const {
   return {
-      {"traffic_matched", "Frames and sFlow samples that were counted for a prefix.", true, matched},
+      {"traffic_matched", "Frames, samples and flow records that were counted for a prefix.", true, matched},
       {"traffic_matched_bytes", "IP bytes that were counted for a prefix, scaled by the sampling rate.", true,
        matched_sum.bytes},
       {"traffic_matched_packets", "Packets that were counted for a prefix, scaled by the sampling rate.", true,
        matched_sum.packets},
-      {"traffic_unmatched", "Frames and sFlow samples whose destination is in no tracked prefix.", true, unmatched},
+      {"traffic_unmatched", "Frames, samples and flow records whose destination is in no tracked prefix.", true,
+       unmatched},
       {"traffic_unmatched_bytes", "IP bytes to no tracked prefix, scaled by the sampling rate.", true, unmatched_bytes},
-      {"traffic_not_ip", "Frames and sFlow samples that carry no IP.", true, not_ip},
-      {"traffic_malformed", "Frames, sFlow samples and sFlow datagrams that could not be read.", true, malformed},
-      {"traffic_dropped", "Frames and sFlow datagrams that the kernel or the interface lost.", true, dropped},
-      {"traffic_skipped", "Frames and sFlow datagrams from before the replica started.", true, skipped},
-      {"traffic_refused", "sFlow datagrams from an address that is not a listed exporter.", true, refused},
+      {"traffic_not_ip", "Frames, samples and flow records that carry no IP.", true, not_ip},
+      {"traffic_malformed", "Frames, samples, flow records and datagrams that could not be read.", true, malformed},
+      {"traffic_dropped", "Frames and datagrams that the kernel or the interface lost.", true, dropped},
+      {"traffic_skipped", "Frames and datagrams from before the replica started.", true, skipped},
+      {"traffic_refused", "Datagrams from an address that is not a listed exporter.", true, refused},
       {"traffic_overstated", "Packets whose IP header states more bytes than their frame had.", true, overstated},
       {"sflow_duplicates", "sFlow datagrams with samples that had been counted already.", true, duplicates},
-      {"sflow_left_to_owner", "sFlow samples of exporters that another replica owned.", true, left_to_owner},
+      {"sflow_left_to_owner", "Samples and flow records of exporters that another replica owned.", true, left_to_owner},
       {"sflow_missed", "sFlow datagrams whose sequence numbers were skipped.", true, missed},
       {"sflow_exporter_drops", "Samples that sFlow exporters say they dropped.", true, exporter_drops},
+      {"ipfix_duplicates", "IPFIX and NetFlow datagrams that had been counted already.", true, flow_duplicates},
+      {"ipfix_missed", "Sequence numbers that IPFIX and NetFlow exporters skipped.", true, flows_missed},
+      {"ipfix_without_template", "Sets of flow records that were given up for lack of a template.", true,
+       without_template},
+      {"ipfix_without_rate", "Flow records that were given up for lack of a sampling rate.", true, without_rate},
   };
 }
 
@@ -52,7 +58,8 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Worth worth) {
   }
   Batch& batch = batches_[raw(packet.destination.family)];
   batch.addresses[batch.size] = packet.destination;
-  batch.counts[batch.size] = worth.counts ? Counts{std::uint64_t{packet.ip_bytes} * rate, rate} : Counts{};
+  batch.counts[batch.size] = worth.counts ? packet.counts(rate) : Counts{};
+  batch.rates[batch.size] = rate;
   Sample* const sample = batch.samples[batch.size] = sampler_.offer(packet, worth.proves ? rate : 0);
   // The totals then have more than the evidence, which must not pass for counts that came with no packets.
   if (sample != nullptr && worth.counts && !worth.proves) {
@@ -66,11 +73,22 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Worth worth) {
   }
 }
 
+void Tally::count_at(ExporterGate& gate, const Dating& dating, const Packet& packet, std::uint32_t rate, Worth worth) {
+  if (gate.lags()) {
+    ++counters_.left_to_owner;
+  } else if (gate.passes()) {
+    date(dating);
+    count(packet, rate, worth);
+  } else if (worth.counts) {
+    set_aside(packet, rate, gate);
+  }
+}
+
 void Tally::set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate) {
   const bool is_ip = packet.kind == Packet::Kind::kIp;
   const Key key = is_ip ? key_of(packet.destination) : kNoKey;
   const Key kept_as = is_ip && early_ ? early_->stand_in(packet.destination, key).value_or(key) : key;
-  const Counts counts{std::uint64_t{packet.ip_bytes} * rate, rate};
+  const Counts counts = packet.counts(rate);
   if (kept_as != kNoKey) {
     gate.set_aside(kept_as, counts);
   }
@@ -128,9 +146,8 @@ void Tally::flush(Batch& batch) {
     if (batch.counts[i].packets == 0) {
       continue;
     }
-    const std::uint64_t rate = batch.counts[i].packets;
-    if (rate > 1 && keys[i] != kNoKey && !is_spared && note_sampled_) {
-      note_sampled_(static_cast<std::uint32_t>(rate));
+    if (batch.rates[i] > 1 && keys[i] != kNoKey && !is_spared && note_sampled_) {
+      note_sampled_(batch.rates[i]);
     }
     if (early_) [[unlikely]] {
       early_->note(batch.addresses[i], keys[i], batch.counts[i]);

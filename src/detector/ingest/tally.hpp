@@ -23,7 +23,7 @@
 
 namespace tallycast::ingest {
 
-/// What became of the input. Each field counts frames or sFlow samples, unscaled, unless it says otherwise.
+/// What became of the input. Each field counts frames, samples or flow records, unscaled, unless it says otherwise.
 struct TrafficCounters {
   std::uint64_t matched = 0;
   /// Scaled by the sampling rate.
@@ -32,13 +32,13 @@ struct TrafficCounters {
   /// IP bytes, scaled by the sampling rate.
   std::uint64_t unmatched_bytes = 0;
   std::uint64_t not_ip = 0;
-  /// Also sFlow datagrams that cannot be read, and a capture file's damaged end.
+  /// Also datagrams that cannot be read, and a capture file's damaged end.
   std::uint64_t malformed = 0;
-  /// Frames or sFlow datagrams that the kernel lost because its buffer was full.
+  /// Frames or datagrams that the kernel lost because its buffer was full.
   std::uint64_t dropped = 0;
-  /// Frames or sFlow datagrams from before the source's first pull.
+  /// Frames or datagrams from before the source's first pull.
   std::uint64_t skipped = 0;
-  /// sFlow datagrams from an address that is not a listed exporter.
+  /// Datagrams from an address that is not a listed exporter.
   std::uint64_t refused = 0;
   /// Their IP header states more bytes than the frame had.
   std::uint64_t overstated = 0;
@@ -48,10 +48,16 @@ struct TrafficCounters {
   /// sFlow datagrams with samples that were counted already, and those that never came.
   std::uint64_t duplicates = 0;
   std::uint64_t missed = 0;
-  /// Samples of the sFlow exporters that another replica owned.
+  /// Samples and records of the exporters that another replica owned.
   std::uint64_t left_to_owner = 0;
   /// Samples that an sFlow exporter says it could not take.
   std::uint64_t exporter_drops = 0;
+  /// Of IPFIX and NetFlow: datagrams that came again, and sequence numbers that never came.
+  std::uint64_t flow_duplicates = 0;
+  std::uint64_t flows_missed = 0;
+  /// The sets that were given up for lack of their template, and the records for lack of their sampling rate.
+  std::uint64_t without_template = 0;
+  std::uint64_t without_rate = 0;
 
   /// Named "traffic_matched" and so on.
   [[nodiscard]] std::vector<Metric> metrics() const;
@@ -123,7 +129,9 @@ class Tally {
   }
   /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
   void count(const Packet& packet, std::uint32_t rate = 1, Worth worth = {});
-  /// The same for a gate that is not open, which keeps the counts.
+  /// The same for one in the datagram that `gate` heard last, which may have it set aside or left to its owner.
+  void count_at(ExporterGate& gate, const Dating& dating, const Packet& packet, std::uint32_t rate, Worth worth = {});
+  /// For a gate that is not open, which keeps the counts.
   void set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate);
   /// Adds what a gate has kept to the totals.
   void add_untimed(const ExporterGate::Aside& counts);
@@ -141,7 +149,7 @@ class Tally {
 
   /// What all sources have seen lately, so that none counts it again.
   [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
-  /// Whole sFlow datagrams are fewer than their samples, and so are remembered for longer.
+  /// Whole datagrams are fewer than their samples, and so are remembered for longer.
   [[nodiscard]] RecentHashes<std::monostate>& recent_datagrams() { return recent_datagrams_; }
   [[nodiscard]] ExporterGates& gates() { return gates_; }
   [[nodiscard]] BothWays& both_ways() { return both_ways_; }
@@ -156,6 +164,8 @@ class Tally {
     std::size_t size = 0;
     std::array<Address, Matcher::kBatch> addresses;
     std::array<Counts, Matcher::kBatch> counts;
+    /// One packet in so many was measured.
+    std::array<std::uint32_t, Matcher::kBatch> rates;
     /// Null for a packet that is not a sample.
     std::array<Sample*, Matcher::kBatch> samples;
   };

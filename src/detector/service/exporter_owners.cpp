@@ -65,9 +65,9 @@ ExporterOwners::ExporterOwners(const Settings& settings, std::uint16_t id, const
       roster_(&roster),
       replica_(&replica),
       inputs_(&inputs),
-      takes_sflow_(std::ranges::any_of(
+      listens_(std::ranges::any_of(
           settings.inputs,
-          [id](const InputSpec& input) { return input.sflow && std::ranges::count(input.replicas, id) != 0; })),
+          [id](const InputSpec& input) { return input.listener && std::ranges::count(input.replicas, id) != 0; })),
       file_(settings.cluster.replicas[id].data_dir / "owned-exporters") {}
 
 void ExporterOwners::start() {
@@ -82,7 +82,7 @@ void ExporterOwners::start() {
   }
   // The folder may be a copy of another replica's.
   std::erase_if(owned_, [this](const OwnerRecord& record) { return record.owner != id_; });
-  if (takes_sflow_ || !owned_.empty()) {
+  if (listens_ || !owned_.empty()) {
     started_ = Clock::now();
     ownership_.emplace(id_, register_of(*replica_, 0), static_cast<Host&>(*this), owned_, started_);
     releases_from_ = ownership_->releases_from();
@@ -131,7 +131,7 @@ bool ExporterOwners::settle_waiting() {
 }
 
 void ExporterOwners::poll() {
-  if (!takes_sflow_) {
+  if (!listens_) {
     return;
   }
   const Time now = Clock::now();
@@ -289,7 +289,7 @@ std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterG
 
 void ExporterOwners::report(NodeReport& report) const {
   const std::vector<std::uint16_t> silent =
-      takes_sflow_ ? replica_->freshness().silent_publishers : std::vector<std::uint16_t>();
+      listens_ ? replica_->freshness().silent_publishers : std::vector<std::uint16_t>();
   std::size_t troubles = 0;
   const std::scoped_lock lock(mutex_);
   inputs_->with_tally([&](ingest::Tally& tally) {
@@ -304,20 +304,19 @@ void ExporterOwners::report(NodeReport& report) const {
       report.exporters.push_back(json_of(name, gate.state() == State::kOpen ? id_ : other));
       if (const std::string what = trouble_of(name, gate.heard(), record, silent);
           !what.empty() && ++troubles <= kMostTroubles) {
-        report.status.weaken("sflow_shared", fmt::format("The sFlow exporter {}, which sends from {}, {}",
+        report.status.weaken("sflow_shared", fmt::format("The exporter {}, which sends from {}, {}",
                                                          name.agent.to_string(), name.sender.to_string(), what));
       }
     }
   });
   for (const std::string& cause : std::set(cell_errors_.begin(), cell_errors_.end())) {
     if (!cause.empty()) {
-      report.status.problems.push_back(
-          fmt::format("Some sFlow exporters cannot be given an owner, because {}.", cause));
+      report.status.problems.push_back(fmt::format("Some exporters cannot be given an owner, because {}.", cause));
     }
   }
   if (!file_error_.empty()) {
     report.status.problems.push_back(fmt::format(
-        "Its folder does not say which sFlow exporters it owns, so after a restart they wait for the witnesses: {}.",
+        "Its folder does not say which exporters it owns, so after a restart they wait for the witnesses: {}.",
         file_error_));
   }
 }
@@ -349,9 +348,9 @@ Response ExporterOwners::move(const Request& request) {
     moved.push_back(json_of(name, id_));
   }
   if (moved.empty()) {
-    return Response::error(
-        http_status::kNotFound,
-        fmt::format("replica {} gets no sFlow from {}; have that send to it first", id_, order.exporter.to_string()));
+    return Response::error(http_status::kNotFound,
+                           fmt::format("replica {} gets no samples or flows from {}; have that send to it first", id_,
+                                       order.exporter.to_string()));
   }
   for (const Time deadline = Clock::now() + kHandoverLimit; !named(true).empty(); std::this_thread::sleep_for(kRetry)) {
     if (Clock::now() > deadline) {

@@ -1,4 +1,4 @@
-// The thread that finds the owners of a replica's sFlow exporters, and what the replica says about them.
+// The thread that finds the owners of a replica's exporters, and what the replica says about them.
 #pragma once
 
 #include <array>
@@ -60,11 +60,11 @@ class ExporterOwners final : private Ownership::Host {
   const Roster* roster_;
   Replica* replica_;
   Inputs* inputs_;
-  bool takes_sflow_;
+  bool listens_;
   std::filesystem::path file_;
   Time started_;
   bool is_holding_ = false;
-  /// The thread's, while that runs. Empty for a replica that has nothing to do with sFlow.
+  /// The thread's, while that runs. Empty for a replica that has nothing to do with exporters.
   std::optional<Ownership> ownership_;
 
   /// It is taken before that of the inputs.

@@ -28,12 +28,12 @@ constexpr Duration kTendingInterval = std::chrono::milliseconds(500);
 
 bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
 
-bool others_take_sflow(const Settings& settings, std::uint16_t id) {
+bool others_listen(const Settings& settings, std::uint16_t id) {
   const auto is_other = [&](std::uint32_t reader) {
     return reader != id && !settings.cluster.replicas[reader].retired;
   };
   return std::ranges::any_of(settings.inputs, [&](const InputSpec& input) {
-    return input.sflow && std::ranges::any_of(input.replicas, is_other);
+    return input.listener && std::ranges::any_of(input.replicas, is_other);
   });
 }
 
@@ -53,10 +53,10 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
     if (std::ranges::count(input.replicas, id) == 0) {
       continue;
     }
-    if (input.sflow) {
-      ingest::SflowOptions options = *input.sflow;
-      options.is_contested = others_take_sflow(settings, id);
-      sources_.push_back(ingest::open_sflow(options));
+    if (input.listener) {
+      ingest::ExporterOptions options = *input.listener;
+      options.is_contested = others_listen(settings, id);
+      sources_.push_back(ingest::open_listener(options));
     } else if (input.pcap.empty()) {
       interfaces_.emplace(sources_.size(), input);
       sources_.push_back(ingest::open_interface(input.interface, input.inside));
@@ -257,7 +257,7 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit, Duration within)
   }
   // The meters learn of an interval only from tracked samples, and there may be none until a flood comes.
   if (interval > Duration{} && limit.rate != Rate{}) {
-    detect::add_if_long(status, limit, interval, within, sampling, "an sFlow exporter");
+    detect::add_if_long(status, limit, interval, within, sampling, "an exporter");
   }
   if (sampling > 1 && limit.rate != Rate{} && time_to_prove(limit, 2, sampling).value_or(Duration::max()) > within) {
     status.weaken(

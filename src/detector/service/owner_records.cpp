@@ -80,7 +80,7 @@ OwnerRecords decode_owners(std::string_view text) try {
   }
   const Json json = act::parse_json<Json>(text);
   if (json.at("version") != 1 && json.at("version") != kVersion) {
-    throw Error("the record of sFlow exporters' owners is of another version");
+    throw Error("the record of exporters' owners is of another version");
   }
   OwnerRecords records;
   for (const Json& entry : json.at("exporters")) {
@@ -99,7 +99,7 @@ OwnerRecords decode_owners(std::string_view text) try {
   }
   return records;
 } catch (const Json::exception& error) {
-  throw Error(fmt::format("the record of sFlow exporters' owners is damaged: {}", error.what()));
+  throw Error(fmt::format("the record of exporters' owners is damaged: {}", error.what()));
 }
 
 }  // namespace tallycast::service

@@ -1,4 +1,4 @@
-// Which replica counts each sFlow exporter, as the witnesses' register and a replica's folder record it.
+// Which replica counts each exporter, as the witnesses' register and a replica's folder record it.
 #pragma once
 
 #include <cstddef>

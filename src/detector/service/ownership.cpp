@@ -36,7 +36,7 @@ constexpr std::size_t kMostBoots = 16;
 std::string value_of(const OwnerRecords& records, const Cell& before) {
   std::string value = encode(records);
   if (value.size() > std::max(kMostOwnerBytes, before.value.size())) {
-    throw Error("the witnesses have no room for more sFlow exporters");
+    throw Error("the witnesses have no room for more exporters");
   }
   return value;
 }

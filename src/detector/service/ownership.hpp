@@ -1,4 +1,4 @@
-// One replica's part in giving each sFlow exporter one owner.
+// One replica's part in giving each exporter one owner.
 #pragma once
 
 #include <array>

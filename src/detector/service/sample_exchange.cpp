@@ -51,7 +51,7 @@ struct PackedSample {
   std::uint32_t ip_bytes = 0;
   std::uint8_t size = 0;
   decltype(Sample::bytes) bytes{};
-  std::uint32_t unused = 0;
+  std::uint32_t rest_of_flow = 0;
 };
 
 struct PackedShare {
@@ -162,7 +162,7 @@ void append_thinned(std::string& bytes, std::span<const Sample* const> samples, 
     const std::size_t count = (i + 1) * samples.size() / kept - first;
     const Sample& sample = *samples[first + random() % count];
     append_bytes(bytes, PackedSample{Ages::of(sample.since, sample.time, now), sample.packets * count, sample.ip_bytes,
-                                     sample.size, sample.bytes});
+                                     sample.size, sample.bytes, sample.rest_of_flow});
   }
 }
 
@@ -199,6 +199,7 @@ act::Testimony testimony_in(const Json& answer, Time sent, Time received) {
     const Sample sample{.since = midway - microseconds(packed.ages.begin),
                         .time = midway - microseconds(packed.ages.end),
                         .packets = packed.packets,
+                        .rest_of_flow = packed.rest_of_flow,
                         .ip_bytes = packed.ip_bytes,
                         .size = packed.size,
                         .bytes = packed.bytes};

@@ -67,22 +67,34 @@ ingest::Mirror read_mirror(Section& section) {
   return mirror;
 }
 
-InputSpec read_input(Section& section, const Cluster& cluster) {
-  InputSpec input{.replicas = read_readers(section, cluster), .inside = read_mirror(section)};
-  if (std::ranges::count_if(std::array{"interface", "sflow", "pcap"}, [&](auto key) { return section.has(key); }) !=
-      1) {
-    section.fail("interface", "or sflow or pcap must be given, and only one of them");
+ingest::ExporterOptions read_listener(Section& section, const ingest::Mirror& inside) {
+  using enum ingest::ExportProtocol;
+  const bool is_sflow = section.has("sflow");
+  ingest::ExporterOptions options{.protocol = is_sflow ? kSflow : kIpfixOrNetflow,
+                                  .listen = read_address(section, is_sflow ? "sflow" : "ipfix", true),
+                                  .exporters = read_prefixes(section, "exporters"),
+                                  .inside = inside};
+  if (section.read("exporter_hold_ms", options.hold); options.hold > ingest::kLongestHold) {
+    section.fail("exporter_hold_ms", "must be at most 60000");
   }
-  if (section.has("sflow")) {
-    input.sflow.emplace().listen = read_address(section, "sflow", true);
-    input.sflow->exporters = read_prefixes(section, "exporters");
-    input.sflow->inside = input.inside;
-    if (section.read("exporter_hold_ms", input.sflow->hold); input.sflow->hold > ingest::kLongestHold) {
-      section.fail("exporter_hold_ms", "must be at most 60000");
-    }
-    if (section.read("exporter_mtu", input.sflow->mtu); input.sflow->mtu < 1280) {
+  if (is_sflow) {
+    if (section.read("exporter_mtu", options.mtu); options.mtu < 1280) {
       section.fail("exporter_mtu", "must be at least 1280");
     }
+  } else if (section.read("sampling", options.sampling); section.has("sampling") && options.sampling == 0) {
+    section.fail("sampling", "must be at least 1, which means every packet");
+  }
+  return options;
+}
+
+InputSpec read_input(Section& section, const Cluster& cluster) {
+  InputSpec input{.replicas = read_readers(section, cluster), .inside = read_mirror(section)};
+  constexpr std::array kKinds{"interface", "sflow", "ipfix", "pcap"};
+  if (std::ranges::count_if(kKinds, [&](auto key) { return section.has(key); }) != 1) {
+    section.fail("interface", "or sflow or ipfix (for NetFlow too) or pcap must be given, and only one of them");
+  }
+  if (section.has("sflow") || section.has("ipfix")) {
+    input.listener = read_listener(section, input.inside);
   } else if (section.has("pcap")) {
     section.read("pcap", input.pcap);
     section.require("start_file", input.start_file);

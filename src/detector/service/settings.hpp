@@ -16,12 +16,12 @@ namespace tallycast::service {
 
 using ingest::kTrafficVariable;
 
-/// One source of traffic: an interface, an sFlow listener or a capture file.
+/// One source of traffic: an interface, a listener for sFlow or IPFIX, or a capture file.
 struct InputSpec {
   /// The replicas that read it. They split a capture file between them.
   std::vector<std::uint32_t> replicas;
   std::string interface;
-  std::optional<ingest::SflowOptions> sflow;
+  std::optional<ingest::ExporterOptions> listener;
   std::filesystem::path pcap;
   /// The capture plays from the time in this file, once that appears. See write_start_file().
   std::filesystem::path start_file;

@@ -1,11 +1,16 @@
 // Real captures and a real routing table, against TShark's answers. They are kept outside the project.
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <pcap/pcap.h>
 
 #include <fstream>
+#include <set>
 
+#include "detector/ingest/ipfix_decoder.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/sflow.hpp"
+#include "detector/ingest/text.hpp"
 #include "fixtures.hpp"
 
 namespace tallycast::ingest {
@@ -64,16 +69,42 @@ class PublicData : public testing::Test {
   }
 
   /// The datagrams are taken straight from the file, where each is in Ethernet, IP and UDP.
-  [[nodiscard]] std::vector<Scaled> samples(const std::string& file) const {
+  [[nodiscard]] std::vector<Buffer> datagrams(const std::string& file) const {
     std::array<char, PCAP_ERRBUF_SIZE> cause{};
     const std::unique_ptr<pcap_t, decltype(&pcap_close)> in(pcap_open_offline((folder / file).c_str(), cause.data()),
                                                             &pcap_close);
-    std::vector<Scaled> found;
+    std::vector<Buffer> found;
     pcap_pkthdr* header = nullptr;
     const std::uint8_t* data = nullptr;
     while (in && pcap_next_ex(in.get(), &header, &data) == 1) {
       const Bytes frame(data, header->caplen);
       const Bytes datagram = frame.subspan(u16_at(frame, 12) == 0x86DD ? 62 : 42);
+      found.emplace_back(datagram.begin(), datagram.end());
+    }
+    return found;
+  }
+
+  /// Sorted lines, one for each record: its destination, bytes, packets, sampling rate, and the age of its start in
+  /// milliseconds.
+  [[nodiscard]] std::string flows(const std::string& file) const {
+    std::size_t pool = FlowDecoder::kMostBytes;
+    FlowDecoder decoder(pool);
+    std::multiset<std::string> lines;
+    for (const Buffer& datagram : datagrams(file)) {
+      const DecodedFlows decoded = decoder.decode(parse_ipfix(datagram).value(), 0).value();
+      EXPECT_TRUE(decoded.unread.empty());
+      for (const FlowRecord& record : decoded.records) {
+        const auto [bytes, packets] = record.packet.counts(1);
+        lines.insert(fmt::format("{} {} {} {} {}\n", record.packet.destination.to_string(), bytes, packets, record.rate,
+                                 record.age.value_or(Duration{}) / std::chrono::milliseconds(1)));
+      }
+    }
+    return absl::StrJoin(lines, "");
+  }
+
+  [[nodiscard]] std::vector<Scaled> samples(const std::string& file) const {
+    std::vector<Scaled> found;
+    for (const Buffer& datagram : datagrams(file)) {
       const SflowDatagram parsed = parse_sflow(datagram).value();
       EXPECT_EQ(parsed.lacking, 0U);
       for (FlowSample sample : parsed.samples) {
@@ -142,6 +173,29 @@ TEST_F(PublicData, ASampleBehindTwoVlanTagsIsScaled) {
 
 TEST_F(PublicData, SamplesWithNoEthernetHeaderCount) {
   EXPECT_EQ(sflow_total("sflow/data-sflow-raw-ipv4.pcap", "0.0.0.0/0"), (Counts{64, 2}));
+}
+
+// The digests are of the same lines, made from the fields of `tshark -2 -T pdml`.
+TEST_F(PublicData, EveryFlowRecordMatches) {
+  const std::vector<std::tuple<std::string, std::ptrdiff_t, std::string>> files{
+      {"data+templates", 21, "d886cd334caec742"},
+      {"datalink", 1, "d57cf26d7cd92f21"},
+      {"ethernet-over-mpls-with-control-word", 10, "f7de2993a2a526e2"},
+      {"iosxe-ipfix-sampling", 18, "ed283fb196f9ec11"},
+      {"iosxe-ipfix-timestamps", 18, "a4329150eba8a13a"},
+      {"iosxe-v9-sampling", 18, "6f50720113bb94dc"},
+      {"juniper-cpid", 1, "c802625113cba912"},
+      {"mpls", 2, "8feae70ed4c64c45"},
+      {"multiplesamplingrates", 12, "85659f5e8053847a"},
+      {"nfv5", 29, "06dc281d2124c59a"},
+      {"nfv9", 4, "e010efac6fad7ce4"},
+      {"samplingrate", 6, "cf08737f91fb5de4"},
+  };
+  for (const auto& [name, records, digest] : files) {
+    const std::string lines = flows("flows/" + name + ".pcap");
+    EXPECT_EQ(std::ranges::count(lines, '\n'), records) << name;
+    EXPECT_THAT(sha256_hex({std::as_bytes(std::span(lines))}), testing::StartsWith(digest)) << name << "\n" << lines;
+  }
 }
 
 }  // namespace

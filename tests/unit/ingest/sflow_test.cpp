@@ -122,7 +122,7 @@ class SflowSocket : public Sflow {
 
   process::Ports ports;
   std::uint16_t port = ports.take();
-  SflowOptions options{.listen = fmt::format("127.0.0.1:{}", port), .hold = 1s};
+  ExporterOptions options{.listen = fmt::format("127.0.0.1:{}", port), .hold = 1s};
   Descriptor sender{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
   Buffer sample = datagram({flow_sample(10, {header_record(100)})});
 };
@@ -714,7 +714,7 @@ TEST_F(SflowExport, NamesAnExporterWithNoUptimeUnlessAHoldIsDeclared) {
 }
 
 TEST_F(SflowExport, NamesAnExporterThatSamplesMergedPackets) {
-  const auto troubles_after = [&](const Buffer& record, std::uint16_t mtu = SflowOptions().mtu) {
+  const auto troubles_after = [&](const Buffer& record, std::uint16_t mtu = ExporterOptions().mtu) {
     source.reset();
     options.mtu = mtu;
     source = listen();

@@ -49,14 +49,14 @@ class Collector final : public Ownership::Host {
     const std::uint32_t sub_agent = raw(key) % sub_agents;
     const bool has_restarted = raw(key) >= restarts_at;
     const Time began = has_restarted ? sent - (50ms * (raw(key) - restarts_at + 1)) : boot;
-    const ingest::SflowDatagram datagram{.agent = {.sub_agent = sub_agent},
-                                         .sequence = ((raw(key) - (has_restarted ? restarts_at : 0)) / sub_agents) + 1,
-                                         .uptime_ms = static_cast<std::uint32_t>(has_uptime ? (sent - began) / 1ms : 0),
-                                         .samples = {{.source = port}}};
+    const ingest::DatagramMark mark{.sub_agent = sub_agent,
+                                    .sequence = ((raw(key) - (has_restarted ? restarts_at : 0)) / sub_agents) + 1,
+                                    .uptime_ms = static_cast<std::uint32_t>(has_uptime ? (sent - began) / 1ms : 0),
+                                    .hash = packing + raw(key) + 1};
     ExporterGate& gate = gates_.try_emplace(name, State::kWaiting, now).first->second;
     const auto [run, is_new] = runs_.emplace(sub_agent, began);
-    if (gate.hear(datagram, packing + raw(key) + 1, now,
-                  {&*run, is_new, !has_uptime, has_uptime ? std::optional(began) : std::nullopt})) {
+    gate.note_port(port, now);
+    if (gate.hear(mark, now, {&*run, is_new, !has_uptime, has_uptime ? std::optional(began) : std::nullopt})) {
       gate.doubt(now);
     }
     if (gate.lags()) {

@@ -1,5 +1,6 @@
-// Seeded worlds from sFlow datagrams to routes, in simulated time. The exporters' dating, the adders, the meter, the
-// alerts, the proofs and the actors are the real ones. This file stands in for the sockets, the ticks and the tracker.
+// Seeded worlds from datagrams of sFlow or IPFIX to routes, in simulated time. The exporters' dating, the adders, the
+// meter, the alerts, the proofs and the actors are the real ones. This file stands in for the sockets, the ticks and
+// the tracker.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -7,10 +8,12 @@
 #include <random>
 
 #include "detector/act/docket.hpp"
+#include "detector/ingest/ipfix_exporter.hpp"
 #include "detector/ingest/sflow_exporter.hpp"
 #include "detector/service/sample_exchange.hpp"
 #include "unit/act/actors.hpp"
 #include "unit/detect/rig.hpp"
+#include "unit/ingest/flow_router.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -48,6 +51,9 @@ class Ingress {
     Duration most_delay{};
     double loss = 0;
     double repeats = 0;
+    /// With a timeout it sends flow records. Where sources are forged, each sample is a flow of its own.
+    Duration timeout{};
+    bool has_forged_sources = false;
   };
 
   Ingress(std::uint16_t id, const Habits& habits, const ingest::PrefixTable& table, std::mt19937& random)
@@ -69,14 +75,10 @@ class Ingress {
       }
     }
     if ((now - kStart) % habits_.batch == 0s) {
-      send(now);
+      habits_.timeout > 0s ? send_flows(now) : send(now);
     }
     for (; !path_.empty() && path_.begin()->first <= now; path_.erase(path_.begin())) {
-      ingest::SflowArrival arrival{.datagram = ingest::parse_sflow(path_.begin()->second).value(), .time = now};
-      arrival.hash = ingest::hash_of(path_.begin()->second);
-      if (!tally_.recent_datagrams().exchange(arrival.hash, {})) {
-        exporter_.count(arrival, now, &gate_, unwrapper_, tally_);
-      }
+      receive(path_.begin()->second, now);
     }
     tally_.flush();
     tally_.sampler().end_tick(now, now);
@@ -120,9 +122,43 @@ class Ingress {
         put({1, 72, samples_, 1, habits_.sampling, samples_ * habits_.sampling, 0, 1, 2, 1});
         put({3, 32, 100, 17, 0xC612'0000U + samples_, 0x0A00'0000U + flow.host, flow.port, 9, 0, 0});
       }
-      for (int copies = (chance(habits_.loss) ? 0 : 1) + (chance(habits_.repeats) ? 1 : 0); copies > 0; --copies) {
-        path_.emplace(now + habits_.most_delay * static_cast<int>((*random_)() % 101) / 100, bytes);
+      post(bytes, now);
+    }
+  }
+
+  void send_flows(Time now) {
+    for (; !held_.empty(); held_.erase(held_.begin())) {
+      const auto& [time, flow] = *held_.begin();
+      const ingest::RouterFlow first{
+          .destination = 0x0A00'0000U + flow.host, .port = flow.port, .packets = 0, .first = time - kTick};
+      const std::tuple name(flow.host, flow.port, habits_.has_forged_sources ? ++samples_ : 0);
+      const auto [cached, is_new] = cache_.try_emplace(name, first);
+      ++cached->second.packets;
+      cached->second.last = time;
+      if (is_new) {
+        expiries_.push_back(cached);
       }
+    }
+    std::vector<ingest::RouterFlow> ended;
+    for (; !expiries_.empty() && expiries_.front()->second.first + habits_.timeout <= now; expiries_.pop_front()) {
+      ended.push_back(cache_.extract(expiries_.front()).mapped());
+    }
+    post(router_.datagram(now, {router_.templates(), router_.options(habits_.sampling), router_.records(ended)}), now);
+  }
+
+  void post(const std::vector<std::uint8_t>& bytes, Time now) {
+    for (int copies = (chance(habits_.loss) ? 0 : 1) + (chance(habits_.repeats) ? 1 : 0); copies > 0; --copies) {
+      path_.emplace(now + habits_.most_delay * static_cast<int>((*random_)() % 101) / 100, bytes);
+    }
+  }
+
+  void receive(ingest::Bytes bytes, Time now) {
+    const std::uint64_t hash = ingest::hash_of(bytes);
+    if (habits_.timeout > 0s) {
+      flow_exporter_.count({ingest::parse_ipfix(bytes).value(), 0, hash, now}, now, [this] { return &gate_; }, tally_);
+    } else if (!tally_.recent_datagrams().exchange(hash, {})) {
+      ingest::SflowArrival arrival{.datagram = ingest::parse_sflow(bytes).value(), .hash = hash, .time = now};
+      exporter_.count(arrival, now, &gate_, unwrapper_, tally_);
     }
   }
 
@@ -133,10 +169,15 @@ class Ingress {
   std::multimap<Time, std::vector<std::uint8_t>> path_;
   std::uint32_t datagrams_ = 0;
   std::uint32_t samples_ = 0;
-  ingest::SflowOptions options_;
+  ingest::ExporterOptions options_;
   ingest::SflowExporter exporter_{options_};
   ingest::ExporterGate gate_{ingest::ExporterGate::State::kOpen, kStart};
   ingest::Unwrapper unwrapper_{{}};
+  ingest::FlowRouter router_;
+  std::map<std::tuple<unsigned, std::uint16_t, std::uint32_t>, ingest::RouterFlow> cache_;
+  std::deque<decltype(cache_)::iterator> expiries_;
+  ingest::FlowMemory memory_;
+  ingest::FlowExporter flow_exporter_{options_, memory_, unwrapper_};
   Adder adder_{1, 1U << 14U};
   ingest::Tally tally_;
 };
@@ -178,21 +219,28 @@ class Study {
 
 class Site {
  public:
-  explicit Site(unsigned seed) : random_(seed) {
+  /// Routers with a `timeout` send flow records.
+  explicit Site(unsigned seed, Duration timeout = {})
+      : random_(seed), floods_end_(kFloodsEnd + (5 * timeout)), world_ends_(kWorldEnds + (8 * timeout)) {
     actors_.config.exabgp.flowspec = one_of(false, true);
     actors_.limit = kLimit;
     actors_.allowed = policy_.allow = {victim(0)};
     actors_.reload();
     actors_.detector = [this](std::uint16_t id) { study(id); };
     for (std::uint16_t id = 0, count = one_of(1, 2, 4); id < count; ++id) {
-      const Ingress::Habits habits{one_of(512U, 2048U), one_of(10ms, 50ms, 500ms), one_of(0s, 1s),
-                                   one_of(0ms, 30ms),   one_of(0.0, 0.05),         one_of(0.0, 0.2)};
+      Ingress::Habits habits{one_of(512U, 2048U), one_of(10ms, 50ms, 500ms), one_of(0s, 1s),
+                             one_of(0ms, 30ms),   one_of(0.0, 0.05),         one_of(0.0, 0.2)};
+      if (timeout > 0s) {
+        habits.hold = 0s;
+        habits.timeout = one_of(timeout, timeout / 2);
+        habits.has_forged_sources = one_of(false, true);
+      }
       ingresses_.emplace_back(id, habits, table_, random_);
     }
     for (unsigned host = 0; host < kHosts; ++host) {
-      flows_.push_back({host, kClientPort, one_of(0.05, 0.5, 0.9), 0s, kWorldEnds});
+      flows_.push_back({host, kClientPort, one_of(0.05, 0.5, 0.9), 0s, world_ends_});
       if (one_of(false, true)) {
-        flows_.push_back({host, kFloodPort, one_of(2.0, 10.0), kTick * (100 + random_() % 300), kFloodsEnd});
+        flows_.push_back({host, kFloodPort, one_of(2.0, 10.0), kTick * (100 + random_() % 300), floods_end_});
         floods_.emplace(victim(host), flows_.back());
       }
     }
@@ -201,7 +249,7 @@ class Site {
   void run() {
     const auto faulty = static_cast<std::uint16_t>(random_() % 3);
     const Duration killed = kLook * (random_() % 100);
-    for (; now_ < kStart + kWorldEnds && !testing::Test::HasFailure(); now_ += kTick) {
+    for (; now_ < kStart + world_ends_ && !testing::Test::HasFailure(); now_ += kTick) {
       for (Ingress& ingress : ingresses_) {
         meter_.apply(ingress.tick(flows_, 1.0 / static_cast<double>(ingresses_.size()), now_));
       }
@@ -257,16 +305,18 @@ class Site {
         EXPECT_FALSE(policy_.allow.contains(route.prefix));
         EXPECT_EQ(route.filter,
                   actors_.config.exabgp.flowspec ? std::optional(TrafficKind{17, kFloodPort}) : std::nullopt);
-        EXPECT_LT(elapsed, kWorldEnds - 1s) << "the ban outlasts its flood";
+        EXPECT_LT(elapsed, world_ends_ - 1s) << "the ban outlasts its flood";
         ++banned;
       }
-      if (elapsed == kFloodsEnd) {
+      if (elapsed == floods_end_) {
         EXPECT_EQ(banned, floods_.size() - floods_.count(victim(0)));
       }
     }
   }
 
   std::mt19937 random_;
+  Duration floods_end_;
+  Duration world_ends_;
   Time now_ = kStart + kTick;
   Policy policy_{.limit = {.packets_per_s = kLimit}};
   ingest::PrefixTable table_{ingest::PrefixList(std::vector{Prefix::parse("10.0.0.0/24")})};
@@ -278,14 +328,19 @@ class Site {
   World actors_;
 };
 
-TEST(SflowToRoutes, EachFloodedHostIsBannedWhileItsFloodLastsAndNoOtherEver) {
-  const unsigned seeds = seeds_or(8);
+void run_sites(unsigned seeds, Duration timeout) {
   const auto first = static_cast<unsigned>(GTEST_FLAG_GET(random_seed)) * seeds;
-  for (unsigned seed = first; seed < first + seeds && !HasFailure(); ++seed) {
+  for (unsigned seed = first; seed < first + seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Site(seed).run();
+    Site(seed, timeout).run();
   }
 }
+
+TEST(SflowToRoutes, EachFloodedHostIsBannedWhileItsFloodLastsAndNoOtherEver) { run_sites(seeds_or(8), 0s); }
+
+TEST(FlowsToRoutes, ThatHoldsWithShortTimeouts) { run_sites(seeds_or(3), 2s); }
+
+TEST(FlowsToRoutes, ThatHoldsWithLongTimeouts) { run_sites(seeds_or(2), 15s); }
 
 // The prompt router's samples once made the flood seem over between the batches of the others.
 TEST(SflowToRoutes, ThatHoldsWhereOnlyOneRouterIsPrompt) {

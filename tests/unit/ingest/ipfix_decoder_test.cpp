@@ -1,0 +1,164 @@
+#include "detector/ingest/ipfix_decoder.hpp"
+
+#include "fixtures.hpp"
+#include "flow_router.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+using namespace std::chrono_literals;
+using Fields = FlowRouter::Fields;
+using Part = FlowRouter::Part;
+
+class IpfixDecoder : public testing::Test {
+ protected:
+  std::optional<DecodedFlows> decode(const std::vector<Part>& parts) {
+    bytes = router.datagram(now, parts);
+    const std::optional<FlowMessage> message = parse_ipfix(bytes);
+    return message ? decoder.decode(*message, port) : std::nullopt;
+  }
+
+  FlowRecord only(const std::vector<Part>& parts) {
+    const DecodedFlows decoded = decode(parts).value();
+    EXPECT_EQ(decoded.records.size(), 1U);
+    return decoded.records.at(0);
+  }
+
+  /// Three packets of 100 bytes, with these fields too.
+  FlowRecord flow_with(Fields fields) {
+    fields.insert(fields.end(), {{12, 4, 0xC0000201}, {1, 4, 300}, {2, 4, 3}});
+    return only({router.whole(300, fields)});
+  }
+
+  void state(const Fields& option) { ASSERT_EQ(decode({router.whole(400, option, true)}).value().options, 1U); }
+
+  /// A whole second by the router's clock.
+  Time now{1000s + 300ms};
+  FlowRouter router;
+  std::uint16_t port = 1;
+  std::size_t pool = 4 * FlowDecoder::kMostBytes;
+  FlowDecoder decoder{pool};
+  Buffer bytes;
+};
+
+TEST_F(IpfixDecoder, ReadsEachVersionAlikeAndRefusesEveryCutInARecord) {
+  for (const std::uint16_t version : {kNetflow5, kNetflow9, kIpfix}) {
+    router.version = version;
+    const Part records = router.records({{.packets = 7, .first = now - 9s, .last = now - 4s}});
+    const FlowRecord record = only({router.templates(), router.options(512), records});
+    EXPECT_EQ(record.packet.destination, address("192.0.2.1"));
+    EXPECT_EQ(record.packet.counts(record.rate), (Counts{358'400, 3584}));
+    EXPECT_EQ(record.packet.fields.protocol, 17);
+    EXPECT_EQ(record.packet.fields.source_port, 123);
+    EXPECT_EQ(record.age, 9s);
+    EXPECT_EQ(record.length, 5s);
+    for (std::size_t lost = 1; lost <= records.bytes.size() - 4; ++lost) {
+      EXPECT_FALSE(parse_ipfix(Bytes(bytes).first(bytes.size() - lost)));
+    }
+  }
+}
+
+TEST_F(IpfixDecoder, ReadsEveryKindOfTime) {
+  const std::uint64_t start_ms = router.unix_ms(now - 8s);
+  EXPECT_EQ(flow_with({{150, 4, start_ms / 1000}}).age, 8s);
+  EXPECT_EQ(flow_with({{154, 8, (start_ms / 1000 + 2'208'988'800) << 32U | 1U << 31U}}).age, 7500ms);
+  EXPECT_EQ(flow_with({{158, 4, 7'999'500}}).age, 8s);
+  EXPECT_EQ(flow_with({{152, 8, start_ms + 60'000}}).age, std::nullopt);
+
+  const Fields by_uptime{{22, 4, UINT32_MAX - 999}, {21, 4, 2000}};
+  EXPECT_EQ(flow_with(by_uptime).age, std::nullopt);
+  EXPECT_EQ(flow_with(by_uptime).length, 3s);
+  state({{149, 4}, {160, 8, start_ms - (UINT32_MAX - 999)}});
+  EXPECT_EQ(flow_with(by_uptime).age, 8s);
+}
+
+TEST_F(IpfixDecoder, TheNarrowestStatementOfTheRateHolds) {
+  const Fields named{{302, 4, 7}, {10, 4, 5}};
+  state({{302, 4, 8}, {50, 4, 999}});
+  EXPECT_EQ(flow_with(named).rate, 0U);
+  state({{149, 4}, {305, 4, 1}});
+  EXPECT_EQ(flow_with(named).rate, 0U) << "an interval with no space is no rate";
+  state({{149, 4}, {305, 4, 1}, {306, 4, 9}});
+  EXPECT_EQ(flow_with(named).rate, 10U);
+  state({{145, 2, 300}, {309, 4, 2}, {310, 4, 40}});
+  EXPECT_EQ(flow_with(named).rate, 20U);
+  state({{10, 4, 5}, {34, 4, 30}});
+  EXPECT_EQ(flow_with(named).rate, 30U);
+  state({{302, 4, 7}, {50, 4, 40}});
+  EXPECT_EQ(flow_with(named).rate, 40U);
+  EXPECT_EQ(flow_with({{302, 4, 7}, {34, 4, 50}}).rate, 50U);
+}
+
+TEST_F(IpfixDecoder, OnlyASamplerOnWhichAllAgreeHoldsInAnotherDomain) {
+  state({{149, 4}, {34, 4, 10}});
+  state({{48, 1, 7}, {50, 4, 40}});
+  router.domain = 1;
+  EXPECT_EQ(flow_with({}).rate, 0U);
+  EXPECT_EQ(flow_with({{48, 1, 7}}).rate, 40U);
+  state({{48, 1, 7}, {50, 4, 80}});
+  router.domain = 2;
+  EXPECT_EQ(flow_with({{48, 1, 7}}).rate, 0U);
+}
+
+TEST_F(IpfixDecoder, ATemplateBelongsToItsDomainAndUnderIpfixToItsPort) {
+  for (const std::uint16_t version : {kNetflow9, kIpfix}) {
+    router = {.version = version};
+    only({router.records({{}}), router.templates()});
+    ++port;
+    EXPECT_EQ(decode({router.records({{}})}).value().unread.size(), version == kIpfix ? 1U : 0U);
+    EXPECT_EQ(only({router.whole(FlowRouter::kFlows, {{12, 4, 1}, {1, 1, 60}, {2, 1, 1}})}).packet.ip_bytes, 60U);
+    --port;
+    EXPECT_EQ(only({router.records({{}})}).packet.ip_bytes, 100U);
+    router.domain = 1;
+    EXPECT_EQ(decode({router.records({{}})}).value().unread.size(), 1U);
+  }
+}
+
+TEST_F(IpfixDecoder, ReadsASampledHeaderPastAVendorsField) {
+  const Part layout =
+      FlowRouter::set(2, {join({halves({300, 3, 0x800C, 4}), words({2636}), halves({312, 2, 315, 0xFFFF})})});
+  const Buffer frame = ethernet(0x86DD, ip_header("2001:db8::1", 1400));
+  const Buffer records =
+      join({words({1}), halves({1414}), {54}, frame, words({1}), halves({114}), {255, 0, 54}, frame, Buffer(3)});
+  const DecodedFlows decoded = decode({layout, FlowRouter::set(300, {records})}).value();
+  ASSERT_EQ(decoded.records.size(), 2U);
+  EXPECT_TRUE(decoded.records[0].is_header);
+  EXPECT_EQ(decoded.records[0].packet.destination, address("2001:db8::1"));
+  EXPECT_EQ(decoded.records[0].packet.counts(1), (Counts{1400, 1}));
+  EXPECT_EQ(decoded.records[1].packet.counts(1), (Counts{100, 1})) << "a packet is no longer than its frame";
+}
+
+TEST_F(IpfixDecoder, TakesTheOuterAddressOfTheFamilyThatIsSet) {
+  EXPECT_EQ(flow_with({{28, 16}}).packet.destination, address("192.0.2.1"));
+  EXPECT_EQ(flow_with({{12, 4}, {28, 16, 9}}).packet.destination, address("::9"));
+}
+
+TEST_F(IpfixDecoder, ARecordThatHidesTrafficIsMalformed) {
+  for (const Fields& fields : {Fields{{1, 4, 300}, {2, 4, 3}}, Fields{{12, 4, 1}, {85, 4, 300}, {86, 4, 3}},
+                               Fields{{12, 4, 1}, {1, 4, 300}, {2, 4, 0}}, Fields{{12, 4, 1}, {1, 4, 300}, {2, 4, 300}},
+                               Fields{{12, 4, 1}, {1, 8, UINT64_MAX}, {2, 4, 3}}}) {
+    EXPECT_EQ(only({router.whole(300, fields)}).packet.kind, Packet::Kind::kMalformed);
+  }
+}
+
+TEST_F(IpfixDecoder, RefusesDamagedSets) {
+  EXPECT_FALSE(decode({{halves({256, 3})}}));
+  EXPECT_FALSE(decode({router.define(255, {{1, 4}})}));
+  EXPECT_FALSE(decode({router.define(256, {{1, 0}})}));
+  EXPECT_FALSE(decode({FlowRouter::set(2, {halves({256, 9, 1, 4})})}));
+  EXPECT_FALSE(decode({router.define(256, {{1, 40}}), router.records({{}})}));
+  EXPECT_FALSE(decode({router.define(256, {{315, 0xFFFF}}), FlowRouter::set(256, {Buffer(20, 99)})}));
+}
+
+TEST_F(IpfixDecoder, EndlessTemplatesTakeBoundedMemoryAndSpareTheOneInUse) {
+  decode({router.templates()});
+  const std::size_t before = pool;
+  for (std::uint16_t id = 300; id < 20'000; ++id) {
+    ASSERT_EQ(decode({router.define(id, {{1, 4}}), router.records({{}})}).value().records.size(), 1U);
+    ASSERT_LE(before - pool, FlowDecoder::kMostBytes);
+  }
+  EXPECT_EQ(decode({FlowRouter::set(300, {words({1})})}).value().unread.size(), 1U);
+}
+
+}  // namespace
+}  // namespace tallycast::ingest
