@@ -4,6 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "bench/node/inlet.hpp"
+
 namespace tallycast::bench {
 
 Deployed::Deployed(const Scenario& scenario, const Cluster& cluster, Node& node, NodeId name)
@@ -13,16 +15,27 @@ service::Configuration Deployed::configuration() const {
   service::Configuration configuration{.table = std::make_shared<const ingest::PrefixTable>(ingest::PrefixTable({}))};
   configuration.rules.window = detect_.window;
   configuration.compiled.fallback.limit.bits_per_s = detect_.threshold_gbps * 1e9;
+  if (detect_.hosts) {
+    configuration.compiled.targets.push_back({configuration.compiled.fallback, kHostLimit, kHostProof});
+  }
   return configuration;
 }
 
-Limits Deployed::limits() const { return configuration().compiled.limits(); }
+void Deployed::set_limits(const Replica& replica) const {
+  const detect::Rules rules = configuration().compiled;
+  replica.variable(kVariable).set_limits(rules.limits());
+  if (detect_.hosts) {
+    targets_of(replica).set_limits(limits_of(rules.targets, detect_.window, rules.confirm));
+  }
+}
 
 void Deployed::detect(Replica& replica, const std::function<void(Key)>& on_flag) {
   const auto make_detector = [this, on_flag](detect::DetectorOptions options) {
-    options.on_alert = [on_flag](const detect::Alert& alert) {
-      if (alert.active() && alert.key) {
+    options.on_alert = [on_flag, of_hosts = detect_.hosts](const detect::Alert& alert) {
+      if (alert.active() && alert.key && !of_hosts) {
         on_flag(*alert.key);
+      } else if (alert.active() && alert.of_target) {
+        on_flag(static_cast<Key>(alert.target().high >> kHostBits));
       }
     };
     options.meters = roster_.get()->cluster.aggregators.empty();

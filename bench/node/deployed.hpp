@@ -20,8 +20,8 @@ class Deployed {
   /// Only a monitor, unless detect() is called.
   Deployed(const Scenario& scenario, const Cluster& cluster, Node& node, NodeId name);
 
-  /// The limits that every replica is given, whether or not it detects.
-  [[nodiscard]] Limits limits() const;
+  /// For every replica, whether or not it detects.
+  void set_limits(const Replica& replica) const;
   /// Call at most one of these, before the node starts. `on_flag` is called the moment that an alert on a key starts.
   void detect(Replica& replica, const std::function<void(Key)>& on_flag);
   void detect(Aggregator& aggregator);

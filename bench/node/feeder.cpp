@@ -10,7 +10,7 @@ Feeder::Feeder(const Scenario& scenario, Replica& replica, const Variable& varia
       shard_keys_(scenario.cluster),
       tape_(record.orders.tape_path.str(), scenario.ticks()),
       added_(scenario.cluster.shards),
-      inlet_(replica, variable, tape_.adder_queue(),
+      inlet_(replica, variable, tape_.adder_queue(), scenario.detect.hosts,
              // Both are cold, and with a pointer to each the two misses overlap.
              [this, &record](Time due, Time now) { before_tick(record.since_start(due), record.since_start(now)); }) {}
 
@@ -43,6 +43,7 @@ void Feeder::feed(Duration due, Duration now) {
       mark(feed.end_of(tick) - kTick);
       add_tick(tick);
     }
+    inlet_.end_feed();
   }
   for (std::size_t shard = 0; shard < added_.size(); ++shard) {
     StreamRecord& stream = record_.streams.at(shard);

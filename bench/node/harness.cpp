@@ -10,7 +10,7 @@ ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster,
       departures_(scenario, record),
       arrivals_(scenario, record),
       deployed_(scenario, cluster, replica_, record.orders.node) {
-  variable_.set_limits(deployed_.limits());
+  deployed_.set_limits(replica_);
   replica_.observe(departures_);
   if (subscription_of(scenario.cluster, record.orders.node.id) != Subscription::kNone) {
     deployed_.detect(replica_, [&record](Key key) { record.flags.push({key, record.now()}); });

@@ -65,6 +65,8 @@ struct TrafficShape {
 struct Detection {
   Duration window = std::chrono::milliseconds(20);
   double threshold_gbps = 1;
+  /// Each prefix's traffic goes to one host, which has the same limit. Only the flags of hosts then count.
+  bool hosts = false;
 };
 
 struct FloodSpec {

@@ -87,7 +87,23 @@ struct RateQuery {
   [[nodiscard]] Limits limits() const;
 };
 
-/// What a rate is of: one key, or the sum of a group. Keys sort before sums.
+/// An IP prefix that has no key, under one of the program's limits for hosts or kinds of traffic. Only the program's
+/// own meters report these, and their RateReport::variable is that of no variable.
+struct RateTarget {
+  /// The address starts at the top of `high`.
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  /// Zero for no target.
+  std::uint32_t limit = 0;
+  std::uint8_t length = 0;
+  bool is_ipv6 = false;
+
+  explicit operator bool() const { return limit != 0; }
+  friend bool operator==(const RateTarget&, const RateTarget&) = default;
+};
+
+/// What a rate is of: one key, the sum of a group, or a target. They sort in that order, and kLastSubject ends the
+/// sums.
 enum class Subject : std::uint64_t {};
 inline constexpr Subject kFirstSum{std::uint64_t{1} << 32U};
 inline constexpr Subject kLastSubject{(std::uint64_t{1} << 33U) - 1};
@@ -167,6 +183,7 @@ struct RatePeak {
   DatedSum passed;
   /// The meter's name for the key.
   std::uint32_t name = 0;
+  RateTarget target;
 };
 
 /// Some replicas, of which only the first few are named.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/text_output.hpp"
+#include "detector/detect/rules.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -56,12 +57,18 @@ std::string describe_findings(const Json& alert) {
                      100 * victim.at("share").get<double>(), describe_kind(kind), 100 * kind.at("share").get<double>());
 }
 
+std::string with_limit(const std::string& name, const Json& alert) {
+  const Json match = alert.value("match", Json());
+  return detect::full_name(name, alert.value("host", false), match.is_string() ? match.get<std::string>() : "");
+}
+
 std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
   Rows rows{{"PREFIX", "STARTED", "LASTED", "PEAK", "ACTIONS", "VICTIM"}};
   for (const Json& attack : answer.at("attacks")) {
     const std::string prefix = attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>();
     rows.push_back(
-        {attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : prefix, attack.at("started"),
+        {attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : with_limit(prefix, attack),
+         attack.at("started"),
          attack.at("active") == true ? "ACTIVE"
                                      : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000),
          describe_rate(attack.at("peak")), describe_actions(attack), describe_findings(attack)});

@@ -240,8 +240,9 @@ std::string render_alerts(const Json& answer, const Cluster& cluster) {
     const std::string state = alert.at("active") == true ? "ACTIVE" : "ended";
     rows.push_back({alert.at("prefix").is_null() ? "(sum)" : alert.at("prefix").get<std::string>(),
                     state + (alert.at("fresh") == true ? "" : " (stale)"), alert.at("started"),
-                    describe_rate(alert.at("peak")), describe_rate(alert.at("limit")), alert.at("rule"),
-                    describe_ingress(alert.at("ingresses"), cluster), describe_findings(alert)});
+                    describe_rate(alert.at("peak")), describe_rate(alert.at("limit")),
+                    with_limit(alert.at("rule"), alert), describe_ingress(alert.at("ingresses"), cluster),
+                    describe_findings(alert)});
   }
   const std::string list = rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<<", rows);
   const Json& detection = answer.at("detection");

@@ -36,6 +36,7 @@ class TickSource final : private Ticker::Host {
   void note_sampled(std::uint32_t variable, std::uint32_t packets);
   void note_omitted(std::uint32_t variable) { variables_[variable].omits = true; }
   void note_added_until(Time time) { added_until_ = time; }
+  TargetSignaller& targets() { return ticker_->targets(Clock::now()); }
   /// From now on ticks end only when the first thread says so.
   void wait_for_first_thread() { waits_ = true; }
   /// Ends the tick with all that the adders have. The last is the last to have a signal, or to call the hooks.

@@ -46,6 +46,9 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
       settings->digest + settings->table->changes_digest(),
       [settings, statutes](const Record& wish) {
         const ingest::Prefix& prefix = *wish.subject.target.prefix;
+        if (const std::optional<bool> has_filters = statutes.target_has_filters(prefix, wish.passed)) {
+          return *has_filters;
+        }
         const std::optional<Key> own = settings->table->find(prefix);
         const bool may_be_tracked = !settings->table->is_confirmed() || (own && !settings->table->retired(*own));
         return statutes.terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "detector/ingest/target_counter.hpp"
+
 namespace tallycast::act {
 namespace {
 
@@ -71,8 +73,16 @@ Json bans_json(const BanList& list) {
   return json;
 }
 
+std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table) {
+  if (alert.of_target) {
+    return ingest::prefix_of(alert.target());
+  }
+  return alert.key ? table.prefix_of(*alert.key) : std::nullopt;
+}
+
 Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {
-  const std::optional<ingest::Prefix> prefix = alert.key ? table.prefix_of(*alert.key) : std::nullopt;
+  const std::optional<ingest::Prefix> prefix = prefix_of(alert, table);
+  const detect::Alert::OfTarget* const target = alert.of_target.get();
   Json ingresses = Json::array();
   for (const detect::IngressShare& ingress : alert.ingresses) {
     const bool is_named = ingress.replica < names.size() && !names[ingress.replica].empty();
@@ -84,7 +94,9 @@ Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, st
   return {{"id", alert.id},
           {"prefix", prefix ? Json(prefix->to_string()) : Json()},
           {"rule", alert.rule},
-          {"sum", !alert.key},
+          {"sum", alert.is_sum()},
+          {"host", target != nullptr && target->is_host},
+          {"match", target != nullptr && !target->match.empty() ? Json(target->match) : Json()},
           {"active", alert.active()},
           {"rate", rate_json(alert.rate)},
           {"peak", rate_json(alert.peak)},

@@ -12,6 +12,8 @@
 
 namespace tallycast::act {
 
+/// What is attacked. Empty for a sum, and for a key that the table lacks.
+std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table);
 /// `names` are the ingresses', by replica id. It may be shorter, and a name may be empty.
 nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
                                   std::span<const std::string> names = {});

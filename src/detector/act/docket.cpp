@@ -34,7 +34,9 @@ bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
 
 /// Why a prefix whose first address counts for `holder` may not be banned as a whole, or empty.
 std::optional<std::string> why_not_whole(const Prefix& prefix, const Prefix& holder, const Statutes& statutes) {
-  if (prefix.length() == prefix.address().width()) {
+  const auto is_host = [&](const TargetRule* rule) { return rule->takes_for_host(prefix); };
+  if (prefix.length() == prefix.address().width() ||
+      std::ranges::any_of(statutes.policy->targets.applying_to(prefix), is_host)) {
     return std::nullopt;
   }
   std::vector<Prefix> holders;
@@ -48,7 +50,46 @@ std::optional<std::string> why_not_whole(const Prefix& prefix, const Prefix& hol
   return off == holders.end() ? std::nullopt : std::optional("ban_prefixes is off for " + off->to_string());
 }
 
+/// The first two are as in Verdict.
+bool passes(const Allowance& passed, const detect::Rate& proved, const Allowance& allowance) {
+  // One of the periods of these rules that cover the proved one has at least its even share of the traffic.
+  const Duration periods = allowance.period * ((passed.period + allowance.period - Duration(1)) / allowance.period);
+  return passed.covers(allowance) ||
+         (passed.counts_for(allowance) &&
+          exceeds(proved * (std::chrono::duration<double>(passed.period) / periods), allowance.limit));
+}
+
 }  // namespace
+
+Terms Statutes::terms_for(const TargetRule& rule, const Prefix& target) const {
+  const Duration own_window = rule.rule.window.value_or(window);
+  return {.allowance = {rule.rule.limit, std::max(config->confirm, own_window), rule.kind},
+          .window = own_window,
+          .may_ban = !config->watch_only() && !policy->only_flags(target),
+          .may_ban_prefix = rule.is_for_hosts || policy->bans_whole(target),
+          .flowspec = wants_filters(config->exabgp, rule.rule.name),
+          .hold = rule.rule.hold};
+}
+
+Allowance Statutes::left_for(const Prefix& prefix, Allowance wider) const {
+  for (const TargetRule* const own : policy->targets.applying_to(prefix)) {
+    for (const auto figure : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
+      if (own->takes_for_host(prefix) && own->kind == wider.kind && own->rule.limit.*figure > 0) {
+        wider.limit.*figure = 0;
+      }
+    }
+  }
+  return wider;
+}
+
+std::optional<bool> Statutes::target_has_filters(const Prefix& prefix, const Allowance& passed) const {
+  for (const TargetRule* const rule : policy->targets.applying_to(prefix)) {
+    if (rule->kind == passed.kind && (passed.kind != 0 || passed.covers(terms_for(*rule, prefix).allowance))) {
+      return wants_filters(config->exabgp, rule->rule.name);
+    }
+  }
+  return std::nullopt;
+}
 
 Terms Statutes::terms_for(const Prefix& tracked) const {
   const detect::Rule rule = policy->rule_for(tracked);
@@ -95,14 +136,16 @@ bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const dete
     return false;
   }
   // It goes by the address, since a restore may have taken away the tracked prefix that a group's limit is for.
-  const Allowance allowance = terms_for(prefix).allowance;
+  const Allowance allowance = left_for(prefix, terms_for(prefix).allowance);
   // A ban of release 0.4.0 has no allowance.
-  if (passed == Allowance{} || passed.covers(allowance)) {
+  if (passed == Allowance{} || passes(passed, proved, allowance)) {
     return true;
   }
-  // One of the periods of these rules that cover the proved one has at least its even share of the traffic.
-  const Duration periods = allowance.period * ((passed.period + allowance.period - Duration(1)) / allowance.period);
-  return exceeds(proved * (std::chrono::duration<double>(passed.period) / periods), allowance.limit);
+  return std::ranges::any_of(policy->targets.applying_to(prefix), [&](const TargetRule* rule) {
+    const Allowance own = terms_for(*rule, prefix).allowance;
+    return rule->is_for_hosts ? rule->takes_for_host(prefix) && passes(passed, proved, own)
+                              : passes(passed, proved, left_for(prefix, own));
+  });
 }
 
 std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
@@ -119,6 +162,10 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   if (statutes_.config->watch_only()) {
     return;
   }
+  if (const Allowance left = statutes_.left_for(conviction.prefix, conviction.passed);
+      left != conviction.passed && !alert.is_host() && !exceeds(conviction.proved, left.limit)) {
+    return;
+  }
   if (entries_.size() >= kMostEntries && !entries_.contains(name)) {
     full_until_ = now + kLastsUnrenewed;
     return;
@@ -127,6 +174,17 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
+  // An address may pass several limits at once. The verdict stays that of the first, for as long as its flood lasts.
+  const bool has_other_limit = (alert.of_target || verdict.alert.of_target) && verdict.alert.subject() != alert.subject();
+  if (has_other_limit && now < entry.lasts_until &&
+      statutes_.upholds(conviction.prefix, verdict.passed, verdict.proved)) {
+    verdict.filters = joined_filters(before, conviction.filters);
+    has_news_ = has_news_ || verdict.filters != before;
+    entry.last_over = std::max(entry.last_over, conviction.last_over);
+    entry.others_last_until = conviction.lasting ? now + kLastsUnrenewed : now;
+    return;
+  }
+  entry.others_last_until = has_other_limit ? Time{} : entry.others_last_until;
   const bool is_another = is_new || conviction.proved_from > entry.lasts_until;
   const bool has_own_filters =
       is_new || ((is_another || verdict.alert.id != alert.id) && unbanned_.contains(conviction.prefix));
@@ -192,7 +250,7 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
     return entry.last_over + (entry.verdict.prefix ? statutes_.config->linger : Duration::zero());
   };
   const auto is_served = [&](const auto& named) {
-    return now >= std::max(linger_end(named.second), named.second.lasts_until);
+    return now >= std::max({linger_end(named.second), named.second.lasts_until, named.second.others_last_until});
   };
   has_news_ = std::erase_if(entries_, is_served) != 0 || has_news_;
   if (!std::exchange(has_news_, false) && (entries_.empty() || now - last_told_ < kRenewalsTold)) {

@@ -23,6 +23,11 @@ struct Statutes {
   Duration window{};
 
   [[nodiscard]] Terms terms_for(const ingest::Prefix& tracked) const;
+  [[nodiscard]] Terms terms_for(const TargetRule& rule, const ingest::Prefix& target) const;
+  /// What is left, for this prefix, of a wider one's allowance. A figure that a host has for itself is the only one.
+  [[nodiscard]] Allowance left_for(const ingest::Prefix& prefix, Allowance wider) const;
+  /// If the prefix has passed the limit of a target: whether that may have filters.
+  [[nodiscard]] std::optional<bool> target_has_filters(const ingest::Prefix& prefix, const Allowance& passed) const;
   /// Why no alert may ban the prefix, or empty.
   [[nodiscard]] std::optional<std::string> refusal_of(const ingest::Prefix& prefix) const;
   /// Whether a ban that was proved under any rules, would have been under these. The last two are as in Verdict.
@@ -56,6 +61,8 @@ class Docket {
     Time last_over;
     /// The flood counts as going on until then, so that no linger is too short for the next look to renew the ban.
     Time lasts_until;
+    /// The same for its floods under other alerts.
+    Time others_last_until;
     std::optional<std::string> refusal;
   };
   /// A prefix, or the name of a sum.

@@ -89,7 +89,7 @@ detect::Rate Load::rate_over(Duration span) const {
 
 bool Allowance::covers(const Allowance& other) const {
   const auto holds = [](double own, double others) { return own == 0 || (others > 0 && own >= others); };
-  return period >= other.period && holds(limit.bits_per_s, other.limit.bits_per_s) &&
+  return counts_for(other) && period >= other.period && holds(limit.bits_per_s, other.limit.bits_per_s) &&
          holds(limit.packets_per_s, other.limit.packets_per_s);
 }
 

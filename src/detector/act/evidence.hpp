@@ -48,9 +48,13 @@ struct Span {
 struct Allowance {
   detect::Rate limit;
   Duration period{};
+  /// A digest of the kind of traffic that it is for, or zero for all.
+  std::uint32_t kind = 0;
 
   /// How finely evidence for it is dated.
   [[nodiscard]] Duration grain() const { return period / 50; }
+  /// Whether all of its traffic counts for that one too.
+  [[nodiscard]] bool counts_for(const Allowance& other) const { return other.kind == 0 || other.kind == kind; }
   /// Whether traffic that passes this allowance also passes that one.
   [[nodiscard]] bool covers(const Allowance& other) const;
   friend bool operator==(const Allowance&, const Allowance&) = default;

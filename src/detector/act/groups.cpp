@@ -8,13 +8,14 @@ namespace tallycast::act {
 
 bool Group::sets(Setting setting) const {
   const bool limits_each = bits_per_s || packets_per_s;
+  const bool limits_others = limits_sum() || limits_targets;
   switch (setting) {
     case Setting::kLimits:
       return limits_each;
     case Setting::kWindow:
-      return limits_each || (window && !limits_sum());
+      return limits_each || (window && !limits_others);
     case Setting::kHold:
-      return hold && (limits_each || !limits_sum());
+      return hold && (limits_each || !limits_others);
     case Setting::kBanPrefixes:
       return ban_prefixes.has_value();
     case Setting::kAlertOnly:

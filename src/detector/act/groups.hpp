@@ -31,6 +31,8 @@ struct Group {
   std::optional<bool> ban_prefixes;
   /// No ban may cover an address for which this is true.
   std::optional<bool> alert_only;
+  /// It has limits for hosts or kinds of traffic, which are in Policy::targets.
+  bool limits_targets = false;
 
   /// What a group may say of each member. One that sets limits also decides their window.
   enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanPrefixes, kAlertOnly, kAlertOnlyOn, kAlertOnlyOff };

@@ -133,7 +133,7 @@ void Inquiry::flagged(Time time) {
 }
 
 std::vector<Conviction> Inquiry::judge(const Look& look) {
-  const auto& [limit, period] = terms_.allowance;
+  const auto& [limit, period, kind] = terms_.allowance;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
   hold_ = usual_interval(samples_);
   looked_ = look.now;

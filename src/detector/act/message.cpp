@@ -77,7 +77,9 @@ Json record_json(const Record& record) {
           {"filters", std::move(filters)},
           {"pps", record.packets_per_s},
           {"bps", record.bits_per_s},
-          {"passed", {record.passed.limit.bits_per_s, record.passed.limit.packets_per_s, record.passed.period.count()}},
+          {"passed",
+           {record.passed.limit.bits_per_s, record.passed.limit.packets_per_s, record.passed.period.count(),
+            record.passed.kind}},
           {"proved", {record.proved.bits_per_s, record.proved.packets_per_s}},
           {"lingers", record.lingers},
           {"text", record.text},
@@ -115,6 +117,7 @@ Record record_in(const Json& json) {
                 .action = json.value("action", std::uint64_t{0})};
   if (const auto passed = json.find("passed"); passed != json.end()) {
     record.passed = {{passed->at(0), passed->at(1)}, Duration(passed->at(2).get<std::int64_t>())};
+    record.passed.kind = passed->size() > 3 ? passed->at(3).get<std::uint32_t>() : 0;
   }
   if (const auto proved = json.find("proved"); proved != json.end()) {
     record.proved = {proved->at(0), proved->at(1)};

@@ -65,7 +65,8 @@ void validate_group(const Policy& policy, const Group& group) {
   if (group.prefixes.empty()) {
     throw Error(fmt::format("group '{}' has no prefixes", group.name));
   }
-  if (!group.sets(kWindow) && !group.limits_sum() && !group.ban_prefixes && !group.alert_only && !group.hold) {
+  if (!group.sets(kWindow) && !group.limits_sum() && !group.ban_prefixes && !group.alert_only && !group.hold &&
+      !group.limits_targets) {
     throw Error(fmt::format("group '{}' sets no limit, on its prefixes or on their sum", group.name));
   }
   rule_for_each(policy, group).validate();
@@ -222,6 +223,7 @@ void Policy::validate() const {
 detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Misfits* misfits) {
   policy.validate();
   detect::Rules rules = defaults_of(policy);
+  rules.targets = policy.targets.compile();
   if (policy.groups.size() == 0 && policy.allow.empty()) {
     return rules;
   }
@@ -280,8 +282,8 @@ void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before,
   };
   require_kept(policy.allow, kAllowName);
   for (const Group& group : policy.groups) {
-    // Only `alert_only` goes by the address, and not by the prefix that it counts for.
-    if (group.sets(kWindow) || group.limits_sum() || group.hold || group.ban_prefixes) {
+    // Only `alert_only` and the limits of targets go by the address, and not by the prefix that it counts for.
+    if (group.sets(kWindow) || group.limits_sum() || group.sets(kHold) || group.ban_prefixes) {
       require_kept({group.prefixes.begin(), group.prefixes.end()}, group.name);
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "detector/act/groups.hpp"
+#include "detector/act/target_rules.hpp"
 #include "detector/detect/rules.hpp"
 #include "detector/ingest/prefix.hpp"
 #include "detector/ingest/prefix_table.hpp"
@@ -24,6 +25,7 @@ struct Policy {
   std::set<ingest::Prefix> allow;
   /// A flood that no single address accounts for may get a whole prefix banned.
   bool ban_prefixes = false;
+  TargetRules targets;
 
   /// The limits on this tracked prefix by itself.
   [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -38,10 +39,23 @@ struct MeteredSums {
   std::size_t count = 0;
 };
 
+/// A meter has found that a host's own traffic passed what its limit allows in a period.
+struct HostProof {
+  RateLimit passed;
+  /// The most that surely passed within one period.
+  Rate proved;
+  /// The start of the newest stretch of traffic that proves it, or of the flood if that is later.
+  Time from;
+  Time last_over;
+  /// If the flood goes on, it is proved again by then.
+  Time renewed_by;
+  bool is_first = true;
+};
+
 struct Alert {
   /// Counts this detector's alerts from 1.
   std::uint64_t id = 0;
-  /// Empty for an alert on a group's sum, which `rule` names.
+  /// Empty for an alert on a target, or on a group's sum, which `rule` names.
   std::optional<Key> key;
   std::string rule;
   Rate limit;
@@ -64,8 +78,27 @@ struct Alert {
   /// The KeyName that its key had.
   std::uint32_t name = 0;
   MeteredSums metered;
+  /// Only an alert on a target has this. Most alerts are of keys, and are copied often.
+  struct OfTarget {
+    RateTarget target;
+    Subject subject{};
+    bool is_host = false;
+    /// As in TargetRule.
+    std::string match;
+    std::optional<HostProof> proof;
+  };
+  std::shared_ptr<const OfTarget> of_target;
 
-  [[nodiscard]] Subject subject() const { return key ? subject_of(*key) : subject_of_sum(rule); }
+  [[nodiscard]] bool is_sum() const { return !key && !of_target; }
+  [[nodiscard]] bool is_host() const { return of_target && of_target->is_host; }
+  [[nodiscard]] RateTarget target() const { return of_target ? of_target->target : RateTarget{}; }
+  [[nodiscard]] std::optional<HostProof> proof() const { return of_target ? of_target->proof : std::nullopt; }
+  [[nodiscard]] Subject subject() const {
+    if (of_target) {
+      return of_target->subject;
+    }
+    return key ? subject_of(*key) : subject_of_sum(rule);
+  }
   [[nodiscard]] bool active() const { return !ended.has_value(); }
 };
 

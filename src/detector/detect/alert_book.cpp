@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/state/prefetch.hpp"
+#include "protocol/targets/target.hpp"
 
 namespace tallycast::detect {
 namespace {
@@ -22,6 +23,9 @@ constexpr Duration kSumsLast = std::chrono::milliseconds(1500);
 /// Two sources list the same traffic within this time of each other.
 constexpr Duration kListsApart = std::chrono::milliseconds(300);
 
+/// A flood that took longer than this to prove is not expected to be proved again.
+constexpr Duration kSlowestProof = std::chrono::seconds(10);
+
 /// Of this many alerts, so many of the first bytes are fetched together.
 constexpr std::size_t kMostFetched = 64;
 constexpr std::size_t kBytesFetched = 3 * kCacheLine;
@@ -32,6 +36,12 @@ constexpr std::size_t kSparse = 64;
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
 
 double size_of(const Alert& alert) { return share_of(alert.peak, alert.limit); }
+
+std::shared_ptr<const Alert::OfTarget> describe_target(const RatePeak& peak, const TargetRule* rule) {
+  return rule == nullptr ? nullptr
+                         : std::make_shared<const Alert::OfTarget>(
+                               Alert::OfTarget{peak.target, peak.subject, rule->proof_id != 0, rule->match});
+}
 
 }  // namespace
 
@@ -135,12 +145,52 @@ bool AlertBook::take_shares(Active& active, const RatePeak& peak) {
   return true;
 }
 
+void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const RuleTable& rules) {
+  const RateLimit needed{rule.rule.limit, std::max(rules.window(rule.rule), rules.rules().confirm)};
+  if (!on_proof_ || peak.limit.window < needed.window || !exceeds(peak.proven, needed.rate)) {
+    return;
+  }
+  RateTarget host = peak.target;
+  host.limit = rule.id;
+  const auto found = active_.find(subject_of(host));
+  if (found == active_.end()) {
+    return;
+  }
+  Active& active = *found->second;
+  // A long window stays over the limit after the flood has ended.
+  HostProof proof{.passed = needed, .proved = peak.proven, .last_over = std::min(peak.at, active.last_over)};
+  // The meter's evidence may reach back further than a window, but not past its last proof.
+  Time began = active.began;
+  if (const std::optional<HostProof> earlier = active.alert.proof(); earlier && earlier->passed == needed) {
+    if (proof.last_over <= earlier->last_over + kJoint) {
+      return;
+    }
+    proof.proved = highest(proof.proved, earlier->proved);
+    proof.renewed_by = earlier->renewed_by;
+    proof.is_first = false;
+    began = earlier->last_over;
+  }
+  const Duration interval = std::max(peak.interval, active.interval);
+  proof.from = std::max(std::min(peak.at - peak.limit.window, began - interval), active.began);
+  proof.renewed_by = std::max(
+      proof.renewed_by, peak.at + kSumsLast + (2 * (std::min(proof.last_over - began, kSlowestProof) + interval)));
+  Alert::OfTarget proved = *active.alert.of_target;
+  proved.proof = proof;
+  active.alert.of_target = std::make_shared<const Alert::OfTarget>(std::move(proved));
+  on_proof_(active.alert);
+}
+
 void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
                           Judgment& judgment) {
   if (rules.name_of(peak.subject) != peak.name) {
     return;
   }
-  const Rule& rule = rules.rule(peak.subject);
+  const TargetRule* const of_target = peak.target ? rules.target_rule(peak.target.limit) : nullptr;
+  if (of_target != nullptr && of_target->proof_id == peak.target.limit) {
+    take_proof(peak, *of_target, rules);
+    return;
+  }
+  const Rule& rule = rules.rule(peak.subject, peak.target);
   // A rate over a shorter window may be a burst that this rule's window would average away.
   const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
                        peak.samples >= rules.min_samples();
@@ -167,6 +217,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     active.last_over = peak.at;
     active.metered = peak.limit.rate;
     active.interval = peak.interval;
+    active.began = peak.at - peak.limit.window - peak.interval;
     const Alert& alert = active.alert = {.id = ++started_,
                                          .key = key_of(peak.subject),
                                          .rule = rule.name,
@@ -177,7 +228,8 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                                          .fresh = report.fresh,
                                          .age = report.age,
                                          .ingresses = peak.ingresses,
-                                         .name = peak.name};
+                                         .name = peak.name,
+                                         .of_target = describe_target(peak, of_target)};
     take_sum(active, peak, report);
     if (on_alert_) {
       on_alert_(alert);
@@ -192,9 +244,10 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
 
 bool AlertBook::prove_calm(Subject subject, Active& active, const RatePeak* listed, const RateReport& report,
                            const RateCoverage& coverage, const RuleTable& rules) {
-  const Rule& rule = rules.rule(subject);
+  const Rule& rule = rules.rule(subject, subject >= kFirstTarget ? active.alert.target() : RateTarget{});
+  const RuleTable& compared = subject >= kFirstTarget ? *rules.of_targets() : rules;
   const Rate& metered =
-      listed == nullptr && rules.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
+      listed == nullptr && compared.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
   Calm& calm = active.calm_of(report.source);
   // A list says nothing of rates under its floor, unless they may be over the meter's own limit. No alert can start
   // there either, so one that a lower rule has raised ends there too.
@@ -247,11 +300,14 @@ void AlertBook::end_smallest(Time now) {
 
 void AlertBook::follow(const RuleTable& rules, Time now) {
   for (auto active = active_.begin(); active != active_.end();) {
-    active = rules.name_of(active->first) != active->second->alert.name ? end(active, now, now) : std::next(active);
+    const Alert& alert = active->second->alert;
+    const bool is_gone = alert.of_target ? rules.target_rule(alert.target().limit) == nullptr
+                                         : rules.name_of(active->first) != alert.name;
+    active = is_gone ? end(active, now, now) : std::next(active);
   }
   for (const auto& [subject, owned] : active_) {
     Active& active = *owned;
-    const Rule& rule = rules.rule(subject);
+    const Rule& rule = rules.rule(subject, active.alert.target());
     if (rule.limit != Rate{} && (rule.limit != active.alert.limit || rule.name != active.alert.rule)) {
       active.alert.rule = rule.name;
       active.alert.limit = rule.limit;

@@ -33,11 +33,12 @@ struct Judgment {
 
 class AlertBook {
  public:
-  AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_alert)
-      : max_alerts_(max_alerts), on_alert_(std::move(on_alert)) {}
+  AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_alert,
+            std::function<void(const Alert&)> on_proof = {})
+      : max_alerts_(max_alerts), on_alert_(std::move(on_alert)), on_proof_(std::move(on_proof)) {}
 
   Judgment judge(const RateReport& report, const RuleTable& rules, Time now);
-  /// Active alerts go on under these rules, unless their keys now have other names.
+  /// Active alerts go on under these rules, unless their keys now have other names, or their targets no limit.
   void follow(const RuleTable& rules, Time now);
 
   /// Each alert as it was when it started, changed or ended. The caller empties it.
@@ -80,6 +81,8 @@ class AlertBook {
     IngressLoads carried;
     /// What has passed since a meter last named the ingresses, in seconds at the limit.
     double unshared_s = 0;
+    /// Of the traffic that raised it.
+    Time began;
     Alert alert;
   };
   /// A report finds every alert cold, so a search must not touch them.
@@ -87,6 +90,7 @@ class AlertBook {
 
   void anticipate(const RateCoverage& coverage) const;
   void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
+  void take_proof(const RatePeak& peak, const TargetRule& rule, const RuleTable& rules);
   /// These two are true if the alert has changed.
   static bool take_shares(Active& active, const RatePeak& peak);
   static bool take_sum(Active& active, const RatePeak& peak, const RateReport& report);
@@ -99,6 +103,7 @@ class AlertBook {
 
   std::size_t max_alerts_;
   std::function<void(const Alert&)> on_alert_;
+  std::function<void(const Alert&)> on_proof_;
   Book active_;
   /// For each alert that has just ended, the time up to which it was proved calm.
   absl::flat_hash_map<Subject, Time> just_ended_;

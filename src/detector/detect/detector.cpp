@@ -1,9 +1,13 @@
 #include "detector/detect/detector.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <span>
 #include <utility>
+
+#include "detector/detect/target_outlook.hpp"
+#include "protocol/targets/target_meter.hpp"
 
 namespace tallycast::detect {
 namespace {
@@ -32,7 +36,7 @@ Detector::Detector(DetectorOptions options)
     : variable_(options.variable),
       on_shown_(std::move(options.on_shown)),
       table_(std::make_shared<const RuleTable>(std::move(options.rules), options.window)),
-      book_(options.max_alerts, std::move(options.on_alert)),
+      book_(options.max_alerts, std::move(options.on_alert), std::move(options.on_proof)),
       view_{table_, Outlook(options.started)} {
   if (!options.meters) {
     return;
@@ -52,6 +56,8 @@ Detector::Detector(DetectorOptions options)
                                   .reserved_tracks = options.reserved_tracks,
                                   .on_report = on_report,
                                   .prompt = true});
+  targets_ = &meter_->sink().targets();
+  targets_->set_limits(table_->target_limits(), table_->min_samples());
 }
 
 void Detector::attach(Replica& replica) {
@@ -63,7 +69,7 @@ void Detector::attach(Replica& replica) {
 }
 
 void Detector::on_rates(const RateReport& report, Time now) {
-  if (report.variable != variable_) {
+  if (report.variable != variable_ && report.variable != kTargetStream) {
     return;
   }
   if (std::shared_ptr<const RuleTable>* const next = next_table_.take()) {
@@ -100,7 +106,32 @@ void Detector::catch_up() {
   view_.bar = book_.bar();
 }
 
+void Detector::show_targets(const RateReport& report, Time now, const Judgment& judgment) {
+  const RuleTable* const rules = table_->of_targets();
+  if (rules == nullptr) {
+    view_.of_targets.reset();
+    return;
+  }
+  Outlook& outlook = view_.of_targets ? *view_.of_targets : view_.of_targets.emplace(now);
+  if (report.variable != kTargetStream) {
+    return;
+  }
+  if (judgment.started_alert && rules->is_metered_by(report.limit, report.digest)) {
+    outlook.note_new_alert(report, now);
+  }
+  outlook.note(report, judgment, *rules, now);
+  if (report.coverage && begins_list(*report.coverage)) {
+    NodeStatus status{.ready = true};
+    add_target_weakness(status, outlook, *rules, now);
+    view_.lapses.note(status, now);
+  }
+}
+
 void Detector::show(const RateReport& report, Time now, const Judgment& judgment) {
+  show_targets(report, now, judgment);
+  if (report.variable == kTargetStream) {
+    return;
+  }
   if (judgment.started_alert && table_->is_metered_by(report.limit, report.digest)) {
     view_.outlook.note_new_alert(report, now);
   }
@@ -134,6 +165,7 @@ void Detector::set_rules(Rules rules, std::optional<Duration> window) {
   next_table_.offer(table);
   if (meter_) {
     meter_->set_plan(table->plan());
+    targets_->set_limits(table->target_limits(), table->min_samples());
   }
   view_.peaks.forget([&](Subject subject) {
     return key_of(subject) ? table->name_of(subject) != before->name_of(subject) : !table->plan().group_of(subject);
@@ -227,6 +259,15 @@ void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& na
         static_cast<std::uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(proof.value_or(Duration{})).count())}});
   view_.outlook.add_weaknesses(status, *view_.table, name, now);
   add_if_sparse(status, *view_.table, sampling);
+  if (view_.of_targets && view_.table->of_targets() != nullptr) {
+    const double multiple = add_target_weakness(status, *view_.of_targets, *view_.table->of_targets(), now);
+    status.metrics.push_back(
+        {"detector_host_sure_percent",
+         "The percentage of a limit for hosts or kinds of traffic from which a flood is sure to be flagged, or 0.",
+         false, static_cast<std::uint64_t>(std::llround(100 * multiple))});
+    status.metrics.push_back({"detector_hosts", "Hosts and kinds of traffic that the meter follows.", false,
+                              targets_ != nullptr ? targets_->followed() : 0});
+  }
   if (now < view_.misnamed_until) {
     status.weaken("prefix_changes",
                   "A meter has other prefixes than this node for some busy keys, so those are not flagged here. This "

@@ -23,6 +23,10 @@
 #include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
 
+namespace tallycast {
+class TargetMeter;
+}
+
 namespace tallycast::detect {
 
 using tallycast::KeyRate;
@@ -54,6 +58,8 @@ struct DetectorOptions {
   RateCallback on_report;
   /// The most active alerts, at about 600 bytes each. Past it the smallest floods give way.
   std::size_t max_alerts = 262'144;
+  /// Called like `on_alert`, whenever a host's alert has a newer Alert::proof.
+  std::function<void(const Alert&)> on_proof;
 };
 
 struct DetectorStats : RateMeterStats {
@@ -132,6 +138,8 @@ class Detector final {
     Time misnamed_until = Time::min();
     std::uint64_t started = 0;
     double bar = 1;
+    /// From the first report under rules that have targets.
+    std::optional<Outlook> of_targets;
   };
   /// A report that the view has yet to take.
   struct Unshown {
@@ -141,6 +149,7 @@ class Detector final {
   };
 
   void show(const RateReport& report, Time now, const Judgment& judgment);
+  void show_targets(const RateReport& report, Time now, const Judgment& judgment);
 
   std::uint32_t variable_;
   std::function<void(const Alert&)> on_shown_;
@@ -153,6 +162,8 @@ class Detector final {
   mutable std::recursive_mutex mutex_;
   View view_;
   std::optional<RateMeter> meter_;
+  /// A part of that.
+  TargetMeter* targets_ = nullptr;
 };
 
 }  // namespace tallycast::detect

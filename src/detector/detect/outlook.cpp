@@ -6,6 +6,8 @@
 #include <cmath>
 #include <tuple>
 
+#include "protocol/targets/target.hpp"
+
 namespace tallycast::detect {
 namespace {
 
@@ -182,6 +184,9 @@ void add_if_sparse(NodeStatus& status, const RuleTable& rules, std::uint32_t sam
       sparse = sparse == nullptr && is_sparse(group.rule) ? &group.rule : sparse;
     }
   }
+  for (const TargetRule& one : rules.rules().targets) {
+    sparse = sparse == nullptr && is_sparse(one.rule) ? &one.rule : sparse;
+  }
   if (sparse != nullptr) {
     status.weaken(
         "sparse_samples",
@@ -206,9 +211,9 @@ void Outlook::note(const RateReport& report, const Judgment& judgment, const Rul
   const bool follows_gap =
       source && coverage.peaks_since > coverage.since && coverage.peaks_since - before.coverage.made > kLate;
   // The later parts of a long list are paced, so only the first shows how long the way is.
-  const bool is_late = coverage.first == Subject{} && (now - coverage.made > kLate || follows_gap);
+  const bool is_late = begins_list(coverage) && (now - coverage.made > kLate || follows_gap);
   std::optional<Time> gap_from = follows_gap ? std::optional(before.coverage.made) : std::nullopt;
-  gap_from = coverage.first == Subject{} ? gap_from : std::max(gap_from, before.gap_from);
+  gap_from = begins_list(coverage) ? gap_from : std::max(gap_from, before.gap_from);
   // The rate that would prove a flood is only on the list of its own time.
   hole_ = gap_from && judgment.unflagged > gap_from ? now : hole_;
   source = {now,

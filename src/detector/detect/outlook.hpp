@@ -27,6 +27,7 @@ class Outlook {
   /// One good source is enough, so it describes the best of those that have run throughout.
   /// Without a namer, replicas go by their ids.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now) const;
+  [[nodiscard]] bool has_lists(const RuleTable& rules, Time now) const { return best(rules, now) != nullptr; }
   /// By the latest list of that meter.
   [[nodiscard]] bool hears_signals(std::uint16_t source) const;
   /// The most packets that one sample has stood for lately.

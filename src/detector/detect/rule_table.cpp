@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/targets/target_table.hpp"
+
 namespace tallycast::detect {
 
 RuleTable::RuleTable(Rules rules, Duration window)
@@ -11,9 +13,28 @@ RuleTable::RuleTable(Rules rules, Duration window)
       group.keys = std::vector<Key>();
     }
   }
+  for (std::size_t position = 0; const TargetRule& rule : rules_.targets) {
+    target_rules_[rule.id] = target_rules_[rule.proof_id] = position++;
+  }
+  target_rules_.erase(0);
+  if (!rules_.targets.empty()) {
+    of_targets_ = std::make_shared<RuleTable>(
+        Rules{.fallback = {.limit = kUnitOfTargets.rate}, .within = rules_.within}, kUnitOfTargets.window);
+    of_targets_->digest_ = TargetTable(target_limits()).digest();
+  }
 }
 
-const Rule& RuleTable::rule(Subject subject) const {
+std::vector<TargetLimit> RuleTable::target_limits() const { return limits_of(rules_.targets, window_, rules_.confirm); }
+
+const TargetRule* RuleTable::target_rule(std::uint32_t id) const {
+  const auto found = target_rules_.find(id);
+  return found != target_rules_.end() ? &rules_.targets[found->second] : nullptr;
+}
+
+const Rule& RuleTable::rule(Subject subject, const RateTarget& target) const {
+  if (const TargetRule* const own = target ? target_rule(target.limit) : nullptr) {
+    return own->rule;
+  }
   const std::optional<std::size_t> group = plan_.group_of(subject);
   if (key_of(subject)) {
     return group ? rules_.each[*group].rule : rules_.fallback;

@@ -1,6 +1,9 @@
 // Rules in the form that the detector looks up.
 #pragma once
 
+#include <map>
+#include <memory>
+
 #include "detector/detect/rules.hpp"
 #include "protocol/fast/key_names.hpp"
 #include "tallycast/rates.hpp"
@@ -20,12 +23,17 @@ class RuleTable {
   [[nodiscard]] const RatePlan& plan() const { return plan_; }
   /// Without their keys.
   [[nodiscard]] const Rules& rules() const { return rules_; }
-  /// For a sum that is not in the rules, one with no limit.
-  [[nodiscard]] const Rule& rule(Subject subject) const;
+  /// For a sum or a target that is not in the rules, one with no limit.
+  [[nodiscard]] const Rule& rule(Subject subject, const RateTarget& target = {}) const;
+  /// By either of its ids. Null if there is none.
+  [[nodiscard]] const TargetRule* target_rule(std::uint32_t id) const;
+  [[nodiscard]] std::vector<TargetLimit> target_limits() const;
+  /// What the reports on targets are compared with. Null if there are no such rules.
+  [[nodiscard]] const RuleTable* of_targets() const { return of_targets_.get(); }
   [[nodiscard]] RateLimit general() const { return {rules_.fallback.limit, window(rules_.fallback)}; }
   /// Whether a meter that states these has the same rules.
   [[nodiscard]] bool is_metered_by(const RateLimit& limit, std::uint64_t digest) const {
-    return limit == general() && digest == plan_.digest();
+    return limit == general() && digest == digest_;
   }
   [[nodiscard]] Duration window(const Rule& rule) const { return rule.window.value_or(window_); }
   [[nodiscard]] unsigned min_samples() const { return rules_.min_samples; }
@@ -42,6 +50,10 @@ class RuleTable {
   KeyNames names_;
   Duration window_;
   Rule no_limit_;
+  std::uint64_t digest_ = plan_.digest();
+  /// Positions in Rules::targets.
+  std::map<std::uint32_t, std::size_t> target_rules_;
+  std::shared_ptr<RuleTable> of_targets_;
 };
 
 }  // namespace tallycast::detect

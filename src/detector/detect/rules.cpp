@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/targets/target_table.hpp"
+
 namespace tallycast::detect {
 namespace {
 
@@ -26,6 +28,22 @@ std::vector<RateGroup> groups_of(const std::vector<GroupRule>& rules, Duration w
 }
 
 }  // namespace
+
+std::string full_name(const std::string& group, bool is_for_hosts, const std::string& match) {
+  return fmt::format("{}{}{}{}", group, is_for_hosts ? ", host" : "", match.empty() ? "" : ", ", match);
+}
+
+std::vector<TargetLimit> limits_of(const std::vector<TargetRule>& rules, Duration window, Duration confirm) {
+  std::vector<TargetLimit> limits;
+  for (const TargetRule& one : rules) {
+    const RateLimit limit = limit_of(one.rule, window);
+    limits.push_back({one.id, limit});
+    if (one.proof_id != 0) {
+      limits.push_back({one.proof_id, {limit.rate, std::max(limit.window, confirm)}, one.id});
+    }
+  }
+  return limits;
+}
 
 void Rule::validate() const {
   Rules alone;

@@ -9,6 +9,10 @@
 
 #include "tallycast/rates.hpp"
 
+namespace tallycast {
+struct TargetLimit;
+}
+
 namespace tallycast::detect {
 
 using tallycast::Rate;
@@ -36,6 +40,22 @@ struct GroupRule {
   std::vector<Key> keys;
 };
 
+/// A limit for each host, or on one kind of traffic.
+struct TargetRule {
+  Rule rule;
+  /// For RateTarget::limit. The second is zero unless it is for hosts. It is of the same limit over the time that a ban
+  /// needs, so a rise through it is the proof of one.
+  std::uint32_t id = 0;
+  std::uint32_t proof_id = 0;
+  /// The kind of traffic, in words. Empty for all.
+  std::string match;
+};
+
+/// Tells a group's rules apart, as in "acme, host, udp from 53".
+std::string full_name(const std::string& group, bool is_for_hosts, const std::string& match);
+/// What meters must measure for these rules. `window` is for those that have none.
+std::vector<TargetLimit> limits_of(const std::vector<TargetRule>& rules, Duration window, Duration confirm);
+
 struct Rules {
   /// For each key that no group in `each` names.
   Rule fallback;
@@ -48,6 +68,9 @@ struct Rules {
   std::vector<KeyName> names;
   /// Detection counts as weakened if a flag may take longer than this.
   Duration within = kDefaultWithin;
+  std::vector<TargetRule> targets;
+  /// A host's traffic must pass what its limit allows in this time, to prove a ban.
+  Duration confirm = std::chrono::seconds(1);
 
   /// What a meter must measure for these rules. Throws Error for a bad hold time.
   [[nodiscard]] RateQuery query(Duration window) const;

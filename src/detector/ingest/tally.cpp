@@ -68,6 +68,9 @@ void Tally::count(const Packet& packet, std::uint32_t rate, Worth worth) {
   counters_.overstated += worth.counts && packet.stated_bytes > packet.ip_bytes ? 1 : 0;
   counters_.claimed += packet.claimed_bytes != 0 ? 1 : 0;
   counters_.hearsay += packet.is_hearsay ? 1 : 0;
+  if (targets_) {
+    batch.noted[batch.size] = targets_->note(packet, rate, worth.proves);
+  }
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
   }
@@ -131,6 +134,9 @@ void Tally::flush() {
   for (Batch& batch : batches_) {
     flush(batch);
   }
+  if (targets_) {
+    targets_->flush();
+  }
 }
 
 void Tally::flush(Batch& batch) {
@@ -151,6 +157,9 @@ void Tally::flush(Batch& batch) {
     }
     if (early_) [[unlikely]] {
       early_->note(batch.addresses[i], keys[i], batch.counts[i]);
+    }
+    if (targets_ && keys[i] != kNoKey && !is_spared && dating_) {
+      targets_->count(batch.addresses[i], keys[i], batch.noted[i], batch.counts[i], {dating_->from, dating_->to});
     }
     // The adder refuses kNoKey.
     if ((is_spared ? spared_ : traffic_)->add(keys[i], batch.counts[i])) {

@@ -18,6 +18,7 @@
 #include "detector/ingest/matcher.hpp"
 #include "detector/ingest/packet.hpp"
 #include "detector/ingest/sampler.hpp"
+#include "detector/ingest/target_counter.hpp"
 #include "tallycast/adder.hpp"
 #include "tallycast/node.hpp"
 
@@ -121,6 +122,11 @@ class Tally {
   /// Gives it a second adder, for the addresses that a matcher spares. It must have one before it counts by such a
   /// matcher.
   void spare_in(Adder& adder);
+  /// Later packets also count for their targets by this one, unless it is null. It gets the old one in exchange.
+  void swap_targets(std::unique_ptr<TargetCounter>& targets) {
+    flush();
+    targets_.swap(targets);
+  }
   /// For the packets that are counted from now on.
   void date(const Dating& dating) {
     if (dating != dating_) {
@@ -168,6 +174,7 @@ class Tally {
     std::array<std::uint32_t, Matcher::kBatch> rates;
     /// Null for a packet that is not a sample.
     std::array<Sample*, Matcher::kBatch> samples;
+    std::array<TargetCounter::Noted, Matcher::kBatch> noted;
   };
   void redate(const Dating& dating);
   void flush(Batch& batch);
@@ -177,6 +184,7 @@ class Tally {
   Matcher matcher_;
   Adder* traffic_;
   Adder* spared_ = nullptr;
+  std::unique_ptr<TargetCounter> targets_;
   /// One for each family.
   std::array<Batch, 2> batches_;
   TrafficCounters counters_;

@@ -33,7 +33,8 @@ std::string line_for(std::uint64_t serial, std::string_view attack) {
 }
 
 Json subject_of(const Json& attack) {
-  return Json::array({attack.at(attack.at("sum") == true ? "rule" : "prefix"), attack.value("victim", Json())});
+  return Json::array({attack.at(attack.at("sum") == true ? "rule" : "prefix"), attack.value("victim", Json()),
+                      attack.value("host", Json(false)), attack.value("match", Json())});
 }
 
 /// Zero if either cannot be read.

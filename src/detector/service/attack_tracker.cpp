@@ -108,6 +108,9 @@ void AttackTracker::on_alert(const detect::Alert& alert) {
     mail->insert_or_assign(alert.id, alert);
   }
   mail_ = mail.release();
+  if (const std::optional<detect::HostProof> proof = alert.proof(); proof && proof->is_first) {
+    hurries_ = true;
+  }
   ::eventfd_write(wake_.fd(), 1);
 }
 
@@ -118,7 +121,7 @@ std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
 void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
   const std::size_t fresh = sums.count - std::min(sums_taken, sums.count);
   sums_taken += fresh;
-  if (inquiry && inquiry->wants_counts()) {
+  if (inquiry && inquiry->wants_counts() && !alert.of_target) {
     for (const auto& [from, to, bits, packets] : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
       inquiry->count({from, to, act::Load::exactly(packets, bits)});
     }
@@ -128,6 +131,11 @@ void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
 void AttackTracker::run() {
   Time next_refresh;
   Time next_tidy;
+  const auto tell_actions = [this] {
+    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
+      actions_->want(std::move(*verdicts));
+    }
+  };
   for (bool stopping = false; !stopping;) {
     const bool is_idle = cases_.empty() && docket_.empty() && unstudied_ == 0;
     const Time wake =
@@ -138,6 +146,7 @@ void AttackTracker::run() {
     eventfd_t wakes = 0;
     ::eventfd_read(wake_.fd(), &wakes);
     stopping = stopping_;
+    hurries_ = false;
     const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
     follow_configuration();
     for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
@@ -147,13 +156,12 @@ void AttackTracker::run() {
       refresh();
       next_refresh = Clock::now() + kLongestInterval;
     }
+    tell_actions();
     if (const std::vector<std::uint64_t> due = agenda_.take(Clock::now(), kMostKeysInCall); !due.empty() && !stopping) {
       study(due);
     }
     shed(Clock::now());
-    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
-      actions_->want(std::move(*verdicts));
-    }
+    tell_actions();
     const bool tidies = Clock::now() >= next_tidy || stopping;
     if (tidies) {
       docket_.set_unbanned(actions_->unbanned());
@@ -195,12 +203,47 @@ void AttackTracker::follow_configuration() {
   }
 }
 
+const act::TargetRule* AttackTracker::rule_of_target(const detect::Alert& alert) const {
+  return configuration_->rules.policy.targets.find(alert.target().limit);
+}
+
+void AttackTracker::enter_proof(Case& attack, Time now) {
+  attack.proof_entered.reset();
+  const std::optional<detect::HostProof> proof = attack.alert.proof();
+  const act::TargetRule* const rule = rule_of_target(attack.alert);
+  if (!proof || rule == nullptr) {
+    return;
+  }
+  const ingest::Prefix host = ingest::prefix_of(attack.alert.target());
+  const act::Terms terms = statutes().terms_for(*rule, host);
+  if (!terms.may_ban || terms.flowspec || RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
+    return;
+  }
+  const bool lasts = attack.alert.active() && now < proof->renewed_by;
+  docket_.enter({.prefix = host,
+                 .rate = attack.alert.peak,
+                 .passed = terms.allowance,
+                 .proved = proof->proved,
+                 .proved_from = proof->from,
+                 .last_over = proof->last_over,
+                 .lasting = lasts},
+                attack.alert, attack.findings(), now);
+  attack.convicted.insert(host);
+  attack.proof_entered = lasts ? std::optional(now) : std::nullopt;
+}
+
 void AttackTracker::apply_terms(Case& attack) {
   const detect::Alert& alert = attack.alert;
   // An alert may come before the change file that names its key.
-  const std::optional<ingest::Prefix> tracked = alert.key ? configuration_->table->prefix_of(*alert.key) : std::nullopt;
-  std::optional<act::Terms> terms = alert.key ? std::nullopt : terms_for_sum(configuration_->rules, alert.rule);
-  if (tracked) {
+  const std::optional<ingest::Prefix> tracked = act::prefix_of(alert, *configuration_->table);
+  std::optional<act::Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
+  if (const act::TargetRule* const rule = rule_of_target(alert)) {
+    terms = statutes().terms_for(*rule, ingest::prefix_of(alert.target()));
+    // The meters prove a host's blackhole. Only the choice of filters needs packets.
+    terms->may_ban = terms->may_ban && (!rule->is_for_hosts || terms->flowspec);
+  } else if (alert.of_target && attack.inquiry) {
+    terms.emplace(attack.inquiry->terms()).may_ban = false;
+  } else if (tracked && alert.key) {
     terms = statutes().terms_for(*tracked);
     terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
   }
@@ -247,7 +290,13 @@ void AttackTracker::take(const detect::Alert& alert) {
   } else if (alert.ended) {
     close(attack, *alert.ended);
   }
-  attack.has_sum_to_enter = !alert.key;
+  attack.has_sum_to_enter = alert.is_sum();
+  const auto last_proved = [](const detect::Alert& of) { return of.proof().value_or(detect::HostProof{}).last_over; };
+  const bool has_new_proof = last_proved(alert) > last_proved(attack.alert);
+  attack.alert.of_target = has_new_proof ? alert.of_target : attack.alert.of_target;
+  if (has_new_proof || (alert.ended && attack.proof_entered)) {
+    enter_proof(attack, Clock::now());
+  }
   const std::scoped_lock lock(mutex_);
   known_[{alert.subject(), alert.id}] = {alert.started, alert.ended, attack.findings()};
   known_order_.emplace(alert.id, alert.subject());
@@ -317,10 +366,13 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
     }
     files.push_back(file_of(attack));
   }
-  canvass_.look(files, [&](std::uint64_t serial) {
-    const auto found = cases_.find(serial);
-    return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
-  });
+  canvass_.look(
+      files,
+      [&](std::uint64_t serial) {
+        const auto found = cases_.find(serial);
+        return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
+      },
+      hurries_);
   const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
   for (const std::uint64_t serial : serials) {
     Case& attack = cases_.at(serial);
@@ -334,6 +386,10 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   // An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
   std::erase_if(convictions, [&](const act::Conviction& conviction) {
     const ingest::Prefix& prefix = conviction.prefix;
+    if (attack.alert.of_target) {
+      return std::ranges::count(configuration_->rules.policy.targets.applying_to(prefix),
+                                rule_of_target(attack.alert)) == 0;
+    }
     return prefix.length() == prefix.address().width() &&
            configuration_->table->longest_match(prefix.address()) != attack.alert.key;
   });
@@ -371,7 +427,8 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   const bool is_allowed = inquiry.tracked()
                               ? act::longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
                               : !terms_for_sum(configuration_->rules, attack.alert.rule);
-  if (attack.alert.ended && (inquiry.is_calm() || is_allowed)) {
+  const bool is_lifted = attack.alert.of_target && rule_of_target(attack.alert) == nullptr;
+  if (attack.alert.ended && (inquiry.is_calm() || is_allowed || is_lifted)) {
     close(attack, look.now);
   }
   schedule(attack, look.now + attack.interval);
@@ -386,6 +443,8 @@ void AttackTracker::keep_findings(Case& attack, Time now) {
   changed_.insert(attack.serial);
   if (attack.alert.key) {
     keep_pcap(attack.serial, {.key = *attack.alert.key, .file = to_pcap(packets)});
+  } else if (const ingest::Prefix prefix = ingest::prefix_of(attack.alert.target()); attack.alert.of_target) {
+    keep_pcap(attack.serial, {.victim = prefix, .file = to_pcap(packets)});
   }
   const std::scoped_lock lock(mutex_);
   if (const auto known = known_.find({attack.alert.subject(), attack.latest_alert}); known != known_.end()) {
@@ -475,6 +534,9 @@ void AttackTracker::tidy(Time now) {
   for (auto next = cases_.begin(); next != cases_.end();) {
     Case& attack = next->second;
     enter_sum(attack, now);
+    if (now - attack.proof_entered.value_or(now) >= kLongestInterval) {
+      enter_proof(attack, now);
+    }
     std::erase_if(attack.victims, [&](const auto& it) {
       return attack.floods > 1 && now - it.second.alert.ended.value_or(now) > kOpenAfterEnd;
     });
@@ -566,7 +628,12 @@ void AttackTracker::record(Case& attack) {
     return;
   }
   if (attack.floods == 0) {
-    history_.put(attack.serial, entry_for(alert, *attack.findings(), attack.actions));
+    Json json = entry_for(alert, *attack.findings(), attack.actions);
+    if (const ingest::Prefix host = ingest::prefix_of(alert.target());
+        alert.proof() && host.length() == host.address().width()) {
+      json["victim"] = host.address().to_string();
+    }
+    history_.put(attack.serial, json);
     return;
   }
   const std::optional<act::Inquiry::OtherFlood>& other = attack.inquiry->other_flood();

@@ -46,7 +46,7 @@ class AttackTracker {
   AttackTracker& operator=(AttackTracker&&) = delete;
   ~AttackTracker();
 
-  /// For DetectorOptions::on_alert. Only queues the alert, and is for one thread at a time.
+  /// For DetectorOptions::on_alert and on_proof. Only queues the alert, and is for one thread at a time.
   void on_alert(const detect::Alert& alert);
 
   /// For the subject's attack that was under way at about `time`. Empty if it knows of none.
@@ -100,6 +100,8 @@ class AttackTracker {
     std::size_t floods = 0;
     /// A sum's alert has changed, and the docket has yet to be told.
     bool has_sum_to_enter = false;
+    /// When the docket was last told that the meters' proof lasts. Empty if it was told otherwise, or nothing.
+    std::optional<Time> proof_entered;
 
     void take_sums(const detect::MeteredSums& sums);
     /// The alert's figures are then those of its only victim, and finer than samples can give.
@@ -116,6 +118,8 @@ class AttackTracker {
   void refresh();
   void follow_configuration();
   [[nodiscard]] act::Statutes statutes() const;
+  /// Null unless the alert is on a target that still has its limit.
+  [[nodiscard]] const act::TargetRule* rule_of_target(const detect::Alert& alert) const;
   void apply_terms(Case& attack);
   void schedule(Case& attack, Time due);
   void close(Case& attack, Time now);
@@ -130,6 +134,8 @@ class AttackTracker {
   /// Returns whether there is a new victim.
   bool keep_victims(Case& attack, Time now);
   void keep_pcap(std::uint64_t serial, Pcap pcap);
+  /// Tells the docket what the meters have proved of a host.
+  void enter_proof(Case& attack, Time now);
   void enter_sum(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
@@ -165,6 +171,8 @@ class AttackTracker {
   std::atomic<Mail*> mail_ = nullptr;
   /// Attacks that got no look since the last tidy().
   std::atomic<std::uint64_t> passed_over_ = 0;
+  /// The mail has a host's first proof, which must not wait for a look.
+  std::atomic<bool> hurries_ = false;
   Descriptor wake_;
   std::atomic<bool> stopping_ = false;
 

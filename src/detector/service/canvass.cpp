@@ -48,7 +48,7 @@ bool Canvass::Notes::is_crowded() const {
   return std::ranges::any_of(ingresses_, [](const auto& it) { return it.second.is_crowded; });
 }
 
-void Canvass::look(std::span<const File> files, const Finder& find) {
+void Canvass::look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries) {
   // All are asked: a replica may have been given an input since this one read the cluster file, and one whose updates
   // are not heard may have the flood. Those go last, since they are most likely dead.
   const Peers& peers = sources_.peers;
@@ -79,10 +79,12 @@ void Canvass::look(std::span<const File> files, const Finder& find) {
            .slice = period / kSlicesInPeriod,
            .samples = for_key / (is_large ? std::min(asked.size(), kLargestIngresses) : asked.size()),
            .shares = shares + notes->more_shares(ingress.id),
-           .sum = alert->key ? "" : alert->rule});
+           .sum = alert->is_sum() ? alert->rule : "",
+           .target = alert->target()});
     }
   }
-  for (const SampleReply& reply : fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files))) {
+  for (const SampleReply& reply :
+       fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files), hurries)) {
     for (const auto& [ticket, testimony] : reply.testimonies) {
       if (const std::optional<File> file = find(ticket)) {
         file->notes->take(reply, testimony, *file->inquiry);

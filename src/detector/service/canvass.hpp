@@ -57,7 +57,7 @@ class Canvass {
   explicit Canvass(const Sources& sources) : sources_(sources), fetcher_(sources.peers) {}
 
   /// For at most kMostKeysInCall files. It waits a few milliseconds for answers, and takes later ones at a later look.
-  void look(std::span<const File> files, const Finder& find);
+  void look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries);
 
   struct Laggard {
     NodeName name;

@@ -2,13 +2,19 @@
 
 #include <algorithm>
 
+#include "detector/ingest/target_counter.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast::service {
 
 void FloodBoard::note(const detect::Alert& alert) {
   Flood flood{alert.key, alert.rule, alert.peak, share_of(alert.peak, alert.limit), alert.ended, alert.name};
-  const auto same_key = std::ranges::equal_range(floods_, alert.key, {}, &Flood::key);
+  if (alert.of_target) {
+    flood.rule = detect::full_name(alert.rule, alert.is_host(), alert.of_target->match);
+    flood.target = alert.target();
+    flood.subject = alert.subject();
+  }
+  const auto same_key = std::ranges::equal_range(floods_, flood.order(), {}, &Flood::order);
   // A reload may have moved the prefix's alert to another rule.
   for (Flood& former : same_key) {
     if (alert.key && former.rule != alert.rule && !former.ended) {
@@ -16,8 +22,8 @@ void FloodBoard::note(const detect::Alert& alert) {
       least_ = std::min(least_, former.rank());
     }
   }
-  auto place = std::ranges::lower_bound(same_key, alert.rule, {}, &Flood::rule);
-  if (place == same_key.end() || place->rule != alert.rule) {
+  auto place = std::ranges::lower_bound(same_key, flood.rule, {}, &Flood::rule);
+  if (place == same_key.end() || place->rule != flood.rule) {
     if (floods_.size() < kMostFloodSeries) {
       place = floods_.emplace(place);
     } else if (const auto least = least_under(flood); least == floods_.end()) {
@@ -50,7 +56,7 @@ std::vector<FloodSeries> FloodBoard::list(const ingest::PrefixTable& table, Time
     const std::optional<Key> key = flood.key;
     // A prefix that another node has added has no name here, and two of them must not share a series.
     if (const std::optional<ingest::Prefix> prefix = key ? table.prefix_of(*key) : std::nullopt; prefix || !key) {
-      series.push_back({prefix, flood.rule, flood.peak, !flood.ended});
+      series.push_back({flood.target ? ingest::prefix_of(flood.target) : prefix, flood.rule, flood.peak, !flood.ended});
     }
   }
   return series;

@@ -36,14 +36,18 @@ class FloodBoard {
     std::optional<Time> ended;
     /// As in the alert.
     std::uint32_t name = 0;
+    RateTarget target;
+    /// Zero for all but a target.
+    Subject subject{};
 
+    [[nodiscard]] std::pair<std::optional<Key>, Subject> order() const { return {key, subject}; }
     [[nodiscard]] std::pair<bool, double> rank() const { return {!ended, size}; }
   };
 
   /// The one that ranks lowest, or the end if that is not under `flood`.
   std::vector<Flood>::iterator least_under(const Flood& flood);
 
-  /// By key, and then by rule. They are few and cold, so moving them costs less than a walk through a tree.
+  /// By order(), and then by rule. They are few and cold, so moving them costs less than a walk through a tree.
   std::vector<Flood> floods_;
   /// No flood on a full board ranks below this, so that thousands of small alerts cost no search.
   std::pair<bool, double> least_;

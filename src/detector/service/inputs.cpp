@@ -10,6 +10,7 @@
 
 #include "detector/detect/outlook.hpp"
 #include "detector/service/capture_start.hpp"
+#include "protocol/targets/target_signaller.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/scheduling.hpp"
 #include "runtime/thread.hpp"
@@ -80,6 +81,23 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
   }
 }
 
+void Inputs::use_targets(const ingest::PrefixTable& table, const RulesFile& rules) {
+  const std::vector<TargetLimit> limits =
+      detect::limits_of(rules.policy.targets.compile(), rules.window, rules.actions.confirm);
+  if (limits.empty() && targets_ == nullptr) {
+    return;
+  }
+  // A replica with no input signals too, or the meters would take it for silent.
+  targets_ = &targets_of(*replica_);
+  targets_->set_limits(limits);
+  std::unique_ptr<ingest::TargetCounter> counter;
+  if (!limits.empty() && adder_ != nullptr) {
+    counter = std::make_unique<ingest::TargetCounter>(rules.policy.targets.counted(), table, targets_->adder());
+  }
+  const std::scoped_lock lock(mutex_);
+  tally_ ? tally_->swap_targets(counter) : first_targets_.swap(counter);
+}
+
 void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
                  const std::function<void()>& between) {
   const std::tuple identity{table.keys(), table.changes_digest(), allowed};
@@ -103,6 +121,7 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
     matcher = tally_->replace(matcher);
   } else {
     tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
+    tally_->swap_targets(first_targets_);
   }
   tally_->follow(table);
   if (starts_sparing) {

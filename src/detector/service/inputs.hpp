@@ -16,8 +16,10 @@
 
 #include "detector/ingest/source.hpp"
 #include "detector/ingest/tally.hpp"
+#include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
 #include "runtime/descriptor.hpp"
+#include "runtime/targets.hpp"
 #include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
 
@@ -43,6 +45,8 @@ class Inputs {
   void use(
       const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
       const std::function<void()>& between = [] {});
+  /// Counts by the limits for hosts and kinds of traffic in these rules. Call it before each use().
+  void use_targets(const ingest::PrefixTable& table, const RulesFile& rules);
   /// Opens the captures whose start file has appeared, and the interfaces that were deleted and are back.
   void poll();
   /// Counts what has arrived, and no more after that.
@@ -78,6 +82,10 @@ class Inputs {
   std::uint16_t id_;
   Replica* replica_;
   Variable traffic_;
+  /// Null until the rules have had such limits.
+  TargetSignaller* targets_ = nullptr;
+  /// Waits here until there is a tally.
+  std::unique_ptr<ingest::TargetCounter> first_targets_;
   /// Null for a replica with no input, which then needs no matcher and no thread.
   Adder* adder_ = nullptr;
   /// Null until something is allowed.

@@ -7,6 +7,7 @@
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
 #include "detector/service/replica_fields.hpp"
+#include "detector/service/target_fields.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 
@@ -43,10 +44,11 @@ void read_detect(Section section, RulesFile& rules) {
   section.read("ban_prefixes", policy.ban_prefixes);
   const std::vector<ingest::Prefix> allowed = read_prefixes(section, "allow");
   policy.allow.insert(allowed.begin(), allowed.end());
+  read_target_limits(section, policy);
   section.finish();
 }
 
-act::Group read_group(Section& section, act::ExabgpConfig& exabgp) {
+act::Group read_group(Section& section, act::Policy& policy, act::ExabgpConfig& exabgp) {
   act::Group group;
   section.require("name", group.name);
   group.prefixes = read_prefixes(section, "prefixes");
@@ -58,9 +60,10 @@ act::Group read_group(Section& section, act::ExabgpConfig& exabgp) {
   group.window = read_window(section);
   section.read("ban_prefixes", group.ban_prefixes);
   section.read("alert_only", group.alert_only);
+  read_target_limits(section, group, policy);
   if (section.has("flowspec")) {
-    if (!group.packets_per_s && !group.bits_per_s) {
-      section.fail("flowspec", "applies only to a group that sets pps or mbps");
+    if (!group.packets_per_s && !group.bits_per_s && !group.limits_targets) {
+      section.fail("flowspec", "applies only to a group that sets pps or mbps, for its prefixes or its hosts");
     }
     section.read("flowspec", exabgp.flowspec_by_group[group.name]);
   }
@@ -115,7 +118,7 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
   read_detect(top.table("detect"), rules);
   std::vector<act::Group> groups;
   for (Section& group : top.tables("group")) {
-    groups.push_back(read_group(group, rules.actions.exabgp));
+    groups.push_back(read_group(group, rules.policy, rules.actions.exabgp));
   }
   rules.policy.groups = act::Groups(std::move(groups));
   read_actions(top.table("actions"), settings.cluster, rules.actions);
@@ -142,6 +145,7 @@ std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
 detect::Rules RulesFile::compile(const ingest::PrefixTable& table, act::Misfits* misfits) const {
   return naming_file(file, [&] {
     detect::Rules compiled = act::compile(policy, table, misfits);
+    compiled.confirm = actions.confirm;
     // Some limits are on the file as a whole, and only the detector's table knows them.
     std::ignore = detect::RuleTable(compiled, window);
     return compiled;

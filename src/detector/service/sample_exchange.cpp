@@ -14,6 +14,7 @@
 #include <tuple>
 
 #include "detector/act/json_input.hpp"
+#include "detector/ingest/matcher.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -29,6 +30,7 @@ constexpr std::size_t kMostSamplesOfKey = 1024;
 constexpr std::size_t kSamplesForAddress = 16;
 constexpr std::size_t kCallsAtOnce = 64;
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
+constexpr Duration kHurryNoticed = std::chrono::milliseconds(4);
 constexpr Duration kLongestAge = std::chrono::hours(1);
 constexpr std::size_t kPacketsInPcap = 500;
 
@@ -99,6 +101,43 @@ std::vector<bool> members_of(const std::string& name, const Configuration& confi
   mark(configuration.rules.policy.allow, false);
   return is_member;
 }
+
+/// A query for the packets of a target.
+struct Wanted {
+  std::size_t place = 0;
+  const ingest::TrafficMatch* match = nullptr;
+};
+
+/// Finds the queries whose targets a sample counts for.
+class WantedTargets {
+ public:
+  void add(std::size_t place, const Json& query, const act::TargetRules& rules) {
+    std::string cause;
+    const auto prefix = ingest::Prefix::try_parse(query.at("target").get<std::string>(), cause);
+    if (const act::TargetRule* const rule = rules.find(query.at("limit")); prefix && rule != nullptr) {
+      wanted_.emplace(*prefix, Wanted{place, &rule->match});
+      lengths_.insert(prefix->length());
+    }
+  }
+  void visit(const Sample& sample, const auto& put_in) const {
+    if (wanted_.empty() || sample.key == ingest::kNoKey) {
+      return;
+    }
+    const ingest::Packet packet = parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes);
+    for (const unsigned length : lengths_) {
+      const auto [first, last] = wanted_.equal_range({packet.destination, length});
+      for (const Wanted& one : std::ranges::subrange(first, last) | std::views::values) {
+        if (one.match->fits(ingest::MatchedFields::of(packet))) {
+          put_in(one.place);
+        }
+      }
+    }
+  }
+
+ private:
+  std::multimap<ingest::Prefix, Wanted> wanted_;
+  std::set<unsigned> lengths_;
+};
 
 struct Host {
   Address address;
@@ -222,7 +261,8 @@ std::optional<SampleReply> ask(const Peers& peers, const SampleCall& call) {
 
 }  // namespace
 
-std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Duration patience) {
+std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Duration patience,
+                                              const std::atomic<bool>& hurries) {
   struct Round {
     std::vector<SampleCall> calls;
     std::atomic<std::size_t> next = 0;
@@ -255,7 +295,10 @@ std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Dur
     }
   }
   std::unique_lock lock(mutex_);
-  arrival_.wait_for(lock, patience, [&] { return round->done == round->calls.size(); });
+  for (const Time until = Clock::now() + patience;
+       round->done < round->calls.size() && !hurries && Clock::now() < until;) {
+    arrival_.wait_for(lock, kHurryNoticed);
+  }
   std::vector<SampleReply> replies;
   for (auto& [ingress, reply] : std::exchange(arrived_, {})) {
     busy_.erase(ingress);
@@ -276,6 +319,10 @@ std::string encode_queries(std::span<const SampleQuery> queries, Time now) {
                             {"samples", query.samples},
                             {"shares", query.shares},
                             {"sum", query.sum}});
+    if (query.target) {
+      body["keys"].back().update(
+          {{"limit", query.target.limit}, {"target", ingest::prefix_of(query.target).to_string()}});
+    }
   }
   return to_text(body);
 }
@@ -305,12 +352,15 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   std::vector<std::pair<Time, std::vector<Sample>>> wanted;
   absl::flat_hash_map<Key, std::vector<std::size_t>> places;
   std::vector<std::pair<std::size_t, std::vector<bool>>> places_of_sums;
+  WantedTargets targets;
   Time earliest = now;
   for (const Json& query : queries) {
     // A cursor from the future is from before this host was restarted.
     const Time cursor =
         query.at("cursor").is_null() ? Time::max() : Time(Duration(query["cursor"].get<std::int64_t>()));
-    if (const std::string sum = query.at("sum"); sum.empty()) {
+    if (query.contains("target")) {
+      targets.add(wanted.size(), query, configuration.rules.policy.targets);
+    } else if (const std::string sum = query.at("sum"); sum.empty()) {
       places[Key{query.at("key").get<std::uint32_t>()}].push_back(wanted.size());
     } else {
       places_of_sums.emplace_back(wanted.size(), members_of(sum, configuration));
@@ -329,6 +379,7 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
     if (const auto found = places.find(sample.key); found != places.end()) {
       std::ranges::for_each(found->second, put_in);
     }
+    targets.visit(sample, put_in);
     for (const auto& [place, is_member] : places_of_sums) {
       if (raw(sample.key) < is_member.size() && is_member[raw(sample.key)]) {
         put_in(place);

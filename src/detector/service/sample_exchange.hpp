@@ -1,6 +1,7 @@
 // Both ends of the call by which an actor learns what the ingresses have sampled.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <future>
@@ -39,6 +40,8 @@ struct SampleQuery {
   std::size_t shares = 0;
   /// If it is not empty, the keys of this group's sum take the place of `key`.
   std::string sum;
+  /// If there is one, its packets do.
+  RateTarget target;
 };
 
 struct SampleCall {
@@ -65,7 +68,8 @@ class SampleFetcher {
   [[nodiscard]] bool is_busy(std::uint16_t ingress) const { return busy_.contains(ingress); }
   /// Starts the calls, and waits for them for at most `patience`. Returns the replies that have come since the last
   /// fetch(), to these calls or to earlier ones.
-  std::vector<SampleReply> fetch(std::vector<SampleCall> calls, Duration patience);
+  /// It stops waiting within a few milliseconds once `hurries` is set.
+  std::vector<SampleReply> fetch(std::vector<SampleCall> calls, Duration patience, const std::atomic<bool>& hurries);
 
  private:
   Peers peers_;

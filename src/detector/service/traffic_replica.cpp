@@ -71,7 +71,7 @@ TrafficReplica::~TrafficReplica() {
 std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
   traffic_.set_limits(options.rules.limits());
   options.variable = traffic_.index();
-  options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
+  options.on_proof = options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
   options.meters = settings_->cluster.aggregators.empty();
   return std::make_unique<detect::Detector>(std::move(options));
 }
@@ -93,6 +93,7 @@ void TrafficReplica::start() {
   std::error_code ignored;
   create_directories(settings_->cluster.replicas[id_].data_dir, ignored);
   // Others call this replica heard from its first signal, so it must count even while no witness answers.
+  inputs_.use_targets(*prefixes_.table(), detection_.configuration()->rules);
   inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
   replica_.start();
   prefixes_.start();
@@ -128,6 +129,7 @@ void TrafficReplica::use(Configuration next) {
     traffic_.set_limits(limits);
   }
   detection_.apply(std::move(next));
+  inputs_.use_targets(*table, detection_.configuration()->rules);
   inputs_.use(*table, detection_.configuration()->rules.policy.allow, [&] {
     if (moves_keys) {
       const auto move = [&](Key key) { return table->heir_of(key, *before); };

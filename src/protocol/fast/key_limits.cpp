@@ -54,6 +54,14 @@ KeyLimits::KeyLimits(const Limits& limits, std::uint32_t keys) {
   names_ = KeyNames(limits.names);
 }
 
+KeyLimits::KeyLimits(std::span<const Rate> blocks, unsigned block_bits)
+    : scales_(blocks.size()), block_bits_(block_bits) {
+  for (const Rate& limit : blocks) {
+    scales_[scale_of_.size()].lower_to(limit);
+    scale_of_.push_back(static_cast<std::uint8_t>(scale_of_.size()));
+  }
+}
+
 std::uint8_t KeyLimits::lowered(Scale scale, const Rate& limit) {
   scale.lower_to(limit);
   const auto found = static_cast<std::size_t>(std::ranges::find(scales_, scale) - scales_.begin());

@@ -32,9 +32,13 @@ class KeyLimits {
   KeyLimits() = default;
   /// Throws Error for a figure that is negative or not finite, and for a key that is out of range.
   KeyLimits(const Limits& limits, std::uint32_t keys);
+  /// For up to 256 blocks of 2^`block_bits` keys, with one limit for each.
+  KeyLimits(std::span<const Rate> blocks, unsigned block_bits);
 
   void anticipate() const { __builtin_prefetch(scales_.data()); }
-  [[nodiscard]] const Scale& scale_of(Key key) const { return scales_[scale_of_.empty() ? 0 : scale_of_[raw(key)]]; }
+  [[nodiscard]] const Scale& scale_of(Key key) const {
+    return scales_[scale_of_.empty() ? 0 : scale_of_[raw(key) >> block_bits_]];
+  }
   /// Writes each entry's weight. That is for how many seconds the key's limit would have to last to bring its counts,
   /// by whichever counter gives more. It is compiled for the vectors that its caller has.
   [[gnu::always_inline]] void weigh(std::span<const Entry> entries, float* weights) const {
@@ -45,7 +49,7 @@ class KeyLimits {
       }
     } else {
       for (std::size_t nth = 0; nth < entries.size(); ++nth) {
-        weights[nth] = scales_[scale_of_[raw(entries[nth].key)]].weight_of(entries[nth].counts);
+        weights[nth] = scales_[scale_of_[raw(entries[nth].key) >> block_bits_]].weight_of(entries[nth].counts);
       }
     }
   }
@@ -60,8 +64,9 @@ class KeyLimits {
 
   /// The general one is first.
   std::vector<Scale> scales_{1};
-  /// By key. Empty if all have the general one.
+  /// By key, or by block. Empty if all have the general one.
   std::vector<std::uint8_t> scale_of_;
+  unsigned block_bits_ = 0;
   SumGroups sums_;
   KeyNames names_;
 };

@@ -6,6 +6,8 @@
 
 namespace tallycast {
 
+class TargetMeter;
+
 /// How a signal reached this node.
 struct SignalArrival {
   std::uint16_t publisher = 0;
@@ -27,6 +29,12 @@ class SignalSink {
   virtual void receive(const Signal& signal, const SignalArrival& arrival) = 0;
   /// Call after each batch of signals, and by the time that it returns.
   virtual Time poll(Time now) = 0;
+  /// The part of it that measures targets.
+  [[nodiscard]] virtual TargetMeter& targets() = 0;
+  /// These two are for that part, about its own meter: the limits by blocks of keys, and whether anything but cells is
+  /// kept of a key.
+  virtual void set_table(std::shared_ptr<const rates::Table> table) = 0;
+  [[nodiscard]] virtual bool remembers(Key key) const = 0;
   virtual ~SignalSink() = default;
 };
 

@@ -9,6 +9,7 @@
 
 #include "protocol/state/invariant.hpp"
 #include "protocol/state/prefetch.hpp"
+#include "protocol/targets/target.hpp"
 #include "protocol/wire/datagram_size.hpp"
 #include "tallycast/rates.hpp"
 
@@ -31,6 +32,10 @@ constexpr std::size_t kFewestEntries = 16;
 constexpr std::size_t kClusterFrames = 20'000;
 /// The frames after these are not in order of size.
 constexpr std::size_t kOrderedFrames = 2;
+/// The limits of targets are so low that one packet of a scan may be half a share. So all replicas together send about
+/// this many frames of those that are no part of a head, and each at most the second number.
+constexpr std::size_t kClusterTargetFrames = 1600;
+constexpr std::size_t kMostTargetFrames = 16;
 /// A head has up to this many records.
 constexpr std::size_t kHeadRecords = 8;
 /// A record has one set of shares for both counters. If theirs differ by more than this, each bin gets a record.
@@ -63,10 +68,10 @@ std::size_t room_for_slices(const Tuning& tuning) {
 }
 
 /// The heads must fit a frame, with one record more, even if each record has a slice and a label of its own.
-std::size_t most_in_head(const Tuning& tuning) {
-  constexpr std::size_t kLargest = Slice::kFixedBytes + DatedCounts::kBytes + KeyNames::kLabelBytes;
-  const std::size_t room = (room_for_slices(tuning) - (2 * kLargest)) / (kTicksRepeated + 1);
-  return std::min((room - TickHead::kFixedBytes) / kLargest, kHeadRecords);
+std::size_t most_in_head(const Tuning& tuning, std::size_t label_bytes) {
+  const std::size_t largest = Slice::kFixedBytes + DatedCounts::kBytes + label_bytes;
+  const std::size_t room = (room_for_slices(tuning) - (2 * largest)) / (kTicksRepeated + 1);
+  return std::min((room - TickHead::kFixedBytes) / largest, kHeadRecords);
 }
 
 }  // namespace
@@ -75,6 +80,23 @@ Signaller::Signaller(Context& context, Time now)
     : context_(&context), run_(static_cast<std::uint32_t>(context.random()) | 1U), span_begin_(now) {
   for (const VariableSpec& variable : context.cluster.variables) {
     variables_.push_back({TickCounts(variable.keys)});
+  }
+}
+
+Signaller::Signaller(Context& context, const TickTargets& targets, std::uint32_t run, Time now)
+    : context_(&context), run_(run), targets_(&targets), span_begin_(now) {
+  variables_.push_back({TickCounts(kMaxKeys)});
+}
+
+void Signaller::set_budget() {
+  const float seconds = in_seconds(context_->cluster.tuning.tick);
+  const std::size_t replicas = context_->cluster.replicas.size();
+  share_ = seconds / static_cast<float>(replicas);
+  ordered_frames_ = kOrderedFrames;
+  heavy_ = kHeavyPart * share_;
+  if (targets_ != nullptr) {
+    ordered_frames_ = std::clamp(kClusterTargetFrames / replicas, kOrderedFrames, kMostTargetFrames);
+    heavy_ = std::max(heavy_, TickHead::kLeastShare * seconds);
   }
 }
 
@@ -158,7 +180,7 @@ void Signaller::end_tick(const Ways& ways, Time now) {
   if (busy > 0 || has_stepped || now + (length / 2) >= sent_ + timers::kFastBeat) {
     sent_ = now;
     newest_bin_ = date.newest_bin;
-    share_ = in_seconds(length) / static_cast<float>(context_->cluster.replicas.size());
+    set_budget();
     signal_.run = run_;
     signal_.tick = {++ticks_, static_cast<std::uint32_t>(std::clamp<std::uint64_t>(span_us, 1, UINT32_MAX))};
     signal_.clock = date.clock;
@@ -213,7 +235,8 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   const auto is_large = [seconds](const Record& one) { return one.weight > TickHead::kLeastShare * seconds; };
   const std::size_t large = rest.size() - std::ranges::partition(rest, is_large).size();
   own.head.tick = signal_.tick;
-  const std::size_t in_head = std::min(large, most_in_head(context_->cluster.tuning));
+  const std::size_t longest_label = targets_ != nullptr ? kLongestTargetLabel : KeyNames::kLabelBytes;
+  const std::size_t in_head = std::min(large, most_in_head(context_->cluster.tuning, longest_label));
   selector_.put_largest_first(rest.first(large), in_head);
   const std::span left_out = rest.subspan(in_head, large - in_head);
   own.head.cut_share =
@@ -223,18 +246,18 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   std::size_t taken = 0;
   std::ranges::for_each(signal_.heads, [&taken](const TickHead& head) { taken += size_of(head); });
 
+  const std::size_t record_bytes = DatedCounts::kBytes + (targets_ != nullptr ? targets_->longest_label : 0);
   std::size_t sure_to_go = 0;
   float next = 0;
   for (bool goes_on = true; goes_on; ++signal_.rank, ++signal_.tick.frame) {
     std::size_t room = room_for_slices(context_->cluster.tuning) - std::exchange(taken, 0);
     room -= KeyNames::room_for_labels(named, room, DatedCounts::kBytes);
     // Each slice has a header, and at least one record.
-    const std::size_t count = std::max((room - std::min(room, slices * Slice::kFixedBytes)) / DatedCounts::kBytes,
-                                       room / (Slice::kFixedBytes + DatedCounts::kBytes));
-    if (signal_.rank == kOrderedFrames) {
-      const auto heavy =
-          std::ranges::count_if(rest, [this](const Record& one) { return one.weight > kHeavyPart * share_; });
-      sure_to_go = std::min(static_cast<std::size_t>(heavy), (most_frames - kOrderedFrames) * count);
+    const std::size_t count = std::max((room - std::min(room, slices * Slice::kFixedBytes)) / record_bytes,
+                                       room / (Slice::kFixedBytes + record_bytes));
+    if (signal_.rank == ordered_frames_) {
+      const auto heavy = std::ranges::count_if(rest, [this](const Record& one) { return one.weight > heavy_; });
+      sure_to_go = std::min(static_cast<std::size_t>(heavy), (most_frames - ordered_frames_) * count);
       selector_.put_largest_first(rest, sure_to_go);
     }
     // Records that all leave need no order, and until the last of them the cut stays as it was.
@@ -250,7 +273,8 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
     signal_.cut_bits = Single::of(cut_rate.bits_per_s);
     signal_.cut_packets = Single::of(cut_rate.packets_per_s);
     append();
-    goes_on = !rest.empty() && rest.front().weight > (signal_.rank == 0 ? kSecondFramePart : kHeavyPart) * share_ &&
+    goes_on = !rest.empty() &&
+              rest.front().weight > (signal_.rank + 1U < ordered_frames_ ? kSecondFramePart * share_ : heavy_) &&
               signal_.rank + 1U < most_frames;
     take_back_heads(variable);
     signal_.totals = {};
@@ -275,11 +299,12 @@ void Signaller::take_back_heads(Variable& variable) {
 
 Choice::Terms Signaller::terms(std::size_t most_frames) const {
   const std::size_t in_frame = room_for_slices(context_->cluster.tuning) / DatedCounts::kBytes;
-  return {.wanted = kWantedPart * share_,
-          .heavy = kHeavyPart * share_,
-          .fewest = std::max(kSurveyEntries / context_->cluster.replicas.size(), kFewestEntries),
-          .most_light = kHeadRecords + (2 * in_frame),
-          .most = kHeadRecords + (most_frames * in_frame)};
+  return {
+      .wanted = kWantedPart * share_,
+      .heavy = heavy_,
+      .fewest = targets_ != nullptr ? 0 : std::max(kSurveyEntries / context_->cluster.replicas.size(), kFewestEntries),
+      .most_light = kHeadRecords + (ordered_frames_ * in_frame),
+      .most = kHeadRecords + (most_frames * in_frame)};
 }
 
 std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries,
@@ -349,7 +374,7 @@ void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNam
     std::ranges::sort(taken, {}, &Record::slice);
   }
   // The labels follow the records, and must not move them.
-  records.reserve(count * (DatedCounts::kBytes + KeyNames::kLabelBytes));
+  records.reserve(count * (DatedCounts::kBytes + kLongestTargetLabel));
   records.resize(count * DatedCounts::kBytes);
   slices.clear();
   for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
@@ -360,6 +385,10 @@ void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNam
     for (std::size_t at = begin; !names.empty() && at < end; ++at) {
       names.label(DatedCounts(taken[at].word).key(), at - begin, records);
     }
+    for (std::size_t at = begin; targets_ != nullptr && at < end; ++at) {
+      Writer write(records);
+      write_label(write, targets_->targets[place_of(DatedCounts(taken[at].word).key())]);
+    }
     slices.push_back({newest_bin_ + 1 - taken[begin].slice.newest - kBinsInSlice,
                       Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes),
                       taken[begin].slice.count, Bytes(records).subspan(labels)});
@@ -367,6 +396,10 @@ void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNam
 }
 
 void Signaller::append() {
+  if (targets_ != nullptr) {
+    signal_.variable = kTargetStream;
+    signal_.sums_digest = targets_->digest;
+  }
   Buffer& frame = frames_.at(frame_count_++);
   Context::begin(frame, {});
   Writer{frame}(signal_);

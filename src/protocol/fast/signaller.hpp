@@ -13,12 +13,18 @@
 
 namespace tallycast {
 
+struct TickTargets;
+
 /// A signal leaves at every tick, whatever the state of saving. It is never acknowledged, resent or repaired, and never
 /// enters a total: the same counts go to a Publisher too.
 class Signaller {
  public:
   /// The context must be of the fast_view(), and must outlive it.
   Signaller(Context& context, Time now);
+  /// For targets in place of the cluster's variables. Their lent keys are added as those of variable 0. `targets` must
+  /// outlive it too.
+  Signaller(Context& context, const TickTargets& targets, std::uint32_t run, Time now);
+  [[nodiscard]] std::uint32_t run() const { return run_; }
 
   /// Page faults make a tick late, and a late tick is larger and has more. So call this before the first, with as many
   /// adds as a spray brings.
@@ -81,6 +87,8 @@ class Signaller {
   /// Whether a signal of the tick with this number must carry it.
   static bool is_repeated(const Head& head, std::uint64_t tick);
   static bool is_busy(const Variable& variable, std::uint64_t tick);
+  /// Sets `share_` and the two after it, which follow the number of replicas.
+  void set_budget();
   /// Appends the frames of one variable.
   void encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames);
   [[nodiscard]] Choice::Terms terms(std::size_t most_frames) const;
@@ -99,8 +107,12 @@ class Signaller {
   Context* context_;
   std::uint32_t run_;
   std::vector<Variable> variables_;
+  const TickTargets* targets_ = nullptr;
   /// The weight of this replica's even share of a limit in one tick.
   float share_ = 0;
+  /// So many frames are in order of size. Any further ones are only for entries above this weight.
+  std::size_t ordered_frames_ = 0;
+  float heavy_ = 0;
   TickDater dater_;
   std::uint64_t newest_bin_ = 0;
   std::uint64_t ticks_ = 0;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/fast/messages.hpp"
+#include "protocol/targets/target.hpp"
 #include "protocol/wire/datagram_size.hpp"
 
 namespace tallycast::rates {
@@ -27,6 +28,7 @@ class Out {
 
   void whole(const auto& value) { write_(value); }
   void subject(Subject value) { write_(U48(value)); }
+  void target(const RateTarget& value) { write_label(write_, value); }
   void named(Key key, std::uint32_t name) { name == 0 ? write_(key) : write_(raw(key) | kNamed, name); }
   void single(double value) { write_(std::bit_cast<std::uint32_t>(static_cast<float>(value))); }
   void exact(double value) { write_(std::bit_cast<std::uint64_t>(value)); }
@@ -64,6 +66,10 @@ class In {
 
   void whole(auto& value) { read_(value); }
   void subject(Subject& value) { read_(U48(value)); }
+  void target(RateTarget& value) {
+    value = read_label(read_);
+    ok_ = ok_ && value;
+  }
   void named(Key& key, std::uint32_t& name) {
     const auto word = take<std::uint32_t>();
     key = Key{word % kNamed};
@@ -138,6 +144,9 @@ constexpr auto kLimitFields = [](auto& io, auto& limit) {
 
 void peak_fields(auto& io, auto& peak, const RateLimit& general) {
   io.subject(peak.subject);
+  if (peak.subject >= kFirstTarget) {
+    io.target(peak.target);
+  }
   usual_field(io, peak.limit, general, kLimitFields);
   kRateFields(io, peak.rate);
   usual_field(io, peak.proven, peak.rate, kRateFields);

@@ -65,6 +65,9 @@ class Judge {
   [[nodiscard]] Listing& listing() { return listing_; }
   /// What has risen through its limit. The caller empties it.
   [[nodiscard]] std::vector<RatePeak>& risen() { return risen_; }
+  [[nodiscard]] bool remembers(Subject subject) const {
+    return listing_.subjects().contains(subject) || suspects_.contains(subject) || inexact_.contains(subject);
+  }
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
  private:

@@ -15,6 +15,7 @@
 #include "protocol/rates/reporter.hpp"
 #include "protocol/rates/survey.hpp"
 #include "protocol/state/handover.hpp"
+#include "protocol/targets/target_meter.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
@@ -81,11 +82,13 @@ class RateMeter::State final : public SignalSink {
   explicit State(RateMeterOptions options) : options_(std::move(options)) {}
 
   void join(const Cluster& cluster) override {
-    if (options_.variable >= cluster.variables.size() || reception_) {
+    const bool has_lent_keys = options_.variable == kTargetStream;
+    if ((options_.variable >= cluster.variables.size() && !has_lent_keys) || reception_) {
       throw Error(reception_ ? "a meter can run at only one node"
                              : fmt::format("the cluster has no variable {}", options_.variable));
     }
-    keys_ = cluster.variables[options_.variable].keys;
+    targets_.join(cluster);
+    keys_ = has_lent_keys ? kMaxKeys : cluster.variables[options_.variable].keys;
     const auto wanted = static_cast<std::uint32_t>(std::min(cluster.replicas.size() * kCellsOfIngress, kMostReserved));
     room_.keys = std::min(keys_, std::max(wanted, room_.cheap));
     // With no aggregators every replica has a meter, and those take their memory as they need it.
@@ -101,8 +104,15 @@ class RateMeter::State final : public SignalSink {
   }
 
   RateMeterOptions& options() override { return options_; }
+  TargetMeter& targets() override { return targets_; }
+  void set_table(std::shared_ptr<const Table> table) override { tables.offer(std::move(table)); }
+  [[nodiscard]] bool remembers(Key key) const override { return judge_.remembers(subject_of(key)); }
 
   void receive(const Signal& signal, const SignalArrival& arrival) override {
+    if (signal.variable == kTargetStream && options_.variable != kTargetStream) {
+      targets_.receive(signal, arrival);
+      return;
+    }
     take_table(arrival.now);
     if (arrival.common.basis == ClockBasis::kNone) {
       return;
@@ -160,7 +170,7 @@ class RateMeter::State final : public SignalSink {
     }
     stats.draft() = {entries_, judge_.listing().subjects().size(), judge_.dropped()};
     stats.publish();
-    return in_round_ ? now : next_round_;
+    return std::min(in_round_ ? now : next_round_, targets_.poll(now));
   }
 
   Replacement<std::shared_ptr<const Table>> tables;
@@ -441,6 +451,7 @@ class RateMeter::State final : public SignalSink {
   std::vector<Warm> unreviewed_;
   Judge judge_{options_};
   Reporter reporter_{options_, judge_.listing()};
+  TargetMeter targets_{options_};
 };
 
 RateMeter::RateMeter(const RatePlan& plan, RateMeterOptions options)

@@ -31,7 +31,8 @@ std::uint64_t digest_of(const RateQuery& query) {
 
 }  // namespace
 
-Table::Table(const RateQuery& query) : names_(query.names), min_samples_(query.min_samples), digest_(digest_of(query)) {
+Table::Table(const RateQuery& query, unsigned block_bits)
+    : names_(query.names), min_samples_(query.min_samples), digest_(digest_of(query)), block_bits_(block_bits) {
   query.validate();
   profiles_.push_back(make_profile(query.limit, std::nullopt));
   for (std::uint32_t position = 0; position < query.each.size(); ++position) {

@@ -27,12 +27,13 @@ struct Profile {
 
 class Table {
  public:
-  /// Throws Error for a bad query.
-  explicit Table(const RateQuery& query);
+  /// Throws Error for a bad query. Each key in RateQuery::each stands for a block of 2^`block_bits`.
+  explicit Table(const RateQuery& query, unsigned block_bits = 0);
 
   [[nodiscard]] const Profile& general() const { return profiles_.front(); }
   [[nodiscard]] const Profile& profile(Key key) const {
-    return profiles_[raw(key) < profile_of_.size() ? profile_of_[raw(key)] : 0];
+    const std::uint32_t block = raw(key) >> block_bits_;
+    return profiles_[block < profile_of_.size() ? profile_of_[block] : 0];
   }
   void prefetch(Key key) const {
     __builtin_prefetch(profile_of_.data() + std::min<std::size_t>(raw(key), profile_of_.size()));
@@ -62,6 +63,7 @@ class Table {
   KeyNames names_;
   unsigned min_samples_;
   std::uint64_t digest_;
+  unsigned block_bits_;
 };
 
 }  // namespace tallycast::rates

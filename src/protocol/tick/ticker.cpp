@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/shards/sharded_replica.hpp"
+#include "protocol/targets/target_signaller.hpp"
 #include "protocol/wire/subscription.hpp"
 
 namespace tallycast {
@@ -17,7 +18,8 @@ constexpr std::size_t kMostBeforeSignal = 8192;
 }  // namespace
 
 Ticker::Ticker(Context& context, Host& host, Time now)
-    : host_(&host),
+    : context_(&context),
+      host_(&host),
       lane_(context, now),
       signaller_(context, now),
       length_(context.cluster.tuning.tick),
@@ -33,10 +35,25 @@ Time Ticker::end_of_bin(Time within, Time now) const {
   return within + kBin - ((within.time_since_epoch() + lane_.ways(now).common.offset) % kBin);
 }
 
+TargetSignaller& Ticker::targets(Time now) {
+  if (!owned_targets_) {
+    // A tick that is ending now may have read the clock already.
+    owned_targets_ = std::make_shared<TargetSignaller>(*context_, signaller_.run(), now - length_);
+    targets_.store(owned_targets_.get(), std::memory_order_release);
+  }
+  return *owned_targets_;
+}
+
 void Ticker::end_tick(Time now) {
   Ways ways = lane_.ways(now);
   ways.count = is_silent_ ? 0 : ways.count;
   signaller_.end_tick(ways, now);
+  if (TargetSignaller* const targets = targets_.load(std::memory_order_acquire)) {
+    if (targets->adder().waiting() > kMostBeforeSignal) {
+      host_->flush();
+    }
+    targets->end_tick(ways, now);
+  }
   // A small step of the common time must not end the same tick again.
   due_ = due_after(now + (length_ / kLeastPartOfTick));
   if (replica_ != nullptr) {

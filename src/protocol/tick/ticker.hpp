@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 
 #include "protocol/fast/lane.hpp"
 #include "protocol/fast/signaller.hpp"
@@ -10,6 +11,7 @@
 namespace tallycast {
 
 class ShardedReplica;
+class TargetSignaller;
 
 /// Both lanes start from the tick. It ends here, where no other thread can hold it up, and its signal leaves first.
 class Ticker final : public Machine {
@@ -47,6 +49,8 @@ class Ticker final : public Machine {
   [[nodiscard]] FastLane& lane() { return lane_; }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
+  /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
+  TargetSignaller& targets(Time now);
   /// Of the bin that holds `within`. Both are on this node's clock.
   [[nodiscard]] Time end_of_bin(Time within, Time now) const;
   /// Sends the signal, and gives the counts to the replica of own().
@@ -65,7 +69,11 @@ class Ticker final : public Machine {
   void publish(Time now);
   void poll_replica(Time now);
 
+  Context* context_;
   Host* host_;
+  /// The second is for this thread.
+  std::shared_ptr<TargetSignaller> owned_targets_;
+  std::atomic<TargetSignaller*> targets_{nullptr};
   ShardedReplica* replica_ = nullptr;
   /// What its last poll gave. A frame or a tick makes it due at once.
   Time replica_due_ = kLongAgo;

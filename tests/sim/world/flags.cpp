@@ -17,13 +17,16 @@ detect::DetectorOptions Flags::options(Time started) {
     const detect::Rule sum{.name = "sum", .limit = rules.fallback.limit};
     rules.sums.push_back({sum, plan.summed});
   }
-  return {.window = plan.window,
-          .rules = std::move(rules),
-          .started = started,
-          .on_alert = [this](const detect::Alert& alert) { on_alert(alert); }};
+  rules.targets = plan.targets.rules;
+  const auto note = [this](const detect::Alert& alert) { on_alert(alert); };
+  return {.window = plan.window, .rules = std::move(rules), .started = started, .on_alert = note, .on_proof = note};
 }
 
 void Flags::on_alert(const detect::Alert& alert) {
+  if (alert.of_target) {
+    world_->plan.targets.on_alert(role_of(node_), index_of(node_), alert);
+    return;
+  }
   alerts_ += alert.active() ? 1 : 0;
   if (!alert.key) {
     has_flagged_sum_ = true;

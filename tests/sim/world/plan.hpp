@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "detector/detect/alert.hpp"
 #include "sim/world/capacity.hpp"
 #include "tallycast/cluster.hpp"
 
@@ -13,6 +14,18 @@ namespace tallycast::sim {
 /// Gives one tick of a replica's ordinary traffic to `add`, which takes a variable and an entry.
 using Background =
     std::function<void(std::uint16_t replica, Time now, const std::function<void(std::uint32_t, const Entry&)>& add)>;
+
+/// Limits on subjects that are not keys, their traffic, and who checks their alerts.
+struct Targets {
+  /// Takes counts, when they passed, and how many packets each of their samples stands for.
+  using Add = std::function<void(const RateTarget&, Counts, Period, std::uint32_t)>;
+
+  std::vector<detect::TargetRule> rules;
+  /// Gives what has passed a replica in that period.
+  std::function<void(std::uint16_t replica, Period, const Add&)> traffic;
+  /// For each alert that starts, is proved, or ends.
+  std::function<void(Role, std::uint16_t, const detect::Alert&)> on_alert;
+};
 
 /// A cluster this small may have rings and logs that hold only a few updates.
 inline constexpr std::size_t kFewReplicas = 16;
@@ -33,6 +46,7 @@ struct Plan {
   double threshold_gbps = 1;
   /// If not empty, the sum of these keys has the same limit as each key.
   std::vector<Key> summed;
+  Targets targets;
   /// By key: ordinary traffic may come near the threshold, so a flag proves nothing. May be empty.
   std::vector<bool> popular;
   /// Each node lies at most this far, one way, from the middle of the network.

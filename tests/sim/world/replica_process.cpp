@@ -1,5 +1,7 @@
 #include "sim/world/replica_process.hpp"
 
+#include "protocol/targets/target_signaller.hpp"
+
 namespace tallycast::sim {
 namespace {
 
@@ -65,6 +67,9 @@ void ReplicaProcess::start_detector() {
   detect::DetectorOptions options = flags_.options(local_now());
   KeyLimits limits(options.rules.limits(), cluster.variables[0].keys);
   ticker_->signaller().swap_limits(0, limits);
+  if (!options.rules.targets.empty()) {
+    ticker_->targets(local_now()).set_limits(limits_of(options.rules.targets, options.window, options.rules.confirm));
+  }
   options.meters = cluster.aggregators.empty();
   // A meter at every replica costs the square of their number.
   if (options.meters && !subscribes() && (world_->plan.capacity || cluster.replicas.size() > kFewReplicas)) {
@@ -240,6 +245,15 @@ void ReplicaProcess::on_due(Time due, Time now) {
 
 void ReplicaProcess::add_floods() {
   const Time before = std::exchange(collected_, world_->now());
+  if (const auto& traffic = world_->plan.targets.traffic; traffic && world_->publishing && gets_floods) {
+    TargetAdder& adder = ticker_->targets(local_now()).adder();
+    traffic(index_of(node()), {before, collected_},
+            [&](const RateTarget& target, Counts counts, Period passed, std::uint32_t sampling) {
+              adder.mark({{clock_.local(passed.from), clock_.local(passed.to)}, sampling});
+              adder.add(target, counts);
+            });
+    adder.flush();
+  }
   for (const bench::Attack& attack : world_->attacks) {
     const auto add_between = [&](Time from, Time to, Period stated) {
       if (const Counts counts = attack.between(from.time_since_epoch(), to.time_since_epoch()); counts != Counts{}) {

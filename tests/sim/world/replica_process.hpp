@@ -38,6 +38,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   [[nodiscard]] Counts total(Key key) const;
   [[nodiscard]] bool has_flagged(Key key) const { return flags_.has_flagged(key); }
   [[nodiscard]] MarkKeeper& marks() { return replica_->shard(0).marks(); }
+  [[nodiscard]] TargetSignaller& targets() { return ticker_->targets(local_now()); }
   [[nodiscard]] const Flags& flags() const { return flags_; }
   /// Whether all that was added is saved, by the checker's count.
   [[nodiscard]] bool drained() const;

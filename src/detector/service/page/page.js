@@ -267,7 +267,7 @@ function alertRow(alert, isLatest) {
   const pcap = isLatest && alert.victims.length ? button("pcap", () => attempt(() => downloadSample(alert.prefix))) : "";
   return row(
     alert.active ? "bad" : "",
-    element("div", "", alert.prefix ?? `sum of ${alert.rule}`, pcap),
+    element("div", "", [alert.prefix ?? `sum of ${alert.rule}`, alert.match].filter(Boolean).join(", "), pcap),
     (alert.active ? "active" : "ended") + (alert.fresh ? "" : ", raised on stale totals"),
     largest(alert.victims, (victim) => victim.address),
     largest(alert.kinds, describeKind),

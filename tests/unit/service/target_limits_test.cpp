@@ -1,0 +1,224 @@
+// Limits for hosts and kinds of traffic: from the rules file to the targets that packets count for, and to bans.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <netinet/in.h>
+
+#include "detector/act/docket.hpp"
+#include "detector/ingest/tally.hpp"
+#include "detector/service/rules_file.hpp"
+#include "protocol/targets/target_adder.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+using ingest::Prefix;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr Time kNow{100s};
+constexpr ingest::ParsedFields kWeb{IPPROTO_TCP, 0x10, 5000, 443};
+constexpr std::string_view kRules = R"(
+[detect]
+pps = 9000
+mbps = 80
+host_pps = 1000
+host_v6_length = 64
+allow = ["10.0.0.9"]
+[actions]
+json_lines = "/lines"
+[[group]]
+name = "large"
+prefixes = ["10.0.1.1", "2001:db8::1"]
+host_pps = 20000
+[[group]]
+name = "free"
+prefixes = ["10.0.2.0/24"]
+host_pps = 0
+[[group]]
+name = "acme"
+prefixes = ["10.0.0.0/20", "10.1.0.0/16"]
+window_ms = 100
+[[group.limit]]
+match = { tcp_flags = "syn", destination_ports = [443, 80] }
+host_pps = 100
+[[group.limit]]
+match = { protocol = "udp", source_ports = [53, 123] }
+mbps = 5
+[[group.limit]]
+match = { fragment = true }
+host_mbps = 1
+)";
+
+RulesFile parse(std::string_view text) {
+  Settings settings{.rules_file = "rules.toml"};
+  settings.cluster.replicas.resize(3);
+  return RulesFile::parse(settings, fmt::format("version = 1\n{}", text));
+}
+
+class TargetLimits : public testing::Test {
+ protected:
+  TargetLimits() {
+    auto counter = std::make_unique<ingest::TargetCounter>(rules.policy.targets.counted(), table, targets);
+    tally.swap_targets(counter);
+    tally.spare_in(spared);
+    tally.date(ingest::Dating::at(kNow));
+    docket.configure(statutes);
+  }
+
+  /// What the packet counts for. A star marks what no ban of a host may rest on.
+  std::vector<std::string> count(const ingest::Packet& packet) {
+    tally.count(packet);
+    tally.flush();
+    std::vector<std::string> names;
+    targets.collect(
+        targets.waiting(), kNow, [](const auto&) {},
+        [&](const RateTarget& target, Counts counts) {
+          for (const detect::TargetRule& one : compiled.targets) {
+            if (one.id == target.limit || one.proof_id == target.limit) {
+              names.push_back(fmt::format("{} {}{}{}", ingest::prefix_of(target).to_string(),
+                                          detect::full_name(one.rule.name, false, one.match),
+                                          one.proof_id != 0 && one.id == target.limit ? "*" : "",
+                                          counts.bytes == packet.ip_bytes ? "" : fmt::format(" {} B", counts.bytes)));
+            }
+          }
+        });
+    return names;
+  }
+  static ingest::Packet to(std::string_view address, ingest::ParsedFields fields = kWeb) {
+    return {.kind = ingest::Packet::Kind::kIp,
+            .ip_bytes = 100,
+            .destination = Prefix::parse(address).address(),
+            .fields = fields};
+  }
+  [[nodiscard]] act::Allowance allowance(std::size_t position) const {
+    return statutes.terms_for(rules.policy.targets.all().at(position), Prefix::parse("10.0.0.7")).allowance;
+  }
+  [[nodiscard]] bool upholds(std::string_view prefix, const act::Allowance& passed) const {
+    return statutes.upholds(Prefix::parse(prefix), passed, passed.limit * 1.01);
+  }
+
+  RulesFile rules = parse(kRules);
+  ingest::PrefixTable table{ingest::PrefixList(
+      std::vector{Prefix::parse("10.0.0.0/20"), Prefix::parse("10.1.0.0/24"), Prefix::parse("10.1.1.0/24"),
+                  Prefix::parse("255.255.255.0/24"), Prefix::parse("2001:db8::/48"), Prefix::parse("2001:db9::/96")})};
+  detect::Rules compiled = rules.compile(table);
+  act::Statutes statutes{&rules.policy, &rules.actions, &table, rules.window};
+  act::Docket docket;
+  TargetAdder targets;
+  Adder traffic{table.keys(), 1024};
+  Adder spared{table.keys(), 1024};
+  ingest::Tally tally{ingest::Matcher(table, rules.policy.allow), traffic};
+};
+
+TEST_F(TargetLimits, AHostHasTheLimitOfTheLongestPrefixThatSetsOne) {
+  EXPECT_THAT(count(to("10.0.1.0")), ElementsAre("10.0.1.0/32 default"));
+  EXPECT_THAT(count(to("10.0.1.1")), ElementsAre("10.0.1.1/32 large"));
+  EXPECT_THAT(count(to("10.0.1.2")), ElementsAre("10.0.1.2/32 default"));
+  EXPECT_THAT(count(to("255.255.255.255")), ElementsAre("255.255.255.255/32 default"));
+  for (const char* const lifted_allowed_or_untracked : {"10.0.2.255", "10.0.0.9", "10.1.2.1"}) {
+    EXPECT_THAT(count(to(lifted_allowed_or_untracked)), IsEmpty());
+  }
+  EXPECT_EQ(rules.policy.rule_for(Prefix::parse("10.1.0.0/24")).window, std::nullopt)
+      << "a window is for its own limits";
+}
+
+TEST_F(TargetLimits, AnIpv6HostIsNoWiderThanItsGroupOrItsTrackedPrefix) {
+  EXPECT_THAT(count(to("2001:db8::2")), ElementsAre("2001:db8::/64 default"));
+  EXPECT_THAT(count(to("2001:db8::1")), ElementsAre("2001:db8::1/128 large"));
+  EXPECT_THAT(count(to("2001:db9::1")), ElementsAre("2001:db9::/96 default"));
+}
+
+TEST_F(TargetLimits, APacketCountsForEachKindThatItFits) {
+  const std::string all = "10.1.1.7/32 default";
+  EXPECT_THAT(count(to("10.1.1.7", {IPPROTO_TCP, 0xC2, 5000, 80})),
+              UnorderedElementsAre(all, "10.1.1.7/32 acme, tcp to 80,443 flags S"));
+  EXPECT_THAT(count(to("10.1.1.7", {IPPROTO_TCP, 0x12, 5000, 80})), ElementsAre(all));
+  EXPECT_THAT(count(to("10.1.1.7", {IPPROTO_TCP, 0x02, 53, 22})), ElementsAre(all));
+  // The first fragment of an answer from port 53, and a later one whose data look the same.
+  std::array<std::uint8_t, 28> ip{0x45, 0, 0, 28, 0, 0, 0x20, 0, 64, 17, 0, 0, 1, 1, 1, 1, 10, 1, 1, 7, 0, 53, 9, 9};
+  EXPECT_THAT(count(parse_packet(ingest::Link::kRawIp, ip, 28)),
+              UnorderedElementsAre(all, "10.1.1.7/32 acme, fragments", "10.1.1.0/24 acme, udp from 53,123"));
+  ip[7] = 1;
+  EXPECT_THAT(count(parse_packet(ingest::Link::kRawIp, ip, 28)),
+              UnorderedElementsAre(all, "10.1.1.7/32 acme, fragments"));
+}
+
+TEST_F(TargetLimits, HearsayAndClaimedBytesCountForAnAlertAndForNoProof) {
+  ingest::Packet packet = to("10.0.0.7");
+  packet.claimed_bytes = 30;
+  EXPECT_THAT(count(packet), ElementsAre("10.0.0.7/32 default 70 B", "10.0.0.7/32 default* 30 B"));
+  packet.is_hearsay = true;
+  EXPECT_THAT(count(packet), ElementsAre("10.0.0.7/32 default*"));
+}
+
+TEST_F(TargetLimits, ABanStandsOnlyByALimitThatItsAddressHasForThatKind) {
+  const act::Allowance of_host = allowance(0);
+  const act::Allowance of_syns = allowance(3);
+  EXPECT_TRUE(upholds("10.0.0.7", of_host));
+  EXPECT_TRUE(upholds("2001:db8:0:7::/64", of_host));
+  EXPECT_FALSE(upholds("2001:db8:0:6::/63", of_host));
+  EXPECT_FALSE(upholds("10.0.0.9", of_host));
+  EXPECT_FALSE(upholds("10.0.1.1", of_host)) << "all of its traffic is no evidence of SYNs";
+  EXPECT_TRUE(upholds("10.0.1.1", of_syns));
+  EXPECT_FALSE(upholds("255.255.255.1", of_syns));
+  EXPECT_FALSE(upholds("10.0.1.1", {{.packets_per_s = 9000}, 1s})) << "its own figure is above its prefix's";
+  EXPECT_TRUE(upholds("10.0.1.1", {{.bits_per_s = 80e6}, 1s})) << "it has no figure for bits";
+  EXPECT_TRUE(upholds("10.0.2.1", {{.packets_per_s = 9000}, 1s}));
+}
+
+TEST_F(TargetLimits, AHostIsNotBannedForPassingOnlyItsPrefixsLimit) {
+  const Prefix large = Prefix::parse("10.0.1.1");
+  docket.enter(
+      {.prefix = large, .passed = statutes.terms_for(large).allowance, .proved = {1e6, 10'000}, .last_over = kNow},
+      {.id = 1, .key = Key{0}}, nullptr, kNow);
+  EXPECT_TRUE(docket.empty());
+}
+
+TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasOneSteadyBanUntilBothFloodsEnd) {
+  rules.actions.linger = 0s;
+  const auto enter = [&](std::uint32_t position, bool lasts, Time now) {
+    const auto target =
+        std::make_shared<const detect::Alert::OfTarget>(detect::Alert::OfTarget{{.limit = 1}, Subject{position}, true});
+    docket.enter(
+        {.prefix = Prefix::parse("10.0.0.7"), .passed = allowance(position), .last_over = now, .lasting = lasts},
+        {.id = position, .of_target = target}, nullptr, now);
+    return docket.review(now);
+  };
+  EXPECT_EQ(enter(0, true, kNow).value().size(), 1);
+  EXPECT_FALSE(enter(3, true, kNow + 10ms));
+  EXPECT_FALSE(enter(0, true, kNow + 20ms));
+  EXPECT_FALSE(enter(0, false, kNow + 30ms));
+  EXPECT_EQ(enter(3, true, kNow + 40ms).value().at(0).passed, allowance(3));
+  EXPECT_THAT(enter(3, false, kNow + 50ms).value(), IsEmpty());
+}
+
+TEST_F(TargetLimits, ABadLimitIsRefusedWithItsCause) {
+  for (const auto& [text, cause] : std::initializer_list<std::pair<std::string_view, std::string_view>>{
+           {"host_v6_length = 32", "host_v6_length must be from 48 to 128"},
+           {"host_pps = -1", "host_pps must"},
+           {"host_pps = 1e30", "out of range"},
+           {"limit = [{ pps = 1 }]", "match must have a protocol"},
+           {"limit = [{ match = { protocol = 'udp' } }]", "needs a limit"},
+           {"limit = [{ match = { protocol = 'udp' }, sum_pps = 1 }]", "sum_pps is not a known key"},
+           {"limit = [{ match = { protocol = 'upd' }, pps = 1 }]", "protocol must be"},
+           {"limit = [{ match = { port = 53 }, pps = 1 }]", "port is not a known key"},
+           {"limit = [{ match = { source_ports = [] }, pps = 1 }]", "must list ports"},
+           {"limit = [{ match = { source_ports = [65536] }, pps = 1 }]", "must list ports"},
+           {"limit = [{ match = { protocol = 'icmp', source_ports = [1] }, pps = 1 }]", "only to TCP and UDP"},
+           {"limit = [{ match = { protocol = 'udp', tcp_flags = 'S' }, pps = 1 }]", "only to TCP"},
+           {"limit = [{ match = { tcp_flags = 'syn,ack' }, pps = 1 }]", "syn+ack"},
+           {"limit = [{ match = { tcp_flags = 'S.' }, pps = 1 }, { match = { tcp_flags = 'syn+ack' }, pps = 2 }]",
+            "both limit tcp flags S. for each prefix in 10.0.0.0/20"},
+           {"host_pps = 1\n[[group]]\nname = 'b'\nprefixes = ['10.0.0.0/20']\nhost_mbps = 1", "'a' and 'b' both limit"},
+           {"host_pps = 1\n[[group]]\nname = 'b'\nprefixes = ['10.9.0.1']\nhost_pps = 1", "holds no tracked prefix"}}) {
+    const std::string file = fmt::format("[[group]]\nname = 'a'\nprefixes = ['10.0.0.0/20']\n{}", text);
+    EXPECT_THAT([&] { std::ignore = parse(file).compile(table); },
+                testing::ThrowsMessage<Error>(HasSubstr(std::string(cause))));
+  }
+}
+
+}  // namespace
+}  // namespace tallycast::service
