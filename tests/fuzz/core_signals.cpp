@@ -1,6 +1,7 @@
 // Any signals and rates, validly signed, into a meter and a detector.
 #include "detector/detect/detector.hpp"
 #include "protocol/fast/lane.hpp"
+#include "protocol/targets/target.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -22,6 +23,8 @@ void play(Bytes input) {
   detect::DetectorOptions options{.rules = {.fallback = {.limit = {1e6}}}, .started = now, .survey = true};
   const detect::Rule all{.name = "all", .limit = {1e6}};
   options.rules.sums.push_back({all, {Key{1}, Key{2}}});
+  options.rules.targets.push_back({all, 1, 2});
+  options.on_proof = [](const detect::Alert&) {};
   detect::Detector detector(options);
   own.context.host_clock = [] { return HostClock{.synchronised = true}; };
   FastLane lane(own.context, now);
@@ -45,6 +48,10 @@ void play(Bytes input) {
     const Bytes bytes = reader.take(std::min<std::size_t>(size, reader.rest().size()));
     signal.slices = {{(kSwitchTime / 5000) - wait_ms, bytes, static_cast<std::uint16_t>(signal.run >> 16U),
                       bytes.first(bytes.size() % 8)}};
+    if (wait_ms % 4 == 2) {
+      signal.variable = kTargetStream;
+      signal.slices[0].labels = bytes;
+    }
     signal.interval_us = signal.sums_digest;
     signal.lasting = {signal.cut_share, signal.cut_share, signal.slices[0].interval_bins};
     signal.heads.resize(size % 2, {signal.tick, signal.slices});

@@ -182,7 +182,7 @@ void Actions::Actor::take_steps() {
   block_sigpipe();
   Lock lock(mutex_);
   while (!stopped_) {
-    const Time next = Clock::now() + (speaker_.is_expecting ? kShortStep : pace());
+    const Time next = Clock::now() + (speaker_.is_expecting || coordinator_.has_wishes_left() ? kShortStep : pace());
     changed_.wait_until(lock, std::min(next, coordinator_.script_log().next_due(Clock::now())),
                         [this] { return step_is_due_; });
     step_is_due_ = false;

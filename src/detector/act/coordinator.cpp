@@ -118,6 +118,7 @@ std::vector<std::string> Coordinator::step(Time now) {
   if (!crew_.is_actor() && now > configured_ + kGrace) {
     board_.mark_behind();
   }
+  has_wishes_left_ = false;
   if (crew_.is_settled(now) && crew_.is_actor()) {
     state_wishes(now);
   }
@@ -297,6 +298,7 @@ void Coordinator::state_wishes(Time now) {
       write(std::move(wish), now);
     }
   }
+  has_wishes_left_ = written > kMostWishesWritten;
   for (const Target& target : before) {
     if (const Record* old = board_.find({RecordKind::kWish, target, {}, id_})) {
       write({.subject = old->subject, .at = old->at, .until = old->until}, now);

@@ -127,6 +127,8 @@ class Coordinator {
 
   /// False if the cluster only watches, has lifted all that it did before, and has never had an order.
   [[nodiscard]] bool has_work() const;
+  /// The last step had more wishes than it could write, so the next should come soon.
+  [[nodiscard]] bool has_wishes_left() const { return has_wishes_left_; }
   const Plan& plan(Time now);
   /// The plan's routes that no speaker has accepted, and those that wait for room.
   std::size_t missing_routes(Time now);
@@ -205,6 +207,7 @@ class Coordinator {
   std::size_t left_out_ = 0;
   /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
   std::set<Target> wished_;
+  bool has_wishes_left_ = false;
   Crew::Dissent dissent_;
   /// What an actor that has read the prefixes last upheld, while this one has not.
   std::set<ingest::Prefix> vouched_;

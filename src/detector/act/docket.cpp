@@ -175,7 +175,8 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   Verdict& verdict = entry.verdict;
   const std::vector<TrafficKind> before = verdict.filters;
   // An address may pass several limits at once. The verdict stays that of the first, for as long as its flood lasts.
-  const bool has_other_limit = (alert.of_target || verdict.alert.of_target) && verdict.alert.subject() != alert.subject();
+  const bool has_other_limit =
+      (alert.of_target || verdict.alert.of_target) && verdict.alert.subject() != alert.subject();
   if (has_other_limit && now < entry.lasts_until &&
       statutes_.upholds(conviction.prefix, verdict.passed, verdict.proved)) {
     verdict.filters = joined_filters(before, conviction.filters);

@@ -29,7 +29,7 @@ std::optional<Key> LentKeys::admit(const RateTarget& target, std::size_t bucket,
     loan = loans_[place].target == target && block_of(loans_[place].key) == row.block ? &loans_[place] : nullptr;
   }
   // A full bucket takes one window to empty.
-  const auto level =
+  const std::chrono::duration<double> level =
       std::max(own.empty_at - now, Duration{}) + (row.window * (row.scale.share(amount) * (2 / kHidden) / scarcity()));
   if (level <= row.window) {
     own.empty_at = now + std::chrono::ceil<Duration>(level);
