@@ -101,6 +101,9 @@ class Node {
   /// Tells the running node of replicas that were added or retired. Throws Error, and changes nothing, unless the list
   /// extends() the one that it has.
   void set_replicas(const std::vector<NodeSpec>& replicas);
+  /// Tells it where the nodes that it knows are now. Stop a node before you move it. Throws Error, and changes nothing,
+  /// if the cluster has other shards, or moves this node.
+  void set_addresses(const Cluster& cluster);
 
  protected:
   explicit Node(std::unique_ptr<Driver> driver);

@@ -23,6 +23,7 @@ void OpenReplica::reload() {
   const std::scoped_lock held(changing_);
   const Cluster cluster = load_cluster(file_);
   detect::FileRules rules = detect::load_file_rules(file_, cluster_);
+  replica_.set_addresses(cluster);
   replica_.set_replicas(cluster.replicas);
   watch(std::move(rules));
 }

@@ -95,20 +95,6 @@ auto reader(Section& section) {
   return [&section](std::string_view key, auto& value) { read_field(section, key, value); };
 }
 
-ClusterKey load_key(const std::filesystem::path& file) {
-  const std::string digits = read_secret_file(file);
-  ClusterKey key{};
-  bool valid = digits.size() == 2 * key.size();
-  for (std::size_t i = 0; valid && i < key.size(); ++i) {
-    const char* const last = &digits[(2 * i) + 2];
-    valid = std::from_chars(&digits[2 * i], last, key.at(i), 16).ptr == last;
-  }
-  if (!valid) {
-    throw Error(fmt::format("{} must hold a key of {} hexadecimal digits", file.string(), 2 * key.size()));
-  }
-  return key;
-}
-
 /// Returns the key file's name, as the cluster file gives it.
 std::filesystem::path save_key(const ClusterKey& key, std::filesystem::path file, std::string_view extension) {
   file.replace_extension(extension);
@@ -128,10 +114,18 @@ void read_nodes(Section& top, Role role, std::vector<NodeSpec>& nodes) {
 
 }  // namespace
 
-std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role) {
-  const std::array lists{&cluster.switches, &cluster.leaves, &cluster.witnesses, &cluster.replicas,
-                         &cluster.aggregators};
-  return *lists.at(raw(role));
+ClusterKey load_key(const std::filesystem::path& file) {
+  const std::string digits = read_secret_file(file);
+  ClusterKey key{};
+  bool valid = digits.size() == 2 * key.size();
+  for (std::size_t i = 0; valid && i < key.size(); ++i) {
+    const char* const last = &digits[(2 * i) + 2];
+    valid = std::from_chars(&digits[2 * i], last, key.at(i), 16).ptr == last;
+  }
+  if (!valid) {
+    throw Error(fmt::format("{} must hold a key of {} hexadecimal digits", file.string(), 2 * key.size()));
+  }
+  return key;
 }
 
 std::string cluster_text(const Cluster& cluster, const KeyFiles& keys) {
@@ -171,8 +165,7 @@ void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std
   replace_file(file, appendix.empty() ? text : fmt::format("{}\n{}", text, appendix));
 }
 
-Cluster load_cluster(const std::filesystem::path& file) {
-  Section top = Section::parse(file);
+Cluster read_cluster(Section& top, KeyFiles& keys) {
   const unsigned version = top.require_version(kClusterFileVersion);
   Cluster cluster;
   top.read("name", cluster.name);
@@ -201,17 +194,22 @@ Cluster load_cluster(const std::filesystem::path& file) {
   for (const Role role : kAllRoles) {
     read_nodes(top, role, nodes_of(cluster, role));
   }
-  std::filesystem::path key_file;
-  std::filesystem::path other_key_file;
-  top.require("key_file", key_file);
-  top.read("other_key_file", other_key_file);
+  top.require("key_file", keys.key);
+  top.read("other_key_file", keys.other_key);
   for (const char* name : kProgramSections) {
     top.pass_over(name);
   }
   top.finish();
-  cluster.key = load_key(key_file);
-  if (!other_key_file.empty()) {
-    cluster.other_key = load_key(other_key_file);
+  return cluster;
+}
+
+Cluster load_cluster(const std::filesystem::path& file) {
+  Section top = Section::parse(file);
+  KeyFiles keys;
+  Cluster cluster = read_cluster(top, keys);
+  cluster.key = load_key(keys.key);
+  if (!keys.other_key.empty()) {
+    cluster.other_key = load_key(keys.other_key);
   }
   naming_file(file, [&] { cluster.validate(); });
   return cluster;

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/state/node_lists.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast {
@@ -25,8 +26,13 @@ std::string cluster_text(const Cluster& cluster, const KeyFiles& keys);
 /// written as they are, and are read back as relative to the file. `appendix` is TOML for the program's own sections.
 void save_cluster(const Cluster& cluster, const std::filesystem::path& file, std::string_view appendix = {});
 
-/// The list of one role's nodes, for filling in.
-std::vector<NodeSpec>& nodes_of(Cluster& cluster, Role role);
+class Section;
+
+/// All that the top level of a cluster file says to the library, but for the keys. It does not validate the cluster.
+Cluster read_cluster(Section& top, KeyFiles& keys);
+
+/// Throws Error unless the file holds a key.
+ClusterKey load_key(const std::filesystem::path& file);
 
 /// Lower-case hexadecimal, as in a key file.
 std::string to_hex(const ClusterKey& key);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/fast/view.hpp"
+#include "protocol/state/node_lists.hpp"
 #include "runtime/host_clock.hpp"
 #include "runtime/switch_loop.hpp"
 #include "runtime/witness_loop.hpp"
@@ -169,18 +170,35 @@ NodeStatus Driver::status() {
 /// The fast thread makes its own part of the change, so that it never waits for the caller.
 void Driver::set_replicas(const std::vector<NodeSpec>& replicas) {
   const auto held = lock();
-  const Cluster next{.replicas = context().with_replicas(replicas).replicas};
+  change_nodes({.replicas = context().with_replicas(replicas).replicas},
+               [&](Context& one) { one.set_replicas(replicas); });
+}
+
+void Driver::set_addresses(Cluster cluster) {
+  cluster.validate();
+  const auto held = lock();
+  const Cluster& known = context().cluster;
+  if (cluster.shards != known.shards) {
+    throw Error("a running node cannot change the number of shards");
+  }
+  for (const Role role : kAllRoles) {
+    if (!is_sharded(role)) {
+      nodes_of(cluster, role).resize(std::min(cluster.nodes(role).size(), known.nodes(role).size()));
+    }
+  }
+  change_nodes(cluster, [&](Context& one) { one.set_addresses(cluster); });
+}
+
+void Driver::change_nodes(const Cluster& nodes, const std::function<void(Context&)>& change) {
   if (fast_) {
     fast_->run([&] {
-      socket_.learn(next);
-      fast().set_replicas(replicas);
+      socket_.learn(nodes);
+      fast().change_contexts(change);
     });
   } else {
-    socket_.learn(next);
+    socket_.learn(nodes);
   }
-  for (Context& shard : contexts_) {
-    shard.set_replicas(replicas);
-  }
+  std::ranges::for_each(contexts_, change);
 }
 
 void Driver::impair(const Impairment& impairment) {

@@ -44,6 +44,7 @@ class Driver : protected Loop::Work {
   void throttle(double datagrams_per_s);
   /// See Node::set_replicas. A subclass with a further context must pass it on.
   virtual void set_replicas(const std::vector<NodeSpec>& replicas);
+  void set_addresses(Cluster cluster);
 
   /// That of the node's first shard, which also has the counts that belong to no shard.
   [[nodiscard]] const Context& context() const { return contexts_.front(); }
@@ -61,6 +62,8 @@ class Driver : protected Loop::Work {
   Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes, const Place& place);
 
   void tell_proposer(NodeId from, Bytes datagram) override;
+  /// Under the lock: has the socket learn these nodes, and then changes each context on the thread that owns it.
+  void change_nodes(const Cluster& nodes, const std::function<void(Context&)>& change);
 
   Socket socket_;
   std::unique_ptr<Loop> loop_;

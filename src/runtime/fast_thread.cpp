@@ -299,9 +299,9 @@ bool FastThread::leave_for_first(std::function<void()> task) {
   return has_room;
 }
 
-void FastThread::set_replicas(const std::vector<NodeSpec>& replicas) {
-  context_.set_replicas(replicas);
-  std::ranges::for_each(shards_, [&replicas](Context& shard) { shard.set_replicas(replicas); });
+void FastThread::change_contexts(const std::function<void(Context&)>& change) {
+  change(context_);
+  std::ranges::for_each(shards_, change);
 }
 
 std::function<void()> FastThread::add_meter(RateMeter& meter) {

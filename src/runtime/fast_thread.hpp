@@ -66,7 +66,7 @@ class FastThread final : private Network {
   /// Takes a datagram that it handles(), and that came to the first thread. False if there is no room.
   bool take(NodeId from, Bytes datagram, Time now);
   /// Only inside run().
-  void set_replicas(const std::vector<NodeSpec>& replicas);
+  void change_contexts(const std::function<void(Context&)>& change);
 
  private:
   struct SharedShortfall {

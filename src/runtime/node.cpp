@@ -56,6 +56,8 @@ bool Node::accept_loss() {
 
 void Node::set_replicas(const std::vector<NodeSpec>& replicas) { driver_->set_replicas(replicas); }
 
+void Node::set_addresses(const Cluster& cluster) { driver_->set_addresses(cluster); }
+
 void TestHooks::impair(Node& node, const Impairment& impairment) { node.driver().impair(impairment); }
 
 void TestHooks::cut(Node& node, bool deaf, bool mute) { node.driver().cut(deaf, mute); }

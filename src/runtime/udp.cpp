@@ -91,6 +91,7 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard, bool fas
       datagram_bytes_(cluster.tuning.datagram_bytes),
       addresses_(kNodeIds * shards_),
       impairer_(std::make_unique<Impairer>(self, this)) {
+  std::ranges::for_each(addresses_, [this](auto& address) { address = &learned_.front(); });
   learn(cluster);
   own_ = address_of(self, shard);
   const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
@@ -107,7 +108,7 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard, bool fas
   }
   // Nodes of one host are usually listed together.
   in_addr_t last = 0;
-  for (const sockaddr_in& address : addresses_) {
+  for (const sockaddr_in& address : learned_) {
     if (address.sin_family != 0 && std::exchange(last, address.sin_addr.s_addr) != address.sin_addr.s_addr) {
       route_mtu_ = std::min(route_mtu_, mtu_of_route(address));
     }
@@ -133,8 +134,9 @@ void Socket::open_further_queues(Queue last) {
 void Socket::steer() const {
   std::vector<sockaddr_in> peers;
   for (std::size_t slot = 0; slot < kNodeIds * shards_; ++slot) {
-    if (addresses_[slot].sin_family != 0 && (is_fabric(self_) || is_fabric(static_cast<NodeId>(slot % kNodeIds)))) {
-      peers.push_back(addresses_[slot]);
+    const sockaddr_in& address = *addresses_[slot];
+    if (address.sin_family != 0 && (is_fabric(self_) || is_fabric(static_cast<NodeId>(slot % kNodeIds)))) {
+      peers.push_back(address);
     }
   }
   std::vector<sock_filter> steps =
@@ -144,27 +146,37 @@ void Socket::steer() const {
 }
 
 void Socket::learn(const Cluster& cluster) {
+  struct News {
+    NodeId node;
+    std::size_t slot;
+    sockaddr_in address;
+    std::string_view text;
+  };
   auto known = nodes_;
-  std::vector<std::pair<std::size_t, sockaddr_in>> added;
+  std::vector<News> news;
   for (const Role role : kAllRoles) {
     const std::vector<NodeSpec>& nodes = cluster.nodes(role);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const auto [node, shards] = place_of(cluster, role, index);
-      if (address_of(node, shards.front()).sin_family == 0) {
-        added.emplace_back(slot_of(node, shards.front()), parse_address(nodes[index].address, role, index));
-        if (!known.emplace(key_of(added.back().second), node).second) {
-          throw Error(fmt::format("two nodes have the address {}", nodes[index].address));
+      const sockaddr_in address = parse_address(nodes[index].address, role, index);
+      if (const std::uint64_t old = key_of(address_of(node, shards.front())); old != key_of(address)) {
+        if (known.erase(old) != 0 && old == key_of(own_)) {
+          throw Error("a running node cannot change its own address");
         }
+        news.push_back({node, slot_of(node, shards.front()), address, nodes[index].address});
       }
     }
   }
-  // Sending threads read the other addresses meanwhile, so those are not written again.
-  for (const auto& [slot, address] : added) {
-    addresses_[slot] = address;
+  for (const News& one : news) {
+    if (!known.emplace(key_of(one.address), one.node).second) {
+      throw Error(fmt::format("two nodes have the address {}", one.text));
+    }
+  }
+  for (const News& one : news) {
+    addresses_[one.slot] = &learned_.emplace_back(one.address);
   }
   nodes_ = std::move(known);
-  // Other nodes steer by the switches and leaves alone, and those never change.
-  if (queues_.size() > 1 && is_fabric(self_)) {
+  if (queues_.size() > 1 && !news.empty()) {
     steer();
   }
 }

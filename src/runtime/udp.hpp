@@ -39,14 +39,14 @@ class Socket {
   }
   /// The family is zero for a node that the cluster lacks.
   [[nodiscard]] const sockaddr_in& address_of(NodeId node, std::uint8_t shard = 0) const {
-    return addresses_.at(slot_of(node, shard));
+    return *addresses_.at(slot_of(node, shard)).load(std::memory_order_acquire);
   }
   /// Where a datagram or a train for that node must go.
   [[nodiscard]] const sockaddr_in& address_for(NodeId node, Bytes datagram) const {
-    return addresses_.at(slot_of(node, Frame::shard_of(datagram, shards_)));
+    return address_of(node, Frame::shard_of(datagram, shards_));
   }
   [[nodiscard]] std::optional<NodeId> node_at(const sockaddr_in& address) const;
-  /// Takes the addresses of the nodes that it does not know yet. If it throws Error, it has taken none.
+  /// Takes the addresses of the nodes that are new or have moved. If it throws Error, it has taken none.
   void learn(const Cluster& cluster);
   void time_arrivals() const;
   /// Another socket with the same address, which only sends. Threads that share one fight over its counters. Unlike the
@@ -77,8 +77,10 @@ class Socket {
   NodeId self_;
   std::size_t shards_;
   std::size_t datagram_bytes_;
-  /// By shard.
-  std::vector<sockaddr_in> addresses_;
+  /// All that any node has had, and first an empty one. Sending threads may still point at an old one.
+  std::deque<sockaddr_in> learned_{sockaddr_in{}};
+  /// By shard. They point into `learned_`.
+  std::vector<std::atomic<const sockaddr_in*>> addresses_;
   absl::flat_hash_map<std::uint64_t, NodeId> nodes_;
   sockaddr_in own_{};
   /// By Queue.

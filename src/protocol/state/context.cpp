@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/state/node_lists.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -77,6 +79,20 @@ void Context::set_replicas(const std::vector<NodeSpec>& replicas) {
     }
     cluster_.replicas[index].retired = replicas[index].retired;
     has_takers_of_updates_ = has_takers_of_updates_ || replicas[index].takes == Takes::kUpdates;
+  }
+}
+
+void Context::set_addresses(const Cluster& whole) {
+  for (const Role role : kAllRoles) {
+    const std::vector<NodeSpec>& moved = whole.nodes(role);
+    std::size_t id = id_of(node_id(role, 0));
+    for (NodeSpec& node : nodes_of(cluster_, role)) {
+      if (id < moved.size() && (node.address != moved[id].address || node.http != moved[id].http)) {
+        node.address = moved[id].address;
+        node.http = moved[id].http;
+      }
+      ++id;
+    }
   }
 }
 

@@ -96,8 +96,10 @@ class Context {
   [[nodiscard]] Cluster with_replicas(const std::vector<NodeSpec>& replicas) const;
   /// For a list that with_replicas() accepts. References to the replicas stay valid.
   void set_replicas(const std::vector<NodeSpec>& replicas);
+  /// For the nodes that both have, with the same shards.
+  void set_addresses(const Cluster& whole);
 
-  /// Only its replicas ever change.
+  /// Only its replicas and addresses ever change.
   const Cluster& cluster = cluster_;
   const Layout layout;
   const NodeId self;

@@ -268,6 +268,16 @@ TEST_F(Udp, OnlyItsPeersReachTheFastLanesSocket) {
   expect(newcomer, kSwitch, sender, SwitchQueues::kSignals);
 }
 
+TEST_F(Udp, ANodeThatHasMovedIsKnownOnlyAtItsNewAddress) {
+  cluster.switches[0].address = ports.take_address();
+  EXPECT_THROW(sender.learn(cluster), Error);
+  const Socket moved(cluster, kSwitch);
+  receiver.learn(cluster);
+  expect_datagrams_arrive_whole(moved, receiver);
+  EXPECT_EQ(receiver.node_at(sender.address_of(kSwitch)), std::nullopt);
+  EXPECT_EQ(receiver.address_of(kSwitch).sin_port, moved.address_of(kSwitch).sin_port);
+}
+
 TEST_F(Udp, UpdatesThatOverflowASwitchCrowdOutNoSignalOrRise) {
   const int little = 65'536;
   for (const Queue queue : {SwitchQueues::kUpdates, SwitchQueues::kSignals, SwitchQueues::kRises}) {
