@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <thread>
 
 #include "cli/clashes.hpp"
+#include "cli/followers.hpp"
 #include "cli/own_folders.hpp"
 #include "cli/text_output.hpp"
 #include "detector/ingest/prefix_file.hpp"
@@ -19,7 +19,6 @@
 #include "detector/service/prefix_api.hpp"
 #include "detector/service/rules_file.hpp"
 #include "detector/service/settings.hpp"
-#include "detector/service/start_files.hpp"
 #include "protocol/fast/view.hpp"
 
 namespace tallycast::cli {
@@ -28,10 +27,6 @@ namespace {
 using service::Settings;
 
 constexpr auto kReloadLimit = std::chrono::seconds(30);
-constexpr auto kChangeLimit = std::chrono::seconds(60);
-constexpr auto kFollowLimit = std::chrono::seconds(10);
-/// The exit status when a change may or may not have been made.
-constexpr int kOutcomeUnknown = 3;
 
 /// Why a node does not run by these files. Empty if it does.
 std::string objection(const Settings& settings, const service::Json& expected, const service::Answer& answer) {
@@ -46,18 +41,17 @@ std::string objection(const Settings& settings, const service::Json& expected, c
     }
   }
   if (!files.empty()) {
-    return fmt::format("its files differ from these. Copy {} there, then run `tallycast reload`",
+    return fmt::format("its files differ from these. Run `tallycast apply`, or copy {} there and reload",
                        fmt::join(files, " and "));
   }
   const std::string others = service::other_settings(answer.body, expected);
-  return others.empty()
-             ? ""
-             : fmt::format("it has other {} than {}. Copy that there, then restart it", others, settings.file.string());
+  return others.empty() ? ""
+                        : fmt::format("it has other {} than {}. {}", others, settings.file.string(), service::kRemedy);
 }
 
 int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused) {
   const service::ClusterDigests digests = service::ClusterDigests::of(settings.cluster);
-  const std::vector<std::string> inputs = service::input_digests(settings);
+  const std::vector<std::string> inputs = settings.input_digests();
   const service::Client client = service::operator_client(settings);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
@@ -106,65 +100,6 @@ int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional
 bool runs_here(const NodeSpec& node) {
   std::error_code absent;
   return node.address.starts_with("127.") || exists(node.data_dir, absent);
-}
-
-/// Those that answer, and run this numbering and the latest history of the cluster. The ones that are ready come first.
-std::vector<service::NodeName> running_followers(const Settings& settings) {
-  const std::string variables = service::ClusterDigests::of(settings.cluster).variables;
-  const std::vector<service::NodeName> nodes = service::followers_of(settings.cluster);
-  const auto answers = service::operator_client(settings).ask_all(nodes, {.path = "/v1/status"});
-  std::uint64_t latest = 0;
-  for (const service::Answer& answer : answers) {
-    latest = std::max(latest, service::generation_of(answer));
-  }
-  std::vector<service::NodeName> running;
-  for (const bool ready : {true, false}) {
-    for (std::size_t i = 0; i < nodes.size(); ++i) {
-      const bool is_refused = ready && nodes[i].role == Role::kReplica && service::generation_of(answers[i]) < latest;
-      if (!is_refused && answers[i].body.value("variables", "") == variables &&
-          answers[i].body.value("ready", false) == ready) {
-        running.push_back(nodes[i]);
-      }
-    }
-  }
-  return running;
-}
-
-/// A change is safe to repeat, so a replica that is cut off from the witnesses gives way to the next.
-service::Answer send_changes(const Settings& settings, std::span<const service::NodeName> running, std::string body) {
-  constexpr std::size_t kMostTries = 3;
-  const service::Call call{service::kPrefixesPath, {}, service::Method::kPost, std::move(body), kChangeLimit};
-  service::Answer answer{.body = {{"error", "no replica of this cluster is running; see `tallycast status`"}}};
-  bool may_have_changed = false;
-  std::size_t tries = 0;
-  for (const service::NodeName node : running) {
-    if (node.role == Role::kReplica && tries++ < kMostTries) {
-      answer = service::Client(settings.cluster).ask(node, call);
-      if (answer.status != 0 && answer.status < service::http_status::kInternal) {
-        break;
-      }
-      may_have_changed = may_have_changed || answer.is_lost ||
-                         (answer.status != 0 && answer.status != service::http_status::kUnavailable);
-    }
-  }
-  answer.is_lost = may_have_changed;
-  return answer;
-}
-
-/// Returns those that still lack some of so many changes when the time is up.
-std::vector<service::NodeName> await_followers(const Settings& settings, std::vector<service::NodeName> behind,
-                                               std::size_t changes) {
-  for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    const auto answers = service::operator_client(settings).ask_all(behind, {.path = "/v1/status"});
-    const std::vector<service::NodeName> asked = std::exchange(behind, {});
-    for (std::size_t i = 0; i < asked.size(); ++i) {
-      if (answers[i].body.value("prefix_changes", std::size_t{0}) < changes) {
-        behind.push_back(asked[i]);
-      }
-    }
-  }
-  return behind;
 }
 
 }  // namespace
@@ -245,14 +180,9 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   const Settings settings = Settings::load(cluster);
   settings.require_detector();
   const std::vector<service::NodeName> running = running_followers(settings);
-  const service::Answer answer = send_changes(settings, running, std::move(body));
-  if (!answer.ok() && !answer.is_lost) {
-    throw Error(fmt::format("nothing was changed, because {}", answer.error()));
-  }
+  const service::Answer answer = send_change(settings, running, service::kPrefixesPath, std::move(body));
   if (!answer.ok()) {
-    fmt::print(stderr, "tallycast: some or all of the changes may have been made, so run this again: {}\n",
-               answer.error());
-    return kOutcomeUnknown;
+    return report_failure(answer);
   }
   fmt::print("Changes recorded: {}\nRoom for more prefixes: {}\n", grouped(answer.body.value("changed", 0U)),
              grouped(answer.body.value("room", 0U)));

@@ -117,9 +117,7 @@ int init(const InitOptions& options) {
       HostPort::parse(node.address);
       node.http = node.address;
       node.name = role == Role::kReplica ? name_for(text, nodes) : "";
-      if (role == Role::kWitness || role == Role::kReplica) {
-        node.data_dir = options.data_dir / fmt::format("{}-{}", name_of(role), nodes.size());
-      }
+      node.data_dir = options.data_dir / fmt::format("{}-{}", name_of(role), nodes.size());
       nodes.push_back(std::move(node));
     }
   }

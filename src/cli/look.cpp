@@ -12,7 +12,6 @@
 #include "detector/service/attacks_api.hpp"
 #include "detector/service/health.hpp"
 #include "detector/service/settings.hpp"
-#include "detector/service/start_files.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::cli {
@@ -273,8 +272,7 @@ int status(const LookOptions& options) {
     const Answer answer = viewer.ask({.path = "/v1/status"});
     return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true ? 0 : 1;
   }
-  const Answer answer{service::http_status::kOk,
-                      service::survey(viewer.client(), service::input_digests(viewer.settings()))};
+  const Answer answer{service::http_status::kOk, service::survey(viewer.client(), viewer.settings().input_digests())};
   return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true ? 0 : 1;
 }
 

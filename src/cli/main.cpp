@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "bench/command.hpp"
+#include "cli/apply.hpp"
 #include "cli/backup.hpp"
 #include "cli/change.hpp"
 #include "cli/demo.hpp"
@@ -15,6 +16,7 @@
 #include "cli/found.hpp"
 #include "cli/ingress.hpp"
 #include "cli/init.hpp"
+#include "cli/join.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/look.hpp"
 #include "cli/renumber.hpp"
@@ -176,6 +178,15 @@ class CommandLine {
     command.add_option("--data-dir", init_.data_dir, "Holds each node's folder [/var/lib/tallycast]")->type_name("DIR");
     add_cluster_command(app_, "found", "Begin a cluster that init wrote, once its witnesses run",
                         [this] { return found(look_.cluster); });
+    CLI::App& joining =
+        add_command(app_, "join", "Fetch a running cluster's files to a new host", [this] { return cli::join(join_); });
+    joining.add_option("--key", join_.key_file, "The cluster key, in the folder that is to get the other files")
+        ->required()
+        ->type_name("FILE");
+    joining.add_option("--witnesses", join_.witnesses, "Their HTTP addresses. One that answers is enough")
+        ->required()
+        ->delimiter(',')
+        ->type_name("HOST:PORT");
   }
 
   void add_node(Role role) {
@@ -269,7 +280,11 @@ class CommandLine {
 
   void add_changes() {
     add_cluster_command(app_, "check", "Validate a cluster's files", [this] { return check(look_.cluster); });
-    add_cluster_command(app_, "reload", "Apply changed rules, prefixes and ingresses",
+    CLI::App& applying = add_cluster_command(app_, "apply", "Give every node the cluster file and the rules here",
+                                             [this] { return cli::apply(look_.cluster, apply_); });
+    applying.add_option("--prefixes", apply_.prefixes, "Track exactly the prefixes in this list")->type_name("FILE");
+    applying.add_flag("--dry-run", apply_.dry_run, "Only show the difference, and what would be refused");
+    add_cluster_command(app_, "reload", "Have every node read its own host's files again",
                         [this] { return reload(look_.cluster); });
     CLI::App& resharding = add_cluster_command(app_, "reshard", "Change the number of shards of a stopped cluster",
                                                [this] { return reshard(look_.cluster, reshard_); });
@@ -355,6 +370,8 @@ class CommandLine {
   std::function<int()> chosen_;
   LocalPlan plan_;
   InitOptions init_;
+  ApplyOptions apply_;
+  JoinOptions join_;
   LookOptions look_;
   MoveOptions move_;
   ReshardOptions reshard_;

@@ -80,7 +80,7 @@ def test_an_ingress_comes_and_goes_with_no_restart_and_its_counts_stay(up, tmp_p
 def test_an_input_can_name_its_replicas(up):
     cluster = up()
     named = cluster.file.read_text().replace('data_dir = "replica-1"', 'name = "lon1"\ndata_dir = "replica-1"')
-    cluster.file.write_text(named + '[[input]]\nreplicas = ["par1"]\ninterface = "lo"\n')
+    cluster.file.write_text(named + '[[input]]\nreplicas = ["par1"]\npcap = "p"\nstart_file = "s"\n')
     assert 'input.replicas there is no replica "par1"' in cluster.run("check", status=1).stderr
     cluster.file.write_text(cluster.file.read_text().replace("par1", "lon1"))
     assert cluster.run("reload", status=1).stderr.startswith("replica 1 (lon1): These have changed")

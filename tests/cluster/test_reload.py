@@ -22,7 +22,13 @@ def replace_in(file, old, new):
     "name, old, new, part, nodes",
     [
         ("cluster.toml", "tick_ms = 10", "tick_ms = 20", "tuning", 8),
-        ("cluster.toml", "[service]", '[[input]]\nreplicas = [1]\ninterface = "lo"\n[service]', "input", 1),
+        (
+            "cluster.toml",
+            "[service]",
+            '[[input]]\nreplicas = [1]\npcap = "p"\nstart_file = "s"\n[service]',
+            "captures",
+            1,
+        ),
         ("cluster.toml", '"cluster.key"', '"api-token"', "cluster key", 8),
         ("cluster.toml", "tick_ms", "tick", "tuning.tick is not a known key", 8),
     ],

@@ -6,18 +6,17 @@
 
 namespace tallycast::service {
 
-Configuration Configuration::of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules) {
+Configuration Configuration::of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules, Fit fit) {
   Configuration made{std::move(table), std::move(rules)};
   act::Misfits misfits;
   made.compiled = made.rules.compile(*made.table, &misfits);
   made.compiled.names = made.table->names();
   made.misfit = misfits.empty() ? "" : fmt::format("{}: {}", made.rules.file.string(), misfits.front());
-  return made;
+  return fit == Fit::kAny || made.misfit.empty() ? std::move(made) : throw Error(made.misfit);
 }
 
 Configuration Configuration::load(const Settings& settings, std::shared_ptr<const ingest::PrefixTable> table) {
-  Configuration read = of(std::move(table), RulesFile::load(settings));
-  return read.misfit.empty() ? std::move(read) : throw Error(read.misfit);
+  return of(std::move(table), RulesFile::load(settings), Fit::kWhole);
 }
 
 void Configuration::require_fit(const ingest::PrefixTable& now, const ingest::PrefixTable& next) const try {

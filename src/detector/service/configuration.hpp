@@ -7,6 +7,9 @@
 
 namespace tallycast::service {
 
+/// How much of the rules must fit the prefixes.
+enum class Fit : std::uint8_t { kAny, kWhole };
+
 struct Configuration {
   std::shared_ptr<const ingest::PrefixTable> table;
   RulesFile rules;
@@ -14,8 +17,9 @@ struct Configuration {
   /// Why some rule cannot apply to all of the traffic that it names. Empty if all can.
   std::string misfit;
 
-  /// A node must follow the witnesses' prefixes whatever its rules say, so this applies as much of them as fits.
-  static Configuration of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules);
+  /// A node must follow the witnesses' prefixes whatever its rules say, so this applies as much of them as fits. With
+  /// Fit::kWhole it throws Error instead, naming the file.
+  static Configuration of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules, Fit fit = Fit::kAny);
   /// Reads the rules. Throws Error, naming the file, unless they all fit.
   static Configuration load(const Settings& settings, std::shared_ptr<const ingest::PrefixTable> table);
 

@@ -65,9 +65,6 @@ ExporterOwners::ExporterOwners(const Settings& settings, std::uint16_t id, const
       roster_(&roster),
       replica_(&replica),
       inputs_(&inputs),
-      listens_(std::ranges::any_of(
-          settings.inputs,
-          [id](const InputSpec& input) { return input.listener && std::ranges::count(input.replicas, id) != 0; })),
       file_(settings.cluster.replicas[id].data_dir / "owned-exporters") {}
 
 void ExporterOwners::start() {
@@ -82,7 +79,11 @@ void ExporterOwners::start() {
   }
   // The folder may be a copy of another replica's.
   std::erase_if(owned_, [this](const OwnerRecord& record) { return record.owner != id_; });
-  if (listens_ || !owned_.empty()) {
+  start_if_needed();
+}
+
+void ExporterOwners::start_if_needed() {
+  if (!ownership_ && (inputs_->has_listened() || !owned_.empty())) {
     started_ = Clock::now();
     ownership_.emplace(id_, register_of(*replica_, 0), static_cast<Host&>(*this), owned_, started_);
     releases_from_ = ownership_->releases_from();
@@ -131,11 +132,12 @@ bool ExporterOwners::settle_waiting() {
 }
 
 void ExporterOwners::poll() {
-  if (!listens_) {
+  if (!inputs_->has_listened()) {
     return;
   }
   const Time now = Clock::now();
   const std::scoped_lock lock(mutex_);
+  start_if_needed();
   inputs_->with_tally([&](ingest::Tally& tally) {
     for (const OwnerRecord& record : owned_) {
       for (const ingest::Address& sender : record.senders) {
@@ -289,7 +291,7 @@ std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterG
 
 void ExporterOwners::report(NodeReport& report) const {
   const std::vector<std::uint16_t> silent =
-      listens_ ? replica_->freshness().silent_publishers : std::vector<std::uint16_t>();
+      inputs_->has_listened() ? replica_->freshness().silent_publishers : std::vector<std::uint16_t>();
   std::size_t troubles = 0;
   const std::scoped_lock lock(mutex_);
   inputs_->with_tally([&](ingest::Tally& tally) {

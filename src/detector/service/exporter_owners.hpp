@@ -48,6 +48,8 @@ class ExporterOwners final : private Ownership::Host {
   [[nodiscard]] bool is_retired(std::uint16_t replica) const override;
   [[nodiscard]] std::int64_t unix_ms(Time time) const override;
 
+  /// Starts the thread, once the replica has anything to do with exporters. Only under the lock.
+  void start_if_needed();
   void run(const std::stop_token& stop);
   bool settle(std::size_t cell);
   /// False as soon as one of them cannot be settled.
@@ -60,7 +62,6 @@ class ExporterOwners final : private Ownership::Host {
   const Roster* roster_;
   Replica* replica_;
   Inputs* inputs_;
-  bool listens_;
   std::filesystem::path file_;
   Time started_;
   bool is_holding_ = false;

@@ -101,10 +101,11 @@ class Findings {
     } else {
       const Loaded loaded{.inputs = node.role == Role::kReplica && node.id < inputs_.size() ? inputs_[node.id] : ""};
       if (const std::string others = other_settings(status, to_json(own_, loaded)); !others.empty()) {
-        note(node,
-             fmt::format("It runs with other {} than this cluster file has. Give it the same file, and restart it.",
-                         others));
+        note(node, fmt::format("It runs with other {} than this cluster file has. {}.", others, kRemedy));
       }
+    }
+    if (status.contains("revision")) {
+      revisions_[status["revision"].get<std::uint64_t>()].push_back(node);
     }
     if (status.contains("version")) {
       releases_[status.value("version", "")].push_back(node);
@@ -136,6 +137,12 @@ class Findings {
         problems.push_back(fmt::format(
             "{}: Release {} runs here, and another elsewhere. They may not understand each other: finish the upgrade.",
             list(nodes, cluster), release));
+      }
+    }
+    for (const auto& [number, nodes] : revisions_) {
+      if (const std::uint64_t latest = revisions_.rbegin()->first; number < latest) {
+        problems.push_back(fmt::format("{}: Revision {} has not arrived. If that lasts, check the way to the others.",
+                                       list(nodes, cluster), latest));
       }
     }
     add_prefix_problems(problems);
@@ -199,6 +206,7 @@ class Findings {
   std::map<std::string, Group> notes_;
   std::map<std::string, Group> releases_;
   std::set<unsigned> wires_;
+  std::map<std::uint64_t, Group> revisions_;
   /// By their number and their digest.
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };

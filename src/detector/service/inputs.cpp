@@ -1,8 +1,10 @@
 #include "detector/service/inputs.hpp"
 
 #include <fmt/format.h>
+#include <net/if.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <iterator>
@@ -38,6 +40,31 @@ bool others_listen(const Settings& settings, std::uint16_t id) {
   });
 }
 
+/// A replica's interfaces and listeners. The text of each differs from that of any that must be opened otherwise.
+std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
+  std::vector<InputSpec> own;
+  std::ranges::copy_if(settings.inputs, std::back_inserter(own), [id](const InputSpec& input) {
+    return input.pcap.empty() && std::ranges::count(input.replicas, id) != 0;
+  });
+  for (InputSpec& input : own) {
+    if (input.listener && others_listen(settings, id)) {
+      input.listener->is_contested = true;
+      input.text += "contested";
+    }
+  }
+  return own;
+}
+
+/// What only one source on a host can have: an interface, or a port.
+std::string place_of(const InputSpec& input) {
+  return input.listener ? input.listener->listen.substr(input.listener->listen.rfind(':')) : input.interface;
+}
+
+std::unique_ptr<ingest::Source> open(const InputSpec& input, bool was_lost) {
+  return input.listener ? ingest::open_listener(*input.listener)
+                        : ingest::open_interface(input.interface, input.inside, was_lost);
+}
+
 }  // namespace
 
 void write_start_file(const std::filesystem::path& file, Time start) {
@@ -48,20 +75,9 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
     : id_(id),
       replica_(&replica),
       traffic_(replica.variable(kTrafficVariable)),
-      host_interfaces_(settings.interfaces_beside(id)),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
   for (const InputSpec& input : settings.inputs) {
-    if (std::ranges::count(input.replicas, id) == 0) {
-      continue;
-    }
-    if (input.listener) {
-      ingest::ExporterOptions options = *input.listener;
-      options.is_contested = others_listen(settings, id);
-      sources_.push_back(ingest::open_listener(options));
-    } else if (input.pcap.empty()) {
-      interfaces_.emplace(sources_.size(), input);
-      sources_.push_back(ingest::open_interface(input.interface, input.inside));
-    } else {
+    if (!input.pcap.empty() && std::ranges::count(input.replicas, id) != 0) {
       // If the capture has already begun, an earlier life has counted that part.
       waiting_.push_back(
           {input.start_file,
@@ -72,13 +88,77 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
                            [&](std::uint32_t reader) { return !settings.cluster.replicas[reader].retired; });
     }
   }
-  if (const std::string overlap = interfaces_.empty() ? "" : ingest::overlap_among(host_interfaces_);
-      !overlap.empty()) {
-    throw Error(overlap);
+  set(settings);
+  if (!settings.applied && !(failures_.empty() && overlap_.empty())) {
+    throw Error(failures_.empty() ? overlap_ : failures_.begin()->second);
   }
-  if (!sources_.empty() || !waiting_.empty()) {
+}
+
+void Inputs::set(const Settings& settings) {
+  const std::scoped_lock alone(tending_);
+  if (is_stopped_) {
+    return;
+  }
+  std::vector<InputSpec> added = live_inputs(settings, id_);
+  std::erase_if(live_, [&](const auto& old) {
+    if (const auto same = std::ranges::find(added, old.second.text, &InputSpec::text); same != added.end()) {
+      added.erase(same);
+      return false;
+    }
+    replace(old.first, nullptr);
+    return true;
+  });
+  for (InputSpec& input : added) {
+    has_listened_ = has_listened_ || input.listener;
+    live_.emplace(sources_.size(), std::move(input));
+    replace(sources_.size(), nullptr);
+  }
+  host_interfaces_ = settings.interfaces_beside(id_);
+  tend();
+  if (adder_ == nullptr && !(live_.empty() && waiting_.empty())) {
     adder_ = &traffic_.make_adder();
   }
+  std::set<std::uint32_t> readers;
+  for (const InputSpec& input : settings.inputs) {
+    readers.insert(input.replicas.begin(), input.replicas.end());
+  }
+  for (std::uint32_t replica = 0; replica < settings.cluster.replicas.size(); ++replica) {
+    lacks_input_.at(replica) = !readers.contains(replica);
+  }
+  std::string digest = settings.input_digests().at(id_);
+  const std::scoped_lock lock(mutex_);
+  digest_.swap(digest);
+}
+
+void Inputs::try_out(const Settings& settings) const {
+  const std::scoped_lock alone(tending_);
+  for (const InputSpec& input : live_inputs(settings, id_)) {
+    const auto has_its_place = [&input](const auto& old) { return place_of(old.second) == place_of(input); };
+    if (std::ranges::any_of(live_, has_its_place)) {
+      continue;
+    }
+    if (input.listener) {
+      std::ignore = open(input, false);
+      continue;
+    }
+    // Opening an interface would change its settings.
+    if (::if_nametoindex(input.interface.c_str()) == 0) {
+      throw Error(fmt::format("its host has no interface {}", input.interface));
+    }
+    const Descriptor probe(checked(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "capturing needs CAP_NET_RAW"));
+    if (std::string overlap = ingest::overlap_among(settings.interfaces_beside(id_)); !overlap.empty()) {
+      throw Error(overlap);
+    }
+  }
+}
+
+bool Inputs::may_have_input(std::uint16_t replica) const {
+  return replica >= lacks_input_.size() || !lacks_input_.at(replica);
+}
+
+std::string Inputs::digest() const {
+  const std::scoped_lock lock(mutex_);
+  return digest_;
 }
 
 void Inputs::use_targets(const ingest::PrefixTable& table, const RulesFile& rules) {
@@ -122,6 +202,7 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   } else {
     tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
     tally_->swap_targets(first_targets_);
+    sampler_ = &tally_->sampler();
   }
   tally_->follow(table);
   if (starts_sparing) {
@@ -145,6 +226,8 @@ void Inputs::run(const std::stop_token& stop) {
     waits.assign({{waker_.fd(), POLLIN}});
     {
       const std::scoped_lock lock(mutex_);
+      is_closing_ = false;
+      turned_.notify_one();
       pull();
       for (const auto& source : sources_ | std::views::filter(is_open)) {
         waits.push_back({source->descriptor(), POLLIN});
@@ -183,6 +266,8 @@ void Inputs::note_added_until(Time time) {
 }
 
 void Inputs::stop() {
+  const std::scoped_lock alone(tending_);
+  is_stopped_ = true;
   if (thread_.request_stop()) {
     ::eventfd_write(waker_.fd(), 1);
     thread_.join();
@@ -192,37 +277,55 @@ void Inputs::stop() {
 }
 
 void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   sources_.resize(std::max(sources_.size(), place + 1));
   sources_[place].swap(source);
+  // A first pull skips the backlog, so it must not wait for the thread.
+  if (tally_ && sources_[place]) {
+    pull();
+  }
+  failures_.erase(place);
   ::eventfd_write(waker_.fd(), 1);
+  // A socket keeps its port for as long as the thread waits on it.
+  is_closing_ = tally_ && source;
+  turned_.wait(lock, [this] { return !is_closing_; });
+  if (tally_ && source) {
+    source->pull(Clock::now(), *tally_);
+  }
 }
 
-void Inputs::tend_interfaces() {
+void Inputs::tend() {
   next_tending_ = Clock::now() + kTendingInterval;
-  const std::string overlap = ingest::overlap_among(host_interfaces_);
-  for (const auto& [place, input] : interfaces_) {
+  const auto is_interface = [](const auto& one) { return !one.second.interface.empty(); };
+  const std::string overlap = std::ranges::any_of(live_, is_interface) ? ingest::overlap_among(host_interfaces_) : "";
+  for (const auto& [place, input] : live_) {
     std::unique_lock lock(mutex_);
-    overlap_ = overlap;
-    const bool lost = !sources_[place] || sources_[place]->lost();
+    const bool is_lost = !sources_[place] || sources_[place]->lost();
+    const bool has_lapsed = sources_[place] || !overlap_.empty();
     lock.unlock();
     try {
-      if (lost || !overlap.empty()) {
-        replace(place, overlap.empty() ? ingest::open_interface(input.interface, input.inside, lost) : nullptr);
+      if (!overlap.empty() && !input.interface.empty()) {
+        replace(place, nullptr);
+      } else if (is_lost) {
+        replace(place, open(input, has_lapsed));
       } else {
         sources_[place]->tend();
       }
     } catch (const Error& error) {
-      // It is not back yet. A lost source goes on saying so, but one that was closed cannot.
-      lock.lock();
-      overlap_ = sources_[place] ? "" : error.what();
+      // A lost source goes on saying so, but one that is closed cannot.
+      if (lock.lock(); !sources_[place]) {
+        failures_[place] = error.what();
+      }
     }
   }
+  const std::scoped_lock lock(mutex_);
+  overlap_ = overlap;
 }
 
 void Inputs::poll() {
-  if (!interfaces_.empty() && Clock::now() >= next_tending_) {
-    tend_interfaces();
+  const std::scoped_lock alone(tending_);
+  if (!live_.empty() && Clock::now() >= next_tending_) {
+    tend();
   }
   const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
   if (due != waiting_.end()) {
@@ -273,6 +376,9 @@ void Inputs::report(NodeStatus& status, const RateLimit& limit, Duration within)
   }
   if (!overlap_.empty()) {
     status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));
+  }
+  for (const auto& [place, cause] : failures_) {
+    status.weaken("input_down", fmt::format("An input is not read: {}.", cause));
   }
   // The meters learn of an interval only from tracked samples, and there may be none until a flood comes.
   if (interval > Duration{} && limit.rate != Rate{}) {

@@ -6,10 +6,10 @@ namespace tallycast::service {
 
 LibraryAggregator::LibraryAggregator(const Settings& settings, std::uint16_t id)
     : settings_(&settings), aggregator_(settings.cluster, id) {
-  LibraryAggregator::reload();
+  LibraryAggregator::reload(settings, Fit::kWhole);
 }
 
-void LibraryAggregator::reload() {
+void LibraryAggregator::reload(const Settings& /*next*/, Fit /*fit*/) {
   const detect::FileRules all = detect::load_file_rules(settings_->file, settings_->cluster);
   std::erase_if(meters_, [&all](const auto& entry) { return !all.contains(entry.first); });
   for (const auto& [variable, rules] : all) {

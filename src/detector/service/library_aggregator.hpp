@@ -18,7 +18,7 @@ class LibraryAggregator final : public NodeService {
   void start() override { aggregator_.start(); }
   Node& node() override { return aggregator_; }
   [[nodiscard]] NodeReport report() const override { return {aggregator_.status()}; }
-  void reload() override;
+  void reload(const Settings& next, Fit fit) override;
 
  private:
   const Settings* settings_;

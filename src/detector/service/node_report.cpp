@@ -152,6 +152,7 @@ Json to_json(const NodeReport& report) {
                {"ready", status.ready},
                {"failed", status.failed},
                {"run", fmt::format("{:016x}", status.run)},
+               {"revision", report.revision},
                {"problems", status.problems}};
   if (report.shard) {
     json["shard"] = *report.shard;

@@ -21,7 +21,7 @@ struct Loaded {
   std::string prefix_digest;
   /// RulesFile::digest.
   std::string rules;
-  /// A replica's, from input_digests().
+  /// A replica's, from Settings::input_digests().
   std::string inputs;
 };
 
@@ -39,6 +39,8 @@ struct NodeReport {
   /// A replica's, if it has one.
   std::string name;
   ClusterDigests digests;
+  /// The number of the latest that it has taken.
+  std::uint64_t revision = 0;
   /// A witness's, if there are several.
   std::optional<std::size_t> shard;
   /// The rest is for replicas and aggregators.
@@ -58,7 +60,7 @@ Json to_json(const Freshness& freshness);
 /// The answer of /v1/reload.
 Json to_json(const ClusterDigests& digests, const std::optional<Loaded>& loaded);
 
-/// Names the settings that need a restart and differ between two answers of /v1/reload or /v1/status, or is empty.
+/// Names the settings that differ between two answers of /v1/reload or /v1/status, or is empty.
 std::string other_settings(const Json& theirs, const Json& ours);
 
 /// The fields "state", "causes" and "sure".

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "detector/service/apply/apply_api.hpp"
+#include "detector/service/apply/join_api.hpp"
 #include "detector/service/back_off.hpp"
 #include "detector/service/backup_api.hpp"
 #include "detector/service/health.hpp"
@@ -50,14 +52,14 @@ class PlainNode final : public NodeService {
   std::unique_ptr<Node> node_;
 };
 
-std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, NodeName name,
-                                          const ReplicaOptions& options) {
+std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                                          NodeName name, const ReplicaOptions& options) {
   if (name.role == Role::kReplica) {
     settings.require_detector();
-    return std::make_unique<TrafficReplica>(settings, roster, name.id, options);
+    return std::make_unique<TrafficReplica>(settings, roster, revisions, name.id, options);
   }
   if (name.role == Role::kAggregator && settings.detects()) {
-    return std::make_unique<TrafficAggregator>(settings, roster, name.id);
+    return std::make_unique<TrafficAggregator>(settings, roster, revisions, name.id);
   }
   if (name.role == Role::kAggregator) {
     return std::make_unique<LibraryAggregator>(settings, name.id);
@@ -67,20 +69,24 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
 
 class RunningNode {
  public:
-  RunningNode(const Settings& settings, NodeName name, const NodeOptions& options)
+  RunningNode(const Settings& settings, RevisionFollower& revisions, NodeName name, const NodeOptions& options)
       : name_(name),
         spec_(&name.in(settings.cluster)),
         embeds_(!settings.detects()),
+        revisions_(&revisions),
         roster_(settings.cluster),
-        node_(make_service(settings, roster_, name, options.replica)),
-        reloader_(settings, name, roster_, *node_),
+        node_(make_service(settings, roster_, revisions, name, options.replica)),
+        reloader_(settings, revisions.latest(), name, roster_, *node_),
         backups_(settings.cluster, name, *node_),
         server_(spec_->http) {
     node_->start();
     TestHooks::impair(node_->node(), options.impairment);
+    if (settings.detects()) {
+      following_ = revisions.start(roster_, std::bind_front(&Reloader::take, &reloader_));
+    }
     log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
-    server_.serve(settings, name, routes());
+    server_.serve(settings, name, routes(settings));
   }
 
   /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
@@ -107,7 +113,10 @@ class RunningNode {
     return true;
   }
 
-  bool stop() { return node_->stop(); }
+  bool stop() {
+    revisions_->stop();
+    return node_->stop();
+  }
   [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
 
  private:
@@ -116,6 +125,7 @@ class RunningNode {
     const auto known = roster_.get();
     report.name = name_.in(known->cluster).name;
     report.digests = known->digests;
+    report.revision = revisions_->latest()->id().number;
     report.shard = name_.shard_in(known->cluster);
     report.status.metrics.push_back({"shards", "How many shards the cluster has.", false, known->cluster.shards});
     report.status.metrics.push_back({"embedded_replicas",
@@ -158,9 +168,27 @@ class RunningNode {
     return alerts;
   }
 
-  Routes routes() {
+  void add_apply_routes(Routes& routes) {
+    const auto add = [&routes](const char* path, std::function<Json(Revision)> answer) {
+      routes[path] = refusing_errors([answer = std::move(answer)](const Request& request) {
+        return Response::json(answer(Revision::decode(request.body)));
+      });
+    };
+    add(apply_calls::kTry, [this](Revision revision) {
+      return Json{{"needs_restart", reloader_.try_out(std::make_shared<const Revision>(std::move(revision)))}};
+    });
+    add(apply_calls::kTake, [this](Revision revision) {
+      return revisions_->take(std::move(revision)) ? Json{{"problems", reloader_.problems()}}
+                                                   : throw Error("it is stopping");
+    });
+    revisions_->add_to(routes);
+  }
+
+  Routes routes(const Settings& settings) {
     Routes routes = node_->routes();
     backups_.add_to(routes);
+    add_apply_routes(routes);
+    HostFiles::add_to(routes, settings);
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };
     routes["/metrics"].handle = [this](const Request&) {
@@ -191,9 +219,11 @@ class RunningNode {
   NodeName name_;
   const NodeSpec* spec_;
   bool embeds_;
+  RevisionFollower* revisions_;
   Roster roster_;
   std::unique_ptr<NodeService> node_;
   Reloader reloader_;
+  std::jthread following_;
   BackupApi backups_;
   std::unique_ptr<Monitor> monitor_;
   SharedRun<Response> reloads_{[this] { return reload(); }};
@@ -216,6 +246,8 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     }
   }
   Settings settings = Settings::load(cluster_file);
+  std::optional<RevisionFollower> revisions(std::in_place, settings, name);
+  settings = settings.at(revisions->latest());
   if (name.in(settings.cluster).retired) {
     log(name, "retired, so not starting");
     return 0;
@@ -224,7 +256,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     log(name, fmt::format("the limit on open files or on threads leaves room for only {} HTTP connections",
                           connection_limit()));
   }
-  std::optional<RunningNode> node(std::in_place, settings, name, options);
+  std::optional<RunningNode> node(std::in_place, settings, *revisions, name, options);
   bool asked = false;
   // A node starts again in the same process when its cluster is founded or restored.
   while (true) {
@@ -239,7 +271,8 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
       install_checkpoint(Folder(name.in(settings.cluster).data_dir));
     }
     settings = Settings::load(cluster_file);
-    node.emplace(settings, name, options);
+    settings = settings.at(revisions.emplace(settings, name).latest());
+    node.emplace(settings, *revisions, name, options);
   }
   const bool clean = asked && node->stop();
   node.reset();

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "detector/service/configuration.hpp"
 #include "detector/service/http.hpp"
 #include "detector/service/node_name.hpp"
 #include "detector/service/node_report.hpp"
@@ -29,8 +30,10 @@ class NodeService {
   [[nodiscard]] virtual NodeReport report() const = 0;
   /// Called several times a second from the main thread. An Error ends the node.
   virtual void poll() {}
-  /// Reads the rules and prefix changes again. An Error leaves the node as it was.
-  virtual void reload() {}
+  /// Takes the rules and inputs of these settings. An Error leaves the node as it was.
+  virtual void reload(const Settings& /*next*/, Fit /*fit*/) {}
+  /// Throws Error if this host lacks something that they need.
+  virtual void try_out(const Settings& /*next*/) const {}
   /// Null at a node that knows nothing of prefixes.
   [[nodiscard]] virtual const PrefixMap* prefixes() const { return nullptr; }
   /// False if counts may have been lost.

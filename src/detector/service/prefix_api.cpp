@@ -52,12 +52,6 @@ Response answer_with(const PrefixMap::Outcome& outcome, const ingest::PrefixTabl
   return Response::error(outcome.kind == kRefused ? http_status::kConflict : http_status::kUnavailable, outcome.cause);
 }
 
-std::string unescaped(const Json& text) {
-  std::string bytes;
-  absl::Base64Unescape(text.is_string() ? text.get<std::string>() : "", &bytes);
-  return bytes;
-}
-
 /// Of the one among them that has read the most of the latest history. Nothing if none answers.
 std::optional<std::string> borrow_cache(const Client& client, std::span<const NodeName> nodes, Duration limit) {
   const std::string variables = ClusterDigests::of(client.cluster()).variables;
@@ -75,6 +69,12 @@ std::optional<std::string> borrow_cache(const Client& client, std::span<const No
 }
 
 }  // namespace
+
+std::string unescaped(const Json& text) {
+  std::string bytes;
+  absl::Base64Unescape(text.is_string() ? text.get<std::string>() : "", &bytes);
+  return bytes;
+}
 
 Route prefix_change_route(PrefixMap& map, PrefixMap::Check check) {
   const auto change = [&map, check = std::move(check)](const Request& request) {

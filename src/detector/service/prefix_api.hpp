@@ -18,6 +18,9 @@ void add_prefix_routes(Routes& routes, const PrefixMap& map);
 /// For kPrefixesPath, at a replica.
 Route prefix_change_route(PrefixMap& map, PrefixMap::Check check);
 
+/// The bytes for which a string of Base64 stands. Empty for any other value.
+std::string unescaped(const Json& text);
+
 /// The replicas and aggregators, which follow the prefix changes.
 std::vector<NodeName> followers_of(const Cluster& cluster);
 

@@ -242,10 +242,16 @@ std::optional<CellLog> PrefixMap::fetch(std::uint8_t shard, Duration limit) {
   if (!was_read) {
     log.forget_head();
   }
-  if (log.refresh(host_.register_of(shard), limit) && (was_read || import_file(shard, log, limit))) {
-    return log;
+  const std::uint64_t version = log.head().version;
+  if (!log.refresh(host_.register_of(shard), limit) || (!was_read && !import_file(shard, log, limit)) ||
+      (shard == 0 && !host_.follow_rules(limit))) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  // No other shard waits long for the first.
+  if (shard != 0 && was_read && log.head().version != version) {
+    host_.follow_rules(kFollowEvery);
+  }
+  return log;
 }
 
 // In an old cluster, a log that was never written does not mean that no key is in use.
@@ -389,6 +395,24 @@ Swap::Outcome PrefixMap::commit(const State& planned_by, std::uint8_t shard, std
   return outcome;
 }
 
+void PrefixMap::require_room(const State& now, const std::vector<KeyRecord>& records) const {
+  const std::uint8_t shard = shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
+  if (now.shards[shard].log.bytes().size() + KeyLog{records}.encode().size() > kMostLogBytes) {
+    throw Error(
+        "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
+  }
+}
+
+PrefixMap::Table PrefixMap::table_after(std::span<const ingest::PrefixChange> changes) const {
+  const auto now = state();
+  const std::vector<KeyRecord> records = now->table->plan(changes);
+  if (records.empty()) {
+    return now->table;
+  }
+  require_room(*now, records);
+  return std::make_shared<const PrefixTable>(now->table->with(records));
+}
+
 PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Check& check,
                                      Duration limit) {
   using enum Outcome::Kind;
@@ -420,10 +444,7 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
       changed = std::max(changed, records.size());
       const auto [lowest, highest] = std::ranges::minmax(records, {}, &KeyRecord::key);
       const std::uint8_t shard = shard_in(ranges_, lowest.key);
-      if (now->shards[shard].log.bytes().size() + KeyLog{records}.encode().size() > kMostLogBytes) {
-        throw Error(
-            "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
-      }
+      require_room(*now, records);
       std::erase_if(records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
       if (host_.may_follow_loss()) {
         set_origins(*now->table, records);

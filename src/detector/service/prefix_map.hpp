@@ -34,6 +34,9 @@ class PrefixMap {
     std::function<void(std::string_view)> log = [](std::string_view) {};
     /// Whether a free key may have the total of a prefix whose record was lost.
     std::function<bool()> may_follow_loss = [] { return false; };
+    /// Has the node take the latest rules, which may have come with new prefixes. False if the first shard's witnesses
+    /// do not answer. So a node whose keys are all confirmed has read the rules too.
+    std::function<bool(Duration limit)> follow_rules = [](Duration) { return true; };
 
     /// The replica must outlive it.
     static Host of(const Replica& replica);
@@ -74,6 +77,8 @@ class PrefixMap {
 
   /// Changes in one shard take effect together. Gives up when a shard that it needs has not answered for `limit`.
   Outcome change(std::span<const ingest::PrefixChange> changes, const Check& check, Duration limit);
+  /// What change() would make of the present table. Throws Error if it would refuse.
+  [[nodiscard]] Table table_after(std::span<const ingest::PrefixChange> changes) const;
   /// Writes the map into the blank registers of a cluster with the same keys in other shards. Throws Error.
   void copy_to(const Cluster& cluster, const Host& host, Duration limit) const;
 
@@ -110,6 +115,7 @@ class PrefixMap {
   void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after) const;
   /// Returns the first of those shards that does not answer.
   std::optional<std::uint8_t> follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit);
+  void require_room(const State& now, const std::vector<ingest::KeyRecord>& records) const;
   /// Has each key that is new since `before` count from its present total.
   void set_origins(const ingest::PrefixTable& before, std::span<ingest::KeyRecord> records) const;
   /// Appends the records, which lie in the shard, if its log is still that of `planned_by`.

@@ -17,7 +17,7 @@ struct ClusterDigests {
   std::string variables;
   /// Of how many nodes each role has, and of the replicas' names and retirements.
   std::string nodes;
-  /// Of what only a restart changes, by its name: "addresses", "tuning" and "keys".
+  /// By name: "addresses", "tuning" and "keys".
   std::map<std::string, std::string> settings;
 
   static ClusterDigests of(const Cluster& cluster);

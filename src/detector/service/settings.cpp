@@ -10,6 +10,7 @@
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
 #include "detector/service/replica_fields.hpp"
+#include "detector/service/roster.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
 #include "runtime/host_port.hpp"
@@ -106,12 +107,33 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
         R"(cannot be "any", which sees a packet again at each bridge, bond and VLAN; give each interface an [[input]])");
   }
   section.finish();
+  for (const auto& [key, value] : section.canonical()) {
+    input.text += key == "replicas" ? "" : fmt::format("{}={}\n", key, value);
+  }
   return input;
 }
 
 /// All loopback addresses are one host.
 std::string host_of(const std::string& address) {
   return address.starts_with("127.") ? "localhost" : HostPort::parse(address).host;
+}
+
+std::vector<InputSpec> read_inputs(Section& top, const Cluster& cluster) {
+  std::vector<InputSpec> inputs;
+  std::set<std::pair<std::string, std::string>> read;
+  for (Section& input : top.tables("input")) {
+    const InputSpec& spec = inputs.emplace_back(read_input(input, cluster));
+    for (const std::uint32_t id : spec.replicas) {
+      const NodeSpec& replica = cluster.replicas[id];
+      if (!spec.interface.empty() && !replica.retired &&
+          !read.emplace(host_of(replica.address), spec.interface).second) {
+        input.fail("interface", fmt::format("{} is read twice on {}, so each packet would be counted twice; give it to "
+                                            "one replica, in one [[input]]",
+                                            spec.interface, host_of(replica.address)));
+      }
+    }
+  }
+  return inputs;
 }
 
 void check_addresses(Section& top, bool needs_http) {
@@ -159,21 +181,65 @@ Settings Settings::load(const std::filesystem::path& file) {
     service.require("rules_file", settings.rules_file);
   }
   service.finish();
-  std::set<std::pair<std::string, std::string>> read;
-  for (Section& input : top.tables("input")) {
-    const InputSpec& spec = settings.inputs.emplace_back(read_input(input, settings.cluster));
-    for (const std::uint32_t id : spec.replicas) {
-      const NodeSpec& replica = settings.cluster.replicas[id];
-      if (!spec.interface.empty() && !replica.retired &&
-          !read.emplace(host_of(replica.address), spec.interface).second) {
-        input.fail("interface", fmt::format("{} is read twice on {}, so each packet would be counted twice; give it to "
-                                            "one replica, in one [[input]]",
-                                            spec.interface, host_of(replica.address)));
-      }
-    }
-  }
+  settings.inputs = read_inputs(top, settings.cluster);
   settings.token = token_file.empty() ? token_from(settings.cluster.key) : load_token(token_file);
   return settings;
+}
+
+Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
+  return last_applied_from(file) >= latest->id() ? *this : with(latest);
+}
+
+Settings Settings::with(std::shared_ptr<const Revision> revision) const {
+  std::string name;
+  Section::parse(file, revision->cluster()).read("name", name);
+  Settings next = name == cluster.name ? with_text(revision->cluster()) : *this;
+  next.applied = std::move(revision);
+  return next;
+}
+
+Settings Settings::with_text(std::string_view cluster_text) const {
+  Section top = Section::parse(file, cluster_text);
+  KeyFiles unused;
+  Settings next = with(read_cluster(top, unused));
+  if (next.cluster.name != cluster.name ||
+      ClusterDigests::of(next.cluster).variables != ClusterDigests::of(cluster).variables) {
+    throw Error("a running cluster's name, variables and shards cannot change");
+  }
+  next.cluster.key = cluster.key;
+  next.cluster.other_key = cluster.other_key;
+  next.cluster.identity = cluster.identity;
+  for (const Role role : kAllRoles) {
+    std::vector<NodeSpec>& nodes = nodes_of(next.cluster, role);
+    for (std::size_t id = 0; id < nodes.size(); ++id) {
+      nodes[id].data_dir = id < cluster.nodes(role).size() ? cluster.nodes(role)[id].data_dir : nodes[id].data_dir;
+    }
+  }
+  naming_file(file, [&] { next.cluster.validate(); });
+  check_addresses(top, true);
+  next.inputs = read_inputs(top, next.cluster);
+  const auto is_capture = [](const InputSpec& input) { return !input.pcap.empty(); };
+  std::erase_if(next.inputs, is_capture);
+  for (InputSpec own : inputs) {
+    if (is_capture(own)) {
+      std::erase_if(own.replicas, [&](std::uint32_t id) { return id >= next.cluster.replicas.size(); });
+      next.inputs.push_back(std::move(own));
+    }
+  }
+  return next;
+}
+
+Revision Settings::as_revision() const { return {{}, read_text_file(file), read_text_file(rules_file)}; }
+
+std::vector<std::string> Settings::input_digests() const {
+  std::vector<std::multiset<std::string_view>> texts(cluster.replicas.size());
+  for (const InputSpec& input : inputs) {
+    std::ranges::for_each(input.replicas, [&](std::uint32_t id) { texts[id].insert(input.text); });
+  }
+  std::vector<std::string> digests(texts.size());
+  std::ranges::transform(texts, digests.begin(),
+                         [](const auto& own) { return short_digest(fmt::to_string(fmt::join(own, ""))); });
+  return digests;
 }
 
 std::vector<std::string> Settings::interfaces_beside(std::uint16_t id) const {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 
 #include "detector/ingest/prefix_table.hpp"
 #include "detector/ingest/source.hpp"
+#include "detector/service/apply/revision.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::service {
@@ -26,6 +28,8 @@ struct InputSpec {
   /// The capture plays from the time in this file, once that appears. See write_start_file().
   std::filesystem::path start_file;
   ingest::Mirror inside;
+  /// All its keys but `replicas`, in a form that does not depend on layout or comments.
+  std::string text;
 };
 
 struct Settings {
@@ -37,10 +41,22 @@ struct Settings {
   std::filesystem::path changes_file;
   std::filesystem::path rules_file;
   std::vector<InputSpec> inputs;
+  /// The revision whose texts take the place of the host's files. Null if none does.
+  std::shared_ptr<const Revision> applied;
 
   /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
   static Settings load(const std::filesystem::path& file);
 
+  /// What a host with these files runs by, if that is the latest revision. They count only if it was made from them, in
+  /// which case they are its texts or later edits of those.
+  [[nodiscard]] Settings at(const std::shared_ptr<const Revision>& latest) const;
+  /// With the revision's texts in place of the files. A cluster file from before a resharding or renumbering is void.
+  [[nodiscard]] Settings with(std::shared_ptr<const Revision> revision) const;
+  /// With the nodes, tuning and inputs of another host's cluster file. Secrets and paths stay as they are. Throws Error
+  /// if it is bad, or has another name, other variables or other shards.
+  [[nodiscard]] Settings with_text(std::string_view cluster_text) const;
+  /// The texts of the two files as they are now, with the id zero.
+  [[nodiscard]] Revision as_revision() const;
   /// A copy for a running node whose replicas have changed since it read the file.
   [[nodiscard]] Settings with(const Cluster& running) const {
     Settings copy = *this;
@@ -51,6 +67,8 @@ struct Settings {
   [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
   /// The interfaces that are read on the host of this replica.
   [[nodiscard]] std::vector<std::string> interfaces_beside(std::uint16_t id) const;
+  /// For each replica, by id, a digest of the inputs that it reads.
+  [[nodiscard]] std::vector<std::string> input_digests() const;
   /// Throws Error unless it detects.
   void require_detector() const;
   [[nodiscard]] const VariableSpec& traffic() const;

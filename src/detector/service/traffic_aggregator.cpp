@@ -1,25 +1,29 @@
 #include "detector/service/traffic_aggregator.hpp"
 
+#include "detector/service/apply/host_rules.hpp"
 #include "detector/service/log.hpp"
 #include "runtime/control_register.hpp"
 
 namespace tallycast::service {
 
-TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id)
+TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                                     std::uint16_t id)
     : settings_(&settings),
       roster_(&roster),
       aggregator_(settings.cluster, id),
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kAggregator, id})),
-      detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
+      detection_(Configuration::of(prefixes_.table(), HostRules::load(settings).rules), roster,
                  {.serving = [this] { return has_prefixes(); },
                   .peers = {.roster = &roster, .silent_publishers = [] { return std::vector<std::uint16_t>(); }},
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
   detection_.detector().attach(aggregator_);
   const NodeName self{Role::kAggregator, id};
   const auto reach = [this](std::uint8_t shard) -> ControlRegister& { return register_of(aggregator_, shard); };
-  prefixes_.connect(
-      {.register_of = reach, .use = std::bind_front(&TrafficAggregator::use, this), .log = std::bind_front(log, self)},
-      self.in(settings.cluster).data_dir);
+  prefixes_.connect({.register_of = reach,
+                     .use = std::bind_front(&TrafficAggregator::use, this),
+                     .log = std::bind_front(log, self),
+                     .follow_rules = [&revisions, reach](Duration limit) { return revisions.follow(reach(0), limit); }},
+                    self.in(settings.cluster).data_dir);
 }
 
 TrafficAggregator::~TrafficAggregator() {
@@ -65,9 +69,12 @@ void TrafficAggregator::use(const PrefixMap::Table& table) {
   detection_.apply(Configuration::of(table, detection_.configuration()->rules));
 }
 
-void TrafficAggregator::reload() {
+void TrafficAggregator::reload(const Settings& next, Fit fit) {
+  HostRules host = HostRules::load(next.with(roster_->get()->cluster));
   const std::scoped_lock lock(changing_);
-  detection_.apply(Configuration::load(settings_->with(roster_->get()->cluster), detection_.configuration()->table));
+  detection_.apply(Configuration::of(detection_.configuration()->table, std::move(host.rules), fit));
 }
+
+void TrafficAggregator::try_out(const Settings& next) const { std::ignore = HostRules::load(next); }
 
 }  // namespace tallycast::service

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "detector/service/apply/follower.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/node_service.hpp"
 #include "detector/service/prefix_api.hpp"
@@ -12,8 +13,8 @@ namespace tallycast::service {
 
 class TrafficAggregator final : public NodeService {
  public:
-  /// `settings` and `roster` must outlive it.
-  TrafficAggregator(const Settings& settings, const Roster& roster, std::uint16_t id);
+  /// The first three must outlive it.
+  TrafficAggregator(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id);
   TrafficAggregator(const TrafficAggregator&) = delete;
   TrafficAggregator& operator=(const TrafficAggregator&) = delete;
   TrafficAggregator(TrafficAggregator&&) = delete;
@@ -25,7 +26,8 @@ class TrafficAggregator final : public NodeService {
   [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
   void start() override;
   [[nodiscard]] NodeReport report() const override;
-  void reload() override;
+  void reload(const Settings& next, Fit fit) override;
+  void try_out(const Settings& next) const override;
 
  private:
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
+#include "detector/service/apply/apply_api.hpp"
 #include "detector/service/log.hpp"
 #include "detector/service/page.hpp"
-#include "detector/service/start_files.hpp"
+#include "runtime/control_register.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -32,29 +33,35 @@ ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, Rep
 
 }  // namespace
 
-TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id,
-                               const ReplicaOptions& options)
+TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                               std::uint16_t id, const ReplicaOptions& options)
+    : TrafficReplica(settings, roster, revisions, id, options, HostRules::load(settings)) {}
+
+TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                               std::uint16_t id, const ReplicaOptions& options, HostRules host_rules)
     : settings_(&settings),
       roster_(&roster),
+      revisions_(&revisions),
       id_(id),
-      input_digest_(input_digests(settings).at(id)),
       replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
       owners_(settings, id, roster, replica_, inputs_),
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kReplica, id})),
-      detection_(Configuration::of(prefixes_.table(), RulesFile::load(settings)), roster,
+      detection_(Configuration::of(prefixes_.table(), std::move(host_rules.rules)), roster,
                  {.freshness = [this] { return freshness(); },
                   .serving = [this] { return is_serving(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
-      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }) {
+      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
+      other_paths_(std::move(host_rules.other_paths)) {
   PrefixMap::Host host = PrefixMap::Host::of(replica_);
   host.log = std::bind_front(log, NodeName{Role::kReplica, id});
   host.use = [this](const PrefixMap::Table& table) {
     const std::scoped_lock lock(changing_);
     use(Configuration::of(table, detection_.configuration()->rules));
   };
+  host.follow_rules = [this](Duration limit) { return revisions_->follow(register_of(replica_, 0), limit); };
   prefixes_.connect(std::move(host), settings.cluster.replicas[id].data_dir);
   detection_.detector().attach(replica_);
   if (settings.cluster.replicas[id].takes == Takes::kUpdates) {
@@ -163,16 +170,16 @@ Peers TrafficReplica::peers() const {
 }
 
 act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
-  return {configuration.rules.actions, configuration.rules.policy, configuration.table,
-          roster_->get()->cluster,     configuration.rules.digest, configuration.rules.window};
+  const RulesFile& rules = configuration.rules;
+  // Actors with the same applied rules may still have other paths.
+  const std::string digest =
+      short_digest(fmt::format("{} {:?} {:?}", rules.digest, rules.actions.script_text, rules.actions.json_lines_text));
+  return {rules.actions, rules.policy, configuration.table, roster_->get()->cluster, digest, rules.window};
 }
 
 std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
   const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
-  const auto may_have_input = [this](std::uint16_t id) {
-    const auto lists_it = [id](const InputSpec& input) { return std::ranges::count(input.replicas, id) != 0; };
-    return id >= settings_->cluster.replicas.size() || std::ranges::any_of(settings_->inputs, lists_it);
-  };
+  const auto may_have_input = [this](std::uint16_t id) { return inputs_.may_have_input(id); };
   return std::make_unique<AttackTracker>(
       AttackTracker::Host{[this] { return detection_.configuration(); },
                           active_alerts,
@@ -211,17 +218,32 @@ void TrafficReplica::follow_actors() {
   });
 }
 
-void TrafficReplica::reload() {
-  const std::scoped_lock lock(changing_);
-  use(Configuration::load(settings_->with(roster_->get()->cluster), detection_.configuration()->table));
+void TrafficReplica::reload(const Settings& next, Fit fit) {
+  HostRules host = HostRules::load(next.with(roster_->get()->cluster));
+  const std::scoped_lock alone(changing_);
+  Configuration configuration = Configuration::of(detection_.configuration()->table, std::move(host.rules), fit);
+  inputs_.set(next);
+  use(std::move(configuration));
   if (active_) {
     follow_actors();
   }
+  const std::scoped_lock lock(mutex_);
+  other_paths_ = std::move(host.other_paths);
+}
+
+void TrafficReplica::try_out(const Settings& next) const {
+  const HostRules host = HostRules::load(next);
+  if (!host.other_paths.empty() && std::ranges::count(host.rules.actions.actors_in(next.cluster), id_) != 0) {
+    throw Error(host.other_paths);
+  }
+  inputs_.try_out(next);
 }
 
 bool TrafficReplica::stop() {
   std::this_thread::sleep_for(owners_.releases_from() - Clock::now());
+  std::unique_lock alone(changing_);
   inputs_.stop();
+  alone.unlock();
   const bool has_counted_all = owners_.stop(kStopLimit);
   return replica_.stop(kStopLimit) && has_counted_all;
 }
@@ -255,6 +277,9 @@ void TrafficReplica::report_keys(NodeStatus& status) const {
   }
   status.ready = status.ready && is_confirmed && active_;
   const std::scoped_lock lock(mutex_);
+  if (is_actor_ && !other_paths_.empty()) {
+    status.problems.push_back(fmt::format("Actions: {}, and run tallycast reload.", other_paths_));
+  }
   if (!active_ && !refusal_.empty()) {
     status.problems.push_back(fmt::format("Not acting, because {}.", refusal_));
   }
@@ -280,7 +305,7 @@ NodeReport TrafficReplica::report() const {
   detection_.add_to(report);
   // The detector has a change before the inputs do, and commands wait for this number.
   report.loaded->prefix_changes = prefixes_.table()->changes();
-  report.loaded->inputs = input_digest_;
+  report.loaded->inputs = inputs_.digest();
   return report;
 }
 
@@ -288,6 +313,7 @@ Routes TrafficReplica::routes() {
   Routes routes = page_routes();
   detection_.add_to(routes);
   add_prefix_routes(routes, prefixes_);
+  ApplyApi{settings_, roster_, &replica_, revisions_, &prefixes_}.add_to(routes);
   routes[kPrefixesPath] = prefix_change_route(
       prefixes_, [this](const auto& now, const auto& next) { detection_.configuration()->require_fit(now, next); });
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); },

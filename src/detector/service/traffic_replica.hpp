@@ -7,6 +7,8 @@
 #include <string>
 
 #include "detector/act/actions.hpp"
+#include "detector/service/apply/follower.hpp"
+#include "detector/service/apply/host_rules.hpp"
 #include "detector/service/counts_api.hpp"
 #include "detector/service/detection.hpp"
 #include "detector/service/exporter_owners.hpp"
@@ -18,8 +20,9 @@ namespace tallycast::service {
 
 class TrafficReplica final : public NodeService {
  public:
-  /// `settings` and `roster` must outlive it.
-  TrafficReplica(const Settings& settings, const Roster& roster, std::uint16_t id, const ReplicaOptions& options);
+  /// The first three must outlive it.
+  TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id,
+                 const ReplicaOptions& options);
   TrafficReplica(const TrafficReplica&) = delete;
   TrafficReplica& operator=(const TrafficReplica&) = delete;
   TrafficReplica(TrafficReplica&&) = delete;
@@ -32,10 +35,14 @@ class TrafficReplica final : public NodeService {
   [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
   void start() override;
   void poll() override;
-  void reload() override;
+  void reload(const Settings& next, Fit fit) override;
+  void try_out(const Settings& next) const override;
   bool stop() override;
 
  private:
+  TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id,
+                 const ReplicaOptions& options, HostRules host_rules);
+
   std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
   void on_alert(const detect::Alert& alert);
   /// Of an answer given now. With sums, this asks a witness.
@@ -58,8 +65,8 @@ class TrafficReplica final : public NodeService {
 
   const Settings* settings_;
   const Roster* roster_;
+  RevisionFollower* revisions_;
   std::uint16_t id_;
-  std::string input_digest_;
   Replica replica_;
   Variable traffic_;
   Inputs inputs_;
@@ -78,8 +85,10 @@ class TrafficReplica final : public NodeService {
   /// Held throughout a change of configuration.
   std::mutex changing_;
   mutable std::mutex mutex_;
-  /// Guarded by `mutex_`: why the replica could not begin to act.
+  /// The rest is guarded by `mutex_`. This says why the replica could not begin to act.
   std::string refusal_;
+  /// As in HostRules.
+  std::string other_paths_;
 };
 
 }  // namespace tallycast::service

@@ -1,0 +1,17 @@
+// `tallycast apply`: giving a running cluster the files on this host.
+#pragma once
+
+#include <filesystem>
+
+namespace tallycast::cli {
+
+struct ApplyOptions {
+  /// Lists all prefixes to track. Empty to leave them as they are.
+  std::filesystem::path prefixes;
+  bool dry_run = false;
+};
+
+/// Returns the exit status.
+int apply(const std::filesystem::path& cluster, const ApplyOptions& options);
+
+}  // namespace tallycast::cli

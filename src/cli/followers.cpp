@@ -1,0 +1,90 @@
+#include "cli/followers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "detector/service/prefix_api.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using service::Settings;
+
+constexpr auto kChangeLimit = std::chrono::seconds(60);
+constexpr auto kFollowLimit = std::chrono::seconds(10);
+/// The exit status when a change may or may not have been made.
+constexpr int kOutcomeUnknown = 3;
+
+}  // namespace
+
+std::vector<service::NodeName> running_followers(const Settings& settings) {
+  const std::string variables = service::ClusterDigests::of(settings.cluster).variables;
+  const std::vector<service::NodeName> nodes = service::followers_of(settings.cluster);
+  const auto answers = service::operator_client(settings).ask_all(nodes, {.path = "/v1/status"});
+  std::uint64_t latest = 0;
+  for (const service::Answer& answer : answers) {
+    latest = std::max(latest, service::generation_of(answer));
+  }
+  std::vector<service::NodeName> running;
+  for (const bool ready : {true, false}) {
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      const bool is_refused = ready && nodes[i].role == Role::kReplica && service::generation_of(answers[i]) < latest;
+      if (!is_refused && answers[i].body.value("variables", "") == variables &&
+          answers[i].body.value("ready", false) == ready) {
+        running.push_back(nodes[i]);
+      }
+    }
+  }
+  return running;
+}
+
+service::Answer send_change(const Settings& settings, std::span<const service::NodeName> running, const char* path,
+                            std::string body) {
+  constexpr std::size_t kMostTries = 3;
+  const service::Call call{path, {}, service::Method::kPost, std::move(body), kChangeLimit};
+  service::Answer answer{
+      .body = {
+          {"error", "no replica of this cluster is running with these variables and shards; see `tallycast status`"}}};
+  bool may_have_changed = false;
+  std::size_t tries = 0;
+  for (const service::NodeName node : running) {
+    if (node.role == Role::kReplica && tries++ < kMostTries) {
+      answer = service::Client(settings.cluster).ask(node, call);
+      if (answer.status != 0 && answer.status < service::http_status::kInternal) {
+        break;
+      }
+      may_have_changed = may_have_changed || answer.is_lost ||
+                         (answer.status != 0 && answer.status != service::http_status::kUnavailable);
+    }
+  }
+  answer.is_lost = may_have_changed;
+  return answer;
+}
+
+std::vector<service::NodeName> await_followers(const Settings& settings, std::vector<service::NodeName> behind,
+                                               std::size_t changes) {
+  for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    const auto answers = service::operator_client(settings).ask_all(behind, {.path = "/v1/status"});
+    const std::vector<service::NodeName> asked = std::exchange(behind, {});
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (answers[i].body.value("prefix_changes", std::size_t{0}) < changes) {
+        behind.push_back(asked[i]);
+      }
+    }
+  }
+  return behind;
+}
+
+int report_failure(const service::Answer& answer) {
+  if (!answer.is_lost) {
+    throw Error(fmt::format("nothing was changed, because {}", answer.error()));
+  }
+  fmt::print(stderr, "tallycast: some or all of the changes may have been made, so run this again: {}\n",
+             answer.error());
+  return kOutcomeUnknown;
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,27 @@
+// Having a replica record a change with the witnesses, and waiting for the replicas and aggregators to follow.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "detector/service/http_client.hpp"
+
+namespace tallycast::cli {
+
+/// Those that answer, and run this numbering and the latest history of the cluster. The ones that are ready come first.
+std::vector<service::NodeName> running_followers(const service::Settings& settings);
+
+/// A change is safe to repeat, so a replica that is cut off from the witnesses gives way to the next. The answer
+/// `is_lost` if any of them may have made it.
+service::Answer send_change(const service::Settings& settings, std::span<const service::NodeName> running,
+                            const char* path, std::string body);
+
+/// Throws Error if nothing was changed. Otherwise it says that the outcome is unknown, and returns the exit status.
+int report_failure(const service::Answer& answer);
+
+/// Returns those that still lack some of so many changes of prefixes when the time is up.
+std::vector<service::NodeName> await_followers(const service::Settings& settings, std::vector<service::NodeName> behind,
+                                               std::size_t changes);
+
+}  // namespace tallycast::cli
