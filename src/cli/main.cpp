@@ -60,6 +60,7 @@ class CommandLine {
     add_bans();
     add_changes();
     add_prefix_changes();
+    add_variable_changes();
     add_ingress_changes();
     add_exporters();
     app_.add_subcommand("bench", "Run a scenario and report its figures");
@@ -334,6 +335,25 @@ class CommandLine {
                   "After an upgrade, forget whatever only another host's old change file may name");
   }
 
+  void add_variable_changes() {
+    CLI::App& group = *app_.add_subcommand("variables", "Change a stopped cluster's variables, and keep every total")
+                           ->require_subcommand(1);
+    const auto add = [&](const std::string& name, const std::string& help, VariableChange change) {
+      CLI::App& command = add_cluster_command(
+          group, name, help, [this, change] { return change_variable(look_.cluster, change, variable_); });
+      command.add_option("name", variable_.name, "The variable")->required();
+      command.add_option("--keys", variable_.keys, "How many keys it is to have")
+          ->required()
+          ->check(between(1, kMaxKeys));
+      command.add_option("--topics", variable_.topics, "How many topics [as before, or 1]")
+          ->check(between(1, kMaxKeys));
+      add_rebuild_options(command, variable_);
+      return &command;
+    };
+    add("add", "Add a variable", VariableChange::kAdd)->add_option("--schema", variable_.schema, "What its keys mean");
+    add("grow", "Give a variable more keys", VariableChange::kGrow);
+  }
+
   void add_ingress_changes() {
     CLI::App& group =
         *app_.add_subcommand("ingress", "Add or retire replicas on a running cluster")->require_subcommand(1);
@@ -376,6 +396,7 @@ class CommandLine {
   MoveOptions move_;
   ReshardOptions reshard_;
   RenumberOptions renumber_;
+  VariableOptions variable_;
   std::string id_;
   std::string host_;
   std::vector<std::uint32_t> topics_;

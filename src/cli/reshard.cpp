@@ -4,28 +4,16 @@
 
 #include <algorithm>
 
+#include "detector/act/old_orders.hpp"
 #include "detector/service/prefix_map.hpp"
 #include "runtime/holding.hpp"
 
 namespace tallycast::cli {
+namespace {
 
-int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& options) {
-  Rebuild rebuild(cluster_file, options);
-  const Cluster& old = rebuild.old();
-  const auto shards = static_cast<std::uint8_t>(options.shards);
-  if (old.shards == shards) {
-    throw Error(fmt::format("the cluster already has that number of shards, {}", old.shards));
-  }
-  const auto settings = service::Settings::load(cluster_file);
+/// As Rebuild::build, for a layout in which every key keeps its number.
+std::uint64_t build_with_same_keys(Rebuild& rebuild, const service::Settings& settings) {
   const auto prefixes = settings.detects() ? std::make_unique<service::PrefixMap>(settings, "") : nullptr;
-  rebuild.document().set_shards(shards);
-  for (VariableSpec variable : old.variables) {
-    // Topics that were there only to give each shard one follow the number of shards.
-    if (prefixes && variable.name == ingest::kTrafficVariable && variable.topics <= std::max(old.shards, shards)) {
-      variable.topics = shards;
-      rebuild.document().set_variable(variable);
-    }
-  }
   const auto plan = [&](const Replica& source) -> Move {
     if (prefixes) {
       // That takes the claims of an old cluster into its registers.
@@ -40,12 +28,62 @@ int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& opt
       return is_orphan || (prefixes && variable.name == ingest::kClaimsVariable) ? std::nullopt : std::optional(entry);
     };
   };
-  const std::uint64_t keys = rebuild.build(plan, [&](const Replica& target) {
+  return rebuild.build(plan, [&](const Replica& target) {
     if (prefixes) {
       prefixes->copy_to(rebuild.next(), service::PrefixMap::Host::of(target), kCopyPatience);
     }
   });
+}
+
+}  // namespace
+
+int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& options) {
+  Rebuild rebuild(cluster_file, options);
+  const Cluster& old = rebuild.old();
+  const auto shards = static_cast<std::uint8_t>(options.shards);
+  if (old.shards == shards) {
+    throw Error(fmt::format("the cluster already has that number of shards, {}", old.shards));
+  }
+  const auto settings = service::Settings::load(cluster_file);
+  rebuild.document().set_shards(shards);
+  for (VariableSpec variable : old.variables) {
+    // Topics that were there only to give each shard one follow the number of shards.
+    if (settings.detects() && variable.name == ingest::kTrafficVariable &&
+        variable.topics <= std::max(old.shards, shards)) {
+      variable.topics = shards;
+      rebuild.document().set_variable(variable);
+    }
+  }
+  const std::uint64_t keys = build_with_same_keys(rebuild, settings);
   rebuild.commit(fmt::format("Moved the totals of {} keys into {} shards.", keys, shards), ".before-reshard");
+  return 0;
+}
+
+int change_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options) {
+  Rebuild rebuild(cluster_file, options);
+  const auto settings = service::Settings::load(cluster_file);
+  const std::string& name = options.name;
+  if (settings.detects() &&
+      (name == ingest::kTrafficVariable || name == ingest::kClaimsVariable || name == act::kOldVariable)) {
+    throw Error(fmt::format("{:?} is the detector's. For more spare keys, use `tallycast prefixes renumber`", name));
+  }
+  Cluster next = settings.cluster;
+  const auto old = std::ranges::find(next.variables, name, &VariableSpec::name);
+  const bool is_new = old == next.variables.end();
+  if (is_new != (change == VariableChange::kAdd)) {
+    throw Error(fmt::format("the cluster {} variable named {:?}", is_new ? "has no" : "already has a", name));
+  }
+  VariableSpec& variable = is_new ? next.variables.emplace_back(VariableSpec{name, 0, 1, options.schema}) : *old;
+  if (options.keys <= variable.keys) {
+    throw Error(fmt::format("{:?} has {} keys already, and can only grow", name, variable.keys));
+  }
+  variable.keys = options.keys;
+  variable.topics = options.topics.value_or(variable.topics);
+  next.validate();
+  rebuild.document().set_variable(variable);
+  const std::uint64_t keys = build_with_same_keys(rebuild, settings);
+  rebuild.commit(fmt::format("{:?} has {} keys, and the totals of {} keys are kept.", name, options.keys, keys),
+                 ".before-variables");
   return 0;
 }
 

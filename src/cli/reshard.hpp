@@ -1,8 +1,10 @@
-// `tallycast reshard`: changing the number of shards of a stopped cluster.
+// `tallycast reshard` and `tallycast variables`: giving a stopped cluster other shards, or more keys.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+#include <string>
 
 #include "cli/rebuild.hpp"
 
@@ -14,5 +16,18 @@ struct ReshardOptions : RebuildOptions {
 
 /// Writes new folders beside the old ones, which it leaves as they are, and only then replaces the cluster file.
 int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& options);
+
+enum class VariableChange : std::uint8_t { kAdd, kGrow };
+
+struct VariableOptions : RebuildOptions {
+  std::string name;
+  std::uint32_t keys = 0;
+  std::optional<std::uint32_t> topics;
+  /// Only for a new one.
+  std::string schema;
+};
+
+/// Works as reshard() does.
+int change_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options);
 
 }  // namespace tallycast::cli

@@ -47,6 +47,40 @@ def test_the_example_cluster_file_runs_as_it_is(tmp_path, takes):
         assert [process.wait(PATIENCE_S) for process in running] == [0] * len(nodes)
 
 
+def test_variables_are_added_and_grown_and_keep_their_totals(tmp_path):
+    file = tmp_path / "cluster.toml"
+    host = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.1"
+    file.write_text((ROOT / "examples/cluster.toml").read_text().replace("127.0.0.1", host))
+    (tmp_path / "cluster.key").write_text(secrets.token_hex(32))
+
+    def greet():
+        nodes = [("switch", 0), ("witness", 0), ("witness", 1), ("witness", 2)]
+        running = [subprocess.Popen([PROGRAM, role, "--cluster", file, "--id", str(id)]) for role, id in nodes]
+        try:
+            run("found", "--cluster", file)
+            return subprocess.check_output([Path(PROGRAM).parent / "examples/minimal", file], timeout=PATIENCE_S)
+        finally:
+            for process in running:
+                process.terminate()
+                process.wait(PATIENCE_S)
+
+    def change(words, status=0):
+        return run("variables", *words.split(), "--cluster", file, status=status).stderr
+
+    assert b"greetings: 1" in greet()
+    before = file.read_text()
+    assert "can only grow" in change("grow requests --keys 8", status=1)
+    assert "has no variable" in change("grow absent --keys 8", status=1)
+    assert "already has" in change("add requests --keys 2048", status=1)
+    assert "topics" in change("add errors --keys 2 --topics 3", status=1)
+    assert file.read_text() == before
+    change("grow greetings --keys 5000 --topics 2")
+    change("add errors --keys 8")
+    sizes = {variable["name"]: variable["keys"] for variable in tomllib.loads(file.read_text())["variable"]}
+    assert sizes == {"greetings": 5000, "requests": 1024, "errors": 8}
+    assert b"greetings: 2" in greet()
+
+
 def test_the_commands_that_change_a_cluster_know_that_it_is_a_librarys(tmp_path):
     file = tmp_path / "cluster.toml"
     host = f"127.{random.randint(1, 250)}.{random.randint(0, 250)}.1"
