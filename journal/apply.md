@@ -1,0 +1,74 @@
+# One revision at the witnesses, in place of files on every host
+
+## The problem
+
+In a trial on twelve hosts, a changed rule meant copying the cluster's folder to each, which is 11 MB with a full routing table. A changed input meant a restart, and a core host's new address meant restarting every node: 406 at the target size.
+A host that was down during the copy came back with old rules. Retiring and adding a prefix, as a route's flap would, lifted its bans by hand for good.
+
+## Options
+
+These were reasoned about, and only the chosen ones were built.
+
+| question | option | verdict |
+| --- | --- | --- |
+| What travels? | The parsed settings | Every new key would need a second coder, and errors would lose their line numbers. |
+| | **The two texts** | There is one parser. The difference is shown by flattening any TOML. |
+| In what? | Pieces named by digest, as the prefixes are | The register never frees a name, so daily changes would fill it. |
+| | **One compressed cell** | A change is atomic, and takes no more room than the last. The limit is 4 MiB. |
+| Who reads it? | Every node, from the register | A switch has no part in the register, and a node that missed two witnesses' moves could never find it. |
+| | **Replicas and aggregators, and any node from any other** | Only saved revisions are passed on, and the latest wins, so it does not matter who has it. |
+| What does a restore do to it? | It goes back, as the prefixes do | That would bring back dead hosts' addresses and an old allow list. |
+| | **Nodes give theirs back** | Numbers can then recur, so revisions are ordered by the history's generation first. |
+| How does an input change? | The replica restarts itself | One edit would blind all 400 at once, and end their alerts. |
+| | **Only the source that differs is closed and opened** | The exporters' gates belong to the tally, so their owners stay. |
+| Do a host's files still count? | Never | With the witnesses down nothing could change, and with two of them moved nothing ever again. |
+| | If they have changed since the node took the revision | A new host has no earlier state to compare with. |
+| | **If the latest revision was made from them** | A note beside the cluster file says so, and is copied with the folder. Every earlier procedure still works. |
+| A ban in a prefix that leaves the table | It is suspended | The victim is let through because a route flapped. This is now what `prefixes retire` does. |
+| | **The prefix stays until the ban has ended** | |
+
+## Rules and prefixes together
+
+They are in different cells, and the prefixes in every shard, so one change cannot be atomic. It is judged whole first, and then the rules are saved before the prefixes.
+A rule that names an untracked prefix was already safe, because a restore can cause that. A node reads the revision after each new piece of the prefixes and before it uses that, so it sees the same order.
+The same step keeps the first shard's keys unconfirmed until the node has read the revision, and an actor lifts no ban before that.
+
+Three things would have gone wrong with the obvious code, and were caught on paper:
+
+- A replica that exits on an input that it cannot open would have started from its copy for ever, and never fetched the revision that mends it. It now runs on, if the input was applied.
+- A running replica that is given a new address loses its last counts, since the others refuse the old one. The command makes you stop it first.
+- A closed socket keeps its port while another thread polls it. So reopening a listener waits for the input thread's next turn.
+
+## Figures
+
+From `tests/cluster/measure_apply.py`, three runs each, on loopback with three aggregators and no traffic. All nodes shared 16 cores, and the build had no link-time optimisation.
+Each is the command's whole time, until every node had the change.
+
+| | dry run | change |
+| --- | --- | --- |
+| A limit, 400 replicas, 3 prefixes | 0.96 to 1.05 s | 1.92 to 1.98 s |
+| A limit, 100 replicas, 1,062,046 prefixes | 0.12 to 0.15 s | 0.19 s |
+| That table with 2,000 prefixes gone and 2,000 new, 100 replicas | 0.78 to 0.83 s | 1.49 to 1.64 s |
+
+Those replicas had no inputs, so none built a matcher.
+
+## Variables still need a stop
+
+`tallycast variables` adds and grows them by the machinery of `reshard`. Doing it in a running cluster was not built, because four things depend on the layout:
+
+| what | why it is in the way |
+| --- | --- |
+| The frames' key is derived from its digest. | A node that was away could not hear that it has changed, except over HTTP, which a library's replica lacks. |
+| A key's topic, and so its shard, is `key * topics / keys`. | Growth moves old keys to other witnesses. |
+| Catch-all topics are numbered after all others. | Even a new variable changes the meaning of updates that are logged or on their way. |
+| Every machine, and each packet thread's adder, takes its memory at start. | |
+
+A design that would do: a variable is a list of extents, each with its own topics and shard, which are numbered after all earlier ones. The digest covers only the first layout. Witnesses take an extent before it is announced,
+and a node that meets an unknown topic treats the update as lost and reads the register. Until then, `apply` refuses a table that needs more spare keys than are left.
+
+## What is left
+
+- Two operators with different folders overwrite each other's changes. The difference shows that, and nothing refuses it.
+- Replicas that embed the library do not follow revisions. They can be told of new addresses with no restart.
+- An interface that moves between two replicas on one host can be read by both for a moment.
+- Each poll copies and checksums the revision, which matters only near its limit.
