@@ -59,7 +59,7 @@ std::vector<Answer> send_to_each(const Cluster& cluster, std::span<const NodeNam
 
 /// A dead host would hold up each later call for its whole limit.
 std::vector<NodeName> answering(const Cluster& cluster, std::span<const NodeName> all) {
-  const std::vector<Answer> answers = service::Client(cluster).ask_all(all, {.path = "/v1/status"});
+  const std::vector<Answer> answers = service::Client(cluster).ask_all(all, {.path = "/v1/status", .timeout = 2s});
   std::vector<NodeName> nodes;
   for (std::size_t i = 0; i < all.size(); ++i) {
     if (answers[i].ok()) {

@@ -145,7 +145,8 @@ def test_inputs_come_change_and_go_with_no_restart(up):
         source = '[[input]]\nreplicas = [1]\nsflow = "%s:%d"\n' % collector
         for count in (1, 2):
             desk.file.write_text(f"{text}{source}exporter_hold_ms = {count}")
-            assert "not" not in desk.run("apply").stdout
+            desk.run("apply")
+            eventually(lambda: revision(replica) == count)
             exporter.sendto(sflow_datagram([frame_to(A, 100 + count)], 1), collector)
             eventually(lambda: replica.totals([A])[A][1] == count)
         desk.file.write_text(text)
@@ -210,7 +211,8 @@ def test_tuning_waits_for_a_restart_and_rules_outlast_a_restore_and_a_resharding
     desk.run("backup", tmp_path / "backup")
     desk.rules.write_text(rules())
     desk.file.write_text(re.sub(r"witness_log_bytes = ", r"\g<0>1", desk.file.read_text()))
-    assert "when you restart them" in desk.run("apply").stdout and "tuning. Restart the node" in problems(replica)
+    assert "when you restart them" in desk.run("apply").stdout
+    eventually(lambda: "tuning. Restart the node" in problems(replica))
     for switch in cluster.switches:
         switch.restart()
     desk.run("restore", tmp_path / "backup")

@@ -94,16 +94,7 @@ class Findings {
     } else if (!status.value("fresh", true)) {
       note(node, "Totals are stale. If this lasts, check the switches, the witnesses and the round trips to them.");
     }
-    if (status.value("variables", own_.variables) != own_.variables) {
-      note_other_file(node, "variables, topics or prefixes", "restart it");
-    } else if (status.value("nodes", own_.nodes) != own_.nodes) {
-      note_other_file(node, "nodes", "run tallycast reload");
-    } else {
-      const Loaded loaded{.inputs = node.role == Role::kReplica && node.id < inputs_.size() ? inputs_[node.id] : ""};
-      if (const std::string others = other_settings(status, to_json(own_, loaded)); !others.empty()) {
-        note(node, fmt::format("It runs with other {} than this cluster file has. {}.", others, kRemedy));
-      }
-    }
+    compare_files(node, status);
     if (status.contains("revision")) {
       revisions_[status["revision"].get<std::uint64_t>()].push_back(node);
     }
@@ -156,6 +147,19 @@ class Findings {
   [[nodiscard]] bool saves(std::optional<std::size_t> shard) const {
     return ready_.count({Role::kWitness, shard}) >= 2 && ready_.contains({Role::kSwitch, {}}) &&
            (cluster_->leaves.empty() || ready_.contains({Role::kLeaf, {}}));
+  }
+
+  void compare_files(NodeName node, const Json& status) {
+    if (status.value("variables", own_.variables) != own_.variables) {
+      note_other_file(node, "variables, topics or prefixes", "restart it");
+    } else if (status.value("nodes", own_.nodes) != own_.nodes) {
+      note_other_file(node, "nodes", "run tallycast reload");
+    } else {
+      const Loaded loaded{.inputs = node.role == Role::kReplica && node.id < inputs_.size() ? inputs_[node.id] : ""};
+      if (const std::string others = other_settings(status, to_json(own_, loaded)); !others.empty()) {
+        note(node, fmt::format("It runs with other {} than this cluster file has. {}.", others, kRemedy));
+      }
+    }
   }
 
   void add_prefix_problems(Problems& problems) const {
