@@ -55,7 +55,8 @@ Plan make_plan(const ApplyApi& api, const Request& request) {
   Plan plan{Revision::decode(text_of(call->revision))};
   const RulesFile rules = RulesFile::parse(api.settings->with_text(plan.revision.cluster()), plan.revision.rules());
   // That reads the latest revision too. Rules may be urgent, so by themselves they wait for no other shard.
-  for (std::uint8_t shard = 0; shard < (call->prefixes.empty() ? 1 : api.settings->cluster.shards); ++shard) {
+  const std::uint8_t shards = call->prefixes.empty() ? 1 : api.settings->cluster.shards;
+  for (std::uint8_t shard = 0; shard < shards; ++shard) {
     if (!api.prefixes->follow(shard, kCallLimit)) {
       throw no_witnesses();
     }
