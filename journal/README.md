@@ -129,6 +129,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
 | [stating-sflow](stating-sflow.md) | An exporter's hold is stated and not learned, and each exporter has one owner. |
 | [witnesses-assign-keys](witnesses-assign-keys.md) | The register says which key a prefix has, and signals name the added ones. |
+| [apply](apply.md) | The witnesses hold the texts of the cluster file and the rules, and nodes take the latest revision from whoever has it. |
 | [orders-in-the-register](orders-in-the-register.md) | Only the register confirms an order, and an unban is an exemption for a stated time. |
 | [true-records](true-records.md) | Bans rest on whole intervals, and each victim has a record of its whole attack. |
 
