@@ -21,7 +21,7 @@ A period begins anew after a silence of 300 ms. The seed passes on 596a304 with 
 
 ## Test
 
-None. Nodes no longer measure their queues: see [credit](../credit.md).
+`Drifting.WhatTheClocksDriftInASilenceIsNoQueue`. Since the [credit](../credit.md) there are no periods, and each frame allows for the drift since the last.
 
 ## Cost
 

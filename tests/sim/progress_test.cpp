@@ -77,5 +77,18 @@ TEST_P(Gains, AReplicaLeavesADeafLeafThoughTheOthersOfItsTierAreOutOfReach) {
   EXPECT_TRUE(sim.run_until([&] { return sim.saved(kR0) && sim.fresh(kR0); }, 200ms));
 }
 
+TEST_P(Gains, AnswersStayFreshThoughEachWitnessReachesOnlySomeSwitches) {
+  Plan plan = with_sums(plan_for(2), 1);
+  plan.cluster.switches.resize(3);
+  SumsScript sim(std::move(plan));
+  sim.fabric.drop((from({kW0, kW1, kW2}) & to({kS0})) | (from({kS0}) & to({kW0, kW1, kW2})));
+  sim.fabric.drop(from({kA0, kW0, kS1}) & to({kA0, kW0, kS1}));
+  sim.run_for(1s);
+  for (int look = 0; look < 10; ++look) {
+    sim.publish(kR0);
+    EXPECT_TRUE(sim.run_until([&] { return sim.fresh(kR1); }, 50ms));
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::sim

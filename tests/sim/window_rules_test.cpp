@@ -1,4 +1,6 @@
 // The rules of the window, and that trouble never adds traffic. The mutants folder takes each away in turn.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
 #include "sim/sums_script.hpp"
@@ -175,6 +177,16 @@ TEST_P(WindowRules, ALostDigestAloneCausesNoResend) {
   sim.finish();
 }
 
+// The resends are a known issue: journal/credit.md.
+TEST_P(WindowRules, DigestsThatAreLostAtRandomDelayNoSavingButCauseProbes) {
+  Script sim(plan_for(2, steady(1000)));
+  sim.fabric.drop(of_kind({Kind::kDigest}) & to({kR1}) & [&sim](const Packet&) { return sim.world.dice.chance(0.3); });
+  const std::uint64_t resent = rise(sim, &Metrics::updates_resent, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resent, 0), "resent");
+  EXPECT_GT(sim.hosts.replica(kR1).waiting_since(), sim.world.now() - 30ms);
+  sim.finish();
+}
+
 TEST_P(WindowRules, StampsThatNoDigestRepeatsAreFetched) {
   Script sim(plan_for(2, steady(8000)));
   sim.run_for(300ms);
@@ -190,27 +202,68 @@ TEST_P(WindowRules, LossAloneHoldsNothingBackAtALargeIngress) {
   Script sim(plan_for(2, steady(8000, 1)));
   sim.run_for(300ms);
   sim.fabric.weather = {.loss = 0.05, .loss_burst = 2};
-  require(rise(sim, &Metrics::ticks_held, 2s) <= 5, "loss has shrunk the window");
+  const std::uint64_t held = rise(sim, &Metrics::ticks_held, 1s);
   EXPECT_GT(sim.metrics(kR0).updates_resent, 50);
+  require(held + rise(sim, &Metrics::ticks_held, 1s) <= 5, "loss has shrunk the window");
   sim.finish();
 }
 
-TEST_P(WindowRules, AQueueThatDropsMuchHalvesTheTicks) {
+TEST_P(WindowRules, BusyHostsHoldNothingBackThoughTheirLinksAreLossy) {
+  for (const double loss : {0.0, 0.02}) {
+    Script sim(plan_for(8, steady(900)));
+    sim.fabric.weather = {.loss = loss};
+    // The witnesses wait for a core for 12 ms in every 17.
+    sim.fabric.queueing = [&sim](const Packet& packet) {
+      const Duration wait = 12ms - (sim.world.now().time_since_epoch() % 17ms);
+      return role_of(packet.to) == Role::kWitness ? std::max(wait, Duration{}) : Duration{};
+    };
+    require(rise(sim, &Metrics::ticks_held, 2s) == 0, "waits for a core have shrunk the windows");
+  }
+}
+
+TEST_P(WindowRules, ProbesForLateDigestsAreNoLosses) {
+  Script sim(plan_for(8, steady(300)));
+  for (int pauses = 0; pauses < 12; ++pauses) {
+    for (const bool paused : {true, false}) {
+      for (const NodeId node : {kW0, kW1, kW2}) {
+        sim.hosts.process(node).pause(paused);
+      }
+      sim.run_for(paused ? 70ms : 237ms);
+    }
+  }
+  EXPECT_GT(sim.hosts.sum(&Metrics::updates_resent), 50);
+  require(sim.hosts.sum(&Metrics::window_shrinks) == 0, "pauses of the witnesses have shrunk the windows");
+}
+
+TEST_P(WindowRules, AQueueShrinksTheWindowsUntilItStopsDropping) {
   // Each publisher wants two frames a tick. The queue is past the switch or before it, and has room for about one.
+  // Only the widest has room for both.
+  constexpr int kWide = 40'000;
   const Match past = from({kS0, kS1}) & of_kind({Kind::kUpdate, Kind::kProgress, Kind::kDigest, Kind::kEcho});
-  for (const auto& [queued, rate] : {std::pair(past, 30'000), {to({kS0, kS1}) & counts(), 3000}}) {
+  for (const auto& [queued, rate] : {std::pair(past, kWide), {past, 23'000}, {to({kS0, kS1}) & counts(), 3000}}) {
     Script sim(with_sums(plan_for(32, steady(900)), 1));
     Throttle throttle(sim, queued, rate);
     sim.run_for(500ms);
     throttle.passed = throttle.dropped = 0;
     const std::uint64_t saved = rise(sim, &Metrics::updates_saved, 1s);
-    require(throttle.dropped * 2 < throttle.passed,
+    require(throttle.dropped * 50 < throttle.passed,
             fmt::format("{} of {} were dropped", throttle.dropped, throttle.passed));
     EXPECT_GT(saved, 2000);
-    EXPECT_GT(sim.hosts.sum(&Metrics::held_keys), 0);
+    EXPECT_TRUE(sim.hosts.sum(&Metrics::held_keys) > 0 || rate == kWide);
     sim.fabric.queueing = nullptr;
     require(sim.run_until([&] { return sim.abnormal().empty(); }, 2s), "the room that came free is not used");
   }
+}
+
+TEST_P(WindowRules, APolicerThatDropsMuchHalvesTheTicks) {
+  Script sim(plan_for(2, steady(5000, 1)));
+  // It passes three frames of a burst, and shows no queue.
+  Throttle throttle(sim, from({kR0}) & counts(), 2000, 1ms);
+  sim.run_for(500ms);
+  throttle.passed = throttle.dropped = 0;
+  sim.run_for(2s);
+  require(throttle.dropped * 2 < throttle.passed,
+          fmt::format("{} of {} were dropped", throttle.dropped, throttle.passed));
 }
 
 TEST_P(WindowRules, ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals) {
@@ -261,19 +314,22 @@ TEST_P(WindowRules, ATimeoutShutsAndShrinksTheWindow) {
 }
 
 TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
-  Plan plan = plan_for(3, steady(4000));
-  plan.cluster.tuning.witness_retain_bytes = std::size_t{64} << 10U;
-  Script sim(std::move(plan));
-  sim.run_for(300ms);
-  std::map<std::uint16_t, std::uint64_t> holes;
-  sim.fabric.drop(to({kW0, kW1, kW2}) & [&holes](const Packet& packet) {
-    const std::optional<Update> update = Update::open(packet.frame());
-    return update && holes.try_emplace(update->header.id.publisher, update->header.id.number).first->second ==
-                         update->header.id.number;
-  });
-  require(rise(sim, &Metrics::dropped_early, 500ms) == 0, "a witness had no room for early updates");
-  EXPECT_GT(sim.metrics(kW0).held_bytes, std::size_t{100} << 10U);
-  sim.finish();
+  // With the first, the credit alone keeps within the room.
+  for (const std::size_t kib : {128, 64}) {
+    Plan plan = plan_for(3, steady(4000));
+    plan.cluster.tuning.witness_retain_bytes = kib << 10U;
+    Script sim(std::move(plan));
+    sim.run_for(300ms);
+    std::map<std::uint16_t, std::uint64_t> holes;
+    sim.fabric.drop(to({kW0, kW1, kW2}) & [&holes](const Packet& packet) {
+      const std::optional<Update> update = Update::open(packet.frame());
+      return update && holes.try_emplace(update->header.id.publisher, update->header.id.number).first->second ==
+                           update->header.id.number;
+    });
+    require(rise(sim, &Metrics::dropped_early, 500ms) == 0, "a witness had no room for early updates");
+    EXPECT_GT(sim.metrics(kW0).held_bytes, (kib * 200 / 128) << 10U);
+    sim.finish();
+  }
 }
 
 TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts) {
@@ -287,6 +343,21 @@ TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts
     EXPECT_TRUE(sim.hosts.process(slow).audit()->has_all_saved(sim.world.now() - kPatience)) << name_of(slow);
     sim.finish();
   }
+}
+
+TEST_P(WindowRules, WindowsShrinkWhenNoWitnessKeepsUp) {
+  SumsScript sim(with_sums(plan_for(24, steady(1300)), 2));
+  Throttle throttle(sim, to({kW0, kW1, kW2}) & of_kind({Kind::kUpdate, Kind::kProgress}), 12'000);
+  sim.run_for(500ms);
+  throttle.passed = throttle.dropped = 0;
+  sim.run_for(1s);
+  require(throttle.dropped * 20 < throttle.passed, fmt::format("the witnesses lost {} updates", throttle.dropped));
+  // The witnesses keep up with what is sent, and answers are stale only for what is not.
+  const Freshness freshness = sim.hosts.replica(kR0).ask().value();
+  EXPECT_LE(freshness.age.value(), sim.world.plan.cluster.tuning.freshness_bound);
+  EXPECT_TRUE(freshness.silent_publishers.empty());
+  EXPECT_GT(freshness.holding_publishers.size(), 12);
+  EXPECT_FALSE(freshness.fresh);
 }
 
 TEST_P(WindowRules, AnswersAreStaleWhileNoWitnessKeepsUpAndFreshSoonAfter) {

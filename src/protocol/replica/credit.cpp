@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tallycast {
 namespace {
@@ -33,6 +34,13 @@ constexpr double kMostLate = 0.8;
 /// In the time of a sample, the limit grows by this share, and by this many frames.
 constexpr double kGrowth = 0.2;
 constexpr double kStepFrames = 0.1;
+/// Near a brink it grows at this part of that rate, or it would overrun a queue of 5 ms before the news was back. The
+/// whole rate returns within this time.
+constexpr double kCautious = 0.15;
+constexpr Duration kCalm = std::chrono::milliseconds(800);
+/// What is left of a tick's frames after each word of a queue near its brink.
+constexpr double kEased = 0.88;
+constexpr int kTicksAveraged = 8;
 /// With less, a sample would take too long to show that the trouble is over.
 constexpr double kLeastFrames = 0.25;
 /// More than any tick sends.
@@ -58,16 +66,19 @@ Credit::Credit(Context& context)
       floor_(std::min(idle_frames(context) + kSpareFrames, most_floor(context.cluster))),
       idle_(std::min(idle_frames(context), floor_)),
       frames_(idle_),
-      limit_(kNoLimit) {}
+      limit_(kNoLimit),
+      calm_(kCalm) {}
 
 std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usual_saving) {
   const double ticks = in_ticks(span, *context_);
   const double memory = 1 + in_ticks(kRemembered + (2 * usual_saving), *context_);
   const double stretch = std::clamp(ticks, 1.0, kMostStretch);
+  used_ += ((std::exchange(spent_, 0) / stretch) - used_) / kTicksAveraged;
   if (!sample_.is_bad()) {
-    limit_ = std::min(
-        limit_ + (((kGrowth * limit_) + kStepFrames) * stretch / std::max(in_ticks(kSampleTime, *context_), 1.0)),
-        kNoLimit);
+    calm_ = std::min(calm_ + span, kCalm);
+    const double calm = Seconds(calm_) / kCalm;
+    const double growth = ((kGrowth * limit_) + kStepFrames) * std::max(calm * calm, kCautious);
+    limit_ = std::min(limit_ + (growth * stretch / std::max(in_ticks(kSampleTime, *context_), 1.0)), kNoLimit);
   }
   frames_ = std::min(idle_ + (kHeadroom * earned_ / memory), limit_);
   left_ = std::clamp(left_, -std::max(frames_, 1.0) * kMostStretch, 0.0) + (frames_ * stretch);
@@ -79,11 +90,36 @@ std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usua
 
 /// Calls may exceed the tick's frames, and their resends must not then wait for it.
 void Credit::spend() {
+  ++spent_;
   if (left_ > 0) {
     --left_;
   } else {
     limit_ = std::max(limit_, idle_);
   }
+}
+
+void Credit::spend_again() {
+  ++spent_;
+  --left_;
+}
+
+void Credit::shrink(double limit) {
+  limit_ = limit;
+  ++context_->metrics.window_shrinks;
+}
+
+void Credit::on_crowded(Time now) {
+  // Until then, the queue may still be that of the limit before.
+  if (now - crowded_at_ >= timers::kFeedback + timers::kQueuePeriod) {
+    shrink(std::max(kEased * std::min(limit_, std::max(used_, 1.0)), kLeastFrames));
+    calm_ = {};
+    crowded_at_ = now;
+  }
+}
+
+void Credit::on_needless(unsigned resends) {
+  sample_.lost -= std::min(sample_.lost, resends);
+  brink_.forget();
 }
 
 void Credit::begin_sample(Time now) {
@@ -94,6 +130,14 @@ void Credit::begin_sample(Time now) {
 void Credit::on_stamped(Time sent, Time stamped, Time now) {
   const Duration took = std::max(stamped - sent, Duration{});
   quickest_stamp_.observe(took, now);
+  // Frames that left together count once.
+  if (sent > measured_from_) {
+    measured_from_ = sent;
+    brink_.on_passed(took, now);
+  }
+  if (brink_.neared_at() == now && sent > crowded_at_) {
+    on_crowded(now);
+  }
   count(sent, took > (2 * quickest_stamp_.least()) + kTooLate ? Sample{.late = 1} : Sample{.prompt = 1}, now);
 }
 
@@ -105,7 +149,9 @@ void Credit::count(Time sent, Sample outcome, Time now) {
   }
   sample_began_ = sample_.frames() == 0 ? now : sample_began_;
   sample_ = {sample_.prompt + outcome.prompt, sample_.late + outcome.late, sample_.lost + outcome.lost};
-  if (sample_.frames() < kSampleFrames || now - sample_began_ < kSampleTime) {
+  // With no queue on the uplink, the next stamp may yet show that the latest resends were needless.
+  const bool is_unsure = outcome.lost > 0 && sample_.late == 0;
+  if (is_unsure || sample_.frames() < kSampleFrames || now - sample_began_ < kSampleTime) {
     return;
   }
   if (sample_.is_bad()) {
@@ -113,9 +159,8 @@ void Credit::count(Time sent, Sample outcome, Time now) {
     const double used = sample_.frames() / in_ticks(now - sample_began_, *context_);
     // A longer route looks like a queue for some seconds, so only losses leave ticks out.
     const double least = sample_.lost > kMostLost * sample_.frames() ? kLeastFrames : 1;
-    limit_ = std::max(std::clamp(used, frames_ / 4, frames_) / 2, least);
+    shrink(std::max(std::clamp(used, frames_ / 4, frames_) / 2, least));
     begin_sample(now);
-    ++context_->metrics.window_shrinks;
   }
   sample_ = {};
 }

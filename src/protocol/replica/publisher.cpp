@@ -59,6 +59,9 @@ void Publisher::on_registered(std::size_t witness, const Registered& answer, Tim
 }
 
 void Publisher::on_digest(const BlockDigest& digest, const WitnessLives& known, Time now) {
+  if (window_ && digest.is_crowded) {
+    window_->on_crowded(now);
+  }
   for (Bytes rows = digest.rows; std::optional<DigestRow> row = DigestRow::take(rows, index_of(context_->self));) {
     for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
       // A witness that has restarted since may have lost what its earlier life told the speaker.

@@ -159,6 +159,10 @@ bool SendWindow::on_stamped(const Outgoing& update, Time now) {
   const Time sent = is_first ? update.first_sent : update.sent;
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
+  // It was stamped before any resend was due, so only the word of that was late.
+  if (update.resends > 0 && now - link_->since(update.stamp, now) < update.first_sent + patience()) {
+    credit_.on_needless(update.resends);
+  }
   // If two sendings went through that switch, it may be the stamp of either.
   if (is_first || update.resends == 1) {
     credit_.on_stamped(sent, stamped.value_or(sent), now);
@@ -282,6 +286,9 @@ bool SendWindow::resend(Outgoing& update, Time now) {
     credit_.on_silence(now);
   } else if (!update.is_stamped()) {
     credit_.on_loss(update.sent, now);
+  }
+  if (!update.is_stamped() && strikes_ == 0 && update.through == link_->current()) {
+    credit_.on_dropped(now);
   }
   update.through = link_->after(update.through, now);
   update.sent = now;

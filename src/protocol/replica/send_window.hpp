@@ -73,6 +73,8 @@ class SendWindow {
   void on_returned(std::uint64_t number, const Frame& frame, Time now);
   /// It must be this life's, and have only the word of witness lives that count.
   void on_row(const DigestRow& row, Time now);
+  /// The ways to the witnesses are about to overflow.
+  void on_crowded(Time now) { credit_.on_crowded(now); }
   void forget(std::size_t witness) { disks_.forget(witness); }
   Time poll(Time now);
   /// The part of poll() that is no timer.

@@ -19,6 +19,13 @@ class RecentLeast {
     least_ = std::min(least_, sample);
   }
 
+  /// Adds to every sample so far.
+  void raise(Duration by) {
+    for (Duration* const least : {&least_, &previous_least_}) {
+      *least = std::min(*least, Duration::max() - by) + by;
+    }
+  }
+
   /// The greatest duration, before any sample.
   [[nodiscard]] Duration least() const { return std::min(least_, previous_least_); }
 

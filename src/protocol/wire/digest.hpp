@@ -12,13 +12,15 @@ namespace tallycast {
 struct BlockDigest {
   static constexpr Kind kKind = Kind::kDigest;
   /// All but `rows`.
-  static constexpr std::size_t kOverhead = 29;
+  static constexpr std::size_t kOverhead = 30;
   /// What a row says of a witness's disk is the word of the life that is named here.
   WitnessLives lives{};
   /// One bit for each witness that has recovered, and that the sender hears.
   std::uint8_t present = 0;
+  /// Updates come faster than the ways to two witnesses carry them.
+  bool is_crowded = false;
   Bytes rows;
-  static void fields(auto& io, auto& m) { io(m.lives, m.present, m.rows); }
+  static void fields(auto& io, auto& m) { io(m.lives, m.present, m.is_crowded, m.rows); }
 };
 
 struct NumberedStamp {

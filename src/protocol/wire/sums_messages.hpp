@@ -185,10 +185,13 @@ struct DiskVector {
   Progress progress;
   /// As Streams::newest_digest().
   std::uint64_t newest = 0;
+  /// The way from the switches to the sender is about to overflow.
+  bool is_crowded = false;
 
   static void fields(auto& io, auto& m) {
     auto& receipt = m.progress;
-    io(U48(m.sent_us), m.newest, receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width, receipt.low_bits);
+    io(U48(m.sent_us), m.newest, m.is_crowded, receipt.lives, U48(receipt.tau_us), receipt.digest, receipt.width,
+       receipt.low_bits);
   }
 };
 

@@ -243,11 +243,12 @@ Detours::Switches Digests::choose_switches(Block& block, Time now) {
   return switches;
 }
 
-void Digests::send(Block& block, std::uint8_t present, Time now) {
+void Digests::send(Block& block, BlockDigest head, Time now) {
   const Detours::Switches switches = choose_switches(block, now);
   const auto send_rows = [&](std::size_t bytes) {
+    head.rows = Bytes(rows_).first(bytes);
     for (const NodeId through : switches) {
-      context_->send(through, BlockDigest{lives_->all(), present, Bytes(rows_).first(bytes)}, block.topic);
+      context_->send(through, head, block.topic);
     }
     went_straight_ = went_straight_ || switches.back() == link_->current();
     rows_.erase(rows_.begin(), rows_.begin() + static_cast<std::ptrdiff_t>(bytes));
@@ -286,7 +287,7 @@ void Digests::send(Block& block, std::uint8_t present, Time now) {
   block.repeats_now = false;
 }
 
-Time Digests::poll(std::uint8_t present, Time now) {
+Time Digests::poll(const BlockDigest& head, Time now) {
   // The publishers will forget what the earlier life said.
   if (std::exchange(told_lives_, lives_->all()) != lives_->all()) {
     for (Member& member : members_) {
@@ -305,7 +306,7 @@ Time Digests::poll(std::uint8_t present, Time now) {
     }
     if (now >= block.due || block.repeats_now) {
       block.voice = Voice::kSpeaking;
-      send(block, present, now);
+      send(block, head, now);
       block.due = review(block, now);
     }
     next = std::min(next, block.due);

@@ -32,8 +32,8 @@ class Digests {
   void on_disks();
   /// The next poll repeats the digests of that topic, or of all, that have left since then.
   void repeat(std::optional<Topic> topic, Time since);
-  /// Only while this witness's word counts. `present` is as in BlockDigest.
-  Time poll(std::uint8_t present, Time now);
+  /// Only while this witness's word counts. `head` is all of a digest but its rows.
+  Time poll(const BlockDigest& head, Time now);
   /// Whether one has gone through the current switch since the last call.
   bool take_went_straight() { return std::exchange(went_straight_, false); }
 
@@ -94,7 +94,7 @@ class Digests {
   Time review(Member& member, const Tally<std::uint64_t>& disks, Time now) const;
   Time review(Block& block, Time now);
   Detours::Switches choose_switches(Block& block, Time now);
-  void send(Block& block, std::uint8_t present, Time now);
+  void send(Block& block, BlockDigest head, Time now);
 
   Context* context_;
   const SwitchLink* link_;

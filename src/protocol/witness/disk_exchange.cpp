@@ -32,12 +32,13 @@ void DiskExchange::receive(std::size_t witness, const DiskVector& vector, Time n
   }
 }
 
-Time DiskExchange::poll(bool has_synced, Time now) {
+Time DiskExchange::poll(bool has_synced, bool is_crowded, Time now) {
   if (now < due_ && !has_synced) {
     return due_;
   }
   DiskVector vector{static_cast<std::uint64_t>((now - began_) / 1us), {.lives = lives_->all()}};
   vector.newest = streams_->newest_digest();
+  vector.is_crowded = is_crowded;
   streams_->describe(vector.progress, low_bits_, max_body(context_->cluster.tuning));
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     const Reading& clock = clocks_[witness];

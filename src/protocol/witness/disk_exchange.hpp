@@ -18,7 +18,7 @@ class DiskExchange {
 
   /// These two only while this witness's word counts. The first also needs a sender whose word does.
   void receive(std::size_t witness, const DiskVector& vector, Time now);
-  Time poll(bool has_synced, Time now);
+  Time poll(bool has_synced, bool is_crowded, Time now);
 
  private:
   /// That life's clock had reached `shown_us` by `at`.

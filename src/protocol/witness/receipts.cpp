@@ -48,7 +48,7 @@ void Receipts::on_passed(NodeId from, const Frame& frame, Time now) {
   }
 }
 
-Time Receipts::poll(std::uint8_t present, bool with_progress, Time now) {
+Time Receipts::poll(const BlockDigest& head, bool with_progress, Time now) {
   if (unreturned_since_ != kNever && now - unreturned_since_ >= link_->timeout()) {
     const NodeId left = link_->current();
     link_->move(now);
@@ -57,7 +57,7 @@ Time Receipts::poll(std::uint8_t present, bool with_progress, Time now) {
     }
     unreturned_since_ = kNever;
   }
-  const Time digests_due = digests_.poll(present, now);
+  const Time digests_due = digests_.poll(head, now);
   if (digests_.take_went_straight()) {
     unreturned_since_ = std::min(unreturned_since_, now);
   }

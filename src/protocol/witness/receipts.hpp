@@ -16,9 +16,9 @@ class Receipts {
   /// In place of that, for a frame that is the second thread's. It has not been checked.
   void on_passed(NodeId from, const Frame& frame, Time now);
   void on_synced() { digests_.on_disks(); }
-  /// Only while this witness's word counts. `present` is as in BlockDigest. Without `with_progress` it proves no
-  /// freshness.
-  Time poll(std::uint8_t present, bool with_progress, Time now);
+  /// Only while this witness's word counts. `head` is all of a digest but its rows. Without `with_progress` it proves
+  /// no freshness.
+  Time poll(const BlockDigest& head, bool with_progress, Time now);
 
  private:
   void on_detour(NodeId from, Topic topic, const Detour& detour, Time now);

@@ -67,6 +67,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   }
   take_in(*context_, link_, &follower_, from, *frame, now, has_room || is_needed(frame->bytes()));
   receipts_.on_frame(from, *frame, now);
+  crowding_.on_frame(from, *frame, now);
   switch (frame->kind()) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
@@ -103,6 +104,7 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
         if (role_of(from) == Role::kWitness && phase_ == Phase::kActive &&
             admit(index_of(from), vector.progress.lives)) {
           disks_.receive(index_of(from), vector, now);
+          crowding_.on_report(index_of(from), vector.is_crowded, now);
         }
       });
       break;
@@ -397,7 +399,7 @@ void WitnessMachine::trim(Time now) {
 
 Time WitnessMachine::serve(Time now) {
   const bool is_active = phase_ == Phase::kActive;
-  const Time next = is_active ? disks_.poll(!synced_.empty(), now) : kNever;
+  const Time next = is_active ? disks_.poll(!synced_.empty(), crowding_.is_here(now), now) : kNever;
   proof_.advance(now);
   if (server_) {
     server_->poll(proof_, is_active, now);
@@ -478,8 +480,8 @@ Time WitnessMachine::poll(Time now) {
       receipts_.on_synced();
     }
     trim(now);
-    next = std::min(next,
-                    receipts_.poll(present(now), now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
+    const BlockDigest head{.lives = lives_.all(), .present = present(now), .is_crowded = crowding_.hinders_saving(now)};
+    next = std::min(next, receipts_.poll(head, now - log_.synced_until() < kDiskStalled && !log_.untrimmed(), now));
   }
   next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
   next = std::min(next, serve(now));

@@ -12,6 +12,7 @@
 
 #include "protocol/control/acceptor.hpp"
 #include "protocol/serving/server.hpp"
+#include "protocol/witness/crowding.hpp"
 #include "protocol/witness/disk_exchange.hpp"
 #include "protocol/witness/identity_check.hpp"
 #include "protocol/witness/log.hpp"
@@ -127,6 +128,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   std::function<void(const Update&)> sees_;
   Log log_;
   Receipts receipts_;
+  Crowding crowding_{*context_};
   LostUpdates lost_{*context_, follower_.ledger, follower_.vectors, acceptor_};
   Phase phase_ = Phase::kLearning;
   /// Making it replays the log, which calls on_applied().
