@@ -53,7 +53,7 @@ TEST_P(DigestRules, TheNextWitnessSpeaksWithinTwoTicksOfAnyFailureOfTheFirst) {
     Script sim(ticking(plan_for(3)));
     fail(sim);
     require_acknowledgments(sim, 31ms, 300ms);
-    EXPECT_LE(sim.metrics(kR1).updates_resent, 1);
+    EXPECT_EQ(sim.metrics(kR1).updates_resent, 0);
     sim.finish();
   }
 }

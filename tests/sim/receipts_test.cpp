@@ -10,7 +10,7 @@ struct Receipted {
   double per_tick = 0;
   /// From an update's first sending until the switch sends the replica a digest that has it on two disks.
   double mean_wait_ms = 0;
-  /// From the moment that two disks have the only update of a block until a digest that says so leaves a witness.
+  /// From the moment that two disks have all that a digest calls saved until it leaves a witness.
   double mean_hold_ms = 0;
 };
 
@@ -20,39 +20,28 @@ struct Watch {
     if (const std::optional<Update> update = Update::open(packet.frame()); update && is_fabric(packet.to)) {
       sent.try_emplace(update->header.id, now);
       unsaved.insert(update->header.id);
-      Block& block = blocks[digest_block_of(update->header.id.publisher)];
-      block = {now, now - block.sent > Tuning{}.tick / 2};
     } else if (packet.frame().kind() == Kind::kDigest) {
       digests += role_of(packet.to) == Role::kReplica ? 1 : 0;
       Bytes rows = parse<BlockDigest>(packet.frame().body()).value().rows;
+      std::vector<Time> saved_at;
       while (std::optional<DigestRow> row = DigestRow::take(rows)) {
         std::ranges::sort(row->disks);
-        see_saved(packet, {row->publisher, row->life, row->disks[1]}, now);
+        const UpdateId id{row->publisher, row->life, row->disks[1]};
+        if (role_of(packet.from) == Role::kWitness && unsaved_at.contains(id)) {
+          saved_at.push_back(unsaved_at.extract(id).mapped());
+          unsaved.erase(id);
+        } else if (packet.to == replica_id(id.publisher) && sent.contains(id)) {
+          waited_ms += to_ms(now - sent.extract(id).mapped());
+          ++saved;
+        }
+      }
+      if (const auto updates = static_cast<double>(saved_at.size()); updates > 0) {
+        held_ms += updates * to_ms(now - std::ranges::max(saved_at));
+        told += updates;
       }
     }
   }
 
-  void see_saved(const Packet& packet, const UpdateId& id, Time now) {
-    if (role_of(packet.from) == Role::kWitness && unsaved_at.contains(id)) {
-      const Time saved_at = unsaved_at.extract(id).mapped();
-      unsaved.erase(id);
-      if (blocks[digest_block_of(id.publisher)].is_alone) {
-        held_ms += to_ms(now - saved_at);
-        ++told;
-      }
-    } else if (packet.to == replica_id(id.publisher) && sent.contains(id)) {
-      waited_ms += to_ms(now - sent.extract(id).mapped());
-      ++saved;
-    }
-  }
-
-  /// Its last update, and whether that is the only one of its tick.
-  struct Block {
-    Time sent = kLongAgo;
-    bool is_alone = false;
-  };
-
-  std::array<Block, kDigestBlocks> blocks;
   double digests = 0;
   double waited_ms = 0;
   double saved = 0;

@@ -1,6 +1,4 @@
 // The rules of the window, and that trouble never adds traffic. The mutants folder takes each away in turn.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 
 #include "sim/sums_script.hpp"
@@ -177,12 +175,10 @@ TEST_P(WindowRules, ALostDigestAloneCausesNoResend) {
   sim.finish();
 }
 
-// The resends are a known issue: journal/credit.md.
-TEST_P(WindowRules, DigestsThatAreLostAtRandomDelayNoSavingButCauseProbes) {
+TEST_P(WindowRules, DigestsThatAreLostAtRandomCauseNoResend) {
   Script sim(plan_for(2, steady(1000)));
   sim.fabric.drop(of_kind({Kind::kDigest}) & to({kR1}) & [&sim](const Packet&) { return sim.world.dice.chance(0.3); });
-  const std::uint64_t resent = rise(sim, &Metrics::updates_resent, 500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resent, 0), "resent");
+  require(rise(sim, &Metrics::updates_resent, 500ms) == 0, "updates that the witnesses have were sent again");
   EXPECT_GT(sim.hosts.replica(kR1).waiting_since(), sim.world.now() - 30ms);
   sim.finish();
 }
@@ -253,6 +249,17 @@ TEST_P(WindowRules, AQueueShrinksTheWindowsUntilItStopsDropping) {
     sim.fabric.queueing = nullptr;
     require(sim.run_until([&] { return sim.abnormal().empty(); }, 2s), "the room that came free is not used");
   }
+}
+
+TEST_P(WindowRules, AQueueThatStaysFullDoesNotBeginToDropAgain) {
+  Script sim(plan_for(8, steady(900)));
+  Throttle throttle(sim, to({kS0, kS1}) & counts(), 1000, 10ms);
+  sim.run_for(1s);
+  throttle.passed = throttle.dropped = 0;
+  sim.run_for(8s);
+  require(throttle.dropped * 50 < throttle.passed,
+          fmt::format("{} of {} were dropped", throttle.dropped, throttle.passed));
+  EXPECT_GT(throttle.passed, 6400);
 }
 
 TEST_P(WindowRules, APolicerThatDropsMuchHalvesTheTicks) {

@@ -112,7 +112,7 @@ void SendWindow::push(Buffer frame, Time due) {
 
 /// A digest comes by way of a witness. It may wait there for the disks, and as long again for another speaker.
 Duration SendWindow::patience_in_silence() const {
-  if (returned_at_ > told_at_ + telling_.timeout()) {
+  if (!relies_on_digests()) {
     return patience();
   }
   return std::max({link_->timeout(), telling_.timeout(), 2 * timers::kDigestHold});
@@ -147,6 +147,8 @@ void SendWindow::on_returned(std::uint64_t number, const Frame& frame, Time now)
     if (on_stamped(*update, now)) {
       link_->sample_round_trip(update->first_sent, now);
     }
+  } else if (update->is_fetched() && update->fetched_at == asked_at_) {
+    reassured_at_ = now;
   }
   acknowledge(now);
 }
@@ -339,6 +341,16 @@ void SendWindow::recover_stamps(Time now) {
   }
 }
 
+/// Only the digests may have been lost, or their speaker, which is the first witness while that works.
+void SendWindow::ask_listener(std::size_t index, Time now) {
+  RepairRequest fetch;
+  fetch.runs.push_back({id_at(index), 1});
+  context_->send(node_id(Role::kWitness, disks_.of(1) > disks_.of(2) ? 1 : 2), fetch);
+  ++context_->metrics.stamps_fetched;
+  updates_[index].fetched_at = asked_at_ = now;
+  link_->doubt_switches(now);
+}
+
 /// While nothing is answered, one update at a time goes through another switch, at a falling rate. It is the oldest
 /// that lacks its stamp, or else the newest, which shows the witnesses all that they may have missed.
 Time SendWindow::probe(Time now) {
@@ -350,11 +362,16 @@ Time SendWindow::probe(Time now) {
   const bool for_stamp = unstamped != sent_end && unstamped->sent > answered_until_;
   const Duration first_wait = for_stamp ? patience_in_silence() : timers::kDigestRepeat + patience() + usual_saving();
   const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
+  const Time answered = std::max({told_at_, returned_at_, reassured_at_});
   const Time due =
-      std::max(for_stamp ? std::max({unstamped->tried(), told_at_, returned_at_}) : updates_.front().sent, probed_at_) +
-      wait;
+      std::max(std::max(for_stamp ? std::max(unstamped->sent, answered) : updates_.front().sent, probed_at_) + wait,
+               for_stamp ? unstamped->fetched_at + link_->timeout() : kLongAgo);
   if (now < due) {
     return due;
+  }
+  if (for_stamp && relies_on_digests() && asked_at_ < answered) {
+    ask_listener(static_cast<std::size_t>(unstamped - updates_.begin()), now);
+    return now + link_->timeout();
   }
   failed_at_ = for_stamp && now - probed_at_ > kFailoversApart ? now : failed_at_;
   if (!resend(unstamped != sent_end ? *unstamped : updates_[sent_ - 1], now)) {

@@ -87,6 +87,7 @@ class SendWindow {
   /// The wait for a stamp once a later update has its own, and while none has.
   [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
   [[nodiscard]] Duration patience_in_silence() const;
+  [[nodiscard]] bool relies_on_digests() const { return returned_at_ <= told_at_ + telling_.timeout(); }
   [[nodiscard]] bool is_stalled_by_loss(Time now) const;
   /// The sent update with that number, if it lacks its stamp.
   Outgoing* find_unstamped(std::uint64_t number);
@@ -98,6 +99,7 @@ class SendWindow {
   bool resend(Outgoing& update, Time now);
   void recover_stamps(Time now);
   Time watch_saving(Time now);
+  void ask_listener(std::size_t index, Time now);
   Time probe(Time now);
   void strike(Time now);
 
@@ -125,6 +127,9 @@ class SendWindow {
   /// in the same queue.
   Time told_at_ = kLongAgo;
   Time returned_at_ = kLongAgo;
+  /// When a witness was last asked for a stamp in place of a probe, and when one had it.
+  Time asked_at_ = kLongAgo;
+  Time reassured_at_ = kLongAgo;
   /// From a sending until a digest brings its stamp.
   RoundTrip telling_{timers::kDigestHold};
   Time recovery_due_ = kNever;

@@ -14,25 +14,28 @@ class Brink {
   /// It takes that many losses behind a queue to show a brink.
   explicit Brink(int losses) : needed_(losses) {}
 
-  /// A frame took `delay` on the path. It must include little of the path's length.
+  /// A frame took `delay` on the path. That may include the difference between two clocks.
   void on_passed(Duration delay, Time now);
   /// Frames were lost next to the last that passed.
   void on_loss(Time now);
   /// What seemed lost was only late.
-  void forget() { evidence_ = 0; }
+  void forget();
   /// When the queue was last close to the brink.
   [[nodiscard]] Time neared_at() const { return neared_at_; }
 
  private:
-  /// The last few. A queue delays them all, and jitter seldom does.
-  std::array<Duration, 3> delays_{};
-  /// Their running mean, and its value in good times.
-  Duration mean_{};
-  RecentLeast usual_;
-  Duration queue_{};
+  RecentLeast quickest_;
+  Time passed_at_ = kLongAgo;
+  /// How much longer the last few took. A queue delays them all, and jitter seldom does.
+  std::array<Duration, 3> waits_{};
+  /// The running mean of the change from one wait to the next, and its value in calm times.
+  Duration step_{};
+  RecentLeast least_step_;
   /// Losses behind a queue add to it, and others take from it.
   int evidence_ = 0;
   int needed_;
+  /// There has been enough, and some is left.
+  bool is_known_ = false;
   Duration brink_{};
   Time lost_at_ = kLongAgo;
   Time neared_at_ = kLongAgo;

@@ -6,12 +6,6 @@
 #include "protocol/state/timers.hpp"
 
 namespace tallycast {
-namespace {
-
-/// Two clocks may run apart by one part in this many.
-constexpr int kDriftDivisor = 1000;
-
-}  // namespace
 
 void Crowding::on_frame(NodeId from, const Frame& frame, Time now) {
   if (role_of(from) != Role::kSwitch || frame.kind() != Kind::kUpdate) {
@@ -20,16 +14,13 @@ void Crowding::on_frame(NodeId from, const Frame& frame, Time now) {
   const Stamp stamp = frame.stamp();
   Way& way = ways_.at(index_of(from));
   if (stamp.epoch != way.epoch) {
-    way = {.epoch = stamp.epoch, .heard_at = now};
+    way = {.epoch = stamp.epoch};
   }
   if (std::exchange(gaps_, context_->metrics.sequence_gaps) != context_->metrics.sequence_gaps) {
     way.brink.on_loss(now);
   }
   // Welcomes wait in the same queue, so the link's reading of the switch's clock would hide it.
-  const Duration took = now.time_since_epoch() - std::chrono::microseconds(stamp.time_us);
-  way.quickest.raise((now - std::exchange(way.heard_at, now)) / kDriftDivisor);
-  way.quickest.observe(took, now);
-  way.brink.on_passed(took - way.quickest.least(), now);
+  way.brink.on_passed(now.time_since_epoch() - std::chrono::microseconds(stamp.time_us), now);
 }
 
 /// It lasts until every block has had a digest.

@@ -29,9 +29,6 @@ class Crowding {
   /// From one run of one switch.
   struct Way {
     Epoch epoch{};
-    /// Of the times from a stamp to its arrival, each with the difference between the two clocks in it.
-    RecentLeast quickest;
-    Time heard_at;
     Brink brink{kLosses};
   };
   struct Report {

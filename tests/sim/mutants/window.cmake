@@ -22,3 +22,4 @@ mutant(loss_shrinks BusyHostsHoldNothingBackThoughTheirLinksAreLossy P10 state/b
        "evidence_")
 mutant(probes_are_losses ProbesForLateDigestsAreNoLosses P10 replica/send_window.cpp
        "credit_.on_needless(update.resends);" "")
+mutant(probes_unasked DigestsThatAreLostAtRandomCauseNoResend P10 replica/send_window.cpp "asked_at_ < answered" "false")

@@ -42,16 +42,25 @@ TEST_F(Drifting, WhatTheClocksDriftInASilenceIsNoQueue) {
   EXPECT_TRUE(is_crowded());
 }
 
-TEST_F(Drifting, AQueueCountsOnlyForASecondAfterItHasDropped) {
+TEST_F(Drifting, AQueueCountsOnlyForSomeSecondsAfterItHasDropped) {
   receive_for(100ms, 0ms, Link::kClean);
   receive_for(100ms, 20ms, Link::kClean);
   EXPECT_FALSE(is_crowded());
   receive_for(100ms, 20ms, Link::kLossy);
+  for (const bool is_remembered : {true, true, false}) {
+    receive_for(is_remembered ? 1s : 3s, 0ms, Link::kClean);
+    receive_for(50ms, 15ms, Link::kClean);
+    EXPECT_EQ(is_crowded(), is_remembered);
+  }
+}
+
+TEST_F(Drifting, AQueueThatWasNearItsBrinkCountsUntilItIsNearlyEmpty) {
+  receive_for(100ms, 0ms, Link::kClean);
+  receive_for(100ms, 20ms, Link::kLossy);
   receive_for(100ms, 8ms, Link::kClean);
-  EXPECT_FALSE(is_crowded());
-  receive_for(800ms, 15ms, Link::kClean);
   EXPECT_TRUE(is_crowded());
-  receive_for(150ms, 15ms, Link::kClean);
+  receive_for(100ms, 3ms, Link::kClean);
+  receive_for(100ms, 8ms, Link::kClean);
   EXPECT_FALSE(is_crowded());
 }
 
