@@ -74,7 +74,7 @@ std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usua
   const double memory = 1 + in_ticks(kRemembered + (2 * usual_saving), *context_);
   const double stretch = std::clamp(ticks, 1.0, kMostStretch);
   used_ += ((std::exchange(spent_, 0) / stretch) - used_) / kTicksAveraged;
-  if (!sample_.is_bad()) {
+  if (!sample_.is_bad() && !was_late_) {
     calm_ = std::min(calm_ + span, kCalm);
     const double calm = Seconds(calm_) / kCalm;
     const double growth = ((kGrowth * limit_) + kStepFrames) * std::max(calm * calm, kCautious);
@@ -138,7 +138,12 @@ void Credit::on_stamped(Time sent, Time stamped, Time now) {
   if (brink_.neared_at() == now && sent > crowded_at_) {
     on_crowded(now);
   }
-  count(sent, took > (2 * quickest_stamp_.least()) + kTooLate ? Sample{.late = 1} : Sample{.prompt = 1}, now);
+  was_late_ = took > (2 * quickest_stamp_.least()) + kTooLate;
+  // Or the frames from before a queue began would hide it for a whole sample more.
+  if (was_late_ && sample_.prompt == sample_.frames()) {
+    sample_ = {};
+  }
+  count(sent, was_late_ ? Sample{.late = 1} : Sample{.prompt = 1}, now);
 }
 
 bool Credit::Sample::is_bad() const { return lost > kMostLost * frames() || late > kMostLate * (prompt + late); }
@@ -150,7 +155,7 @@ void Credit::count(Time sent, Sample outcome, Time now) {
   sample_began_ = sample_.frames() == 0 ? now : sample_began_;
   sample_ = {sample_.prompt + outcome.prompt, sample_.late + outcome.late, sample_.lost + outcome.lost};
   // With no queue on the uplink, the next stamp may yet show that the latest resends were needless.
-  const bool is_unsure = outcome.lost > 0 && sample_.late == 0;
+  const bool is_unsure = outcome.lost > 0 && !was_late_;
   if (is_unsure || sample_.frames() < kSampleFrames || now - sample_began_ < kSampleTime) {
     return;
   }

@@ -45,8 +45,8 @@ class Credit {
   /// Saving has stalled for a lost update, far from the switches, though later ones got through. What the stall holds
   /// back would leave as the next burst that a policed link drops.
   void on_stalled_by_loss() { limit_ = std::min(limit_, 1.0); }
-  /// Whether a frame of the present sample was late to its switch.
-  [[nodiscard]] bool has_met_queue() const { return sample_.late > 0; }
+  /// Whether the last frame to be stamped was late to its switch.
+  [[nodiscard]] bool has_met_queue() const { return was_late_; }
 
  private:
   /// What has become of the frames of a short time.
@@ -85,6 +85,7 @@ class Credit {
   Sample sample_;
   Time sample_began_;
   RecentLeast quickest_stamp_;
+  bool was_late_ = false;
   /// Of the way to the switches, and when the last frame left that it has been told of.
   Brink brink_{2};
   Time measured_from_ = kLongAgo;

@@ -127,6 +127,10 @@ void SendWindow::set_stamp(Outgoing& update, const Stamp& stamp, Time now) {
   update.stamp = stamp;
   heard_at_ = now;
   probes_ = &update == &updates_.front() ? 0 : probes_;
+  // It was stamped before any resend was due, so only the word of that was late.
+  if (update.resends > 0 && now - link_->since(update.stamp, now) < update.first_sent + patience()) {
+    credit_.on_needless(update.resends);
+  }
 }
 
 void SendWindow::on_returned(std::uint64_t number, const Frame& frame, Time now) {
@@ -161,10 +165,6 @@ bool SendWindow::on_stamped(const Outgoing& update, Time now) {
   const Time sent = is_first ? update.first_sent : update.sent;
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
-  // It was stamped before any resend was due, so only the word of that was late.
-  if (update.resends > 0 && now - link_->since(update.stamp, now) < update.first_sent + patience()) {
-    credit_.on_needless(update.resends);
-  }
   // If two sendings went through that switch, it may be the stamp of either.
   if (is_first || update.resends == 1) {
     credit_.on_stamped(sent, stamped.value_or(sent), now);
