@@ -217,6 +217,16 @@ TEST_P(WindowRules, BusyHostsHoldNothingBackThoughTheirLinksAreLossy) {
   }
 }
 
+TEST_P(WindowRules, JitterHoldsNothingBackAndCausesFewResends) {
+  Script sim(plan_for(8, steady(1300)));
+  sim.fabric.weather = {.loss = 0.001, .jitter = 3ms};
+  const std::uint64_t held = sim.hosts.sum(&Metrics::ticks_held);
+  const std::uint64_t saved = rise(sim, &Metrics::updates_saved, 2s);
+  const std::uint64_t resent = sim.hosts.sum(&Metrics::updates_resent);
+  require(resent * 100 < saved, fmt::format("{} of {} were sent again", resent, saved));
+  EXPECT_EQ(sim.hosts.sum(&Metrics::ticks_held), held);
+}
+
 TEST_P(WindowRules, ProbesForLateDigestsAreNoLosses) {
   Script sim(plan_for(8, steady(300)));
   for (int pauses = 0; pauses < 12; ++pauses) {

@@ -34,8 +34,8 @@ constexpr double kMostLate = 0.8;
 /// In the time of a sample, the limit grows by this share, and by this many frames.
 constexpr double kGrowth = 0.2;
 constexpr double kStepFrames = 0.1;
-/// Near a brink it grows at this part of that rate, or it would overrun a queue of 5 ms before the news was back. The
-/// whole rate returns within this time.
+/// Near a brink, or while frames are late, it grows at this part of that rate, or it would overrun a queue of 5 ms
+/// before the news was back. The whole rate returns within this time.
 constexpr double kCautious = 0.15;
 constexpr Duration kCalm = std::chrono::milliseconds(800);
 /// What is left of a tick's frames after each word of a queue near its brink.
@@ -74,9 +74,9 @@ std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usua
   const double memory = 1 + in_ticks(kRemembered + (2 * usual_saving), *context_);
   const double stretch = std::clamp(ticks, 1.0, kMostStretch);
   used_ += ((std::exchange(spent_, 0) / stretch) - used_) / kTicksAveraged;
-  if (!sample_.is_bad() && !was_late_) {
+  if (!sample_.is_bad()) {
     calm_ = std::min(calm_ + span, kCalm);
-    const double calm = Seconds(calm_) / kCalm;
+    const double calm = was_late_ && limit_ > 1 ? 0 : Seconds(calm_) / kCalm;
     const double growth = ((kGrowth * limit_) + kStepFrames) * std::max(calm * calm, kCautious);
     limit_ = std::min(limit_ + (growth * stretch / std::max(in_ticks(kSampleTime, *context_), 1.0)), kNoLimit);
   }

@@ -19,6 +19,7 @@ constexpr unsigned kProbesBeforeMoving = 3;
 constexpr Duration kFailover = std::chrono::milliseconds(50);
 /// Probes that are closer together than this have some other cause.
 constexpr Duration kFailoversApart = std::chrono::milliseconds(400);
+constexpr Duration kReorderingRemembered = std::chrono::seconds(2);
 
 void mark_holding(Context& context, Buffer& frame) {
   std::optional<Update> update = Update::open(frame);
@@ -118,6 +119,11 @@ Duration SendWindow::patience_in_silence() const {
   return std::max({link_->timeout(), telling_.timeout(), 2 * timers::kDigestHold});
 }
 
+/// On a path that reorders, a digest may leave between two updates of one tick.
+bool SendWindow::is_overtaken(const Outgoing& update, Time now) const {
+  return now - reordered_at_ < kReorderingRemembered ? update.sent < answered_until_ : update.sent <= answered_until_;
+}
+
 SendWindow::Outgoing* SendWindow::find_unstamped(std::uint64_t number) {
   const std::uint64_t index = number - saved_ - 1;
   return index < sent_ && !updates_[index].is_stamped() ? &updates_[index] : nullptr;
@@ -130,6 +136,7 @@ void SendWindow::set_stamp(Outgoing& update, const Stamp& stamp, Time now) {
   // It was stamped before any resend was due, so only the word of that was late.
   if (update.resends > 0 && now - link_->since(update.stamp, now) < update.first_sent + patience()) {
     credit_.on_needless(update.resends);
+    reordered_at_ = probed_at_ < update.first_sent ? now : reordered_at_;
   }
 }
 
@@ -326,7 +333,7 @@ void SendWindow::recover_stamps(Time now) {
     } else if (!update.is_fetched() && id.number <= disks_.of(witness) && fetch.runs.size() < RepairRequest::kMaxRuns) {
       fetch.runs.push_back({id, 1});
       update.fetched_at = now;
-    } else if (update.sent <= answered_until_) {
+    } else if (is_overtaken(update, now)) {
       resent = resend(update, now) || resent;
     }
     const Time due = update.tried() + patience();
@@ -359,7 +366,7 @@ Time SendWindow::probe(Time now) {
   }
   const auto sent_end = updates_.begin() + static_cast<std::ptrdiff_t>(sent_);
   const auto unstamped = std::ranges::find_if_not(updates_.begin(), sent_end, &Outgoing::is_stamped);
-  const bool for_stamp = unstamped != sent_end && unstamped->sent > answered_until_;
+  const bool for_stamp = unstamped != sent_end && !is_overtaken(*unstamped, now);
   const Duration first_wait = for_stamp ? patience_in_silence() : timers::kDigestRepeat + patience() + usual_saving();
   const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
   const Time answered = std::max({told_at_, returned_at_, reassured_at_});

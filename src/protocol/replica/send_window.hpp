@@ -88,6 +88,7 @@ class SendWindow {
   [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
   [[nodiscard]] Duration patience_in_silence() const;
   [[nodiscard]] bool relies_on_digests() const { return returned_at_ <= told_at_ + telling_.timeout(); }
+  [[nodiscard]] bool is_overtaken(const Outgoing& update, Time now) const;
   [[nodiscard]] bool is_stalled_by_loss(Time now) const;
   /// The sent update with that number, if it lacks its stamp.
   Outgoing* find_unstamped(std::uint64_t number);
@@ -123,6 +124,8 @@ class SendWindow {
 
   /// The latest sending that is known to be stamped. Those before it are lost, and not merely late.
   Time answered_until_ = kLongAgo;
+  /// When one of those last proved to be late after all.
+  Time reordered_at_ = kLongAgo;
   /// When a digest last brought a stamp, and when a multicast did. While stamps keep coming, those that have not may be
   /// in the same queue.
   Time told_at_ = kLongAgo;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "protocol/state/timers.hpp"
-
 namespace tallycast {
 namespace {
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "protocol/state/recent_least.hpp"
+#include "protocol/state/timers.hpp"
 
 namespace tallycast {
 
@@ -29,7 +30,7 @@ class Brink {
   /// How much longer the last few took. A queue delays them all, and jitter seldom does.
   std::array<Duration, 3> waits_{};
   /// The running mean of the change from one wait to the next, and its value in calm times.
-  Duration step_{};
+  Duration step_ = timers::kHarmlessQueue;
   RecentLeast least_step_;
   /// Losses behind a queue add to it, and others take from it.
   int evidence_ = 0;

@@ -23,3 +23,5 @@ mutant(loss_shrinks BusyHostsHoldNothingBackThoughTheirLinksAreLossy P10 state/b
 mutant(probes_are_losses ProbesForLateDigestsAreNoLosses P10 replica/send_window.cpp
        "credit_.on_needless(update.resends);" "")
 mutant(probes_unasked DigestsThatAreLostAtRandomCauseNoResend P10 replica/send_window.cpp "asked_at_ < answered" "false")
+mutant(reordering_ignored JitterHoldsNothingBackAndCausesFewResends P10 replica/send_window.cpp
+       "now - reordered_at_ < kReorderingRemembered" "false")
