@@ -6,11 +6,21 @@ A model that had made none of these changes compared each with what it replaced 
 
 | test | change | what is no longer checked |
 | --- | --- | --- |
-| `AQueueShrinksTheWindowsUntilItStopsDropping`, `WindowsShrinkWhenNoAggregatorKeepsUp` | They became `AQueueThatDropsMuchHalvesTheTicks` and `AnswersAreStaleWhileNoWitnessKeepsUpAndFreshSoonAfter`. | That a full queue stops dropping. The first allows one drop for two frames that pass, where it allowed one for 50. The second has lost its bound of one for 20. |
-| `ALostEchoAloneCausesNoResend` | `ALostDigestAloneCausesNoResend` loses every third digest, where 30% of echoes were lost at random. | Two losses in a row. They now cause a needless resend, so the product is worse here. |
-| `NoneWaitsForAnIdlePublisher` | It times only an update that is alone in its block's tick, and from the second disk. | The wait of updates that share a tick. `AReplicaGetsOneDigestATick` keeps the old bound on the whole wait. |
-| `TheNextWitnessSpeaksWithinTwoTicksOfAnyFailureOfTheFirst` | It is new in this release. It first allowed no resend, and now allows one. | That a takeover causes no probe. The bound of 31 ms is unchanged. |
 | `AnUpdateThatOnlyATakerOfSumsStillHasReachesAll`, and the other tests of the tail | They are deleted with the tail. | That an unsaved update spreads while two witnesses are down. [The design](one-history.md) gives that up, and `spreading_rules_test.cpp` covers saved ones. |
+
+## Weakened, and since restored
+
+The check found the first five of these weaker. [The system was mended](credit.md#queues-that-drop), and this table is by the author of that change.
+
+| test | how it had been eased | now |
+| --- | --- | --- |
+| `AQueueShrinksTheWindowsUntilItStopsDropping` | It allowed one drop for two frames that pass, in place of one for 50. | It has its limits and both its rates. With no echoes and a third of the receipts, 40,000 datagrams a second carry all the load, so nothing need be held there. It also runs at 23,000, where counts must be held. |
+| `WindowsShrinkWhenNoAggregatorKeepsUp` | It only required stale answers. | `WindowsShrinkWhenNoWitnessKeepsUp` has its limits, with three takers on the rate that two shared. |
+| `ALostEchoAloneCausesNoResend` | Its successor never lost two digests in a row. | `DigestsThatAreLostAtRandomCauseNoResend` loses 30% at random, and allows no resend. |
+| `NoneWaitsForAnIdlePublisher` | It timed only updates that were alone in their block's tick. | It times all, from when two disks have all that their digest calls saved. Release 0.7.0 timed from a witness's last sync, and so also left out the wait for the rest of a tick. With that wait the mean is 0.14 ms, and without it 0.07. |
+| `TheNextWitnessSpeaksWithinTwoTicksOfAnyFailureOfTheFirst` | It allowed one resend. | It allows none. |
+| `NothingThatComesBehindAHoleIsThrownAway` | Its sizes were halved. | It runs with both. |
+| `LossAloneHoldsNothingBackAtALargeIngress` | It had twice the time for its 50 resends. | It has the first time again. |
 
 ## As strict, or stricter
 

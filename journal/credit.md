@@ -34,9 +34,46 @@ saved in the last 70 ms, all together have out what the witnesses save in 70 ms.
 
 ## What it costs
 
-A queue of 5 ms that drops at its tail is now kept from dropping much, and no longer from dropping. In the simulator's test the window lost under one frame for 50 that passed, and the credit loses under one for two.
-Aggregators no longer slow anybody, so a load that only they cannot carry makes answers stale for as long as it lasts, where the window held counts back.
 A publisher whose traffic comes in rare large ticks spreads each over several, since it earns by its mean and not by its peak.
+
+## Queues that drop
+
+The first credit landed with eased tests. Behind a queue of 5 ms it lost 12 to 36 frames for 100 that passed, where the window's limit was 2. The window had slowed down for any delay, and a busy host is full of delays.
+Loss alone is no better a sign, since a link may be lossy. So a queue now counts only once frames have been lost behind it. Its length at those losses is its *brink*, and publishers slow down past half of that.
+
+These are the frames lost for 100 that passed, in up to six seeds of the simulator, and in 24 and 12 seeds for the last two rows.
+
+| step | past the switch, limit 2 | before it, limit 2 | at the witnesses, limit 5 |
+| --- | --- | --- | --- |
+| The window's standing queue and growth, heeded only after losses | 4.6 to 14 | not reached | 10 to 25 |
+| The wait next to each loss, since bursts overflow a queue that empties in every tick | 4.7 to 9.3 | not reached | 1.8 to 11 |
+| Slower growth | 0.4 to 3.5 | 3.2 to 4.9 | 0.7 to 6.4 |
+| Two losses are enough at a publisher, which sees few. The credit's own growth, slowed for 0.8 s. | 0.5 to 1.4 | 0.7 to 1.2 | 0.6 to 3.1 |
+| Every loss with a short queue counts against the brink. Before that, a busy host with 2% loss held counts back in three seeds of four. | 0.1 to 2.2 | 0.3 to 2.8 | 0 to 0.2 |
+| The rules of the next table | 0.0 to 0.7 | 0.1 to 0.8 | 0 |
+
+A brink was at first forgotten after a second, so each of 32 publishers had to lose a frame in every second, which alone is 1.1 for 100. Remembering it for 3 s met the limits, but the test ends after 1.5 s. A run of 9 s showed that it was no cure.
+These are the worst half seconds after the first, in two or three seeds.
+
+| step | past the switch | before it |
+| --- | --- | --- |
+| The brink is remembered for 3 s. After 4 s the standing queue passed for the path's jitter, for good. | 17 | 40 |
+| Jitter is judged by the steps between delays, and not by their mean. Publishers slow down until the queue is nearly empty, and allow more of it as the last loss ages. | 21 | 4.1 |
+| A known brink lasts until all its evidence is refuted. What is left past the switch comes when the brink is forgotten at once, after 4 s. | 17 | 2.6 |
+| The allowed queue grows smoothly to any length in 5 s. | 19 | 6.9 |
+
+Over all 8.5 s, the last row loses 0.4 to 2.0 for 100 past the switch, and 1.4 to 2.2 before it. The half second in which an overload begins loses 51 to 89, since no brink is known yet.
+
+## Needless resends, and full uplinks on fresh seeds
+
+| what was seen | cause | rule | after |
+| --- | --- | --- | --- |
+| With 30% of digests lost, 3 or 4 probes left in 500 ms. A change of speaker cost one. | Silence may mean that only digests are lost. | A witness that usually listens is asked for the stamp first. A probe comes a round trip later than it did, and the Hellos that find a dead switch do not. | None in 54 seeds each. |
+| Pauses of the witnesses halved light publishers' ticks. | Probes counted as losses. | They are taken off the count when the first sending's stamp comes. | None in 40 seeds. |
+| `jittery` resent 3 to 4 updates in 100, at 0.05% loss. | A digest left between two updates of one tick, and the second then seemed lost. | For 2 s after such a resend, only a later tick's stamp shows a loss. | 1,785 resends in a run, where there were 27,382. |
+| In `jittery`, a publisher held counts back for its first second. | Probably the measure of jitter, which began at zero. | It begins at 2 ms. | One run still had it. |
+| `ASprayOnANarrowUplinkDelaysNoFlagInSilence` got 93 flags of the needed 101 in one fresh seed of 30. | Read, not traced: the grace of a failover came back whenever a sample had just ended, and a sample that began before the queue hid it. | The last frame decides on the grace, and a sample begins with the first late frame. | 111 to 117 flags in 80 seeds. |
+| A long uplink queued for up to 63 ms, where 60 are allowed. | The limit grew on while a sample filled. | It grows slowly while frames are late. With no growth at all, as few as 611 frames passed, where 600 must. | Up to 50 ms, and at least 755 frames, in 60 seeds. |
 
 ## Real time for the services
 
@@ -57,8 +94,7 @@ Commit 5408e112 has the draft, which has not been tried since the switch's sende
 On the same loaded machine `narrow-uplinks` and `heavy-loss` met their expectations, and `held-back` did on an earlier draft. `heavy-loss` saved 13.3 of its 20 million entries a second, and drained in 4.9 s.
 On that draft, 120 seeds of overload had no failure and 564 excused misses, against one failure and 1,348 with the window.
 
-The commits from 42f186f4 to 27c7a4a4 are a draft that slows publishers for a queue which has been seen to drop, and restores the eased tests. It cuts the loss behind the 5 ms queue to 0.2 to 2.2 frames in 100,
-but three of its tests fail. Its copy of this file has the figures.
+The commits from 42f186f4 to 27c7a4a4 are the first draft of the brink. It also widened the simulator's bound on an aggregator's datagrams, which was left out.
 
 ## Failovers and full uplinks
 
@@ -71,4 +107,4 @@ and `ASprayOnANarrowUplinkDelaysNoFlagInSilence` got 90 to 96 flags where it nee
 | The grace leaves its own resends out of the sample, and keeps the rest. | All four pass, but in one seed of `ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals` frames then queued for 112 ms. |
 | The limit stops growing while most frames are late. | A wrong guess, which left the 112 ms. The queue was still that of the first second. |
 | Resends in the grace cost credit, or a backlog allows no grace. | Frames queued for 106 and 112 ms. |
-| There is no grace once a frame of the present sample was late. | Chosen. Both tests pass. |
+| There is no grace once a frame of the present sample was late. | Both tests passed with their own seeds, and [not with all fresh ones](#needless-resends-and-full-uplinks-on-fresh-seeds). |

@@ -179,8 +179,8 @@ Of 100 fresh seeds of `--trial overload-sums`, four failed where 0.7.0 failed no
 
 | seed | what it shows |
 | --- | --- |
-| 710002 | A replica stays stale for over 150 ms. The witnesses are current, and replies seem to wait behind a rollup on a link of 77 Mbit/s. That is an open row of [bug 123](bugs/123-failing-seeds.md). |
-| 700017, 710013 | An aggregator sends over 1.25 times its healthy datagrams, nearly all repeats of rises. Its healthy count used to include 1,200 DiskQueries a second. The [bound was wrong](credit.md#queues-that-drop). |
-| 710005 | At 15% loss a witness sends 1.36 times its healthy datagrams. It is not traced. A like failure in 710087 came just after a spray, as in [bug 2234](bugs/2234-rollups-stay-large-after-spray.md). |
+| 710002 | A replica stays stale for over 150 ms. The witnesses are current, and replies seem to wait behind a rollup on a link of 77 Mbit/s. |
+| 700017, 710013 | An aggregator sends over 1.25 times its healthy datagrams, nearly all repeats of rises. Its healthy count used to include 1,200 DiskQueries a second. |
+| 710005 | At 15% loss a witness sends 1.36 times its healthy datagrams. It is not traced. |
 
 `FarConvergence.TakesUnderASecondWithEverySwitchDown/4` failed once, on an earlier base. It has little margin: 24 seeds took up to 959 ms of the 1,000.
