@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 
 /// Input that never lets up must not starve the timers, or a reader who waits for the lock.
 constexpr Duration kMostReceiving = 6ms;
+/// Callers who keep coming must not starve the timers either.
+constexpr Duration kMostGivingWay = 20ms;
 constexpr Duration kStaleLook = 1ms;
 constexpr Duration kFreshLook = 100us;
 
@@ -56,6 +58,24 @@ void Loop::halt() {
   }
 }
 
+std::unique_lock<std::mutex> Loop::lock() const {
+  if (inside_.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
+    return {};
+  }
+  std::unique_lock held(mutex_, std::defer_lock);
+  acquire(held);
+  return held;
+}
+
+void Loop::acquire(std::unique_lock<std::mutex>& held) const {
+  if (!held.try_lock()) {
+    ++queued_;
+    held.lock();
+    ++admitted_;
+    admitted_.notify_one();
+  }
+}
+
 void Loop::call_out(const std::function<void()>& work) {
   const auto held = lock();
   const absl::Cleanup restore = [this, before = inside_.exchange(std::this_thread::get_id())] { inside_ = before; };
@@ -76,6 +96,9 @@ Time Loop::take_turn() {
 void Loop::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     auto held = lock();
+    if (fast_ != nullptr && fast_->publishes()) {
+      take_pages(held);
+    }
     inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
     const Time due = take_turn();
     inside_.store({}, std::memory_order_relaxed);
@@ -83,7 +106,8 @@ void Loop::run(const std::stop_token& stop) {
     is_dozing_.store(machine_->dozes(), std::memory_order_relaxed);
     Wakers wakers;
     if (!work_->is_frozen()) {
-      wakers.set(raw(Queue::kUrgent)).set(raw(Queue::kReplies), !has_listener_ && (!is_dozing() || awaited_reads_ > 0));
+      wakers.set(raw(Queue::kUrgent));
+      wakers.set(raw(Queue::kReplies), !listened_until_ && (!is_dozing() || awaited_reads_ > 0));
     }
     const bool unfinished = unfinished_;
     const bool is_at_leisure = due <= latest_ + kAtLeisure;
@@ -113,15 +137,15 @@ void Loop::listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time 
       }
     });
   };
-  has_listener_ = true;
+  listened_until_ = until;
   for (bool goes_on = true; goes_on; goes_on = !read.is_finished_ && Clock::now() < until) {
     held.unlock();
     receiver_.wait_for(Queue::kReplies, until);
-    held.lock();
+    acquire(held);
     receiver_.receive(Queue::kReplies, take);
     flush();
   }
-  has_listener_ = false;
+  listened_until_.reset();
   if (awaited_reads_ > 0 || !strays_.empty() || !machine_->dozes()) {
     wake();
   }
@@ -130,7 +154,7 @@ void Loop::listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time 
 void Loop::await(std::unique_lock<std::mutex>& held, Awaited& read, Time overdue) {
   const auto is_finished = [&read] { return read.is_finished_; };
   flush();
-  if (!has_listener_ && !is_finished()) {
+  if (!listened_until_ && !is_finished()) {
     listen(held, read, overdue);
   }
   ++awaited_reads_;
@@ -141,29 +165,50 @@ void Loop::await(std::unique_lock<std::mutex>& held, Awaited& read, Time overdue
   --awaited_reads_;
 }
 
+/// On a full host, this thread loses its core many times in the millisecond that a nap's pages take.
+void Loop::take_pages(std::unique_lock<std::mutex>& held) {
+  for (const Time end = Clock::now() + kMostGivingWay;
+       fast_->passed().size() > 0 && !work_->is_frozen() && Clock::now() < end;) {
+    inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+    take_passed(1);
+    inside_.store({}, std::memory_order_relaxed);
+    if (const unsigned admitted = admitted_; admitted != queued_) {
+      held.unlock();
+      admitted_.wait(admitted);
+      held.lock();
+    }
+  }
+}
+
+void Loop::take_passed(std::size_t trains) {
+  const Time now = Clock::now();
+  fast_->passed().take(trains, now, [&](const Delivery& delivery) {
+    // The wait is measured on the wall clock, which may step. No proof rests on when a page came.
+    latest_ = std::max(latest_, now - delivery.waited);
+    Bytes ahead = delivery.bytes;
+    delivery.for_each([&](Bytes datagram) {
+      // The train has left the caches since it came.
+      ahead = ahead.subspan(datagram.size());
+      prefetch_all(ahead.first(std::min(ahead.size(), delivery.segment)));
+      if (!fast_->handles(datagram)) {
+        deliver(delivery.from.value_or(NodeId{}), datagram, latest_);
+      }
+    });
+  });
+}
+
 bool Loop::receive() {
   // What has waited comes first, so that the machine's time never runs backwards.
   if (const std::size_t passed = fast_ != nullptr ? fast_->passed().size() : 0; passed > 0) {
-    const Time now = Clock::now();
-    fast_->passed().take(passed, now, [&](const Delivery& delivery) {
-      // The wait is measured on the wall clock, which may step. No proof rests on when a page came.
-      latest_ = std::max(latest_, now - delivery.waited);
-      Bytes ahead = delivery.bytes;
-      delivery.for_each([&](Bytes datagram) {
-        // The train has left the caches since it came.
-        ahead = ahead.subspan(datagram.size());
-        prefetch_all(ahead.first(std::min(ahead.size(), delivery.segment)));
-        if (!fast_->handles(datagram)) {
-          deliver(delivery.from.value_or(NodeId{}), datagram, latest_);
-        }
-      });
-    });
+    take_passed(passed);
   }
+  // A reader that gets no core must not have its read given up while the reply lies in the socket.
+  const bool leaves_replies = listened_until_ && Clock::now() < *listened_until_;
   Time limit = kNever;
   bool unfinished = false;
   for (const Queue queue : {Queue::kReplies, Queue::kUrgent}) {
     const bool is_empty = wakening_.empty.test(raw(queue)) && Clock::now() - wakening_.at < kFreshLook;
-    if (!is_empty && socket_->fd(queue) >= 0 && (queue != Queue::kReplies || !has_listener_)) {
+    if (!is_empty && socket_->fd(queue) >= 0 && (queue != Queue::kReplies || !leaves_replies)) {
       unfinished = receive(queue, limit) || unfinished;
     }
   }

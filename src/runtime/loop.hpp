@@ -66,10 +66,7 @@ class Loop : public Network {
 
   /// Whoever has called this may use the machine. The application's code that runs under the lock, in a turn or in
   /// call_out(), gets one that owns nothing, and must not wait for the thread.
-  [[nodiscard]] std::unique_lock<std::mutex> lock() const {
-    const bool is_inside = inside_.load(std::memory_order_relaxed) == std::this_thread::get_id();
-    return is_inside ? std::unique_lock<std::mutex>() : std::unique_lock(mutex_);
-  }
+  [[nodiscard]] std::unique_lock<std::mutex> lock() const;
   /// Runs the application's code under the lock.
   void call_out(const std::function<void()>& work);
   /// Sends what the machine has sent so far. Only under the lock.
@@ -104,6 +101,10 @@ class Loop : public Network {
   void end_receiving(bool unfinished);
 
  private:
+  void acquire(std::unique_lock<std::mutex>& held) const;
+  /// Takes in the trains that the fast thread has passed on, and lets a caller who waits have the lock after each.
+  void take_pages(std::unique_lock<std::mutex>& held);
+  void take_passed(std::size_t trains);
   /// Returns when the next is due.
   Time take_turn();
   void listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time until);
@@ -117,11 +118,15 @@ class Loop : public Network {
   Metrics* counts_ = nullptr;
   FastThread* fast_ = nullptr;
   mutable std::mutex mutex_;
+  /// How many callers have had to wait for the lock, and how many of those have since got it.
+  mutable std::atomic<unsigned> queued_{0};
+  mutable std::atomic<unsigned> admitted_{0};
   /// The thread that has the lock, if it may be running the application's code.
   std::atomic<std::thread::id> inside_;
   /// Replies and pages do not wake the thread.
   std::atomic<bool> is_dozing_{false};
-  bool has_listener_ = false;
+  /// While a reader takes in the replies: when its wait ends. After that it needs no reply to wake it.
+  std::optional<Time> listened_until_;
   unsigned awaited_reads_ = 0;
   /// The last turn left datagrams in the socket.
   bool unfinished_ = false;

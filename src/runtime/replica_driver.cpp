@@ -10,6 +10,8 @@ namespace {
 /// A longer read lets ticks pass between its parts.
 constexpr std::size_t kKeysReadAtOnce = 16'384;
 constexpr Duration kRestOfLongRead = std::chrono::microseconds(50);
+/// A reader that loses its core every time gets a stale answer in the end.
+constexpr int kMostTriesOfRead = 3;
 /// Moving so many counts that are held back takes about 0.1 ms.
 constexpr std::size_t kKeysMovedAtOnce = 4096;
 /// A longer wait would overflow the clock.
@@ -98,21 +100,34 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
 }
 
 std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
-  Loop::Awaited read;
+  const Cluster& cluster = context().cluster;
   std::optional<WholeAnswer> answer;
-  const auto take = [&read, &answer](std::optional<WholeAnswer> given) {
-    answer = std::move(given);
-    read.finish();
-  };
   auto held = lock();
-  if (const Time overdue = totals_.read_sums(variable, keys, may_wait(held), take, Clock::now()); overdue != kNever) {
-    loop().await(held, read, overdue);
+  for (int tries = 1;; ++tries) {
+    Loop::Awaited read;
+    Time came = kNever;
+    const auto take = [&](std::optional<WholeAnswer> given) {
+      if (given) {
+        answer = std::move(given);
+        came = Clock::now() - context().waited;
+      }
+      read.finish();
+    };
+    const Time overdue = totals_.read_sums(variable, keys, may_wait(held), std::cref(take), Clock::now());
+    if (overdue != kNever) {
+      loop().await(held, read, overdue);
+    }
+    if (!answer) {
+      return std::nullopt;
+    }
+    const Time now = Clock::now();
+    Freshness freshness = answer->freshness(cluster, now);
+    // An answer that came fresh has aged while this thread waited for a core, and a new one takes only a round trip.
+    if (freshness.fresh || overdue == kNever || came == kNever || tries == kMostTriesOfRead ||
+        !answer->freshness(cluster, came).fresh) {
+      return Reading(std::move(freshness), std::move(answer->totals), now);
+    }
   }
-  if (!answer) {
-    return std::nullopt;
-  }
-  const Time now = Clock::now();
-  return Reading(answer->freshness(context().cluster, now), std::move(answer->totals), now);
 }
 
 std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys) {
