@@ -3,7 +3,9 @@
 
 #include <array>
 #include <cstddef>
+#include <cstring>
 #include <memory>
+#include <span>
 #include <vector>
 
 namespace tallycast {
@@ -17,11 +19,16 @@ class HeapReserve {
     for (std::unique_ptr<Block>& block : blocks) {
       block = std::make_unique_for_overwrite<Block>();
     }
+    for (const std::unique_ptr<Block>& block : std::span(blocks).first(kTouched / sizeof(Block))) {
+      explicit_bzero(block.get(), sizeof(Block));
+    }
     last_ = std::move(blocks.back());
   }
 
  private:
   static constexpr std::size_t kBytes = std::size_t{32} << 20U;
+  /// For the updates that a busy publisher keeps, so that the start of traffic brings no page faults in real time.
+  static constexpr std::size_t kTouched = std::size_t{2} << 20U;
   /// The allocator would give a larger one a mapping of its own.
   using Block = std::array<std::byte, std::size_t{120} << 10U>;
 

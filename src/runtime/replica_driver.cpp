@@ -14,6 +14,8 @@ constexpr Duration kRestOfLongRead = std::chrono::microseconds(50);
 constexpr int kMostTriesOfRead = 3;
 /// Moving so many counts that are held back takes about 0.1 ms.
 constexpr std::size_t kKeysMovedAtOnce = 4096;
+/// A rollup of so many can fill much of the queue of pages.
+constexpr std::uint32_t kKeysOfLongRollups = 1'000'000;
 /// A longer wait would overflow the clock.
 constexpr Duration kLongestStop = std::chrono::years(100);
 constexpr Duration kBetweenLooksAtDrain = std::chrono::microseconds(500);
@@ -44,6 +46,9 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
   if (fast().publishes()) {
     ticks_.publish_to(replica_);
     replica_.connect([this] { wake(); }, [this] { fast().wake(); });
+  }
+  if (totals_.takes_sums() && !options.topics && Segments(map().whole()).keys() >= kKeysOfLongRollups) {
+    fast().passed().touch();
   }
 }
 

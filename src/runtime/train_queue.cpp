@@ -19,11 +19,11 @@ std::span<std::uint8_t> TrainQueue::room() {
     end_ = 0;
   }
   const bool is_full = waiting == kTrains || (oldest >= end_ && end_ + Inbox::kLargestTrain > oldest);
-  return bytes_.all().subspan(end_, is_full ? 0 : Inbox::kLargestTrain);
+  return bytes_.subspan(end_, is_full ? 0 : Inbox::kLargestTrain);
 }
 
 bool TrainQueue::push(const Delivery& delivery, Time now) {
-  if (delivery.bytes.data() != bytes_.all().subspan(end_).data()) {
+  if (delivery.bytes.data() != bytes_.subspan(end_).data()) {
     const std::span<std::uint8_t> place = room();
     if (place.size() < delivery.bytes.size()) {
       return false;

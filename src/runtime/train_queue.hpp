@@ -13,6 +13,9 @@ class TrainQueue {
   static constexpr std::size_t kBytes = std::size_t{8} << 20U;
   static constexpr std::size_t kTrains = 4096;
 
+  /// Before any other call. A backlog comes when the host is full, and page faults would then take what is left of it.
+  void touch() { bytes_ = memory_.emplace(kBytes, Touch::kNow).all(); }
+
   /// These three are for the thread that gives. The first has room for any train, or is empty if the queue is full.
   [[nodiscard]] std::span<std::uint8_t> room();
   /// The train must have a sender and some bytes. False if the queue is full.
@@ -26,7 +29,7 @@ class TrainQueue {
     std::size_t next = taken_.load(std::memory_order_relaxed);
     for (; next != given && most > 0; --most) {
       const Item& item = items_[next % kTrains];
-      take(Delivery{item.from, bytes_.all().subspan(item.begin, item.size), item.segment,
+      take(Delivery{item.from, bytes_.subspan(item.begin, item.size), item.segment,
                     std::max(now - item.came, Duration{})});
       taken_.store(++next, std::memory_order_release);
     }
@@ -45,7 +48,8 @@ class TrainQueue {
     NodeId from{};
   };
 
-  Pages<std::uint8_t> bytes_{kBytes, Touch::kLater};
+  std::optional<Pages<std::uint8_t>> memory_;
+  std::span<std::uint8_t> bytes_ = memory_.emplace(kBytes, Touch::kLater).all();
   Pages<Item> items_{kTrains, Touch::kLater};
   /// Where the next train goes.
   std::size_t end_ = 0;
