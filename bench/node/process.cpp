@@ -52,14 +52,18 @@ class Meter {
 
   [[nodiscard]] Duration due() const { return next_; }
 
+  /// The first look at a node costs many times as much as any other, and all would take it as the traffic starts.
+  void rehearse(const Node& node) {
+    if (!begun_) {
+      name_metrics(node.status());
+      usage_so_far({});
+    }
+  }
+
   void measure(const Node& node, Duration now) {
     const NodeStatus status = node.status();
     const Usage usage = usage_so_far(now);
-    const std::span metrics = std::span(status.metrics).first(std::min(kMostMetrics, status.metrics.size()));
-    if (record_->metric_names.items().empty()) {
-      std::ranges::for_each(metrics,
-                            [&](const Metric& it) { record_->metric_names.append(fmt::format("{} ", it.name)); });
-    }
+    const std::span metrics = name_metrics(status);
     if (!std::exchange(begun_, true)) {
       base_ = usage;
       std::ranges::transform(metrics, base_metrics_.begin(),
@@ -100,6 +104,16 @@ class Meter {
   }
 
  private:
+  /// Returns those that the record has room for.
+  std::span<const Metric> name_metrics(const NodeStatus& status) {
+    const std::span metrics = std::span(status.metrics).first(std::min(kMostMetrics, status.metrics.size()));
+    if (record_->metric_names.items().empty()) {
+      std::ranges::for_each(metrics,
+                            [&](const Metric& it) { record_->metric_names.append(fmt::format("{} ", it.name)); });
+    }
+    return metrics;
+  }
+
   Record* record_;
   Duration interval_;
   Usage base_;
@@ -207,6 +221,7 @@ class Attendant {
     }
     if (!served_after_) {
       meter_.forget_problems();
+      meter_.rehearse(*node_);
     }
     served_after_ = healed;
     record_.served.push(record_.now());
