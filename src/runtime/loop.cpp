@@ -44,6 +44,9 @@ void Loop::start(Urgency urgency) {
         const auto held = lock();
         metrics().real_time_refused = 1;
       }
+      if (fast_ != nullptr && fast_->publishes()) {
+        let_short_work_pass();
+      }
       run(stop);
     };
     thread_ = start_thread(work, "tc-first");

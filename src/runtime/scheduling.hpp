@@ -3,6 +3,7 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,6 +48,22 @@ inline bool prefer_this_thread(Urgency urgency) {
   }
   setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), static_cast<int>(std::max(urgency, Urgency::kSwitch)));
   return urgency > Urgency::kRealTime;
+}
+
+/// For a thread that works in bulk. With a long time slice it keeps its share of the cores, but a thread that wakes for
+/// a moment goes first. Linux ignores the request before 6.12.
+inline void let_short_work_pass() {
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice, priority;
+    std::uint64_t slice_ns, deadline, period;
+  } attributes{};
+  if (chosen_priority() != 0 && syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) == 0 &&
+      attributes.policy == SCHED_OTHER) {
+    attributes.slice_ns = Duration(std::chrono::milliseconds(30)).count();
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
 }
 
 }  // namespace tallycast
