@@ -10,7 +10,7 @@ A model that had made none of these changes compared each with what it replaced 
 
 ## Weakened, and since restored
 
-The check found the first five of these weaker. [The system was mended](credit.md#queues-that-drop), and this table is by the author of that change.
+The check found the first five of these weaker. [The system was mended](credit.md#queues-that-drop), and this table is by the author of that change. A second reader compared the code of the first row with that of 0.7.0, and found it as strict, since its third case demands the held counts.
 
 | test | how it had been eased | now |
 | --- | --- | --- |
