@@ -64,7 +64,12 @@ Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time
   }
   Judgment judgment;
   for (const RatePeak& peak : report.peaks) {
-    take_peak(peak, report, rules, now, judgment);
+    const TargetRule* const of_target = peak.target ? rules.target_rule(peak.target.limit) : nullptr;
+    if (of_target != nullptr && of_target->proof_id == peak.target.limit) {
+      take_proof(peak, *of_target, rules);
+    } else {
+      take_peak(peak, report, rules, now, judgment);
+    }
   }
   if (!report.coverage) {
     return judgment;
@@ -185,11 +190,6 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
   if (rules.name_of(peak.subject) != peak.name) {
     return;
   }
-  const TargetRule* const of_target = peak.target ? rules.target_rule(peak.target.limit) : nullptr;
-  if (of_target != nullptr && of_target->proof_id == peak.target.limit) {
-    take_proof(peak, *of_target, rules);
-    return;
-  }
   const Rule& rule = rules.rule(peak.subject, peak.target);
   // A rate over a shorter window may be a burst that this rule's window would average away.
   const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
@@ -229,7 +229,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                                          .age = report.age,
                                          .ingresses = peak.ingresses,
                                          .name = peak.name,
-                                         .of_target = describe_target(peak, of_target)};
+                                         .of_target = describe_target(peak, rules.target_rule(peak.target.limit))};
     take_sum(active, peak, report);
     if (on_alert_) {
       on_alert_(alert);

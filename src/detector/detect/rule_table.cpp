@@ -18,11 +18,15 @@ RuleTable::RuleTable(Rules rules, Duration window)
   }
   target_rules_.erase(0);
   if (!rules_.targets.empty()) {
-    of_targets_ = std::make_shared<RuleTable>(
-        Rules{.fallback = {.limit = kUnitOfTargets.rate}, .within = rules_.within}, kUnitOfTargets.window);
-    of_targets_->digest_ = TargetTable(target_limits()).digest();
+    of_targets_ = std::make_shared<const RuleTable>(RuleTable(TargetTable(target_limits()).digest(), rules_.within));
   }
 }
+
+RuleTable::RuleTable(std::uint64_t digest, Duration within)
+    : plan_(RateQuery{}),
+      rules_{.fallback = {.limit = kUnitOfTargets.rate}, .within = within},
+      window_(kUnitOfTargets.window),
+      digest_(digest) {}
 
 std::vector<TargetLimit> RuleTable::target_limits() const { return limits_of(rules_.targets, window_, rules_.confirm); }
 

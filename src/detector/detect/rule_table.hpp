@@ -44,6 +44,9 @@ class RuleTable {
   }
 
  private:
+  /// The table of_targets().
+  RuleTable(std::uint64_t digest, Duration within);
+
   RatePlan plan_;
   /// Without their keys, which the plan has.
   Rules rules_;
@@ -53,7 +56,7 @@ class RuleTable {
   std::uint64_t digest_ = plan_.digest();
   /// Positions in Rules::targets.
   std::map<std::uint32_t, std::size_t> target_rules_;
-  std::shared_ptr<RuleTable> of_targets_;
+  std::shared_ptr<const RuleTable> of_targets_;
 };
 
 }  // namespace tallycast::detect

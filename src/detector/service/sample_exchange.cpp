@@ -83,6 +83,8 @@ std::vector<Plain> unpack(const Json& text) {
   return values;
 }
 
+Time cursor_in(const Json& field) { return field.is_null() ? Time::max() : Time(Duration(field.get<std::int64_t>())); }
+
 bool is_dated(const Sample* sample) { return sample->since != Time{}; }
 
 /// For each key, whether it counts toward the sum of that name.
@@ -356,8 +358,7 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   Time earliest = now;
   for (const Json& query : queries) {
     // A cursor from the future is from before this host was restarted.
-    const Time cursor =
-        query.at("cursor").is_null() ? Time::max() : Time(Duration(query["cursor"].get<std::int64_t>()));
+    const Time cursor = cursor_in(query.at("cursor"));
     if (query.contains("target")) {
       targets.add(wanted.size(), query, configuration.rules.policy.targets);
     } else if (const std::string sum = query.at("sum"); sum.empty()) {

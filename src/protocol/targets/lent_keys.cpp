@@ -21,8 +21,8 @@ std::uint32_t LentKeys::scarcity() const {
   return size() <= half ? 1 : 1U << ((size() - half) * kDoublings / half);
 }
 
-std::optional<Key> LentKeys::admit(const RateTarget& target, std::size_t bucket, const TargetTable::Row& row,
-                                   rates::Amount amount, Time now) {
+Key LentKeys::admit(const RateTarget& target, std::size_t bucket, const TargetTable::Row& row, rates::Amount amount,
+                    Time now) {
   Bucket& own = buckets_[bucket];
   Loan* loan = nullptr;
   for (std::uint32_t place = own.first; place != 0 && loan == nullptr; place = loans_[place].next) {
@@ -33,12 +33,12 @@ std::optional<Key> LentKeys::admit(const RateTarget& target, std::size_t bucket,
       std::max(own.empty_at - now, Duration{}) + (row.window * (row.scale.share(amount) * (2 / kHidden) / scarcity()));
   if (level <= row.window) {
     own.empty_at = now + std::chrono::ceil<Duration>(level);
-    return loan != nullptr && now < loan->passes_until ? std::optional(loan->key) : std::nullopt;
+    return loan != nullptr && now < loan->passes_until ? loan->key : kNone;
   }
   loan = loan != nullptr ? loan : lend(target, row.block, own);
   if (loan == nullptr) {
     has_refused_ = true;
-    return std::nullopt;
+    return kNone;
   }
   loan->passes_until = now + kPasses;
   // The windows of one cell span less than three.

@@ -1,7 +1,7 @@
 // Which targets a meter follows, and under which keys.
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <vector>
 
 #include "protocol/state/pages.hpp"
@@ -17,7 +17,10 @@ class LentKeys {
   /// The most that a bucket hides of any window, as a share of the limit: half by its depth, and half by its leak.
   static constexpr double kHidden = 1.0 / 64;
 
-  struct Loan {
+  /// No target gets this key.
+  static constexpr Key kNone{};
+
+  struct alignas(64) Loan {
     RateTarget target;
     Key key{};
     /// The place of the next in its bucket, or zero.
@@ -34,15 +37,15 @@ class LentKeys {
   explicit LentKeys(std::uint32_t keys);
   void set_seed(std::uint64_t seed) { seed_ = seed; }
 
-  /// Asks for the memory that admit() will need.
+  /// These two ask for the memory that admit() will need.
   [[nodiscard]] std::size_t bucket_of(const RateTarget& target) const {
     const std::size_t bucket = hash_of(target, seed_) % kBuckets;
     __builtin_prefetch(&buckets_[bucket], 1);
     return bucket;
   }
-  /// The key under which this traffic counts, if it does.
-  std::optional<Key> admit(const RateTarget& target, std::size_t bucket, const TargetTable::Row& row,
-                           rates::Amount amount, Time now);
+  void anticipate(std::size_t bucket) const { __builtin_prefetch(&loans_[buckets_[bucket].first], 1); }
+  /// The key under which this traffic counts, or kNone.
+  Key admit(const RateTarget& target, std::size_t bucket, const TargetTable::Row& row, rates::Amount amount, Time now);
   /// Null if the key is nobody's.
   [[nodiscard]] Loan* find(Key key) const {
     return loans_[place_of(key)].target && loans_[place_of(key)].key == key ? &loans_[place_of(key)] : nullptr;

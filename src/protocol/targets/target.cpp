@@ -26,19 +26,19 @@ void write_label(Writer& write, const RateTarget& target) {
   write.append(Bytes(label).first(label_bytes(target)));
 }
 
-RateTarget read_label(Reader& read) {
-  RateTarget target;
-  read(target.limit, target.length);
-  target.is_ipv6 = target.length >= kFirstIpv6Length;
-  target.length -= target.is_ipv6 ? kFirstIpv6Length : 0;
-  if (target.length > kLongestPrefix) {
-    return {};
-  }
-  const Bytes address = read.take((target.length + 7U) / 8);
-  for (std::size_t nth = 0; nth < address.size(); ++nth) {
+bool read_label(Reader& read, RateTarget& target) {
+  std::uint8_t code = 0;
+  read(target.limit, code);
+  const unsigned length = code - (code >= kFirstIpv6Length ? kFirstIpv6Length : 0);
+  target.is_ipv6 = code >= kFirstIpv6Length;
+  target.length = static_cast<std::uint8_t>(length);
+  const Bytes address = read.take((std::min(length, kLongestPrefix) + 7U) / 8);
+  target.low = 0;
+  target.high = address.size() == 4 ? __builtin_bswap64(load<4>(address.data())) : 0;
+  for (std::size_t nth = 0; nth < address.size() && address.size() != 4; ++nth) {
     (nth < 8 ? target.high : target.low) |= std::uint64_t{address[nth]} << (56 - (nth % 8 * 8));
   }
-  return read.ok() ? target : RateTarget{};
+  return read.ok() && target && length <= kLongestPrefix;
 }
 
 }  // namespace tallycast

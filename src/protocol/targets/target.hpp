@@ -47,8 +47,13 @@ inline std::uint64_t hash_of(const RateTarget& target, std::uint64_t seed) {
 inline constexpr std::size_t kLongestTargetLabel = 21;
 constexpr std::size_t label_bytes(const RateTarget& target) { return 5 + ((target.length + 7U) / 8); }
 void write_label(Writer& write, const RateTarget& target);
-/// None if the label is malformed.
-RateTarget read_label(Reader& read);
+/// False if the label is malformed.
+bool read_label(Reader& read, RateTarget& target);
+/// None if it is.
+inline RateTarget read_label(Reader& read) {
+  RateTarget target;
+  return read_label(read, target) ? target : RateTarget{};
+}
 
 /// What a Signaller must know of the keys that are lent for one tick.
 struct TickTargets {

@@ -67,37 +67,52 @@ class TargetMeter::Run {
  private:
   struct Candidate {
     RateTarget target;
-    const TargetTable::Row* row = nullptr;
     std::size_t bucket = 0;
-    DatedCounts record;
+    /// A record with no key.
+    std::uint64_t counts = 0;
   };
 
   /// Leaves the slice with the records that count, under their keys. They are kept in `records`.
   void lend_keys(Slice& slice, Buffer& records, Time now) {
-    candidates_.clear();
+    candidates_.resize(std::max(candidates_.size(), slice.size()));
+    records.resize(std::max(records.size(), 2 * slice.records.size()));
     Reader labels(std::exchange(slice.labels, {}));
-    for (std::size_t nth = 0; nth < slice.size(); ++nth) {
-      RateTarget target = read_label(labels);
-      if (!target) {
-        break;
+    std::size_t count = 0;
+    for (; count < slice.size() && read_label(labels, candidates_[count].target); ++count) {
+      candidates_[count].counts = slice[count].word() - raw(slice[count].key());
+    }
+    std::uint8_t* end = records.data();
+    const std::size_t others = admit(std::span(candidates_).first(count), end, now);
+    admit(std::span(candidates_).first(others), end, now);
+    slice.records = {records.data(), end};
+  }
+
+  /// Writes a record at `end` for each that gets a key. Those that count under a second limit too move to the front
+  /// with that one, and their number is returned. Each pass asks for the memory of the next.
+  std::size_t admit(std::span<Candidate> candidates, std::uint8_t*& end, Time now) {
+    for (Candidate& one : candidates) {
+      one.bucket = keys_.bucket_of(one.target);
+    }
+    for (const Candidate& one : candidates) {
+      keys_.anticipate(one.bucket);
+    }
+    std::size_t others = 0;
+    std::uint32_t limit = 0;
+    const TargetTable::Row* row = nullptr;
+    for (const Candidate& one : candidates) {
+      row = std::exchange(limit, one.target.limit) == one.target.limit ? row : table_->find(limit);
+      const Key key = row == nullptr
+                          ? LentKeys::kNone
+                          : keys_.admit(one.target, one.bucket, *row, rates::Amount::of(DatedCounts(one.counts)), now);
+      if (key == LentKeys::kNone) {
+        continue;
       }
-      if (const TargetTable::Row* const row = table_->find(target.limit)) {
-        candidates_.push_back({target, row, keys_.bucket_of(target), slice[nth]});
-        target.limit = row->also;
-        if (const TargetTable::Row* const other = target ? table_->find(target.limit) : nullptr) {
-          candidates_.push_back({target, other, keys_.bucket_of(target), slice[nth]});
-        }
+      store<DatedCounts::kBytes>(std::exchange(end, end + DatedCounts::kBytes), one.counts + raw(key));
+      if (row->also != 0) {
+        (candidates[others++] = one).target.limit = row->also;
       }
     }
-    records.resize(candidates_.size() * DatedCounts::kBytes);
-    std::size_t size = 0;
-    for (const auto& [target, row, bucket, record] : candidates_) {
-      if (const std::optional<Key> key = keys_.admit(target, bucket, *row, rates::Amount::of(record), now)) {
-        store<DatedCounts::kBytes>(&records[size], record.word() - raw(record.key()) + raw(*key));
-        size += DatedCounts::kBytes;
-      }
-    }
-    slice.records = Bytes(records).first(size);
+    return others;
   }
 
   /// Gives the peak its target, unless it was measured by a limit that has since changed.

@@ -16,7 +16,7 @@ struct TargetLimit {
   /// For RateTarget::limit: a digest of what is counted, other than zero.
   std::uint32_t id = 0;
   RateLimit limit;
-  /// If not zero, the meters also count a target's traffic for the same prefix under this limit.
+  /// If not zero, the meters also count what they count of a target for the same prefix under this limit.
   std::uint32_t also = 0;
 };
 

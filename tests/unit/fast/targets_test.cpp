@@ -16,7 +16,8 @@ RateTarget host(std::uint64_t number) { return {number << 32U, 0, kLimit.id, 32}
 class Lending : public testing::Test {
  protected:
   std::optional<Key> admit(std::uint64_t number, float packets, Time now = kNow) {
-    return keys.admit(host(number), keys.bucket_of(host(number)), *table.find(kLimit.id), {0, packets}, now);
+    const Key key = keys.admit(host(number), keys.bucket_of(host(number)), *table.find(kLimit.id), {0, packets}, now);
+    return key == LentKeys::kNone ? std::nullopt : std::optional(key);
   }
 
   TargetTable table{std::array{kLimit}};
