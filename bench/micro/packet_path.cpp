@@ -11,6 +11,7 @@
 #include "detector/ingest/ipfix_exporter.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/tally.hpp"
+#include "protocol/targets/target_adder.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -112,7 +113,8 @@ void match(benchmark::State& state, Mix mix) {
   }
 }
 
-void parse_match_add(benchmark::State& state, Mix mix) {
+/// With `host_limits` of 1, each IPv4 host has a limit, and with 2 one on its SYNs too.
+void parse_match_add(benchmark::State& state, Mix mix, std::size_t host_limits = 0) {
   const Traffic traffic = make_traffic(mix);
   if (traffic.frames.empty()) {
     state.SkipWithError(kNoPrefixes);
@@ -120,7 +122,16 @@ void parse_match_add(benchmark::State& state, Mix mix) {
   }
   Adder adder(table->keys(), kAdderQueue);
   Tally tally(Matcher(*table), adder);
+  TargetAdder hosts;
+  std::vector<Counted> limits{{{}, 32, 1, 1}, {{.protocol = 6, .tcp_flags = 2}, 32, 2, 2}};
+  limits.resize(host_limits);
+  auto counter = limits.empty() ? nullptr
+                                : std::make_unique<TargetCounter>(std::map<Prefix, std::vector<Counted>>{{{}, limits}},
+                                                                  *table, hosts);
+  tally.swap_targets(counter);
+  tally.date(Dating::at(Clock::now()));
   time_ticks(state, adder, [&](std::size_t first) {
+    hosts.collect(hosts.waiting(), Clock::now(), [](const auto&) {}, [](const auto&, const auto&) {});
     for (const FrameBytes& frame : std::span(traffic.frames).subspan(first, kFramesPerTick)) {
       tally.count(parse_packet(Link::kEthernet, frame, frame.size()));
     }
@@ -204,6 +215,8 @@ BENCHMARK_CAPTURE(add, queue_full, 2);
 BENCHMARK_CAPTURE(match, ipv4, Mix::kIpv4)->Arg(1)->Arg(Matcher::kBatch);
 BENCHMARK_CAPTURE(match, ipv6, Mix::kIpv6)->Arg(1)->Arg(Matcher::kBatch);
 BENCHMARK_CAPTURE(parse_match_add, ipv4, Mix::kIpv4);
+BENCHMARK_CAPTURE(parse_match_add, ipv4_hosts, Mix::kIpv4, 1);
+BENCHMARK_CAPTURE(parse_match_add, ipv4_hosts_and_kind, Mix::kIpv4, 2);
 BENCHMARK_CAPTURE(parse_match_add, ipv6, Mix::kIpv6);
 BENCHMARK_CAPTURE(parse_match_add, both, Mix::kBoth);
 BENCHMARK_CAPTURE(count_records, netflow5, kNetflow5, false)->Iterations(kFrames);

@@ -80,6 +80,9 @@ def measure(folder, stack, replicas, victims, spread_ms):
     last = 1000 * (banned - proved) - spread_ms
     print(f"{victims} victims, {replicas} replicas: all banned {last:.0f} ms after the last proof.", end=" ")
     print(f"In GoBGP: least {min(delays):.0f} ms, median {statistics.median(delays):.0f} ms, most {max(delays):.0f} ms")
+    time.sleep(3)
+    attacks = cluster.replicas[0].get(f"/v1/attacks?count={2 * victims}")["attacks"]
+    print(f"3 s later, {sum(1 for attack in attacks if attack['kinds'])} of {len(attacks)} attacks have their kind.")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #include "detector/service/canvass.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tallycast::service {
@@ -23,6 +24,8 @@ constexpr std::size_t kLeastShares = 16;
 constexpr std::size_t kSharesForKey = 1024;
 /// The ingresses that an alert names send more of their samples.
 constexpr std::size_t kLargestIngresses = 5;
+/// In a look with more queries than this, only those are asked about a host on whose packets no ban rests.
+constexpr std::size_t kFewQueries = 2048;
 
 }  // namespace
 
@@ -48,7 +51,7 @@ bool Canvass::Notes::is_crowded() const {
   return std::ranges::any_of(ingresses_, [](const auto& it) { return it.second.is_crowded; });
 }
 
-void Canvass::look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries) {
+std::vector<SampleCall> Canvass::calls_for(std::span<const File> files) {
   // All are asked: a replica may have been given an input since this one read the cluster file, and one whose updates
   // are not heard may have the flood. Those go last, since they are most likely dead.
   const Peers& peers = sources_.peers;
@@ -61,6 +64,9 @@ void Canvass::look(std::span<const File> files, const Finder& find, const std::a
   const std::size_t for_key = std::min(kSamplesInLook / files.size(), kSamplesForKey);
   const std::size_t shares =
       std::clamp(kSharesInLook / files.size() / std::max<std::size_t>(asked.size(), 1), kLeastShares, kSharesForKey);
+  for (const auto& [ticket, alert, inquiry, notes] : files) {
+    notes->is_partial_ = alert->is_host() && !inquiry->terms().may_ban && files.size() * asked.size() > kFewQueries;
+  }
   std::vector<SampleCall> calls;
   for (const NodeName ingress : asked) {
     if (fetcher_.is_busy(ingress.id)) {
@@ -71,6 +77,9 @@ void Canvass::look(std::span<const File> files, const Finder& find, const std::a
       const Duration period = inquiry->terms().allowance.period;
       const auto known = notes->ingresses_.find(ingress.id);
       const bool is_large = std::ranges::count(alert->ingresses, ingress.id, &detect::IngressShare::replica) != 0;
+      if (notes->is_partial_ && !is_large) {
+        continue;
+      }
       call.queries.push_back(
           {.ticket = ticket,
            .key = alert->key.value_or(Key{}),
@@ -83,15 +92,34 @@ void Canvass::look(std::span<const File> files, const Finder& find, const std::a
            .target = alert->target()});
     }
   }
-  for (const SampleReply& reply :
-       fetcher_.fetch(std::move(calls), kPatience + kPatienceForKey * std::ssize(files), hurries)) {
-    for (const auto& [ticket, testimony] : reply.testimonies) {
+  std::erase_if(calls, [](const SampleCall& call) { return call.queries.empty(); });
+  return calls;
+}
+
+void Canvass::look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries) {
+  for (SampleReply& reply :
+       fetcher_.fetch(calls_for(files), kPatience + kPatienceForKey * std::ssize(files), hurries)) {
+    for (auto& [ticket, testimony] : reply.testimonies) {
       if (const std::optional<File> file = find(ticket)) {
-        file->notes->take(reply, testimony, *file->inquiry);
-        file->inquiry->hear(testimony);
+        hand_over(reply, std::move(testimony), *file);
       }
     }
   }
+}
+
+void Canvass::hand_over(const SampleReply& reply, act::Testimony testimony, const File& file) {
+  double asked = 0;
+  for (const detect::IngressShare& ingress : file.alert->ingresses) {
+    asked += ingress.share;
+  }
+  // The packets then stand for the other ingresses' too. The sums, which a proof would rest on, do not.
+  if (file.notes->is_partial_ && !file.inquiry->terms().may_ban && asked > 0) {
+    for (ingest::Sample& sample : testimony.samples) {
+      sample.packets = static_cast<std::uint64_t>(std::llround(static_cast<double>(sample.packets) / asked));
+    }
+  }
+  file.notes->take(reply, testimony, *file.inquiry);
+  file.inquiry->hear(testimony);
 }
 
 Canvass::Laggard Canvass::laggard(const Notes& notes, const detect::Alert& alert) const {
@@ -104,7 +132,9 @@ Canvass::Laggard Canvass::laggard(const Notes& notes, const detect::Alert& alert
     }
   };
   std::ranges::for_each(alert.ingresses, consider, &detect::IngressShare::replica);
-  std::ranges::for_each(heard_, consider);
+  if (!notes.is_partial_) {
+    std::ranges::for_each(heard_, consider);
+  }
   return furthest;
 }
 

@@ -35,6 +35,8 @@ class Canvass {
       bool is_crowded = false;
     };
     std::map<std::uint16_t, Ingress> ingresses_;
+    /// The last look asked only the ingresses that the alert names.
+    bool is_partial_ = false;
 
    public:
     /// Proved victims leave some ingress too little room to name the next ones.
@@ -69,6 +71,9 @@ class Canvass {
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
 
  private:
+  std::vector<SampleCall> calls_for(std::span<const File> files);
+  static void hand_over(const SampleReply& reply, act::Testimony testimony, const File& file);
+
   Sources sources_;
   SampleFetcher fetcher_;
   /// The replicas that were not silent at the last look.
