@@ -16,7 +16,7 @@ from pathlib import Path
 
 from bgp import Exabgp, Router
 from harness import eventually, launch
-from packets import stream, udp, write_pcap
+from packets import udp, write_pcap
 
 LIMIT_PPS, FLOOD_PPS, FLOOD_S, INGRESSES = 100, 400, 1.5, 10
 
@@ -37,7 +37,7 @@ def measure(folder, stack, replicas, victims, spread_ms):
     for program in (router, exabgp):
         program.start()
         stack.callback(program.kill)
-    starts = {f"10.{n >> 4}.{n % 16 * 16}.7": n / victims * spread_ms / 1000 for n in range(victims)}
+    starts = {f"10.{n >> 4}.{n % 16 * 16}.7": n * spread_ms // victims // 10 / 100 for n in range(victims)}
     rules = f"version = 1\n[detect]\nhost_pps = {LIMIT_PPS}\n[actions]\nactors = [0]\n"
     rules += f'[actions.exabgp]\npipe = "{exabgp.pipe}"\nmax_announcements = 1000\n'
     prefixes = [f"{host.removesuffix('.7')}.0/20" for host in starts]
@@ -49,7 +49,9 @@ def measure(folder, stack, replicas, victims, spread_ms):
         for nth in range(sets):
             packets = []
             for host, start in list(starts.items())[nth::sets]:
-                packets += stream(lambda i: udp(host, 123, source=i), FLOOD_PPS, start, start + FLOOD_S)
+                # Packets come every 10 ms, or waking for them would take all the cores that the replicas share.
+                for i in range(round(FLOOD_PPS * FLOOD_S)):
+                    packets.append((start + i * 100 // FLOOD_PPS / 100, udp(host, 123, source=i)))
             capture = write_pcap(folder / f"{nth}.pcap", [(0, udp("192.0.2.1", 1)), *packets])
             file.write(f"\n[[input]]\nreplicas = {list(range(nth, replicas, sets))}\n")
             file.write(f'pcap = "{capture}"\nstart_file = "{folder}/start-{nth}"\n')
@@ -86,6 +88,6 @@ def measure(folder, stack, replicas, victims, spread_ms):
 
 
 if __name__ == "__main__":
-    sizes = [*map(int, sys.argv[1:]), *(400, 1000, 2)[len(sys.argv) - 1 :]]
+    sizes = [*map(int, sys.argv[1:]), *(400, 1000, 0)[len(sys.argv) - 1 :]]
     with tempfile.TemporaryDirectory() as name, ExitStack() as cleanup:
         measure(Path(name), cleanup, *sizes)

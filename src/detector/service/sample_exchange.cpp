@@ -287,7 +287,7 @@ std::vector<SampleReply> SampleFetcher::fetch(std::vector<SampleCall> calls, Dur
   };
   std::size_t started = 0;
   try {
-    for (; started < std::min(round->calls.size(), kCallsAtOnce); ++started) {
+    for (; started < std::min(round->calls.size(), kCallsAtOnce) && (started == 0 || !hurries); ++started) {
       workers_.push_back(std::async(std::launch::async, work));
     }
   } catch (const std::system_error&) {
