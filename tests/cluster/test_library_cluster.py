@@ -28,6 +28,9 @@ def test_the_example_cluster_file_runs_as_it_is(tmp_path, takes):
     (tmp_path / "cluster.key").write_text(secrets.token_hex(32))
 
     assert "valid" in run("check", "--cluster", file).stdout
+    mistyped = tmp_path / "mistyped.toml"
+    mistyped.write_text(text.replace("hold_ms", "hold"))
+    assert "hold" in run("check", "--cluster", mistyped, status=1).stderr
     assert "embed the library" in run("replica", "--cluster", file, "--id", 0, status=1).stderr
     running = [subprocess.Popen([PROGRAM, role, "--cluster", file, "--id", str(id)]) for role, id in nodes]
     try:

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "detector/detect/file_rules.hpp"
 #include "detector/ingest/prefix_file.hpp"
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
@@ -181,6 +182,9 @@ Settings Settings::load(const std::filesystem::path& file) {
     service.require("rules_file", settings.rules_file);
   }
   service.finish();
+  if (top.has("limit") && !detect::load_file_rules(file, settings.cluster).empty() && detects) {
+    top.fail("limit", "is for a cluster whose replicas embed the library; this one's limits go in its rules file");
+  }
   settings.inputs = read_inputs(top, settings.cluster);
   settings.token = token_file.empty() ? token_from(settings.cluster.key) : load_token(token_file);
   return settings;
