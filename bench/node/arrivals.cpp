@@ -8,7 +8,11 @@ namespace {
 /// Aims at a million samples in all, and at most a third of them from one node.
 std::uint32_t sample_gap(const Scenario& scenario) {
   const ClusterShape& cluster = scenario.cluster;
-  const double entries = scenario.traffic.prefixes_per_tick;
+  double entries = scenario.traffic.prefixes_per_tick;
+  for (const FloodSpec& flood : scenario.floods) {
+    const double running = to_seconds(flood.length) / to_seconds(flood.every.value_or(scenario.length));
+    entries += running * flood.prefixes * flood.ingresses / cluster.replicas;
+  }
   const double updates_a_tick = std::max(std::min<double>(cluster.topics, entries), entries / 250);
   const auto takers = static_cast<double>(cluster.takes_sums() ? kWitnesses : cluster.subscribers);
   const double samples = 1e6 / std::max(3.0, takers);

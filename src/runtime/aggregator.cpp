@@ -3,8 +3,11 @@
 #include <deque>
 
 #include "protocol/aggregator/aggregator_machine.hpp"
+#include "protocol/rates/intake.hpp"
 #include "protocol/shards/multiplexer.hpp"
+#include "runtime/crew.hpp"
 #include "runtime/driver.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast {
 
@@ -16,11 +19,20 @@ class AggregatorDriver final : public Driver {
     }
   }
 
+  void observe(RateMeter& meter) {
+    add_meter(meter);
+    fast().run([&] { meter.sink().set_crew(std::bind_front(&Crew::run, &crew_)); });
+  }
+
  private:
+  static constexpr std::size_t kSectors = rates::Division::kMostSectors;
+
   Machine& machine() override { return machine_; }
 
   std::deque<AggregatorMachine> shards_;
   Multiplexer machine_;
+  /// With the fast thread it leaves a core to others.
+  Crew crew_{kSectors, std::clamp<std::size_t>(usable_cores(), 2, kSectors + 1) - 2};
 };
 
 Aggregator::Aggregator(const Cluster& cluster, std::uint16_t id)
@@ -36,7 +48,7 @@ std::uint32_t Aggregator::index_of(std::string_view variable) const {
   return std::as_const(*self_).context().layout.variable_named(variable);
 }
 
-void Aggregator::observe(RateMeter& meter) { self_->add_meter(meter); }
+void Aggregator::observe(RateMeter& meter) { self_->observe(meter); }
 
 void Aggregator::start() { self_->start(); }
 

@@ -10,6 +10,8 @@
 namespace tallycast {
 namespace {
 
+/// Copying a carpet's signals to every meter would take over half of the pipeline's time.
+constexpr std::size_t kMostTrainsForPipeline = 3;
 /// The kernel takes about as long for one send as for copying this many bytes.
 constexpr std::size_t kSendCostBytes = 16'384;
 /// A rise waits behind this much of the exact lane at most, which takes about 0.1 ms.
@@ -63,7 +65,10 @@ Egress::Egress(const Socket& socket, unsigned port_senders)
 }
 
 /// Replicas whose ticks fall together share a sender, so a batch's echoes and receipts wake only one.
-std::size_t Egress::sender_of(NodeId port) const {
+std::size_t Egress::sender_of(NodeId port, const Fanout& fanout) const {
+  if (port_senders_ > 0 && role_of(port) == Role::kAggregator && fanout.trains.size() > kMostTrainsForPipeline) {
+    return 1 + (index_of(port) % port_senders_);
+  }
   const bool has_sender = port_senders_ > 0 && (role_of(port) == Role::kReplica || role_of(port) == Role::kLeaf);
   return has_sender ? 1 + (tick_phase(index_of(port)) * port_senders_ / (UINT16_MAX + 1)) : 0;
 }
@@ -81,7 +86,7 @@ void Egress::send(const Fanouts& fanouts, const Fanouts& bulk, std::size_t sende
   const auto for_each_port = [&](const Fanouts& some, const auto& serve) {
     for (const std::shared_ptr<const Fanout>& fanout : some) {
       for (const NodeId port : *fanout->ports) {
-        if (sender_of(port) == sender) {
+        if (sender_of(port, *fanout) == sender) {
           serve(port, fanout->trains);
         }
         if (work >= kMostAtOnce) {
@@ -116,7 +121,7 @@ void Egress::push(Fanout fanout, Metrics& metrics) {
   }
   std::ranges::fill(shares_, 0);
   for (const NodeId port : *outgoing->ports) {
-    ++shares_[sender_of(port)];
+    ++shares_[sender_of(port, *outgoing)];
   }
   const bool sends_itself = is_fast && std::exchange(shares_[0], 0) > 0;
   const Time now = Clock::now();

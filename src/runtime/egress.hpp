@@ -78,7 +78,7 @@ class Egress {
     std::jthread thread;
   };
 
-  [[nodiscard]] std::size_t sender_of(NodeId port) const;
+  [[nodiscard]] std::size_t sender_of(NodeId port, const Fanout& fanout) const;
   void run(Sender& sender, const std::stop_token& stop);
   /// Empties the first class that has any. If that is the prompt one and no updates wait, `bulk` gets the last class.
   /// These two take the sender's lock.

@@ -70,7 +70,7 @@ void FastThread::start() {
   const auto work = [this](const std::stop_token& stop) {
     const bool is_granted = prefer_this_thread(ticker_ != nullptr ? Urgency::kRealTime : Urgency::kRealTimeFirst);
     context_.metrics.real_time_refused = is_granted ? 0 : 1;
-    const HeapReserve reserve;
+    const HeapReserve reserve(ticker_ != nullptr ? HeapReserve::kForUpdates : HeapReserve::kForCarpet);
     own_thread_ = std::this_thread::get_id();
     take_turns(stop);
     own_thread_ = std::thread::id{};

@@ -11,15 +11,20 @@
 namespace tallycast {
 
 /// A heap grows and shrinks under a lock of the whole process, which a starved thread can hold for a second. So this
-/// leaves 32 MiB free in the calling thread's heap, nearly all of it untouched.
+/// leaves 32 MiB free in the calling thread's heap.
 class HeapReserve {
  public:
-  HeapReserve() {
+  /// For the updates that a busy publisher keeps, and for a meter's reports of 10,000 floods at once.
+  static constexpr std::size_t kForUpdates = std::size_t{2} << 20U;
+  static constexpr std::size_t kForCarpet = std::size_t{16} << 20U;
+
+  /// It touches the first `touched_bytes`, so that those bring no page faults in real time.
+  explicit HeapReserve(std::size_t touched_bytes = kForUpdates) {
     std::vector<std::unique_ptr<Block>> blocks(kBytes / sizeof(Block));
     for (std::unique_ptr<Block>& block : blocks) {
       block = std::make_unique_for_overwrite<Block>();
     }
-    for (const std::unique_ptr<Block>& block : std::span(blocks).first(kTouched / sizeof(Block))) {
+    for (const std::unique_ptr<Block>& block : std::span(blocks).first(touched_bytes / sizeof(Block))) {
       explicit_bzero(block.get(), sizeof(Block));
     }
     last_ = std::move(blocks.back());
@@ -27,8 +32,6 @@ class HeapReserve {
 
  private:
   static constexpr std::size_t kBytes = std::size_t{32} << 20U;
-  /// For the updates that a busy publisher keeps, so that the start of traffic brings no page faults in real time.
-  static constexpr std::size_t kTouched = std::size_t{2} << 20U;
   /// The allocator would give a larger one a mapping of its own.
   using Block = std::array<std::byte, std::size_t{120} << 10U>;
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/scheduling.hpp"
+#include "runtime/thread.hpp"
 
 namespace tallycast {
 namespace {
@@ -23,11 +24,6 @@ constexpr unsigned kFewestCores = 8;
 /// The witnesses of a shard have nine such threads, and so leave most of the host to others.
 constexpr unsigned kCoresForWholePeriod = 24;
 constexpr Duration kMostAllowance = kPeriod * 9 / 10;
-
-unsigned usable_cores() {
-  cpu_set_t cores{};
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? static_cast<unsigned>(CPU_COUNT(&cores)) : 0;
-}
 
 Duration processor_time() {
   timespec used{};

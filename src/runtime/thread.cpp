@@ -25,6 +25,16 @@ Chosen& chosen() {
   return options;
 }
 
+cpu_set_t chosen_cores() {
+  cpu_set_t cores{};
+  for (std::size_t core = 0; core < chosen().cores.size(); ++core) {
+    if (chosen().cores.at(core)) {
+      CPU_SET(core, &cores);
+    }
+  }
+  return cores;
+}
+
 /// Those of the wanted cores that the kernel gives to a thread. The caller's own may be fewer.
 cpu_set_t granted(cpu_set_t cores) {
   start_thread([&cores] {
@@ -59,17 +69,17 @@ void set_threads(const ThreadOptions& options) {
 
 int chosen_priority() { return chosen().priority; }
 
+unsigned usable_cores() {
+  cpu_set_t cores = chosen_cores();
+  const bool is_known = CPU_COUNT(&cores) > 0 || sched_getaffinity(0, sizeof cores, &cores) == 0;
+  return is_known ? static_cast<unsigned>(CPU_COUNT(&cores)) : 0;
+}
+
 void settle_this_thread(const char* name) {
   if (name != nullptr) {
     pthread_setname_np(pthread_self(), name);
   }
-  cpu_set_t cores{};
-  for (std::size_t core = 0; core < chosen().cores.size(); ++core) {
-    if (chosen().cores.at(core)) {
-      CPU_SET(core, &cores);
-    }
-  }
-  if (CPU_COUNT(&cores) > 0) {
+  if (const cpu_set_t cores = chosen_cores(); CPU_COUNT(&cores) > 0) {
     sched_setaffinity(0, sizeof cores, &cores);
   }
 }

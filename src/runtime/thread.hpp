@@ -9,6 +9,8 @@
 
 namespace tallycast {
 
+/// How many cores a thread would have that the caller started.
+unsigned usable_cores();
 /// Gives it the name, unless that is null, and the cores that set_threads() has chosen.
 void settle_this_thread(const char* name);
 

@@ -8,12 +8,15 @@
 
 #include "detector/detect/target_outlook.hpp"
 #include "protocol/targets/target_meter.hpp"
+#include "runtime/driver.hpp"
 
 namespace tallycast::detect {
 namespace {
 
 /// A list that stays on this node costs little, and frequent ones end alerts on time.
 constexpr Duration kLocalListEvery = std::chrono::milliseconds(50);
+/// An aggregator takes so many times the reserved tracks, since growing its list would delay a carpet's flags by 10 ms.
+constexpr std::size_t kTimesReserved = 6;
 /// The shortest flood that is promised a flag lasts 30 ms. Chance can double the time of a proof, and so can the ticks
 /// at its ends.
 constexpr Duration kSureProof = std::chrono::milliseconds(7);
@@ -45,7 +48,7 @@ Detector::Detector(DetectorOptions options)
     if (pass_on) {
       pass_on(report, now);
     }
-    on_rates(report, now);
+    take_own_(report, now);
   };
   meter_.emplace(table_->plan(),
                  RateMeterOptions{.variable = variable_,
@@ -53,7 +56,7 @@ Detector::Detector(DetectorOptions options)
                                   .survey = options.survey,
                                   .list_busiest = static_cast<bool>(options.on_report),
                                   .max_tracks = options.max_tracks,
-                                  .reserved_tracks = options.reserved_tracks,
+                                  .reserved_tracks = options.reserved_tracks * (options.on_report ? kTimesReserved : 1),
                                   .on_report = on_report,
                                   .prompt = true});
   targets_ = &meter_->sink().targets();
@@ -66,6 +69,14 @@ void Detector::attach(Replica& replica) {
   } else {
     replica.listen([this](const RateReport& report, Time now) { on_rates(report, now); });
   }
+}
+
+void Detector::attach(Aggregator& aggregator) {
+  take_own_ = [this, &fast = driver_of(aggregator).fast()](const RateReport& report, Time now) {
+    // One that is dropped is like a lost frame, and the outlook says so.
+    fast.leave_for_first([this, report, now] { on_rates(report, now); });
+  };
+  aggregator.observe(meter_.value());
 }
 
 void Detector::on_rates(const RateReport& report, Time now) {

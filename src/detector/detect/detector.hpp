@@ -81,7 +81,8 @@ class Detector final {
 
   /// Call one of these before the node starts. The detector must live until it has stopped.
   void attach(Replica& replica);
-  void attach(Aggregator& aggregator) { aggregator.observe(meter_.value()); }
+  /// Every replica waits for an aggregator's meter, so its own alerts are kept on its first thread.
+  void attach(Aggregator& aggregator);
   /// Keeps the view as it is, over several calls. It holds up no flag.
   auto hold(const auto& work) const {
     const std::scoped_lock held(mutex_);
@@ -153,6 +154,8 @@ class Detector final {
 
   std::uint32_t variable_;
   std::function<void(const Alert&)> on_shown_;
+  /// Gets the reports of its own meter.
+  RateCallback take_own_ = std::bind_front(&Detector::on_rates, this);
   /// These three belong to the thread that gives reports.
   std::shared_ptr<const RuleTable> table_;
   AlertBook book_;

@@ -21,11 +21,16 @@ struct SignalArrival {
 
 class SignalSink {
  public:
+  /// Calls the job once for each of a divided meter's sectors, on any threads, and returns when all are done.
+  using Crew = std::function<void(const std::function<void(std::size_t)>& job)>;
+
   /// Call once, before the others. It takes the memory. The cluster must outlive the sink's last use.
   /// Throws Error if the cluster lacks the meter's variable.
   virtual void join(const Cluster& cluster) = 0;
   /// The caller may wrap `on_report`.
   [[nodiscard]] virtual RateMeterOptions& options() = 0;
+  /// For its heavy turns. The reports are the same without.
+  virtual void set_crew(Crew crew) = 0;
   virtual void receive(const Signal& signal, const SignalArrival& arrival) = 0;
   /// Call after each batch of signals, and by the time that it returns.
   virtual Time poll(Time now) = 0;

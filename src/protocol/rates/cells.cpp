@@ -195,6 +195,7 @@ template <typename Floats>
   batch.scales = scales;
   batch.sampled = sampled;
   const unsigned index_bits = index_bits_;
+  const unsigned skipped_bits = room_.skipped_bits;
   for (std::size_t run = 0; run < batch.size; run += kRun) {
     std::array<std::uint64_t, kRun> words{};
     std::array<std::array<float, kRun>, 2> counts;  // NOLINT(*-member-init): the loop fills it.
@@ -205,7 +206,7 @@ template <typename Floats>
       constexpr float kPart = 1.0F / DatedCounts::kParts;
       const DatedCounts record(words[within]);
       batch.keys[run + within] = raw(record.key());
-      batch.slots[run + within] = slot_of(raw(record.key()), index_bits);
+      batch.slots[run + within] = slot_of(raw(record.key()) >> skipped_bits, index_bits);
       counts[0][within] = record.bytes();
       counts[1][within] = record.packets();
       batch.firsts[run + within] = static_cast<float>(static_cast<int>(record.first())) * kPart;

@@ -72,6 +72,8 @@ class Cells {
     /// Past the first of these it grows only for pages that are needed, and past the second not at all.
     std::uint32_t cheap = 1U << 18U;
     std::uint32_t most = kMostCells;
+    /// No two of its keys differ only in so many low bits.
+    unsigned skipped_bits = 0;
   };
 
   Cells(Duration window, Room room, Instructions instructions = best_instructions());
@@ -143,7 +145,7 @@ class Cells {
   }
   /// Neighbouring pages have a slot each, so that the cell that is wanted is nearly always the first of its chain.
   [[nodiscard]] std::uint32_t& slot(std::uint32_t key, std::int64_t page) const {
-    return index_[slot_of(key, index_bits_) + static_cast<std::size_t>(page & 1)];
+    return index_[slot_of(key >> room_.skipped_bits, index_bits_) + static_cast<std::size_t>(page & 1)];
   }
   static std::uint32_t slot_of(std::uint32_t key, unsigned bits) {
     return (2 * (key + ((key >> bits) * 0x9E37'79B1U))) & ((2U << bits) - 1);

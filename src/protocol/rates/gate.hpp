@@ -17,8 +17,10 @@ class Gate {
   /// limit allows in one interval, and a quarter of what it allows in a window.
   static constexpr int kLeakedPart = 16;
 
-  explicit Gate(std::uint32_t keys)
-      : empty_at_(std::bit_ceil(std::clamp(keys, kFewestBuckets, kMostBuckets)), Touch::kInBulk) {}
+  /// No two of its keys differ only in the low `skipped_bits`.
+  explicit Gate(std::uint32_t keys, unsigned skipped_bits = 0)
+      : skipped_bits_(skipped_bits),
+        empty_at_(std::bit_ceil(std::clamp(keys, kFewestBuckets, kMostBuckets)) >> skipped_bits, Touch::kInBulk) {}
 
   void prefetch(Key key) const { __builtin_prefetch(&bucket_of(key), 1); }
   /// For counts that are `share` of what the key's limit allows in one window.
@@ -34,8 +36,11 @@ class Gate {
   static constexpr std::uint32_t kFewestBuckets = 1U << 16U;
   static constexpr std::uint32_t kMostBuckets = 1U << 22U;
 
-  [[nodiscard]] Time& bucket_of(Key key) const { return empty_at_[raw(key) & (empty_at_.size() - 1)]; }
+  [[nodiscard]] Time& bucket_of(Key key) const {
+    return empty_at_[(raw(key) >> skipped_bits_) & (empty_at_.size() - 1)];
+  }
 
+  unsigned skipped_bits_;
   Pages<Time> empty_at_;
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/fast/timers.hpp"
+#include "protocol/state/prefetch.hpp"
 
 namespace tallycast::rates {
 namespace {
@@ -35,9 +36,12 @@ constexpr float kLeakedPart = 3;
 
 }  // namespace
 
-Judge::Judge(const RateMeterOptions& options)
-    : max_tracks_(std::max(options.max_tracks, kTracksOfProof)),
-      listing_(std::min(options.reserved_tracks, options.max_tracks)) {}
+Judge::Judge(const RateMeterOptions& options, unsigned sector_bits)
+    : max_tracks_(std::max(options.max_tracks >> sector_bits, kTracksOfProof)),
+      most_watched_(kMostWatched >> sector_bits),
+      crowd_(kCrowd >> sector_bits),
+      listing_(std::min(options.reserved_tracks, options.max_tracks) >> sector_bits),
+      resting_(sector_bits) {}
 
 void Judge::set_table(const Table& table, const Table* old) {
   table_ = &table;
@@ -116,16 +120,21 @@ bool Judge::is_over(Subject subject) const {
 }
 
 bool Judge::watch(Subject subject, bool was_over, std::uint16_t ingress, float share, Duration interval) {
-  const bool is_watched =
-      was_over ? has_turn(subject, turns_)
-               : suspects_.size() < kMostWatched || table_->min_samples() > 1 || suspects_.contains(subject);
-  if (is_watched) {
-    make_room(suspects_, max_tracks_, subject);
-    Suspect& suspect = suspects_[subject];
-    suspect.add(ingress, share, was_over || suspects_.size() <= kMostWatched);
-    suspect.interval = std::max(suspect.interval, interval);
+  if (was_over && !has_turn(subject, turns_)) {
+    return false;
   }
-  return is_watched;
+  auto found = suspects_.find(subject);
+  if (found == suspects_.end()) {
+    if (!was_over && suspects_.size() >= most_watched_ && table_->min_samples() <= 1) {
+      return false;
+    }
+    make_room(suspects_, max_tracks_, subject);
+    found = suspects_.try_emplace(subject).first;
+  }
+  Suspect& suspect = found->second;
+  suspect.add(ingress, share, was_over || suspects_.size() <= most_watched_);
+  suspect.interval = std::max(suspect.interval, interval);
+  return true;
 }
 
 Bar Judge::look(const Sight& sight, std::uint16_t ingress, float share, Time now) {
@@ -229,6 +238,7 @@ bool Judge::list(RatePeak peak, bool may_rest, Time now) {
   const bool is_suspect = suspect != suspects_.end();
   make_room(listing_.subjects(), max_tracks_, peak.subject);
   Listing::Listed& listed = listing_.at(peak.subject);
+  prefetch_all(std::span(&listed, 1));
   const bool was_over = listed.over_until > reviewed_to_;
   peak.samples = std::max<std::uint8_t>(is_suspect ? suspect->second.comparable_entries() : 1,
                                         was_over ? table_->min_samples() : 1);
@@ -242,8 +252,8 @@ bool Judge::list(RatePeak peak, bool may_rest, Time now) {
     listed.carriers = listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
   }
   if (const std::optional<Key> key = key_of(peak.subject);
-      counts_as_over && key && prompt_ && listing_.subjects().size() > kCrowd && may_rest &&
-      limit.window <= kLongestRestingWindow && !has_turn(peak.subject, kRoundsOfCycle)) {
+      counts_as_over && key && prompt_ && listing_.subjects().size() > crowd_ && may_rest &&
+      limit.window <= kLongestRestingWindow && !(was_over && has_turn(peak.subject, kRoundsOfCycle))) {
     resting_.add(*key);
   }
   // A flood that goes on is left to the lists.
@@ -259,7 +269,7 @@ void Judge::begin_round(float unseen, std::vector<LossyIngress> lossy, bool prom
   unseen_ = unseen;
   lossy_ = std::move(lossy);
   prompt_ = prompt;
-  turns_ = kRoundsOfCycle * ((listing_.subjects().size() / kMostWatched / kRoundsOfCycle) + 1);
+  turns_ = kRoundsOfCycle * ((listing_.subjects().size() / most_watched_ / kRoundsOfCycle) + 1);
   resting_.wake_if([&](Key key) {
     const auto found = listing_.subjects().find(subject_of(key));
     if (found == listing_.subjects().end()) {

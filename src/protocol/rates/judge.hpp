@@ -28,7 +28,8 @@ class Judge {
     bool sampled = false;
   };
 
-  explicit Judge(const RateMeterOptions& options);
+  /// It is one of 2^`sector_bits`, and has its share of each bound.
+  Judge(const RateMeterOptions& options, unsigned sector_bits);
 
   /// Forgets the evidence of subjects whose limit changes. The table must outlive its use.
   void set_table(const Table& table, const Table* old);
@@ -86,6 +87,8 @@ class Judge {
   void make_room(auto& map, std::size_t most, Subject subject);
 
   std::size_t max_tracks_;
+  std::size_t most_watched_;
+  std::size_t crowd_;
   /// Nothing under this share of its limit is listed. It rises when there is no room.
   float floor_ = kRateFloor;
   float unseen_ = 0;

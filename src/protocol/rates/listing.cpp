@@ -39,31 +39,43 @@ void Listing::add(Listed& listed, const RatePeak& peak) const {
   listed.kept_until = std::max(listed.kept_until, peak.at + peak.limit.window);
 }
 
-void Listing::close(Time made, RateReport& report) {
-  absl::erase_if(listed_, [this, made](const auto& entry) {
-    return lists_ - entry.second.last_list >= kListsKept && made > entry.second.kept_until;
-  });
-  report.peaks.reserve(listed_.size());
-  for (auto& [subject, listed] : listed_) {
-    RatePeak& peak = report.peaks.emplace_back(std::move(listed.peak));
-    peak.passed = peak.last_over ? peak.passed : DatedSum{};
-    listed.peak = {.subject = subject, .limit = peak.limit, .at = peak.at, .last_over = peak.last_over};
-    listed.share = 0;
+void Listing::close(std::span<Listing* const> sectors, Time made, RateReport& report) {
+  RateCoverage coverage{.floor = 0, .since = kLongAgo, .made = made, .peaks_since = kLongAgo};
+  std::vector<std::pair<Subject, Listed*>> all;
+  for (Listing* const sector : sectors) {
+    absl::erase_if(sector->listed_, [sector, made](const auto& entry) {
+      return sector->lists_ - entry.second.last_list >= kListsKept && made > entry.second.kept_until;
+    });
+    for (auto& [subject, listed] : sector->listed_) {
+      all.emplace_back(subject, &listed);
+    }
+    sector->end_span(coverage);
   }
-  std::ranges::sort(report.peaks, {}, &RatePeak::subject);
-  Strain worst;
+  std::ranges::sort(all, {}, &std::pair<Subject, Listed*>::first);
+  report.peaks.reserve(all.size());
+  for (const auto& [subject, listed] : all) {
+    RatePeak& peak = report.peaks.emplace_back(std::move(listed->peak));
+    peak.passed = peak.last_over ? peak.passed : DatedSum{};
+    listed->peak = {.subject = subject, .limit = peak.limit, .at = peak.at, .last_over = peak.last_over};
+    listed->share = 0;
+  }
+  report.coverage = std::move(coverage);
+}
+
+void Listing::end_span(RateCoverage& coverage) {
+  Strain worst{static_cast<float>(coverage.floor), static_cast<float>(coverage.shortfall), coverage.sampling};
   for (const Span& span : spans_) {
     worst.include(span.strain);
   }
   const Time latest_begin = spans_[lists_ % kListsKept].begin;
   Span& oldest = spans_[++lists_ % kListsKept];
-  report.coverage = {.floor = worst.floor,
-                     .since = std::max(oldest.begin, complete_from_),
-                     .made = made,
-                     .peaks_since = std::max(latest_begin, complete_from_),
-                     .shortfall = worst.shortfall,
-                     .sampling = worst.sampling};
-  oldest = {.begin = made};
+  coverage = {.floor = worst.floor,
+              .since = std::max({coverage.since, oldest.begin, complete_from_}),
+              .made = coverage.made,
+              .peaks_since = std::max({coverage.peaks_since, latest_begin, complete_from_}),
+              .shortfall = worst.shortfall,
+              .sampling = worst.sampling};
+  oldest = {.begin = coverage.made};
 }
 
 }  // namespace tallycast::rates

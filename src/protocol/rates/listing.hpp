@@ -29,17 +29,17 @@ struct Strain {
 class Listing {
  public:
   struct Listed {
-    RatePeak peak;
+    /// It counts as over its limit until a round that began after this has ended. Every look needs it, so it is first.
+    Time over_until = kLongAgo;
     std::uint64_t last_list = 0;
     /// Its highest share of the limit since the last list, and since it was first listed.
     float share = 0;
     float level = 0;
     /// A window after it was last busy. Until then that traffic is in the latest window.
     Time kept_until = kLongAgo;
+    RatePeak peak;
     /// The ingresses that it was last seen to come through.
     std::vector<IngressShare> carriers;
-    /// It counts as over its limit until a round that began after this has ended.
-    Time over_until = kLongAgo;
     /// By the number of a page, modulo their count: that number, and how much of its cell is in RatePeak::passed.
     std::array<std::pair<std::int64_t, Amount>, 4> counted{};
   };
@@ -55,9 +55,9 @@ class Listing {
   /// Signals may have gone unseen, so no list is complete before this.
   void restart(Time complete_from) { complete_from_ = std::max(complete_from_, complete_from); }
 
-  /// Fills in the report's peaks and coverage, and starts the next list. All warm cells were reviewed at `made` or
-  /// later.
-  void close(Time made, RateReport& report);
+  /// Fills in the report's peaks and coverage from all sectors, and starts the next list. All warm cells were reviewed
+  /// at `made` or later.
+  static void close(std::span<Listing* const> sectors, Time made, RateReport& report);
 
  private:
   static constexpr std::size_t kListsKept = 5;
@@ -67,6 +67,9 @@ class Listing {
     Time begin = kLongAgo;
     Strain strain;
   };
+
+  /// Narrows the coverage to what holds for this one too, and starts the next span.
+  void end_span(RateCoverage& coverage);
 
   absl::flat_hash_map<Subject, Listed> listed_;
   std::array<Span, kListsKept> spans_{};

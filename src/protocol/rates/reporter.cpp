@@ -28,10 +28,18 @@ void Reporter::set_table(const Table& table) {
   blank_.digest = table.digest();
 }
 
+std::size_t Reporter::listed() const {
+  std::size_t count = 0;
+  for (const Listing* const listing : listings_) {
+    count += listing->subjects().size();
+  }
+  return count;
+}
+
 void Reporter::note_samples(const Piece& piece) {
   // All of its records are judged as samples of this size, whatever they really are.
   const std::uint32_t size = piece.sampling;
-  listing_->note({.sampling = size});
+  listings_.front()->note({.sampling = size});
   if (size >= sampling_ || piece.end > sampled_at_ + kLongestGapOfSamples) {
     const Duration gap = piece.end - std::exchange(sampled_at_, piece.end);
     const bool goes_on = std::exchange(sampling_, size) == size && gap < kLongestGapOfSamples;
@@ -71,22 +79,21 @@ void Reporter::report_risen(std::vector<RatePeak>& risen, Time now) {
 float Reporter::begin_round(Reception::Review review, Time now) {
   // The meter has stood still, or heard nobody.
   if (now - std::exchange(round_began_, now) > timers::kFastSilence || !review_.current_to) {
-    listing_->restart(now);
+    listings_.front()->restart(now);
   }
   review_ = std::move(review);
-  listing_->note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
+  listings_.front()->note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
   return review_.shortfall + std::min(review_.mean_loss, kMostLossAllowedFor);
 }
 
 void Reporter::end_round(Time now) {
-  const Duration for_size =
-      std::min(kListTimeOfSubject * static_cast<std::int64_t>(listing_->subjects().size()), kRarestList);
+  const Duration for_size = std::min(kListTimeOfSubject * static_cast<std::int64_t>(listed()), kRarestList);
   if (round_began_ - last_list_ < std::max(options_->list_every, for_size)) {
     return;
   }
   last_list_ = round_began_;
   RateReport report = blank_report(now);
-  listing_->close(round_began_, report);
+  Listing::close(listings_, round_began_, report);
   if (report.coverage) {
     report.coverage->current_to = review_.current_to;
     report.coverage->health = review_.health;

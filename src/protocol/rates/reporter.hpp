@@ -12,8 +12,10 @@ namespace tallycast::rates {
 
 class Reporter {
  public:
-  /// Both must outlive it.
-  Reporter(const RateMeterOptions& options, Listing& listing) : options_(&options), listing_(&listing) {}
+  /// The options, and the listing of each sector, must outlive it.
+  explicit Reporter(const RateMeterOptions& options) : options_(&options) {}
+  void add_listing(Listing& listing) { listings_.push_back(&listing); }
+  [[nodiscard]] std::size_t listed() const;
 
   /// The table must outlive its use.
   void set_table(const Table& table);
@@ -40,7 +42,8 @@ class Reporter {
   void send(RateReport& report, Time now) const;
 
   const RateMeterOptions* options_;
-  Listing* listing_;
+  /// A report has the worst of them all, so what holds for the whole meter is noted only in the first.
+  std::vector<Listing*> listings_;
   const KeyNames* names_ = nullptr;
   RateReport blank_;
   Duration freshness_bound_{};

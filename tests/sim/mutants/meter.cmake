@@ -4,7 +4,7 @@ mutant(runs_overlap TheTicksOfTwoRunsOfAReplicaNeverOverlap P8 rates/reception.c
 mutant(dates_ignored TrafficUnderTheLimitIsNeverFlaggedAsItMoves P8 rates/cells.cpp "const float first = batch.firsts[record];"
        "const float first = batch.first_twos[record];")
 mutant(one_page_only TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/cells.cpp "first == last ?" "true ?")
-mutant(short_memory AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate P8 rates/meter.cpp "offset_ - timers::kTooOld -" "offset_ -")
+mutant(short_memory AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate P8 rates/sector.cpp "offset_ - timers::kTooOld -" "offset_ -")
 mutant(rise_waits TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/judge.cpp "!was_over && sight.fullest.share > limit()" "false")
 mutant(gap_keeps_sure_rate NoRateIsCalledSureAfterAGapThatHidAFlood P9 ../detector/detect/outlook.cpp
        "if (health.longest_gap > Duration{}) {" "if (false) {")
