@@ -49,8 +49,13 @@ Each is the command's whole time, until every node had the change.
 | A limit, 400 replicas, 3 prefixes | 0.96 to 1.05 s | 1.92 to 1.98 s |
 | A limit, 100 replicas, 1,062,046 prefixes | 0.12 to 0.15 s | 0.19 s |
 | That table with 2,000 prefixes gone and 2,000 new, 100 replicas | 0.78 to 0.83 s | 1.49 to 1.64 s |
+| A limit, 400 replicas, that table | 0.94 to 1.15 s | 2.06 to 2.43 s |
+| The changed table, 400 replicas | 1.95 to 2.22 s | 4.23 to 4.48 s |
 
-Those replicas had no inputs, so none built a matcher.
+Those replicas had no inputs, so none built a matcher. A change includes the work of its dry run. The aim of 2 s for 400 is missed for a table, with 25 nodes on each core, and was not timed on real hosts.
+
+Two trials of 25 s, one under the thread sanitizer, applied rules, prefixes and a second listener 86 times in all, while other nodes were killed, some with their folders. Every command succeeded, all nodes ended with the same revision,
+and the listener that did not change counted each of its 19,111 samples.
 
 ## Variables still need a stop
 
