@@ -47,7 +47,7 @@ class Receiver {
     if (has_delayed) [[unlikely]] {
       delayed = impairer_->release(now, [&](const Delivery& delivery) { take(delivery, now); }, raw(queue));
     }
-    return deliveries.size() == (room.empty() ? Inbox::kBatch : 1);
+    return inbox_.was_full();
   }
   /// As Inbox::overflows.
   [[nodiscard]] std::uint32_t overflows() const { return inbox_.overflows(); }

@@ -440,13 +440,18 @@ void Inbox::prepare(std::size_t index) {
 
 std::span<const Delivery> Inbox::receive(Queue queue, std::span<std::uint8_t> room) {
   parts_[0].bytes.iov_base = room.empty() ? buffers_.all().data() : room.data();
+  const std::size_t batch = queue == Queue::kFast ? fast_batch_ : kBatch;
+  const std::size_t most = room.empty() ? batch : 1;
   const auto count = static_cast<std::size_t>(
-      std::max(0, recvmmsg(socket_->fd(queue), messages_.data(), room.empty() ? kBatch : 1, MSG_DONTWAIT, nullptr)));
+      std::max(0, recvmmsg(socket_->fd(queue), messages_.data(), most, MSG_DONTWAIT, nullptr)));
+  was_full_ = count == most;
+  std::size_t all_bytes = 0;
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& message = messages_[index];
     Delivery& delivery = deliveries_[index];
     const Bytes bytes(static_cast<const std::uint8_t*>(parts_[index].bytes.iov_base), message.msg_len);
     delivery = {socket_->node_at(parts_[index].from), bytes, bytes.size()};
+    all_bytes += bytes.size();
     for (cmsghdr* note = CMSG_FIRSTHDR(&message.msg_hdr); note != nullptr; note = CMSG_NXTHDR(&message.msg_hdr, note)) {
       const auto value = static_cast<std::uint32_t>(load<4>(CMSG_DATA(note)));
       if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {
@@ -462,6 +467,9 @@ std::span<const Delivery> Inbox::receive(Queue queue, std::span<std::uint8_t> ro
       }
     }
     prepare(index);
+  }
+  if (queue == Queue::kFast && all_bytes > 0) {
+    fast_batch_ = std::min(kFastBatchBytes * count / all_bytes, kBatch);
   }
   return std::span(deliveries_).first(count);
 }

@@ -205,6 +205,8 @@ class Inbox {
   /// What is waiting, up to kBatch trains. Valid until the next call. Never blocks.
   /// With `room` for kLargestTrain, it takes only one, and puts it there.
   std::span<const Delivery> receive(Queue queue = Queue::kUrgent, std::span<std::uint8_t> room = {});
+  /// Whether the last call got as many as it would take, so that more may be waiting.
+  [[nodiscard]] bool was_full() const { return was_full_; }
   /// The kernel's count of receives dropped because the socket was full.
   [[nodiscard]] std::uint32_t overflows() const { return std::reduce(overflows_.begin(), overflows_.end()); }
 
@@ -215,6 +217,9 @@ class Inbox {
     alignas(cmsghdr) std::array<std::uint8_t, (2 * CMSG_SPACE(sizeof(int))) + CMSG_SPACE(sizeof(timespec))> control{};
   };
 
+  /// A meter sends no rise until it has got through a batch, and a larger one would leave the cache before that.
+  static constexpr std::size_t kFastBatchBytes = 4 * kLargestTrain;
+
   void prepare(std::size_t index);
 
   const Socket* socket_;
@@ -224,6 +229,9 @@ class Inbox {
   std::array<Delivery, kBatch> deliveries_{};
   /// By queue.
   std::array<std::uint32_t, kQueues> overflows_{};
+  /// How many the next call takes of Queue::kFast.
+  std::size_t fast_batch_ = kBatch;
+  bool was_full_ = false;
 };
 
 }  // namespace tallycast

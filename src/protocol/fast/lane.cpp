@@ -14,6 +14,7 @@ FastLane::FastLane(Context& context, Time now)
 void FastLane::add_meter(RateMeter& meter) {
   meter.sink().join(context_->cluster);
   meters_.push_back(&meter.sink());
+  seen_.make_room_for_signals();
 }
 
 void FastLane::add_listener(RateCallback listener) { listeners_.push_back(std::move(listener)); }

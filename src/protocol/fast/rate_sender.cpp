@@ -19,6 +19,26 @@ constexpr std::uint64_t kNameLastsUs = 250'000;
 
 double size_of(const RatePeak& peak) { return share_of(peak.proven, peak.limit.rate); }
 
+/// Those that will be repeated come first, largest first. The others go by subject, as a replica's alerts lie. Each
+/// meter begins those at another place, so that a replica gets all of a carpet before it has to read any copies.
+void put_in_order(std::vector<RatePeak>& peaks, std::ptrdiff_t meter, std::ptrdiff_t meters) {
+  struct Ranked {
+    double size;
+    Subject subject;
+    RatePeak* peak;
+  };
+  std::vector<Ranked> ranked(peaks.size());
+  std::ranges::transform(peaks, ranked.begin(), [](RatePeak& one) { return Ranked{size_of(one), one.subject, &one}; });
+  const auto others = ranked.begin() + std::min<std::ptrdiff_t>(std::ssize(ranked), kMostRepeated);
+  std::ranges::partial_sort(ranked, others, std::greater<>(), &Ranked::size);
+  std::ranges::sort(others, ranked.end(), {}, &Ranked::subject);
+  std::rotate(others, others + ((ranked.end() - others) * meter / std::max(meters, meter + 1)), ranked.end());
+  std::vector<RatePeak> ordered;
+  ordered.reserve(peaks.size());
+  std::ranges::transform(ranked, std::back_inserter(ordered), [](const Ranked& one) { return std::move(*one.peak); });
+  peaks.swap(ordered);
+}
+
 /// It leaves out the rates, in which meters differ a little. One that has fallen behind differs in its peaks' ages.
 Buffer gist_of(const RateReport& report, Time now) {
   std::vector<RatePeak> peaks = report.peaks;
@@ -79,7 +99,7 @@ void RateSender::queue_rises(Rises& rises, Time now) {
   if (peaks.empty()) {
     return;
   }
-  std::ranges::sort(peaks, std::greater<>(), size_of);
+  put_in_order(peaks, index_of(context_->self), std::ssize(context_->cluster.aggregators));
   news_.push(parts_of(rises.waiting, {}, now));
   for (RatePeak& peak : peaks | std::views::take(kMostRepeated)) {
     // The next list brings them, and twice as many rises fit a frame without.

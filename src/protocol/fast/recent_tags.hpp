@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/wire/frame.hpp"
 
@@ -11,12 +12,18 @@ namespace tallycast {
 /// It only saves work. A copy that it has forgotten does no harm.
 class RecentTags {
  public:
-  [[nodiscard]] bool has(const Frame& frame) const { return tags_[frame.tag() % kKept] == frame.tag(); }
-  void add(const Frame& frame) { tags_[frame.tag() % kKept] = frame.tag(); }
+  [[nodiscard]] bool has(const Frame& frame) const { return tags_[place_of(frame)] == frame.tag(); }
+  void add(const Frame& frame) { tags_[place_of(frame)] = frame.tag(); }
+  /// In a carpet, a thousand frames come between the two copies of a signal.
+  void make_room_for_signals() { tags_.resize(kKeptOfSignals); }
 
  private:
   static constexpr std::size_t kKept = 1024;
-  std::array<std::uint64_t, kKept> tags_{};
+  static constexpr std::size_t kKeptOfSignals = 16'384;
+
+  [[nodiscard]] std::size_t place_of(const Frame& frame) const { return frame.tag() & (tags_.size() - 1); }
+
+  std::vector<std::uint64_t> tags_ = std::vector<std::uint64_t>(kKept);
 };
 
 /// Meters that report the same rises give their frames one name, in place of a topic. Zero is no name.

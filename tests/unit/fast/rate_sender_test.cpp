@@ -40,6 +40,35 @@ TEST(RateSender, TheLargestFortyEightRisesAreAllRepeated) {
   EXPECT_EQ(*repeated.begin(), subject_of(Key{12}));
 }
 
+TEST(RateSender, TheFirstFramesOfThreeMetersTogetherHoldAWholeCarpet) {
+  Cluster cluster = rig::small_cluster();
+  cluster.aggregators.resize(3);
+  RateReport report{.limit = {{1e6}}};
+  for (std::uint32_t key = 0; key < 600; ++key) {
+    report.peaks.push_back({.subject = subject_of(Key{key}), .limit = report.limit, .rate = {2e6}, .proven = {2e6}});
+  }
+  std::set<Subject> early;
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    rig::Peer peer(cluster, node_id(Role::kAggregator, id));
+    const FastLink link(peer.context, rig::kStart);
+    RateSender sender(peer.context, link);
+    sender.send(report, rig::kStart);
+    sender.poll(rig::kStart);
+    std::set<Subject> sent;
+    for (const rig::Datagram& datagram : peer.take()) {
+      const RateReport part =
+          rates::decode(parse<RatesFrame>(datagram.frame().body()).value().part, rig::kStart).value();
+      for (const RatePeak& peak : part.peaks) {
+        if (sent.insert(peak.subject).second && sent.size() <= 250) {
+          early.insert(peak.subject);
+        }
+      }
+    }
+    EXPECT_EQ(sent.size(), 600U);
+  }
+  EXPECT_EQ(early.size(), 600U);
+}
+
 TEST(RateSender, MetersNameARiseAlikeOnlyIfAReplicaWouldTreatItAlike) {
   struct Case {
     Cluster cluster = rig::small_cluster();
