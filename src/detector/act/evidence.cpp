@@ -24,7 +24,9 @@ constexpr double kDeviationsOfVolume = 2;
 constexpr double kSamplesForCalm = 6;
 /// Evidence comes in looks, so the newest traffic is always missing.
 constexpr Duration kUnseen = std::chrono::milliseconds(150);
-constexpr Duration kLongestLag = std::chrono::seconds(5);
+/// A longer span than the first is likely a flow's. That is reported once for each timeout, and a record may be lost.
+constexpr Duration kLongestHold = std::chrono::seconds(5);
+constexpr Duration kLongestLag = std::chrono::minutes(3);
 /// Enough to prove 1.15 times the limit: periods and spans for the edges that are lost, and samples for the noise.
 constexpr int kSpansKept = 8;
 constexpr int kPeriodsKept = 6;
@@ -45,6 +47,12 @@ double weight_of(const Load::Estimate& amount) { return amount.sum > 0 ? amount.
 double weight_of(const Load& load, const detect::Rate& limit) {
   const auto [packets, bits] = in_seconds(load, limit);
   return weight_of(packets.sum > bits.sum ? packets : bits);
+}
+
+/// How long it may be until the next traffic from the span's source is known.
+Duration lag_of(const Span& span) {
+  const Duration length = span.end - span.begin;
+  return length <= kLongestHold ? length : std::min(2 * length, kLongestLag);
 }
 
 }  // namespace
@@ -174,7 +182,7 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
   for (const Span& span : spans) {
     load += span.load;
     begin = std::min(begin, span.begin);
-    weighted_lags += span.load.seconds_at(limit) * std::min(span.end - span.begin, kLongestLag);
+    weighted_lags += span.load.seconds_at(limit) * lag_of(span);
     if (const double ahead = load.seconds_at(limit) - Seconds(span.end - from).count();
         ahead > most && span.end > from) {
       most = ahead;

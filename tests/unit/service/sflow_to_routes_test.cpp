@@ -139,11 +139,15 @@ class Ingress {
         expiries_.push_back(cached);
       }
     }
-    std::vector<ingest::RouterFlow> ended;
+    constexpr std::size_t kFlowsInDatagram = 24;
+    std::vector<std::vector<ingest::RouterFlow>> ended(1);
     for (; !expiries_.empty() && expiries_.front()->second.first + habits_.timeout <= now; expiries_.pop_front()) {
-      ended.push_back(cache_.extract(expiries_.front()).mapped());
+      (ended.back().size() < kFlowsInDatagram ? ended.back() : ended.emplace_back())
+          .push_back(cache_.extract(expiries_.front()).mapped());
     }
-    post(router_.datagram(now, {router_.templates(), router_.options(habits_.sampling), router_.records(ended)}), now);
+    for (const std::vector<ingest::RouterFlow>& some : ended) {
+      post(router_.datagram(now, {router_.templates(), router_.options(habits_.sampling), router_.records(some)}), now);
+    }
   }
 
   void post(const std::vector<std::uint8_t>& bytes, Time now) {
