@@ -17,6 +17,7 @@ std::string describe_kind(const Json& kind) {
   std::string text = kind.at("protocol").is_null() ? "unknown" : kind.at("protocol").get<std::string>();
   text += kind.at("fragment") == true ? " fragments" : "";
   text += kind.at("source_port").is_null() ? "" : " from port " + kind.at("source_port").dump();
+  text += kind.contains("destination_port") ? " to port " + kind.at("destination_port").dump() : "";
   return text + (kind.at("tcp_flags").is_null() ? "" : " [" + kind.at("tcp_flags").get<std::string>() + "]");
 }
 
@@ -79,7 +80,10 @@ std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
 std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
   Rows rows{{"PREFIX", "ORDERED BY", "ROUTES", "STARTED", "ENDS"}};
   for (const Json& ban : answer.at("bans")) {
-    std::vector<std::string> routes(ban.at("blackholed") == true ? 1 : 0, "blackhole");
+    std::vector<std::string> routes(ban.at("blackholed") == true ? 1 : 0, ban.value("response", "blackhole"));
+    if (ban.value("diverted", false)) {
+      routes.push_back("divert by " + ban.value("response", ""));
+    }
     for (const Json& filter : ban.at("filters")) {
       routes.push_back("discard " + describe_kind(filter));
     }
@@ -108,8 +112,10 @@ std::string render_order(const Json& answer, const Cluster& /*cluster*/) {
     return "Every ban is lifted.\n" +
            (end.empty() ? "" : fmt::format("What was banned is exempt from automatic bans until {}.\n", end));
   }
-  return fmt::format("{} is {}{}.\n", answer.at("prefix").get<std::string>(),
+  const auto announced = answer.value("announced", std::vector<std::string>());
+  return fmt::format("{} is {}{}{}.\n", answer.at("prefix").get<std::string>(),
                      answer.at("banned") == true ? "banned" : "no longer banned",
+                     announced.empty() ? "" : fmt::format(" as {}", fmt::join(announced, ", ")),
                      answer.contains("warning") ? ", but " + answer.at("warning").get<std::string>() : "") +
          (end.empty() ? "" : fmt::format("It is exempt from automatic bans until {}.\n", end));
 }

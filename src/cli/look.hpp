@@ -21,15 +21,20 @@ struct LookOptions {
   std::optional<std::string> node;
 };
 
-/// Fails unless every node is ready. With a replica named, shows only that one.
+struct OrderOptions {
+  std::optional<std::string> prefix;
+  std::optional<double> for_s;
+  std::optional<std::string> response;
+};
+
+/// Fails unless every node is ready, and none is blind. With a replica named, shows only that one.
 int status(const LookOptions& options);
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh);
 int alerts(const LookOptions& options);
 int attacks(const LookOptions& options, unsigned count);
 int bans(const LookOptions& options);
 /// `verb` is "ban" or "unban". With no prefix, a ban resumes the suspended ones, and an unban lifts every ban.
-int order(const LookOptions& options, const std::string& verb, const std::optional<std::string>& prefix,
-          std::optional<double> exempt_s = {});
+int order(const LookOptions& options, const std::string& verb, const OrderOptions& given);
 int limits(const LookOptions& options, const LimitsOptions& asked);
 /// Redraws every second on a terminal, unless `once` is set.
 int top(const LookOptions& options, unsigned count, bool once);

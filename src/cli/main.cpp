@@ -247,26 +247,32 @@ class CommandLine {
     advice.add_option("--except", limits_.except, "Prefixes or sums whose peaks were attacks")->type_name("CIDR");
   }
 
+  CLI::Option* add_time_option(CLI::App& command, const std::string& help) {
+    const std::map<std::string, double> seconds_in{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
+    return command.add_option("--for", order_.for_s, help)
+        ->transform(CLI::AsNumberWithUnit(seconds_in).description(""))
+        ->check(between(0, std::chrono::duration<double>(act::kLongestOrder).count()))
+        ->type_name("TIME");
+  }
+
   void add_bans() {
     add_look("attacks", "List the cluster's past attacks", [this] { return attacks(look_, attack_count_); })
         .add_option("--count", attack_count_, "How many of the latest [100]")
         ->check(between(1, service::kAttacksKept));
     add_look("bans", "List the bans that are in force", [this] { return bans(look_); });
-    CLI::App& banned = *add_look("ban", "Ban an address until it is unbanned", [this] {
-                          return order(look_, "ban", banned_);
-                        }).add_option_group("What to ban");
-    banned.add_option("address", banned_, "An address or a prefix");
-    banned.add_flag("--suspended")->description("All that a restore has left suspended");
+    CLI::App& ban =
+        add_look("ban", "Ban an address until it is unbanned", [this] { return order(look_, "ban", order_); });
+    CLI::Option* const time = add_time_option(ban, "How long it lasts, such as 30s or 2h [until it is unbanned]");
+    CLI::Option* const response =
+        ban.add_option("--response", order_.response, "A [[response]] of the rules [a blackhole]")->type_name("NAME");
+    CLI::App& banned = *ban.add_option_group("What to ban");
+    banned.add_option("address", order_.prefix, "An address or a prefix");
+    banned.add_flag("--suspended")->description("All that a restore has left suspended")->excludes(time, response);
     banned.require_option(1);
-    CLI::App& unban =
-        add_look("unban", "Lift a ban at once", [this] { return order(look_, "unban", banned_, exempt_s_); });
-    const std::map<std::string, double> seconds_in{{"ms", 0.001}, {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86'400}};
-    unban.add_option("--for", exempt_s_, "How long no flood gets it banned, such as 0, 30s or 2h [10m]")
-        ->transform(CLI::AsNumberWithUnit(seconds_in).description(""))
-        ->check(between(0, std::chrono::duration<double>(act::kLongestExemption).count()))
-        ->type_name("TIME");
+    CLI::App& unban = add_look("unban", "Lift a ban at once", [this] { return order(look_, "unban", order_); });
+    add_time_option(unban, "How long no flood gets it banned, such as 0, 30s or 2h [10m]");
     CLI::App& lifted = *unban.add_option_group("What to lift");
-    lifted.add_option("address", banned_, "An address or a prefix");
+    lifted.add_option("address", order_.prefix, "An address or a prefix");
     lifted.add_flag("--all")->description("Every ban");
     lifted.require_option(1);
     add_command(app_, "exabgp", "Run inside ExaBGP, and pass it the actors' routes",
@@ -373,7 +379,7 @@ class CommandLine {
 
   void add_exporters() {
     CLI::App& group =
-        *app_.add_subcommand("exporters", "Choose which replica counts an sFlow exporter")->require_subcommand(1);
+        *app_.add_subcommand("exporters", "Choose which replica counts an exporter")->require_subcommand(1);
     CLI::App& move = add_cluster_command(group, "move", "Give an exporter to a replica that hears it",
                                          [this] { return move_exporter(look_.cluster, move_); });
     move.add_option("exporter", move_.exporter, "Its agent address, or the address from which it sends")->required();
@@ -404,8 +410,7 @@ class CommandLine {
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
   std::filesystem::path backup_file_;
-  std::optional<std::string> banned_;
-  std::optional<double> exempt_s_;
+  OrderOptions order_;
   LimitsOptions limits_;
   std::filesystem::path pipe_;
   unsigned attack_count_ = service::kDefaultAttackCount;

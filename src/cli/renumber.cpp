@@ -5,9 +5,11 @@
 #include <algorithm>
 
 #include "cli/deployment.hpp"
+#include "cli/followers.hpp"
 #include "cli/rebuild.hpp"
 #include "detector/act/old_orders.hpp"
 #include "detector/ingest/prefix_file.hpp"
+#include "detector/service/prefix_api.hpp"
 #include "detector/service/prefix_map.hpp"
 #include "detector/service/rules_file.hpp"
 
@@ -90,6 +92,10 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
   const std::filesystem::path home = settings.file.parent_path();
   const unsigned numbering = next_numbering(*map.table(), home);
   const std::uint32_t spare_keys = options.spare_keys.value_or(map.table()->spare_keys());
+  // Running nodes know the prefixes too, so a rule that will not fit is refused before any has to be stopped.
+  if (!running_followers(settings).empty()) {
+    std::ignore = service::RulesFile::load(settings).compile(PrefixTable(new_list(*service::known_prefixes(settings), added)));
+  }
   PrefixList list;
   const auto plan = [&](const Replica& source) {
     map.read_from(source, kCopyPatience);

@@ -182,9 +182,9 @@ def test_flowspec_drops_only_the_kind_that_dominates(router, exabgp, up, tmp_pat
     flags = "[tcp-flags: ={}&!{}]"
     filters = (
         "[destination: 198.18.1.1/32][protocol: ==udp][source-port: ==123]",
-        "[destination: 198.18.2.1/32][protocol: ==tcp]" + flags.format("S", "FRPAUEC"),
+        "[destination: 198.18.2.1/32][protocol: ==tcp][destination-port: ==80]" + flags.format("S", "FRPAUEC"),
         "[destination: 198.18.3.1/32][protocol: ==udp][fragment: is-fragment first-fragment]",
-        "[destination: 198.18.4.1/32][protocol: ==tcp]" + flags.format("SEC", "FRPAU"),
+        "[destination: 198.18.4.1/32][protocol: ==tcp][destination-port: ==80]" + flags.format("SEC", "FRPAU"),
         "[destination: 2001:db8:1::1/128/0][protocol: ==tcp][source-port: ==80]" + flags.format("SA", "FRPUEC"),
         "[destination: 2001:db8:2::1/128/0][protocol: ==udp][fragment: is-fragment first-fragment]",
     )

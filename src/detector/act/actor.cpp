@@ -29,38 +29,45 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
   std::vector<std::string> names;
   std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
   const Statutes statutes{&settings->policy, &settings->config, settings->table.get(), settings->window};
-  return {
-      settings->config,
-      settings->config.actors_in(settings->cluster),
-      [settings](const ingest::Prefix& prefix) {
-        return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table);
-      },
-      [settings, names](const Verdict& verdict) {
-        nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
-        json.update(findings_json(*verdict.findings));
-        return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-      },
-      [settings, statutes](const Record& wish) {
-        return statutes.upholds(*wish.subject.target.prefix, wish.passed, wish.proved);
-      },
-      settings->digest + settings->table->changes_digest(),
-      [settings, statutes](const Record& wish) {
-        const ingest::Prefix& prefix = *wish.subject.target.prefix;
-        if (const std::optional<bool> has_filters = statutes.target_has_filters(prefix, wish.passed)) {
-          return *has_filters;
-        }
-        const std::optional<Key> own = settings->table->find(prefix);
-        const bool may_be_tracked = !settings->table->is_confirmed() || (own && !settings->table->retired(*own));
-        return statutes.terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
-            .flowspec;
-      },
-      settings->table->is_confirmed(),
-      [settings](const ingest::Prefix& prefix) {
-        return !settings->table->is_confirmed() && !why_forbidden(prefix, settings->policy, settings->config.exabgp);
-      },
-      [settings](const ingest::Prefix& prefix) {
-        return why_forbidden(prefix, settings->policy, settings->config.exabgp).has_value();
-      }};
+  return {settings->config,
+          settings->config.actors_in(settings->cluster),
+          [settings](const ingest::Prefix& prefix, const Handling& handling) {
+            return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table, handling);
+          },
+          [settings, names](const Verdict& verdict) {
+            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
+            json.update(findings_json(*verdict.findings));
+            return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+          },
+          [settings, statutes](const Record& wish) {
+            const ingest::Prefix& prefix = *wish.subject.target.prefix;
+            return wish.handling.diverts ? settings->policy.groups.choose(wish.handling.response, prefix)
+                                         : statutes.upholds(prefix, wish.passed, wish.proved);
+          },
+          settings->digest + settings->table->changes_digest(),
+          [settings, statutes](const Record& wish) {
+            const ingest::Prefix& prefix = *wish.subject.target.prefix;
+            if (const std::optional<bool> has_filters = statutes.target_has_filters(prefix, wish.passed)) {
+              return *has_filters;
+            }
+            const std::optional<Key> own = settings->table->find(prefix);
+            const bool may_be_tracked = !settings->table->is_confirmed() || (own && !settings->table->retired(*own));
+            return statutes
+                .terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
+                .flowspec;
+          },
+          settings->table->is_confirmed(),
+          [settings](const ingest::Prefix& prefix, const Handling& handling) {
+            return !settings->table->is_confirmed() &&
+                   !why_forbidden(prefix, settings->policy, settings->config.exabgp, handling);
+          },
+          [settings](const ingest::Prefix& prefix, const Handling& handling) {
+            return why_forbidden(prefix, settings->policy, settings->config.exabgp, handling).has_value();
+          },
+          [settings, statutes](const ingest::Prefix& prefix) {
+            const Handling handling = statutes.handling_of(prefix);
+            return handling.diverts ? "" : handling.response;
+          }};
 }
 
 }  // namespace
@@ -220,7 +227,8 @@ void Actions::Actor::keep_routes(Lock& lock, const ExabgpConfig& config) {
     last_acted_ = Clock::now();
   } else if (may_act()) {
     const Time now = last_acted_ = Clock::now();
-    const Announcer::Wanted wanted{coordinator_.plan(now).routes, board().serial(), crew().shared_serial(now)};
+    const Plan& plan = coordinator_.plan(now);
+    const Announcer::Wanted wanted{plan.routes, board().serial(), crew().shared_serial(now), plan.responses};
     lock.unlock();
     speaker_ = announcer_.keep(wanted, config, Clock::now());
     lock.lock();

@@ -86,7 +86,7 @@ class Actions::Actor {
   bool catch_up(Lock& lock, Duration patience);
   /// True once the register has the board's orders.
   bool save(Lock& lock);
-  std::string shortfall(Lock& lock, const Command& command);
+  std::string shortfall(Lock& lock, const ingest::Prefix& prefix, bool ban);
   void keep_orders();
   /// Merges the board's orders and the register's, both ways. False if it could not.
   bool exchange_orders(Lock& lock, OrderStore& store);

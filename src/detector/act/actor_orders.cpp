@@ -56,8 +56,13 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
     return {kNotYetSaved,
             "another order, which this actor had yet to hear of, stands in its place; see `tallycast bans`"};
   }
-  if (result.cause.empty() && command.prefix) {
-    result.cause = shortfall(lock, command);
+  const std::vector<ingest::Prefix> prefixes = coordinator_.prefixes_of(command);
+  if (result.cause.empty() && !prefixes.empty()) {
+    // Its route is the last in line.
+    result.cause = shortfall(lock, prefixes.back(), command.ban);
+  }
+  if (!command.response.empty()) {
+    result.announced = prefixes;
   }
   return result;
 }
@@ -109,16 +114,16 @@ bool Actions::Actor::save(Lock& lock) {
   return read_at_ >= start;
 }
 
-std::string Actions::Actor::shortfall(Lock& lock, const Command& command) {
+std::string Actions::Actor::shortfall(Lock& lock, const ingest::Prefix& prefix, bool ban) {
   std::optional<std::string> cause;
   changed_.wait_for(lock, kRoutePatience, [&] {
-    cause = coordinator_.shortfall(*command.prefix, command.ban, Clock::now());
+    cause = coordinator_.shortfall(prefix, ban, Clock::now());
     return cause || std::ranges::none_of(crew().standings(Clock::now()), &Standing::speaks);
   });
   if (!cause) {
     return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" : "it has no route: " + route_trouble_;
   }
-  return cause->empty() && command.ban ? troubles_.script : *cause;
+  return cause->empty() && ban ? troubles_.script : *cause;
 }
 
 void Actions::Actor::keep_orders() {

@@ -27,10 +27,14 @@ Json limit_json(const detect::Rate& limit) {
 }  // namespace
 
 Json kind_json(const TrafficKind& kind) {
-  return {{"protocol", kind.protocol ? Json(protocol_name(*kind.protocol)) : Json()},
-          {"source_port", kind.source_port ? Json(*kind.source_port) : Json()},
-          {"tcp_flags", kind.tcp_flags ? Json(flag_letters(*kind.tcp_flags)) : Json()},
-          {"fragment", kind.fragment}};
+  Json json{{"protocol", kind.protocol ? Json(protocol_name(*kind.protocol)) : Json()},
+            {"source_port", kind.source_port ? Json(*kind.source_port) : Json()},
+            {"tcp_flags", kind.tcp_flags ? Json(flag_letters(*kind.tcp_flags)) : Json()},
+            {"fragment", kind.fragment}};
+  if (kind.destination_port) {
+    json["destination_port"] = *kind.destination_port;
+  }
+  return json;
 }
 
 Json findings_json(const Findings& findings) {
@@ -58,6 +62,9 @@ Json bans_json(const BanList& list) {
                             {"filters", std::move(filters)},
                             {"started", time_json(ban.started)},
                             {"ends", time_json(ban.ends)}});
+    if (!ban.response.empty()) {
+      json["bans"].back().update({{"response", ban.response}, {"diverted", ban.diverted}});
+    }
   }
   for (const auto& [prefix, started, ends, is_over_limit] : list.exemptions) {
     json["exemptions"].push_back({{"prefix", prefix.to_string()},

@@ -83,7 +83,9 @@ Announcer::State Announcer::keep_on_pipe(const Wanted& wanted, const ExabgpConfi
   for (const auto& [route, id] : wanted.routes) {
     const auto [found, is_new] = leases_.try_emplace(route);
     Lease& lease = found->second;
-    if (std::string command = announce_command(route, config); command != lease.command) {
+    const auto own = wanted.responses.find(route.prefix);
+    const Response& response = own == wanted.responses.end() ? config.blackhole : own->second;
+    if (std::string command = announce_command(route, response); command != lease.command) {
       lease = {.command = std::move(command), .began = now};
     }
     if (is_new) {

@@ -22,6 +22,8 @@ class Announcer {
     /// ban's end would undo its withdrawal.
     std::uint64_t serial = 0;
     std::uint64_t shared_serial = 0;
+    /// As Plan's.
+    std::map<ingest::Prefix, Response> responses;
   };
   struct State {
     /// The speaker has a BGP session, and its bridge reads the pipe.

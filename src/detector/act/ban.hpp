@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/act/response.hpp"
 #include "detector/act/traffic_kind.hpp"
 #include "detector/ingest/prefix.hpp"
 #include "tallycast/types.hpp"
@@ -21,7 +22,7 @@ struct Target {
 
 struct Route {
   ingest::Prefix prefix;
-  /// Set for a Flowspec rule, which drops only this traffic. Empty for a blackhole.
+  /// Set for a Flowspec rule, which drops only this traffic. Empty for a blackhole or a diversion.
   std::optional<TrafficKind> filter;
   friend auto operator<=>(const Route&, const Route&) = default;
 };
@@ -34,8 +35,11 @@ struct Ban {
   std::vector<TrafficKind> filters;
   /// Not known for a ban of release 0.4.0 or before.
   std::optional<Time> started;
-  /// Unless its flood is seen again. A ban by hand has none.
+  /// Unless its flood is seen again. A ban by hand may have none.
   std::optional<Time> ends;
+  /// Empty unless it has a response of its own.
+  std::string response;
+  bool diverted = false;
 };
 
 /// A prefix that no flood gets banned for a while.

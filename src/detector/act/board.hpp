@@ -63,6 +63,8 @@ struct Record {
   std::optional<Time> last_over;
   /// A wish's Flowspec rules. Empty: a blackhole.
   std::vector<TrafficKind> filters;
+  /// A wish has one only if it diverts. An output was told of this one.
+  Handling handling;
   std::uint32_t packets_per_s = 0;
   /// A wish's traffic, and what that was proved to pass. Actors whose rules allow more do not count it.
   double bits_per_s = 0;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "detector/ingest/prefix.hpp"
 #include "tallycast/types.hpp"
@@ -12,7 +13,7 @@
 namespace tallycast::act {
 
 inline constexpr Duration kDefaultExemption = std::chrono::minutes(10);
-inline constexpr Duration kLongestExemption = std::chrono::days(365);
+inline constexpr Duration kLongestOrder = std::chrono::days(365);
 
 struct Command {
   bool ban = false;
@@ -21,7 +22,10 @@ struct Command {
   /// The same for each attempt at one order, so that a second attempt changes nothing, and ends as the first did.
   std::string request;
   /// For an unban, in place of kDefaultExemption. With it, a prefix that is exempt already gets a new end.
-  std::optional<Duration> exempt_for;
+  /// A ban without it lasts until it is lifted.
+  std::optional<Duration> lasts;
+  /// For a ban, in place of what drops the prefix's traffic under the rules.
+  std::string response;
 };
 
 struct CommandResult {
@@ -31,6 +35,8 @@ struct CommandResult {
   std::string cause;
   /// When the exemption that an unban made ends, unless it has.
   std::optional<Time> exempt_until;
+  /// What a ban with a response announces.
+  std::vector<ingest::Prefix> announced;
 };
 
 }  // namespace tallycast::act

@@ -1,14 +1,10 @@
 #include "detector/act/config.hpp"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 #include <set>
-
-#include "detector/ingest/prefix.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -17,8 +13,6 @@ using std::chrono::hours;
 using std::chrono::milliseconds;
 
 constexpr std::size_t kDefaultActors = 3;
-/// Keeps a command within what a pipe writes atomically.
-constexpr std::size_t kMostCommunities = 32;
 
 void require(bool holds, const std::string& cause) {
   if (!holds) {
@@ -26,32 +20,11 @@ void require(bool holds, const std::string& cause) {
   }
 }
 
-bool is_community(std::string_view text) {
-  const std::vector<std::string> halves = absl::StrSplit(std::string(text), ':');
-  return halves.size() == 2 && std::ranges::all_of(halves, [](const std::string& half) {
-           std::uint16_t value = 0;
-           const auto [end, error] = std::from_chars(half.data(), half.data() + half.size(), value);
-           return error == std::errc() && half == std::to_string(value);
-         });
-}
-
-bool is_address(const std::string& text, ingest::Family family) {
-  std::string cause;
-  const std::optional<ingest::Prefix> parsed = ingest::Prefix::try_parse(text, cause);
-  return parsed && parsed->family() == family &&
-         text.find_first_not_of("0123456789abcdefABCDEF.:") == std::string::npos;
-}
-
 void validate_exabgp(const ExabgpConfig& exabgp) {
-  require(is_address(exabgp.next_hop_v4, ingest::Family::kIpv4),
-          fmt::format("next_hop_v4 '{}' is not an IPv4 address", exabgp.next_hop_v4));
-  require(is_address(exabgp.next_hop_v6, ingest::Family::kIpv6),
-          fmt::format("next_hop_v6 '{}' is not an IPv6 address", exabgp.next_hop_v6));
-  require(exabgp.communities.size() <= kMostCommunities,
-          fmt::format("there are over {} communities", kMostCommunities));
-  for (const std::string& community : exabgp.communities) {
-    require(is_community(community),
-            fmt::format("community '{}' is not two 16-bit numbers, as in 65535:666", community));
+  try {
+    exabgp.blackhole.validate();
+  } catch (const Error& error) {
+    require(false, error.what());
   }
   require(exabgp.shortest_v4 >= 8 && exabgp.shortest_v4 <= 32,
           fmt::format("shortest_v4 is {}: it must be from 8 to 32", exabgp.shortest_v4));
@@ -62,6 +35,14 @@ void validate_exabgp(const ExabgpConfig& exabgp) {
 }
 
 }  // namespace
+
+const Response* ExabgpConfig::response(std::string_view name) const {
+  if (name.empty() || name == kBlackhole) {
+    return &blackhole;
+  }
+  const auto found = responses.find(name);
+  return found == responses.end() ? nullptr : &found->second;
+}
 
 std::vector<std::uint16_t> ActionConfig::actors_in(const Cluster& cluster) const {
   std::vector<std::uint16_t> chosen = actors;

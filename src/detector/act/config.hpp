@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/act/response.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::act {
@@ -29,10 +30,9 @@ struct ScriptConfig {
 struct ExabgpConfig {
   /// The named pipe that ExaBGP takes commands from. Empty: no announcements.
   std::filesystem::path pipe;
-  std::string next_hop_v4 = "192.0.2.1";
-  std::string next_hop_v6 = "100::1";
-  std::vector<std::string> communities = {"65535:666"};
-  /// A prefix shorter than this is never announced. At least 8 and 16.
+  Response blackhole{{"192.0.2.1", "100::1"}, {"65535:666"}};
+  std::map<std::string, Response, std::less<>> responses;
+  /// The traffic of a prefix shorter than this is never dropped. At least 8 and 16.
   unsigned shortest_v4 = 24;
   unsigned shortest_v6 = 48;
   /// At once, over the whole cluster.
@@ -40,6 +40,9 @@ struct ExabgpConfig {
   /// Where nearly all of a victim's traffic is of one kind, drop only that kind. Groups, by name, may differ.
   bool flowspec = false;
   std::map<std::string, bool, std::less<>> flowspec_by_group;
+
+  /// The blackhole for an empty name. Null if there is none.
+  [[nodiscard]] const Response* response(std::string_view name) const;
 };
 
 /// The same on every replica. With no file, script or pipe, the cluster only watches.

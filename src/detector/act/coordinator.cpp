@@ -90,7 +90,7 @@ void Coordinator::want(std::vector<Verdict> verdicts) {
   left_out_ = verdicts_.size() - std::min(verdicts_.size(), kMostWishes);
   if (left_out_ != 0) {
     const auto rank = [this](const Verdict& it) {
-      const bool counts = it.proved_from > plan_.exemption_ends.of(target_of(it));
+      const bool counts = it.proved_from > plan_.exemption_ends.of(target_of(it), it.handling);
       return std::tuple(counts, !it.lingers, wished_.contains(target_of(it)), it.rate.bits_per_s);
     };
     std::ranges::nth_element(verdicts_, verdicts_.begin() + kMostWishes, std::greater(), rank);
@@ -134,7 +134,7 @@ std::vector<std::string> Coordinator::step(Time now) {
   if (!crew_.leads() || !board_.is_caught_up()) {
     return {};
   }
-  drop_old_exemptions(now);
+  drop_old_orders(now);
   return lift_forbidden(now);
 }
 
@@ -199,6 +199,7 @@ Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
               .until = verdict.until + kGrace,
               .last_over = std::min(verdict.until - rules_.config.linger, now),
               .filters = verdict.filters,
+              .handling = verdict.handling,
               .packets_per_s =
                   static_cast<std::uint32_t>(std::llround(std::min<double>(verdict.rate.packets_per_s, UINT32_MAX))),
               .bits_per_s = verdict.rate.bits_per_s,
@@ -206,7 +207,8 @@ Record Coordinator::wish_for(const Verdict& verdict, Time now) const {
               .proved = verdict.proved,
               .lingers = verdict.lingers};
   // A rule of an earlier life hides the traffic that it drops.
-  if (const Record* old = board_.find(wish.subject); old != nullptr && old->on && !plan_.exemption_ends.voids(*old)) {
+  if (const Record* old = board_.find(wish.subject);
+      old != nullptr && old->on && !old->handling.diverts && !plan_.exemption_ends.voids(*old)) {
     wish.filters = joined_filters(old->filters, wish.filters);
   }
   return wish;
@@ -217,10 +219,10 @@ bool Coordinator::is_news(const Record& wish, const Record& old, Time now) const
     return wish.last_over > old.last_over;
   }
   // A newer proof matters only while some actor may hold the old one to be void.
-  const Time exempt_until = plan_.exemption_ends.of(wish.subject.target);
+  const Time exempt_until = plan_.exemption_ends.of(wish.subject.target, wish.handling);
   const bool ends_exemption = wish.at > std::max(old.at, exempt_until) && old.at < exempt_until + kClockSpread;
-  return ends_exemption || old.filters != wish.filters || old.passed != wish.passed || old.proved != wish.proved ||
-         old.lingers != wish.lingers ||
+  return ends_exemption || old.filters != wish.filters || old.handling != wish.handling || old.passed != wish.passed ||
+         old.proved != wish.proved || old.lingers != wish.lingers ||
          std::chrono::abs(wish.until - old.until) > std::max(kLeastRenewal, (old.until - now) / 8);
 }
 
@@ -314,18 +316,18 @@ bool Coordinator::has_work() const {
 
 const Plan& Coordinator::plan(Time now) {
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
-    const ExabgpConfig& exabgp = rules_.config.exabgp;
-    const auto may_ban = [this](const Prefix& prefix) {
-      return !rules_.veto(prefix) || (vouched_.contains(prefix) && rules_.is_undecided(prefix));
+    const auto may_ban = [this](const Prefix& prefix, const Handling& handling) {
+      return !rules_.veto(prefix, handling) || (vouched_.contains(prefix) && rules_.is_undecided(prefix, handling));
     };
     const Plan::Basis basis{may_ban,
                             rules_.is_undecided,
                             rules_.is_proved,
                             rules_.may_filter,
                             [this](const Record& wish) { return end_of(wish); },
-                            exabgp.pipe.empty() ? std::nullopt : std::optional<std::size_t>(exabgp.max_announcements),
+                            rules_.dropping_response,
+                            &rules_.config.exabgp,
                             lacks_orders()};
-    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_) : Plan::of(board_, basis, dissent_, now);
+    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, now) : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;
 }
@@ -356,11 +358,14 @@ std::vector<Ban> Coordinator::bans(Time now) {
     }
     Ban& ban = bans.emplace_back(Ban{*target.prefix, item.by_hand});
     ban.started = time_of(item.since, now);
-    ban.ends = item.by_hand ? std::nullopt : std::optional(std::max(item.until - kGrace, now));
+    ban.ends = item.by_hand && !item.ordered_until
+                   ? std::nullopt
+                   : std::optional(std::max(item.until - kGrace, item.ordered_until.value_or(now)));
+    ban.response = item.handling.response;
     for (auto next = plan_.routes.lower_bound({ban.prefix});
          next != plan_.routes.end() && next->first.prefix == ban.prefix; ++next) {
       if (!next->first.filter) {
-        ban.blackholed = is_accepted(next->second, now);
+        (item.handling.diverts ? ban.diverted : ban.blackholed) = is_accepted(next->second, now);
       } else if (is_accepted(next->second, now)) {
         ban.filters.push_back(*next->first.filter);
       }

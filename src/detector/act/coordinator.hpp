@@ -32,7 +32,7 @@ class Coordinator {
     ActionConfig config;
     std::vector<std::uint16_t> actors;
     /// Why no output may cover a prefix, or empty.
-    std::function<std::optional<std::string>(const ingest::Prefix&)> veto;
+    std::function<std::optional<std::string>(const ingest::Prefix&, const Handling&)> veto;
     /// The JSON of a verdict's alert.
     std::function<std::string(const Verdict&)> describe;
     /// Whether these rules uphold the proof of a wish.
@@ -44,9 +44,11 @@ class Coordinator {
     /// False until it has read every shard's changes of prefixes.
     bool has_read_prefixes = true;
     /// Whether the veto rests only on prefixes whose changes this actor has yet to read.
-    std::function<bool(const ingest::Prefix&)> is_undecided = [](const ingest::Prefix&) { return false; };
+    Holds is_undecided = [](const ingest::Prefix&, const Handling&) { return false; };
     /// Whether the veto holds whatever is tracked. Any other only suspends a ban by hand, since routes flap.
-    std::function<bool(const ingest::Prefix&)> is_forbidden = [](const ingest::Prefix&) { return true; };
+    Holds is_forbidden = [](const ingest::Prefix&, const Handling&) { return true; };
+    /// As Plan::Basis's.
+    std::function<std::string(const ingest::Prefix&)> dropping_response = [](const ingest::Prefix&) { return ""; };
   };
   /// A script to run or a line to write, and the record that says it was done.
   struct Notification {
@@ -86,6 +88,8 @@ class Coordinator {
   /// A second attempt, with the same request, changes nothing and ends as the first did. `knows_all` says that the
   /// board has every order that was confirmed before the command came.
   CommandResult carry_out(const Command& command, bool knows_all, Time now);
+  /// Those that a command with a prefix is for. Its response may widen or divide that. Empty if they would be too many.
+  [[nodiscard]] std::vector<ingest::Prefix> prefixes_of(const Command& command) const;
   /// Whether no other order has taken the place of a command that was carried out.
   [[nodiscard]] bool stands(const Command& command) const;
   /// Both are in order of prefix. Bans that any actor's rules forbid are suspended until all have the same rules.
@@ -163,6 +167,7 @@ class Coordinator {
   // In orders.cpp.
   CommandResult repeat(const Command& command, const OrderSet::Request& first, Time now);
   CommandResult ban(const Command& command, Time now);
+  [[nodiscard]] Order ban_order(const ingest::Prefix& prefix, Order order) const;
   CommandResult unban(const Command& command, bool knows_all, Time now);
   CommandResult unban_all(const Command& command, Time now);
   CommandResult exempt(const std::vector<std::optional<ingest::Prefix>>& prefixes, const Command& command, Time now);
@@ -171,7 +176,7 @@ class Coordinator {
   void drop_orders(const std::vector<ingest::Prefix>& prefixes);
   void complete_unban_of_all(Time now);
   void settle_restore(Time now);
-  void drop_old_exemptions(Time now);
+  void drop_old_orders(Time now);
   std::vector<std::string> lift_forbidden(Time now);
 
   // In notifications.cpp. These rest on the latest plan.

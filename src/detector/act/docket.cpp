@@ -27,7 +27,16 @@ constexpr std::ptrdiff_t kLingerersKept = 8192;
 constexpr Duration kReviewForEntry = std::chrono::microseconds(10);
 constexpr std::ptrdiff_t kFewEntries = 1024;
 
-bool wants_filters(const ExabgpConfig& exabgp, const std::string& rule) {
+std::string response_for(const Policy& policy, const Prefix& prefix) {
+  const Group* const group = policy.groups.deciding(Group::Setting::kResponse, prefix);
+  return group == nullptr ? "" : *group->response;
+}
+
+bool wants_filters(const Statutes& statutes, const std::string& rule, const Prefix& prefix) {
+  const ExabgpConfig& exabgp = statutes.config->exabgp;
+  if (const std::string response = response_for(*statutes.policy, prefix); !response.empty()) {
+    return !exabgp.pipe.empty() && response == kFlowspec;
+  }
   const auto group = exabgp.flowspec_by_group.find(rule);
   return !exabgp.pipe.empty() && (group == exabgp.flowspec_by_group.end() ? exabgp.flowspec : group->second);
 }
@@ -67,7 +76,7 @@ Terms Statutes::terms_for(const TargetRule& rule, const Prefix& target) const {
           .window = own_window,
           .may_ban = !config->watch_only() && !policy->only_flags(target),
           .may_ban_prefix = rule.is_for_hosts || policy->bans_whole(target),
-          .flowspec = wants_filters(config->exabgp, rule.rule.name),
+          .flowspec = wants_filters(*this, rule.rule.name, target),
           .hold = rule.rule.hold};
 }
 
@@ -85,7 +94,7 @@ Allowance Statutes::left_for(const Prefix& prefix, Allowance wider) const {
 std::optional<bool> Statutes::target_has_filters(const Prefix& prefix, const Allowance& passed) const {
   for (const TargetRule* const rule : policy->targets.applying_to(prefix)) {
     if (rule->kind == passed.kind && (passed.kind != 0 || passed.covers(terms_for(*rule, prefix).allowance))) {
-      return wants_filters(config->exabgp, rule->rule.name);
+      return wants_filters(*this, rule->rule.name, prefix);
     }
   }
   return std::nullopt;
@@ -101,7 +110,7 @@ Terms Statutes::terms_for(const Prefix& tracked) const {
           .may_ban = !config->watch_only() && tracked.length() > 0 && !policy->only_flags(tracked),
           .may_ban_prefix = policy->bans_whole(tracked),
           .has_allowed_part = first_within(policy->allow, tracked) != nullptr,
-          .flowspec = wants_filters(config->exabgp, rule.name),
+          .flowspec = wants_filters(*this, rule.name, tracked),
           .hold = rule.hold};
 }
 
@@ -109,30 +118,71 @@ void Docket::configure(const Statutes& statutes) {
   statutes_ = statutes;
   // A ban that the earlier rules lifted or forbade does not come back for a flood that is over.
   std::erase_if(entries_, [this](const auto& named) {
-    return statutes_.config->watch_only() || (named.second.refusal && named.second.lasts_until < last_reviewed_);
+    const Entry& entry = named.second;
+    return statutes_.config->watch_only() ||
+           (entry.refusal && entry.diverted.empty() && entry.lasts_until < last_reviewed_);
   });
-  for (Entry& entry : std::views::values(entries_)) {
-    apply_statutes(entry);
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const bool diverted = next->second.handling.diverts;
+    apply_statutes(next->second);
+    // No filters were chosen for it, so only the next look at its flood can say what to drop.
+    next = diverted && !next->second.handling.diverts ? entries_.erase(next) : std::next(next);
   }
   has_news_ = true;
 }
 
 void Docket::apply_statutes(Entry& entry) const {
-  const Verdict& verdict = entry.verdict;
-  if (verdict.prefix) {
+  Verdict& verdict = entry.verdict;
+  entry.handling = {};
+  entry.diverted.clear();
+  if (verdict.prefix && verdict.prefix != kWholeSum) {
     entry.refusal = statutes_.refusal_of(*verdict.prefix);
-  } else {
-    const Group* group = statutes_.policy->groups.named(verdict.alert.rule);
-    entry.refusal = group == nullptr || group->alert_only == true ? std::optional("") : std::nullopt;
+    entry.handling = statutes_.handling_of(*verdict.prefix);
+    divert({*verdict.prefix}, entry);
+    if (!wants_filters(statutes_, verdict.alert.rule, *verdict.prefix)) {
+      verdict.filters.clear();
+    }
+    return;
   }
-  if (!wants_filters(statutes_.config->exabgp, entry.verdict.alert.rule)) {
-    entry.verdict.filters.clear();
+  const Group* group = statutes_.policy->groups.named(verdict.alert.rule);
+  const bool is_idle = group == nullptr || group->alert_only == true || (verdict.prefix && group->on_sum.empty());
+  entry.refusal = is_idle ? std::optional("") : std::nullopt;
+  if (verdict.prefix && !is_idle) {
+    entry.handling = {group->on_sum, true};
+    divert(group->prefixes, entry);
   }
+}
+
+void Docket::divert(const std::vector<Prefix>& prefixes, Entry& entry) const {
+  if (!entry.handling.diverts || entry.refusal) {
+    return;
+  }
+  const ExabgpConfig& exabgp = statutes_.config->exabgp;
+  for (const Prefix& prefix : prefixes) {
+    const std::vector<Prefix> pieces =
+        exabgp.response(entry.handling.response)->announced_for(prefix, kMostAnnouncements);
+    entry.refusal = pieces.empty() ? "its response would need too many routes" : entry.refusal;
+    for (const Prefix& piece : pieces) {
+      if (const auto cause = why_never_banned(piece, *statutes_.policy, exabgp, *statutes_.table, entry.handling)) {
+        entry.refusal = fmt::format("{} cannot be diverted: {}", piece.to_string(), *cause);
+      } else {
+        entry.diverted.push_back(piece);
+      }
+    }
+  }
+}
+
+Handling Statutes::handling_of(const Prefix& prefix) const {
+  const auto own = config->exabgp.responses.find(response_for(*policy, prefix));
+  return own == config->exabgp.responses.end() ? Handling{} : Handling{own->first, own->second.diverts};
 }
 
 bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
   if (table->is_confirmed() ? refusal_of(prefix).has_value()
                             : why_forbidden(prefix, *policy, config->exabgp) || why_not_whole(prefix, prefix, *this)) {
+    return false;
+  }
+  if (handling_of(prefix).diverts) {
     return false;
   }
   // It goes by the address, since a restore may have taken away the tracked prefix that a group's limit is for.
@@ -158,7 +208,7 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
 
 void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
                    Time now) {
-  const Name name(conviction.prefix, "");
+  const Name name(conviction.prefix, conviction.prefix == kWholeSum ? alert.rule : "");
   if (statutes_.config->watch_only()) {
     return;
   }
@@ -246,10 +296,6 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
   if (entries_.size() >= kMostEntries) {
     make_room(now);
   }
-  // Nothing hides the flood of a sum, so its line ends with its alert.
-  const auto linger_end = [this](const Entry& entry) {
-    return entry.last_over + (entry.verdict.prefix ? statutes_.config->linger : Duration::zero());
-  };
   const auto is_served = [&](const auto& named) {
     return now >= std::max({linger_end(named.second), named.second.lasts_until, named.second.others_last_until});
   };
@@ -258,14 +304,50 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
     return std::nullopt;
   }
   last_told_ = now;
-  std::vector<Verdict> verdicts;
+  return verdicts(now);
+}
+
+// Nothing hides the flood of a sum, so its line ends with its alert.
+Time Docket::linger_end(const Entry& entry) const {
+  return entry.last_over + (entry.verdict.prefix ? statutes_.config->linger : Duration::zero());
+}
+
+std::vector<Verdict> Docket::verdicts(Time now) const {
+  const auto dated = [&](const Entry& entry) {
+    Verdict verdict = entry.verdict;
+    verdict.until = std::max(linger_end(entry), now);
+    verdict.lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
+    return verdict;
+  };
+  // Several floods may call for one diversion.
+  std::map<Prefix, Verdict> diversions;
   for (const Entry& entry : std::views::values(entries_)) {
-    if (!entry.refusal) {
-      verdicts.emplace_back(entry.verdict).until = std::max(linger_end(entry), now);
-      verdicts.back().lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
+    for (const Prefix& piece : entry.diverted) {
+      const Verdict own = dated(entry);
+      Verdict& joint = diversions.try_emplace(piece, own).first->second;
+      joint.prefix = piece;
+      joint.handling = entry.handling;
+      joint.proved_from = std::max(joint.proved_from, own.proved_from);
+      joint.until = std::max(joint.until, own.until);
+      joint.lingers = joint.lingers && own.lingers;
     }
   }
-  return verdicts;
+  std::vector<Verdict> all;
+  for (const Entry& entry : std::views::values(entries_)) {
+    const std::optional<Prefix>& prefix = entry.verdict.prefix;
+    if (entry.refusal || entry.handling.diverts) {
+      continue;
+    }
+    // A prefix has one verdict. A blackhole goes before a diversion, and that before filters.
+    if (prefix && entry.verdict.filters.empty()) {
+      diversions.erase(*prefix);
+    }
+    if (!prefix || !diversions.contains(*prefix)) {
+      all.push_back(dated(entry));
+    }
+  }
+  std::ranges::move(std::views::values(diversions), std::back_inserter(all));
+  return all;
 }
 
 std::string Docket::problem() const {
@@ -273,8 +355,11 @@ std::string Docket::problem() const {
     return fmt::format("More than {} addresses are over their limits, and the rest are not banned.", kMostEntries);
   }
   for (const auto& [name, entry] : entries_) {
-    if (name.first && entry.refusal && entry.lasts_until > last_told_) {
-      return fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(), *entry.refusal);
+    if (name.first && !entry.refusal.value_or("").empty() && entry.lasts_until > last_told_) {
+      return name.second.empty()
+                 ? fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(),
+                               *entry.refusal)
+                 : fmt::format("The sum of '{}' is over its limit, but {}.", name.second, *entry.refusal);
     }
   }
   return "";

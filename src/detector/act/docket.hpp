@@ -33,6 +33,8 @@ struct Statutes {
   /// Whether a ban that was proved under any rules, would have been under these. The last two are as in Verdict.
   /// Until the table is confirmed, the prefix is taken to be tracked.
   [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const;
+  /// What its group chooses for a ban of this prefix. That is empty for the usual blackhole or filters.
+  [[nodiscard]] Handling handling_of(const ingest::Prefix& prefix) const;
 };
 
 class Docket {
@@ -64,11 +66,17 @@ class Docket {
     /// The same for its floods under other alerts.
     Time others_last_until;
     std::optional<std::string> refusal;
+    /// If it diverts, those prefixes take the place of its own, and `refusal` is of one that had to be left out.
+    Handling handling;
+    std::vector<ingest::Prefix> diverted;
   };
-  /// A prefix, or the name of a sum.
+  /// A prefix, or the name of a sum. The diversion of a sum has both.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
   void apply_statutes(Entry& entry) const;
+  void divert(const std::vector<ingest::Prefix>& prefixes, Entry& entry) const;
+  [[nodiscard]] Time linger_end(const Entry& entry) const;
+  [[nodiscard]] std::vector<Verdict> verdicts(Time now) const;
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.
   void make_room(Time now);
 

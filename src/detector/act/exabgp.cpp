@@ -85,18 +85,19 @@ struct flock lock_on(std::uint64_t id, int type, off_t offset, off_t length) {
 
 }  // namespace
 
-std::string announce_command(const Route& route, const ExabgpConfig& config) {
+std::string announce_command(const Route& route, const Response& response) {
   const std::string prefix = route.prefix.to_string();
   const bool is_ipv4 = route.prefix.family() == ingest::Family::kIpv4;
   if (!route.filter) {
     // The origin is the default. Spelt out, it tells this route from an operator's in ExaBGP's list.
     return fmt::format(
-        "announce route {} next-hop {}{} origin igp", prefix, is_ipv4 ? config.next_hop_v4 : config.next_hop_v6,
-        config.communities.empty() ? "" : fmt::format(" community [ {} ]", fmt::join(config.communities, " ")));
+        "announce route {} next-hop {}{} origin igp", prefix, response.next_hops.at(raw(route.prefix.family())),
+        response.communities.empty() ? "" : fmt::format(" community [ {} ]", fmt::join(response.communities, " ")));
   }
-  const auto& [protocol, port, flags, fragment] = *route.filter;
-  return fmt::format("announce flow route {{ match {{ destination {}; {} ={};{}{}{} }} then {{ discard; }} }}", prefix,
-                     is_ipv4 ? "protocol" : "next-header", protocol.value_or(0),
+  const auto& [protocol, port, flags, fragment, destination_port] = *route.filter;
+  return fmt::format("announce flow route {{ match {{ destination {}; {} ={};{}{}{}{} }} then {{ discard; }} }}",
+                     prefix, is_ipv4 ? "protocol" : "next-header", protocol.value_or(0),
+                     destination_port ? fmt::format(" destination-port ={};", *destination_port) : "",
                      port ? fmt::format(" source-port ={};", *port) : "", flags ? flags_match(*flags) : "",
                      fragment ? " fragment [ is-fragment first-fragment ];" : "");
 }

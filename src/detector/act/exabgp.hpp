@@ -16,7 +16,7 @@ namespace tallycast::act {
 inline constexpr Duration kLease = std::chrono::seconds(15);
 inline constexpr Duration kRenewal = std::chrono::seconds(2);
 
-std::string announce_command(const Route& route, const ExabgpConfig& config);
+std::string announce_command(const Route& route, const Response& response);
 /// The command that undoes an announcement.
 std::string withdraw_command(std::string_view announcement);
 /// It is the same for both commands, and for any next hop and communities.

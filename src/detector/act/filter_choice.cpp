@@ -31,9 +31,17 @@ Ladder ladder_of(const Sample& packet) {
   if (!kind.can_match(packet.destination().family)) {
     return {};
   }
-  const TrafficKind any_flags{.protocol = kind.protocol, .source_port = kind.source_port, .fragment = kind.fragment};
-  const TrafficKind any_port{.protocol = kind.protocol, .tcp_flags = kind.tcp_flags};
-  return {{kind, kind.tcp_flags ? any_port : kind, any_flags, {.protocol = kind.protocol}, {}}};
+  // An attacker can change the destination port at will, so it is named only where the source port cannot be.
+  const auto& [protocol, source, flags, fragment, destination] = kind;
+  const TrafficKind from_port{.protocol = protocol, .source_port = source, .fragment = fragment};
+  const TrafficKind to_port =
+      destination ? TrafficKind{.protocol = protocol, .destination_port = destination} : from_port;
+  const TrafficKind any_port{.protocol = protocol};
+  const auto with_flags = [&](TrafficKind rule) {
+    rule.tcp_flags = kind.tcp_flags;
+    return kind.tcp_flags ? rule : from_port;
+  };
+  return {{with_flags(from_port), with_flags(to_port), with_flags(any_port), from_port, to_port, any_port, {}}};
 }
 
 struct Packet {

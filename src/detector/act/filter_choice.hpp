@@ -19,7 +19,7 @@ namespace tallycast::act {
 class FilterChoice {
  public:
   /// How many widths of rule there are, the blackhole included.
-  static constexpr std::size_t kRungs = 5;
+  static constexpr std::size_t kRungs = 7;
 
   /// `packets` are the victim's that have been heard so far. Its traffic was proved at `now`.
   FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now);

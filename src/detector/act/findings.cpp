@@ -99,6 +99,7 @@ void blur(std::vector<Seen>& seen, Field TrafficKind::* field, double least) {
 std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::Rate& limit) {
   std::vector<Seen> seen = weigh(samples, limit);
   const double total = load_of(samples).seconds_at(limit);
+  std::ranges::for_each(seen, [](Seen& one) { one.kind.destination_port.reset(); });
   blur(seen, &TrafficKind::source_port, kLeastShownField * total);
   blur(seen, &TrafficKind::tcp_flags, kLeastShownField * total);
   std::vector<KindShare> kinds;

@@ -18,6 +18,8 @@ bool Group::sets(Setting setting) const {
       return hold && (limits_each || !limits_others);
     case Setting::kBanPrefixes:
       return ban_prefixes.has_value();
+    case Setting::kResponse:
+      return response.has_value();
     case Setting::kAlertOnly:
       return alert_only.has_value();
     case Setting::kAlertOnlyOn:
@@ -32,6 +34,11 @@ Groups::Groups(std::vector<Group> groups) : groups_(std::move(groups)) {
   for (std::uint32_t position = 0; position < groups_.size(); ++position) {
     const Group& group = groups_[position];
     positions_.emplace(group.name, position);
+    for (const std::string& response : {group.response.value_or(""), group.on_sum}) {
+      if (!response.empty()) {
+        by_response_[response].insert(group.prefixes.begin(), group.prefixes.end());
+      }
+    }
     for (std::size_t setting = 0; setting < indexes_.size(); ++setting) {
       if (group.sets(static_cast<Group::Setting>(setting))) {
         for (const ingest::Prefix& prefix : group.prefixes) {
@@ -45,6 +52,12 @@ Groups::Groups(std::vector<Group> groups) : groups_(std::move(groups)) {
 const Group* Groups::deciding(Group::Setting setting, const ingest::Prefix& prefix) const {
   const auto* const found = longest_around(index(setting), prefix);
   return found != nullptr ? &groups_[found->second] : nullptr;
+}
+
+bool Groups::choose(const std::string& response, const ingest::Prefix& prefix) const {
+  const auto found = by_response_.find(response);
+  return found != by_response_.end() &&
+         (longest_around(found->second, prefix) != nullptr || first_within(found->second, prefix) != nullptr);
 }
 
 const Group* Groups::named(const std::string& name) const {

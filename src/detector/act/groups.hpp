@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,9 +34,22 @@ struct Group {
   std::optional<bool> alert_only;
   /// It has limits for hosts or kinds of traffic, which are in Policy::targets.
   bool limits_targets = false;
+  /// For its members' bans. Empty where the group leaves that to its `flowspec`.
+  std::optional<std::string> response;
+  /// The response that diverts all its prefixes once its sum is proved to be over the limit, or empty.
+  std::string on_sum;
 
   /// What a group may say of each member. One that sets limits also decides their window.
-  enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanPrefixes, kAlertOnly, kAlertOnlyOn, kAlertOnlyOff };
+  enum class Setting : std::uint8_t {
+    kLimits,
+    kWindow,
+    kHold,
+    kBanPrefixes,
+    kResponse,
+    kAlertOnly,
+    kAlertOnlyOn,
+    kAlertOnlyOff
+  };
   [[nodiscard]] bool sets(Setting setting) const;
   [[nodiscard]] bool limits_sum() const { return sum_limit != detect::Rate{}; }
 };
@@ -60,11 +74,14 @@ class Groups {
   [[nodiscard]] const Group* deciding(Group::Setting setting, const ingest::Prefix& prefix) const;
   /// Null if there is none.
   [[nodiscard]] const Group* named(const std::string& name) const;
+  /// Whether a group that overlaps the prefix has this response, for its members or its sum.
+  [[nodiscard]] bool choose(const std::string& response, const ingest::Prefix& prefix) const;
 
  private:
   std::vector<Group> groups_;
   std::array<Index, raw(Group::Setting::kAlertOnlyOff) + 1> indexes_;
   std::map<std::string, std::uint32_t> positions_;
+  std::map<std::string, std::set<ingest::Prefix>> by_response_;
 };
 
 }  // namespace tallycast::act

@@ -70,11 +70,13 @@ void Inquiry::set_terms(const Terms& terms) {
     for (auto& [address, suspect] : addresses_) {
       suspect = {std::move(suspect.evidence)};
     }
-    spread_ = counts_ = {};
+    spread_ = sum_ = counts_ = {};
   }
 }
 
-bool Inquiry::wants_counts() const { return terms_.may_ban && (terms_.may_ban_prefix || is_one_address(*tracked_)); }
+bool Inquiry::wants_counts() const {
+  return terms_.may_divert || (terms_.may_ban && (terms_.may_ban_prefix || is_one_address(*tracked_)));
+}
 
 bool Inquiry::is_victim(const Address& address) const {
   const auto found = addresses_.find(address);
@@ -88,6 +90,9 @@ void Inquiry::hear(const Testimony& testimony) {
     if (!address || is_tracked(*address)) {
       sampled_ += span.load;
       whole_.evidence.add(span, grain());
+      if (terms_.may_divert) {
+        sum_.evidence.add(span, grain());
+      }
       Suspect& suspect = address ? addresses_[*address] : spread_;
       suspect.evidence.add(span, grain());
       suspect.carriers.add(testimony.ingress, span.load.seconds_at(terms_.allowance.limit));
@@ -158,6 +163,9 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
     judge_counts();
   }
   report(spread_, known, convictions);
+  if (terms_.may_divert) {
+    judge_sum(known, convictions);
+  }
   report(counts_, known, convictions);
   const bool goes_on = whole_.evidence.follow(terms_.allowance, whole_.flood);
   extend_trace(look.now);
@@ -165,7 +173,7 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   is_calm_ = known > next_sum_due_ && whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
              std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
-  return terms_.may_ban ? convictions : std::vector<Conviction>();
+  return terms_.may_ban || terms_.may_divert ? convictions : std::vector<Conviction>();
 }
 
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
@@ -265,6 +273,15 @@ void Inquiry::judge_spread(Time now) {
   convict(spread_, prefix, packets);
 }
 
+// A sum's limit convicts no address.
+void Inquiry::judge_sum(Time known, std::vector<Conviction>& convictions) {
+  convictions.clear();
+  if (sum_.evidence.follow(terms_.allowance, sum_.flood)) {
+    convict(sum_, kWholeSum, {});
+  }
+  report(sum_, known, convictions);
+}
+
 void Inquiry::judge_counts() {
   for (; !sums_.empty() && sums_.front().end <= heard_until_; sums_.erase(sums_.begin())) {
     if (sums_.front().begin < claims_until_) {
@@ -281,7 +298,7 @@ void Inquiry::judge_counts() {
     return;
   }
   if (counts_.evidence.follow(terms_.allowance, counts_.flood)) {
-    convict(counts_, *tracked_, {});
+    convict(counts_, tracked_.value_or(kWholeSum), {});
   }
 }
 
@@ -373,7 +390,7 @@ void Inquiry::make_room(const Look& look) {
                            terms_.allowance.limit);
   }
   trace_.make_room(look.room, look.now - kSamplesLast - hold_, terms_.allowance.limit);
-  for (Suspect* suspect : {&whole_, &spread_, &counts_}) {
+  for (Suspect* suspect : {&whole_, &spread_, &sum_, &counts_}) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
   std::erase_if(sums_, [&](const Span& sum) { return sum.end < look.now - kSamplesLast; });

@@ -49,7 +49,12 @@ struct Terms {
   bool has_allowed_part = false;
   bool flowspec = false;
   Duration hold{};
+  /// For a group's sum: its proof calls for a diversion.
+  bool may_divert = false;
 };
+
+/// Stands for the prefix in the conviction of a group's sum.
+inline constexpr ingest::Prefix kWholeSum;
 
 /// An address, or a prefix, whose own traffic has been proved to pass the allowance.
 struct Conviction {
@@ -146,6 +151,7 @@ class Inquiry {
   void extend_trace(Time now);
   void judge_spread(Time now);
   void judge_counts();
+  void judge_sum(Time known, std::vector<Conviction>& convictions);
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
   void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets);
   void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const;
@@ -165,6 +171,8 @@ class Inquiry {
   /// Its evidence is what no address of `addresses_` has, and its flood is the one that is spread over many.
   Suspect spread_;
   Time spread_judged_until_;
+  /// All the traffic of a sum that may divert. Unlike `whole_`, it has a flood only once that is proved.
+  Suspect sum_;
   /// The traffic by the meters, which also have what was published with no packets.
   Suspect counts_;
   /// Sums whose packets may be yet to come.

@@ -19,7 +19,7 @@ using Json = nlohmann::json;
 using std::chrono::microseconds;
 
 /// The fields that earlier versions lack are optional.
-constexpr unsigned kVersion = 3;
+constexpr unsigned kVersion = 4;
 /// Version 1 marked with it that the backup had been read.
 constexpr unsigned kRetiredKind = 5;
 /// Over 70 years either way, and sums of such times do not overflow.
@@ -49,12 +49,14 @@ std::optional<Number> number_in(const Json& json) {
 }
 
 Json filter_json(const TrafficKind& kind) {
-  return {number_json(kind.protocol), number_json(kind.source_port), number_json(kind.tcp_flags), kind.fragment};
+  return {number_json(kind.protocol), number_json(kind.source_port), number_json(kind.tcp_flags), kind.fragment,
+          number_json(kind.destination_port)};
 }
 
 TrafficKind filter_in(const Json& json) {
   return {number_in<std::uint8_t>(json.at(0)), number_in<std::uint16_t>(json.at(1)),
-          number_in<std::uint8_t>(json.at(2)), json.at(3)};
+          number_in<std::uint8_t>(json.at(2)), json.at(3),
+          number_in<std::uint16_t>(json.size() > 4 ? json.at(4) : Json())};
 }
 
 Json record_json(const Record& record) {
@@ -75,6 +77,8 @@ Json record_json(const Record& record) {
           {"until", time_json(record.until)},
           {"last_over", time_json(record.last_over)},
           {"filters", std::move(filters)},
+          {"response", record.handling.response},
+          {"diverts", record.handling.diverts},
           {"pps", record.packets_per_s},
           {"bps", record.bits_per_s},
           {"passed",
@@ -104,6 +108,7 @@ Record record_in(const Json& json) {
                 .began = time_in(json.value("began", json.at("at"))),
                 .until = time_in(json.at("until")),
                 .last_over = time_in(json, "last_over"),
+                .handling = {json.value("response", ""), json.value("diverts", false)},
                 .packets_per_s = json.at("pps"),
                 .bits_per_s = json.value("bps", 0.0),
                 .lingers = json.value("lingers", false),
@@ -223,7 +228,7 @@ Message decode(std::string_view text) try {
   const std::optional<std::string> routes = take_packed_field("routes", text);
   std::optional<std::string> orders = take_packed_field("orders", text);
   const Json json = parse_json<Json>(std::string(brace).append(text));
-  if (json.at("version") != kVersion && json.at("version") != 2 && json.at("version") != 1) {
+  if (const Json& version = json.at("version"); !version.is_number_unsigned() || version == 0 || version > kVersion) {
     throw UnknownVersion(
         fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(), kVersion));
   }

@@ -179,14 +179,15 @@ bool Coordinator::may_tell(const Subject& subject, Time now) const {
 
 std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kind, Time now) {
   std::vector<Notification> notifications;
-  const auto add = [&](const Subject& subject, bool on, std::uint32_t packets_per_s) -> Notification& {
+  const auto add = [&](const Subject& subject, bool on, const auto& ban) -> Notification& {
     const auto output = outputs_.find(subject.name);
     const Record* told = board_.find(subject);
     const bool is_retry = told != nullptr && told->on == on && !is_done(*told);
     return notifications.emplace_back(Notification{.record = {.subject = subject,
                                                               .on = on,
                                                               .since = is_retry ? told->since : 0,
-                                                              .packets_per_s = packets_per_s,
+                                                              .handling = ban.handling,
+                                                              .packets_per_s = ban.packets_per_s,
                                                               .runs = is_retry ? told->runs : 0},
                                                    .output = output == outputs_.end() ? "" : output->second,
                                                    .is_former = subject.name == 0 || subject.name != output_for(kind)});
@@ -196,13 +197,13 @@ std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kin
   }
   for (const Record& told : board_.of(kind)) {
     if (is_mine_to_lift(told, now) && !is_due(told.subject) && may_lift(told, now)) {
-      add(told.subject, false, told.packets_per_s);
+      add(told.subject, false, told);
     }
   }
   for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
     if (may_tell(subject, now) && (kind != RecordKind::kScript || script_log_.may_run(subject, now))) {
       const Plan::Item& item = plan_.bans.at(subject.target);
-      add(subject, true, item.packets_per_s).by_hand = item.by_hand;
+      add(subject, true, item).by_hand = item.by_hand;
     }
   }
   return notifications;

@@ -49,6 +49,8 @@ std::string Notifier::line_for(const Coordinator::Notification& notification) co
   json[target.prefix ? "prefix" : "group"] = target.prefix ? target.prefix->to_string() : target.group;
   if (filter) {
     json["filter"] = kind_json(*filter);
+  } else if (const Handling& handling = notification.record.handling; !handling.response.empty()) {
+    json.update({{"response", handling.response}, {"diverts", handling.diverts}});
   }
   if (!is_route && notification.by_hand) {
     json["by_hand"] = true;

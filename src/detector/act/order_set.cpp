@@ -15,17 +15,22 @@ using ingest::Prefix;
 /// Over 70 years, and sums of such times do not overflow.
 constexpr std::int64_t kMostNanoseconds = INT64_MAX / 4;
 
+template <std::uint8_t Version>
 struct StoredOrder {
   bool is_for_all = false;
   StoredPrefix prefix;
   Order order;
   std::int64_t given_ns = order.given.time_since_epoch().count();
   std::int64_t lasts_ns = order.lasts.count();
+  Buffer response{order.handling.response.begin(), order.handling.response.end()};
 
   static void fields(auto& io, auto& self) {
     auto& order = self.order;
     io(self.is_for_all, self.prefix, order.kind, order.id.run, order.id.number, order.request, order.earlier_request,
        order.earlier_stamp, order.stamp, order.since, self.given_ns, order.dating, self.lasts_ns, order.extensions);
+    if constexpr (Version >= 2) {
+      io(self.response, order.handling.diverts);
+    }
   }
 };
 
@@ -34,14 +39,15 @@ struct StoredRun {
   static void fields(auto& io, auto& self) { io(self.last.run, self.last.number); }
 };
 
+template <std::uint8_t Version = 2>
 struct StoredSet {
-  static constexpr std::uint8_t kVersion = 1;
+  static constexpr std::uint8_t kVersion = Version;
   bool is_upgraded = false;
   std::uint64_t restored = 0;
   std::uint64_t settled = 0;
   std::vector<OrderSet::Request> requests;
   std::vector<StoredRun> runs;
-  std::vector<StoredOrder> orders;
+  std::vector<StoredOrder<Version>> orders;
   static void fields(auto& io, auto& self) {
     io(self.is_upgraded, self.restored, self.settled, self.requests, self.runs, self.orders);
   }
@@ -208,7 +214,7 @@ std::uint64_t OrderSet::latest_stamp() const {
 }
 
 std::string OrderSet::encode() const {
-  StoredSet stored{.is_upgraded = is_upgraded_, .restored = restored_, .settled = settled_, .requests = requests_};
+  StoredSet<> stored{.is_upgraded = is_upgraded_, .restored = restored_, .settled = settled_, .requests = requests_};
   for (const auto& [run, number] : seen_) {
     stored.runs.push_back({{run, number}});
   }
@@ -222,7 +228,11 @@ std::string OrderSet::encode() const {
 }
 
 OrderSet OrderSet::decode(std::string_view bytes) {
-  auto stored = decode_stored<StoredSet>(bytes, "the orders");
+  return bytes.starts_with('\1') ? of_stored(decode_stored<StoredSet<1>>(bytes, "the orders"))
+                                 : of_stored(decode_stored<StoredSet<>>(bytes, "the orders"));
+}
+
+OrderSet OrderSet::of_stored(auto stored) {
   OrderSet set;
   set.is_upgraded_ = stored.is_upgraded;
   set.restored_ = stored.restored;
@@ -232,7 +242,8 @@ OrderSet OrderSet::decode(std::string_view bytes) {
     set.seen_.emplace_hint(set.seen_.end(), run.last.run, run.last.number);
   }
   bool is_sound = std::ranges::is_sorted(set.requests_);
-  for (auto& [is_for_all, prefix, order, given_ns, lasts_ns] : stored.orders) {
+  for (auto& [is_for_all, prefix, order, given_ns, lasts_ns, response] : stored.orders) {
+    order.handling.response.assign(response.begin(), response.end());
     is_sound = is_sound && set.has_seen(order.id) && order.kind <= Order::Kind::kExemption &&
                order.dating <= Order::Dating::kFromRegister;
     order.given = Time(Duration(std::clamp(given_ns, -kMostNanoseconds, kMostNanoseconds)));

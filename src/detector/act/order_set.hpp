@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "detector/act/response.hpp"
 #include "detector/ingest/prefix.hpp"
 #include "tallycast/types.hpp"
 
@@ -55,12 +56,17 @@ struct Order {
   std::uint64_t since = 0;
   Time given;
   Dating dating = Dating::kSteadyClocks;
+  /// A ban with none lasts until it is lifted.
   Duration lasts{};
-  /// Room for fields of later releases, such as who gave it and why. They are passed on unread.
+  Handling handling;
+  /// Room for fields of later releases. They are passed on unread.
   std::vector<std::uint8_t> extensions;
 
   [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }
   [[nodiscard]] Time end() const { return given + lasts; }
+  [[nodiscard]] std::optional<Time> ban_end() const {
+    return lasts > Duration::zero() ? std::optional(end()) : std::nullopt;
+  }
   friend bool operator==(const Order&, const Order&) = default;
 };
 
@@ -117,6 +123,7 @@ class OrderSet {
   static OrderSet decode(std::string_view bytes);
 
  private:
+  static OrderSet of_stored(auto stored);
   void change_kind(Order::Kind from, Order::Kind to);
   void apply_unban_of_all();
   void merge_requests(const std::vector<Request>& more);

@@ -60,10 +60,15 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
     return {kRefused,
             "this request was carried out, and then undone under the same text. A new order needs a new text"};
   }
-  const Order* order = command.prefix ? orders.find(*command.prefix) : orders.last_unban_of_all();
+  const std::vector<Prefix> prefixes = prefixes_of(command);
+  const Order* order = prefixes.empty() ? orders.last_unban_of_all() : orders.find(prefixes.front());
+  if (command.ban && order != nullptr && order->request == first.digest &&
+      (order->lasts != command.lasts.value_or(Duration::zero()) || order->handling.response != command.response)) {
+    return {kRefused, "this request was carried out with another time or response. A new order needs a new text"};
+  }
   std::optional<Time> exempt_until;
   if (!command.ban && order != nullptr) {
-    if (order->request == first.digest && order->lasts != command.exempt_for.value_or(kDefaultExemption)) {
+    if (order->request == first.digest && order->lasts != command.lasts.value_or(kDefaultExemption)) {
       return {kRefused, "this request was carried out with another time. A new order needs a new text"};
     }
     exempt_until = is_exempt(order, now) ? std::optional(order->end()) : std::nullopt;
@@ -72,11 +77,20 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
   return {kDone, is_outdated ? "there have been new bans since this request was carried out" : "", exempt_until};
 }
 
+std::vector<Prefix> Coordinator::prefixes_of(const Command& command) const {
+  const ExabgpConfig& exabgp = rules_.config.exabgp;
+  const Response* const named = exabgp.response(command.response);
+  const Response& response = named != nullptr ? *named : exabgp.blackhole;
+  return command.prefix ? response.announced_for(*command.prefix, exabgp.max_announcements) : std::vector<Prefix>();
+}
+
 bool Coordinator::stands(const Command& command) const {
   const OrderSet& orders = board_.orders();
   if (command.prefix) {
-    const Order* order = orders.find(*command.prefix);
-    return order != nullptr && order->request == digest_of(command);
+    return std::ranges::all_of(prefixes_of(command), [&](const Prefix& prefix) {
+      const Order* order = orders.find(prefix);
+      return order != nullptr && order->request == digest_of(command);
+    });
   }
   return std::ranges::none_of(std::views::values(orders.live()),
                               [&](const Order& it) { return command.ban ? orders.is_suspended(it) : it.is_ban(); });
@@ -99,39 +113,71 @@ void Coordinator::drop_orders(const std::vector<Prefix>& prefixes) {
 }
 
 CommandResult Coordinator::ban(const Command& command, Time now) {
-  const Prefix& prefix = *command.prefix;
-  const Order* old = board_.orders().find(prefix);
-  const bool is_new = old == nullptr || !old->is_ban();
-  std::optional<std::string> refusal = rules_.veto(prefix);
+  const auto refuse = [](const Prefix& prefix, const std::string& cause) {
+    return CommandResult{kRefused, fmt::format("{} cannot be banned, as {}", prefix.to_string(), cause)};
+  };
+  const Response* const response = rules_.config.exabgp.response(command.response);
+  const Handling handling{command.response, response != nullptr && response->diverts};
+  const std::vector<Prefix> prefixes = prefixes_of(command);
+  const OrderSet& orders = board_.orders();
+  const auto is_new = [&](const Prefix& prefix) {
+    return orders.find(prefix) == nullptr || !orders.find(prefix)->is_ban();
+  };
   if (rules_.config.watch_only()) {
-    refusal = "the rules file names no JSON file, script or ExaBGP pipe under [actions]";
-  } else if (is_new && std::ranges::count_if(std::views::values(board_.orders().live()), &Order::is_ban) >=
-                           std::ptrdiff_t{kMostBansByHand}) {
-    refusal = fmt::format("there are {} bans by hand already", kMostBansByHand);
-  } else if (refusal && rules_.is_undecided(prefix)) {
-    return {kUnavailable, "it has yet to read the changes of prefixes"};
+    return refuse(*command.prefix, "the rules file names no JSON file, script or ExaBGP pipe under [actions]");
   }
-  if (refusal) {
-    return {kRefused, fmt::format("{} cannot be banned, as {}", prefix.to_string(), *refusal)};
+  if (prefixes.empty()) {
+    return refuse(*command.prefix, "its response would need more routes than max_announcements");
   }
-  const std::uint64_t at = stamp(now);
-  const Record* wish = first_wish({prefix});
-  const std::uint64_t since = wish == nullptr ? at : wish->since;
-  give({prefix}, {.request = digest_of(command),
-                  .stamp = at,
-                  .earlier_request = is_new ? 0 : old->request,
-                  .earlier_stamp = is_new ? 0 : old->stamp,
-                  .since = is_new ? since : old->since,
-                  .given = now});
+  if (const auto more = std::ranges::count_if(prefixes, is_new);
+      more != 0 && more + std::ranges::count_if(std::views::values(orders.live()), &Order::is_ban) >
+                       std::ptrdiff_t{kMostBansByHand}) {
+    return refuse(*command.prefix, fmt::format("there are {} bans by hand already", kMostBansByHand));
+  }
+  for (const Prefix& prefix : prefixes) {
+    if (const std::optional<std::string> cause = rules_.veto(prefix, handling)) {
+      return rules_.is_undecided(prefix, handling)
+                 ? CommandResult{kUnavailable, "it has yet to read the changes of prefixes"}
+                 : refuse(prefix, *cause);
+    }
+  }
+  const Order order{.request = digest_of(command),
+                    .stamp = stamp(now),
+                    .given = now,
+                    .lasts = command.lasts.value_or(Duration::zero()),
+                    .handling = handling};
+  for (const Prefix& prefix : prefixes) {
+    give({prefix}, ban_order(prefix, order));
+  }
   return {};
+}
+
+Order Coordinator::ban_order(const Prefix& prefix, Order order) const {
+  const Record* wish = first_wish({prefix});
+  order.since = wish == nullptr ? order.stamp : wish->since;
+  if (const Order* old = board_.orders().find(prefix); old != nullptr && old->is_ban()) {
+    order.earlier_request = old->request;
+    order.earlier_stamp = old->stamp;
+    order.since = old->since;
+  }
+  return order;
 }
 
 CommandResult Coordinator::unban(const Command& command, bool knows_all, Time now) {
   const Prefix& prefix = *command.prefix;
+  // A response may have divided it.
+  std::vector<std::optional<Prefix>> lifted{prefix};
+  for (auto inner = plan_.bans.upper_bound({prefix});
+       inner != plan_.bans.end() && prefix.contains(*inner->first.prefix); ++inner) {
+    if (inner->second.handling.diverts) {
+      lifted.push_back(inner->first.prefix);
+    }
+  }
   // An actor with other rules may enforce a ban that this one does not, and one out of reach a ban that it lacks.
-  if (plan_.called_for.contains(prefix) || (!knows_all && (!rules_.veto(prefix) || rules_.is_undecided(prefix))) ||
-      (command.exempt_for && is_exempt(board_.orders().find(prefix), now))) {
-    return exempt({prefix}, command, now);
+  if (lifted.size() > 1 || plan_.called_for.contains(prefix) ||
+      (!knows_all && (!rules_.veto(prefix, {}) || rules_.is_undecided(prefix, {}))) ||
+      (command.lasts && is_exempt(board_.orders().find(prefix), now))) {
+    return exempt(lifted, command, now);
   }
   const auto keeps_failing = [](const Record& told) {
     return !told.on && (told.failed || (told.runner && told.runs > 1));
@@ -157,7 +203,7 @@ CommandResult Coordinator::unban_all(const Command& command, Time now) {
 
 CommandResult Coordinator::exempt(const std::vector<std::optional<Prefix>>& prefixes, const Command& command,
                                   Time now) {
-  const Duration lasts = command.exempt_for.value_or(kDefaultExemption);
+  const Duration lasts = command.lasts.value_or(kDefaultExemption);
   const bool is_timed = lasts > Duration::zero();
   const auto runs = [now](const auto& it) { return is_exempt(&it.second, now); };
   if (is_timed && std::ranges::count_if(board_.orders().live(), runs) >= std::ptrdiff_t{kMostExemptions}) {
@@ -209,7 +255,7 @@ bool Coordinator::follows_orders() const {
   return crew_.is_actor() && (follows_orders_ || (board_.is_caught_up() && !board_.orders().is_restoring()));
 }
 
-void Coordinator::drop_old_exemptions(Time now) {
+void Coordinator::drop_old_orders(Time now) {
   Time oldest_proof = now - rules_.config.linger - kLatestProof;
   for (const Subject& wish : plan(now).exempt) {
     oldest_proof = std::min(oldest_proof, board_.find(wish)->at);
@@ -218,7 +264,8 @@ void Coordinator::drop_old_exemptions(Time now) {
   for (const auto& [prefix, order] : board_.orders().live()) {
     // A wall clock that is ahead must not end it for the actors that know better.
     const Time end = order.dating == Order::Dating::kSteadyClocks ? order.end() : born_ + order.lasts;
-    if (!order.is_ban() && std::max(end, order.end()) < oldest_proof) {
+    if (const Time later = std::max(end, order.end());
+        order.is_ban() ? order.ban_end() && later < now : later < oldest_proof) {
       old.push_back(prefix);
     }
   }
@@ -235,7 +282,7 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
   std::vector<Prefix> forbidden;
   const std::set<Prefix>& upheld = plan(now).upheld;
   for (const auto& [prefix, order] : board_.orders().live()) {
-    if (!board_.orders().is_in_force(order)) {
+    if (!board_.orders().is_in_force(order) || order.ban_end().value_or(now) < now) {
       continue;
     }
     const bool is_from_register = order.dating == Order::Dating::kFromRegister;
@@ -243,8 +290,9 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
       if (is_from_register) {
         once_upheld_.insert(prefix);
       }
-    } else if ((!is_from_register || once_upheld_.contains(prefix)) && rules_.is_forbidden(prefix)) {
-      sentences.push_back(fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix)));
+    } else if ((!is_from_register || once_upheld_.contains(prefix)) && rules_.is_forbidden(prefix, order.handling)) {
+      sentences.push_back(
+          fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix, order.handling)));
       forbidden.push_back(prefix);
     }
   }
@@ -256,6 +304,9 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
   std::vector<SuspendedBan> bans;
   const Plan& present = plan(now);
   for (const auto& [prefix, order] : board_.orders().live()) {
+    if (order.ban_end().value_or(now) < now) {
+      continue;
+    }
     const bool is_restored = board_.orders().is_suspended(order);
     const bool is_allowed = lacks_orders() ? present.upheld.contains(prefix) : present.bans.contains({prefix});
     if (is_restored || (order.is_ban() && !is_allowed && !present.undecided.contains(prefix))) {

@@ -24,8 +24,17 @@ void add_filters(const std::vector<TrafficKind>& more, std::set<TrafficKind>& fi
 }
 
 void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
-  item.blackhole = item.blackhole || record.filters.empty() || !basis.may_filter(record);
-  add_filters(record.filters, item.filters);
+  // An order decides the route. Otherwise a blackhole goes before a diversion.
+  const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix;
+  if (!record.handling.diverts) {
+    add_filters(record.filters, item.filters);
+    if (prefix && !item.by_hand && (record.filters.empty() || !basis.may_filter(record))) {
+      item.blackhole = true;
+      item.handling = {basis.dropping_response(*prefix)};
+    }
+  } else if (!item.blackhole && !item.handling.diverts) {
+    item.handling = record.handling;
+  }
   item.since = std::min(item.since, record.since);
   item.until = std::max(item.until, basis.end_of(record));
   item.lingers = item.lingers && record.lingers;
@@ -37,9 +46,10 @@ void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
 }
 
 /// Notes whether this actor upholds a ban, and whether it is undecided. True if all uphold it, and it is decided.
-bool judge(const ingest::Prefix& prefix, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
-  const bool may_ban = basis.may_ban(prefix);
-  if (!may_ban && !basis.is_undecided(prefix)) {
+bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::Basis& basis,
+           const Crew::Dissent& dissent, Plan& plan) {
+  const bool may_ban = basis.may_ban(prefix, handling);
+  if (!may_ban && !basis.is_undecided(prefix, handling)) {
     return false;
   }
   plan.upheld.insert(prefix);
@@ -55,10 +65,16 @@ bool judge(const ingest::Prefix& prefix, const Plan::Basis& basis, const Crew::D
 void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
   for (const auto& [prefix, order] : orders.live()) {
     // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
-    if (order.is_ban() && judge(prefix, basis, dissent, plan) && orders.is_in_force(order) &&
-        !basis.withholds_bans_by_hand) {
-      plan.bans[{prefix}] = {.by_hand = true, .blackhole = true, .since = order.since};
+    if (!plan.called_for.contains(prefix) || !judge(prefix, order.handling, basis, dissent, plan) ||
+        !orders.is_in_force(order) || basis.withholds_bans_by_hand) {
+      continue;
     }
+    plan.bans[{prefix}] = {
+        .by_hand = true,
+        .blackhole = !order.handling.diverts,
+        .handling = order.handling.response.empty() ? Handling{basis.dropping_response(prefix)} : order.handling,
+        .since = order.since,
+        .ordered_until = order.ban_end()};
   }
 }
 
@@ -68,9 +84,10 @@ std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
   for (const auto& [target, item] : bans) {
     const bool by_alert = !item.by_hand;
     const std::tuple rank(by_alert, by_alert && item.lingers, by_alert ? -item.size : 0, item.since);
-    if (target.prefix && item.blackhole) {
+    if (target.prefix && (item.blackhole || item.handling.diverts)) {
       aged.emplace_back(rank, Route{*target.prefix});
-    } else if (target.prefix) {
+    }
+    if (target.prefix && !item.blackhole) {
       for (const TrafficKind& filter : item.filters) {
         aged.emplace_back(rank, Route{*target.prefix, filter});
       }
@@ -93,13 +110,14 @@ ExemptionEnds::ExemptionEnds(const OrderSet& orders) {
   }
 }
 
-Time ExemptionEnds::of(const Target& target) const {
+Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
   Time end = kLongAgo;
   if (!target.prefix) {
     return end;
   }
   const ingest::Prefix& prefix = *target.prefix;
-  for (auto inner = ends_.lower_bound(prefix); inner != ends_.end() && prefix.contains(inner->first); ++inner) {
+  for (auto inner = ends_.lower_bound(prefix);
+       !handling.diverts && inner != ends_.end() && prefix.contains(inner->first); ++inner) {
     end = std::max(end, inner->second);
   }
   for (const unsigned length : lengths_) {
@@ -110,10 +128,11 @@ Time ExemptionEnds::of(const Target& target) const {
   return end;
 }
 
-Plan Plan::for_watching(const Board& board) {
+Plan Plan::for_watching(const Board& board, Time now) {
   Plan plan;
   for (const auto& [prefix, order] : board.orders().live()) {
-    if (order.is_ban()) {
+    if (const Time end = order.ban_end().value_or(Time::max()); order.is_ban() && end >= now) {
+      plan.lasts_until = std::min(plan.lasts_until, end);
       plan.called_for.insert(plan.called_for.end(), prefix);
     }
   }
@@ -121,7 +140,7 @@ Plan Plan::for_watching(const Board& board) {
 }
 
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
-  Plan plan = for_watching(board);
+  Plan plan = for_watching(board, now);
   plan.exemption_ends = ExemptionEnds(board.orders());
   add_bans_by_hand(board.orders(), basis, dissent, plan);
   for (const Record& wish : board.of(RecordKind::kWish)) {
@@ -137,16 +156,19 @@ Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& disse
     if (prefix) {
       plan.called_for.insert(*prefix);
     }
-    if (!prefix || (basis.is_proved(wish) && judge(*prefix, basis, dissent, plan))) {
+    if (!prefix || (basis.is_proved(wish) && judge(*prefix, wish.handling, basis, dissent, plan))) {
       add(wish, basis, plan.bans[wish.subject.target]);
     }
   }
-  for (const Route& route : basis.max_routes ? routes_in_line(plan.bans) : std::vector<Route>()) {
+  for (const Route& route : basis.exabgp->pipe.empty() ? std::vector<Route>() : routes_in_line(plan.bans)) {
     TALLYCAST_ASSERT(plan.upheld.contains(route.prefix));
-    if (plan.routes.size() < *basis.max_routes) {
-      plan.routes.emplace(route, route_id(route));
-    } else {
+    if (plan.routes.size() >= basis.exabgp->max_announcements) {
       plan.waiting.push_back(route);
+      continue;
+    }
+    plan.routes.emplace(route, route_id(route));
+    if (const std::string& name = plan.bans.at({route.prefix}).handling.response; !name.empty()) {
+      plan.responses.emplace(route.prefix, *basis.exabgp->response(name));
     }
   }
   return plan;

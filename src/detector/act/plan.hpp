@@ -10,12 +10,15 @@
 #include <string>
 #include <vector>
 
+#include "detector/act/config.hpp"
 #include "detector/act/crew.hpp"
 
 namespace tallycast::act {
 
 /// Whether this actor's rules uphold a wish for a prefix.
 using Upholds = std::function<bool(const Record&)>;
+/// A question to those rules, about such a ban of a prefix.
+using Holds = std::function<bool(const ingest::Prefix&, const Handling&)>;
 
 /// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
 inline constexpr Duration kGrace = std::chrono::seconds(3);
@@ -27,8 +30,9 @@ class ExemptionEnds {
   explicit ExemptionEnds(const OrderSet& orders);
 
   /// The last end among those that overlap the target, or kLongAgo.
-  [[nodiscard]] Time of(const Target& target) const;
-  [[nodiscard]] bool voids(const Record& wish) const { return wish.at <= of(wish.subject.target); }
+  /// A diversion drops nothing, so only those that hold all of it count.
+  [[nodiscard]] Time of(const Target& target, const Handling& handling) const;
+  [[nodiscard]] bool voids(const Record& wish) const { return wish.at <= of(wish.subject.target, wish.handling); }
 
  private:
   std::map<ingest::Prefix, Time> ends_;
@@ -38,25 +42,29 @@ class ExemptionEnds {
 struct Plan {
   /// This actor's rules. They hold for the wishes of dead actors and earlier lives too.
   struct Basis {
-    std::function<bool(const ingest::Prefix&)> may_ban;
+    Holds may_ban;
     /// Whether it may not only because this actor has yet to read the changes of prefixes.
-    std::function<bool(const ingest::Prefix&)> is_undecided;
+    Holds is_undecided;
     Upholds is_proved;
     /// Whether a wish may have Flowspec rules, and when it ends.
     Upholds may_filter;
     std::function<Time(const Record&)> end_of;
-    /// With none, the bans call for no routes.
-    std::optional<std::size_t> max_routes;
+    /// The response that drops a prefix's traffic where its ban names none, or empty.
+    std::function<std::string(const ingest::Prefix&)> dropping_response;
+    const ExabgpConfig* exabgp = nullptr;
     bool withholds_bans_by_hand = false;
   };
   struct Item {
     bool by_hand = false;
+    /// It has a route that drops all of its traffic.
     bool blackhole = false;
+    Handling handling;
     /// They count only where there is no blackhole.
     std::set<TrafficKind> filters;
     std::uint64_t since = UINT64_MAX;
-    /// When the last of its wishes lapses.
+    /// When the last of its wishes lapses, and when an order with a time ends.
     Time until;
+    std::optional<Time> ordered_until;
     /// Whether all of its wishes linger, and the largest rate among them as a multiple of the limit.
     bool lingers = true;
     double size = 0;
@@ -73,16 +81,18 @@ struct Plan {
   std::map<Target, Item> bans;
   /// Each with its route_id().
   std::map<Route, std::uint64_t> routes;
+  /// For those of the routes that are no usual blackholes.
+  std::map<ingest::Prefix, Response> responses;
   /// The routes that wait for room, next in line first.
   std::vector<Route> waiting;
   ExemptionEnds exemption_ends;
   /// The wishes that those void.
   std::set<Subject> exempt;
-  /// When the first wish ends, and with it this plan.
+  /// When the first wish or ban by hand ends, and with it this plan.
   Time lasts_until = Time::max();
 
   /// That of rules that name no outputs. It only knows which bans by hand are called for.
-  static Plan for_watching(const Board& board);
+  static Plan for_watching(const Board& board, Time now);
   static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };
 

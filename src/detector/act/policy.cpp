@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "detector/act/prefix_search.hpp"
+#include "detector/act/response.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -66,7 +67,7 @@ void validate_group(const Policy& policy, const Group& group) {
     throw Error(fmt::format("group '{}' has no prefixes", group.name));
   }
   if (!group.sets(kWindow) && !group.limits_sum() && !group.ban_prefixes && !group.alert_only && !group.hold &&
-      !group.limits_targets) {
+      !group.limits_targets && !group.response) {
     throw Error(fmt::format("group '{}' sets no limit, on its prefixes or on their sum", group.name));
   }
   rule_for_each(policy, group).validate();
@@ -207,14 +208,12 @@ void Policy::validate() const {
     if (!names.insert(group.name).second) {
       throw Error(fmt::format("the name '{}' is taken: give the group another", group.name));
     }
-    if (!group.sets(kWindow)) {
-      continue;
-    }
     for (const Prefix& prefix : group.prefixes) {
-      const Group* owner = groups.deciding(kWindow, prefix);
-      if (owner != &group) {
-        throw Error(
-            fmt::format("groups '{}' and '{}' both set limits for {}", owner->name, group.name, prefix.to_string()));
+      for (const auto& [setting, what] : {std::pair(kWindow, "limits"), {kResponse, "a response"}}) {
+        if (const Group* owner = groups.deciding(setting, prefix); group.sets(setting) && owner != &group) {
+          throw Error(fmt::format("groups '{}' and '{}' both set {} for {}", owner->name, group.name, what,
+                                  prefix.to_string()));
+        }
       }
     }
   }
@@ -238,7 +237,9 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Mi
   rules.each = rules_for_each(policy, table, deciding, misfits);
   for (const Group& group : policy.groups) {
     for (const Prefix& prefix : group.prefixes) {
-      group.ban_prefixes ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
+      // Filters are chosen for all victims of a tracked prefix, or for none.
+      const bool needs_whole = group.ban_prefixes || (group.response == kFlowspec && !group.limits_targets);
+      needs_whole ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
       if (group.sets(kWindow)) {
         require_whole(table, prefix, group.name, misfits);
       }

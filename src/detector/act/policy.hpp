@@ -26,6 +26,8 @@ struct Policy {
   /// A flood that no single address accounts for may get a whole prefix banned.
   bool ban_prefixes = false;
   TargetRules targets;
+  /// The operator's own addresses. No ban lies outside them. Absent: all that are tracked.
+  std::optional<std::set<ingest::Prefix>> bannable;
 
   /// The limits on this tracked prefix by itself.
   [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;

@@ -20,6 +20,7 @@ TrafficKind TrafficKind::of(ingest::Bytes ip) {
   TrafficKind kind{.protocol = protocol, .fragment = fragment};
   if (!fragment && (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) && header.size() >= 2) {
     kind.source_port = ingest::u16_at(header, 0);
+    kind.destination_port = header.size() >= 4 ? std::optional(ingest::u16_at(header, 2)) : std::nullopt;
   }
   if (!fragment && protocol == IPPROTO_TCP && header.size() > kFlagsOffset) {
     kind.tcp_flags = header[kFlagsOffset];
@@ -29,7 +30,8 @@ TrafficKind TrafficKind::of(ingest::Bytes ip) {
 
 bool TrafficKind::covers(const TrafficKind& other) const {
   return protocol == other.protocol && (!source_port || source_port == other.source_port) &&
-         (!tcp_flags || tcp_flags == other.tcp_flags) && (!fragment || other.fragment);
+         (!tcp_flags || tcp_flags == other.tcp_flags) && (!fragment || other.fragment) &&
+         (!destination_port || destination_port == other.destination_port);
 }
 
 // By RFC 8956, a rule names the first header that is not one of IANA's extension headers, among which ESP is not.

@@ -20,6 +20,7 @@ struct TrafficKind {
   std::optional<std::uint8_t> tcp_flags;
   /// Fragments have no port or flags here, since only the first of each packet shows them.
   bool fragment = false;
+  std::optional<std::uint16_t> destination_port;
 
   /// `ip` is a packet from its IP header on.
   static TrafficKind of(ingest::Bytes ip);

@@ -5,10 +5,36 @@
 #include "detector/act/prefix_search.hpp"
 
 namespace tallycast::act {
+namespace {
 
 using ingest::Prefix;
 
-std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp) {
+std::optional<std::string> why_unusable(const Handling& handling, ingest::Family family, const ExabgpConfig& exabgp) {
+  const Response* const response = exabgp.response(handling.response);
+  if (response == nullptr) {
+    return fmt::format("the rules have no [[response]] named '{}'", handling.response);
+  }
+  if (response->diverts != handling.diverts) {
+    return fmt::format("the response '{}' now {} traffic", handling.response, response->diverts ? "diverts" : "drops");
+  }
+  if (response->next_hops.at(raw(family)).empty()) {
+    return fmt::format("the response '{}' has no next hop in its family", handling.response);
+  }
+  return std::nullopt;
+}
+
+// An allowed address loses nothing when it is diverted with its neighbours.
+std::optional<std::string> why_not_diverted(const Prefix& prefix, const Policy& policy) {
+  if (const unsigned shortest = kShortestRoutes.at(raw(prefix.family())); prefix.length() < shortest) {
+    return fmt::format("it is wider than /{}", shortest);
+  }
+  if (const Prefix* const allowed = longest_around(policy.allow, prefix)) {
+    return fmt::format("it lies in {} on the allow list", allowed->to_string());
+  }
+  return policy.only_flags(prefix) ? std::optional("its group has alert_only") : std::nullopt;
+}
+
+std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp) {
   const unsigned shortest = prefix.family() == ingest::Family::kIpv4 ? exabgp.shortest_v4 : exabgp.shortest_v6;
   if (prefix.length() < shortest) {
     return fmt::format("it is wider than /{}", shortest);
@@ -29,12 +55,25 @@ std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& pol
   return std::nullopt;
 }
 
+}  // namespace
+
+std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+                                         const Handling& handling) {
+  if (policy.bannable && longest_around(*policy.bannable, prefix) == nullptr) {
+    return "no prefix in bannable holds it";
+  }
+  if (std::optional<std::string> cause = why_unusable(handling, prefix.family(), exabgp)) {
+    return cause;
+  }
+  return handling.diverts ? why_not_diverted(prefix, policy) : why_not_dropped(prefix, policy, exabgp);
+}
+
 std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
-                                            const ingest::PrefixTable& table) {
+                                            const ingest::PrefixTable& table, const Handling& handling) {
   if (!table.longest_match(prefix.address()) && table.keys_within(prefix).empty()) {
     return "it is in no tracked prefix";
   }
-  if (std::optional<std::string> cause = why_forbidden(prefix, policy, exabgp)) {
+  if (std::optional<std::string> cause = why_forbidden(prefix, policy, exabgp, handling)) {
     return cause;
   }
   if (const auto around = tracked_around(prefix, table);

@@ -35,14 +35,17 @@ struct Verdict {
   detect::Alert alert;
   /// Of that alert, and never null.
   std::shared_ptr<const Findings> findings;
+  /// Set only for a diversion, whose prefix is what is announced.
+  Handling handling;
 };
 
 /// Why no output may cover the prefix, as in "it is wider than /24", or empty. It holds for every ban, whether by hand
 /// or by an alert, and whether new or in force when the settings change.
 std::optional<std::string> why_never_banned(const ingest::Prefix& prefix, const Policy& policy,
-                                            const ExabgpConfig& exabgp, const ingest::PrefixTable& table);
+                                            const ExabgpConfig& exabgp, const ingest::PrefixTable& table,
+                                            const Handling& handling = {});
 /// The same, but only for the causes that hold whatever is tracked.
-std::optional<std::string> why_forbidden(const ingest::Prefix& prefix, const Policy& policy,
-                                         const ExabgpConfig& exabgp);
+std::optional<std::string> why_forbidden(const ingest::Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+                                         const Handling& handling = {});
 
 }  // namespace tallycast::act

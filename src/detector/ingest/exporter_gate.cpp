@@ -37,6 +37,7 @@ bool ExporterGate::hear(DatagramMark mark, Time arrival, const Run& run) {
   heard_.highest_uptime_ms = std::max(heard_.highest_uptime_ms, uptime_ms);
   heard_.waited.to = state() == State::kWaiting ? std::max(arrival, heard_.waited.from) : heard_.waited.to;
 
+  heard_.resumed = heard_.last > arrival - kExporterPause ? heard_.resumed : arrival;
   heard_.last = arrival;
   heard_.lacks_uptime = run.lacks_uptime;
   heard_.settled_boot = run.settled_boot ? run.settled_boot : heard_.settled_boot;

@@ -19,6 +19,9 @@ namespace tallycast::ingest {
 /// An exporter that has been silent for longer must have been retired.
 inline constexpr Duration kExporterRemembered = std::chrono::hours(24);
 
+/// A shorter silence is no pause.
+inline constexpr Duration kExporterPause = std::chrono::seconds(2);
+
 /// Two replicas' clocks, and their paths from a router, may differ by this much together.
 inline constexpr Duration kReplicasDiffer = std::chrono::seconds(3);
 
@@ -71,6 +74,8 @@ class ExporterGate {
     /// When it first opened, or did after it was shut.
     std::optional<Time> opened;
     std::optional<Time> last;
+    /// The first arrival after the last pause.
+    Time resumed;
     std::uint32_t highest_uptime_ms = 0;
     /// When its sub-agents started. These are the same at any replica, by whatever way the datagrams go.
     std::vector<Time> boots;

@@ -55,30 +55,54 @@ std::optional<act::Terms> terms_for_sum(const RulesFile& rules, const std::strin
   const Duration window = group->window.value_or(rules.window);
   return act::Terms{.allowance = {group->sum_limit, std::max(rules.actions.confirm, window)},
                     .window = window,
-                    .hold = group->hold.value_or(rules.policy.hold)};
+                    .hold = group->hold.value_or(rules.policy.hold),
+                    .may_divert = !group->on_sum.empty() && !rules.actions.watch_only()};
 }
 
-/// Adds what is done about the prefix. `bans` are in order of prefix. True if any of it is news.
-bool add_actions(Json& actions, const ingest::Prefix& banned, std::span<const act::Ban> bans) {
-  const auto ban = std::ranges::lower_bound(bans, banned, {}, &act::Ban::prefix);
-  if (ban == bans.end() || ban->prefix != banned) {
-    return false;
-  }
+/// Adds what the ban does. True if any of it is news.
+bool add_actions(Json& actions, const act::Ban& ban) {
   const std::size_t before = actions.size();
   const auto note = [&](const Json& action) {
     if (std::ranges::count(actions, action) == 0) {
       actions.push_back(action);
     }
   };
-  const std::string prefix = banned.to_string();
+  const std::string prefix = ban.prefix.to_string();
   note({{"action", "ban"}, {"prefix", prefix}});
-  if (ban->blackholed) {
+  if (ban.blackholed) {
     note({{"action", "blackhole"}, {"prefix", prefix}});
   }
-  for (const act::TrafficKind& filter : ban->filters) {
+  if (ban.diverted) {
+    note({{"action", "divert"}, {"prefix", prefix}, {"response", ban.response}});
+  }
+  for (const act::TrafficKind& filter : ban.filters) {
     note({{"action", "flowspec"}, {"prefix", prefix}, {"filter", act::kind_json(filter)}});
   }
   return actions.size() != before;
+}
+
+/// The same for the prefix's own ban, and a diversion around it. `bans` are in order of prefix.
+bool add_actions(Json& actions, const ingest::Prefix& banned, std::span<const act::Ban> bans,
+                 std::span<const act::Ban> diversions) {
+  const auto ban = std::ranges::lower_bound(bans, banned, {}, &act::Ban::prefix);
+  bool has_news = ban != bans.end() && ban->prefix == banned && add_actions(actions, *ban);
+  for (const act::Ban& wider : diversions) {
+    has_news = (wider.prefix.contains(banned) && add_actions(actions, wider)) || has_news;
+  }
+  return has_news;
+}
+
+/// The same for the diversions of a group's sum. `group` may be null.
+bool add_actions(Json& actions, const act::Group* group, std::span<const act::Ban> diversions) {
+  bool has_news = false;
+  for (const act::Ban& ban : diversions) {
+    const auto overlaps = [&](const ingest::Prefix& it) { return it.contains(ban.prefix) || ban.prefix.contains(it); };
+    if (group != nullptr && ban.response == group->on_sum && actions.size() < 2 * kMostNoted &&
+        std::ranges::any_of(group->prefixes, overlaps)) {
+      has_news = add_actions(actions, ban) || has_news;
+    }
+  }
+  return has_news;
 }
 
 }  // namespace
@@ -413,8 +437,9 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   }
   // However many attacks go on, looking at them again takes only a part of the time.
   const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
-  const Duration steady =
-      inquiry.terms().may_ban ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
+  const Duration steady = inquiry.terms().may_ban || inquiry.terms().may_divert
+                              ? std::min(kSteadyInterval * calls, kLongestInterval)
+                              : kLongestInterval;
   attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
   attack.looked = look.now;
   using enum Agenda::Standing;
@@ -575,14 +600,19 @@ void AttackTracker::note_actions() {
   if (!bans || bans->empty()) {
     return;
   }
+  std::vector<act::Ban> diversions;
+  std::ranges::copy_if(*bans, std::back_inserter(diversions), &act::Ban::diverted);
+  const act::Groups& groups = configuration_->rules.policy.groups;
   for (auto& [serial, attack] : cases_) {
-    bool has_news = false;
+    bool has_news = attack.alert.is_sum() && !attack.convicted.empty() &&
+                    add_actions(attack.actions, groups.named(attack.alert.rule), diversions);
     for (const ingest::Prefix& convicted : attack.convicted) {
       const bool is_wide = convicted.length() < convicted.address().width();
-      has_news = ((is_wide || attack.floods == 0) && add_actions(attack.actions, convicted, *bans)) || has_news;
+      has_news =
+          ((is_wide || attack.floods == 0) && add_actions(attack.actions, convicted, *bans, diversions)) || has_news;
     }
     for (auto& [prefix, victim] : attack.victims) {
-      if (!attack.convicted.empty() && add_actions(victim.actions, prefix, *bans)) {
+      if (!attack.convicted.empty() && add_actions(victim.actions, prefix, *bans, diversions)) {
         has_news = victim.has_changed = true;
       }
     }

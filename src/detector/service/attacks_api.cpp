@@ -40,7 +40,8 @@ ingest::Prefix parse_prefix(std::string_view text) {
 /// The field that stands in place of a prefix.
 const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
 
-/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request", and an unban "for_ms".
+/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request" and "for_ms", and a ban of
+/// a prefix "response".
 act::Command command_in(const Request& request, bool ban) {
   request.allow_only({});
   Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
@@ -52,12 +53,19 @@ act::Command command_in(const Request& request, bool ban) {
   if (command.request.empty() || command.request.size() > kLongestRequest) {
     throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
   }
-  if (!ban && body.contains("for_ms")) {
-    constexpr std::uint64_t kMostMs = act::kLongestExemption / milliseconds(1);
-    if (!body["for_ms"].is_number_unsigned() || body["for_ms"].get<std::uint64_t>() > kMostMs) {
-      throw HttpError(http_status::kMalformed, fmt::format("for_ms must be a whole number from 0 to {}", kMostMs));
+  const bool bans_prefix = ban && body.contains("prefix");
+  if (bans_prefix && body.contains("response") && body["response"].is_string()) {
+    command.response = body["response"];
+    body.erase("response");
+  }
+  if ((bans_prefix || !ban) && body.contains("for_ms")) {
+    constexpr std::uint64_t kMostMs = act::kLongestOrder / milliseconds(1);
+    const unsigned least_ms = ban ? 1 : 0;
+    if (const Json& ms = body["for_ms"]; !ms.is_number_unsigned() || ms < least_ms || ms > kMostMs) {
+      throw HttpError(http_status::kMalformed,
+                      fmt::format("for_ms must be a whole number from {} to {}", least_ms, kMostMs));
     }
-    command.exempt_for = milliseconds(body["for_ms"].get<std::int64_t>());
+    command.lasts = milliseconds(body["for_ms"].get<std::int64_t>());
     body.erase("for_ms");
   }
   if (body.size() == 1 && body.contains("prefix") && body["prefix"].is_string()) {
@@ -77,11 +85,14 @@ Response carry_out(act::Actions& actions, const act::Command& command) {
   // In the order of CommandResult::Outcome.
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
-  const auto [outcome, cause, exempt_until] = actions.carry_out(command);
+  const auto [outcome, cause, exempt_until, announced] = actions.carry_out(command);
   Json answer = subject_of(command);
   answer["banned"] = command.ban;
   if (!command.ban) {
     answer["exempt_until"] = exempt_until ? Json(act::wall_time(*exempt_until)) : Json();
+  }
+  for (const ingest::Prefix& prefix : announced) {
+    answer["announced"].push_back(prefix.to_string());
   }
   if (!cause.empty()) {
     answer["warning"] = cause;
@@ -261,8 +272,11 @@ void AttacksApi::add_to(Routes& routes) const {
           const act::Command command = command_in(request, verb == "ban");
           Json body = subject_of(command);
           body["request"] = command.request;
-          if (command.exempt_for) {
-            body["for_ms"] = *command.exempt_for / milliseconds(1);
+          if (command.lasts) {
+            body["for_ms"] = *command.lasts / milliseconds(1);
+          }
+          if (!command.response.empty()) {
+            body["response"] = command.response;
           }
           return relay(ask_actors(
               {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));

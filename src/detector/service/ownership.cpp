@@ -20,7 +20,7 @@ constexpr Duration kSwapLimit = 5s;
 constexpr Duration kPoll = 1s;
 constexpr Duration kSharedPoll = 250ms;
 /// An exporter that only pauses is no longer wanted by the time that its owner would release it.
-constexpr Duration kWantLasts = 2s;
+constexpr Duration kWantLasts = ingest::kExporterPause;
 constexpr Duration kReleasedAfter = 3s;
 /// An heir leaves out the stragglers that a restarted owner's last run may have counted, so that owner waits for them.
 constexpr Duration kResumedFor = 2 * ingest::kReplicasDiffer;
@@ -372,6 +372,10 @@ bool owner_lacks_some(const Ownership::Host& host, const OwnerRecord& record, co
   // Two routers may share both addresses, as behind a relay.
   if (heard.settled_boot && heard.last > now - kPortMissed && !has_boot(host, record.boots_ms, *heard.settled_boot)) {
     return true;
+  }
+  // An owner lists its ports only while the exporter is wanted, which one that sends in rare batches hardly is.
+  if (record.counted.empty() && (heard.last < heard.resumed + kListingTakes || heard.last < now - kListingTakes)) {
+    return false;
   }
   const auto counted = record.counted.find(sender);
   return std::ranges::any_of(heard.ports, [&](const auto& port) {

@@ -7,6 +7,7 @@
 #include "detector/ingest/text.hpp"
 #include "detector/service/prefix_fields.hpp"
 #include "detector/service/replica_fields.hpp"
+#include "detector/service/response_fields.hpp"
 #include "detector/service/target_fields.hpp"
 #include "runtime/cluster_file.hpp"
 #include "runtime/cluster_file_section.hpp"
@@ -44,6 +45,9 @@ void read_detect(Section section, RulesFile& rules) {
   section.read("ban_prefixes", policy.ban_prefixes);
   const std::vector<ingest::Prefix> allowed = read_prefixes(section, "allow");
   policy.allow.insert(allowed.begin(), allowed.end());
+  if (const std::vector<ingest::Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
+    policy.bannable.emplace(own.begin(), own.end());
+  }
   read_target_limits(section, policy);
   section.finish();
 }
@@ -67,15 +71,14 @@ act::Group read_group(Section& section, act::Policy& policy, act::ExabgpConfig& 
     }
     section.read("flowspec", exabgp.flowspec_by_group[group.name]);
   }
+  read_choice_of_responses(section, exabgp, group);
   section.finish();
   return group;
 }
 
 void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
   section.read("pipe", exabgp.pipe);
-  section.read("next_hop_v4", exabgp.next_hop_v4);
-  section.read("next_hop_v6", exabgp.next_hop_v6);
-  section.read("communities", exabgp.communities);
+  read_route(section, exabgp.blackhole);
   section.read("shortest_v4", exabgp.shortest_v4);
   section.read("shortest_v6", exabgp.shortest_v6);
   section.read("max_announcements", exabgp.max_announcements);
@@ -116,12 +119,13 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
   Section top = Section::parse(rules.file, text);
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);
+  read_actions(top.table("actions"), settings.cluster, rules.actions);
+  read_responses(top, rules.actions.exabgp);
   std::vector<act::Group> groups;
   for (Section& group : top.tables("group")) {
     groups.push_back(read_group(group, rules.policy, rules.actions.exabgp));
   }
   rules.policy.groups = act::Groups(std::move(groups));
-  read_actions(top.table("actions"), settings.cluster, rules.actions);
   top.finish();
   naming_file(rules.file, [&] {
     rules.policy.validate();

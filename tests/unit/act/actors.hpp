@@ -74,8 +74,10 @@ class World {
     at(id).restore(actors[id].disk.records, actors[id].outputs, clock(id));
   }
   void configure(std::uint16_t id) {
-    const auto is_unread = [unread = unread](const Prefix& prefix) { return unread.contains(prefix); };
-    const auto veto = [allowed = allowed, retired = retired, is_unread](const Prefix& prefix) {
+    const auto is_unread = [unread = unread](const Prefix& prefix, const Handling& = {}) {
+      return unread.contains(prefix);
+    };
+    const auto veto = [allowed = allowed, retired = retired, is_unread](const Prefix& prefix, const Handling&) {
       if (is_unread(prefix) || retired.contains(prefix)) {
         return std::optional<std::string>("it is in no tracked prefix");
       }
@@ -87,7 +89,7 @@ class World {
          [allowance](const Record& wish) { return wish.passed.covers(allowance); },
          fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size() + retired.size()),
          [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), is_unread,
-         [allowed = allowed](const Prefix& prefix) { return allowed.contains(prefix); }},
+         [allowed = allowed](const Prefix& prefix, const Handling&) { return allowed.contains(prefix); }},
         clock(id));
   }
   void reload() {
@@ -106,6 +108,9 @@ class World {
   /// They throw Error for a refusal, and return any warning. With no request, each makes a new one.
   std::string ban(std::uint16_t id, std::optional<Prefix> prefix, const std::string& request = "") {
     return give(id, {true, prefix, request});
+  }
+  std::string ban(std::uint16_t id, const Prefix& prefix, std::optional<Duration> lasts, const std::string& response) {
+    return give(id, {true, prefix, "", lasts, response});
   }
   std::string unban(std::uint16_t id, std::optional<Prefix> prefix, const std::string& request = "") {
     return give(id, {false, prefix, request});

@@ -266,10 +266,10 @@ TEST(ActionSettings, TheDefaultIsToWatchAndMistakesAreRefused) {
   };
   refuses([](ActionConfig& c) { c.exabgp.shortest_v4 = 0; }, "shortest_v4");
   refuses([](ActionConfig& c) { c.exabgp.shortest_v6 = 0; }, "shortest_v6");
-  refuses([](ActionConfig& c) { c.exabgp.communities = {"1:2 ]\nshutdown"}; }, "community");
-  refuses([](ActionConfig& c) { c.exabgp.communities = {"65536:1"}; }, "community");
-  refuses([](ActionConfig& c) { c.exabgp.next_hop_v4 = "192.0.2.1\n"; }, "next_hop_v4");
-  refuses([](ActionConfig& c) { c.exabgp.next_hop_v6 = "192.0.2.1"; }, "next_hop_v6");
+  refuses([](ActionConfig& c) { c.exabgp.blackhole.communities = {"1:2 ]\nshutdown"}; }, "community");
+  refuses([](ActionConfig& c) { c.exabgp.blackhole.communities = {"65536:1"}; }, "community");
+  refuses([](ActionConfig& c) { c.exabgp.blackhole.next_hops[0] = "192.0.2.1\n"; }, "next_hop_v4");
+  refuses([](ActionConfig& c) { c.exabgp.blackhole.next_hops[1] = "192.0.2.1"; }, "next_hop_v6");
   refuses([](ActionConfig& c) { c.script.path = "notify.sh"; }, "absolute path");
   refuses([](ActionConfig& c) { c.actors = {0, 0}; }, "twice");
   refuses([](ActionConfig& c) { c.actors = {6}; }, "not a replica");

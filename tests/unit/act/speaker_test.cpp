@@ -10,6 +10,8 @@
 namespace tallycast::act {
 namespace {
 
+Response usual() { return ExabgpConfig().blackhole; }
+
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -19,7 +21,7 @@ Route blackhole(const char* prefix) { return {ingest::Prefix::parse(prefix)}; }
 /// The test plays ExaBGP, with one neighbour that has IPv4 only.
 class Speaking : public testing::Test {
  protected:
-  void announce(const char* prefix) { speaker.take(announce_command(blackhole(prefix), {}), now); }
+  void announce(const char* prefix) { speaker.take(announce_command(blackhole(prefix), usual()), now); }
   Receipt receipt(const char* prefix) { return speaker.receipts()[route_id(blackhole(prefix))]; }
 
   void run(Duration span) {
@@ -143,7 +145,7 @@ TEST_F(Speaking, AWithdrawalThatIsRefusedOrUnansweredIsReportedAndRepeated) {
 
 TEST_F(Speaking, AnInheritedRouteIsOnlyWithdrawnUnlessAnActorRenewsIt) {
   for (const char* prefix : {"10.0.0.1", "10.0.0.2"}) {
-    speaker.inherit(announce_command(blackhole(prefix), {}), now);
+    speaker.inherit(announce_command(blackhole(prefix), usual()), now);
   }
   run(3s);
   EXPECT_THAT(held, IsEmpty());
@@ -180,11 +182,11 @@ TEST_F(Speaking, AWithdrawalGoesBeforeProbesAndIsReportedIfItWaits) {
     announce(prefix);
   }
   run(500ms);
-  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.1"), {})), now);
+  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.1"), usual())), now);
   run(500ms);
   EXPECT_THAT(held, ElementsAre("10.0.0.2/32", "10.0.0.3/32"));
   is_frozen = true;
-  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.2"), {})), now);
+  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.2"), usual())), now);
   run(6s);
   EXPECT_THAT(speaker.note(now), HasSubstr("has yet to withdraw the route for 10.0.0.2/32"));
 }
@@ -276,8 +278,9 @@ TEST_F(Speaking, AFlushThatWouldEndTheSessionIsLeftOutAndReported) {
 
 TEST_F(Speaking, ARouteIsWithdrawnUnderAllAttributesThatItHadEvenByALaterBridge) {
   std::vector<std::string> withdrawals;
-  for (const ExabgpConfig& config : {ExabgpConfig{.communities = {"1:1"}}, {.next_hop_v4 = "192.0.2.2"}, {}}) {
-    const std::string command = announce_command(blackhole("10.0.0.1"), config);
+  for (const Response& response :
+       {Response{usual().next_hops, {"1:1"}}, {{"192.0.2.2"}, usual().communities}, usual()}) {
+    const std::string command = announce_command(blackhole("10.0.0.1"), response);
     withdrawals.push_back(withdraw_command(command));
     speaker.take(command, now);
     run(1s);
@@ -340,7 +343,7 @@ TEST_F(Speaking, ARangeStandsForTheRoutersThatHaveConnectedFromIt) {
 
 TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
   const auto expect = [](const char* prefix, std::optional<TrafficKind> filter, const char* line) {
-    const Listing sent = listing_of(announce_command({ingest::Prefix::parse(prefix), filter}, {}));
+    const Listing sent = listing_of(announce_command({ingest::Prefix::parse(prefix), filter}, usual()));
     EXPECT_EQ(sent.key, listing_of(line).key);
     EXPECT_EQ(sent.effect, listing_of(line).effect);
   };
@@ -364,7 +367,7 @@ TEST(Listing, AnOperatorsBlackholeWithOtherAttributesIsNoBan) {
     return listing_of("ipv4 unicast 10.0.0.1/32 next-hop 192.0.2.1 origin igp " + rest).effect;
   };
   const std::string own =
-      listing_of(announce_command(blackhole("10.0.0.1"), {.communities = {"65535:65281", "9:1", "10:1"}})).effect;
+      listing_of(announce_command(blackhole("10.0.0.1"), {usual().next_hops, {"65535:65281", "9:1", "10:1"}})).effect;
   EXPECT_EQ(effect("community [ 10:1 9:1 no-export ]"), own);
   EXPECT_NE(effect("community [ 10:1 no-export ]"), own);
   EXPECT_NE(effect("med 5 community [ 10:1 9:1 no-export ]"), own);

@@ -120,8 +120,8 @@ TEST(BoardFile, OneOfVersion1IsRewritten) {
 
 TEST(BoardFile, OneOfALaterReleaseIsRefused) {
   const Folder folder;
-  std::ofstream(folder / "bans") << R"({"version":4})" << '\n';
-  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 4")));
+  std::ofstream(folder / "bans") << R"({"version":5})" << '\n';
+  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 5")));
 }
 
 TEST(OldBackup, ABanOfRelease020IsStillRead) {
@@ -210,7 +210,11 @@ TEST(OrderSet, ItPassesOnTheFieldsOfLaterReleasesAndRefusesDamage) {
     EXPECT_THROW(OrderSet::decode(bytes.substr(0, size)), Error);
   }
   ++bytes[0];
-  EXPECT_THAT([&] { OrderSet::decode(bytes); }, testing::ThrowsMessage<Error>(HasSubstr("version 2")));
+  EXPECT_THAT([&] { OrderSet::decode(bytes); }, testing::ThrowsMessage<Error>(HasSubstr("version 3")));
+
+  // Version 1 lacks each order's last five bytes.
+  bytes[0] = 1;
+  EXPECT_EQ(OrderSet::decode(bytes.substr(0, bytes.size() - 5)), orders);
 }
 
 TEST(Message, ItCarriesRoutesAndOrdersAndIsRefusedWhenCutShort) {

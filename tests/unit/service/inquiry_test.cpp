@@ -572,13 +572,13 @@ TEST(Inquiry, FiltersTakeEachKindThatIsOverTheLimitAndSpareTheVictimsClients) {
   const Flow clients{7, 7, 4000, 0s, 2s, kHttps, 1400};
   const Flow ntp{7, 7, 100'000, 0s, 2s, kNtp, 468};
   const TrafficKind ntp_kind{.protocol = 17, .source_port = 123};
-  const TrafficKind syn_kind{.protocol = 6, .tcp_flags = 0x02};
+  const TrafficKind syn_kind{.protocol = 6, .tcp_flags = 0x02, .destination_port = 80};
   EXPECT_THAT(filters_for({clients, ntp}), ElementsAre(ntp_kind));
   // By bits the SYNs are next to nothing.
   EXPECT_THAT(filters_for({clients, ntp, {7, 7, 20'000, 0s, 2s, kSyn, 40}}), UnorderedElementsAre(ntp_kind, syn_kind));
   EXPECT_THAT(filters_for({clients, ntp, {7, 7, 20'000, 1s, 2s, kSyn, 40}}), ElementsAre(ntp_kind, syn_kind));
   EXPECT_THAT(filters_for({{7, 7, 50'000, 0s, 2s, {6, 0xC2, 0, 80}, 40}, {7, 7, 2000, 0s, 2s, kSyn, 40}}),
-              ElementsAre(TrafficKind{.protocol = 6, .tcp_flags = 0xC2}));
+              ElementsAre(TrafficKind{.protocol = 6, .tcp_flags = 0xC2, .destination_port = 80}));
 }
 
 TEST(Inquiry, FiltersSpareClientsWhoseBurstsTheLimitAllowsWheneverTheFloodBegins) {
@@ -598,10 +598,10 @@ TEST(Inquiry, FiltersSpareClientsWhoseBurstsTheLimitAllowsWheneverTheFloodBegins
 
 TEST(Inquiry, AHostWhoseClientsAreNearItsLimitGetsTheOneNarrowRule) {
   constexpr ingest::ParsedFields kAnyUdp{17, 0, 0, 9};
-  const std::array mixes{std::tuple(ingest::ParsedFields{6, 0x10, 0, 443}, kSyn, TrafficKind{6, {}, 0x02}),
+  const std::array mixes{std::tuple(ingest::ParsedFields{6, 0x10, 0, 443}, kSyn, TrafficKind{6, {}, 0x02, false, 80}),
                          std::tuple(kAnyUdp, kNtp, TrafficKind{17, 123}),
                          std::tuple(kHttps, ingest::ParsedFields{6, 0x12, 443, 9}, TrafficKind{6, 443, 0x12}),
-                         std::tuple(kHttps, kAnyUdp, TrafficKind{17})};
+                         std::tuple(kHttps, kAnyUdp, TrafficKind{.protocol = 17, .destination_port = 9})};
   const auto first_seed = static_cast<unsigned>(GTEST_FLAG_GET(random_seed));
   for (unsigned seed = first_seed * 24; seed < first_seed * 24 + 24; ++seed) {
     std::mt19937 random(seed);
@@ -626,6 +626,10 @@ TEST(Inquiry, ManyPortsOfOneProtocolCostThatProtocolAndNoMore) {
   std::vector<Flow> flows{{7, 7, 9000, 0s, 2s, kHttps}};
   for (const int port : {19, 53, 123, 389, 1900, 11'211}) {
     flows.push_back({7, 7, 30'000, 0s, 2s, {17, 0, static_cast<std::uint16_t>(port), 9}});
+  }
+  EXPECT_THAT(filters_for(flows), ElementsAre(TrafficKind{.protocol = 17, .destination_port = 9}));
+  for (Flow& flow : flows) {
+    flow.kind.destination_port = flow.kind.source_port;
   }
   EXPECT_THAT(filters_for(flows), ElementsAre(TrafficKind{17}));
 }
@@ -667,7 +671,7 @@ TEST(Inquiry, AShortFloodOfSeveralLightKindsGetsARuleButABurstBesideBusyClientsG
     scene.run(1010ms, 5s);
     ASSERT_EQ(scene.banned.size(), length > 100ms ? 1U : 0U);
     for (const auto& [name, ban] : scene.banned) {
-      EXPECT_THAT(ban.verdict.filters, ElementsAre(TrafficKind{17}));
+      EXPECT_THAT(ban.verdict.filters, ElementsAre(TrafficKind{.protocol = 17, .destination_port = 9}));
     }
   }
 }

@@ -697,6 +697,14 @@ TEST_F(SharedExporter, APortThatItsOwnerLacksIsNoticed) {
   EXPECT_TRUE(second.finds_owner_lacking(now));
 }
 
+TEST_F(SharedExporter, ButNoneIsMissedBetweenRareBatches) {
+  for (int step = 0; step < 1000; ++step) {
+    first.hears = second.hears = step % 200 < 4;
+    run(kGap);
+    ASSERT_FALSE(second.finds_owner_lacking(now)) << step;
+  }
+}
+
 TEST_F(SharedExporter, SoIsAnotherRouterWithBothOfItsAddresses) {
   second.boot += 1min;
   run(2s);

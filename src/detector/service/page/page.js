@@ -153,9 +153,9 @@ const utc = (time) => time?.replace("T", " ").replace("Z", "");
 const percent = (share) => `${Math.round(100 * share)}%`;
 const largest = (parts, describe) => parts.slice(0, 3).map((part) => `${describe(part)}: ${percent(part.share)}`).join("\n");
 
-function describeKind({ protocol, source_port: port, tcp_flags: flags, fragment }) {
-  const words = [protocol ?? "unknown", fragment && "fragments", port !== null && `from port ${port}`, flags && `[${flags}]`];
-  return words.filter(Boolean).join(" ");
+function describeKind({ protocol, source_port: port, tcp_flags: flags, fragment, destination_port: to }) {
+  const words = [protocol ?? "unknown", fragment && "fragments", port !== null && `from port ${port}`];
+  return [...words, to !== undefined && `to port ${to}`, flags && `[${flags}]`].filter(Boolean).join(" ");
 }
 
 // Shows what went wrong in a line of its own, since the rest of the page may be working.
@@ -210,7 +210,8 @@ const unbanButton = ({ prefix }) =>
   asks("Unban", `Lift the ban of ${prefix}? No alert then bans it for ten minutes.`, () => order("unban", prefix));
 
 function banRow(ban) {
-  const routes = [...(ban.blackholed ? ["blackhole"] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
+  const whole = ban.diverted ? `divert by ${ban.response}` : ban.blackholed && (ban.response ?? "blackhole");
+  const routes = [...(whole ? [whole] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
   const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
   const cells = [unbanButton(ban), ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none"];
   return keyed(ban.prefix, row("", ...cells, ...times));

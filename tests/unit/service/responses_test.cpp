@@ -1,0 +1,217 @@
+// Responses for each customer: from the rules file to verdicts, and from orders and verdicts to routes.
+#include <gmock/gmock.h>
+
+#include "detector/act/docket.hpp"
+#include "detector/service/rules_file.hpp"
+#include "unit/act/actors.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Optional;
+
+constexpr Time kNow{100s};
+constexpr std::string_view kScrub = R"(
+[[response]]
+name = "scrub"
+announce_length_v4 = 24
+next_hop_v4 = "192.0.2.9"
+communities = ["65001:777"]
+)";
+constexpr std::string_view kAcme = "[[group]]\nname = 'acme'\nprefixes = ['10.0.0.0/22']\n";
+
+Prefix net(std::string_view text) { return Prefix::parse(text); }
+
+service::RulesFile parse(std::string_view text, std::string_view detect = "") {
+  service::Settings settings{.rules_file = "rules.toml"};
+  settings.cluster.replicas.resize(3);
+  return service::RulesFile::parse(
+      settings, fmt::format("version = 1\n[detect]\npps = 1000\n{}\n[actions.exabgp]\npipe = '/pipe'\n{}\n{}", detect,
+                            kScrub, text));
+}
+
+std::string acme(std::string_view more) { return fmt::format("{}{}", kAcme, more); }
+
+TEST(ResponseFields, OnlyAResponseThatSurelyDivertsMayCoverMoreThanAVictim) {
+  const auto refuses = [](const std::string& text, const std::string& cause) {
+    EXPECT_THAT([&] { parse(text); }, testing::ThrowsMessage<Error>(HasSubstr(cause))) << text;
+  };
+  const std::string wide = "[[response]]\nname = 'x'\nannounce_length_v4 = 24\n";
+  for (const char* route :
+       {"communities = ['1:2']", "next_hop_v4 = '192.0.2.1'", "next_hop_v6 = '0100:0::1'",
+        "next_hop_v4 = '192.0.2.9'\ncommunities = ['65001:666']", "next_hop_v4 = '192.0.2.9'\ndrops = true"}) {
+    refuses(wide + route, "a victim's neighbours");
+  }
+  refuses(wide + "next_hop_v4 = '192.0.2.9'\ncommunities = ['65535:666']\ndrops = false", "drops can be false only");
+  refuses(wide + "next_hop_v4 = '192.0.2.9 med 1'", "is not an IPv4 address");
+  refuses("[[response]]\nname = 'blackhole'", "is taken");
+  refuses(std::string(kScrub), "is taken");
+  refuses(acme("sum_pps = 1\non_sum = 'blackhole'"), "a sum proves no address");
+  refuses(acme("sum_pps = 1\non_sum = 'flowspec'"), "a sum proves no address");
+  refuses(acme("on_sum = 'scrub'"), "needs sum_pps");
+  refuses(acme("response = 'srcub'"), "the name of a [[response]]");
+  refuses(acme("pps = 1\nflowspec = true\nresponse = 'scrub'"), "only one of them");
+  refuses("[[group]]\nname = 'g'\nprefixes = ['2001:db8::/32']\nresponse = 'scrub'", "needs next_hop_v6");
+  refuses("[[group]]\nname = 'g'\nprefixes = ['10.0.0.0/19']\nsum_pps = 1\non_sum = 'scrub'", "max_announcements");
+}
+
+TEST(Response, WidensOrDividesAPrefix) {
+  const Response response{.lengths = {24, 65}};
+  EXPECT_THAT(response.announced_for(net("10.0.1.7"), 1), ElementsAre(net("10.0.1.0/24")));
+  EXPECT_THAT(response.announced_for(net("2001:db8::/63"), 4),
+              ElementsAre(net("2001:db8::/65"), net("2001:db8:0:0:8000::/65"), net("2001:db8:0:1::/65"),
+                          net("2001:db8:0:1:8000::/65")));
+  EXPECT_THAT(response.announced_for(net("2001:db8::/32"), 1000), IsEmpty());
+}
+
+class Responses : public testing::Test {
+ protected:
+  void load(std::string_view text, std::string_view detect = "") {
+    rules = parse(text, detect);
+    docket.configure(statutes);
+  }
+
+  void convict(const Prefix& prefix, const detect::Alert& alert = {.key = Key{0}}, Time now = kNow) {
+    docket.enter({.prefix = prefix, .passed = {{.packets_per_s = 1000}, 1s}, .proved_from = now, .last_over = now},
+                 alert, std::make_shared<const Findings>(), now);
+  }
+
+  std::vector<std::string> verdicts(Time now = kNow) {
+    std::vector<std::string> texts;
+    const std::vector<Verdict> all = docket.review(now).value();
+    for (const Verdict& verdict : all) {
+      texts.push_back(verdict.prefix->to_string() + (verdict.handling.diverts ? " " + verdict.handling.response : ""));
+    }
+    return texts;
+  }
+
+  service::RulesFile rules;
+  ingest::PrefixTable table{
+      ingest::PrefixList(std::vector{net("10.0.0.0/23"), net("10.0.2.0/24"), net("10.0.3.0/25"), net("10.9.0.0/16")})};
+  Statutes statutes{&rules.policy, &rules.actions, &table, 20ms};
+  Docket docket;
+};
+
+TEST_F(Responses, VictimsShareADiversionUntilTheLastOfThemHasLingered) {
+  load(acme("response = 'scrub'"), "allow = ['10.0.1.53']");
+  convict(net("10.0.1.7"));
+  convict(net("10.9.0.1"));
+  convict(net("10.0.1.8"), {.key = Key{0}}, kNow + 30s);
+  EXPECT_THAT(verdicts(kNow + 30s), ElementsAre("10.9.0.1/32", "10.0.1.0/24 scrub"));
+  EXPECT_THAT(verdicts(kNow + 89s), ElementsAre("10.0.1.0/24 scrub"));
+  EXPECT_THAT(verdicts(kNow + 91s), IsEmpty());
+}
+
+TEST_F(Responses, ASumDivertsOnlyWhatIsWhollyTrackedAndSaysSo) {
+  load(acme("sum_pps = 1000\non_sum = 'scrub'"), "allow = ['10.0.2.0/24']");
+  convict({}, {.rule = "acme"});
+  EXPECT_THAT(verdicts(), ElementsAre("10.0.0.0/24 scrub", "10.0.1.0/24 scrub"));
+  EXPECT_THAT(docket.problem(), HasSubstr("10.0.3.0/24 cannot be diverted"));
+  load(acme("sum_pps = 1000"));
+  EXPECT_THAT(verdicts(), IsEmpty());
+}
+
+TEST_F(Responses, NewRulesTurnABlackholeIntoADiversionButNeverTheReverse) {
+  load("");
+  convict(net("10.0.1.7"));
+  EXPECT_TRUE(statutes.upholds(net("10.0.1.7"), {}, {}));
+  load(acme("response = 'scrub'"));
+  EXPECT_THAT(verdicts(), ElementsAre("10.0.1.0/24 scrub"));
+  EXPECT_FALSE(statutes.upholds(net("10.0.1.7"), {}, {}));
+  load("[[response]]\nname = 'old'");
+  EXPECT_THAT(verdicts(), IsEmpty());
+  EXPECT_THAT(why_forbidden(net("10.0.1.0/24"), rules.policy, rules.actions.exabgp, {"old", true}),
+              Optional(HasSubstr("now drops")));
+}
+
+TEST_F(Responses, TheLongestPrefixChoosesWhetherThereAreFilters) {
+  load(acme("response = 'flowspec'\n[[group]]\nname = 'in'\nprefixes = ['10.0.2.0/24']\npps = 1\nflowspec = false"));
+  EXPECT_TRUE(statutes.terms_for(net("10.0.0.0/23")).flowspec);
+  EXPECT_FALSE(statutes.terms_for(net("10.0.2.0/24")).flowspec);
+  EXPECT_FALSE(statutes.terms_for(net("10.9.0.0/16")).flowspec);
+}
+
+TEST_F(Responses, NothingOutsideBannableIsBannedOrDiverted) {
+  load(acme("response = 'scrub'"), "bannable = ['10.9.1.0/24', '10.0.1.0/25']");
+  for (const char* host : {"10.9.0.1", "10.9.1.1", "10.0.1.7"}) {
+    convict(net(host));
+  }
+  EXPECT_THAT(verdicts(), ElementsAre("10.9.1.1/32"));
+  EXPECT_THAT(docket.problem(), HasSubstr("bannable"));
+}
+
+class Diversions : public testing::Test, public World {
+ protected:
+  Diversions() {
+    config.exabgp.responses["scrub"] = {.next_hops = {"192.0.2.9"}, .diverts = true, .lengths = {24}};
+    reload();
+  }
+
+  Prefix low = net("10.0.0.0/24");
+  Prefix high = net("10.0.1.0/24");
+};
+
+TEST_F(Diversions, OneByHandOutlastsEveryFolderAndIsLiftedAsItWasGiven) {
+  ban(0, net("10.0.0.0/23"), {}, "scrub");
+  run(1s);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    kill(id);
+    actors.at(id).disk = {};
+  }
+  heal();
+  run(5s);
+  EXPECT_THAT(routes(2), ElementsAre(low, high));
+  EXPECT_EQ(at(2).plan(clock(2)).responses.at(high).next_hops[0], "192.0.2.9");
+  unban(1, net("10.0.0.0/23"));
+  run(5s);
+  EXPECT_THAT(routes(2), IsEmpty());
+  EXPECT_EQ(told[high].back(), 'u');
+}
+
+TEST_F(Diversions, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
+  detector = [this](std::uint16_t id) {
+    const Verdict host{
+        .prefix = victim(1), .passed = actors.at(id).allowance, .proved_from = clock(id), .until = clock(id) + kLinger};
+    Verdict around = host;
+    around.prefix = low;
+    around.handling = {"scrub", true};
+    at(id).want({host, around});
+  };
+  run(1s);
+  EXPECT_THAT(routes(1), ElementsAre(low, victim(1)));
+  unban(0, victim(1));
+  run(20s);
+  EXPECT_THAT(routes(1), ElementsAre(low));
+  unban(0, low);
+  run(1s);
+  EXPECT_THAT(routes(1), IsEmpty());
+  EXPECT_EQ(told[low], "bu");
+}
+
+TEST(BanWithATime, EndsAtEveryActorWithNoLeaderOrWitnessAndNeverReturns) {
+  World world;
+  world.ban(0, victim(1), 30s, "");
+  world.run(1s);
+  world.kill(0);
+  for (World::Actor& actor : world.actors) {
+    actor.cut_off = true;
+    actor.link = MemoryRegister::Link::kDown;
+  }
+  world.run(28s);
+  EXPECT_THAT(world.routes(2), ElementsAre(victim(1)));
+  world.run(2s);
+  EXPECT_THAT(world.routes(2), IsEmpty());
+  EXPECT_THAT(world.at(2).suspended(world.clock(2)), IsEmpty());
+  world.ever_announced.clear();
+  world.heal();
+  world.run(10s);
+  EXPECT_THAT(world.ever_announced, IsEmpty());
+  EXPECT_THAT(world.at(0).board().orders().live(), IsEmpty());
+  EXPECT_EQ(world.told_at[0][victim(1)], "bu");
+}
+
+}  // namespace
+}  // namespace tallycast::act
