@@ -47,6 +47,8 @@ enum class Element : std::uint8_t {
   kStartNtp,
   kEndNtp,
   kStartAgeUs,
+  kSeenMs,
+  kSeenNtp,
   kBootMs,
   kSampler,
   kTemplate,

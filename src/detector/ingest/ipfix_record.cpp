@@ -97,7 +97,7 @@ FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) c
     record.packet = {.kind = hides ? Packet::Kind::kMalformed : Packet::Kind::kNotIp};
   }
 
-  const std::optional<Ages> known = ages(header, has(kBootMs) ? number(kBootMs) : boot_ms);
+  const std::optional<Ages> known = ages(header, has(kBootMs) ? number(kBootMs) : boot_ms, record.is_header);
   const auto bounded = [](std::int64_t ms) { return milliseconds(std::clamp<std::int64_t>(ms, 0, kLongestAgeMs)); };
   record.length = bounded(known ? known->first - known->last : ms_until(kStartUptime, number(kEndUptime)));
   // A flow that ends after its datagram left was timed by another clock than the header.
@@ -150,7 +150,7 @@ std::int64_t RecordCursor::ms_until(Element uptime, std::uint64_t later_ms) cons
   return static_cast<std::int32_t>(later_ms - number(uptime));
 }
 
-std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, std::uint64_t boot_ms) const {
+std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, std::uint64_t boot_ms, bool is_header) const {
   const auto both = [this](Element start, Element end, const auto& age_of) {
     return Ages{age_of(start), age_of(has(end) ? end : start)};
   };
@@ -169,6 +169,11 @@ std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, s
   }
   if (number(kStartSeconds) != 0) {
     return both(kStartSeconds, kEndSeconds, [&](Element time) { return since(number(time) * 1000); });
+  }
+  // A flow's time of observation may be that of its record.
+  if (is_header && (number(kSeenMs) != 0 || number(kSeenNtp) != 0)) {
+    const std::int64_t age = since(number(kSeenMs) != 0 ? number(kSeenMs) : unix_ms_of_ntp(number(kSeenNtp)));
+    return Ages{age, age};
   }
   if (has(kStartAgeUs)) {
     return Ages{.first = (saturated<std::uint32_t>(number(kStartAgeUs)) / 1000) + 1};

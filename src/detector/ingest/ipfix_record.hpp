@@ -60,7 +60,7 @@ class RecordCursor {
   [[nodiscard]] Packet from_section() const;
   [[nodiscard]] Packet from_fields() const;
   [[nodiscard]] std::optional<Counts> counts() const;
-  [[nodiscard]] std::optional<Ages> ages(const FlowHeader& header, std::uint64_t boot_ms) const;
+  [[nodiscard]] std::optional<Ages> ages(const FlowHeader& header, std::uint64_t boot_ms, bool is_header) const;
   [[nodiscard]] std::int64_t ms_until(Element uptime, std::uint64_t later_ms) const;
 
   const FlowTemplate* layout_;

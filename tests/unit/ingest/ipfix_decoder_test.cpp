@@ -64,6 +64,8 @@ TEST_F(IpfixDecoder, ReadsEveryKindOfTime) {
   EXPECT_EQ(flow_with({{154, 8, (start_ms / 1000 + 2'208'988'800) << 32U | 1U << 31U}}).age, 7500ms);
   EXPECT_EQ(flow_with({{158, 4, 7'999'500}}).age, 8s);
   EXPECT_EQ(flow_with({{152, 8, start_ms + 60'000}}).age, std::nullopt);
+  EXPECT_EQ(flow_with({{323, 8, start_ms}}).age, std::nullopt);
+  EXPECT_EQ(only({router.whole(300, {{323, 8, start_ms}, {315, 64}})}).age, 8s);
 
   const Fields by_uptime{{22, 4, UINT32_MAX - 999}, {21, 4, 2000}};
   EXPECT_EQ(flow_with(by_uptime).age, std::nullopt);
