@@ -250,8 +250,41 @@ std::string render_alerts(const Json& answer, const Cluster& cluster) {
                     with_limit(alert.at("rule"), alert), describe_ingress(alert.at("ingresses"), cluster),
                     describe_findings(alert)});
   }
-  const std::string list = rows.size() == 1 ? "No alerts.\n" : table("  const Answer answer{service::http_status::kOk, service::survey(viewer.client(), viewer.settings().input_digests())};
-  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true ? sight_of(answer.body.at("nodes")) : 1;
+  const std::string list = rows.size() == 1 ? "No alerts.\n" : table("<<<<<<<<", rows);
+  const Json& detection = answer.at("detection");
+  return detection.at("state") == "full"
+             ? list
+             : fmt::format("{}! Detection is {} ({}), so floods may be missing here. See tallycast status.\n", list,
+                           detection.at("state").get<std::string>(),
+                           fmt::join(detection.at("causes").get<std::vector<std::string>>(), ", "));
+}
+
+std::string render_top(const Json& answer, const Cluster& cluster) {
+  const auto row = [](const std::string& name, const Json& rate) {
+    return std::vector{name, scaled(rate.at("bits_per_s"), "bit/s"), scaled(rate.at("packets_per_s"), "pps")};
+  };
+  Rows rows{{"PREFIX", "BITS", "PACKETS"}, row("all", answer.at("network"))};
+  for (const Json& entry : answer.at("prefixes")) {
+    rows.push_back(row(entry.at("prefix"), entry));
+  }
+  return table("<>>", rows) +
+         (answer.contains("fresh") ? fmt::format("({})\n", describe_freshness(answer, cluster)) : "");
+}
+
+}  // namespace
+
+int status(const LookOptions& options) {
+  const Viewer viewer(options);
+  if (viewer.chosen()) {
+    const Answer answer = viewer.ask({.path = "/v1/status"});
+    return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true
+               ? sight_of(Json::array({answer.body}))
+               : 1;
+  }
+  const Answer answer{service::http_status::kOk, service::survey(viewer.client(), viewer.settings().input_digests())};
+  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true
+             ? sight_of(answer.body.at("nodes"))
+             : 1;
 }
 
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh) {

@@ -94,7 +94,8 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
   const std::uint32_t spare_keys = options.spare_keys.value_or(map.table()->spare_keys());
   // Running nodes know the prefixes too, so a rule that will not fit is refused before any has to be stopped.
   if (!running_followers(settings).empty()) {
-    std::ignore = service::RulesFile::load(settings).compile(PrefixTable(new_list(*service::known_prefixes(settings), added)));
+    std::ignore =
+        service::RulesFile::load(settings).compile(PrefixTable(new_list(*service::known_prefixes(settings), added)));
   }
   PrefixList list;
   const auto plan = [&](const Replica& source) {

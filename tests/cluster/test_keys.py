@@ -122,9 +122,10 @@ def test_renumbering_refuses_rules_that_would_not_fit(up, resume):
     cluster.run("prefixes", "retire", A)
     cluster.run("prefixes", "add", NEW[0])
     cluster.replicas[0].save({NEW[0]: (5, 1)})
-    cluster.stop()
     before = cluster.file.read_text()
     (cluster.dir / "rules.toml").write_text(f'version = 1\n[[group]]\nname = "g"\nprefixes = ["{A}"]\npps = 1\n')
+    eventually(lambda: "holds no tracked prefix" in renumber(cluster.dir, status=1).stderr)
+    cluster.stop()
     assert "holds no tracked prefix" in renumber(cluster.dir, status=1).stderr
     assert cluster.file.read_text() == before
     renumber(cluster.dir, A)

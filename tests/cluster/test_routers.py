@@ -73,7 +73,9 @@ def test_every_rule_matches_its_attack_and_keeps_the_session(site, up, tmp_path)
     cluster.run("ban", HOST)
     eventually(site.has, HOST, "198.18.6.1/32", "2001:db8:3::1/128")
     eventually(lambda: len(site.frr.rules()) == len(site.gobgp.routes(FLOWSPEC)) == 7)
-    assert any("198.18.1.1/32 IP Protocol = 6 Destination Port = 80 TCP Flags = 2,&" in rule for rule in site.frr.rules())
+    assert any(
+        "198.18.1.1/32 IP Protocol = 6 Destination Port = 80 TCP Flags = 2,&" in rule for rule in site.frr.rules()
+    )
     assert "[destination: 2001:db8:2::1/128/0][protocol: ==udp][source-port: ==123]" in site.gobgp.routes(FLOWSPEC)
     # Long enough for the bridge to have compared its rules with ExaBGP's list.
     time.sleep(3)

@@ -206,6 +206,13 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
   return holder.length() == 0 ? "only the default route holds it" : why_not_whole(prefix, holder, *this);
 }
 
+void Docket::join_other_flood(const Conviction& conviction, Entry& entry, Time now) {
+  std::vector<TrafficKind>& filters = entry.verdict.filters;
+  has_news_ = std::exchange(filters, joined_filters(filters, conviction.filters)) != filters || has_news_;
+  entry.last_over = std::max(entry.last_over, conviction.last_over);
+  entry.others_last_until = conviction.lasting ? now + kLastsUnrenewed : now;
+}
+
 void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
                    Time now) {
   const Name name(conviction.prefix, conviction.prefix == kWholeSum ? alert.rule : "");
@@ -229,10 +236,7 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
       (alert.of_target || verdict.alert.of_target) && verdict.alert.subject() != alert.subject();
   if (has_other_limit && now < entry.lasts_until &&
       statutes_.upholds(conviction.prefix, verdict.passed, verdict.proved)) {
-    verdict.filters = joined_filters(before, conviction.filters);
-    has_news_ = has_news_ || verdict.filters != before;
-    entry.last_over = std::max(entry.last_over, conviction.last_over);
-    entry.others_last_until = conviction.lasting ? now + kLastsUnrenewed : now;
+    join_other_flood(conviction, entry, now);
     return;
   }
   entry.others_last_until = has_other_limit ? Time{} : entry.others_last_until;

@@ -73,6 +73,7 @@ class Docket {
   /// A prefix, or the name of a sum. The diversion of a sum has both.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
+  void join_other_flood(const Conviction& conviction, Entry& entry, Time now);
   void apply_statutes(Entry& entry) const;
   void divert(const std::vector<ingest::Prefix>& prefixes, Entry& entry) const;
   [[nodiscard]] Time linger_end(const Entry& entry) const;

@@ -26,7 +26,8 @@ constexpr auto kElements = std::to_array<std::pair<std::uint16_t, Element>>({
     {152, kStartMs},       {153, kEndMs},        {154, kStartNtp},       {155, kEndNtp},        {156, kStartNtp},
     {157, kEndNtp},        {158, kStartAgeUs},   {160, kBootMs},         {197, kFragmentFlags}, {224, kIpSize},
     {302, kSampler},       {305, kTaken},        {306, kSkipped},        {309, kTaken},         {310, kPopulation},
-    {312, kFrameSize},     {313, kIpSection},    {315, kFrameSection}, {323, kSeenMs}, {324, kSeenNtp}, {325, kSeenNtp},
+    {312, kFrameSize},     {313, kIpSection},    {315, kFrameSection},   {323, kSeenMs},        {324, kSeenNtp},
+    {325, kSeenNtp},
 });
 
 Element element_of(std::uint16_t number) {

@@ -150,7 +150,8 @@ std::int64_t RecordCursor::ms_until(Element uptime, std::uint64_t later_ms) cons
   return static_cast<std::int32_t>(later_ms - number(uptime));
 }
 
-std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, std::uint64_t boot_ms, bool is_header) const {
+std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, std::uint64_t boot_ms,
+                                                     bool is_header) const {
   const auto both = [this](Element start, Element end, const auto& age_of) {
     return Ages{age_of(start), age_of(has(end) ? end : start)};
   };

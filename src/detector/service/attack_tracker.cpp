@@ -404,19 +404,19 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
   }
 }
 
+// An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
+bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect::Alert& alert) const {
+  if (alert.of_target) {
+    return std::ranges::count(configuration_->rules.policy.targets.applying_to(prefix), rule_of_target(alert)) == 0;
+  }
+  return prefix.length() == prefix.address().width() &&
+         configuration_->table->longest_match(prefix.address()) != alert.key;
+}
+
 void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   act::Inquiry& inquiry = *attack.inquiry;
   std::vector<act::Conviction> convictions = inquiry.judge(look);
-  // An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
-  std::erase_if(convictions, [&](const act::Conviction& conviction) {
-    const ingest::Prefix& prefix = conviction.prefix;
-    if (attack.alert.of_target) {
-      return std::ranges::count(configuration_->rules.policy.targets.applying_to(prefix),
-                                rule_of_target(attack.alert)) == 0;
-    }
-    return prefix.length() == prefix.address().width() &&
-           configuration_->table->longest_match(prefix.address()) != attack.alert.key;
-  });
+  std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
   bool has_news = keep_victims(attack, look.now);
   for (const act::Conviction& conviction : convictions) {
     has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;

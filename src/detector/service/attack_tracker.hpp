@@ -130,6 +130,7 @@ class AttackTracker {
   /// Closes the cases whose alerts have ended and that the looks do not get to, so that they cannot pile up.
   void shed(Time now);
   void conclude(Case& attack, const act::Inquiry::Look& look);
+  [[nodiscard]] bool is_of_other_limit(const ingest::Prefix& prefix, const detect::Alert& alert) const;
   void keep_findings(Case& attack, Time now);
   /// Returns whether there is a new victim.
   bool keep_victims(Case& attack, Time now);
