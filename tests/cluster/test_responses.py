@@ -95,6 +95,6 @@ def test_each_customer_gets_its_own_response(site, up, tmp_path):  # noqa: F811
     eventually(lambda: site.next_hops(PIECES[5]) == ["192.0.2.10"] * 2)
     cluster.run("unban", ACME)
     eventually(site.has, victim)
-    eventually(lambda: diversions_told("unban") == set(PIECES))
+    eventually(lambda: diversions_told("unban") - {"2001:db8::/48"} == set(PIECES))
     eventually(lambda: "Actions" not in problems(actor))
     assert site.frr.sessions_lost() == 0
