@@ -16,6 +16,8 @@ RULES = f"""version = 1
 window_ms = 200
 pps = 200
 bannable = ["198.18.0.0/16", "{V6}"]
+[actions]
+linger_ms = 900000
 [actions.script]
 path = "SCRIPT"
 [actions.exabgp]
@@ -96,5 +98,5 @@ def test_each_customer_gets_its_own_response(site, up, tmp_path):  # noqa: F811
     cluster.run("unban", ACME)
     eventually(site.has, victim)
     eventually(lambda: diversions_told("unban") - {"2001:db8::/48"} == set(PIECES))
-    eventually(lambda: "Actions" not in problems(actor))
+    eventually(lambda: "ExaBGP" not in problems(actor))
     assert site.frr.sessions_lost() == 0

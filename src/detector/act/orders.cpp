@@ -166,18 +166,26 @@ Order Coordinator::ban_order(const Prefix& prefix, Order order) const {
 CommandResult Coordinator::unban(const Command& command, bool knows_all, Time now) {
   const Prefix& prefix = *command.prefix;
   // A response may have divided it.
-  std::vector<std::optional<Prefix>> lifted{prefix};
+  bool has_parts = false;
+  std::vector<std::optional<Prefix>> parts_by_hand;
   for (auto inner = plan_.bans.upper_bound({prefix});
        inner != plan_.bans.end() && prefix.contains(*inner->first.prefix); ++inner) {
-    if (inner->second.handling.diverts) {
-      lifted.push_back(inner->first.prefix);
+    has_parts = has_parts || inner->second.handling.diverts;
+    if (inner->second.handling.diverts && inner->second.by_hand) {
+      parts_by_hand.push_back(inner->first.prefix);
     }
   }
   // An actor with other rules may enforce a ban that this one does not, and one out of reach a ban that it lacks.
-  if (lifted.size() > 1 || plan_.called_for.contains(prefix) ||
+  if (has_parts || plan_.called_for.contains(prefix) ||
       (!knows_all && (!rules_.veto(prefix, {}) || rules_.is_undecided(prefix, {}))) ||
       (command.lasts && is_exempt(board_.orders().find(prefix), now))) {
-    return exempt(lifted, command, now);
+    CommandResult result = exempt({prefix}, command, now);
+    if (result.outcome == kDone && !parts_by_hand.empty()) {
+      Command at_once = command;
+      at_once.lasts = Duration::zero();
+      exempt(parts_by_hand, at_once, now);
+    }
+    return result;
   }
   const auto keeps_failing = [](const Record& told) {
     return !told.on && (told.failed || (told.runner && told.runs > 1));

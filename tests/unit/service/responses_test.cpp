@@ -185,10 +185,12 @@ TEST_F(Diversions, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
   unban(0, victim(1));
   run(20s);
   EXPECT_THAT(routes(1), ElementsAre(low));
-  unban(0, low);
+  unban(0, net("10.0.0.0/22"));
   run(1s);
   EXPECT_THAT(routes(1), IsEmpty());
-  EXPECT_EQ(told[low], "bu");
+  unban(0, net("10.0.0.0/22"), 0s);
+  run(3s);
+  EXPECT_EQ(told[low], "bub");
 }
 
 TEST(BanWithATime, EndsAtEveryActorWithNoLeaderOrWitnessAndNeverReturns) {
