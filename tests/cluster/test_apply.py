@@ -25,7 +25,7 @@ class Desk:
             shutil.copy(cluster.dir / file, self.dir)
         self.file, self.rules = self.dir / "cluster.toml", self.dir / "rules.toml"
 
-    def run(self, *arguments, status=None):
+    def run(self, *arguments, status=0):
         return run(*arguments, "--cluster", self.file, status=status)
 
     def append(self, text):
