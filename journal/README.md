@@ -128,6 +128,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [acting-once](acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
 | [stating-sflow](stating-sflow.md) | An exporter's hold is stated and not learned, and each exporter has one owner. |
+| [flow-records](flow-records.md) | IPFIX and NetFlow share sFlow's clock and owners, and a flow counts from its first packet until its record arrives. |
+| [responses](responses.md) | A diversion is a ban of each announced prefix, and only a response that drops nothing may cover more than a victim. |
 | [witnesses-assign-keys](witnesses-assign-keys.md) | The register says which key a prefix has, and signals name the added ones. |
 | [apply](apply.md) | The witnesses hold the texts of the cluster file and the rules, and nodes take the latest revision from whoever has it. |
 | [orders-in-the-register](orders-in-the-register.md) | Only the register confirms an order, and an unban is an exemption for a stated time. |
