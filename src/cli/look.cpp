@@ -147,6 +147,13 @@ class Viewer {
   service::Client client_;
 };
 
+/// The exit status for nodes that are all ready.
+int sight_of(const Json& nodes) {
+  constexpr int kBlind = 4;
+  const auto is_blind = [](const Json& node) { return node.value("/detection/state"_json_pointer, "") == "blind"; };
+  return std::ranges::any_of(nodes, is_blind) ? kBlind : 0;
+}
+
 std::string render_problems(const Json& problems) {
   std::string text = problems.empty() ? "Nothing is wrong.\n" : "";
   for (const Json& problem : problems) {
@@ -270,10 +277,14 @@ int status(const LookOptions& options) {
   const Viewer viewer(options);
   if (viewer.chosen()) {
     const Answer answer = viewer.ask({.path = "/v1/status"});
-    return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true ? 0 : 1;
+    return viewer.show(answer, render_node) == 0 && answer.body.at("ready") == true
+               ? sight_of(Json::array({answer.body}))
+               : 1;
   }
   const Answer answer{service::http_status::kOk, service::survey(viewer.client(), viewer.settings().input_digests())};
-  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true ? 0 : 1;
+  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true
+             ? sight_of(answer.body.at("nodes"))
+             : 1;
 }
 
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh) {

@@ -27,7 +27,7 @@ struct OrderOptions {
   std::optional<std::string> response;
 };
 
-/// Fails unless every node is ready. With a replica named, shows only that one.
+/// Fails unless every node is ready, and none is blind. With a replica named, shows only that one.
 int status(const LookOptions& options);
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh);
 int alerts(const LookOptions& options);

@@ -23,14 +23,17 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("TALLYCAST", str(ROOT / "build/release/tallycast"))
 PATIENCE_S = int(os.environ.get("TALLYCAST_PATIENCE_S", 60))
+BLIND = 4
 
 A, B, V6 = "192.0.2.0/24", "198.51.100.0/24", "2001:db8::/32"
 PREFIXES = (A, B, V6)
 
 
-def run(*arguments, status=0):
+def run(*arguments, status=None):
+    """By default it must succeed. For `status` that means that the nodes are ready, even if one is blind."""
+    usual = (0, BLIND) if arguments[:1] == ("status",) else (0,)
     result = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=3 * PATIENCE_S)
-    assert result.returncode == status, result.stdout + result.stderr
+    assert result.returncode in (usual if status is None else (status,)), result.stdout + result.stderr
     return result
 
 
@@ -223,7 +226,7 @@ class Cluster:
             for role in ("switch", "leaf", "witness", "aggregator", "replica")
         )
 
-    def run(self, *arguments, status=0):
+    def run(self, *arguments, status=None):
         return run(*arguments, "--cluster", self.file, status=status)
 
     def add_input(self, source):

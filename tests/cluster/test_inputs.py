@@ -8,7 +8,7 @@ import subprocess
 import time
 
 import pytest
-from harness import A, eventually, need, sflow_datagram
+from harness import BLIND, A, eventually, need, sflow_datagram
 from packets import ethernet, ip_packet, stream, udp, write_pcap
 
 
@@ -155,6 +155,8 @@ def test_detection_is_never_called_full_on_samples_that_cannot_show_a_flood(up, 
             return all(now["state"] == state and cause in now["causes"] for now in seen)
 
         eventually(said_for_a_second)
+        if state == "blind":
+            eventually(lambda: cluster.run("status", status=BLIND))
 
 
 def test_captures_for_different_replicas_may_share_a_start_file(up, tmp_path):
