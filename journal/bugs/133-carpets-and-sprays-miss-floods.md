@@ -43,8 +43,8 @@ The meter of 0.5.0 ended the misses of `carpet` and `box-400`. Skew now leaves o
 The floods that `big-carpet` missed were the lone ones beside a carpet. A trace of each round showed that a meter which drops frames made more work for itself in two ways. The repeated heads of its lost ticks counted as a skew of 34 ms,
 which woke every resting key. And a key whose rate the loss had thinned under its limit stayed awake. It then took under a tenth of the frames. Heads now count as lateness only, and a key rests for as long as it counts as over.
 
-The rest is open: the flags of a big carpet take about 100 ms, and its meter still drops about half of the frames, so a lone flood is missed now and then. What is left to try is to take the aggregator's book of alerts off the meter's thread, to have the memory for a carpet's flags ready, and a meter whose keys are divided among several threads. Lists already go out in ranges of subjects, but sums,
-the survey and the health of the signals would have to be shared.
+In 0.8.0 the meter is [divided among threads](../divided-meter.md). One run of each of the four scenarios then missed no flood and had no flag later than 42 ms. On a machine that was about 40% slower, the worst flags of `big-carpet` still took 92 to 158 ms,
+with one miss in three runs, and those of `spray` 112 to 257 ms. That is open.
 
 ## Misses under `full`
 
