@@ -59,6 +59,8 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [rates](rates.md) | A meter makes reports and the detector judges only those, whether they come from its own node or an aggregator. |
 | [dozing](dozing.md) | A replica leaves frames that can wait in a second socket until its next tick. |
 | [one-wake-up](one-wake-up.md) | The fast thread publishes a light tick itself, and a reader takes in its own reply. |
+| [divided-meter](divided-meter.md) | An aggregator's keys are in four sectors, which threads share only in a heavy turn. |
+| [c-forwarding-plane](c-forwarding-plane.md) | C gets the detector's flags as bits, and followed totals from a thread of their own. |
 | [one-owner](one-owner.md) | The fast thread owns the publisher of a replica that takes no updates, in place of standing in for the first. |
 | [fixed-cost-of-a-tick](fixed-cost-of-a-tick.md) | The fast thread takes the first one's light turns too. `epoll`, huge pages and prefetching gain nothing. |
 | [light-stream](light-stream.md) | The switch sends in three classes, and acknowledgments are split by blocks of publishers. |
