@@ -16,6 +16,11 @@ constexpr double kFirstGrowth = 0.5;
 constexpr double kGrowth = 0.125;
 constexpr double kOverflowCost = 2;
 constexpr double kLossCost = 0.5;
+/// A far node needs most of the second in which totals converge for round trips. So it exceeds the least rate this many
+/// times, up to a third of the pace of a multicast, unless its link has lately overflowed.
+constexpr double kHaste = 3;
+constexpr double kMostHastyRate = 2000;
+constexpr Duration kOverflowRemembered = std::chrono::seconds(10);
 
 /// False if the request is full.
 bool add_to(std::vector<PageRun>& runs, std::uint32_t page) {
@@ -33,7 +38,9 @@ bool add_to(std::vector<PageRun>& runs, std::uint32_t page) {
 
 std::size_t PullPace::allowance(std::size_t awaited, Duration timeout, Time now) {
   const std::chrono::duration<double> round_trip = std::max(round_trip_.value_or(timeout), timers::kPullStep);
-  window_ = std::max(window_, least_rate_ * round_trip.count());
+  const double haste = now - overflowed_at_ > kOverflowRemembered ? kHaste : 1;
+  window_ = std::max(
+      {window_, least_rate_ * round_trip.count(), std::min(haste * least_rate_, kMostHastyRate) * round_trip.count()});
   const double burst = std::max(1.0, window_ * (2 * timers::kPullStep) / round_trip);
   credit_ = std::min(credit_ + (window_ * (now - std::exchange(credited_, now)) / round_trip), burst + 1);
   // Lost pages are awaited until they time out, and a run of losses must not halt the least rate meanwhile.
@@ -76,7 +83,9 @@ void PullPace::on_lost(Time asked, Time now) {
   if (asked > round_began_) {
     round_began_ = now;
     least_in_round_ = std::max(kLeastWindow, window_ / 2);
+    lost_in_round_ = 0;
   }
+  overflowed_at_ = ++lost_in_round_ >= kFirstWindow * kGrowth ? now : overflowed_at_;
   window_ = std::max(std::min(least_in_round_, window_),
                      window_ - (queue_ > timers::kHarmlessQueue ? kOverflowCost : kLossCost));
 }

@@ -44,6 +44,8 @@ class PullPace {
   /// The pages that were asked for before then can together shrink the window only this far.
   Time round_began_ = kLongAgo;
   double least_in_round_ = 0;
+  double lost_in_round_ = 0;
+  Time overflowed_at_ = kLongAgo;
   /// The latest request that has been answered.
   Time answered_ = kLongAgo;
   Time backed_off_ = kLongAgo;
