@@ -294,6 +294,34 @@ TEST_P(WindowRules, ASprayLeavesALongQueueOnTheUplinkShortEnoughForSignals) {
   EXPECT_GT(throttle.passed, 3 * 400 / 2);
 }
 
+TEST_P(WindowRules, ASpraysBacklogGivesWayWhileTicksWaitForACore) {
+  for (const bool is_spray : {true, false}) {
+    Script sim(plan_for(2, steady(is_spray ? 6000 : 1000)));
+    const auto updates = [&sim](Duration length) {
+      return count_sent(sim, length, from({kR1}))[{Role::kReplica, Kind::kUpdate}];
+    };
+    const auto wait_for_core = [&sim](Duration length) {
+      sim.hosts.process(kR1).pause(true);
+      sim.run_for(length);
+      sim.hosts.process(kR1).pause(false);
+    };
+    sim.run_for(500ms);
+    const std::size_t usual = updates(600ms);
+    const Fabric::RuleId outage = sim.fabric.drop(from({kR1}) & counts());
+    sim.run_for(200ms);
+    sim.fabric.lift(outage);
+    std::size_t late = 0;
+    for (int tick = 0; tick < 40; ++tick) {
+      wait_for_core(14ms);
+      late += updates(1ms);
+    }
+    // A backlog may leave at up to twice the usual pace, and a quarter of that is half.
+    require((late < usual / 2) == is_spray, fmt::format("{} updates in place of {}", late, usual));
+    sim.run_for(1s);
+    EXPECT_GT(updates(600ms), usual * 9 / 10);
+  }
+}
+
 TEST_P(WindowRules, PublishersThatReturnTogetherFitTheSockets) {
   constexpr std::size_t kPublishers = 24;
   Plan plan = plan_for(kPublishers, steady(900));

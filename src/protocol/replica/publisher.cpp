@@ -9,6 +9,8 @@ namespace tallycast {
 namespace {
 
 constexpr unsigned kLeftoverOffers = 40;
+/// Sending and saving a backlog is about half of what a spray costs.
+constexpr std::size_t kPartWhenGivingWay = 4;
 
 std::uint64_t in_us(Duration duration) {
   return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
@@ -147,10 +149,11 @@ void Publisher::send_new(Time now) {
   }
 }
 
-void Publisher::begin_tick(Time due, Time now) {
+void Publisher::begin_tick(Time due, Time now, bool gives_way) {
   tick_due_ = due;
   const std::size_t room = may_publish() ? window_->begin_tick(now - span_begin_, now) : 0;
-  pending_.prepare(is_paused_ ? 0 : room);
+  const std::size_t part = gives_way && pending_.held() > 0 ? kPartWhenGivingWay : 1;
+  pending_.prepare(is_paused_ ? 0 : (room + part - 1) / part);
 }
 
 void Publisher::end_tick(Time now) {

@@ -51,9 +51,9 @@ void ShardedReplica::connect(const std::function<void()>& wake_keeper, const std
   }
 }
 
-void ShardedReplica::begin_tick(Time due, Time now) {
+void ShardedReplica::begin_tick(Time due, Time now, bool gives_way) {
   calls_.run();
-  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now); });
+  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now, gives_way); });
 }
 
 void ShardedReplica::end_tick(Time now) {

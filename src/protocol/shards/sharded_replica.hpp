@@ -38,8 +38,8 @@ class ShardedReplica final : public Multiplexer {
   /// Takes a context for each shard. Otherwise as ReplicaMachine.
   ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now);
 
-  /// A tick's counts are added between these two calls, and the next poll sends them.
-  void begin_tick(Time due, Time now);
+  /// A tick's counts are added between these two calls, and the next poll sends them. See Publisher::begin_tick.
+  void begin_tick(Time due, Time now, bool gives_way = false);
   void end_tick(Time now);
   /// In their place, where the Ticker is another thread's: the next poll calls Observer::on_tick for the counts.
   void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }

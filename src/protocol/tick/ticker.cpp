@@ -14,6 +14,9 @@ namespace {
 constexpr int kLeastPartOfTick = 10;
 /// A signal waits for the coding of this many entries, about 0.1 ms, to share one send with them.
 constexpr std::size_t kMostBeforeSignal = 8192;
+/// A tick that begins later than this shows that its host is full. If it has more entries than this, it gives way.
+constexpr Duration kLongestWaitForCore = std::chrono::microseconds(2500);
+constexpr std::size_t kMostOfLightTick = 4096;
 
 }  // namespace
 
@@ -73,7 +76,7 @@ void Ticker::publish(Time now) {
   const Time due = std::min(std::exchange(ending_due_, kNever), now);
   replica_->note_added_until(host_->added_until(), now);
   if (host_->may_publish() && !replica_->superseded()) {
-    replica_->begin_tick(due, now);
+    replica_->begin_tick(due, now, has_queued_ && entries > kMostOfLightTick);
     for (std::uint32_t variable = 0; variable < variables; ++variable) {
       replica_->lend(variable, signaller_.ended(variable));
     }
@@ -125,6 +128,7 @@ Time Ticker::poll(Time now) {
   if (now >= due_) {
     host_->anticipate();
     signaller_.anticipate();
+    has_queued_ = now - due_ > kLongestWaitForCore && context_->metrics.real_time_refused == 0;
     ending_due_ = std::exchange(due_, kNever);
     host_->on_due(ending_due_, now);
   } else if (now >= bin_ends_) {

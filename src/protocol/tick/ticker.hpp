@@ -90,6 +90,8 @@ class Ticker final : public Machine {
   Time due_;
   Time bin_ends_ = kNever;
   bool is_silent_ = false;
+  /// This tick had to wait for a core, though it runs in real time.
+  bool has_queued_ = false;
 };
 
 }  // namespace tallycast

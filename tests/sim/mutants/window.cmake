@@ -25,3 +25,6 @@ mutant(probes_are_losses ProbesForLateDigestsAreNoLosses P10 replica/send_window
 mutant(probes_unasked DigestsThatAreLostAtRandomCauseNoResend P10 replica/send_window.cpp "asked_at_ < answered" "false")
 mutant(reordering_ignored JitterHoldsNothingBackAndCausesFewResends P10 replica/send_window.cpp
        "now - reordered_at_ < kReorderingRemembered" "false")
+
+# A full host.
+mutant(backlog_keeps_the_core ASpraysBacklogGivesWayWhileTicksWaitForACore P10 tick/ticker.cpp "has_queued_ &&" "false &&")
