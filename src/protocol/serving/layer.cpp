@@ -47,7 +47,7 @@ TALLYCAST_CLONES Counts sum_of_key(const std::uint16_t* keys, const std::uint32_
   return sum;
 }
 
-/// These two note where each run of keys of one segment starts, and return how many there are.
+/// These three note where each run of keys of one segment starts, and return how many there are.
 std::size_t find_runs(std::span<const std::uint32_t> keys, std::uint32_t* starts) {
   std::size_t runs = 0;
   std::uint32_t last = UINT32_MAX;
@@ -59,6 +59,31 @@ std::size_t find_runs(std::span<const std::uint32_t> keys, std::uint32_t* starts
 }
 
 #ifdef __x86_64__
+/// For each byte, the places of its set bits, a byte each.
+constexpr std::array<std::uint64_t, 256> kSetBits = [] {
+  std::array<std::uint64_t, 256> table{};
+  for (unsigned byte = 1; byte < table.size(); ++byte) {
+    table.at(byte) = (table.at(byte & (byte - 1)) << 8U) | static_cast<unsigned>(std::countr_zero(byte));
+  }
+  return table;
+}();
+
+TALLYCAST_AVX2 std::size_t find_runs_avx2(std::span<const std::uint32_t> keys, std::uint32_t* starts) {
+  starts[0] = 0;
+  std::size_t runs = keys.empty() ? 0 : 1;
+  for (std::uint32_t index = 1; index < keys.size(); index += 8) {
+    const auto some = Eight(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(&keys[index])));
+    const auto before = Eight(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(&keys[index - 1])));
+    const unsigned differ = _bzhi_u32(_mm256_movemask_ps(__m256((some ^ before) >= Segment::kMostKeys)),
+                                      std::min<std::size_t>(keys.size() - index, 8));
+    const std::uint64_t lanes = kSetBits[differ];
+    const Eight found = Eight(_mm256_cvtepu8_epi32(_mm_cvtsi64_si128(static_cast<long long>(lanes)))) + index;
+    std::memcpy(starts + runs, &found, sizeof found);
+    runs += std::popcount(differ);
+  }
+  return runs;
+}
+
 TALLYCAST_AVX512 std::size_t find_runs_avx512(std::span<const std::uint32_t> keys, std::uint32_t* starts) {
   std::size_t runs = 0;
   __m512i last = _mm512_set1_epi32(-1);
@@ -75,6 +100,17 @@ TALLYCAST_AVX512 std::size_t find_runs_avx512(std::span<const std::uint32_t> key
   return runs;
 }
 #endif
+
+[[gnu::always_inline]] inline void copy_entries(const std::uint32_t* __restrict keys,
+                                                const std::uint32_t* __restrict counts,
+                                                std::uint16_t* __restrict to_keys,
+                                                std::uint32_t* __restrict to_counts) {
+#pragma GCC unroll 1
+  for (std::size_t index = 0; index < kAtOnce; ++index) {
+    to_keys[index] = keys[index] % Segment::kMostKeys;
+    to_counts[index] = counts[index] & ~small::kTooLarge;
+  }
+}
 
 TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restrict residuals,
                                   Counts* __restrict totals, Counts* __restrict growth) {
@@ -108,6 +144,7 @@ void Layer::add(std::uint32_t variable, const Columns& entries, [[maybe_unused]]
   }
   auto* find = &find_runs;
 #ifdef __x86_64__
+  find = instructions == Instructions::kAvx2 ? &find_runs_avx2 : find;
   find = instructions == Instructions::kAvx512 ? &find_runs_avx512 : find;
 #endif
   std::array<std::uint32_t, Columns::kRoom> starts;
@@ -119,7 +156,6 @@ void Layer::add(std::uint32_t variable, const Columns& entries, [[maybe_unused]]
 /// Each copy has the same length, so what it takes beyond its run is overwritten by the next.
 TALLYCAST_CLONES void Layer::add_runs(std::size_t first_segment, const Columns& entries,
                                       std::span<const std::uint32_t> starts) {
-  using Halves = std::uint16_t __attribute__((vector_size(2 * kAtOnce)));
   const std::uint32_t* const keys = entries.keys;
   const std::uint32_t* const counts = entries.counts;
   for (std::size_t run = 0; run + 1 < starts.size(); ++run) {
@@ -128,13 +164,7 @@ TALLYCAST_CLONES void Layer::add_runs(std::size_t first_segment, const Columns& 
       const std::size_t at = (segment * bucket_size_) + ends_[segment];
       __builtin_prefetch(&waiting_keys_[at + kWriteAhead], 1);
       __builtin_prefetch(&waiting_counts_[at + kWriteAhead], 1);
-      Sixteen some;
-      std::memcpy(&some, keys + index, sizeof some);
-      const Halves within = __builtin_convertvector(some % Segment::kMostKeys, Halves);
-      std::memcpy(&waiting_keys_[at], &within, sizeof within);
-      std::memcpy(&some, counts + index, sizeof some);
-      some &= ~small::kTooLarge;
-      std::memcpy(&waiting_counts_[at], &some, sizeof some);
+      copy_entries(keys + index, counts + index, &waiting_keys_[at], &waiting_counts_[at]);
       ends_[segment] += std::min(end - index, kAtOnce);
       if (ends_[segment] + kAtOnce > bucket_size_) [[unlikely]] {
         empty_bucket(segment);

@@ -57,6 +57,7 @@ TEST(Layer, KeepsExactSumsWithEitherInstructions) {
   for (const std::uint32_t keys : {1U, 40U, Segment::kMostKeys, Segment::kMostKeys + 1, 200'000U}) {
     SCOPED_TRACE(keys);
     check(keys, Instructions::kPlain);
+    check(keys, std::min(Instructions::kAvx2, best_instructions()));
     check(keys, best_instructions());
   }
 }
