@@ -2,6 +2,10 @@
 
 #ifdef TALLYCAST_IPSEC_MB
 #include <intel-ipsec-mb.h>
+
+#include <optional>
+
+#include "protocol/wire/gcm_avx2.hpp"
 #else
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
@@ -43,8 +47,12 @@ struct Gcm::Cipher {
   gcm_context_data context{};
   aes_gcm_enc_dec_t encrypt = dispatch().gcm256_enc;
   aes_gcm_enc_dec_t decrypt = dispatch().gcm256_dec;
+  std::optional<GcmAvx2> own;
 
   Tag run(aes_gcm_enc_dec_t way, const std::uint8_t* nonce, Bytes clear, Bytes in, std::uint8_t* out) {
+    if (own) {
+      return way == encrypt ? own->encrypt(nonce, clear, in, out) : own->decrypt(nonce, clear, in, out);
+    }
     Tag tag{};
     way(&key, &context, out, in.data(), in.size(), nonce, clear.data(), clear.size(), tag.data(), tag.size());
     return tag;
@@ -53,6 +61,10 @@ struct Gcm::Cipher {
 
 Gcm::Gcm(const std::array<std::uint8_t, 32>& key) : cipher_(std::make_unique<Cipher>()) {
   IMB_AES256_GCM_PRE(&dispatch(), key.data(), &cipher_->key);
+  static const bool kIsOwnFaster = best_instructions() == Instructions::kAvx2 && GcmAvx2::is_supported();
+  if (kIsOwnFaster) {
+    cipher_->own.emplace(key);
+  }
 }
 
 Gcm::~Gcm() = default;
