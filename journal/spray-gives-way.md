@@ -1,0 +1,28 @@
+# A spray's backlog gives way
+
+## The problem
+
+With cores to spare, `spray` holds on the new steady path. On a fuller machine its worst flags took 93 to 257 ms. In a profile the ticks took 18 cores, all in real time at one priority, so a signal waited
+behind other replicas' backlogs. Taking counts out of the backlog, sending them and saving them was about half of what the spray cost. The benchmark's adders hold two ticks, and their overflow did not show.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Move the backlog to an ordinary thread. | Not built. The publisher would have two owners again, and each heavy tick a copy and a wake-up. |
+| Leave real time once the signal has left. | Not built. The replica's next signal would then wait for a starved thread. |
+| Skip the updates of a late tick. | Not built. The next tick makes up for them, and calls of `publish` would wait. |
+| **A heavy tick that has waited 2.5 ms for a core sends a quarter of what it could.** | Kept. The credit follows what is saved, so it shrinks for as long as most ticks wait. |
+
+It holds only in real time, where a wait shows that other such threads have the cores. A light tick never gives way, so a backlog drains at full pace once the spray is over.
+
+## What it gained
+
+We ran 200 replicas on 16 cores, with 44,000 keys a tick at 30 of them and then 7,000 at all. The trial had a bound of 3 ms, and no test of the tick's size.
+
+| | worst flag, ms | ticks late at p99, ms | fresh share |
+| --- | --- | --- | --- |
+| Before | 64, 77 | 21, 22 | 0.58, 0.61 |
+| After | 34 | 7 | 0.61 |
+
+`ASpraysBacklogGivesWayWhileTicksWaitForACore` sees about 210 updates with the rule and 525 without, where 660 are usual. We had first expected under 165, forgetting that a backlog may leave faster than usual.
