@@ -61,6 +61,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [one-wake-up](one-wake-up.md) | The fast thread publishes a light tick itself, and a reader takes in its own reply. |
 | [divided-meter](divided-meter.md) | An aggregator's keys are in four sectors, which threads share only in a heavy turn. |
 | [c-forwarding-plane](c-forwarding-plane.md) | C gets the detector's flags as bits, and followed totals from a thread of their own. |
+| [spray-gives-way](spray-gives-way.md) | A heavy tick that has waited for a core sends a quarter of what it could of its backlog. |
 | [one-owner](one-owner.md) | The fast thread owns the publisher of a replica that takes no updates, in place of standing in for the first. |
 | [fixed-cost-of-a-tick](fixed-cost-of-a-tick.md) | The fast thread takes the first one's light turns too. `epoll`, huge pages and prefetching gain nothing. |
 | [light-stream](light-stream.md) | The switch sends in three classes, and acknowledgments are split by blocks of publishers. |
