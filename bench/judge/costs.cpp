@@ -18,6 +18,9 @@ struct Sum {
   std::map<std::string, std::uint64_t> metrics;
   /// The mean over the run. On an overloaded machine a life's first and last measurements can come late.
   double cores = 0;
+  /// The most datagrams a second of any one life.
+  double most_sent = 0;
+  double most_received = 0;
 
   void add(const LifeEvidence& life, Duration length) {
     const Duration ran = std::min(life.usage.begin + life.usage.elapsed, length) - std::max(life.born, Duration{});
@@ -33,6 +36,9 @@ struct Sum {
     usage.peak_kib = std::max(usage.peak_kib, life.usage.peak_kib);
     for (const auto& [name, value] : life.metrics) {
       metrics[name] += value;
+      const double rate = static_cast<double>(value) / std::max(to_seconds(life.usage.elapsed), 1.0);
+      most_sent = name == "datagrams_sent" ? std::max(most_sent, rate) : most_sent;
+      most_received = name == "datagrams_received" ? std::max(most_received, rate) : most_received;
     }
   }
 
@@ -107,6 +113,8 @@ void Judge::add_costs(Report& report) const {
   for (const auto& [role, sum] : roles) {
     report.details.push_back(fmt::format("every {}: {}", tallycast::name_of(role), sum.describe(seconds)));
     report.details.push_back(fmt::format("every {} sent: {}", tallycast::name_of(role), sum.describe_sent(seconds)));
+    report.details.push_back(fmt::format("busiest {}: {:.0f} datagrams a second sent, {:.0f} received",
+                                         tallycast::name_of(role), sum.most_sent, sum.most_received));
   }
   if (const double elapsed = to_seconds(subscribers.usage.elapsed); elapsed > 0) {
     report.set("replica_cores", subscribers.cpu_seconds() / elapsed);

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "bench/workload/parallel.hpp"
 #include "runtime/cluster_file.hpp"
 
 namespace tallycast::bench {
@@ -13,11 +14,29 @@ constexpr Duration kJoinLimit = std::chrono::minutes(2);
 constexpr Duration kAnswerLimit = std::chrono::minutes(10);
 constexpr std::size_t kShortestSecret = 16;
 constexpr int kClockProbes = 100;
+/// So that one slow host does not hold up the run.
+constexpr Duration kLongestProbing = std::chrono::seconds(2);
+constexpr std::string_view kAskTime = "time?";
 
 struct Hello {
   std::uint64_t index = 0;
   ClusterKey agreement{};
 };
+
+ClockOffset probe_clock(Link& link) {
+  ClockOffset best{.error = Duration::max()};
+  const Time end = Clock::now() + kLongestProbing;
+  for (int probe = 0; probe < kClockProbes && Clock::now() < end; ++probe) {
+    const Time sent = Clock::now();
+    link.send(kAskTime);
+    const auto there = unpack<Time>(link.receive(sent + kAnswerLimit));
+    if (const Duration half = (Clock::now() - sent) / 2; half < best.error) {
+      best = {there - (sent + half), half};
+    }
+  }
+  link.send("enough");
+  return best;
+}
 
 }  // namespace
 
@@ -65,23 +84,15 @@ void Hosts::admit(const std::string& secret, const ClusterKey& agreement) {
 std::string Hosts::receive(Link& link) { return link.receive(Clock::now() + kAnswerLimit); }
 
 ClockOffset Hosts::measure_clock() {
-  ClockOffset best{.error = first_ ? Duration{} : Duration::max()};
-  for (Link& link : links_) {
-    for (int probe = 0; probe < kClockProbes; ++probe) {
-      if (first_) {
-        receive(link);
-        link.send(pack(Clock::now()));
-        continue;
-      }
-      const Time sent = Clock::now();
-      link.send("time?");
-      const auto there = unpack<Time>(receive(link));
-      if (const Duration half = (Clock::now() - sent) / 2; half < best.error) {
-        best = {there - (sent + half), half};
-      }
-    }
+  if (!first_) {
+    return probe_clock(links_.front());
   }
-  return best;
+  in_parallel(links_.size(), links_.size(), [this](std::size_t host) {
+    while (receive(links_[host]) == kAskTime) {
+      links_[host].send(pack(Clock::now()));
+    }
+  });
+  return {};
 }
 
 }  // namespace tallycast::bench
