@@ -205,10 +205,16 @@ Time FastLink::poll(Time now) {
   // Rates are light without their repeats, so they come straight from the switches, and from the leaves only in need.
   const std::uint8_t direct = has_leaves ? feeds & kRateFeed : feeds;
   const std::span pair = std::span(switches_).first(std::min(switches_.size(), kWays));
-  const bool pair_answers =
-      std::ranges::all_of(pair, [now](const Source& own) { return now - own.heard <= kMissedBeat; });
-  is_sound_ = pair_answers && !is_lossy_;
-  greet(pair_answers && (direct & kSignalFeed) == 0 ? pair : switches_, direct);
+  const auto is_prompt = [now](const Source& source) { return now - source.heard <= kMissedBeat; };
+  is_sound_ = std::ranges::all_of(pair, is_prompt) && !is_lossy_;
+  // Every further switch would bring all the rates again, just when the network is in trouble. So past the first few,
+  // it subscribes only at those that have answered.
+  const bool needs_all = (direct & kSignalFeed) != 0;
+  for (std::size_t index = 0, found = 0; index < switches_.size() && (needs_all || found < kWays); ++index) {
+    const Source& source = switches_[index];
+    greet({&source, 1}, needs_all || is_prompt(source) || index + found < 2 * kWays ? direct : std::uint8_t{kNoFeed});
+    found += is_prompt(source) ? 1 : 0;
+  }
   if (now >= due_) {
     greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);
     due_ = now + timers::kFastBeat;

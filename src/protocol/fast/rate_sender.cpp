@@ -69,7 +69,7 @@ std::vector<RateSender::Part> RateSender::parts_of(const RateReport& report, std
 
 /// A header is not encrypted, so the key keeps the name from telling who is flooded.
 Topic RateSender::name_of(const Part& part, Kind kind, Moment made) const {
-  if (part.gist.empty() || kind == Kind::kRatesAgain) {
+  if (part.gist.empty()) {
     return {};
   }
   const std::array<std::uint64_t, 3> scope{raw(kind), made.era, made.time_us / kNameLastsUs};

@@ -34,7 +34,10 @@ class RecentRises {
     const Entry& entry = entries_[raw(frame.topic()) % kKept];
     return is_named(frame) && entry.name == frame.topic() && now < entry.until;
   }
-  void add(const Frame& frame, Time now) { entries_[raw(frame.topic()) % kKept] = {frame.topic(), now + kSameRise}; }
+  void add(const Frame& frame, Time now) {
+    entries_[raw(frame.topic()) % kKept] = {frame.topic(),
+                                            now + (frame.kind() == Kind::kRatesAgain ? kSameRepeat : kSameRise)};
+  }
 
  private:
   struct Entry {
@@ -44,6 +47,8 @@ class RecentRises {
   static constexpr std::size_t kKept = 16;
   /// What comes later is a repeat, or another flood of the same keys.
   static constexpr Duration kSameRise = std::chrono::milliseconds(10);
+  /// A little less than the time between one meter's repeats.
+  static constexpr Duration kSameRepeat = std::chrono::milliseconds(2);
   std::array<Entry, kKept> entries_{};
 };
 

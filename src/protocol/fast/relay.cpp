@@ -88,6 +88,10 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
   }
   // Each further send of a rise would wake every replica again, so only those that lose frames get any.
   const bool is_copy = rises_.has(frame, now);
+  // A leaf gets each repeat from every meter by several ways, and each one that it passed would wake all its replicas.
+  if (is_copy && upstream_) {
+    return;
+  }
   Batch& batch = batch_of(is_copy ? Kind::kRatesAgain : kind);
   // After a long pause, the meters would still be reading old signals when flags are owed again.
   const bool is_old = kind == Kind::kSignal && context_->waited > timers::kFastSilence;

@@ -75,6 +75,7 @@ void ReplicaMachine::tell_keeper(bool has_saving_stopped, Time now) {
   news.made = state.is_registered ? publisher_.extent().first : Mark{};
   news.at = now;
   news.path = {link_.timeout(), link_.last_round_trip()};
+  news.shared_leaf = link_.shared_leaf();
   board_->publisher.publish();
   if (std::exchange(told_, state) != state) {
     board_->wake_keeper();

@@ -21,6 +21,9 @@ constexpr std::size_t kLeftToDigests = 3;
 /// What each page that is sent earns for sending others again. An echo is lost when the switch's output is full, and
 /// every resend fills that further, so past this share the replicas fetch what they lack.
 constexpr double kResentShare = 0.125;
+/// Replicas can get the pages of an ordinary multicast from each other, and the witness's link must keep room for
+/// saving. So each takes this much of the budget, which then allows 400 Mbit/s.
+constexpr double kCostOfMulticastPage = 12;
 
 }  // namespace
 
@@ -176,8 +179,9 @@ Time RollupSender::poll(const Feed::Situation& situation, Duration span, Time no
 
 void RollupSender::serve(NodeId to, const PageRequest& request, const Feed::Situation& situation, Budget& budget,
                          Time now) {
+  double cost = 1;
   const auto send = [&](NodeId node, Bytes frame) {
-    const bool may = budget.spend(1, now);
+    const bool may = budget.spend(cost, now);
     if (may) {
       context_->network.send(node, frame);
     }
@@ -193,6 +197,8 @@ void RollupSender::serve(NodeId to, const PageRequest& request, const Feed::Situ
     return;
   }
   kept->used = now;
+  const bool is_whole = Frame(kept->rollup.frame(0)).topic() >= rollup_topic(true, 0);
+  cost = kept->multicast && !is_whole ? kCostOfMulticastPage : cost;
   kept->rollup.for_each(request, [&](std::uint32_t page) {
     std::uint8_t& asked = kept->asked[page];
     asked = std::min<std::uint8_t>(asked, kAskersOfOneMulticast) + 1;

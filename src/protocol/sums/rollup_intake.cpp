@@ -18,6 +18,9 @@ constexpr std::size_t kWholesHeld = 6;
 constexpr std::size_t kClosedKept = 64;
 /// One train, and a little more.
 constexpr std::uint32_t kFewPages = 64;
+/// So few are not worth a wait for a neighbour to fetch them.
+constexpr std::size_t kMostFetchedAlone = 8;
+constexpr Duration kNeighbourTimeout = std::chrono::milliseconds(10);
 /// After this many pages from the sender, a peer is tried again.
 constexpr std::uint32_t kPagesFromSender = 512;
 /// It fetches pages this much faster than they are lost, at least, and no more slowly than the whole stream comes.
@@ -59,20 +62,14 @@ Time if_to_come(Time time, Time now) { return time > now ? time : kNever; }
 
 }  // namespace
 
-RollupIntake::RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, OnAdopted on_adopted)
+RollupIntake::RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, PageSources sources,
+                           OnAdopted on_adopted)
     : context_(&context),
       segments_(&segments),
       totals_(&totals),
       on_adopted_(std::move(on_adopted)),
-      served_(kPagesServedPerSecond, 2 * kPagesFromSender) {
-  const std::vector<NodeSpec>& replicas = context.cluster.replicas;
-  for (std::size_t index = 0; index < replicas.size(); ++index) {
-    if (replicas[index].takes == Takes::kSums && replicas[index].serves_peers && !replicas[index].retired &&
-        index != index_of(context.self)) {
-      peers_.push_back(node_id(Role::kReplica, index));
-    }
-  }
-}
+      sources_(std::move(sources)),
+      served_(kPagesServedPerSecond, 2 * kPagesFromSender) {}
 
 RollupIntake::Assembly* RollupIntake::open(NodeId sender, const SentRollup& shape, bool only_whole, Time now) {
   const auto found = std::ranges::find(assemblies_, shape.id, [](const Assembly& one) { return one.rollup.id(); });
@@ -127,6 +124,8 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
       return;
     }
     assembly->rollup.keep(page.index, frame.bytes());
+    sources_.pass_on(from, frame);
+    assembly->source_has_answered = assembly->source_has_answered || from == assembly->source;
     if (assembly->arrived++ == 0 && only_whole && assembly->sealed == kNever) {
       // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
       assembly->worth_fetching =
@@ -134,6 +133,7 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
     }
     if (is_fabric(from)) {
       multicast_at_ = now;
+      assembly->left_to_neighbours = assembly->left_to_neighbours == kNever ? kNever : now;
       assembly->was_multicast = assembly->was_multicast || page.index < page.head_pages || !totals_->takes_all() ||
                                 2 * assembly->arrived > page.pages;
     }
@@ -232,7 +232,7 @@ Duration RollupIntake::timeout_of(const Assembly& assembly, Duration of_link) co
   return found == timeouts_.end() ? of_link : std::max(of_link, found->second);
 }
 
-void RollupIntake::begin_pull(Assembly& assembly) {
+void RollupIntake::begin_pull(Assembly& assembly, PullPace& pace) {
   // Waiting for the head to name the other pages would cost a round trip.
   assembly.pulls_all = !assembly.head && !assembly.only_whole && assembly.sender == followed_ && totals_->takes_all();
   std::vector<std::uint32_t> wanted = assembly.missing;
@@ -242,7 +242,7 @@ void RollupIntake::begin_pull(Assembly& assembly) {
       wanted.push_back(page);
     }
   }
-  PagePull& pull = assembly.pull.emplace(pace_);
+  PagePull& pull = assembly.pull.emplace(pace);
   for (const std::uint32_t page : wanted) {
     pull.want(page);
   }
@@ -252,8 +252,45 @@ void RollupIntake::begin_pull(Assembly& assembly) {
     const auto missing = static_cast<double>(wanted.size());
     assembly.least_rate = std::max(kCatchingUp * missing, assembly.arrived + missing) / span.count();
     // The small rollups that follow the end of traffic must not slow down the last large one.
-    pace_.set_least_rate(std::ranges::max_element(assemblies_, {}, &Assembly::least_rate)->least_rate);
+    pace.set_least_rate(std::ranges::max_element(assemblies_, {}, &Assembly::least_rate)->least_rate);
   }
+}
+
+Time RollupIntake::ask(Assembly& assembly, PagePull& pull, Duration timeout, Time now) {
+  const auto has = [&](std::uint32_t page) { return assembly.rollup.has(page); };
+  if (const PageRequest request{assembly.rollup.id(), pull.next(has, timeout, now)}; !request.runs.empty()) {
+    context_->send(assembly.source, request);
+    ++context_->metrics.repair_requests_sent;
+    for (const PageRun& run : request.runs) {
+      assembly.asked_of_source += run.count;
+    }
+  }
+  assembly.progressed = std::min(pull.unanswered_since(), now);
+  return pull.due(timeout, now);
+}
+
+std::optional<Time> RollupIntake::fetch_nearby(Assembly& assembly, Duration timeout, Time now) {
+  if (assembly.left_to_neighbours == kNever) {
+    const bool begins = !assembly.pull;
+    if (begins) {
+      begin_pull(assembly, nearby_pace_);
+    }
+    PagePull& pull = *assembly.pull;
+    const bool has_lost = pull.expire(kNeighbourTimeout, now);
+    if (!has_lost || std::exchange(assembly.source_has_answered, false)) {
+      assembly.source = begins || has_lost ? sources_.neighbour() : assembly.source;
+      return ask(assembly, pull, kNeighbourTimeout, now);
+    }
+    assembly.pull.reset();
+    assembly.left_to_neighbours = now;
+  }
+  const Time turn = assembly.left_to_neighbours + sources_.wait(assembly.rollup.id(), timeout);
+  if (now >= turn || (assembly.head && assembly.missing.size() <= kMostFetchedAlone)) {
+    return std::nullopt;
+  }
+  assembly.pull.reset();
+  assembly.progressed = now;
+  return turn;
 }
 
 Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
@@ -261,9 +298,12 @@ Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
     return assembly.sealed;
   }
   const Duration timeout = timeout_of(assembly, of_link);
+  if (const std::optional<Time> due = sources_.has_neighbours() ? fetch_nearby(assembly, timeout, now) : std::nullopt) {
+    return *due;
+  }
   const bool begins = !assembly.pull;
   if (begins) {
-    begin_pull(assembly);
+    begin_pull(assembly, pace_);
   }
   PagePull& pull = *assembly.pull;
   const bool has_lost = pull.expire(timeout, now);
@@ -275,20 +315,11 @@ Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
     // A peer drops a rollup when the next replaces it, which is too soon for a far replica. One that is only far
     // from the sender turns to a peer when the sender does not answer.
     const bool is_near = (is_cut_off ? of_link : timeout) < sums::kLull;
-    const bool tries_peer = !peers_.empty() && (begins || !is_peer) && is_near;
-    assembly.source = tries_peer ? peers_[context_->random() % peers_.size()] : assembly.sender;
+    const bool tries_peer = (begins || !is_peer) && is_near;
+    assembly.source = (tries_peer ? sources_.peer() : std::nullopt).value_or(assembly.sender);
     assembly.asked_of_source = 0;
   }
-  const auto has = [&](std::uint32_t page) { return assembly.rollup.has(page); };
-  if (const PageRequest request{assembly.rollup.id(), pull.next(has, timeout, now)}; !request.runs.empty()) {
-    context_->send(assembly.source, request);
-    ++context_->metrics.repair_requests_sent;
-    for (const PageRun& run : request.runs) {
-      assembly.asked_of_source += run.count;
-    }
-  }
-  assembly.progressed = std::min(pull.unanswered_since(), now);
-  return pull.due(timeout, now);
+  return ask(assembly, pull, timeout, now);
 }
 
 RollupIntake::Assembly* RollupIntake::whole() {

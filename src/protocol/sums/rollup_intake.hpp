@@ -11,13 +11,14 @@
 
 #include "protocol/state/budget.hpp"
 #include "protocol/state/context.hpp"
+#include "protocol/sums/page_sources.hpp"
 #include "protocol/sums/rolled_totals.hpp"
 #include "protocol/sync/page_pull.hpp"
 
 namespace tallycast {
 
 /// A rollup's head is sent last, so nothing is asked for while pages may still be on their way. What is missing then
-/// is asked of a random peer, and of the sender if that fails. A replica that is behind completes each later rollup as
+/// is asked of neighbours, of a random peer, and of the sender. A replica that is behind completes each later rollup as
 /// it comes, and keeps it until it applies, because no sender keeps it for as long as a narrow link takes for a whole
 /// one.
 class RollupIntake {
@@ -25,7 +26,8 @@ class RollupIntake {
   /// Gets the sender and the head of each rollup that is adopted.
   using OnAdopted = std::function<void(NodeId, const RollupHead&, Time now)>;
 
-  RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, OnAdopted on_adopted);
+  RollupIntake(Context& context, const Segments& segments, RolledTotals& totals, PageSources sources,
+               OnAdopted on_adopted);
 
   void on_page(NodeId from, const Frame& frame, Time now);
   /// A witness says that it has finished sending this. `only_whole` if it is for replicas that catch up.
@@ -86,6 +88,9 @@ class RollupIntake {
     double least_rate = 0;
     NodeId source{};
     std::uint32_t asked_of_source = 0;
+    bool source_has_answered = false;
+    /// A neighbour had none of the pages either. It counts from then, or from the last that a neighbour fetched.
+    Time left_to_neighbours = kNever;
 
     [[nodiscard]] bool has_begun() const { return head && pull; }
   };
@@ -98,7 +103,11 @@ class RollupIntake {
   void close(std::list<Assembly>::iterator assembly);
   void seal(Assembly& assembly, Time at);
   [[nodiscard]] Duration timeout_of(const Assembly& assembly, Duration of_link) const;
-  void begin_pull(Assembly& assembly);
+  void begin_pull(Assembly& assembly, PullPace& pace);
+  /// Asks its source for what the pull allows.
+  Time ask(Assembly& assembly, PagePull& pull, Duration timeout, Time now);
+  /// Gives nothing once the neighbours have been no help.
+  std::optional<Time> fetch_nearby(Assembly& assembly, Duration timeout, Time now);
   Time fetch(Assembly& assembly, Duration of_link, Time now);
   /// The whole rollup that is on its way, or null.
   [[nodiscard]] Assembly* whole();
@@ -114,8 +123,7 @@ class RollupIntake {
   const Segments* segments_;
   RolledTotals* totals_;
   OnAdopted on_adopted_;
-  /// The other replicas that take all rollups.
-  std::vector<NodeId> peers_;
+  PageSources sources_;
   std::map<NodeId, Duration> timeouts_;
   /// Oldest first.
   std::list<Assembly> assemblies_;
@@ -130,6 +138,7 @@ class RollupIntake {
   bool needs_whole_ = true;
   Time wants_whole_since_ = kNever;
   PullPace pace_;
+  PullPace nearby_pace_;
   Budget served_;
 };
 

@@ -62,7 +62,8 @@ SumsTaker::SumsTaker(Context& context, const PublisherNews& publisher, Observer&
       witnesses_(kWitnesses) {
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
-    intake_.emplace(context, segments_, *totals_, std::bind_front(&SumsTaker::on_adopted, this));
+    intake_.emplace(context, segments_, *totals_, PageSources(context, publisher.shared_leaf),
+                    std::bind_front(&SumsTaker::on_adopted, this));
     peers_.emplace(context, publisher.path, segments_, *totals_, [this](Time now) {
       intake_->forget_all();
       on_advanced(true, now);

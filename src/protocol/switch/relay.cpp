@@ -12,6 +12,20 @@ void Relay::add(const Frame& frame) {
   }
 }
 
+bool Relay::add_fetched(NodeId from, const Frame& frame) {
+  const bool is_page = frame.kind() == Kind::kRollup && frame.topic() >= kFirstOwnTopic;
+  if (!is_page && (frame.kind() != Kind::kRepair || frame.sender() != from)) {
+    return false;
+  }
+  const std::size_t at = gathered_.size();
+  add(frame);
+  // The leaves below would take its old stamp for a late link.
+  if (is_page && gathered_.size() > at) {
+    Frame::set_stamp(&gathered_[at], {});
+  }
+  return true;
+}
+
 void Relay::answer(NodeId to, const Hello& hello, Time now) {
   context_->send(
       to,

@@ -16,6 +16,8 @@ class Relay {
 
   /// Keeps a copy until the next flush.
   void add(const Frame& frame);
+  /// The same for a replica's frame. False if it is neither a repair nor a rollup's page.
+  bool add_fetched(NodeId from, const Frame& frame);
   void answer(NodeId to, const Hello& hello, Time now);
   /// Sends what was added, and tells the subscribers if the switches that are heard have changed. Returns when
   /// to flush again.

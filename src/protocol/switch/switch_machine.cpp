@@ -54,9 +54,8 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = Frame::open(datagram);
-  // A replica hands its leaf the repairs that it has fetched, and the leaf copies them to its neighbours.
-  if (relay_ && frame && frame->kind() == Kind::kRepair && frame->sender() == from && role_of(from) == Role::kReplica) {
-    relay_->add(*frame);
+  // A replica hands its leaf the repairs and pages that it has fetched, and the leaf copies them to its neighbours.
+  if (relay_ && frame && role_of(from) == Role::kReplica && relay_->add_fetched(from, *frame)) {
     return;
   }
   if (!frame || !is_multicast(frame->kind()) || frame->layout() != context_->layout.tag()) {

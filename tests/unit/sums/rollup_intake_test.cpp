@@ -12,6 +12,8 @@
 namespace tallycast {
 namespace {
 
+constexpr std::optional<NodeId> kNoLeaf;
+
 using namespace std::chrono_literals;
 using rig::kStart;
 
@@ -21,7 +23,7 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
   rig::Peer replica(cluster, rig::replica(0));
   const Segments segments(replica.context.layout);
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
-  RollupIntake intake(replica.context, segments, totals, {});
+  RollupIntake intake(replica.context, segments, totals, {replica.context, kNoLeaf}, {});
   for (const std::size_t index : {0, 1}) {
     rig::Peer sender(cluster, node_id(Role::kWitness, index));
     // Each gets another id.
@@ -54,7 +56,8 @@ bool needs_whole_after(NodeId through, std::uint64_t reached) {
   rig::Peer stuck(cluster, node_id(Role::kWitness, 1));
   const Segments segments(replica.context.layout);
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
-  RollupIntake intake(replica.context, segments, totals, [](NodeId, const RollupHead&, Time) {});
+  RollupIntake intake(replica.context, segments, totals, {replica.context, kNoLeaf},
+                      [](NodeId, const RollupHead&, Time) {});
   // The rollups are of one stream.
   const auto bring = [&](NodeId by, rig::Peer& sender, std::uint64_t from, std::uint64_t to, Time now) {
     SavedVector vector;
@@ -135,7 +138,8 @@ class LostPages : public testing::Test {
   rig::Peer replica{cluster, rig::replica(0)};
   Segments segments{replica.context.layout};
   RolledTotals totals{segments, std::vector(segments.all().size(), true)};
-  RollupIntake intake{replica.context, segments, totals, [](NodeId, const RollupHead&, Time) {}};
+  RollupIntake intake{
+      replica.context, segments, totals, {replica.context, kNoLeaf}, [](NodeId, const RollupHead&, Time) {}};
   Time now = kStart;
 };
 

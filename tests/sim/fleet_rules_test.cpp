@@ -1,0 +1,124 @@
+// Among many switches and behind leaves, trouble must not multiply the datagrams that caused it.
+#include "sim/sums_script.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+constexpr std::size_t kNeighbours = 8;
+constexpr NodeId kL1 = node_id(Role::kLeaf, 1);
+
+class FleetRules : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, FleetRules, testing::Values(1, 2));
+
+bool is_behind_first_leaf(NodeId node) { return role_of(node) == Role::kReplica && index_of(node) < kNeighbours; }
+
+Match pages() { return of_kind({Kind::kRollup}); }
+
+void require(bool holds, const std::string& otherwise) {
+  if (!holds) {
+    throw Violation("P10", "{}", otherwise);
+  }
+}
+
+/// Eight replicas share the first leaf, and two the second.
+class Fleet : public SumsScript {
+ public:
+  explicit Fleet(std::size_t entries) : SumsScript(plan_for(entries)) {}
+
+  /// How many such datagrams are sent in that time.
+  std::size_t count(const Match& match, Duration length) {
+    std::size_t count = 0;
+    const Fabric::RuleId counter = fabric.drop(match & [&count](const Packet&) { return ++count == 0; });
+    run_for(length);
+    fabric.lift(counter);
+    return count;
+  }
+
+  /// The first leaf loses every other page from now on.
+  void lose_pages() {
+    fabric.drop(pages() & to({kL0}) & [this](const Packet& one) { return is_fabric(one.from) && ++offered_ % 2 == 0; });
+  }
+  [[nodiscard]] std::size_t lost() const { return offered_ / 2; }
+
+  void require_convergence() {
+    const std::uint64_t wholes = hosts.sum(&Metrics::snapshots_installed);
+    world.publishing = false;
+    run_for(50ms);
+    const Time drained = world.now();
+    run_for(kRecoveryBound);
+    for (std::size_t index = 1; index < kNeighbours; ++index) {
+      require(hosts.process(replica_id(index)).audit()->has_all_saved(drained), "a replica has stayed behind");
+    }
+    require(hosts.sum(&Metrics::snapshots_installed) == wholes, "a replica needed a whole rollup");
+  }
+
+ private:
+  static Plan plan_for(std::size_t entries) {
+    Plan plan = small_plan(kNeighbours + 2);
+    plan.seed = FleetRules::GetParam();
+    plan.cluster.switches.resize(8);
+    plan.cluster.leaves.resize(2);
+    plan.cluster.variables[0].keys = 200'000;
+    plan.cluster.tuning.replica_retain_bytes = plan.cluster.tuning.witness_retain_bytes = std::size_t{16} << 20U;
+    plan.inspections_per_read = 1000;
+    for (std::size_t index = 0; index < plan.topics.size(); ++index) {
+      plan.cluster.replicas[index].leaf = index < kNeighbours ? 0 : 1;
+    }
+    return with_sums(busy(std::move(plan), entries), 3);
+  }
+
+  std::size_t offered_ = 0;
+};
+
+TEST_P(FleetRules, ThePagesThatALeafLosesAreFetchedAboutOnce) {
+  Fleet sim(600);
+  sim.lose_pages();
+  const Match fetched = [](const Packet& one) {
+    return is_behind_first_leaf(one.to) && !is_behind_first_leaf(one.from) && !is_fabric(one.from);
+  };
+  const std::size_t count = sim.count(pages() & fetched, 2s);
+  EXPECT_GT(sim.lost(), 200U);
+  require(2 * count < 3 * sim.lost(), fmt::format("{} pages were fetched for {} lost", count, sim.lost()));
+  sim.require_convergence();
+}
+
+TEST_P(FleetRules, NeighboursTakeOverFromThoseThatCannotFetch) {
+  Fleet sim(600);
+  sim.lose_pages();
+  sim.fabric.drop(of_kind({Kind::kPageRequest}) & [](const Packet& one) { return index_of(one.from) % 4 != 1; });
+  sim.run_for(1s);
+  sim.require_convergence();
+}
+
+TEST_P(FleetRules, AReplicaThatAloneLosesPagesGetsThemFromItsNeighbours) {
+  Fleet sim(600);
+  sim.fabric.drop(pages() & from({kL0}) & to({kR1}) &
+                  [offered = 0](const Packet&) mutable { return ++offered % 3 == 0; });
+  const Match from_elsewhere = [](const Packet& one) {
+    return !is_behind_first_leaf(one.from) && !is_fabric(one.from);
+  };
+  require(sim.count(pages() & to({kR1}) & from_elsewhere, 2s) == 0, "it has fetched pages over the link");
+  sim.require_convergence();
+}
+
+TEST_P(FleetRules, AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore) {
+  Fleet sim(1);
+  sim.run_for(timers::kFastLapse);
+  sim.fabric.drop(from({kS0}) & to({kR0}) & of_kind({Kind::kFastWelcome}));
+  sim.run_for(500ms);
+  const Match with_the_rest = ~from({kS0, kS1, switch_id(2), kL0, kL1}) & ~to({kS0, kS1, switch_id(2), kL0, kL1});
+  const Match fast = (reports() & to({kR0})) | (of_kind({Kind::kFastHello}) & from({kR0}));
+  require(sim.count(fast & with_the_rest, 1s) == 0, "it deals with all the switches");
+}
+
+TEST_P(FleetRules, ALeafPassesEachRepeatOnceForAllMetersAndSwitches) {
+  Fleet sim(1);
+  sim.flood(Key{1}, 2, 30ms, kNeighbours + 2);
+  const std::size_t count = sim.count(of_kind({Kind::kRatesAgain}) & from({kL0}) & to({kR0}), 100ms);
+  EXPECT_GE(count, 8U);
+  require(count <= 20, fmt::format("{} repeats woke the replica", count));
+}
+
+}  // namespace
+}  // namespace tallycast::sim
