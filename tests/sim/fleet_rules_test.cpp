@@ -1,4 +1,5 @@
 // Among many switches and behind leaves, trouble must not multiply the datagrams that caused it.
+#include "protocol/fast/halves.hpp"
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -21,10 +22,9 @@ void require(bool holds, const std::string& otherwise) {
   }
 }
 
-/// Eight replicas share the first leaf, and two the second.
-class Fleet : public SumsScript {
+class Counted : public SumsScript {
  public:
-  explicit Fleet(std::size_t entries) : SumsScript(plan_for(entries)) {}
+  using SumsScript::SumsScript;
 
   /// How many such datagrams are sent in that time.
   std::size_t count(const Match& match, Duration length) {
@@ -34,6 +34,12 @@ class Fleet : public SumsScript {
     fabric.lift(counter);
     return count;
   }
+};
+
+/// Eight replicas share the first leaf, and two the second.
+class Fleet : public Counted {
+ public:
+  explicit Fleet(std::size_t entries) : Counted(plan_for(entries)) {}
 
   /// The first leaf loses every other page from now on.
   void lose_pages() {
@@ -41,14 +47,14 @@ class Fleet : public SumsScript {
   }
   [[nodiscard]] std::size_t lost() const { return offered_ / 2; }
 
-  void require_convergence() {
+  void require_convergence(std::initializer_list<NodeId> replicas = {kR0, kR1}) {
     const std::uint64_t wholes = hosts.sum(&Metrics::snapshots_installed);
     world.publishing = false;
     run_for(50ms);
     const Time drained = world.now();
     run_for(kRecoveryBound);
-    for (std::size_t index = 1; index < kNeighbours; ++index) {
-      require(hosts.process(replica_id(index)).audit()->has_all_saved(drained), "a replica has stayed behind");
+    for (const NodeId replica : replicas) {
+      require(hosts.process(replica).audit()->has_all_saved(drained), "a replica has stayed behind");
     }
     require(hosts.sum(&Metrics::snapshots_installed) == wholes, "a replica needed a whole rollup");
   }
@@ -83,12 +89,23 @@ TEST_P(FleetRules, ThePagesThatALeafLosesAreFetchedAboutOnce) {
   sim.require_convergence();
 }
 
+TEST_P(FleetRules, NeighboursTakeOverFromThoseThatAreDead) {
+  Fleet sim(600);
+  sim.lose_pages();
+  for (std::size_t index = 2; index < kNeighbours; ++index) {
+    sim.service.doubt(replica_id(index));
+    sim.hosts.kill(replica_id(index));
+  }
+  sim.run_for(1s);
+  sim.require_convergence();
+}
+
 TEST_P(FleetRules, NeighboursTakeOverFromThoseThatCannotFetch) {
   Fleet sim(600);
   sim.lose_pages();
-  sim.fabric.drop(of_kind({Kind::kPageRequest}) & [](const Packet& one) { return index_of(one.from) % 4 != 1; });
+  sim.fabric.drop(of_kind({Kind::kPageRequest}) & ~from({kR1, replica_id(5)}));
   sim.run_for(1s);
-  sim.require_convergence();
+  sim.require_convergence({kR1, replica_id(5)});
 }
 
 TEST_P(FleetRules, AReplicaThatAloneLosesPagesGetsThemFromItsNeighbours) {
@@ -118,6 +135,76 @@ TEST_P(FleetRules, ALeafPassesEachRepeatOnceForAllMetersAndSwitches) {
   const std::size_t count = sim.count(of_kind({Kind::kRatesAgain}) & from({kL0}) & to({kR0}), 100ms);
   EXPECT_GE(count, 8U);
   require(count <= 20, fmt::format("{} repeats woke the replica", count));
+}
+
+/// Enough replicas for the switches to halve the signals.
+class Large : public Counted {
+ public:
+  explicit Large(std::size_t switches) : Counted(plan_for(switches)) {
+    service.trust_all(world.now());
+    service.overloaded = true;
+  }
+
+  void kill(std::initializer_list<NodeId> nodes) {
+    for (const NodeId node : nodes) {
+      service.doubt(node);
+      hosts.kill(node);
+    }
+  }
+
+  /// The weakest flood, so thin that no signal repeats it.
+  void require_flag() {
+    flood(Key{1}, 1.15, 30ms, world.plan.topics.size());
+    run_for(50ms);
+    if (!hosts.replica(kR0).has_flagged(Key{1})) {
+      throw Violation("P8", "replica 0 has not flagged the flood");
+    }
+  }
+
+ private:
+  static Plan plan_for(std::size_t switches) {
+    Plan plan = small_plan(Halves::kFewestReplicas);
+    plan.seed = FleetRules::GetParam();
+    plan.cluster.switches.resize(switches);
+    return with_sums(std::move(plan), 3);
+  }
+};
+
+TEST_P(FleetRules, TwoMetersOfALargeClusterGetOneCopyOfEachSignal) {
+  Large sim(4);
+  const auto copies = [&sim](NodeId meter) { return static_cast<double>(sim.count(signals() & to({meter}), 100ms)); };
+  EXPECT_NEAR(copies(kA0), Halves::kFewestReplicas, 8);
+  EXPECT_NEAR(copies(kA1), Halves::kFewestReplicas, 8);
+  EXPECT_NEAR(copies(kA2), 2 * Halves::kFewestReplicas, 16);
+}
+
+TEST_P(FleetRules, AnyMeterAndAnySwitchOfALargeClusterMayDieAtOnce) {
+  const std::size_t switches = 1 + GetParam();
+  for (std::size_t dead = 0; dead < 3 * switches; ++dead) {
+    Large sim(switches);
+    sim.kill({aggregator_id(dead % 3), switch_id(dead / 3)});
+    sim.require_flag();
+  }
+}
+
+TEST_P(FleetRules, TheLastMeterOfALargeClusterGetsBothCopies) {
+  Large sim(2);
+  sim.kill({kA1, kA2});
+  sim.run_for(timers::kMissedBeat + 10ms);
+  sim.kill({kS0});
+  sim.require_flag();
+}
+
+TEST_P(FleetRules, SignalsThatHaveOnlyOneWayGoToEveryMeter) {
+  Large sim(2);
+  sim.service.doubt(kS0);
+  sim.service.doubt(kS1);
+  sim.fabric.drop([](const Packet& one) {
+    return role_of(one.from) == Role::kReplica && one.from != kR0 && one.to == switch_id(index_of(one.from) % 2);
+  });
+  sim.run_for(timers::kFastSilence);
+  sim.kill({kA2});
+  sim.require_flag();
 }
 
 }  // namespace

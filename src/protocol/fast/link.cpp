@@ -11,7 +11,6 @@
 namespace tallycast {
 namespace {
 
-constexpr Duration kMissedBeat = timers::kFastBeat * 3 / 2;
 /// A node that has only just learned the time steps as it finds the quickest round trip, and steps towards the others.
 constexpr Duration kSettling = std::chrono::seconds(1);
 constexpr Duration kHarmlessStep = std::chrono::microseconds(400);
@@ -124,7 +123,7 @@ void FastLink::note_loss(Source& source, const FastWelcome& welcome, bool was_kn
   if (was_known && !std::ranges::binary_search(beats_, welcome.asked)) {
     return;
   }
-  if (was_known && welcome.asked - std::max(source.asked, paused_until_) > kMissedBeat) {
+  if (was_known && welcome.asked - std::max(source.asked, paused_until_) > timers::kMissedBeat) {
     lossy_until_ = now + timers::kLossKept;
   }
   source.asked = std::max(source.asked, welcome.asked);
@@ -184,6 +183,24 @@ FastHello FastLink::hello_to(const Source& source, std::uint8_t feeds, Time now)
   return hello;
 }
 
+void FastLink::greet_switches(std::uint8_t feeds, Time now) {
+  const bool needs_all = (feeds & kSignalFeed) != 0;
+  const std::size_t all = switches_.size();
+  const auto is_prompt = [&](std::size_t index) { return switches_[index % all].is_prompt(now); };
+  for (std::size_t index = 0, found = 0; index < all && (needs_all || found < kWays); ++index) {
+    // Every further switch would bring all the rates again, just when the network is in trouble. So past the first
+    // few, it subscribes only at those that have answered.
+    const bool subscribes = needs_all || is_prompt(index) || index + found < 2 * kWays;
+    const bool hears_neighbours = role_of(context_->self) == Role::kReplica
+                                      ? is_prompt(0) && is_prompt(1)
+                                      : is_prompt(index + all - 1) && is_prompt(index) && is_prompt(index + 1);
+    FastHello hello = hello_to(switches_[index], subscribes ? feeds : std::uint8_t{kNoFeed}, now);
+    hello.feeds |= hears_neighbours ? kHearsNeighbours : kNoFeed;
+    context_->send(switches_[index].node, hello);
+    found += is_prompt(index) ? 1 : 0;
+  }
+}
+
 Time FastLink::poll(Time now) {
   if (now >= starved_at_) {
     starved_at_ = kNever;
@@ -193,11 +210,6 @@ Time FastLink::poll(Time now) {
     return std::min({due_, extra_at_, starved_at_});
   }
   paused_until_ = now - due_ > timers::kFastDoze && due_ != kLongAgo ? now : paused_until_;
-  const auto greet = [&](std::span<const Source> sources, std::uint8_t feeds) {
-    for (const Source& source : sources) {
-      context_->send(source.node, hello_to(source, feeds, now));
-    }
-  };
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
                           std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
   is_lossy_ = now < lossy_until_ || !hears_a_switch(now);
@@ -205,18 +217,13 @@ Time FastLink::poll(Time now) {
   // Rates are light without their repeats, so they come straight from the switches, and from the leaves only in need.
   const std::uint8_t direct = has_leaves ? feeds & kRateFeed : feeds;
   const std::span pair = std::span(switches_).first(std::min(switches_.size(), kWays));
-  const auto is_prompt = [now](const Source& source) { return now - source.heard <= kMissedBeat; };
-  is_sound_ = std::ranges::all_of(pair, is_prompt) && !is_lossy_;
-  // Every further switch would bring all the rates again, just when the network is in trouble. So past the first few,
-  // it subscribes only at those that have answered.
-  const bool needs_all = (direct & kSignalFeed) != 0;
-  for (std::size_t index = 0, found = 0; index < switches_.size() && (needs_all || found < kWays); ++index) {
-    const Source& source = switches_[index];
-    greet({&source, 1}, needs_all || is_prompt(source) || index + found < 2 * kWays ? direct : std::uint8_t{kNoFeed});
-    found += is_prompt(source) ? 1 : 0;
-  }
+  is_sound_ = std::ranges::all_of(pair, [now](const Source& own) { return own.is_prompt(now); }) && !is_lossy_;
+  greet_switches(direct, now);
   if (now >= due_) {
-    greet(leaves_, !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed);
+    const std::uint8_t of_leaves = !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed;
+    for (const Source& leaf : leaves_) {
+      context_->send(leaf.node, hello_to(leaf, of_leaves, now));
+    }
     due_ = now + timers::kFastBeat;
     beats_.erase(beats_.begin(), std::ranges::lower_bound(beats_, now - timers::kFastLapse));
     beats_.push_back(now);

@@ -64,6 +64,7 @@ class FastLink {
     std::uint32_t keeper = 0;
 
     [[nodiscard]] bool answers(Time now) const { return now - heard <= timers::kFastSilence; }
+    [[nodiscard]] bool is_prompt(Time now) const { return now - heard <= timers::kMissedBeat; }
   };
 
   void note_loss(Source& source, const FastWelcome& welcome, bool was_known, Time now);
@@ -71,6 +72,8 @@ class FastLink {
   /// The keeper's switch has restarted, and left this node with a time that may cost flags.
   [[nodiscard]] bool is_stranded(const Reckoning& time) const;
   [[nodiscard]] FastHello hello_to(const Source& source, std::uint8_t feeds, Time now) const;
+  /// In their order, until two have answered, unless it takes signals from them.
+  void greet_switches(std::uint8_t feeds, Time now);
   /// The others may have the same step still to take, and their errors do not show it. So this node's signals do.
   void note_step(const CommonTime& before, Duration span, Time now);
 

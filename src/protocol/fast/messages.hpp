@@ -20,6 +20,8 @@ enum Feeds : std::uint8_t {
   kRepeatFeed = 4,
   /// A new keeper of the time. The one that the Hello names has restarted, and has left the node unsure.
   kNewKeeper = 8,
+  /// The switches that carry the other copies of this one's signals answer the node, as this one does. See Halves.
+  kHearsNeighbours = 16,
 };
 
 struct FastHello {

@@ -92,7 +92,8 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
   if (is_copy && upstream_) {
     return;
   }
-  Batch& batch = batch_of(is_copy ? Kind::kRatesAgain : kind);
+  const bool is_halved = kind == Kind::kSignal && halves_.spares_signals_of(from, now);
+  Batch& batch = is_halved ? halved_ : batch_of(is_copy ? Kind::kRatesAgain : kind);
   // After a long pause, the meters would still be reading old signals when flags are owed again.
   const bool is_old = kind == Kind::kSignal && context_->waited > timers::kFastSilence;
   if (is_old || batch.frames.size() > kMostBatchBytes) {
@@ -113,8 +114,12 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
 }
 
 void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
-  for (const auto& [feed, audience] :
-       {std::pair(kSignalFeed, &for_signals_), {kRateFeed, &for_rates_}, {kRepeatFeed, &for_repeats_}}) {
+  halves_.on_hello(from, hello, now);
+  const Feeds half = from == halves_.spared() ? kNoFeed : kSignalFeed;
+  for (const auto& [feed, audience] : {std::pair(kSignalFeed, &for_signals_),
+                                       {half, &for_half_},
+                                       {kRateFeed, &for_rates_},
+                                       {kRepeatFeed, &for_repeats_}}) {
     if ((hello.feeds & feed) != 0) {
       audience->renew(from, trunk_size(*context_, from, hello.route_bytes), now);
     }
@@ -169,6 +174,7 @@ Time FastRelay::send_rises(Time now) {
 Time FastRelay::poll(Time now) {
   Time next =
       std::min({send_rises(now), send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),
+                send(halved_, for_half_.ports(now), TrafficClass::kUpdates, now),
                 send(batch_of(Kind::kRatesLater), for_rates_.ports(now), TrafficClass::kBulk, now),
                 send(batch_of(Kind::kRatesAgain), for_repeats_.ports(now), TrafficClass::kBulk, now)});
   if (upstream_) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/fast/halves.hpp"
 #include "protocol/fast/link.hpp"
 #include "protocol/fast/recent_tags.hpp"
 
@@ -82,7 +83,11 @@ class FastRelay final : public Machine {
   std::optional<FastLink> upstream_;
   RecentTags passed_;
   RecentRises rises_;
+  Halves halves_{*context_};
   Audience for_signals_;
+  /// The same without the meter that Halves spares, and the signals that it is spared.
+  Audience for_half_;
+  Batch halved_;
   Audience for_rates_;
   Audience for_repeats_;
   /// By kind, since a whole train goes to the socket of its first frame.

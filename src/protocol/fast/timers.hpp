@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// A node greets every switch this often, and an idle replica signals this often. It bounds how long a restarted switch
 /// carries nothing.
 inline constexpr Duration kFastBeat = 100ms;
+/// One answer or Hello has been lost by then.
+inline constexpr Duration kMissedBeat = kFastBeat * 3 / 2;
 /// A switch, leaf or ingress that has missed three beats is silent.
 inline constexpr Duration kFastSilence = 3 * kFastBeat;
 /// A long path may be a queue that has never emptied. So a node whose time rests on one greets this often, as does one

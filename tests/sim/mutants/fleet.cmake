@@ -1,0 +1,14 @@
+# Trouble does not multiply datagrams.
+mutant(all_neighbours_fetch ThePagesThatALeafLosesAreFetchedAboutOnce P10 sums/page_sources.cpp "std::bit_width(turn)" "0")
+mutant(pages_not_passed_on ThePagesThatALeafLosesAreFetchedAboutOnce P10 sums/page_sources.cpp
+       "context_->network.send(*leaf, page.bytes());" "")
+mutant(one_neighbour_fetches NeighboursTakeOverFromThoseThatAreDead P10 sums/page_sources.cpp "std::bit_width(turn)"
+       "1000 * turn")
+mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/link.cpp "found < kWays)"
+       "found < kWays || !is_sound_)")
+mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 fast/relay.cpp "is_copy && upstream_" "false")
+
+# A meter does without a copy of a signal only while another meter has it.
+mutant(last_switch_halves AnyMeterAndAnySwitchOfALargeClusterMayDieAtOnce P8 fast/halves.cpp "!is_of_both && " "")
+mutant(lone_meter_halved TheLastMeterOfALargeClusterGetsBothCopies P8 fast/halves.cpp "{kEven, kOdd, kBoth}" "{*spared_}")
+mutant(only_copy_halved SignalsThatHaveOnlyOneWayGoToEveryMeter P8 fast/halves.cpp "agrees(replica) && " "")
