@@ -36,7 +36,7 @@ Duration PageSources::wait(std::uint64_t rollup, Duration timeout) const {
 
 void PageSources::pass_on(NodeId from, const Frame& page) const {
   if (const std::optional<NodeId> leaf = *leaf_;
-      leaf && has_neighbours() && !is_fabric(from) && !std::ranges::binary_search(neighbours_, from)) {
+      leaf && !is_fabric(from) && !std::ranges::binary_search(neighbours_, from)) {
     context_->network.send(*leaf, page.bytes());
   }
 }

@@ -124,7 +124,9 @@ void RollupIntake::on_page(NodeId from, const Frame& frame, Time now) {
       return;
     }
     assembly->rollup.keep(page.index, frame.bytes());
-    sources_.pass_on(from, frame);
+    if (is_shared(*assembly)) {
+      sources_.pass_on(from, frame);
+    }
     assembly->source_has_answered = assembly->source_has_answered || from == assembly->source;
     if (assembly->arrived++ == 0 && only_whole && assembly->sealed == kNever) {
       // A replica that joins late does better to wait for the next multicast than to fetch most of this one alone.
@@ -298,7 +300,7 @@ Time RollupIntake::fetch(Assembly& assembly, Duration of_link, Time now) {
     return assembly.sealed;
   }
   const Duration timeout = timeout_of(assembly, of_link);
-  if (const std::optional<Time> due = sources_.has_neighbours() ? fetch_nearby(assembly, timeout, now) : std::nullopt) {
+  if (const std::optional<Time> due = is_shared(assembly) ? fetch_nearby(assembly, timeout, now) : std::nullopt) {
     return *due;
   }
   const bool begins = !assembly.pull;

@@ -106,6 +106,10 @@ class RollupIntake {
   void begin_pull(Assembly& assembly, PullPace& pace);
   /// Asks its source for what the pull allows.
   Time ask(Assembly& assembly, PagePull& pull, Duration timeout, Time now);
+  /// The leaf may have lost its pages. Of one that no switch has carried, every replica fetches a part and serves it.
+  [[nodiscard]] bool is_shared(const Assembly& assembly) const {
+    return sources_.has_neighbours() && !assembly.was_given_up;
+  }
   /// Gives nothing once the neighbours have been no help.
   std::optional<Time> fetch_nearby(Assembly& assembly, Duration timeout, Time now);
   Time fetch(Assembly& assembly, Duration of_link, Time now);
