@@ -129,12 +129,26 @@ TEST_P(FleetRules, AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore) {
   require(sim.count(fast & with_the_rest, 1s) == 0, "it deals with all the switches");
 }
 
+TEST_P(FleetRules, AnswersThatAreOnlyLateBringNoRepeats) {
+  Fleet sim(1);
+  sim.run_for(timers::kLossAssumed + 100ms);
+  // At every other beat or so, the replica then greets a third switch.
+  for (int spell = 0; spell < 10; ++spell) {
+    const Fabric::RuleId queue = sim.fabric.hold(from({kS0}) & to({kR0}) & of_kind({Kind::kFastWelcome}));
+    sim.run_for(190ms);
+    sim.fabric.lift(queue);
+  }
+  sim.run_for(timers::kFastLapse);
+  sim.flood(Key{1}, 2, 30ms, kNeighbours + 2);
+  require(sim.count(of_kind({Kind::kRatesAgain}) & to({kR0}), 100ms) == 0, "it takes the repeats");
+}
+
 TEST_P(FleetRules, ALeafPassesEachRepeatOnceForAllMetersAndSwitches) {
   Fleet sim(1);
   sim.flood(Key{1}, 2, 30ms, kNeighbours + 2);
   const std::size_t count = sim.count(of_kind({Kind::kRatesAgain}) & from({kL0}) & to({kR0}), 100ms);
   EXPECT_GE(count, 8U);
-  require(count <= 20, fmt::format("{} repeats woke the replica", count));
+  require(count <= 12, fmt::format("{} repeats woke the replica", count));
 }
 
 /// Enough replicas for the switches to halve the signals.

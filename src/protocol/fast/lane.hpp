@@ -34,8 +34,8 @@ class FastLane final : public Machine {
 
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
-  /// A silent switch does not keep it awake, since rises wake it through either one.
-  [[nodiscard]] bool dozes() const override { return !link_.is_lossy(); }
+  /// Neither loss nor a silent switch keeps it awake, since rises and their repeats wake it.
+  [[nodiscard]] bool dozes() const override { return !link_.seeks_time(); }
   [[nodiscard]] NodeStatus status(Time now) const override;
 
  private:

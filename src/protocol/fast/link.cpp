@@ -16,6 +16,7 @@ constexpr Duration kSettling = std::chrono::seconds(1);
 constexpr Duration kHarmlessStep = std::chrono::microseconds(400);
 /// A node with no keeper strays by about one part in this many.
 constexpr int kCoastingDivisor = 20'000;
+constexpr Duration kSurelyDead = std::chrono::seconds(1);
 /// A longer signal tells of many floods, and its tick is heavy.
 constexpr std::size_t kMostSpareFrames = 2;
 
@@ -64,6 +65,7 @@ FastLink::FastLink(Context& context, Time now)
     : context_(&context),
       run_(context.random()),
       home_(home_switch(context)),
+      started_(now),
       lossy_until_(now + timers::kLossAssumed) {
   const std::size_t switches = context.cluster.switches.size();
   for (std::size_t step = 0; step < switches; ++step) {
@@ -183,21 +185,39 @@ FastHello FastLink::hello_to(const Source& source, std::uint8_t feeds, Time now)
   return hello;
 }
 
+/// A replica that misses answers is most likely overloaded, so it must not turn to every switch for more datagrams.
+std::size_t FastLink::switches_in_use(Time now) const {
+  std::size_t used = 0;
+  for (std::size_t prompt = 0, alive = 0; used < switches_.size() && prompt < kWays; ++used) {
+    if (used >= 2 * kWays && prompt > 0 && alive >= kWays) {
+      break;
+    }
+    prompt += switches_[used].is_prompt(now) ? 1 : 0;
+    alive += now - switches_[used].heard <= kSurelyDead ? 1 : 0;
+  }
+  return used;
+}
+
 void FastLink::greet_switches(std::uint8_t feeds, Time now) {
   const bool needs_all = (feeds & kSignalFeed) != 0;
   const std::size_t all = switches_.size();
+  const std::size_t used = needs_all ? all : switches_in_use(now);
   const auto is_prompt = [&](std::size_t index) { return switches_[index % all].is_prompt(now); };
-  for (std::size_t index = 0, found = 0; index < all && (needs_all || found < kWays); ++index) {
-    // Every further switch would bring all the rates again, just when the network is in trouble. So past the first
-    // few, it subscribes only at those that have answered.
-    const bool subscribes = needs_all || is_prompt(index) || index + found < 2 * kWays;
+  for (std::size_t index = 0; index < used; ++index) {
+    // Past the first few, it only looks for one that answers.
+    const bool subscribes = needs_all || index < 2 * kWays || is_prompt(index);
     const bool hears_neighbours = role_of(context_->self) == Role::kReplica
                                       ? is_prompt(0) && is_prompt(1)
                                       : is_prompt(index + all - 1) && is_prompt(index) && is_prompt(index + 1);
-    FastHello hello = hello_to(switches_[index], subscribes ? feeds : std::uint8_t{kNoFeed}, now);
-    hello.feeds |= hears_neighbours ? kHearsNeighbours : kNoFeed;
-    context_->send(switches_[index].node, hello);
-    found += is_prompt(index) ? 1 : 0;
+    if (subscribes || now >= due_) {
+      FastHello hello = hello_to(switches_[index], subscribes ? feeds : std::uint8_t{kNoFeed}, now);
+      hello.feeds |= hears_neighbours ? kHearsNeighbours : kNoFeed;
+      context_->send(switches_[index].node, hello);
+    }
+  }
+  // A beat that it has left out is no loss.
+  for (std::size_t index = used; index < all && now >= due_; ++index) {
+    switches_[index].asked = now;
   }
 }
 
@@ -212,12 +232,13 @@ Time FastLink::poll(Time now) {
   paused_until_ = now - due_ > timers::kFastDoze && due_ != kLongAgo ? now : paused_until_;
   const bool has_leaves = leaves_.size() == kWays && now > direct_until_ &&
                           std::ranges::any_of(leaves_, [now](const Source& leaf) { return leaf.answers(now); });
-  is_lossy_ = now < lossy_until_ || !hears_a_switch(now);
-  const std::uint8_t feeds = is_lossy_ || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
+  seeks_time_ = now < started_ + kSettling || !hears_a_switch(now);
+  const bool is_lossy = now < lossy_until_ || !hears_a_switch(now);
+  const std::uint8_t feeds = is_lossy || is_fabric(context_->self) ? feeds_ : feeds_ & ~kRepeatFeed;
   // Rates are light without their repeats, so they come straight from the switches, and from the leaves only in need.
   const std::uint8_t direct = has_leaves ? feeds & kRateFeed : feeds;
   const std::span pair = std::span(switches_).first(std::min(switches_.size(), kWays));
-  is_sound_ = std::ranges::all_of(pair, [now](const Source& own) { return own.is_prompt(now); }) && !is_lossy_;
+  is_sound_ = std::ranges::all_of(pair, [now](const Source& own) { return own.is_prompt(now); }) && !is_lossy;
   greet_switches(direct, now);
   if (now >= due_) {
     const std::uint8_t of_leaves = !is_sound_ || is_fabric(context_->self) ? feeds : feeds & kSignalFeed;

@@ -47,11 +47,10 @@ class FastLink {
   [[nodiscard]] std::vector<NodeId> alternate_switches(std::size_t side, Time now) const;
   [[nodiscard]] CommonTime common(Time now) const { return clock_.common(now); }
   [[nodiscard]] bool hears_a_switch(Time now) const;
-  /// As of the last Hellos, both of its switches answer and nothing is lost. So it needs no spare copy of anything.
+  /// As of the last Hellos, both of its switches answer and nothing is lost.
   [[nodiscard]] bool is_sound() const { return is_sound_; }
-  /// As of the last Hellos, it has lost an answer lately, or hears no switch. So any copy of a rise may be its only
-  /// one.
-  [[nodiscard]] bool is_lossy() const { return is_lossy_; }
+  /// As of the last Hellos, it has just started or hears no switch, so a Welcome must not wait.
+  [[nodiscard]] bool seeks_time() const { return seeks_time_; }
 
  private:
   struct Source {
@@ -72,7 +71,8 @@ class FastLink {
   /// The keeper's switch has restarted, and left this node with a time that may cost flags.
   [[nodiscard]] bool is_stranded(const Reckoning& time) const;
   [[nodiscard]] FastHello hello_to(const Source& source, std::uint8_t feeds, Time now) const;
-  /// In their order, until two have answered, unless it takes signals from them.
+  /// How many it greets, from the first, unless it takes signals from them.
+  [[nodiscard]] std::size_t switches_in_use(Time now) const;
   void greet_switches(std::uint8_t feeds, Time now);
   /// The others may have the same step still to take, and their errors do not show it. So this node's signals do.
   void note_step(const CommonTime& before, Duration span, Time now);
@@ -95,11 +95,12 @@ class FastLink {
   /// When signals that were flowing through the leaves count as stopped, and until when the switches are then asked.
   Time starved_at_ = kNever;
   Time direct_until_ = kLongAgo;
+  Time started_;
   Time lossy_until_;
   /// When its Hellos were last late, which is no loss.
   Time paused_until_ = kLongAgo;
   bool is_sound_ = false;
-  bool is_lossy_ = true;
+  bool seeks_time_ = true;
   CommonClock clock_;
   /// The last keeper whose switch was seen to restart.
   std::uint32_t ended_keeper_ = 0;

@@ -121,7 +121,10 @@ void RateSender::repeat(Rises& rises, Time now) {
   for (const auto& [peak, until] : rises.recent) {
     report.peaks.push_back(peak);
   }
-  const std::vector<Part> parts = parts_of(report, {}, now);
+  std::vector<Part> parts = parts_of(report, {}, now);
+  if (Buffer& gist = parts.front().gist; !gist.empty()) {
+    Writer{gist}((rises.recent.front().second - now + (timers::kRepeatInterval / 2)) / timers::kRepeatInterval);
+  }
   // The last repeat goes to all, for the sake of a replica that has lost nothing before.
   const auto ends = [now](const auto& rise) { return rise.second < now + (timers::kRepeatInterval / 2); };
   const bool is_last = std::erase_if(rises.recent, ends) > 0;

@@ -44,11 +44,11 @@ class RecentRises {
     Topic name{};
     Time until;
   };
-  static constexpr std::size_t kKept = 16;
+  static constexpr std::size_t kKept = 64;
   /// What comes later is a repeat, or another flood of the same keys.
   static constexpr Duration kSameRise = std::chrono::milliseconds(10);
-  /// A little less than the time between one meter's repeats.
-  static constexpr Duration kSameRepeat = std::chrono::milliseconds(2);
+  /// Each repeat of a rise has a name of its own.
+  static constexpr Duration kSameRepeat = std::chrono::milliseconds(100);
   std::array<Entry, kKept> entries_{};
 };
 

@@ -450,6 +450,11 @@ Time RollupIntake::poll(Duration timeout, bool is_starved, Time now) {
   return next;
 }
 
+bool RollupIntake::awaits_neighbours() const {
+  return std::ranges::none_of(assemblies_, [](const Assembly& one) { return one.pull.has_value(); }) &&
+         std::ranges::any_of(assemblies_, [](const Assembly& one) { return one.left_to_neighbours != kNever; });
+}
+
 bool RollupIntake::is_behind(Duration timeout, Time now) const {
   return needs_whole_ || std::ranges::any_of(assemblies_, [&](const Assembly& one) {
            return one.pull && now - timers::kBehind - (2 * timeout_of(one, timeout)) > one.sealed;

@@ -43,6 +43,8 @@ class RollupIntake {
 
   /// When a poll could first take the head of a rollup for lost. No page would wake the replica for that.
   [[nodiscard]] Time misses_head_at(Duration timeout, Time now) const;
+  /// It asks for nothing, and waits for the pages that a neighbour fetches.
+  [[nodiscard]] bool awaits_neighbours() const;
   /// The next poll adopts nothing.
   [[nodiscard]] bool is_settled() const { return !unsettled_; }
   /// When it last adopted a rollup, or got a page of an ordinary one.

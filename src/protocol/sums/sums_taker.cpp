@@ -319,7 +319,7 @@ Time SumsTaker::poll(Time now) {
     const auto replies = [&](const Witness& one) { return answers(one, now); };
     const Time peers = peers_->poll(
         caught_up_ && publisher_->state.has_saving_stopped && std::ranges::none_of(witnesses_, replies), now);
-    is_fetching_ = next != kNever || peers_->is_busy();
+    is_fetching_ = (next != kNever && !intake_->awaits_neighbours()) || peers_->is_busy();
     // Which rollup is best to fetch changes as time passes.
     const Time keen = is_fetching_ ? now + (sums::kKeenPoll / 2) : kNever;
     next = std::min({next, peers, keen, intake_->misses_head_at(publisher_->path.timeout, now)});

@@ -4,8 +4,9 @@ mutant(pages_not_passed_on ThePagesThatALeafLosesAreFetchedAboutOnce P10 sums/pa
        "context_->network.send(*leaf, page.bytes());" "")
 mutant(one_neighbour_fetches NeighboursTakeOverFromThoseThatAreDead P10 sums/page_sources.cpp "std::bit_width(turn)"
        "1000 * turn")
-mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/link.cpp "found < kWays)"
-       "found < kWays || !is_sound_)")
+mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/link.cpp "needs_all ? all"
+       "needs_all || !is_sound_ ? all")
+mutant(idle_switch_is_lossy AnswersThatAreOnlyLateBringNoRepeats P10 fast/link.cpp "switches_[index].asked = now;" "")
 mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 fast/relay.cpp "is_copy && upstream_" "false")
 
 # A meter does without a copy of a signal only while another meter has it.

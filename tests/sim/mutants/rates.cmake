@@ -18,5 +18,5 @@ mutant(stall_hurries_rollups RollupsHurryForEmptyTicksAndNotForAStall P10 servin
 # Few copies of a rise are enough.
 mutant(loss_unnoticed AReplicaThatLosesAnAnswerGetsEveryRepeat P8 fast/link.cpp "now + timers::kLossKept" "now")
 mutant(no_last_repeat TheLastRepeatReachesAReplicaThatHasLostNothingBefore P8 fast/rate_sender.cpp "ends) > 0" "ends) > 99")
-mutant(only_its_pair AReplicaWhoseTwoSwitchesDieTurnsToTheOthers P8 fast/link.cpp "found < kWays)" "index < kWays)")
+mutant(only_its_pair AReplicaWhoseTwoSwitchesDieTurnsToTheOthers P8 fast/link.cpp "prompt < kWays;" "used < kWays;")
 mutant(rise_passed_once AChanceLossOnEachPathDelaysNoFlag P8 fast/relay.cpp "if (kind == Kind::kRates)" "if (false)")
