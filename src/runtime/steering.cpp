@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <random>
 
-#include "protocol/fast/spare.hpp"
-
 namespace tallycast {
 namespace {
 
@@ -83,11 +81,10 @@ std::vector<sock_filter> steering_program(std::size_t queues, std::span<const so
 std::vector<sock_filter> switch_steering_program(std::span<const sockaddr_in> peers) {
   Program program;
   require_peer(program, peers, SwitchQueues::kStrangers);
-  program.insert(
-      program.end(),
-      {load_kind(), step(BPF_JMP | BPF_JEQ | BPF_K, raw(Kind::kRates), 0, 1), choose(SwitchQueues::kRises),
-       step(BPF_JMP | BPF_JGE | BPF_K, raw(Kind::kSignal), 0, 3), step(BPF_LD | BPF_B | BPF_ABS, kSpareAt),
-       step(BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 1), choose(SwitchQueues::kSignals), choose(SwitchQueues::kUpdates)});
+  program.insert(program.end(),
+                 {load_kind(), step(BPF_JMP | BPF_JEQ | BPF_K, raw(Kind::kRates), 0, 1), choose(SwitchQueues::kRises),
+                  step(BPF_JMP | BPF_JGE | BPF_K, raw(Kind::kSignal), 0, 1), choose(SwitchQueues::kSignals),
+                  choose(SwitchQueues::kUpdates)});
   return program;
 }
 

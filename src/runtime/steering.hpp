@@ -27,7 +27,7 @@ inline constexpr std::size_t kQueues = 4;
 
 /// A switch or a leaf has all four, and puts them to other uses.
 struct SwitchQueues {
-  /// All of the exact lane, and spare signals. It can overflow.
+  /// All of the exact lane. It can overflow.
   static constexpr Queue kUpdates = Queue::kUrgent;
   /// Only these cut a batch short.
   static constexpr Queue kRises = Queue::kFast;

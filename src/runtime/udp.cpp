@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "protocol/fast/spare.hpp"
 #include "protocol/shards/shard_map.hpp"
 #include "runtime/host_port.hpp"
 #include "runtime/impairer.hpp"
@@ -21,7 +20,7 @@ constexpr std::size_t kMostMessages = 1024;
 /// An Outbox spends this much padding in a flush to save sends, and after that one part in so many of a datagram.
 constexpr std::size_t kFreePadding = 2 * kMaxDatagram;
 constexpr std::size_t kPaddedPart = 16;
-/// A train of up to this size takes a spare signal along, and is copied if it has to be, to take another frame.
+/// A train of up to this size is copied if it has to be, to take another frame.
 constexpr std::size_t kLightTrain = 16 * kMaxDatagram;
 /// How many of its latest runs an Outbox searches for one that a frame can join.
 constexpr std::size_t kOpenRuns = 8;
@@ -256,7 +255,7 @@ void SendBatch::add_unimpaired(NodeId to, Bytes train, std::size_t segment) {
     note(SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment));
   }
   // This lowers the priority too.
-  if (expedites_ && !is_expedited(train)) {
+  if (expedites_ && !Frame::is_for_fast_lane(train)) {
     note(IPPROTO_IP, IP_TOS, 0);
   }
   if (messages_.size() > 1 && train.size() > segment && role_of(to) == Role::kReplica) {
@@ -294,7 +293,7 @@ bool SendBatch::retry(const msghdr& message, std::size_t segment, int flags) con
   if (errno == EAGAIN) {
     socket_->note_full();
     // Updates that wait for a narrow link have filled the sender. The first socket sends nothing else.
-    return is_expedited(bytes_of(*message.msg_iov)) && sendmsg(socket_->fd(), &message, flags) >= 0;
+    return Frame::is_for_fast_lane(bytes_of(*message.msg_iov)) && sendmsg(socket_->fd(), &message, flags) >= 0;
   }
   if (errno == ENOBUFS) {
     socket_->note_queue_drop();
@@ -337,8 +336,8 @@ std::size_t SendBatch::send(int flags) {
 }
 
 Outbox::Class Outbox::class_of(Bytes datagram) {
-  if (!is_expedited(datagram)) {
-    return Frame::is_for_fast_lane(datagram) ? Class::kSpare : Class::kExact;
+  if (!Frame::is_for_fast_lane(datagram)) {
+    return Class::kExact;
   }
   switch (Frame(datagram).kind()) {
     case Kind::kFastHello:
@@ -381,7 +380,7 @@ void Outbox::add(NodeId to, Bytes datagram) {
   auto latest = runs_ | std::views::reverse | std::views::take(is_fabric(to) ? kOpenRuns : 1);
   const auto run = std::ranges::find_if(
       latest, [&](const Run& one) { return one.to == to && one.shard == shard && one.of_class == of_class; });
-  if (of_class == Class::kSpare || run == latest.end() || !extend(*run, datagram.size())) {
+  if (run == latest.end() || !extend(*run, datagram.size())) {
     runs_.push_back({to, shard, of_class, bytes_.size(), datagram.size(), datagram.size()});
     Writer(bytes_).append(datagram);
   } else {
@@ -389,33 +388,10 @@ void Outbox::add(NodeId to, Bytes datagram) {
   }
 }
 
-void Outbox::place_spare(Run& spare) {
-  Run* updates = nullptr;
-  std::size_t size = 0;
-  for (Run& run : runs_) {
-    size += run.of_class == Class::kExact ? run.size : 0;
-    updates = run.of_class == Class::kExact && run.to == spare.to ? &run : updates;
-  }
-  if (updates != nullptr && size <= kLightTrain && extend(*updates, spare.size)) {
-    std::memcpy(&bytes_[bytes_.size() - spare.size], &bytes_[spare.begin], spare.size);
-    spare.size = 0;
-  } else {
-    set_spare(&bytes_[spare.begin], false);
-  }
-}
-
 std::size_t Outbox::flush() {
-  // This can move all the bytes, so it comes before the batch points at any.
-  for (Run& run : runs_) {
-    if (run.of_class == Class::kSpare) {
-      place_spare(run);
-    }
-  }
-  for (const Class of_class : {Class::kTimed, Class::kRise, Class::kFast, Class::kSpare, Class::kExact}) {
+  for (const Class of_class : {Class::kTimed, Class::kRise, Class::kFast, Class::kExact}) {
     for (Run& run : runs_ | std::views::filter([of_class](const Run& one) { return one.of_class == of_class; })) {
-      if (run.size > 0) {
-        batch_.add(run.to, Bytes(bytes_).subspan(run.begin, run.size), run.segment);
-      }
+      batch_.add(run.to, Bytes(bytes_).subspan(run.begin, run.size), run.segment);
     }
   }
   const std::size_t refused = batch_.send(MSG_DONTWAIT);

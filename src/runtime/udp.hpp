@@ -150,8 +150,6 @@ class Outbox {
     /// A train goes to the socket of its first frame, and these have their own.
     kRise,
     kFast,
-    /// It joins the updates if they are few. Otherwise it loses its mark, and goes before them.
-    kSpare,
     kExact,
   };
   /// A train, within `bytes_`.
@@ -167,7 +165,6 @@ class Outbox {
   static Class class_of(Bytes datagram);
   /// Adds room for a frame to a run, at the end of `bytes_`, if it can take one.
   bool extend(Run& run, std::size_t size);
-  void place_spare(Run& spare);
 
   Descriptor sender_;
   SendBatch batch_;

@@ -145,19 +145,9 @@ TEST_P(LaneRules, AReplicaThatIsCutOffFromOneSwitchDozesAndRisesStillWakeIt) {
   }
 }
 
-Match spare() {
-  return signals() & [](const Packet& packet) { return !is_expedited(packet.bytes); };
-}
-
-TEST_P(LaneRules, OnlyTheCopyOfASignalThatGoesWithTheUpdatesIsSpare) {
-  Quiet sim(2);
-  EXPECT_GT(sim.count_in_flood(Key{1}, spare() & to({kS0})), 0U);
-  EXPECT_EQ(sim.count_in_flood(Key{2}, spare() & ~to({kS0})), 0U);
-}
-
 TEST_P(LaneRules, UpdatesThatAreStuckAtTheLastSwitchHoldUpNoSignal) {
-  enum class Other : std::uint8_t { kNone, kDiesBefore, kDiesAfter };
-  for (const Other other : {Other::kNone, Other::kDiesBefore, Other::kDiesAfter}) {
+  enum class Other : std::uint8_t { kNone, kDiesBefore, kDiesAtOnce, kDiesAfter };
+  for (const Other other : {Other::kNone, Other::kDiesBefore, Other::kDiesAtOnce, Other::kDiesAfter}) {
     Quiet sim(other == Other::kNone ? 1 : 2);
     const auto kill = [&] {
       sim.service.doubt(kS1);
@@ -168,8 +158,8 @@ TEST_P(LaneRules, UpdatesThatAreStuckAtTheLastSwitchHoldUpNoSignal) {
       sim.run_for(timers::kFastSilence);
     }
     sim.hosts.process(kS0).thread(Thread::Lane::kExact).stall_until(sim.world.now() + 1h);
-    if (other == Other::kDiesAfter) {
-      sim.run_for(timers::kFastBeat + 20ms);
+    if (other >= Other::kDiesAtOnce) {
+      sim.run_for(other == Other::kDiesAfter ? timers::kFastBeat + 20ms : 0ms);
       kill();
     }
     sim.count_in_flood(Key{1}, signals());

@@ -4,9 +4,7 @@
 #include <string_view>
 #include <utility>
 
-#include "protocol/fast/spare.hpp"
 #include "protocol/sync/leaf_choice.hpp"
-#include "protocol/sync/switch_link.hpp"
 
 namespace tallycast {
 namespace {
@@ -17,8 +15,6 @@ constexpr Duration kHarmlessStep = std::chrono::microseconds(400);
 /// A node with no keeper strays by about one part in this many.
 constexpr int kCoastingDivisor = 20'000;
 constexpr Duration kSurelyDead = std::chrono::seconds(1);
-/// A longer signal tells of many floods, and its tick is heavy.
-constexpr std::size_t kMostSpareFrames = 2;
 
 std::string_view host_of(const Cluster& cluster, NodeId leaf) {
   const std::string_view address = cluster.leaves[index_of(leaf)].address;
@@ -52,21 +48,16 @@ bool puts_right(const ClockLine& held, const ClockLine& taken) {
 
 }  // namespace
 
-void Ways::send(Network& network, std::span<Buffer> frames) const {
+void Ways::send(Network& network, std::span<const Buffer> frames) const {
   for (const NodeId through : std::span(switches).first(count)) {
-    for (Buffer& frame : frames) {
-      set_spare(frame.data(), through == spare && frames.size() <= kMostSpareFrames);
+    for (const Buffer& frame : frames) {
       network.send(through, frame);
     }
   }
 }
 
 FastLink::FastLink(Context& context, Time now)
-    : context_(&context),
-      run_(context.random()),
-      home_(home_switch(context)),
-      started_(now),
-      lossy_until_(now + timers::kLossAssumed) {
+    : context_(&context), run_(context.random()), started_(now), lossy_until_(now + timers::kLossAssumed) {
   const std::size_t switches = context.cluster.switches.size();
   for (std::size_t step = 0; step < switches; ++step) {
     switches_.push_back({node_id(Role::kSwitch, (index_of(context.self) + step) % switches), now});
@@ -94,7 +85,6 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     const bool was_known = source->answers(now) && source->clock.epoch() == welcome.epoch;
     note_loss(*source, welcome, was_known, now);
     source->heard = now;
-    crowded_until_ = welcome.is_crowded ? now + timers::kCrowdingKept : crowded_until_;
     if (welcome.epoch == Epoch{}) {
       return;
     }
@@ -267,9 +257,6 @@ Ways FastLink::ways(Time now) const {
         ways.switches.at(ways.count++) = source.node;
       }
     }
-  }
-  if (is_sound_ && ways.count == kWays && now >= crowded_until_) {
-    ways.spare = home_;
   }
   return ways;
 }

@@ -17,11 +17,9 @@ struct Ways {
   std::array<NodeId, kWays> switches{};
   std::size_t count = 0;
   CommonTime common;
-  /// The switch whose copy is spare, because the other is sure to do without it.
-  std::optional<NodeId> spare;
 
   /// Sends all the frames through each switch.
-  void send(Network& network, std::span<Buffer> frames) const;
+  void send(Network& network, std::span<const Buffer> frames) const;
 };
 
 /// A node greets its two switches and its two leaves at one steady pace, and takes its feeds from two sources or more
@@ -79,9 +77,6 @@ class FastLink {
 
   Context* context_;
   std::uint64_t run_;
-  /// Where this node's updates usually go, and until when they may hold a signal up there.
-  NodeId home_;
-  Time crowded_until_ = kLongAgo;
   std::uint8_t feeds_ = kNoFeed;
   /// Its own pair comes first.
   std::vector<Source> switches_;

@@ -55,13 +55,11 @@ struct FastWelcome {
   Duration held{};
   /// Another node has stepped, so this one should measure its path again without waiting for its beat.
   bool greet_again = false;
-  /// Updates have lately waited in the switch's socket, or overflowed it.
-  bool is_crowded = false;
   static void fields(auto& io, auto& m) {
     wide_fields(io, m.run, m.asked);
     io(m.epoch, m.time, m.host.synchronised);
     wide_fields(io, m.host.offset, m.host.error, m.host.worst_error, m.held);
-    io(m.greet_again, m.is_crowded);
+    io(m.greet_again);
   }
 };
 

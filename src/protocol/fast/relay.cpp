@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/fast/spare.hpp"
 #include "protocol/switch/batches.hpp"
 #include "protocol/switch/trains.hpp"
 
@@ -101,7 +100,6 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
     return;
   }
   Writer(batch.frames).append(frame.bytes());
-  set_spare(&batch.frames[batch.frames.size() - frame.bytes().size()], false);
   batch.due = std::min(batch.due, upstream_ ? now : now + batch.wait);
   if (RecentRises::is_named(frame) && !is_copy) {
     rises_.add(frame, now);
@@ -145,7 +143,7 @@ void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now, bool gree
   // The node's clock may run slower, and the round trip must not seem quicker to it than it was.
   const auto since = std::chrono::duration_cast<Duration>((now - greeting.read) * (1 - kMostDrift));
   context_->send(to, FastWelcome{greeting.run, greeting.asked, epoch_, clock_.reckoning(now), context_->host_clock(),
-                                 greeting.waited + since, greet_again, now - crowded_at_ <= timers::kFastSilence});
+                                 greeting.waited + since, greet_again});
 }
 
 Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now) {

@@ -24,8 +24,6 @@ class FastRelay final : public Machine {
   Time poll(Time now) override;
   /// The part of a poll that waits for no batch. Returns when to call it again.
   Time send_rises(Time now);
-  /// Updates could hold up a signal that came with them. The next Welcomes say so.
-  void note_crowding(Time now) { crowded_at_ = now; }
   [[nodiscard]] NodeStatus status(Time now) const override { return context_->status(now); }
 
  private:
@@ -78,7 +76,6 @@ class FastRelay final : public Machine {
   std::vector<Greeting> greetings_{kNodeIds};
   /// When it last asked all nodes to greet again.
   Time remeasured_at_ = kLongAgo;
-  Time crowded_at_ = kLongAgo;
   /// At a leaf.
   std::optional<FastLink> upstream_;
   RecentTags passed_;

@@ -30,10 +30,6 @@ inline constexpr Duration kLeastKeeperLapse = 250ms;
 /// A node asks for frequent repeats of rises for this long after it has lost an answer, and for less after its start.
 inline constexpr Duration kLossKept = 10s;
 inline constexpr Duration kLossAssumed = 1s;
-/// A switch is crowded when a frame has waited for the first of these in its socket. After its word of that, both
-/// copies of a signal keep clear of the updates for the second.
-inline constexpr Duration kCrowdedWait = 10ms;
-inline constexpr Duration kCrowdingKept = 1s;
 /// A replica that is due to wake within this time leaves the kinds that can wait, and its Hellos, until then.
 inline constexpr Duration kFastDoze = 10ms;
 /// When signals stop for this long behind two leaves, both may be dead, and there is just time to ask the switches.

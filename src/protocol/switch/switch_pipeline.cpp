@@ -16,23 +16,13 @@ SwitchPipeline::SwitchPipeline(std::deque<Context>& contexts, Time now)
 
 void SwitchPipeline::receive(NodeId from, Bytes datagram, Time now) {
   has_input_ = true;
-  const Context& first = contexts_->front();
-  contexts_->back().waited = first.waited;
-  if (first.waited > timers::kCrowdedWait) {
-    relay_.note_crowding(now);
-  }
+  contexts_->back().waited = contexts_->front().waited;
   split_trunk(datagram, [&](Bytes frame) {
     Frame::is_for_fast_lane(frame) ? relay_.receive(from, frame, now) : shards_.receive(from, frame, now);
   });
 }
 
 Time SwitchPipeline::poll(Time now) {
-  const Context& first = contexts_->front();
-  kept_up_at_ = first.backlogged ? kept_up_at_ : now;
-  if (std::exchange(overflows_, first.metrics.dropped_receive) != first.metrics.dropped_receive ||
-      now - kept_up_at_ > timers::kCrowdedWait) {
-    relay_.note_crowding(now);
-  }
   const Time rises_due = relay_.send_rises(now);
   if (now >= batch_ends_) {
     const Time relay_due = relay_.poll(now);

@@ -31,10 +31,6 @@ class SwitchPipeline final : public Machine {
   /// Of this round. Zero once a whole round has brought nothing.
   unsigned batches_left_ = 0;
   bool has_input_ = false;
-  /// Metrics::dropped_receive at the last poll.
-  std::uint64_t overflows_ = 0;
-  /// The last poll with no backlog of updates.
-  Time kept_up_at_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -1,7 +1,5 @@
 #include "sim/world/capacity.hpp"
 
-#include "protocol/fast/spare.hpp"
-
 namespace tallycast::sim {
 namespace {
 
@@ -48,7 +46,7 @@ std::optional<Time> Links::Direction::pass(const std::optional<Capacity>& capaci
   if (!capacity) {
     return passage.leaves;
   }
-  const bool urgent = capacity->links_have_classes && is_expedited(packet.bytes);
+  const bool urgent = capacity->links_have_classes && Frame::is_for_fast_lane(packet.bytes);
   if ((urgent ? urgent_until : busy_until) - now > capacity->link_queue) {
     return std::nullopt;
   }

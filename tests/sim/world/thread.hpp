@@ -7,7 +7,6 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/fast/spare.hpp"
 #include "protocol/tick/division.hpp"
 #include "sim/world/world.hpp"
 
@@ -74,7 +73,7 @@ class Thread final : public Network {
   /// Returns the time that it takes.
   Duration receive_some(Lane of_socket);
   [[nodiscard]] Lane lane_of(Bytes datagram) const {
-    return senders_ != nullptr && is_expedited(datagram) ? Lane::kFast : lane_;
+    return senders_ != nullptr && Frame::is_for_fast_lane(datagram) ? Lane::kFast : lane_;
   }
   /// The exact lane's work takes as long on a fast thread as on any other.
   [[nodiscard]] Lane work_of(Bytes datagram, Lane lane) const {

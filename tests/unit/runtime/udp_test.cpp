@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/fast/spare.hpp"
 #include "runtime/egress.hpp"
 #include "unit/runtime/own_network.hpp"
 #include "unit/runtime/support.hpp"
@@ -70,15 +69,13 @@ class Uplink : public Udp {
  protected:
   using Sizes = std::vector<std::size_t>;
 
-  void add(Kind kind, std::size_t size, bool is_spare = false, NodeId to = kSwitch) {
+  void add(Kind kind, std::size_t size, NodeId to = kSwitch) {
     Buffer frame = random.bytes(size);
     Frame::set_shape(frame.data(), kind, size);
     frame[0] = kWireVersion;
-    set_spare(frame.data(), false);
     if (to == kSwitch) {
       unseen.push_back(frame);
     }
-    set_spare(frame.data(), is_spare);
     outbox.add(to, frame);
   }
   /// The datagrams of each of so many trains. Their frames must be whole, and those of one kind in order.
@@ -100,8 +97,7 @@ class Uplink : public Udp {
   void see(Bytes padded) {
     const Frame frame = Frame::open(padded).value();
     EXPECT_THAT(Buffer(padded.begin() + std::ssize(frame.bytes()), padded.end()), testing::Each(0));
-    Buffer got(frame.bytes().begin(), frame.bytes().end());
-    set_spare(got.data(), false);
+    const Buffer got(frame.bytes().begin(), frame.bytes().end());
     const auto first = std::ranges::find(unseen, frame.kind(), [](Bytes one) { return Frame(one).kind(); });
     ASSERT_TRUE(first != unseen.end() && *first == got);
     unseen.erase(first);
@@ -114,20 +110,20 @@ class Uplink : public Udp {
   std::vector<Buffer> unseen;
 };
 
-TEST_F(Uplink, ALightTickIsOneTrainAndAQuietOneOneDatagram) {
+TEST_F(Uplink, TheUpdatesOfALightTickAreOneTrainAndThoseOfAQuietOneOneDatagram) {
   constexpr NodeId kOther = node_id(Role::kSwitch, 1);
-  add(Kind::kSignal, 1000, true);
-  add(Kind::kSignal, 1000, false, kOther);
+  add(Kind::kSignal, 1000);
+  add(Kind::kSignal, 1000, kOther);
   for (const std::size_t size : {1450, 700, 1460, 360}) {
     add(Kind::kUpdate, size);
   }
-  add(Kind::kHello, 100, false, kOther);
+  add(Kind::kHello, 100, kOther);
   add(Kind::kHello, 100);
-  EXPECT_EQ(take(SwitchQueues::kUpdates), std::vector(1, Sizes(4, 1460)));
-  add(Kind::kSignal, 300, true);
+  EXPECT_EQ(take(SwitchQueues::kUpdates), std::vector(1, Sizes{1460, 1460, 1460, 460}));
+  EXPECT_EQ(take(SwitchQueues::kSignals), std::vector<Sizes>{{1000}});
   add(Kind::kUpdate, 200);
   add(Kind::kUpdate, 100);
-  EXPECT_EQ(take(SwitchQueues::kUpdates), std::vector<Sizes>{{600}});
+  EXPECT_EQ(take(SwitchQueues::kUpdates), std::vector<Sizes>{{300}});
 }
 
 TEST_F(Uplink, PaddingIsBounded) {
@@ -142,7 +138,7 @@ TEST_F(Uplink, AnyFramesArriveWhole) {
   for (int flush = 0; flush < 200; ++flush) {
     const std::size_t range = 1 + random.below(kMaxDatagram - 100);
     for (std::size_t left = 1 + random.below(30); left > 0; --left) {
-      add(Kind::kUpdate, 100 + random.below(range), false, node_id(Role::kSwitch, random.below(2)));
+      add(Kind::kUpdate, 100 + random.below(range), node_id(Role::kSwitch, random.below(2)));
     }
     while (!unseen.empty() && !HasFailure()) {
       EXPECT_THAT(take(SwitchQueues::kUpdates), testing::Each(testing::Each(testing::Le(kMaxDatagram))));
@@ -151,7 +147,7 @@ TEST_F(Uplink, AnyFramesArriveWhole) {
 }
 
 TEST_F(Uplink, TheSignalOfAHeavyTickKeepsItsSocketAndSoDoHellosAndRises) {
-  add(Kind::kSignal, 1000, true);
+  add(Kind::kSignal, 1000);
   for (int count = 0; count < 17; ++count) {
     add(Kind::kUpdate, kMaxDatagram);
   }
@@ -165,7 +161,6 @@ TEST_F(Uplink, TheSignalOfAHeavyTickKeepsItsSocketAndSoDoHellosAndRises) {
 
 TEST_F(Uplink, OnlyTheFastLaneIsExpedited) {
   add(Kind::kUpdate, 500);
-  add(Kind::kSignal, 500, true);
   add(Kind::kSignal, 500);
   ASSERT_EQ(outbox.flush(), 0U);
   for (const auto& [queue, service] : {std::pair(SwitchQueues::kUpdates, 0), {SwitchQueues::kSignals, 46 << 2}}) {
