@@ -115,7 +115,9 @@ void FastLink::note_loss(Source& source, const FastWelcome& welcome, bool was_kn
   if (was_known && !std::ranges::binary_search(beats_, welcome.asked)) {
     return;
   }
-  if (was_known && welcome.asked - std::max(source.asked, paused_until_) > timers::kMissedBeat) {
+  // A leaf has no epoch, and so seems to be known at its first answer.
+  if (was_known && source.asked != kLongAgo &&
+      welcome.asked - std::max(source.asked, paused_until_) > timers::kMissedBeat) {
     lossy_until_ = now + timers::kLossKept;
   }
   source.asked = std::max(source.asked, welcome.asked);
@@ -193,9 +195,9 @@ void FastLink::greet_switches(std::uint8_t feeds, Time now) {
   const std::size_t all = switches_.size();
   const std::size_t used = needs_all ? all : switches_in_use(now);
   const auto is_prompt = [&](std::size_t index) { return switches_[index % all].is_prompt(now); };
-  for (std::size_t index = 0; index < used; ++index) {
+  for (std::size_t index = 0, found = 0; index < used; found += is_prompt(index++) ? 1 : 0) {
     // Past the first few, it only looks for one that answers.
-    const bool subscribes = needs_all || index < 2 * kWays || is_prompt(index);
+    const bool subscribes = needs_all || index + found < 2 * kWays || is_prompt(index);
     const bool hears_neighbours = role_of(context_->self) == Role::kReplica
                                       ? is_prompt(0) && is_prompt(1)
                                       : is_prompt(index + all - 1) && is_prompt(index) && is_prompt(index + 1);

@@ -7,6 +7,7 @@ mutant(one_neighbour_fetches NeighboursTakeOverFromThoseThatAreDead P10 sums/pag
 mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/link.cpp "needs_all ? all"
        "needs_all || !is_sound_ ? all")
 mutant(idle_switch_is_lossy AnswersThatAreOnlyLateBringNoRepeats P10 fast/link.cpp "switches_[index].asked = now;" "")
+mutant(first_answer_is_a_loss AnswersThatAreOnlyLateBringNoRepeats P10 fast/link.cpp "source.asked != kLongAgo" "true")
 mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 fast/relay.cpp "is_copy && upstream_" "false")
 
 # A meter does without a copy of a signal only while another meter has it.
