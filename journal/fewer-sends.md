@@ -22,6 +22,8 @@ In one pair of runs with the digest on both sides, the first two changes togethe
 
 ## The spare signal
 
+It has since been [taken out](ordinary-datagrams.md), for the gap that is described here.
+
 A train has one class on a link and one socket at the switch, so the signal that joins the updates can be held up with them. That is safe only while its other copy is, so the lane marks a copy as spare only while both switches answer,
 nothing is lost, and no switch has said that it is crowded. The mark is in the frame, and so the simulator puts such a copy in the updates' queues too. Three mutants take the three rules away.
 
