@@ -74,6 +74,14 @@ TEST_P(DigestRules, AnIdleReplicaGetsOneDigestForEachHeartbeat) {
   EXPECT_LE(count(sim, of_kind({Kind::kProgress}) & from({kW0}), 1s), 1s / timers::kUnreadProgress);
 }
 
+TEST_P(DigestRules, ALoneUpdateWhoseDigestIsLostWaitsForOneProbeOnly) {
+  Script sim(plan_for(2));
+  sim.publish(kR1);
+  sim.fabric.drop(digests() & to({kR1}) & [nth = 0](const Packet&) mutable { return ++nth == 1; });
+  sim.hosts.replica(kR1).add(0, {kKey, kCounts});
+  require_acknowledgments(sim, 31ms, 80ms);
+}
+
 TEST_P(DigestRules, TheDeathOfTheSwitchInUseCostsAFewTicks) {
   for (Duration moment{}; moment < Tuning{}.tick; moment += 1300us) {
     SumsScript sim(with_sums(ticking(plan_for(3)), 1));

@@ -376,7 +376,8 @@ Time SendWindow::probe(Time now) {
   if (now < due) {
     return due;
   }
-  if (for_stamp && relies_on_digests() && asked_at_ < answered) {
+  // No digest is repeated for a lone update, so its stamp alone would not help.
+  if (for_stamp && sent_ > 1 && relies_on_digests() && asked_at_ < answered) {
     ask_listener(static_cast<std::size_t>(unstamped - updates_.begin()), now);
     return now + link_->timeout();
   }
