@@ -14,6 +14,7 @@
  *   COUNTS     witnesses count their votes, and copy from each other at any time
  *   TWO_LOST   two disks may be emptied at once. Callers run on, and give back what they were told. One that has not
  *              been told by then gets no answer that was under way.
+ *   SEALING    once, at any moment, witness 2 is fenced. That is a life, so there are at most 2 restarts.
  *   NO_...     switches one rule off, and the search must then fail
  */
 
@@ -65,6 +66,10 @@ byte damaged = NOBODY;
 byte faults;
 byte lost;               /* the witnesses that have yet to recover from the loss of two disks */
 byte owed[3];            /* for each of those: the callers that it has yet to hear */
+#ifdef SEALING
+byte fence;              /* as LIFE(lives, 2) */
+bool sealed[2], sealed_absent[2];  /* for each one's disk, and for the one that it had before */
+#endif
 byte a, b;               /* scratch, zero between steps */
 
 #define W(w) witness[w]
@@ -146,6 +151,9 @@ inline vote(w, c) {
 
 inline restart(w) {
   printf("witness %d restarts\n", w);
+#ifdef SEALING
+  W(w).lives = W(w).lives + (w == 2 && LIFE(W(w).lives, 2) < fence -> fence - LIFE(W(w).lives, 2) : 0);
+#endif
   W(w).lives = W(w).lives + BIT(2 * w);
   W(w).promised = 0;
   W(w).accepted = W(w).disk;
@@ -164,6 +172,12 @@ inline restart(w) {
 inline swap_disk(w) {
   printf("witness %d gets another disk\n", w);
   a = W(w).disk; W(w).disk = absent[w]; absent[w] = a;
+#ifdef SEALING
+  if
+  :: w < 2 -> a = sealed[w % 2]; sealed[w % 2] = sealed_absent[w % 2]; sealed_absent[w % 2] = a
+  :: else
+  fi;
+#endif
 #ifdef COUNTS
   ASSIGN(counts[w], counts_absent[w]); ASSIGN(counts_absent[w], counts_on_disk[w]); ASSIGN(counts_on_disk[w], counts[w]);
 #endif
@@ -204,7 +218,7 @@ inline merge(w, p) {
 #ifndef NO_LIFE_BEFORE_COPY
   learn(p, w, w);
 #endif
-  for (a : 0 .. 2) { learn(w, p, a) }
+  for (a : 1 .. 2) { learn(w, p, (w + a) % 3) }
   copy(w, p);
 #ifdef NO_BOTH_PEERS
   W(w).unmerged = BIT(w)
@@ -246,6 +260,52 @@ inline activate(w) {
   damaged = (damaged == w -> NOBODY : damaged)
 }
 
+#ifdef SEALING
+#define KNOWS_FENCE(w) (fence && LIFE(W(w).lives, 2) == fence)
+#define IS_SEALED(w) (KNOWS_FENCE(w) && sealed[w])
+#ifdef NO_FENCE_AT_BOTH
+#define NAMES_FENCE(p) true
+#else
+#define NAMES_FENCE(p) KNOWS_FENCE(p)
+#endif
+#ifdef NO_ACTIVE_PARTNER
+#define MAY_GIVE(p) true
+#else
+#define MAY_GIVE(p) (!W(p).unmerged)
+#endif
+#define VOUCHES(p, w) (IS_SEALED(p) && LIFE(W(w).lives, 2) <= fence && (!W(p).unmerged || IS_SEALED(w)))
+
+/* A life that it has not heard of would outrank the fence, just as one that is chosen later does. */
+inline raise_fence(w) {
+  printf("witness %d fences witness 2\n", w);
+  W(w).lives = W(w).lives + BIT(4);
+  fence = LIFE(W(w).lives, 2)
+}
+
+inline seal(w, p) {
+  printf("witness %d seals\n", w);
+#ifndef NO_CELLS_BEFORE_SEAL
+  copy(w, p);
+#endif
+  sync(w);
+  sealed[w] = true
+}
+
+inline recover_alone(w, p) {
+  merge(w, p);
+  activate(w);
+  sealed[w] = true
+}
+
+#define SEALS(w, p) \
+  :: STEP(!fence && !W(w).unmerged && LIFE(W(w).lives, 2) == LIFE(W(2).lives, 2), raise_fence(w)) \
+  :: STEP(KNOWS_FENCE(p), learn(w, p, 2)) \
+  :: STEP(!W(w).unmerged && KNOWS_FENCE(w) && MAY_GIVE(p) && NAMES_FENCE(p), seal(w, p)) \
+  :: STEP(W(w).unmerged && VOUCHES(p, w), recover_alone(w, p))
+#else
+#define SEALS(w, p)
+#endif
+
 #define WITH_CALLER(w, c) \
   :: STEP(c < CALLERS && !caller[c % CALLERS].ballot && MAY_TAKE(w, BALLOT(W(w).lives, c)), prepare(w, c % CALLERS)) \
   :: STEP(c < CALLERS && caller[c % CALLERS].ballot == BALLOT(W(w).lives, c) && MAY_TAKE(w, BALLOT(W(w).lives, c)), \
@@ -278,5 +338,6 @@ active proctype cluster() {
   ACTIONS(0, 1, 2)
   ACTIONS(1, 2, 0)
   ACTIONS(2, 0, 1)
+  SEALS(0, 1) SEALS(1, 0)
   od
 }

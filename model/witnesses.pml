@@ -19,6 +19,9 @@
  *   CALM       restarts come only while all three are active, and no disk is old: a smaller search for a deep failure
  *   TRIMMING   witnesses drop bodies and take snapshots
  *   SUCCESSOR  the second update is instead the registration of a new life of the first one's publisher
+ *   SEALING    once, at any moment, witness 0 fences witness 2, which may be running. The other two may then seal.
+ *   LATE       restarts come only once witness 0 has sealed
+ *   GONE       witness 2 runs on, and never hears of the fence
  *   NO_...     switches one rule off, and the search must then fail
  */
 
@@ -28,8 +31,26 @@
 #ifndef CALM
 #define CALM false
 #endif
+#ifndef LATE
+#define LATE false
+#endif
+#ifndef GONE
+#define GONE false
+#endif
 #define ALL ((1 << UPDATES) - 1)
+#ifdef SEALING
+/* A fence is an odd life. It costs its witness one more life, and the witness that is recovering alone another. */
+#define LIVES (FAULTS + 3)
+#define RUN(life) ((life) / 2)
+#define FIRST_RUN_FROM(life) (((life) + 1) / 2)
+#define LIFE_AFTER(life) (((life) | 1) + 1)
+#else
 #define LIVES (FAULTS + 1)
+#define RUN(life) (life)
+#define FIRST_RUN_FROM(life) (life)
+#define LIFE_AFTER(life) ((life) + 1)
+#endif
+#define ABSENT 2
 #define NOBODY 3
 #define BIT(n) (1 << (n))
 #define COVERS(big, small) (((small) & ~(big)) == 0)
@@ -42,7 +63,8 @@
 typedef Ledger {
   byte have;     /* the vector */
   byte folded;   /* the part of it that is only in the sums, with no body */
-  byte lives[3]  /* the latest known life of each witness */
+  byte lives[3]; /* the latest known life of each witness */
+  bool sealed    /* it counts only while the fence is the latest life of its witness */
 }
 
 mtype = {LEARNING, ANNOUNCING, ACTIVE};
@@ -55,6 +77,10 @@ typedef Witness {
   Ledger owed;           /* what their answers said, which must be on disk before the first receipt */
   byte claimed;          /* what publishers can have told it was saved, before it chose its life */
   byte reported[LIVES];  /* for each life, bit D is set if a receipt could have given D as the disk vector */
+#ifdef SEALING
+  byte fencing[LIVES];   /* in place of that, for the receipts that name the fence */
+  bool alone;            /* it recovers from one peer */
+#endif
   byte denied            /* saved updates that a later receipt did not show */
 #ifdef NO_WHOLE_VECTOR
   ; byte missed          /* changes that were told only in receipts that the subscriber lost */
@@ -66,6 +92,7 @@ Ledger backup;             /* an old copy of one disk */
 byte backup_of = NOBODY;
 byte damaged = NOBODY;     /* the one witness whose disk went back and that has not recovered since */
 byte faults;
+byte fence;                /* the life that witness 2 has been given, if any */
 byte saved;                /* updates that are acknowledged, or in some node's totals */
 bool old_life_saved;       /* the old life acknowledged its update */
 bool successor_skipped;    /* the new life named an end that lies before that update */
@@ -79,6 +106,8 @@ byte a, b, d, i, n, u;     /* scratch, zero between steps */
 
 #ifdef NO_BOTH_PEERS
 #define ROUND_DONE(w) (witness[w].replied != 0)
+#elif defined(SEALING)
+#define ROUND_DONE(w) ((witness[w].replied | BIT(w)) == 7 || (witness[w].alone && witness[w].replied))
 #else
 #define ROUND_DONE(w) ((witness[w].replied | BIT(w)) == 7)
 #endif
@@ -91,13 +120,18 @@ byte a, b, d, i, n, u;     /* scratch, zero between steps */
 #define REPORTED_VECTOR(w) DISK(w).have
 #endif
 
+#define KNOWS_FENCE(w) (fence && MEMORY(w).lives[ABSENT] == fence)
+#define IS_FENCED(w) (w == ABSENT && MEMORY(w).lives[w] < fence)
+
 inline copy(to, from) {
+  to.sealed = from.sealed;
   to.have = from.have;
   to.folded = from.folded;
   for (i : 0 .. 2) { to.lives[i] = from.lives[i] }
 }
 
 inline clear(state) {
+  state.sealed = false;
   state.have = 0;
   state.folded = 0;
   for (i : 0 .. 2) { state.lives[i] = 0 }
@@ -110,9 +144,13 @@ inline receipts_that_count(sender, judge) {
   for (i : 0 .. LIVES - 1) {
     if
 #ifndef NO_NAMED_LIVES
-    :: i < MEMORY(judge).lives[sender] -> skip
+    :: i < FIRST_RUN_FROM(MEMORY(judge).lives[sender]) -> skip
 #endif
-    :: else -> n = n | witness[sender].reported[i]
+    :: else ->
+#ifdef SEALING
+       n = n | (IS_FENCED(judge) -> 0 : witness[sender].fencing[i]);
+#endif
+       n = n | witness[sender].reported[i]
     fi
   }
 }
@@ -183,8 +221,13 @@ inline send_receipts() {
   for (a : 0 .. 2) {
     if
     :: IS_ACTIVE(a) ->
-       n = MEMORY(a).lives[a];
-       witness[a].reported[n] = witness[a].reported[n] | BIT(REPORTED_VECTOR(a))
+       n = RUN(MEMORY(a).lives[a]);
+       if
+#ifdef SEALING
+       :: KNOWS_FENCE(a) -> witness[a].fencing[n] = witness[a].fencing[n] | BIT(REPORTED_VECTOR(a))
+#endif
+       :: else -> witness[a].reported[n] = witness[a].reported[n] | BIT(REPORTED_VECTOR(a))
+       fi
     :: else
     fi
   }
@@ -248,10 +291,23 @@ inline forget() {
       n = witness[a].owed.lives[b];
       witness[a].owed.lives[b] = (n > MEMORY(a).lives[b] -> n : 0)
     }
+#ifdef SEALING
+    MEMORY(a).sealed = MEMORY(a).sealed && KNOWS_FENCE(a);
+    DISK(a).sealed = DISK(a).sealed && DISK(a).lives[ABSENT] <= fence;
+    for (i : 0 .. LIVES - 1) {
+      /* An empty vector allows nothing. */
+      witness[a].reported[i] = (witness[a].reported[i] | (IS_FENCED(ABSENT) -> 0 : witness[a].fencing[i])) & ~1;
+      witness[a].fencing[i] = witness[a].fencing[i] & ~witness[a].reported[i] & ~1
+    }
+#endif
 #if !defined(NO_NAMED_LIVES) && !defined(NO_NAMED_LIVES_IN_TRIM) && !defined(NO_NAMED_LIVES_IN_SUM)
     for (i : 0 .. LIVES - 1) {
       if
-      :: faults == FAULTS && i < MEMORY((a + 1) % 3).lives[a] && i < MEMORY((a + 2) % 3).lives[a] ->
+      :: faults == FAULTS && i < FIRST_RUN_FROM(MEMORY((a + 1) % 3).lives[a]) &&
+         i < FIRST_RUN_FROM(MEMORY((a + 2) % 3).lives[a]) ->
+#ifdef SEALING
+         witness[a].fencing[i] = 0;
+#endif
          witness[a].reported[i] = 0
       :: else
       fi
@@ -274,13 +330,15 @@ inline receive(w, update) {
   MEMORY(w).have = MEMORY(w).have | BIT(update)
 }
 
-#define UNSYNCED(w) ((IS_ACTIVE(w) && (MEMORY(w).have != DISK(w).have || MEMORY(w).folded != DISK(w).folded)) || \
+#define UNSYNCED(w) ((IS_ACTIVE(w) && (MEMORY(w).have != DISK(w).have || MEMORY(w).folded != DISK(w).folded || \
+  MEMORY(w).sealed != DISK(w).sealed)) || \
   MEMORY(w).lives[0] != DISK(w).lives[0] || MEMORY(w).lives[1] != DISK(w).lives[1] || \
   MEMORY(w).lives[2] != DISK(w).lives[2])
 
 /* A witness that is recovering logs only lives. Its updates reach the disk in the checkpoint that ends its recovery. */
 inline store(w) {
   for (i : 0 .. 2) { DISK(w).lives[i] = MEMORY(w).lives[i] }
+  DISK(w).sealed = (IS_ACTIVE(w) -> MEMORY(w).sealed : DISK(w).sealed);
   DISK(w).have = (IS_ACTIVE(w) -> MEMORY(w).have : DISK(w).have);
   DISK(w).folded = (IS_ACTIVE(w) -> MEMORY(w).folded : DISK(w).folded)
 }
@@ -296,12 +354,19 @@ inline take_backup(w) {
   backup_of = w
 }
 
-inline restart(w) {
-  printf("witness %d restarts\n", w);
-  copy(MEMORY(w), DISK(w));
+inline recover(w) {
+#ifdef SEALING
+  witness[w].alone = false;
+#endif
   clear(witness[w].owed);
   witness[w].replied = 0;
   witness[w].phase = LEARNING
+}
+
+inline restart(w) {
+  printf("witness %d restarts\n", w);
+  copy(MEMORY(w), DISK(w));
+  recover(w)
 }
 
 inline lose_power() { restart(0); restart(1); restart(2) }
@@ -324,7 +389,7 @@ inline learn(w, p) {
   if
   :: ROUND_DONE(w) ->
      /* A real life also has random bits. Without them, two lives with one counter are the worse for safety. */
-     MEMORY(w).lives[w]++;
+     MEMORY(w).lives[w] = LIFE_AFTER(MEMORY(w).lives[w]);
      witness[w].claimed = saved;
      witness[w].replied = 0;
      witness[w].phase = ANNOUNCING
@@ -336,6 +401,19 @@ inline learn(w, p) {
 inline announce(w, p) {
   printf("witness %d announces life %d to witness %d\n", w, MEMORY(w).lives[w], p);
   MEMORY(p).lives[w] = MAX(MEMORY(p).lives[w], MEMORY(w).lives[w]);
+#ifdef SEALING
+#ifndef NO_ENDING_ALONE
+  /* The absent witness's new life ends a recovery without it. */
+  if
+  :: witness[p].alone && !KNOWS_FENCE(p) -> recover(p)
+  :: else
+  fi;
+#endif
+#ifndef NO_LATEST_ANSWERS
+  /* The third has restarted since it answered. If it recovered from p alone, it may have forgotten this life. */
+  witness[w].replied = (MEMORY(p).lives[3 - w - p] > witness[w].owed.lives[3 - w - p] -> 0 : witness[w].replied);
+#endif
+#endif
 #ifndef NO_SYNC_BEFORE_REPLY
   store(p);
 #endif
@@ -351,6 +429,10 @@ inline announce(w, p) {
 inline activate(w) {
   printf("witness %d is active\n", w);
   for (i : 0 .. 2) { MEMORY(w).lives[i] = MAX(MEMORY(w).lives[i], witness[w].owed.lives[i]) }
+#ifdef SEALING
+  MEMORY(w).sealed = KNOWS_FENCE(w) && (MEMORY(w).sealed || witness[w].alone);
+  witness[w].alone = false;
+#endif
   copy(DISK(w), MEMORY(w));
   clear(witness[w].owed);
   witness[w].replied = 0;
@@ -363,6 +445,94 @@ inline activate(w) {
 #endif
   damaged = (damaged == w -> NOBODY : damaged)
 }
+
+/* ---- Two witnesses outlive the third ---- */
+
+#ifdef SEALING
+inline raise_fence(w) {
+  printf("witness %d fences witness 2\n", w);
+  MEMORY(w).lives[ABSENT]++;
+  fence = MEMORY(w).lives[ABSENT]
+}
+
+/* The news may come from any node, at any time. */
+inline hear_fence(w) {
+  printf("witness %d hears of the fence\n", w);
+  MEMORY(w).lives[ABSENT] = fence;
+  witness[w].replied = witness[w].replied & ~BIT(ABSENT);
+  if
+  :: w == ABSENT -> recover(w)
+  :: else
+  fi
+}
+
+#ifdef NO_FENCE_AT_BOTH
+#define NAMES_FENCE(p) true
+#else
+#define NAMES_FENCE(p) KNOWS_FENCE(p)
+#endif
+#ifdef NO_ACTIVE_PARTNER
+#define COUNTS(p) true
+#else
+#define COUNTS(p) IS_ACTIVE(p)
+#endif
+#ifdef NO_FETCH_BEFORE_SEAL
+#define HAS_FETCHED(w, p) true
+#else
+#define HAS_FETCHED(w, p) COVERS(MEMORY(w).have, MEMORY(p).have)
+#endif
+#define CAN_SEAL(w, p) (IS_ACTIVE(w) && KNOWS_FENCE(w) && COUNTS(p) && NAMES_FENCE(p) && HAS_FETCHED(w, p))
+
+/* The worst case is that it seals as soon as p has answered. */
+inline seal(w) {
+  printf("witness %d seals\n", w);
+  MEMORY(w).sealed = true;
+  store(w)
+}
+
+#ifdef NO_SEAL
+#define IS_SEALED(w) KNOWS_FENCE(w)
+#else
+#define IS_SEALED(w) (KNOWS_FENCE(w) && MEMORY(w).sealed)
+#endif
+#ifdef NO_VOIDING
+#define KNOWS_OF_RETURN(w) false
+#else
+#define KNOWS_OF_RETURN(w) (MEMORY(w).lives[ABSENT] > fence)
+#endif
+#define VOUCHES(p, w) (IS_SEALED(p) && !KNOWS_OF_RETURN(w) && (IS_ACTIVE(p) || IS_SEALED(w)))
+
+inline learn_alone(w, p) {
+  printf("witness %d vouches for witness %d\n", p, w);
+  MEMORY(w).lives[ABSENT] = MAX(MEMORY(w).lives[ABSENT], fence);
+  witness[w].alone = true;
+  learn(w, p)
+}
+
+/* A peer that has yet to choose its life would answer under one that it may not have had. */
+#ifdef NO_OWN_LIFE
+#define HAS_OWN_LIFE(p) true
+#else
+#define HAS_OWN_LIFE(p) (witness[p].phase != LEARNING)
+#endif
+#define ANSWERS(p, w) (HAS_OWN_LIFE(p) && (!witness[w].alone || VOUCHES(p, w)))
+
+#define SEALS(w, p) \
+  :: STEP(CAN_SEAL(w, p), seal(w)) \
+  :: STEP(witness[w].phase == LEARNING && VOUCHES(p, w), learn_alone(w, p))
+#define HEARS(w) :: STEP(MEMORY(w).lives[ABSENT] < fence && (!GONE || w != ABSENT), hear_fence(w))
+#ifdef NO_RETURN_THROUGH_BOTH
+#define RETURNS :: STEP(witness[ABSENT].phase == ANNOUNCING && witness[ABSENT].replied, witness[ABSENT].replied = 3)
+#else
+#define RETURNS
+#endif
+#define OUTLIVING \
+  :: STEP(!fence && IS_ACTIVE(0), raise_fence(0)) \
+  SEALS(0, 1) SEALS(1, 0) HEARS(0) HEARS(1) HEARS(2) RETURNS
+#else
+#define ANSWERS(p, w) true
+#define OUTLIVING
+#endif
 
 /* Drops the body of an update if some receipt of p allows it. The worst case is that the disk drops it at once. */
 inline trim(w, p, update) {
@@ -426,7 +596,12 @@ inline rescue(w, update) {
 }
 
 /* The witnesses are alike, so they may as well be numbered in the order of their first faults. */
-#define CAN_FAIL(w) (faults < FAULTS && w <= faults && (!CALM || (IS_ACTIVE(0) && IS_ACTIVE(1) && IS_ACTIVE(2))))
+#ifdef SEALING
+#define IN_TURN(w, most) ((!GONE || w != ABSENT) && (!LATE || faults || DISK(0).sealed || backup_of != NOBODY))
+#else
+#define IN_TURN(w, most) (w <= most)
+#endif
+#define CAN_FAIL(w) (faults < FAULTS && IN_TURN(w, faults) && (!CALM || (IS_ACTIVE(0) && IS_ACTIVE(1) && IS_ACTIVE(2))))
 #define CAN_LOSE_POWER (POWER_LOSS && faults == FAULTS - 1 && CAN_FAIL(0))
 #define CAN_LOSE_DISK(w) (CAN_FAIL(w) && (damaged == NOBODY || damaged == w))
 #define WAITS_FOR(w, p, round) (witness[w].phase == round && !(witness[w].replied & BIT(p)))
@@ -447,7 +622,7 @@ inline rescue(w, update) {
 
 #define WITH_PEER(w, p) \
   :: STEP(WAITS_FOR(w, p, LEARNING), learn(w, p)) \
-  :: STEP(WAITS_FOR(w, p, ANNOUNCING), announce(w, p)) \
+  :: STEP(WAITS_FOR(w, p, ANNOUNCING) && ANSWERS(p, w), announce(w, p)) \
   TRIMS(w, p)
 
 #ifdef NO_WHOLE_VECTOR
@@ -462,7 +637,7 @@ inline rescue(w, update) {
   WITH_UPDATE(w, 0) WITH_UPDATE(w, 1) WITH_PEER(w, p) WITH_PEER(w, q) MISSES(w) \
   :: STEP(UNSYNCED(w), sync(w)) \
   :: STEP(HAS_MERGED(w), activate(w)) \
-  :: STEP(!CALM && faults < FAULTS && w < FAULTS && backup_of == NOBODY, take_backup(w)) \
+  :: STEP(!CALM && faults < FAULTS && IN_TURN(w, FAULTS - 1) && backup_of == NOBODY, take_backup(w)) \
   :: STEP(CAN_FAIL(w), restart(w); faults++) \
   :: STEP(CAN_LOSE_DISK(w), lose_disk(w); restart(w); faults++) \
   :: STEP(CAN_LOSE_POWER && CAN_LOSE_DISK(w), lose_disk(w); lose_power(); faults++)
@@ -472,6 +647,7 @@ active proctype cluster() {
   ACTIONS(0, 1, 2)
   ACTIONS(1, 2, 0)
   ACTIONS(2, 0, 1)
+  OUTLIVING
   :: STEP(CAN_LOSE_POWER, lose_power(); faults++)
   od
 }

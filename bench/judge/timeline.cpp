@@ -99,16 +99,13 @@ void Timeline::add_outages(std::size_t shard, Role role, std::size_t too_many) {
   const auto is_chosen = [&](NodeId node) {
     return node.role == role && (role != Role::kWitness || node.id / kWitnesses == shard);
   };
-  std::ranges::transform(together(among(faulted_, is_chosen), too_many), std::back_inserter(reliefs_), &Interval::end);
+  const std::vector<Interval> outages = together(among(faulted_, is_chosen), too_many);
+  std::ranges::transform(outages, std::back_inserter(reliefs_), &Interval::end);
   std::erase(reliefs_, kNever);
   if (role != Role::kWitness) {
     std::ranges::copy(together(among(stopped_, is_chosen), too_many), std::back_inserter(blind_[shard]));
   }
-  // A witness cannot recover while another is gone, so one that is gone for good can make an outage last too.
-  const bool some_for_good = std::ranges::any_of(
-      std::views::keys(faulted_), [&](NodeId node) { return is_chosen(node) && faulted_for_good(node); });
-  const std::vector<Interval> outages = together(among(down_, is_chosen), too_many);
-  if (some_for_good && !outages.empty() && outages.back().end == kNever && role != Role::kAggregator) {
+  if (!outages.empty() && outages.back().end == kNever && role != Role::kAggregator) {
     ends_in_outage_.set(shard);
   }
 }

@@ -1,40 +1,24 @@
 #include "cli/stopped.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
 #include "detector/service/http_client.hpp"
-#include "runtime/descriptor.hpp"
 #include "runtime/host_port.hpp"
+#include "runtime/port_probe.hpp"
 
 namespace tallycast::cli {
 namespace {
 
 using service::NodeName;
 
-constexpr int kProbeLimitMs = 3000;
-
-/// Zero if a connection was accepted, and otherwise an errno. Only a closed port gives ECONNREFUSED.
-int probe(const std::string& address, int type) {
-  const sockaddr_in to = HostPort::parse(address).socket_address();
-  const Descriptor socket(checked(::socket(AF_INET, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "cannot make a socket"));
-  if ((::connect(socket.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) != 0 && errno != EINPROGRESS) ||
-      (type == SOCK_DGRAM && ::send(socket.fd(), "", 0, 0) != 0)) {
-    return errno;
-  }
-  pollfd wait{.fd = socket.fd(), .events = static_cast<short>(type == SOCK_STREAM ? POLLOUT : 0)};
-  int error = ETIMEDOUT;
-  if (socklen_t size = sizeof error; ::poll(&wait, 1, kProbeLimitMs) == 1) {
-    ::getsockopt(socket.fd(), SOL_SOCKET, SO_ERROR, &error, &size);
-  }
-  return error;
-}
+constexpr std::chrono::seconds kProbeLimit(3);
 
 void require_closed(NodeName node, const std::string& address, int type) {
-  if (const int error = probe(address, type); error != ECONNREFUSED) {
+  const PortProbe probe(HostPort::parse(address).socket_address(), type);
+  if (const int error = probe.outcome(kProbeLimit); error != ECONNREFUSED) {
     throw Error(fmt::format(
         "{} may still run: {} port {} {}. Stop it first. If you are sure that every node is stopped, add "
         "--assume-stopped",

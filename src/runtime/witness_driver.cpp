@@ -11,6 +11,23 @@ WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
       sums_(WitnessMachine::serves_sums(cluster) ? std::make_unique<SumsThread>(context(), socket()) : nullptr),
       machine_(context(), disk_, take_founding(cluster, id), Clock::now(), sums_.get()) {}
 
+/// A host answers only about one probe a second.
+void WitnessDriver::before_poll() {
+  Driver::before_poll();
+  const std::optional<std::size_t> silent = machine_.silent_witness();
+  if (std::exchange(probed_, silent) != silent) {
+    probe_.reset();
+  }
+  if (!silent || Clock::now() < probe_due_) {
+    return;
+  }
+  if (probe_ && probe_->outcome({}) == ECONNREFUSED) {
+    machine_.on_port_closed(*silent);
+  }
+  probe_.emplace(socket().address_of(node_id(Role::kWitness, *silent), context().shard()), SOCK_DGRAM);
+  probe_due_ = Clock::now() + timers::kLongestRoundTrip;
+}
+
 NodeStatus WitnessDriver::status() {
   NodeStatus status = Driver::status();
   if (sums_) {

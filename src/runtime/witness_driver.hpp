@@ -6,6 +6,7 @@
 #include "protocol/witness/witness_machine.hpp"
 #include "runtime/driver.hpp"
 #include "runtime/file_disk.hpp"
+#include "runtime/port_probe.hpp"
 #include "runtime/sums_thread.hpp"
 
 namespace tallycast {
@@ -23,9 +24,15 @@ class WitnessDriver final : public Driver {
   bool accept_loss();
 
  private:
+  void before_poll() override;
+
   FileDisk disk_;
   std::unique_ptr<SumsThread> sums_;
   WitnessMachine machine_;
+  /// Of the witness that is silent.
+  std::optional<PortProbe> probe_;
+  std::optional<std::size_t> probed_;
+  Time probe_due_ = kLongAgo;
 };
 
 }  // namespace tallycast

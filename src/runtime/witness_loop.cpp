@@ -43,6 +43,7 @@ void WitnessLoop::run(const std::stop_token& stop) {
     auto held = lock();
     const Time began = Clock::now();
     const bool is_unfinished = receive();
+    work().before_poll();
     const Time now = Clock::now();
     const Time due = machine.poll(now);
     ++metrics().turns;

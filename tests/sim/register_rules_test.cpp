@@ -4,6 +4,7 @@
 #include "protocol/control/proposer.hpp"
 #include "protocol/control/register.hpp"
 #include "sim/script.hpp"
+#include "sim/world/lost_site.hpp"
 
 namespace tallycast::sim {
 namespace {
@@ -216,6 +217,46 @@ TEST_P(RegisterRules, CallsAreLinearizableUnderEveryFault) {
     changes += sim.records["a"].latest();
   }
   EXPECT_GT(changes, 20U * kSeeds);
+}
+
+TEST_P(RegisterRules, CallsAreLinearizableThroughLostSites) {
+  constexpr int kSeeds = 20;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    SCOPED_TRACE(seed);
+    RegisterScript sim(seed);
+    for (Caller& caller : sim.callers) {
+      keep_calling(sim, caller, sim.world.now() + 1500ms);
+    }
+    seed % 4 == 0 ? outlive_a_witness(sim) : race_seals(sim, 1500ms);
+    sim.await_recovery();
+    sim.run_for(500ms);
+    EXPECT_TRUE(sim.call(0, 0, 2s) && sim.call(1, 8, 2s));
+  }
+}
+
+/// Witness 1 cannot fetch a change that only the other two have, until witness 0 has lost it.
+void lose_change_before_seal(std::uint64_t seed, Kind withheld, Fate fate) {
+  RegisterScript sim(seed);
+  sim.hosts.back_up(kW0);
+  sim.hide({kW1});
+  sim.fabric.drop(announcements());
+  ASSERT_TRUE(sim.call(0, 5000));
+  sim.hosts.kill(kW2);
+  sim.hide({});
+  sim.fabric.drop(announcements());
+  const Fabric::RuleId rule = sim.fabric.drop(of_kind({withheld}) & to({kW1}));
+  sim.run_for(3s);
+  sim.restart(kW0, fate);
+  sim.fabric.lift(rule);
+  EXPECT_FALSE(sim.call(1, 0, 2s));
+  sim.heal();
+  EXPECT_TRUE(sim.call(1, 0, 2s));
+}
+
+TEST_P(RegisterRules, ASealWaitsForTheCells) { lose_change_before_seal(GetParam(), Kind::kValuePage, Fate::kEmpty); }
+
+TEST_P(RegisterRules, ASealTakesNoCellsFromAnOldDisk) {
+  lose_change_before_seal(GetParam(), Kind::kCellReply, Fate::kOld);
 }
 
 TEST_P(RegisterRules, AnEmptyDiskCopiesTheCellsBeforeItVotes) {

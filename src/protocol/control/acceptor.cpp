@@ -34,11 +34,17 @@ Acceptor::Acceptor(Context& context, CellStore& cells, const KnownLives& lives)
 
 void Acceptor::merge(Life life) {
   life_ = life;
+  has_one_source_ = false;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
     if (witness != index_of(context_->self)) {
       sources_[acceptor_at(witness)] = {.token = context_->make_token(), .is_needed = true};
     }
   }
+}
+
+void Acceptor::merge_only(std::size_t witness) {
+  has_one_source_ = true;
+  sources_ = {{acceptor_at(witness), {.token = context_->make_token(), .is_needed = true}}};
 }
 
 bool Acceptor::has_merged() const {
@@ -86,6 +92,7 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
   if (request.step == Step::kList) {
     reply.accepted.value = values_.offer_all(*cells_, now);
     reply.votes = cells_->votes();
+    reply.is_refused = life_ != lives_->all().at(index_of(context_->self));
     return reply;
   }
   Proposal proposal = request.proposal;
@@ -155,6 +162,9 @@ void Acceptor::ask_once(Endpoint holder) {
 void Acceptor::on_list(Endpoint from, const CellReply& reply, Time now) {
   // A state from lives that all three folders have forgotten would outrank every ballot to come.
   if (from.party == Party::kProposer && !reaches(lives_->all(), reply.lives)) {
+    return;
+  }
+  if (has_one_source_ && !has_merged() && (reply.is_refused || reply.lives != lives_->all())) {
     return;
   }
   const auto found = sources_.find(from);

@@ -20,6 +20,8 @@ class Acceptor {
 
   /// Begins to copy what both other witnesses hold once they know this life, and so refuse all earlier ballots.
   void merge(Life life);
+  /// Begins again, and copies only from that one's latest life, once it knows all the lives that this one does.
+  void merge_only(std::size_t witness);
   [[nodiscard]] bool has_merged() const;
 
   /// Whether a change that a replica was told of by these votes may be missing.
@@ -76,6 +78,8 @@ class Acceptor {
   /// By sender and token.
   std::map<std::pair<NodeId, std::uint64_t>, Waiting> waiting_;
   Life life_{};
+  /// Since merge_only(). No second list would make up for one from a process that has lost its disk.
+  bool has_one_source_ = false;
   Votes announced_{};
   Time announced_at_ = kLongAgo;
   std::map<Endpoint, Source> sources_;

@@ -39,8 +39,10 @@ struct Identity {
   std::vector<Mark> streams;
   /// In an answer: the sender has one of the request's streams, and lacks nothing up to any of its marks.
   bool related = false;
+  /// In an answer: the sender has recovered, and is sealed with the asker, which therefore need not hear the third.
+  bool vouches = false;
   static void fields(auto& io, auto& m) {
-    io(m.token, m.is_answer, m.history, m.bound, m.settled, m.renewing, m.later, m.streams, m.related);
+    io(m.token, m.is_answer, m.history, m.bound, m.settled, m.renewing, m.later, m.streams, m.related, m.vouches);
   }
 };
 

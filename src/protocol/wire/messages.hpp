@@ -241,6 +241,7 @@ struct WitnessState {
   /// It has recovered, so its word counts.
   bool active = false;
   WitnessLives lives{};
+  /// None while the sender's latest life is not its own.
   WitnessLives lives_on_disk{};
   /// It has not recovered since its folder was emptied or damaged.
   bool lost = false;
@@ -249,14 +250,17 @@ struct WitnessState {
   bool has_proof = false;
   /// An operator has let it go on without hearing enough replicas.
   bool excuses = false;
+  /// To a witness: the sender would go on without the third, and its disk has a seal that leaves the third out.
+  bool misses_third = false;
+  bool sealed = false;
   static void fields(auto& io, auto& m) {
-    io(m.active, m.lives, m.lives_on_disk, m.lost, m.fetch, m.has_proof, m.excuses);
+    io(m.active, m.lives, m.lives_on_disk, m.lost, m.fetch, m.has_proof, m.excuses, m.misses_third, m.sealed);
   }
 };
 
 struct VectorPage {
   static constexpr Kind kKind = Kind::kVectorPage;
-  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 78) / 22;
+  static constexpr std::size_t kMaxRows = (kLeastMaxBody - 80) / 22;
   std::uint64_t token = 0;
   /// Tells apart two answers to a request that the network doubled.
   std::uint64_t answer = 0;

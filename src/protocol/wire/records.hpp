@@ -13,7 +13,7 @@
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 5;
+inline constexpr std::uint32_t kDiskVersion = 6;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.
@@ -32,6 +32,16 @@ enum class RecordType : std::uint8_t {
   kCell,
   /// Starts each write to a log. See witness/log_file.hpp.
   kWrite,
+  /// A Fence. The folder holds all that was saved with the help of any earlier life of that witness.
+  kSeal,
+};
+
+/// A life that two witnesses have given the third. See witness/seal.hpp.
+struct Fence {
+  std::uint8_t witness = 0;
+  Life life{};
+  bool operator==(const Fence&) const = default;
+  static void fields(auto& io, auto& m) { io(m.witness, m.life); }
 };
 
 struct Format {

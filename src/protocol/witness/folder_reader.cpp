@@ -10,6 +10,9 @@
 namespace tallycast {
 namespace {
 
+/// The first disk version with today's coding of entries.
+constexpr std::uint32_t kFirstCodedVersion = 5;
+
 /// Version 1 did not mark the ends of its writes. A whole record right behind a bad one is the best sign it gives.
 bool has_record_after_next(Bytes rest) {
   Reader reader(rest);
@@ -57,7 +60,10 @@ class FolderReader {
     if (lacks_file || lost_records_ || (expects_image_ && !has_image_)) {
       return {FolderState::kDamaged, cluster_, last_log_ + 2, later_cluster_, history_};
     }
-    return {has_image_ ? FolderState::kWhole : FolderState::kEmpty, cluster_, last_log_ + 1, later_cluster_, history_};
+    if (!has_image_) {
+      return {FolderState::kEmpty, cluster_, last_log_ + 1, later_cluster_, history_};
+    }
+    return {FolderState::kWhole, cluster_, last_log_ + 1, later_cluster_, history_, seal_};
   }
 
  private:
@@ -76,7 +82,8 @@ class FolderReader {
       case RecordType::kFormat:
         return take_format(parse<Format>(record.payload).value_or(Format{}));
       case RecordType::kUpdate:
-        take_update(version_ < kDiskVersion ? Bytes(old_formats::convert_update(record.payload)) : record.payload);
+        take_update(version_ < kFirstCodedVersion ? Bytes(old_formats::convert_update(record.payload))
+                                                  : record.payload);
         break;
       case RecordType::kPublisherLife:
         if (const std::optional<Mark> mark = parse<Mark>(record.payload); mark && Streams::valid(*mark)) {
@@ -95,7 +102,7 @@ class FolderReader {
       case RecordType::kImage:
         Writer(image_).append(record.payload);
         has_image_ = install_image(
-            *ledger_, version_ < kDiskVersion ? old_formats::convert_image(image_) : std::move(image_), now_);
+            *ledger_, version_ < kFirstCodedVersion ? old_formats::convert_image(image_) : std::move(image_), now_);
         image_ = {};
         return has_image_;
       case RecordType::kCell:
@@ -103,6 +110,11 @@ class FolderReader {
         break;
       case RecordType::kSynced:
         take_synced(parse<Synced>(record.payload).value_or(Synced{}));
+        break;
+      case RecordType::kSeal:
+        if (const std::optional<Fence> fence = parse<Fence>(record.payload); fence && fence->witness < kWitnesses) {
+          seal_ = fence;
+        }
         break;
       case RecordType::kWrite:
         break;
@@ -167,6 +179,7 @@ class FolderReader {
   ClusterId cluster_{};
   ClusterId later_cluster_{};
   History history_;
+  std::optional<Fence> seal_;
   /// A restore wrote the checkpoint, and no log need follow it.
   bool is_installed_ = false;
   bool expects_image_ = false;

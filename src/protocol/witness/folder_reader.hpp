@@ -18,6 +18,8 @@ struct FolderContents {
   ClusterId later_cluster{};
   /// That of `cluster`. Empty before disk version 5.
   History history;
+  /// The last, and only from a whole folder.
+  std::optional<Fence> seal;
 };
 
 /// Throws Error for a file of a later version, or of another layout or cluster name. Takes the view of one shard.

@@ -145,7 +145,7 @@ bool IdentityCheck::has_any(const std::vector<Mark>& streams) const {
   return std::ranges::any_of(streams, [this](const Mark& mark) { return streams_->find(mark) != nullptr; });
 }
 
-void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
+void IdentityCheck::on_claim(std::size_t witness, const Identity& claim, bool vouches) {
   if (!claim.is_answer) {
     Identity answer = describe();
     // A question could be a replay, so it only prompts one in return.
@@ -154,6 +154,7 @@ void IdentityCheck::on_claim(std::size_t witness, const Identity& claim) {
     }
     answer.token = claim.token;
     answer.is_answer = true;
+    answer.vouches = vouches;
     answer.related = has_any(claim.streams) && !lacks_any(claim.streams);
     context_->send(node_id(Role::kWitness, witness), answer);
   } else if (claim.token != own_.token) {
@@ -210,7 +211,9 @@ void IdentityCheck::decide() {
   bool agreed = own_.settled && std::ranges::any_of(given(answers_), [&](const Identity& other) {
                   return agrees(other) && other.settled && !other.streams.empty() && !has_forked_from(other);
                 });
-  if (!agreed && std::ranges::distance(given(answers_)) == kWitnesses - 1 && strangers().empty()) {
+  const bool has_heard_all = std::ranges::distance(given(answers_)) == kWitnesses - 1 ||
+                             std::ranges::any_of(given(answers_), &Identity::vouches);
+  if (!agreed && has_heard_all && strangers().empty()) {
     if (const Identity best = std::ranges::max(given(answers_), {}, rank);
         !agrees(best) && !is_bound() && rank(best) > rank(own_)) {
       own_.history = best.history;

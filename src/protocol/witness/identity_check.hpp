@@ -44,7 +44,8 @@ class IdentityCheck {
   /// Both other witnesses hold the data of another history, and no restore that was cut short can explain it.
   [[nodiscard]] bool is_foreign() const;
 
-  void on_claim(std::size_t witness, const Identity& claim);
+  /// `vouches` is for the answer, if the claim is a question.
+  void on_claim(std::size_t witness, const Identity& claim, bool vouches);
   /// A folder that lacked what it had once acknowledged counts as lost.
   void on_mark(const ReplicaMark& mark);
   /// The folder now has everything that the other two had.

@@ -13,26 +13,35 @@ using namespace std::chrono_literals;
 constexpr Duration kSyncInterval = 2ms;
 constexpr Duration kTrimInterval = 200ms;
 /// Damage to the last write looks like a crash during it, so an idle log adds a write that says the last one ended.
-constexpr Duration kSealAfter = 20ms;
+constexpr Duration kCloseAfter = 20ms;
 constexpr std::size_t kLeastBacklog = std::size_t{1} << 20U;
 constexpr std::size_t kMostBacklog = std::size_t{256} << 20U;
 /// A checkpoint holds every body that is not trimmed, so a witness that is behind puts it off until its log is this
 /// many times the usual size.
 constexpr std::size_t kLongestLog = 8;
 
+void append_seal(Buffer& file, const std::optional<Fence>& fence) {
+  if (fence) {
+    append_record(file, RecordType::kSeal, serialize(*fence));
+  }
+}
+
 }  // namespace
 
-Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, CellStore& cells)
+Log::Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, CellStore& cells, Seal& seal)
     : context_(&context),
       disk_(&disk),
       follower_(&follower),
       lives_(&lives),
       cells_(&cells),
+      seal_(&seal),
       most_backlog_(std::clamp(2 * context.cluster.tuning.witness_retain_bytes, kLeastBacklog, kMostBacklog)) {}
 
 FolderContents Log::replay(Time now) {
   const FolderContents found = read_folder(*context_, *disk_, follower_->ledger, *lives_, *cells_, now);
   segment_ = found.next_log;
+  seal_logged_ = found.seal;
+  seal_->resume(found.seal, found.cluster);
   checkpointed_.at(index_of(context_->self)) = found.state != FolderState::kEmpty;
   return found;
 }
@@ -82,7 +91,8 @@ bool Log::overwhelmed() const {
 bool Log::has_work() const {
   return !pending_.updates.empty() || cells_->has_changes() || trim_is_urgent_ || disk_->segment_bytes() == 0 ||
          cluster_logged_ != context_->cluster_id || lives_logged_ < follower_->ledger.streams.all().size() ||
-         lives_on_disk_ != lives_->all() || (!unsynced_.empty() && !awaits_checkpoint_);
+         lives_on_disk_ != lives_->all() ||
+         ((!unsynced_.empty() || seal_logged_ != seal_->held()) && !awaits_checkpoint_);
 }
 
 Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
@@ -111,12 +121,12 @@ Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
   }
   if (!has_work()) {
     synced_until_ = awaits_checkpoint_ ? synced_until_ : now;
-    if (now >= seal_due_) {
+    if (now >= closing_due_) {
       sync_.emplace(Sync{now, lives_on_disk_});
       write();
-      seal_due_ = kNever;
+      closing_due_ = kNever;
     }
-    return seal_due_;
+    return closing_due_;
   }
   if (now < sync_due_) {
     return sync_due_;
@@ -148,10 +158,14 @@ void Log::begin_sync(Time now) {
       stream->unsynced = false;
     }
     unsynced_.clear();
+    // Only in such a write does it follow all that it stands for.
+    if (std::exchange(seal_logged_, seal_->held()) != seal_->held()) {
+      append_seal(pending_.last, seal_logged_);
+    }
   }
   write();
   sync_due_ = now + kSyncInterval;
-  seal_due_ = now + kSealAfter;
+  closing_due_ = now + kCloseAfter;
 }
 
 void Log::trim(const Target& vector, Time now) {
@@ -204,6 +218,7 @@ void Log::end_sync(std::vector<Stream*>& synced) {
   marks_.clear();
   lives_on_disk_ = sync.lives;
   cells_->on_synced();
+  seal_->on_disk(seal_logged_);
   segment_on_disk_ = true;
   synced_until_ = sync.counts ? sync.began : synced_until_;
   ++context_->metrics.disk_syncs;
@@ -253,6 +268,7 @@ void Log::advance_checkpoint(Time now) {
   // The segment is on disk first, so a checkpoint with no log beside it shows that one was lost.
   if (stage_ == Stage::kWaiting && segment_on_disk_ && !images.building()) {
     image_ = images.build(now);
+    image_seal_ = seal_->held();
     meets_demand_ = true;
     stage_ = Stage::kImaging;
   }
@@ -261,6 +277,7 @@ void Log::advance_checkpoint(Time now) {
     start_file(file);
     // The image comes last, so a checkpoint that has it is whole.
     cells_->write_all(file);
+    append_seal(file, image_seal_);
     image_bytes_ = file.size() + Record::kOverhead + image->size();
     disk_->checkpoint(std::move(file), std::move(image));
     stage_ = Stage::kWriting;

@@ -9,6 +9,7 @@
 #include "protocol/sync/follower.hpp"
 #include "protocol/wire/records.hpp"
 #include "protocol/witness/folder_reader.hpp"
+#include "protocol/witness/seal.hpp"
 
 namespace tallycast {
 
@@ -16,7 +17,7 @@ namespace tallycast {
 /// Folds the log into a checkpoint when it has grown.
 class Log {
  public:
-  Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, CellStore& cells);
+  Log(Context& context, Disk& disk, Follower& follower, KnownLives& lives, CellStore& cells, Seal& seal);
 
   /// See read_folder(). Nothing is written until the first poll, by which the context must know its cluster.
   FolderContents replay(Time now);
@@ -72,6 +73,7 @@ class Log {
   Follower* follower_;
   KnownLives* lives_;
   CellStore* cells_;
+  Seal* seal_;
   std::size_t most_backlog_;
 
   LogWrite pending_;
@@ -80,6 +82,7 @@ class Log {
   std::vector<Stream*> unsynced_;
   std::size_t lives_logged_ = 0;
   WitnessLives lives_on_disk_{};
+  std::optional<Fence> seal_logged_;
   Time trimmed_at_ = kLongAgo;
   Time trim_logged_ = kLongAgo;
   /// Whether this segment has a trim, and the streams that have been released further since the last.
@@ -92,7 +95,7 @@ class Log {
   std::vector<std::pair<Stream*, std::uint64_t>> marks_;
   Time sync_due_ = kLongAgo;
   Time synced_until_ = kLongAgo;
-  Time seal_due_ = kNever;
+  Time closing_due_ = kNever;
   /// See Format::log.
   std::uint64_t segment_ = 1;
   bool segment_on_disk_ = false;
@@ -103,6 +106,8 @@ class Log {
   bool rewrites_ = false;
   Stage stage_ = Stage::kIdle;
   std::uint64_t image_ = 0;
+  /// When that was captured.
+  std::optional<Fence> image_seal_;
   /// Whether an image has been captured since the last demand. Until then, logging updates would only fill the disk.
   bool meets_demand_ = false;
   std::size_t image_bytes_ = 0;

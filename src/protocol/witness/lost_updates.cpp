@@ -108,8 +108,8 @@ void LostUpdates::on_vector(NodeId from, const PeerVector& vector, Time now) {
   }
 }
 
-bool LostUpdates::is_suspected() const {
-  return proved_ || (suspect_.is_lacking() && std::ranges::count(long_lacking_, true) == kWitnesses - 1);
+bool LostUpdates::is_suspected(bool is_sealed) const {
+  return proved_ || (suspect_.is_lacking() && std::ranges::count(long_lacking_, true) >= (is_sealed ? 1 : 2));
 }
 
 bool LostUpdates::lacks_cells() const {

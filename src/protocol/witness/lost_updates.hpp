@@ -42,8 +42,9 @@ class LostUpdates {
   void on_gone(NodeId from, const Gone& gone, Time now);
   void on_vector(NodeId from, const PeerVector& vector, Time now);
 
-  /// The witnesses seem to lack something that was saved. A new recovery will tell for sure.
-  [[nodiscard]] bool is_suspected() const;
+  /// The witnesses seem to lack something that was saved. A new recovery will tell for sure. Behind a seal, the word of
+  /// one other is enough.
+  [[nodiscard]] bool is_suspected(bool is_sealed) const;
   /// Once the witness has merged what both others have, this proves a loss.
   [[nodiscard]] bool is_missing() const;
   void on_proved() { proved_ = true; }

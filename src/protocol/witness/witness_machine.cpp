@@ -34,7 +34,7 @@ WitnessMachine::WitnessMachine(Context& context, Disk& disk, Founding founding, 
       server_(sums != nullptr ? std::optional<Server>(std::in_place, context, link_, *sums) : std::nullopt),
       follower_(context, *this, link_, context.cluster.tuning.witness_retain_bytes, {}, server_ ? &*server_ : nullptr),
       disks_(context, follower_.ledger.streams, lives_, proof_, now),
-      log_(context, disk, follower_, lives_, cells_),
+      log_(context, disk, follower_, lives_, cells_, seal_),
       receipts_(context, link_, follower_.ledger.streams, lives_),
       identity_(context, follower_.ledger.streams, lives_, log_.replay(now), founding) {
   follower_.ledger.drain_all(now);
@@ -72,7 +72,9 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
     case Kind::kIdentity:
       if (role_of(from) == Role::kWitness) {
         others_.at(index_of(from)).greeted = now;
-        context_->with<Identity>(*frame, [&](const Identity& claim) { identity_.on_claim(index_of(from), claim); });
+        const bool vouches = phase_ == Phase::kActive && seal_.binds(index_of(from));
+        context_->with<Identity>(*frame,
+                                 [&](const Identity& claim) { identity_.on_claim(index_of(from), claim, vouches); });
         follow_identity();
       }
       break;
@@ -146,7 +148,7 @@ bool WitnessMachine::is_full(Time now) const {
     return false;
   }
   const auto answers = [now](const Other& other) { return now - other.heard < kUnheard; };
-  return log_.untrimmed() || (phase_ < Phase::kStoring && !both(answers));
+  return log_.untrimmed() || (phase_ < Phase::kStoring && !all_needed(answers));
 }
 
 /// A full witness takes, and asks for, only the updates without which it cannot recover or cannot drop what it has.
@@ -197,6 +199,7 @@ bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
     proof_.forget(restarted);
     others_[restarted].trim.reset();
     others_[restarted].merge.reset();
+    seal_.on_new_life(restarted);
     // An earlier run's announcement has surfaced and outranks this one, whose receipts therefore no longer count.
     if (restarted == self_ && lives_.all()[self_] != life_ && phase_ != Phase::kLearning) {
       recover_again();
@@ -204,18 +207,26 @@ bool WitnessMachine::admit(std::size_t witness, const WitnessLives& named) {
   });
 }
 
+void WitnessMachine::admit(std::size_t witness, Life life) {
+  WitnessLives named{};
+  named.at(witness) = life;
+  admit(witness, named);
+}
+
 WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& request) {
   const std::size_t of = role_of(to) == Role::kWitness ? index_of(to) : self_;
-  WitnessLives named{};
-  named.at(of) = request.announce;
-  admit(of, named);
+  admit(of, request.announce);
+  // The disk of a process that has been replaced says nothing of its successor's, which may be sealed.
+  const bool is_outranked = lives_.all()[self_] != life_;
   return {phase_ == Phase::kActive,
           lives_.all(),
-          log_.lives_on_disk(),
+          is_outranked ? WitnessLives{} : log_.lives_on_disk(),
           identity_.is_lost(),
           lost_.last_chance.fetch(),
           lost_.is_proved() && lost_.waits(),
-          excuses_};
+          excuses_,
+          seal_.misses_third(of),
+          seal_.binds(of)};
 }
 
 void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
@@ -248,10 +259,15 @@ void WitnessMachine::on_witness_vector(NodeId from, const PeerVector& vector, Ta
   if (std::exchange(other.active, vector.witness.active) != vector.witness.active) {
     other.merge.reset();
   }
+  seal_.on_vector(index_of(from), vector.witness, target, phase_ == Phase::kActive, now);
+  follow_voucher();
   // A witness that restarts may lose part of the vector that it gave.
   const bool is_stuck =
       other.merge && !other.merge->target.covered() && now - other.merge->set_at > other.merge_patience;
-  if (phase_ == Phase::kMerging && vector.witness.lives_on_disk[self_] == life_ && (!other.merge || is_stuck)) {
+  // A later life of it may have recovered from the third alone, and so know nothing of this one.
+  const bool is_latest = vector.witness.lives[index_of(from)] == lives_.all()[index_of(from)];
+  if (phase_ == Phase::kMerging && is_latest && vector.witness.lives_on_disk[self_] == life_ &&
+      (!other.merge || is_stuck)) {
     other.merge = Goal{now, std::move(target)};
     other.merge_patience *= is_stuck ? 2 : 1;
   }
@@ -315,6 +331,7 @@ void WitnessMachine::on_register(NodeId from, const Register& request, Time now)
 void WitnessMachine::recover_again() {
   phase_ = Phase::kLearning;
   others_ = {};
+  seal_.forget_peers();
   log_.demand_checkpoint();
 }
 
@@ -325,6 +342,19 @@ void WitnessMachine::follow_identity() {
     std::ranges::for_each(follower_.ledger.lagging, [this](Stream* stream) { follower_.ledger.give_up(*stream); });
     recover_again();
   }
+}
+
+/// What two folders have lost may be in the third.
+void WitnessMachine::follow_voucher() {
+  const std::optional<std::size_t> voucher = lost_.is_known() ? std::nullopt : seal_.voucher();
+  if (phase_ < Phase::kStoring && std::exchange(voucher_, voucher) != voucher && phase_ == Phase::kMerging) {
+    recover_again();
+  }
+}
+
+bool WitnessMachine::is_sealed() const {
+  const std::optional<std::size_t> partner = seal_.partner();
+  return partner && seal_.binds(*partner);
 }
 
 LostUpdates::Folders WitnessMachine::judge_folders() const {
@@ -339,19 +369,21 @@ LostUpdates::Folders WitnessMachine::judge_folders() const {
 }
 
 Time WitnessMachine::learn(Time now) {
-  if (!both([](const Other& other) { return other.answered; })) {
+  if (!all_needed([](const Other& other) { return other.answered; })) {
     return kNever;
   }
   const bool has_past = !identity_.is_beginning() || std::ranges::any_of(others_, &Other::lost);
-  const bool recovers_alone = both([](const Other& other) { return other.active; });
+  const bool recovers_alone = all_needed([](const Other& other) { return other.active; });
   if (const std::optional<Time> due = lost_.hold_up(has_past && !recovers_alone, now)) {
     return *due;
   }
-  WitnessLives named{};
-  life_ = named[self_] = life_after(lives_.all()[self_], context_->random());
-  admit(self_, named);
+  life_ = Seal::next_life(lives_.all()[self_], context_->random());
+  admit(self_, life_);
   phase_ = Phase::kMerging;
   acceptor_.merge(life_);
+  if (voucher_) {
+    acceptor_.merge_only(*voucher_);
+  }
   for (Other& other : others_) {
     other.asked = other.is_long ? other.asked : kLongAgo;
   }
@@ -359,17 +391,22 @@ Time WitnessMachine::learn(Time now) {
 }
 
 void WitnessMachine::merge(Time now) {
-  const auto merged = [this](std::size_t one) { return others_[one].merge && others_[one].merge->target.covered(); };
-  const auto still_stands = [&](const Other& one) {
-    return both([&one](const Other& other) { return !other.merge || one.heard >= other.merge->set_at; });
+  const auto merged = [this](std::size_t one) {
+    return !needs(one) || (others_[one].merge && others_[one].merge->target.covered());
   };
-  const bool has_merged = std::ranges::all_of(others(), merged) && both(still_stands) && acceptor_.has_merged();
+  const auto still_stands = [&](const Other& one) {
+    return all_needed([&one](const Other& other) { return !other.merge || one.heard >= other.merge->set_at; });
+  };
+  const bool has_merged = std::ranges::all_of(others(), merged) && all_needed(still_stands) && acceptor_.has_merged();
   if (has_merged && lost_.is_missing()) {
     lost_.on_proved();
   }
   if (lost_.waits()) {
     recover_again();
   } else if (has_merged) {
+    if (voucher_) {
+      seal_.close_with(*voucher_);
+    }
     log_.demand_checkpoint();
     lost_ = LostUpdates(*context_, follower_.ledger, follower_.vectors, acceptor_);
     phase_ = Phase::kStoring;
@@ -447,7 +484,7 @@ Time WitnessMachine::poll(Time now) {
   }
   if (lost_.gives_up()) {
     identity_.renew(accepted_at_s_, lost_.highest_generation());
-  } else if (phase_ == Phase::kActive && lost_.is_suspected()) {
+  } else if (phase_ == Phase::kActive && lost_.is_suspected(is_sealed())) {
     recover_again();
   }
   const Time greeting = phase_ < Phase::kStoring ? identity_.poll(now) : kNever;
@@ -456,9 +493,12 @@ Time WitnessMachine::poll(Time now) {
     return std::min(greeting, link_.poll(now));
   }
   lost_.set_folders(judge_folders());
+  follow_voucher();
   Time next = std::min(greeting, phase_ == Phase::kLearning ? learn(now) : kNever);
   if (phase_ == Phase::kMerging) {
     merge(now);
+  } else if (const std::optional<Fence> fence = phase_ == Phase::kActive ? seal_.poll() : std::nullopt) {
+    admit(fence->witness, fence->life);
   }
   synced_.clear();
   // Until this witness logs their lives, the others cannot recover, and it may yet learn that its folder is old.
@@ -534,13 +574,17 @@ void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
     return;
   }
   link_.add_problems(status.problems, now);
+  std::string_view outlook = status.ready ? "no other witness can restart yet" : "this one cannot recover without it";
+  if (const std::optional<std::size_t> partner = status.ready ? seal_.partner() : voucher_;
+      partner && now - others_[*partner].heard <= kUnheard && (is_sealed() || !status.ready)) {
+    outlook = "the other two have outlived it: either may restart, but saving needs both";
+  }
   for (const std::size_t witness : others()) {
     if (now - std::max(others_[witness].heard, others_[witness].greeted) > kUnheard) {
       status.problems.push_back(fmt::format(
           "Witness {} does not answer, and {}. If it runs, check the way to it. Otherwise start it again, with an "
           "empty folder if its disk is lost.",
-          context_->id_of(node_id(Role::kWitness, witness)),
-          status.ready ? "no other witness can restart until it does" : "this one cannot recover without it"));
+          context_->id_of(node_id(Role::kWitness, witness)), outlook));
     }
   }
   const bool stalled = now - log_.synced_until() >= kDiskStalled;

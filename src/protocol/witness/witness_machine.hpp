@@ -18,6 +18,7 @@
 #include "protocol/witness/log.hpp"
 #include "protocol/witness/lost_updates.hpp"
 #include "protocol/witness/receipts.hpp"
+#include "protocol/witness/seal.hpp"
 
 namespace tallycast {
 
@@ -37,6 +38,12 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// See Node::accept_loss().
   bool accept_loss(std::uint64_t unix_s, Time now);
 
+  /// As in Seal.
+  [[nodiscard]] std::optional<std::size_t> silent_witness() const { return seal_.silent(); }
+  void on_port_closed(std::size_t witness) { seal_.on_port_closed(witness); }
+  /// This witness and one other have outlived the third, so that either may restart.
+  [[nodiscard]] bool is_sealed() const;
+
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
   [[nodiscard]] SnapshotServer& snapshots() { return follower_.snapshots; }
   /// `sees` gets each update as it is applied.
@@ -45,7 +52,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] Time covered_at() const { return covered_at_; }
 
  private:
-  /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses.
+  /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses,
+  /// or with one that vouches for it.
   enum class Phase : std::uint8_t {
     /// Asking them for its earlier lives, and waiting if two disks are lost.
     kLearning,
@@ -86,11 +94,18 @@ class WitnessMachine final : public Machine, private Follower::Host {
   void receive_frame(NodeId from, Bytes datagram, Time now);
   void tell_outlived(NodeId node, Time now);
   bool admit(std::size_t witness, const WitnessLives& named);
+  void admit(std::size_t witness, Life life);
   void on_witness_vector(NodeId from, const PeerVector& vector, Target target, Time now);
   void on_register(NodeId from, const Register& request, Time now);
   [[nodiscard]] bool has_successor(const UpdateId& life, Time now) const;
   [[nodiscard]] bool both(const auto& holds) const {
     return std::ranges::all_of(others(), [&](std::size_t witness) { return holds(others_[witness]); });
+  }
+  /// Whether this recovery rests on that witness.
+  [[nodiscard]] bool needs(std::size_t witness) const { return voucher_.value_or(witness) == witness; }
+  [[nodiscard]] bool all_needed(const auto& holds) const {
+    return std::ranges::all_of(others(),
+                               [&](std::size_t witness) { return !needs(witness) || holds(others_[witness]); });
   }
   /// Its folder has a history that neither of the other two shares, and no snapshot can join them.
   [[nodiscard]] bool has_diverged() const;
@@ -102,6 +117,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool is_needed(Bytes datagram) const;
   void recover_again();
   void follow_identity();
+  void follow_voucher();
   [[nodiscard]] LostUpdates::Folders judge_folders() const;
   Time learn(Time now);
   void merge(Time now);
@@ -121,6 +137,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   KnownLives lives_;
   CellStore cells_;
   Acceptor acceptor_{*context_, cells_, lives_};
+  Seal seal_{*context_, lives_, acceptor_};
   std::optional<Server> server_;
   Follower follower_;
   Proof proof_{*context_, link_, follower_.ledger};
@@ -141,6 +158,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   bool excuses_ = false;
   Life life_{};
   std::array<Other, kWitnesses> others_;
+  /// The witness from which alone it recovers, or last did.
+  std::optional<std::size_t> voucher_;
   /// By publisher: the latest life that was asked for, and when.
   std::map<std::uint16_t, std::pair<Life, Time>> registering_;
   /// When each node of another identity was last told so.

@@ -2,9 +2,9 @@
 mutant(recovers_with_one_other AWitnessRecoversOnlyWithAllThatBothOthersHave P5 witness/witness_machine.cpp
        "std::ranges::all_of(others(), merged)" "std::ranges::any_of(others(), merged)")
 mutant(recovers_without_merging AWitnessRecoversOnlyWithAllThatBothOthersHave P5 witness/witness_machine.cpp
-       "others_[one].merge && others_[one].merge->target.covered();" "others_[one].merge.has_value();")
+       "others_[one].merge->target.covered()" "true")
 mutant(earlier_lives_unlearned ASupersededWitnessReceiptIsUncounted P1 witness/witness_machine.cpp
-       "life_after(lives_.all()[self_], context_->random())" "life_after(Life{}, 0)")
+       "next_life(lives_.all()[self_], context_->random())" "next_life(Life{}, 0)")
 mutant(life_answered_before_sync AWitnessLifeCountsOnlyOnceTheOthersHaveSyncedIt P1 witness/witness_machine.cpp
        "vector.witness.lives_on_disk[self_]" "vector.witness.lives[self_]")
 

@@ -59,7 +59,8 @@ int main(int argc, char** argv) try {
   using tallycast::sim::Trial;
   const std::map<std::string, Trial> trials{{"faults", Trial::kFaults},     {"sums", Trial::kSums},
                                             {"overload", Trial::kOverload}, {"overload-sums", Trial::kOverloadWithSums},
-                                            {"distance", Trial::kDistance}, {"old-folders", Trial::kOldFolders}};
+                                            {"distance", Trial::kDistance}, {"old-folders", Trial::kOldFolders},
+                                            {"lost-site", Trial::kLostSite}};
   const auto by_name = [&](const std::string& name) { options.choices.trial = trials.at(name); };
   auto* const trial =
       app.add_option_function<std::string>("--trial", by_name, "Instead of the kind that the seed picks")

@@ -119,6 +119,10 @@ void Hosts::deliver(const Packet& packet) {
   } else if (host.process != nullptr) {
     host.process->deliver(packet);
   }
+  const bool is_between_witnesses = role_of(packet.from) == Role::kWitness && role_of(packet.to) == Role::kWitness;
+  if (is_between_witnesses && !host.process->running() && witness(packet.from).probes(packet.to)) {
+    witness(packet.from).on_port_closed(packet.to);
+  }
 }
 
 std::uint64_t Hosts::sum(std::uint64_t Metrics::* metric) const {

@@ -3,6 +3,7 @@
 #include "bench/workload/roles.hpp"
 #include "sim/world/chaos.hpp"
 #include "sim/world/distance.hpp"
+#include "sim/world/lost_site.hpp"
 #include "sim/world/old_folders.hpp"
 #include "sim/world/overload.hpp"
 
@@ -201,6 +202,9 @@ Trial draw_trial(std::uint64_t seed) {
   if (dice.chance(0.01)) {
     return Trial::kOldFolders;
   }
+  if (dice.chance(0.04)) {
+    return Trial::kLostSite;
+  }
   return sums ? Trial::kSums : Trial::kFaults;
 }
 
@@ -306,6 +310,10 @@ Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
   if (trial == Trial::kOldFolders) {
     Simulation simulation(draw_old_folders_plan(seed, choices.replicas), telling);
     return report_on(simulation, [&] { run_with_old_folders(simulation); });
+  }
+  if (trial == Trial::kLostSite) {
+    Simulation simulation(draw_old_folders_plan(seed, choices.replicas), telling);
+    return report_on(simulation, [&] { run_with_lost_sites(simulation); });
   }
   const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
   if (trial == Trial::kFaults && choices.replicas == 0 && Dice(seed + 2).chance(0.003)) {

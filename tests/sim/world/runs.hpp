@@ -37,6 +37,8 @@ enum class Trial : std::uint8_t {
   kDistance,
   /// Several witnesses of a shard come back on old or empty folders.
   kOldFolders,
+  /// Two witnesses outlive the third, and restart while it is away or on its way back.
+  kLostSite,
 };
 
 /// What a seed is not left to pick.

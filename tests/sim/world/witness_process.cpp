@@ -60,6 +60,16 @@ std::vector<const Metrics*> WitnessProcess::all_metrics() const {
   return all;
 }
 
+void WitnessProcess::on_port_closed(NodeId witness) {
+  if (awake()) {
+    machine_->on_port_closed(index_of(witness) % kWitnesses);
+  }
+}
+
+bool WitnessProcess::probes(NodeId witness) const {
+  return awake() && machine_->silent_witness() == index_of(witness) % kWitnesses;
+}
+
 bool WitnessProcess::has_on_disk(const UpdateId& id) const {
   const Stream* const stream = ledger().streams.find(id);
   return stream != nullptr && stream->on_disk >= id.number;

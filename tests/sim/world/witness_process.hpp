@@ -17,7 +17,11 @@ class WitnessProcess final : public Process {
   [[nodiscard]] std::vector<const Metrics*> all_metrics() const override;
   bool accept_loss() override { return machine_->accept_loss(0, local_now()); }
   SimulatedDisk* disk() override { return &disk_; }
-  /// These three only while it runs. What it has applied need not be in its totals.
+  /// As the runtime's probe tells it, if it runs. That probes only a witness that is silent.
+  void on_port_closed(NodeId witness);
+  [[nodiscard]] bool probes(NodeId witness) const;
+  /// These four only while it runs. What it has applied need not be in its totals.
+  [[nodiscard]] bool is_sealed() const { return machine_->is_sealed(); }
   [[nodiscard]] bool has_on_disk(const UpdateId& id) const override;
   [[nodiscard]] Audit& applied() { return applied_.value(); }
   [[nodiscard]] const Ledger& ledger() const { return machine_->ledger(); }
