@@ -87,15 +87,10 @@ void Judge::time_recovery(Report& report) const {
   std::vector<std::string> lines;
   for (const auto& [node, healed, took] : catch_ups) {
     const std::string who = fmt::format("{}, back at {:.2f} s,", name_of(node), to_seconds(healed));
-    bool peer_is_gone = false;
-    for (std::size_t peer = 0; node.role == Role::kWitness && peer < kWitnesses; ++peer) {
-      const auto id = static_cast<std::uint16_t>(node.id - (node.id % kWitnesses) + peer);
-      peer_is_gone |= timeline_.faulted_for_good({Role::kWitness, id});
-    }
     if (took != kNever) {
       longest = std::max(longest, took);
       lines.push_back(fmt::format("{} served after {:.0f} ms", who, to_ms(took)));
-    } else if (!timeline_.ends_in_any_outage() && !peer_is_gone) {
+    } else if (!timeline_.ends_in_any_outage()) {
       report.problems.push_back(fmt::format("{} never served again", who));
     }
   }

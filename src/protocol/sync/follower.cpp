@@ -113,7 +113,7 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
   }
   // Replicas are added and retired while the node runs.
   if (now >= peers_due_) {
-    peers = Peers(*context_);
+    peers = Peers(*context_, left_out_);
     peers_due_ = now + timers::kSilent;
   }
   ledger.retire_lives();
@@ -133,6 +133,12 @@ Time Follower::poll(Time now, std::optional<NodeId> holder) {
                            ledger.streams);
   return std::min({merging ? now + kAtLeisure : kNever, repair, snapshot_client_.poll(wants_image, now, holder),
                    snapshots.poll(now)});
+}
+
+void Follower::leave_out(std::optional<NodeId> node) {
+  if (std::exchange(left_out_, node) != node) {
+    peers_due_ = kLongAgo;
+  }
 }
 
 /// What the image will bring need be neither repaired nor held. What follows it must be both, or it would be gone by

@@ -33,6 +33,9 @@ class Follower {
   /// With a `holder`, it takes a snapshot from that node.
   Time poll(Time now, std::optional<NodeId> holder = {});
 
+  /// It asks this node for no repair or snapshot, until the next call.
+  void leave_out(std::optional<NodeId> node);
+
   /// It needs a snapshot, or has lacked something for longer than a repair should take.
   [[nodiscard]] bool is_behind(Time now) const;
 
@@ -84,6 +87,7 @@ class Follower {
   std::optional<Told> told_;
   /// At a witness: when each replica may next be told all that is saved.
   std::map<NodeId, Time> answer_due_;
+  std::optional<NodeId> left_out_;
   Time peers_due_ = kLongAgo;
 };
 

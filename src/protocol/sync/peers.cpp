@@ -12,7 +12,7 @@ bool share_host(const Cluster& cluster, NodeId one, NodeId other) {
   return host(one) == host(other);
 }
 
-Peers::Peers(Context& context) : context_(&context) {
+Peers::Peers(Context& context, std::optional<NodeId> left_out) : context_(&context) {
   const Cluster& cluster = context.cluster;
   const bool has_leaf = role_of(context.self) == Role::kReplica && !cluster.leaves.empty();
   for (const Role role : {Role::kWitness, Role::kReplica}) {
@@ -20,7 +20,7 @@ Peers::Peers(Context& context) : context_(&context) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const NodeId node = node_id(role, index);
       if (!nodes[index].serves_peers || nodes[index].takes == Takes::kSums || nodes[index].retired ||
-          node == context.self) {
+          node == context.self || node == left_out) {
         continue;
       }
       all_.push_back(node);

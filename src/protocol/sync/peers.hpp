@@ -15,7 +15,7 @@ bool share_host(const Cluster& cluster, NodeId one, NodeId other);
 /// Picks at random, so that no node becomes a hot spot.
 class Peers {
  public:
-  explicit Peers(Context& context);
+  explicit Peers(Context& context, std::optional<NodeId> left_out = {});
 
   /// Any witness, or any other replica that takes every update.
   [[nodiscard]] NodeId any() const { return all_[context_->random() % all_.size()]; }

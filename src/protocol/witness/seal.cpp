@@ -53,6 +53,11 @@ std::optional<std::size_t> Seal::voucher() const {
   return witness && (peers_[*witness].counts || binds(*witness)) ? witness : std::nullopt;
 }
 
+std::optional<NodeId> Seal::outlived() const {
+  const std::optional<std::size_t> witness = partner();
+  return witness ? std::optional(node_id(Role::kWitness, third_to(*witness))) : std::nullopt;
+}
+
 void Seal::close_with(std::size_t partner) {
   closed_ = fence_beside(partner);
   history_ = context_->cluster_id;

@@ -33,6 +33,8 @@ class Seal {
   [[nodiscard]] std::optional<std::size_t> partner() const;
   /// The same, if this one may recover from it alone.
   [[nodiscard]] std::optional<std::size_t> voucher() const;
+  /// The witness that the partner's seal leaves out.
+  [[nodiscard]] std::optional<NodeId> outlived() const;
   /// This witness now has all that `partner` had behind their fence.
   void close_with(std::size_t partner);
 

@@ -526,6 +526,7 @@ Time WitnessMachine::poll(Time now) {
   next = std::min(next, acceptor_.poll(phase_ == Phase::kActive && log_.lives_on_disk() == lives_.all(), now));
   next = std::min(next, serve(now));
   narrow_intake(now);
+  follower_.leave_out(seal_.outlived());
   // While others may be saving, two snapshots from outside could each lack something of the other. A witness whose own
   // folder is whole may have heard of the other two's at different times.
   const std::optional<NodeId> holder = identity_.is_lost() || lost_.is_proved() ? lost_.holder() : std::nullopt;

@@ -131,6 +131,9 @@ void Simulation::tell_state() const {
       const Metrics& metrics = process.metrics();
       world.tell("{} is {}ready, has refused {} snapshots, and has{}", name_of(node),
                  process.status().ready ? "" : "not ", metrics.snapshots_refused, process.describe_totals());
+      for (const std::string& problem : process.status().problems) {
+        world.tell("  {}", problem);
+      }
     }
   }
 }

@@ -542,6 +542,14 @@ TEST_F(JudgeTest, FailsANodeThatNeverServesAgain) {
   EXPECT_THAT(verdict().problems, Contains(HasSubstr("witness 1, back at 0.20 s, never served")));
 }
 
+TEST_F(JudgeTest, AWitnessThatIsGoneForGoodExcusesNoOther) {
+  fault(Role::kWitness, 0, 50ms, kNever, kNever);
+  evidence.spells.push_back({{Role::kWitness, 1}, 100ms, 200ms});
+  evidence.lives[0].drained = false;
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("witness 1, back at 0.20 s, never served")));
+  EXPECT_THAT(verdict().problems, Contains(HasSubstr("did not get all of their counts saved")));
+}
+
 TEST_F(JudgeTest, ChargesTheRunOnlyItsShareOfALateMeasurement) {
   evidence.lives[0].usage = {.elapsed = 4s, .user = 1s, .system = 1s};
   evidence.lives[1].usage = {.elapsed = 500ms, .user = 250ms};
