@@ -31,6 +31,11 @@ double Census::Sent::unpaced() const {
   return others + std::max(0.0, requests - answers_received);
 }
 
+double Census::Sent::repeats() const {
+  const auto found = by_kind.find(Kind::kRatesAgain);
+  return found != by_kind.end() ? found->second : 0;
+}
+
 void Census::on_sent(const Packet& packet) {
   // An answer is counted against the node that asked for it.
   if (since_ != kNever && !is_fabric(packet.from) && !is_answer(packet) && packet.kind() != Kind::kReply) {
@@ -46,20 +51,24 @@ void Census::on_delivered(const Packet& packet) {
 
 void Census::begin(Time now) {
   sent_.clear();
+  floods_ = 0;
   since_ = now;
 }
 
 void Census::take_as_healthy(Time now) {
   for (const auto& [node, sent] : sent_) {
     double& most = healthy_per_s_[role_of(node)];
-    most = std::max(most, sent.unpaced() / bench::to_seconds(now - since_));
+    most = std::max(most, (sent.unpaced() - sent.repeats()) / bench::to_seconds(now - since_));
+    double& repeats = repeats_per_flood_[role_of(node)];
+    repeats = std::max(repeats, sent.repeats() / std::max(floods_, 1.0));
   }
 }
 
 void Census::require_no_more(std::string_view trouble, Time now) const {
   for (const auto& [node, sent] : sent_) {
     const double healthy = healthy_per_s_.at(role_of(node));
-    if (sent.unpaced() <= kMargin * healthy * bench::to_seconds(now - since_ + kOutOfStep)) {
+    const double repeats = repeats_per_flood_.at(role_of(node)) * floods_;
+    if (sent.unpaced() <= kMargin * ((healthy * bench::to_seconds(now - since_ + kOutOfStep)) + repeats)) {
       continue;
     }
     const double seconds = bench::to_seconds(now - since_);
@@ -68,7 +77,7 @@ void Census::require_no_more(std::string_view trouble, Time now) const {
       kinds += fmt::format(" {}:{:.0f}", raw(kind), count / seconds);
     }
     throw Violation("bounds", "{} sends {:.0f} datagrams a second during {}, and {:.0f} in health. By kind:{}",
-                    name_of(node), sent.unpaced() / seconds, trouble, healthy, kinds);
+                    name_of(node), sent.unpaced() / seconds, trouble, healthy + (repeats / seconds), kinds);
   }
 }
 

@@ -13,6 +13,8 @@ class Census {
  public:
   void on_sent(const Packet& packet);
   void on_delivered(const Packet& packet);
+  /// One that is over the limit. Their share is drawn, so a meter's repeats are judged by the flood, not by the second.
+  void on_flood() { ++floods_; }
 
   /// Begins a new count.
   void begin(Time now);
@@ -27,11 +29,15 @@ class Census {
     double answers_received = 0;
 
     [[nodiscard]] double unpaced() const;
+    /// The part of that which repeats rises.
+    [[nodiscard]] double repeats() const;
   };
 
   std::map<NodeId, Sent> sent_;
   Time since_ = kNever;
   std::map<Role, double> healthy_per_s_;
+  std::map<Role, double> repeats_per_flood_;
+  double floods_ = 0;
 };
 
 }  // namespace tallycast::sim

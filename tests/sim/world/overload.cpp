@@ -145,6 +145,9 @@ void OverloadRun::endure(Duration length) {
   for (const Time end = world_->now() + length; world_->now() < end;) {
     if (floods_ && next_flood_ < kReservedKeys) {
       const double strength = dice_->pick({1.15, 2.0, 2.0, 0.9});
+      if (strength > 1) {
+        world_->census.on_flood();
+      }
       simulation_->flood(flood_key(world_->plan, next_flood_++), strength, kFloodLength,
                          1 + dice_->below(world_->plan.topics.size()));
     }
