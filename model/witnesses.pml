@@ -20,8 +20,8 @@
  *   TRIMMING   witnesses drop bodies and take snapshots
  *   SUCCESSOR  the second update is instead the registration of a new life of the first one's publisher
  *   SEALING    once, at any moment, witness 0 fences witness 2, which may be running. The other two may then seal.
- *   LATE       restarts come only once witness 0 has sealed
- *   GONE       witness 2 runs on, and never hears of the fence
+ *   LATE       the first restart is that of witness 1, once witness 0 has sealed
+ *   GONE       witness 2 runs on, but never hears of the fence or helps a recovery
  *   NO_...     switches one rule off, and the search must then fail
  */
 
@@ -292,6 +292,8 @@ inline forget() {
       witness[a].owed.lives[b] = (n > MEMORY(a).lives[b] -> n : 0)
     }
 #ifdef SEALING
+    DISK(a).have = (GONE && a == ABSENT -> MEMORY(a).have : DISK(a).have);
+    DISK(a).folded = (GONE && a == ABSENT -> MEMORY(a).folded : DISK(a).folded);
     MEMORY(a).sealed = MEMORY(a).sealed && KNOWS_FENCE(a);
     DISK(a).sealed = DISK(a).sealed && DISK(a).lives[ABSENT] <= fence;
     for (i : 0 .. LIVES - 1) {
@@ -402,13 +404,11 @@ inline announce(w, p) {
   printf("witness %d announces life %d to witness %d\n", w, MEMORY(w).lives[w], p);
   MEMORY(p).lives[w] = MAX(MEMORY(p).lives[w], MEMORY(w).lives[w]);
 #ifdef SEALING
-#ifndef NO_ENDING_ALONE
   /* The absent witness's new life ends a recovery without it. */
   if
   :: witness[p].alone && !KNOWS_FENCE(p) -> recover(p)
   :: else
   fi;
-#endif
 #ifndef NO_LATEST_ANSWERS
   /* The third has restarted since it answered. If it recovered from p alone, it may have forgotten this life. */
   witness[w].replied = (MEMORY(p).lives[3 - w - p] > witness[w].owed.lives[3 - w - p] -> 0 : witness[w].replied);
@@ -495,11 +495,7 @@ inline seal(w) {
 #else
 #define IS_SEALED(w) (KNOWS_FENCE(w) && MEMORY(w).sealed)
 #endif
-#ifdef NO_VOIDING
-#define KNOWS_OF_RETURN(w) false
-#else
 #define KNOWS_OF_RETURN(w) (MEMORY(w).lives[ABSENT] > fence)
-#endif
 #define VOUCHES(p, w) (IS_SEALED(p) && !KNOWS_OF_RETURN(w) && (IS_ACTIVE(p) || IS_SEALED(w)))
 
 inline learn_alone(w, p) {
@@ -510,11 +506,7 @@ inline learn_alone(w, p) {
 }
 
 /* A peer that has yet to choose its life would answer under one that it may not have had. */
-#ifdef NO_OWN_LIFE
-#define HAS_OWN_LIFE(p) true
-#else
 #define HAS_OWN_LIFE(p) (witness[p].phase != LEARNING)
-#endif
 #define ANSWERS(p, w) (HAS_OWN_LIFE(p) && (!witness[w].alone || VOUCHES(p, w)))
 
 #define SEALS(w, p) \
@@ -597,14 +589,14 @@ inline rescue(w, update) {
 
 /* The witnesses are alike, so they may as well be numbered in the order of their first faults. */
 #ifdef SEALING
-#define IN_TURN(w, most) ((!GONE || w != ABSENT) && (!LATE || faults || DISK(0).sealed || backup_of != NOBODY))
+#define IN_TURN(w, most) ((!GONE || w != ABSENT) && (!LATE || faults || (DISK(0).sealed && w == 1)))
 #else
 #define IN_TURN(w, most) (w <= most)
 #endif
 #define CAN_FAIL(w) (faults < FAULTS && IN_TURN(w, faults) && (!CALM || (IS_ACTIVE(0) && IS_ACTIVE(1) && IS_ACTIVE(2))))
-#define CAN_LOSE_POWER (POWER_LOSS && faults == FAULTS - 1 && CAN_FAIL(0))
+#define CAN_LOSE_POWER (POWER_LOSS && faults == FAULTS - 1 && (CAN_FAIL(0) || CAN_FAIL(1)))
 #define CAN_LOSE_DISK(w) (CAN_FAIL(w) && (damaged == NOBODY || damaged == w))
-#define WAITS_FOR(w, p, round) (witness[w].phase == round && !(witness[w].replied & BIT(p)))
+#define WAITS_FOR(w, p, round) (witness[w].phase == round && !(witness[w].replied & BIT(p)) && !(GONE && p == ABSENT))
 
 #define WITH_UPDATE(w, update) \
   :: STEP(update < UPDATES && !(MEMORY(w).have & BIT(update)), receive(w, update))

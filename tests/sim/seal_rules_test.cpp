@@ -183,6 +183,7 @@ TEST_P(SealRules, TheThirdReturnsOnlyThroughBoth) {
 class SealReturnRules : public SealRules {
  protected:
   void answer_and_forget(bool late) {
+    const Life fence = life_after(sim.life(kW2), 0);
     seal();
     sim.fabric.drop(news(kW2, kW1));
     const Fabric::RuleId unaware = sim.fabric.drop(news(kW0, kW1));
@@ -190,9 +191,9 @@ class SealReturnRules : public SealRules {
         sim.fabric.drop(of_kind({Kind::kVectorRequest}) & from({kW2}) & to({kW1}) & [](const Packet& packet) {
           return parse<VectorRequest>(packet.frame().body()).value().announce != Life{};
         });
-    const Fabric::RuleId answers = sim.fabric.hold(news(kW0, kW2) & [late](const Packet& packet) {
+    const Fabric::RuleId answers = sim.fabric.hold(news(kW0, kW2) & [late, fence](const Packet& packet) {
       return late && packet.kind() == Kind::kVectorPage &&
-             !parse<VectorPage>(packet.frame().body()).value().witness.sealed;
+             parse<VectorPage>(packet.frame().body()).value().witness.lives[2] > fence;
     });
     sim.restart(kW2, Fate::kKept);
     sim.fabric.drop(from({kW2}) & to({kW0}));
@@ -276,12 +277,20 @@ INSTANTIATE_TEST_SUITE_P(, SealedFolderRules, testing::Range<std::uint64_t>(1, 5
 TEST_P(SealedFolderRules, ASealOnOneOfTwoStartingWitnessesIsNotEnough) {
   copy(kW0);
   seal();
-  copy(kW1);
-  save_with_all_three();
-  sim.crash(kR0, Fate::kEmpty);
+  sim.hosts.back_up(kW1);
+  save();
+  // Witness 1 begins to recover on its old disk, but has fetched nothing when witness 0 gets an old one too.
+  sim.fabric.drop(counts());
+  sim.crash(kW0, Fate::kKept);
+  sim.restart(kR0, Fate::kEmpty);
+  sim.restart(kW1, Fate::kOld);
+  sim.fabric.drop(of_kind({Kind::kCellReply}) & to({kW0}));
+  sim.restart(kW0, Fate::kKept);
   swap_folders();
-  sim.hosts.start(kR0);
+  sim.run_for(5ms);
+  sim.fabric.lift_all();
   expect_no_saving();
+  swap_folders();
   sim.finish();
 }
 

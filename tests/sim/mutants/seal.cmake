@@ -5,7 +5,6 @@ mutant(fenced_by_one AWitnessThatOneOtherHearsIsNotFenced liveness witness/seal.
 mutant(own_deafness_counts AnOutageOfTheWholeNetworkIsNobodysSilence liveness witness/seal.cpp "has_paused ? now" "false ? now")
 
 # What a seal needs.
-mutant(sealed_without_fence TheThirdsReturnVoidsTheSeal P5 witness/seal.cpp "return is_fence(fence.life)" "return true")
 mutant(sealed_without_fetching NoneSealsBeforeItHasAllThatTheOtherHas P5 witness/seal.cpp "peer.owed->covered()" "true")
 mutant(sealed_behind_own_fence NoneSealsBeforeTheOtherKnowsTheFence P5 witness/seal.cpp
        "named == fence_beside(witness)" "fence_beside(witness)")
@@ -27,7 +26,11 @@ mutant(checkpoint_drops_seal BothRestartWhenBothDisksHaveTheSeal liveness witnes
        "append_seal(file, image_seal_);" "")
 
 # The third's return.
-mutant(returns_through_one TheThirdReturnsOnlyThroughBoth P5 witness/seal.cpp " && fence->witness != partner" "")
+mutant(seal_outlasts_return TheThirdsReturnVoidsTheSeal P5 witness/seal.cpp
+       "lives_->all().at(closed_->witness) == closed_->life" "true")
+edit(seal_outlasts_return witness/seal.cpp " && peers_[witness].sealed == fence_beside(witness)" "")
+mutant(returns_through_one TheThirdReturnsOnlyThroughBoth P5 witness/seal.cpp
+       "return fence && fence == on_disk_ && fence->witness != partner;" "return closed_.has_value();")
 edit(returns_through_one witness/seal.cpp " && peers_[witness].sealed == fence_beside(witness)" "")
 mutant(forgotten_answer_stays AnAnswerOfAnEarlierLifeIsUncounted P5 witness/witness_machine.cpp
        "others_[restarted].merge.reset();" "")
