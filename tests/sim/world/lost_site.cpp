@@ -140,6 +140,9 @@ void run_with_lost_sites(Simulation& simulation) {
   for (std::size_t rounds = 1 + dice.below(2); rounds > 0; --rounds) {
     dice.chance(0.3) ? outlive_a_witness(simulation) : race_seals(simulation, dice.between(200ms, 1500ms));
     simulation.await_recovery();
+    // A witness counts itself ready until it hears that it has been fenced.
+    simulation.run_for(kSettling);
+    simulation.await_recovery();
   }
   simulation.await_convergence(true);
 }
