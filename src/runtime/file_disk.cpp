@@ -1,5 +1,7 @@
 #include "runtime/file_disk.hpp"
 
+#include "runtime/file_window.hpp"
+
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -233,9 +235,9 @@ bool FileDisk::read(const std::function<void(Bytes file, Ending ending)>& take) 
   bool whole = !exists(path_ / kCheckpoint) || folder_->read(kCheckpoint, file);
   take(file, Ending::kClean);
   for (const std::uint64_t segment : segments()) {
-    whole = folder_->read(segment_name(segment), file) && whole;
-    const Ending ending = unframe_log(file, segment);
-    take(file, ending);
+    FileWindow log(folder_->open(segment_name(segment), O_RDONLY));
+    read_log(std::bind_front(&FileWindow::at, &log), segment, take);
+    whole = log.finish() && whole;
     segment_ = segment + 1;
   }
   const bool names_last = exists(path_ / kLastLog) && folder_->read(kLastLog, file);

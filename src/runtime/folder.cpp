@@ -6,6 +6,8 @@
 
 #include <utility>
 
+#include "runtime/file_window.hpp"
+
 namespace tallycast {
 
 namespace {
@@ -39,17 +41,9 @@ Descriptor Folder::open(const std::string& name, int flags) const {
 }
 
 bool Folder::read(const std::string& name, Buffer& bytes) const {
-  const Descriptor file = open(name, O_RDONLY);
-  bytes.resize(std::filesystem::file_size(path_ / name));
-  for (std::size_t done = 0; done < bytes.size();) {
-    const ssize_t got = TEMP_FAILURE_RETRY(::read(file.fd(), &bytes[done], bytes.size() - done));
-    if (got <= 0) {
-      bytes.resize(done);
-      return false;
-    }
-    done += static_cast<std::size_t>(got);
-  }
-  return TEMP_FAILURE_RETRY(fdatasync(file.fd())) == 0;
+  FileWindow file(open(name, O_RDONLY));
+  bytes = file.take_all();
+  return file.finish();
 }
 
 void Folder::sync() const { checked(TEMP_FAILURE_RETRY(fsync(descriptor_.fd())), "cannot sync " + path_.string()); }

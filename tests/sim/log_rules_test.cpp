@@ -43,7 +43,10 @@ class LogFileRules : public testing::TestWithParam<std::size_t> {
     std::pair<Buffer, Ending> read() {
       std::pair<Buffer, Ending> last;
       SimulatedDisk(medium, scheduler, dice, plan, [] {}).read([&](Bytes records, Ending ending) {
-        last = {{records.begin(), records.end()}, ending};
+        if (std::exchange(last.second, ending) != Ending::kMore) {
+          last.first.clear();
+        }
+        Writer(last.first).append(records);
       });
       return last;
     }

@@ -1,7 +1,7 @@
 // Restarts that once left a cluster stuck, and what past lives may and may not cost.
 #include "protocol/wire/records.hpp"
-#include "protocol/witness/log_file.hpp"
 #include "sim/sums_script.hpp"
+#include "unit/state/log_records.hpp"
 
 namespace tallycast::sim {
 namespace {

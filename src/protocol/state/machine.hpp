@@ -64,6 +64,8 @@ enum class Ending : std::uint8_t {
   kTorn,
   /// A write that was durable, and is no longer whole.
   kDamaged,
+  /// More of the same file.
+  kMore,
 };
 
 /// One write to a log: whole records, then updates that each become one, and more records.
@@ -77,7 +79,8 @@ struct LogWrite {
 /// When a sync or a checkpoint ends, the machine is polled.
 class Disk {
  public:
-  /// At start: passes the checkpoint, empty if there is none, and then each segment in order. Appends go to a new one.
+  /// At start: passes the checkpoint, empty if there is none, and then each segment in order, in pieces of whole
+  /// records. Appends go to a new one.
   /// Returns false if the device could not read all of a file, or if the last segment has been deleted.
   virtual bool read(const std::function<void(Bytes file, Ending ending)>& take) = 0;
   /// Appends and syncs. Only while not syncing().

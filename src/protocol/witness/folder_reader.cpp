@@ -28,29 +28,21 @@ class FolderReader {
   FolderReader(Context& context, Ledger& ledger, KnownLives& lives, CellStore& cells, Time now)
       : context_(&context), ledger_(&ledger), lives_(&lives), cells_(&cells), now_(now) {}
 
-  void read(Bytes file, Ending ending) {
-    is_checkpoint_ = files_++ == 0;
-    // A restore that was cut short leaves the logs of the history before it.
-    if (Bytes start = file;
-        is_installed_ &&
-        parse<Format>(take_record(start).value_or(Record{}).payload).value_or(Format{}).cluster != cluster_) {
-      return;
+  void read(Bytes piece, Ending ending) {
+    if (!std::exchange(has_more_, ending == Ending::kMore)) {
+      begin_file(piece);
     }
-    expects_image_ = expects_image_ || (is_checkpoint_ && !file.empty());
-    version_ = 0;
-    trims_hold_ = true;
-    Bytes rest = file;
-    while (const std::optional<Record> record = take_record(rest)) {
-      if (!take(*record)) {
-        ++context_->metrics.damaged_files;
-        return;
-      }
+    Bytes rest = piece;
+    while (const std::optional<Record> record = skips_file_ ? std::nullopt : take_record(rest)) {
+      skips_file_ = !take(*record);
+      context_->metrics.damaged_files += skips_file_ ? 1 : 0;
     }
-    lost_records_ = lost_records_ || ending == Ending::kDamaged;
     // A segment may end in zeros that were written ahead of its records.
-    if (ending != Ending::kClean || std::ranges::any_of(rest, std::identity{})) {
+    if (!skips_file_ && ((ending != Ending::kClean && !has_more_) || std::ranges::any_of(rest, std::identity{}))) {
+      lost_records_ = lost_records_ || ending == Ending::kDamaged || has_more_;
+      skips_file_ = true;
       ++context_->metrics.damaged_files;
-      judge_damage(file.size() - rest.size(), rest);
+      judge_damage(piece.size() - rest.size(), rest);
     }
   }
 
@@ -67,6 +59,16 @@ class FolderReader {
   }
 
  private:
+  void begin_file(Bytes start) {
+    is_checkpoint_ = files_++ == 0;
+    expects_image_ = expects_image_ || (is_checkpoint_ && !start.empty());
+    version_ = 0;
+    trims_hold_ = true;
+    // A restore that was cut short leaves the logs of the history before it.
+    skips_file_ = is_installed_ &&
+                  parse<Format>(take_record(start).value_or(Record{}).payload).value_or(Format{}).cluster != cluster_;
+  }
+
   void judge_damage(std::size_t at, Bytes rest) {
     if (const std::optional<Synced> synced = find_last_synced(rest)) {
       lost_records_ = lost_records_ || synced->bytes > at;
@@ -173,6 +175,8 @@ class FolderReader {
   Time now_;
   std::size_t files_ = 0;
   bool is_checkpoint_ = false;
+  bool has_more_ = false;
+  bool skips_file_ = false;
   std::uint32_t version_ = 0;
   bool trims_hold_ = true;
   Buffer image_;

@@ -3,6 +3,7 @@
 #include <isa-l/crc64.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "protocol/state/invariant.hpp"
@@ -34,29 +35,39 @@ Buffer record_of(const Head& head) {
   return record;
 }
 
-/// The first head from `from` on, of any log. Damage hides where writes begin, so it is searched for.
-std::optional<Head> find_head(Bytes file, std::size_t from) {
+/// The first head that lies wholly in these bytes, which begin at `offset` in their file.
+std::optional<Head> search_head(Bytes bytes, std::size_t offset) {
   constexpr std::size_t kChecksumBytes = sizeof(std::uint32_t);
   static const Buffer sample = record_of({});
   const Bytes type_and_length = Bytes(sample).first(Record::kOverhead).subspan(kChecksumBytes);
-  for (std::size_t at = from; at + kHeadBytes <= file.size(); ++at) {
-    const Bytes rest = file.subspan(at + kChecksumBytes);
-    // Sanitizers check all that memmem is given, which would make reading a log quadratic.
-    const auto found = std::ranges::search(rest, type_and_length);
-    if (found.empty()) {
+  for (std::size_t at = 0; at + kHeadBytes <= bytes.size(); ++at) {
+    const Bytes rest = bytes.subspan(at + kChecksumBytes);
+    const void* const found = memmem(rest.data(), rest.size(), type_and_length.data(), type_and_length.size());
+    if (found == nullptr) {
       break;
     }
-    at += static_cast<std::size_t>(found.begin() - rest.begin());
-    Bytes candidate = file.subspan(at);
+    at += static_cast<std::size_t>(static_cast<const std::uint8_t*>(found) - rest.data());
+    Bytes candidate = bytes.subspan(at);
     const std::optional<Head> head = parse<Head>(take_record(candidate).value_or(Record{}).payload);
-    if (head && head->offset == at) {
+    if (head && head->offset == offset + at) {
       return head;
     }
   }
   return std::nullopt;
 }
 
-std::optional<Head> find_own_head(Bytes file, std::size_t from, std::uint64_t segment) {
+/// The first head from `from` on, of any log. Damage hides where writes begin, so it is searched for.
+std::optional<Head> find_head(const LogSource& file, std::size_t from) {
+  constexpr std::size_t kStep = 4096;
+  for (;; from += kStep) {
+    const Bytes bytes = file(from, kStep + kHeadBytes);
+    if (const std::optional<Head> head = search_head(bytes, from); head || bytes.size() < kStep + kHeadBytes) {
+      return head;
+    }
+  }
+}
+
+std::optional<Head> find_own_head(const LogSource& file, std::size_t from, std::uint64_t segment) {
   std::optional<Head> head = find_head(file, from);
   while (head && head->segment != segment) {
     head = find_head(file, head->offset + kHeadBytes);
@@ -64,10 +75,12 @@ std::optional<Head> find_own_head(Bytes file, std::size_t from, std::uint64_t se
   return head;
 }
 
-bool is_whole(Bytes file, const Head& head) {
-  const Bytes rest = file.subspan(head.offset + kHeadBytes);
-  return head.records <= rest.size() && head.padding <= rest.size() - head.records &&
-         checksum(rest.first(head.records + head.padding)) == head.checksum;
+/// Nothing unless the write is whole.
+std::optional<Bytes> records_of(const LogSource& file, const Head& head) {
+  const Bytes body = file(head.offset + kHeadBytes, head.records + head.padding);
+  const bool is_whole =
+      head.records <= body.size() && head.padding == body.size() - head.records && checksum(body) == head.checksum;
+  return is_whole ? std::optional(body.first(head.records)) : std::nullopt;
 }
 
 /// Lays out one write. Its first block stays in the room until the end, when the head is known.
@@ -153,25 +166,25 @@ void frame_write(const LogWrite& write, LogPlace place, std::size_t block, std::
   framer.finish();
 }
 
-Ending unframe_log(Buffer& file, std::uint64_t segment) {
+void read_log(const LogSource& file, std::uint64_t segment, const std::function<void(Bytes records, Ending)>& take) {
   if (!find_head(file, 0)) {
-    return Ending::kClean;
+    take(file(0, SIZE_MAX), Ending::kClean);
+    return;
   }
-  std::size_t kept = 0;
   std::size_t at = 0;
   std::optional<Head> head = find_own_head(file, at, segment);
-  for (; head && head->offset == at && is_whole(file, *head); head = find_own_head(file, at, segment)) {
-    std::ranges::copy(Bytes(file).subspan(at + kHeadBytes, head->records), &file[kept]);
-    kept += head->records;
+  while (const std::optional<Bytes> records = head && head->offset == at ? records_of(file, *head) : std::nullopt) {
+    take(*records, Ending::kMore);
     at += kHeadBytes + head->records + head->padding;
+    head = find_own_head(file, at, segment);
   }
   // A write begins only when the one before it is durable.
   const bool has_later_write = head && find_own_head(file, at + 1, segment);
-  file.resize(kept);
   if (has_later_write) {
-    return Ending::kDamaged;
+    take({}, Ending::kDamaged);
+  } else {
+    take({}, head ? Ending::kTorn : Ending::kClean);
   }
-  return head ? Ending::kTorn : Ending::kClean;
 }
 
 }  // namespace tallycast

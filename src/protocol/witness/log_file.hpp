@@ -26,8 +26,11 @@ std::size_t framed_size(std::size_t records, std::size_t block);
 void frame_write(const LogWrite& write, LogPlace place, std::size_t block, std::span<std::uint8_t> room,
                  const std::function<void(Bytes blocks, std::uint64_t offset)>& put);
 
-/// Reduces a log's file to the records of its own whole writes, up to the first that is not whole. A file from before
-/// disk version 5 has only records, and is left as it is.
-Ending unframe_log(Buffer& file, std::uint64_t segment);
+/// Gives a file's bytes from `offset` on, and fewer than `most` only at its end. They are valid until the next call.
+using LogSource = std::function<Bytes(std::size_t offset, std::size_t most)>;
+
+/// Passes on the records of each of a log's own writes, up to the first that is not whole, and then its ending. A file
+/// from before disk version 5 has only records, and is passed on as it is.
+void read_log(const LogSource& file, std::uint64_t segment, const std::function<void(Bytes records, Ending)>& take);
 
 }  // namespace tallycast

@@ -3,7 +3,7 @@ mutant(old_tail_is_damage AnOldTailIsNoDamage liveness witness/log_file.cpp
        "head && find_own_head(file, at + 1, segment)" "find_head(file, at + 1).has_value()")
 mutant(old_tail_is_read AnOldTailGivesNoRecords P1 witness/log_file.cpp "head->segment != segment" "false")
 mutant(torn_write_is_read AnOldTailGivesNoRecords P1 witness/log_file.cpp
-       "checksum(rest.first(head.records + head.padding)) == head.checksum" "true")
+       "checksum(body) == head.checksum" "true")
 mutant(writes_share_a_block ATornWriteLeavesWhatWasSynced P6 witness/log_file.cpp
        "(kHeadBytes + records + block - 1) / block * block" "kHeadBytes + records")
 edit(writes_share_a_block witness/log_file.cpp "(block_ - (used_ % block_)) % block_" "0")

@@ -1,7 +1,7 @@
 #include "sim/world/disk.hpp"
 
 #include "protocol/wire/records.hpp"
-#include "protocol/witness/log_file.hpp"
+#include "unit/state/log_records.hpp"
 
 namespace tallycast::sim {
 
@@ -38,9 +38,8 @@ SimulatedDisk::SimulatedDisk(Medium& medium, Scheduler& scheduler, Dice& dice, c
 
 bool SimulatedDisk::read(const std::function<void(Bytes file, Ending ending)>& take) {
   take(medium_->checkpoint, Ending::kClean);
-  for (auto [number, segment] : medium_->segments) {
-    const Ending ending = unframe_log(segment, number);
-    take(segment, ending);
+  for (const auto& [number, segment] : medium_->segments) {
+    read_log(source_of(segment), number, take);
     segment_ = number + 1;
   }
   return true;

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "protocol/wire/records.hpp"
-#include "protocol/witness/log_file.hpp"
 #include "unit/library/fixture.hpp"
+#include "unit/state/log_records.hpp"
 
 namespace tallycast {
 

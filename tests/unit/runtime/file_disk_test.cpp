@@ -40,12 +40,14 @@ class Disks : public testing::Test {
   /// Gives the image in the checkpoint, and then each segment.
   Files reopen() {
     Files files;
+    bool has_more = false;
     disk.emplace(folder, [this] { ++wakes; }).read([&](Bytes file, Ending ending) {
       if (Bytes rest = file; files.empty()) {
         const std::optional<Record> image = take_record(rest);
         file = image && rest.empty() ? image->payload : file;
       }
-      files.emplace_back(file.begin(), file.end());
+      files.resize(files.size() + (std::exchange(has_more, ending == Ending::kMore) ? 0 : 1));
+      Writer(files.back()).append(file);
       EXPECT_NE(ending, Ending::kDamaged);
     });
     return files;
