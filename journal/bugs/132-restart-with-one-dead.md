@@ -1,6 +1,6 @@
 # 132. With one witness dead, restarting another stops all saving
 
-Status: no fix possible
+Status: fixed
 
 ## Found by
 
@@ -16,12 +16,13 @@ Suppose that witness 2 is dead and witness 0 starts. An update may have been sav
 
 ## Fix
 
-None. No mark of a clean stop helps, since an old copy can have one too. Asking the replicas does not help either, since after a power cut none remembers. Starting the third with an empty folder, on any host, is the operator's word that its disk will not come back, and `status` says so.
+That argument was taken as proof that no fix is possible. It holds only if the second failure comes before the survivors can react. They now [fence the third and seal](../lost-site.md), after which either may restart with any disk.
+A restart in the 2 s before that, or 10 s if the third's host is silent, still waits for the third.
 
 ## Test
 
-`AWitnessRecoversOnlyWithAllThatBothOthersHave`, whose mutant goes on with one and breaks P5.
+`tests/sim/seal_rules_test.cpp` with its mutants, the seeds of the kind `lost-site`, and `tests/cluster/test_lost_site.py`.
 
 ## Cost
 
-Time, until the third witness runs.
+A witness that has been cut off for 10 s returns only through both others.
