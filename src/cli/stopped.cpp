@@ -14,11 +14,18 @@ namespace {
 
 using service::NodeName;
 
-constexpr std::chrono::seconds kProbeLimit(3);
+/// As PortProbe::outcome. A datagram that reaches a process as it exits gets no answer.
+int probe(const std::string& address, int type) {
+  constexpr int kProbes = 3;
+  int error = ETIMEDOUT;
+  for (int sent = 0; sent < kProbes && error == ETIMEDOUT; ++sent) {
+    error = PortProbe(HostPort::parse(address).socket_address(), type).outcome(std::chrono::seconds(1));
+  }
+  return error;
+}
 
 void require_closed(NodeName node, const std::string& address, int type) {
-  const PortProbe probe(HostPort::parse(address).socket_address(), type);
-  if (const int error = probe.outcome(kProbeLimit); error != ECONNREFUSED) {
+  if (const int error = probe(address, type); error != ECONNREFUSED) {
     throw Error(fmt::format(
         "{} may still run: {} port {} {}. Stop it first. If you are sure that every node is stopped, add "
         "--assume-stopped",
