@@ -19,6 +19,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [retiring-lives](retiring-lives.md) | A life that is saved to its end leaves all routine work, but is not forgotten. |
 | [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
 | [two-lost-disks](two-lost-disks.md) | After two lost disks, witnesses wait until every replica has answered and they hold all that it published, or an operator accepts the loss. |
+| [lost-site](lost-site.md) | Two witnesses fence a lost third and seal, after which either recovers from the other alone. |
 | [witness-memory](witness-memory.md) | A witness that cannot trim takes only what lets it trim, names its own lag, and writes vanished files again. |
 | [recycled-log](recycled-log.md) | A log is written in whole blocks over an earlier one, past the page cache. The idle cost is traced to Progress and heartbeats, and not solved. |
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |

@@ -58,7 +58,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 123 | [Some simulated runs miss a flag or pass a bound on traffic](123-failing-seeds.md) | partly fixed |
 | 124 | [Floods were missed on starved hosts while the state was `full` (also 135)](124-floods-missed-while-full.md) | fixed |
 | 131 | [Old folders at two or three witnesses lose saved data in silence](131-old-folders.md) | fixed |
-| 132 | [With one witness dead, restarting another stops all saving](132-restart-with-one-dead.md) | no fix possible |
+| 132 | [With one witness dead, restarting another stops all saving](132-restart-with-one-dead.md) | fixed |
 | 133 | [Large carpets and sprays miss floods (also 134 and 143)](133-carpets-and-sprays-miss-floods.md) | partly fixed |
 | 136 | [Unsigned stamps let someone on the path pass a late answer as fresh](136-unsigned-stamps.md) | fixed |
 | 137 | [The threat model understated what the API token can do](137-threat-model-and-token.md) | fixed |
