@@ -126,6 +126,19 @@ class Change {
     }
   }
 
+  /// Throws Error if the change would undo another folder's. The witnesses refuse it if a further one gets in between.
+  void require_base(std::uint64_t overwrite) const {
+    const std::uint64_t number = present_.id().number;
+    const std::string present = present_.digest();
+    if (number != 0 && number != overwrite && present != next_.digest() &&
+        present != service::FolderNote::read(settings_.file).base) {
+      throw Error(fmt::format(
+          "nothing was changed, because these files were not edited from revision {0}, and may undo "
+          "someone's change. Edit them until the difference shows only what you intend, and add --overwrite {0}",
+          number));
+    }
+  }
+
   /// Returns the exit status.
   [[nodiscard]] int commit() const {
     const Answer answer = send_change(settings_, followers_, calls::kCommit, call_body(next_, prefixes_));
@@ -133,9 +146,10 @@ class Change {
       return report_failure(answer);
     }
     try {
-      service::note_applied_from(settings_.file, next_.id());
+      service::FolderNote{next_.id(), next_.digest()}.write(settings_.file);
     } catch (const Error& error) {
-      fmt::print(stderr, "Warning: edits of these files will take effect only by `apply`: {}\n", error.what());
+      fmt::print(stderr, "Warning: edits of these files will take effect only by `apply --overwrite`: {}\n",
+                 error.what());
     }
     spread(prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>());
     return 0;
@@ -211,6 +225,7 @@ int apply(const std::filesystem::path& cluster, const ApplyOptions& options) {
     throw Error(fmt::format("nothing was changed, because {}", error.what()));
   }
   change->print();
+  change->require_base(options.overwrite);
   return options.dry_run ? 0 : change->commit();
 }
 

@@ -1,6 +1,7 @@
 // `tallycast apply`: giving a running cluster the files on this host.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 
 namespace tallycast::cli {
@@ -8,6 +9,8 @@ namespace tallycast::cli {
 struct ApplyOptions {
   /// Lists all prefixes to track. Empty to leave them as they are.
   std::filesystem::path prefixes;
+  /// The number of a revision from another folder, which the operator means to overwrite. Zero for none.
+  std::uint64_t overwrite = 0;
   bool dry_run = false;
 };
 

@@ -87,6 +87,7 @@ int join(const JoinOptions& options) {
   copy_access(key_file, token_file);
   replace_file(prefix_file, files.prefixes.pack());
   replace_file(rules_file, revision.rules());
+  service::FolderNote{.base = revision.digest()}.write(file);
   // Last, so that a command that is cut short can be run again.
   replace_file(file, revision.cluster());
   fmt::print("Wrote {} and the files beside it, as of revision {}.\n", file.string(), revision.id().number);

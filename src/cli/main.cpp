@@ -290,6 +290,8 @@ class CommandLine {
     CLI::App& applying = add_cluster_command(app_, "apply", "Give every node the cluster file and the rules here",
                                              [this] { return cli::apply(look_.cluster, apply_); });
     applying.add_option("--prefixes", apply_.prefixes, "Track exactly the prefixes in this list")->type_name("FILE");
+    applying.add_option("--overwrite", apply_.overwrite, "Replace this revision, which came from another folder")
+        ->type_name("REVISION");
     applying.add_flag("--dry-run", apply_.dry_run, "Only show the difference, and what would be refused");
     add_cluster_command(app_, "reload", "Have every node read its own host's files again",
                         [this] { return reload(look_.cluster); });

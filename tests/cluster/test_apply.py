@@ -193,6 +193,10 @@ def test_a_new_host_joins_by_the_key_alone_and_takes_over_nodes_with_no_other_re
     assert "restart" not in desk.run("apply").stdout
     run(*join)
     assert (host / "api-token").stat().st_mode & 0o077 == 0
+    joined = (host / "rules.toml").read_text()
+    (host / "rules.toml").write_text(rules(pps=1))
+    run("apply", "--dry-run", "--cluster", host / "cluster.toml")
+    (host / "rules.toml").write_text(joined)
     for node in (*moved, new):
         node.argv[node.argv.index("--cluster") + 1] = str(host / "cluster.toml")
         node.start()
@@ -249,3 +253,22 @@ def test_rival_commands_never_share_a_revision(up):
     numbers = sum(said, [])
     assert numbers and len(set(numbers)) == len(numbers)
     eventually(desks[said.index([max(numbers)])].run, "reload")
+
+
+def test_a_folder_that_has_not_seen_the_latest_change_cannot_undo_it(up):
+    cluster = up(replicas=1)
+    one, other = Desk(cluster, "one"), Desk(cluster, "other")
+    one.rules.write_text(rules(pps=1001))
+    one.run("apply")
+    other.rules.write_text(rules(pps=1002))
+    for options in ([], ["--dry-run"], ["--overwrite", 2]):
+        refused = other.run("apply", *options, status=1)
+        assert "- detect.pps = 1001" in refused.stdout and "add --overwrite 1" in refused.stderr
+    assert "Applied as revision 2" in other.run("apply", "--overwrite", 1).stdout
+    assert "add --overwrite 2" in one.run("apply", status=1).stderr
+
+    # A revision that changes neither file, as for a new routing table, undoes nothing and outdates no folder.
+    one.rules.write_text(rules(pps=1002))
+    one.run("apply")
+    other.rules.write_text(rules(pps=1003))
+    assert "Applied as revision 4" in other.run("apply").stdout

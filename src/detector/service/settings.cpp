@@ -191,7 +191,7 @@ Settings Settings::load(const std::filesystem::path& file) {
 }
 
 Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
-  return last_applied_from(file) >= latest->id() ? *this : with(latest);
+  return FolderNote::read(file).applied >= latest->id() ? *this : with(latest);
 }
 
 Settings Settings::with(std::shared_ptr<const Revision> revision) const {

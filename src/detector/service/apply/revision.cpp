@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "detector/ingest/text.hpp"
 #include "detector/service/cell_log.hpp"
 #include "runtime/cluster_file.hpp"
 
@@ -82,14 +83,20 @@ Revision Revision::decode(std::string_view bytes) {
   return revision;
 }
 
-RevisionId last_applied_from(const std::filesystem::path& cluster_file) {
-  std::string word;
-  std::ifstream(note_beside(cluster_file)) >> word;
-  return RevisionId::parse(word);
+std::string Revision::digest() const {
+  const std::string both = fmt::format("{} {}{}", cluster_.size(), cluster_, rules_);
+  return ingest::sha256_hex({std::as_bytes(std::span(both))});
 }
 
-void note_applied_from(const std::filesystem::path& cluster_file, RevisionId id) {
-  replace_file(note_beside(cluster_file), id.to_string() + "\n");
+FolderNote FolderNote::read(const std::filesystem::path& cluster_file) {
+  std::string applied;
+  std::string base;
+  std::ifstream(note_beside(cluster_file)) >> applied >> base;
+  return {RevisionId::parse(applied), base};
+}
+
+void FolderNote::write(const std::filesystem::path& cluster_file) const {
+  replace_file(note_beside(cluster_file), fmt::format("{} {}\n", applied.to_string(), base));
 }
 
 }  // namespace tallycast::service

@@ -36,6 +36,8 @@ class Revision {
   [[nodiscard]] const std::string& cluster() const { return cluster_; }
   [[nodiscard]] const std::string& rules() const { return rules_; }
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
+  /// The same for all revisions with these texts.
+  [[nodiscard]] std::string digest() const;
 
  private:
   RevisionId id_;
@@ -44,9 +46,16 @@ class Revision {
   std::string bytes_;
 };
 
-/// The last revision that was made from this cluster file, as noted beside it.
-RevisionId last_applied_from(const std::filesystem::path& cluster_file);
-/// Throws Error.
-void note_applied_from(const std::filesystem::path& cluster_file, RevisionId id);
+/// What is noted beside a cluster file.
+struct FolderNote {
+  /// The last revision that was made from the folder's files.
+  RevisionId applied;
+  /// The digest of the revision whose texts they had before any later edits. Empty if that is not known.
+  std::string base;
+
+  static FolderNote read(const std::filesystem::path& cluster_file);
+  /// Throws Error.
+  void write(const std::filesystem::path& cluster_file) const;
+};
 
 }  // namespace tallycast::service
