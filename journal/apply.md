@@ -39,6 +39,14 @@ Three things would have gone wrong with the obvious code, and were caught on pap
 - A running replica that is given a new address loses its last counts, since the others refuse the old one. The command makes you stop it first.
 - A closed socket keeps its port while another thread polls it. So reopening a listener waits for the input thread's next turn.
 
+## Three faults of the first version
+
+| fault | rejected | chosen |
+| --- | --- | --- |
+| An interface that moved between two replicas of a host was read by both, for as long as the first was paused. | Sending the revision to the first reader first fails for one that is away. A lock file needs a folder that all share. | A reader holds an abstract Unix socket with the names of the cluster and the interface, and looks for those of overlapping interfaces. The kernel frees it with the process. The price is a gap, until the next reader tries again. |
+| Operators with different folders undid each other's changes. | Comparing revisions' numbers would let a job that applies only prefixes outdate every other folder. A plain `--force` would also overwrite a change that came after the refusal. | The folder's note has a digest of the texts that it began from, and `--overwrite` names the revision. |
+| Any changed key reopened a listener, which lost its queue and its templates. So did another replica's first listener. | Handing the socket to a new source keeps the queue, but not the templates or sequences. | The source takes its new options between two pulls. |
+
 ## Figures
 
 From `tests/cluster/measure_apply.py`, three runs each, on loopback with three aggregators and no traffic. All nodes shared 16 cores, and the build had no link-time optimisation.
@@ -73,7 +81,5 @@ and a node that meets an unknown topic treats the update as lost and reads the r
 
 ## What is left
 
-- Two operators with different folders overwrite each other's changes. The difference shows that, and nothing refuses it.
 - Replicas that embed the library do not follow revisions. They can be told of new addresses with no restart.
-- An interface that moves between two replicas on one host can be read by both for a moment.
 - Each poll copies and checksums the revision, which matters only near its limit.

@@ -40,6 +40,8 @@ class ExporterClock {
 
   explicit ExporterClock(std::optional<Duration> declared_hold) : declared_hold_(declared_hold) {}
 
+  void declare_hold(std::optional<Duration> hold) { declared_hold_ = hold; }
+
   /// For each datagram of one run that has flow samples, in the order of arrival. `previous_ms` is the uptime of the
   /// last such datagram that is known to have left before it. With none, its samples have no time.
   Verdict date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms, Time arrival);

@@ -64,10 +64,33 @@ ExporterSource::ExporterSource(const Protocol& protocol, const ExporterOptions& 
     : Source(fmt::format("{} on {}", protocol.name, options.listen), options.inside),
       protocol_(protocol),
       socket_(listen_on(options.listen, protocol.name)),
-      options_(options),
-      allowed_(options.exporters.empty() ? std::vector{Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")}
-                                         : options.exporters) {
-  for (const Prefix& exporter : options.exporters) {
+      options_(options) {
+  list_exporters();
+}
+
+void ExporterSource::set_options(const ExporterOptions& options) {
+  const bool has_new_list = options.exporters != options_.exporters;
+  options_ = options;
+  if (has_new_list) {
+    list_exporters();
+    for (const Address& sender : keep_listed()) {
+      unheard_.erase(sender);
+    }
+    since_start_ = {};
+    last_refused_.reset();
+    unreadable_sender_.reset();
+  }
+}
+
+bool ExporterSource::is_listed(const Address& sender) const {
+  return std::ranges::any_of(allowed_, [&](const Prefix& prefix) { return prefix.contains(sender); });
+}
+
+void ExporterSource::list_exporters() {
+  allowed_ =
+      options_.exporters.empty() ? std::vector{Prefix::parse("127.0.0.0/8"), Prefix::parse("::1")} : options_.exporters;
+  unheard_.clear();
+  for (const Prefix& exporter : options_.exporters) {
     if (exporter.length() == exporter.address().width()) {
       unheard_.insert(exporter.address());
     }
@@ -112,7 +135,7 @@ void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arriv
     notice_pause(arrival, tally.gates());
   }
   const Address& sender = socket.address;
-  if (std::ranges::none_of(allowed_, [&](const Prefix& prefix) { return prefix.contains(sender); })) {
+  if (!is_listed(sender)) {
     ++tally.counters().refused;
     last_refused_ = sender;
     return;

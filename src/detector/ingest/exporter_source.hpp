@@ -34,6 +34,7 @@ class ExporterSource : public Source {
   };
 
   [[nodiscard]] int descriptor() const override { return socket_.fd(); }
+  void set_options(const ExporterOptions& options) final;
 
  protected:
   static constexpr std::size_t kMostTroubles = 10;
@@ -44,7 +45,10 @@ class ExporterSource : public Source {
   virtual bool take(Bytes bytes, const ExporterSocket& sender, Time arrival, Time now, Tally& tally) = 0;
   /// Ten times a second.
   virtual void sweep(Time now, Tally& tally) = 0;
+  /// Forgets the exporters that are no longer listed, and returns the senders of the rest.
+  virtual std::vector<Address> keep_listed() = 0;
 
+  [[nodiscard]] bool is_listed(const Address& sender) const;
   [[nodiscard]] const ExporterOptions& options() const { return options_; }
   /// Null if there is no room.
   ExporterGate* gate_of(const ExporterName& name, Time now, ExporterGates& gates) const;
@@ -55,6 +59,7 @@ class ExporterSource : public Source {
   void add_missing(bool has_exporters, Time now, std::vector<Trouble>& troubles) const;
 
  private:
+  void list_exporters();
   void read(Time now, Tally& tally) final;
   void admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally);
   void notice_pause(Time time, ExporterGates& gates);

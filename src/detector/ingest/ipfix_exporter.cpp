@@ -49,6 +49,7 @@ FlowExporter::Domain& FlowExporter::domain_of(const FlowHeader& header, Time now
     domains_.erase(std::ranges::min_element(domains_, {}, [](const auto& one) { return one.second.heard; }));
   }
   Domain& domain = domains_.try_emplace(name, Domain{ExporterClock(options_->hold)}).first->second;
+  domain.clock.declare_hold(options_->hold);
   domain.heard = now;
   return domain;
 }

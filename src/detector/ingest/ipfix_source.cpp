@@ -73,6 +73,12 @@ class IpfixSource final : public ExporterSource {
     std::erase_if(exporters_, [now](const auto& exporter) { return exporter.second.forgotten(now); });
   }
 
+  std::vector<Address> keep_listed() override {
+    std::erase_if(exporters_, [this](const auto& exporter) { return !is_listed(exporter.first); });
+    const auto senders = std::views::keys(exporters_);
+    return {senders.begin(), senders.end()};
+  }
+
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     add_missing(!exporters_.empty(), now, troubles);
     for (const auto& [address, exporter] : exporters_) {

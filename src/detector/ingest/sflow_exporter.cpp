@@ -103,6 +103,7 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
   Run& run = runs_.front();
   const SflowSequence::Place place =
       run.sequence.add(datagram, arrival.time, now + (run.moved == now ? kMoveInDoubt : kReorderingLasts));
+  run.clock.declare_hold(options_->hold);
   datagrams_.beat(now);
   samples_.begin(now);
   if (gate == nullptr) {

@@ -67,6 +67,12 @@ class SflowSource final : public ExporterSource {
     std::erase_if(exporters_, [now](const auto& exporter) { return exporter.second.forgotten(now); });
   }
 
+  std::vector<Address> keep_listed() override {
+    std::erase_if(exporters_, [this](const auto& exporter) { return !is_listed(exporter.first.sender); });
+    const auto senders = std::views::keys(exporters_) | std::views::transform(&Origin::sender);
+    return {senders.begin(), senders.end()};
+  }
+
   bool take(Bytes bytes, const ExporterSocket& sender, Time arrival, Time now, Tally& tally) override {
     std::optional<SflowDatagram> datagram = parse_sflow(bytes);
     if (!datagram) {

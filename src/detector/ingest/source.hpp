@@ -43,6 +43,8 @@ class Stamps {
   Time now_;
 };
 
+struct ExporterOptions;
+
 /// Dates what it counts by when that passed, so it may be pulled at any time. What came before the first pull is
 /// skipped. For one thread at a time.
 class Source {
@@ -55,6 +57,14 @@ class Source {
 
   /// Counts the traffic up to `now` and flushes the tally. Never waits for traffic, and bad input never throws.
   void pull(Time now, Tally& tally);
+  /// These two hold from the next pull. The source keeps what has arrived, and what it knows of its exporters.
+  void set_inside(const Mirror& inside) {
+    if (inside != unwrapper_.mirror()) {
+      unwrapper_ = Unwrapper(inside);
+    }
+  }
+  /// For a listener, whose protocol and address must stay the same.
+  virtual void set_options(const ExporterOptions& /*options*/) {}
   /// As of the last pull. Empty while all is well.
   [[nodiscard]] std::vector<Trouble> troubles() const;
   /// A pull is worth making when this can be read, or at the time that is due.

@@ -19,6 +19,7 @@ struct Mirror {
   /// The tunnel's two ends. Either both are given, or neither.
   std::vector<Prefix> from;
   std::vector<Prefix> to;
+  friend bool operator==(const Mirror&, const Mirror&) = default;
 };
 
 /// Anyone can send what looks like the tunnel, so only its named ends make a packet a copy for certain. Where none are
@@ -27,6 +28,7 @@ class Unwrapper {
  public:
   explicit Unwrapper(Mirror mirror) : mirror_(std::move(mirror)) {}
 
+  [[nodiscard]] const Mirror& mirror() const { return mirror_; }
   /// The packet to count in place of `outer`.
   [[nodiscard]] Packet unwrap(const Packet& outer, const Tally& tally) {
     return mirror_.tunnel == Tunnel::kNone ? outer : look_inside(outer, tally);

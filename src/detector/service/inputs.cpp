@@ -11,6 +11,7 @@
 #include <ranges>
 
 #include "detector/detect/outlook.hpp"
+#include "detector/ingest/interface_claim.hpp"
 #include "detector/service/capture_start.hpp"
 #include "protocol/targets/target_signaller.hpp"
 #include "runtime/cluster_file.hpp"
@@ -40,7 +41,7 @@ bool others_listen(const Settings& settings, std::uint16_t id) {
   });
 }
 
-/// A replica's interfaces and listeners. The text of each differs from that of any that must be opened otherwise.
+/// A replica's interfaces and listeners.
 std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
   std::vector<InputSpec> own;
   std::ranges::copy_if(settings.inputs, std::back_inserter(own), [id](const InputSpec& input) {
@@ -49,7 +50,6 @@ std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
   for (InputSpec& input : own) {
     if (input.listener && others_listen(settings, id)) {
       input.listener->is_contested = true;
-      input.text += "contested";
     }
   }
   return own;
@@ -58,6 +58,12 @@ std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
 /// What only one source on a host can have: an interface, or a port.
 std::string place_of(const InputSpec& input) {
   return input.listener ? input.listener->listen.substr(input.listener->listen.rfind(':')) : input.interface;
+}
+
+/// Inputs that agree in this are read through the same socket. A tunnel decides how much of each frame is captured.
+std::string socket_of(const InputSpec& input) {
+  return input.listener ? fmt::format("{} {}", input.listener->listen, fmt::underlying(input.listener->protocol))
+                        : fmt::format("{} in {}", input.interface, fmt::underlying(input.inside.tunnel));
 }
 
 std::unique_ptr<ingest::Source> open(const InputSpec& input, bool was_lost) {
@@ -73,6 +79,8 @@ void write_start_file(const std::filesystem::path& file, Time start) {
 
 Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
     : id_(id),
+      // A cluster from an early release has no name.
+      cluster_name_(settings.cluster.name.empty() ? settings.cluster.witnesses.front().address : settings.cluster.name),
       replica_(&replica),
       traffic_(replica.variable(kTrafficVariable)),
       waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
@@ -100,14 +108,16 @@ void Inputs::set(const Settings& settings) {
     return;
   }
   std::vector<InputSpec> added = live_inputs(settings, id_);
-  std::erase_if(live_, [&](const auto& old) {
-    if (const auto same = std::ranges::find(added, old.second.text, &InputSpec::text); same != added.end()) {
-      added.erase(same);
-      return false;
+  for (const auto& [place, old] : std::exchange(live_, {})) {
+    if (const auto heir = std::ranges::find(added, socket_of(old), socket_of); heir != added.end()) {
+      adjust(place, *heir);
+      live_.emplace(place, std::move(*heir));
+      added.erase(heir);
+    } else {
+      replace(place, nullptr);
+      claims_.erase(place);
     }
-    replace(old.first, nullptr);
-    return true;
-  });
+  }
   for (InputSpec& input : added) {
     has_listened_ = has_listened_ || input.listener;
     live_.emplace(sources_.size(), std::move(input));
@@ -294,6 +304,34 @@ void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) 
   }
 }
 
+void Inputs::adjust(std::size_t place, const InputSpec& input) {
+  const std::scoped_lock lock(mutex_);
+  if (!sources_[place]) {
+    return;
+  }
+  // What has arrived counts by the settings of its time.
+  if (tally_) {
+    pull();
+  }
+  sources_[place]->set_inside(input.inside);
+  if (input.listener) {
+    sources_[place]->set_options(*input.listener);
+  }
+}
+
+void Inputs::reopen(std::size_t place, const InputSpec& input, bool has_lapsed) {
+  if (!input.interface.empty() && !claims_.contains(place)) {
+    try {
+      claims_.emplace(place, ingest::claim_interface(cluster_name_, input.interface));
+    } catch (const Error&) {
+      // Nobody counts from when the other replica lets go until this one tries again.
+      next_tending_ = Clock::now();
+      throw;
+    }
+  }
+  replace(place, open(input, has_lapsed));
+}
+
 void Inputs::tend() {
   next_tending_ = Clock::now() + kTendingInterval;
   const auto is_interface = [](const auto& one) { return !one.second.interface.empty(); };
@@ -301,13 +339,13 @@ void Inputs::tend() {
   for (const auto& [place, input] : live_) {
     std::unique_lock lock(mutex_);
     const bool is_lost = !sources_[place] || sources_[place]->lost();
-    const bool has_lapsed = sources_[place] || !overlap_.empty();
+    const bool has_lapsed = sources_[place] || !overlap_.empty() || failures_.contains(place);
     lock.unlock();
     try {
       if (!overlap.empty() && !input.interface.empty()) {
         replace(place, nullptr);
       } else if (is_lost) {
-        replace(place, open(input, has_lapsed));
+        reopen(place, input, has_lapsed);
       } else {
         sources_[place]->tend();
       }

@@ -43,7 +43,7 @@ class Inputs {
   Inputs& operator=(Inputs&&) = delete;
   ~Inputs() { stop(); }
 
-  /// Closes and opens the interfaces and listeners that differ. One that cannot be opened is reported, and tried again.
+  /// Closes, opens or adjusts the interfaces and listeners. One that cannot be opened is reported, and tried again.
   /// Call use() afterwards.
   void set(const Settings& settings);
   /// Throws Error if set() could not open a source that is new.
@@ -91,9 +91,12 @@ class Inputs {
   void pull();
   void note_added_until(Time time);
   void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
+  void adjust(std::size_t place, const InputSpec& input);
+  void reopen(std::size_t place, const InputSpec& input, bool has_lapsed);
   void tend();
 
   std::uint16_t id_;
+  std::string cluster_name_;
   Replica* replica_;
   Variable traffic_;
   /// Null until the rules have had such limits.
@@ -117,6 +120,8 @@ class Inputs {
   std::vector<WaitingReplay> waiting_;
   /// The interfaces and listeners, by place in `sources_`.
   std::map<std::size_t, InputSpec> live_;
+  /// For the interfaces among them, from before the first pull until after the last.
+  std::map<std::size_t, Descriptor> claims_;
   /// Those of all replicas on this host.
   std::vector<std::string> host_interfaces_;
   Time next_tending_;
