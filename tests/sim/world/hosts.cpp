@@ -118,10 +118,10 @@ void Hosts::deliver(const Packet& packet) {
     host.zombie->deliver(packet);
   } else if (host.process != nullptr) {
     host.process->deliver(packet);
-  }
-  const bool is_between_witnesses = role_of(packet.from) == Role::kWitness && role_of(packet.to) == Role::kWitness;
-  if (is_between_witnesses && !host.process->running() && witness(packet.from).probes(packet.to)) {
-    witness(packet.from).on_port_closed(packet.to);
+    const bool is_between_witnesses = role_of(packet.from) == Role::kWitness && role_of(packet.to) == Role::kWitness;
+    if (is_between_witnesses && !host.process->running() && witness(packet.from).probes(packet.to)) {
+      witness(packet.from).on_port_closed(packet.to);
+    }
   }
 }
 
