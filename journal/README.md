@@ -43,7 +43,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [clocks-that-disagree](clocks-that-disagree.md) | Traffic that may be misdated counts for less, so clocks that disagree cost a flag and raise none. |
 | [few-copies](few-copies.md) | Only replicas that lose frames get every repeat of a rise, and trunks need both ends' consent. |
 | [one-pipeline](one-pipeline.md) | One thread serves both lanes of a switch in shared batches, and only a rise waits for none. |
-| [fewer-sends](fewer-sends.md) | A spare signal rides with the updates, a digest with the pages, and a switch passes one copy of each rise. |
+| [fewer-sends](fewer-sends.md) | A digest rides with the pages, and a switch passes one copy of each rise. |
 | [address-space-lock](address-space-lock.md) | The fast thread keeps a reserve in its heap, since growing it could wait a second for a starved thread. |
 | [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
 | [intervals](intervals.md) | A count has a stated interval, and proves a rate only in spans that hold all of it. |
@@ -105,6 +105,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [unseen-loads](unseen-loads.md) | Loads that nothing was tuned for were tried, and three faults that they showed were fixed. |
 | [fleet](fleet.md) | Across machines, leaves have two tiers, and all switches are used at once. |
 | [fleet-storms](fleet-storms.md) | Hellos and copies of receipts must not grow with switches times shards. |
+| [ordinary-datagrams](ordinary-datagrams.md) | A loss must not bring more datagrams, and two meters of three take one copy of a signal. |
 
 ## The detector
 
