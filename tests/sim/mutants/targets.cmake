@@ -1,6 +1,6 @@
 # Subjects that are not keys.
-mutant(targets_known_by_hash TheWeakestFloodOnAHostIsFlaggedAndItsBusyNeighboursAreNot P8 targets/target_signaller.cpp
-       "tick_.targets[found - 1] == target" "true")
+mutant(targets_share_keys TheWeakestFloodOnAHostIsFlaggedAndItsBusyNeighboursAreNot P8 targets/target_signaller.cpp
+       "lend(target, slots)" "lend(target, slots) / 2")
 mutant(dropped_targets_unsaid AScanHidesNoFloodAndIsReportedOnlyIfItCould P9 targets/target_signaller.cpp
        "adder_.take_overflow()" "false")
 mutant(other_limits_unsaid AnIngressWithOtherLimitsOrNoneIsReported P9 targets/target_meter.cpp
