@@ -124,6 +124,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. The claims were **replaced** by witnesses-assign-keys. |
 | [renumbering](renumbering.md) | A key never changes its prefix while the cluster runs, and a stopped cluster is renumbered to make room. |
 | [guessing-less](guessing-less.md) | An input that can be read in two ways is refused, and a mirror is known by what it has carried. |
+| [targets](targets.md) | Hosts and kinds of traffic have signals of their own, and borrow keys from the meter. A rise over `confirm_ms` proves a host's ban. |
 | [whom-to-ban](whom-to-ban.md) | An address is banned on proof of its own rate, from the samples of all ingresses. |
 | [leases](leases.md) | Routes are a desired state that every actor announces, under a lease. |
 | [true-to-the-routers](true-to-the-routers.md) | The bridge reads ExaBGP's table before it changes anything, and is judged by FRR and GoBGP. |
