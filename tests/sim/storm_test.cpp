@@ -69,9 +69,9 @@ TEST(Storms, FramesThatAreOnlyLateAreNotFetched) {
   EXPECT_LE(sim.extra, sim.usual_bytes(5ms));
 }
 
-TEST(Storms, ALeafThatStallsStartsNone) {
-  Storm sim(50ms, with_second_leaf(crowded_plan()));
-  for (const Duration length : {30ms, 30ms, 60ms, 15ms, 30ms}) {
+void expect_no_storm_from_stalls(Plan plan, std::initializer_list<Duration> lengths) {
+  Storm sim(50ms, with_second_leaf(std::move(plan)));
+  for (const Duration length : lengths) {
     const std::uint64_t moves = sim.hosts.sum(&Metrics::leaf_moves);
     const double extra = sim.extra;
     sim.hosts.process(kLeaf).pause(true);
@@ -83,6 +83,16 @@ TEST(Storms, ALeafThatStallsStartsNone) {
   }
   EXPECT_EQ(sim.lost, 0);
   sim.await_convergence(true);
+}
+
+TEST(Storms, ALeafThatStallsStartsNone) { expect_no_storm_from_stalls(crowded_plan(), {30ms, 30ms, 60ms, 15ms, 30ms}); }
+
+TEST(Storms, RepairsThatWaitInTheHostsQueueAreNotFetchedAgain) {
+  for (const std::uint64_t seed : {4, 5, 6}) {
+    Plan plan = crowded_plan();
+    plan.seed = seed;
+    expect_no_storm_from_stalls(std::move(plan), {30ms});
+  }
 }
 
 void expect_flags_despite_a_dead_leaf(Script& sim) {

@@ -192,6 +192,21 @@ Time Repairer::suppressed_until(const Stream& stream) const {
   return std::max(stream.repair.since, shared_repair_at_ + backoff) + wait;
 }
 
+/// Whatever was sent here after the newest stamp that has come may still be in the link's queue, and answers are what
+/// fills that. A longer silence is no queue.
+Duration Repairer::queue_on_shared_link(Time now) const {
+  if (ledger_->lagging.empty() || !is_among_neighbours()) {
+    return {};
+  }
+  Duration least = timers::kMostBackoff;
+  for (std::size_t index = 0; index < context_->cluster.switches.size(); ++index) {
+    if (const Stamp latest = link_->latest(node_id(Role::kSwitch, index)); link_->knows(latest.epoch)) {
+      least = std::min(least, link_->since(latest, now));
+    }
+  }
+  return least < timers::kMostBackoff ? least : Duration{};
+}
+
 Time Repairer::ask_neighbour(Time now) {
   if (ledger_->lagging.empty() || !is_among_neighbours()) {
     return kNever;
@@ -353,7 +368,8 @@ void Repairer::note_image(bool coming) {
 
 Time Repairer::poll(Time now, bool image_coming) {
   note_image(image_coming);
-  for (const RepairWindow::Request& request : window_.expire(now)) {
+  const Duration queue = queue_on_shared_link(now);
+  for (const RepairWindow::Request& request : window_.expire(now, queue)) {
     settle(request, now);
   }
   // Saving waits for a witness, and what it lacks may be in no other witness's snapshot.
@@ -367,7 +383,7 @@ Time Repairer::poll(Time now, bool image_coming) {
     Stream::Repair& repair = stream->repair;
     // The timeout may have shrunk since the last request.
     repair.due = repair.due == kNever ? kNever : std::min(repair.due, now + link_->backoff(8));
-    const Time allowed = suppressed_until(*stream);
+    const Time allowed = suppressed_until(*stream) + queue;
     if (std::max(due(*stream), allowed) <= now && round.room > 0) {
       ask(*stream, round, now);
     }
@@ -379,7 +395,7 @@ Time Repairer::poll(Time now, bool image_coming) {
   }
   enqueue(round);
   next = std::min(next, send(now));
-  return std::min(next, window_.due());
+  return std::min(next, window_.due(queue));
 }
 
 }  // namespace tallycast

@@ -67,6 +67,7 @@ class Repairer {
   [[nodiscard]] bool is_among_neighbours() const { return peers_->has_neighbours() && link_->shared_leaf(); }
   /// Until then the stream's holes are left to the neighbours.
   [[nodiscard]] Time suppressed_until(const Stream& stream) const;
+  [[nodiscard]] Duration queue_on_shared_link(Time now) const;
   Time ask_neighbour(Time now);
   [[nodiscard]] NodeId whom_to_ask(const Stream& stream, NodeId peer) const;
   /// Adds the stream's first holes to the request, up to `room` updates. Returns how many it added.

@@ -116,12 +116,12 @@ void RepairWindow::shrink(const Request& request, bool queued, Time now) {
   }
 }
 
-std::vector<RepairWindow::Request> RepairWindow::expire(Time now) {
+std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue) {
   std::vector<Request> ended;
   if (open_.empty()) {
     return ended;
   }
-  const auto overdue = [until = now - timeout()](const Request& request) { return request.heard <= until; };
+  const auto overdue = [until = now - timeout() - queue](const Request& request) { return request.heard <= until; };
   std::ranges::copy_if(open_, std::back_inserter(ended), overdue);
   std::erase_if(open_, overdue);
   for (const Request& request : ended) {
@@ -136,8 +136,8 @@ std::vector<RepairWindow::Request> RepairWindow::expire(Time now) {
   return ended;
 }
 
-Time RepairWindow::due() const {
-  return open_.empty() ? kNever : std::ranges::min(open_, {}, &Request::heard).heard + timeout();
+Time RepairWindow::due(Duration queue) const {
+  return open_.empty() ? kNever : std::ranges::min(open_, {}, &Request::heard).heard + timeout() + queue;
 }
 
 }  // namespace tallycast

@@ -40,9 +40,9 @@ class RepairWindow {
   std::optional<Request> on_gone(NodeId from, Time now);
   /// Returns the request, unless it had timed out.
   std::optional<Request> on_answered(const Answered& answer, Time now);
-  /// Returns the requests that have now timed out.
-  std::vector<Request> expire(Time now);
-  [[nodiscard]] Time due() const;
+  /// Returns the requests that have now timed out, if answers may wait in a `queue`.
+  std::vector<Request> expire(Time now, Duration queue = {});
+  [[nodiscard]] Time due(Duration queue = {}) const;
 
  private:
   Request close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now);
