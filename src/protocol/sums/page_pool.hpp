@@ -29,6 +29,7 @@ class PagePool {
     }
   }
 
+  [[nodiscard]] std::size_t chunks() const { return chunks_.size(); }
   Lease take() {
     if (free_.empty()) {
       return std::make_unique_for_overwrite<Chunk>();

@@ -1,6 +1,7 @@
 #include "protocol/sums/rolled_totals.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/state/invariant.hpp"
 #include "protocol/state/prefetch.hpp"
@@ -12,6 +13,8 @@ namespace {
 
 /// A replica that was paused does not make up for all of it in one turn.
 constexpr Duration kMostOverdue = sums::kNap;
+/// All replicas on one machine start folding in the same instant, so each spreads what it has to fold over this long.
+constexpr Duration kFolding = 12 * sums::kRollupInterval;
 
 /// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes nearly
 /// four bytes in each. More keys than these are seldom all busy.
@@ -114,9 +117,15 @@ void RolledTotals::read(std::uint32_t variable, std::span<const Key> keys, std::
   }
 }
 
-/// Rollups that pile up are folded faster.
+/// It goes up to four times as fast while the rollups that wait take more than their third of the pool.
 Duration RolledTotals::pause() const {
-  return sums::kFolding / std::ssize(taken_) / (1 << std::min<std::size_t>(adopted_.size() - 2, 8));
+  double waiting = 0;
+  for (const Adopted& adopted : adopted_ | std::views::take(adopted_.size() - 1)) {
+    waiting += static_cast<double>(adopted.rollup.chunks());
+  }
+  const double room = std::clamp(static_cast<double>(pool_.chunks()) / 3 / waiting, 0.5, 1.0);
+  const double share_of_oldest = static_cast<double>(adopted_.front().rollup.chunks()) / waiting;
+  return std::chrono::duration_cast<Duration>(kFolding * room * room * share_of_oldest) / std::ssize(taken_);
 }
 
 void RolledTotals::work(Time now) {

@@ -19,6 +19,8 @@ class Rollup {
   [[nodiscard]] std::uint64_t id() const { return id_; }
   [[nodiscard]] std::uint32_t pages() const { return static_cast<std::uint32_t>(sizes_.size()); }
   [[nodiscard]] std::uint16_t head_pages() const { return head_pages_; }
+  /// How many of the pool's it takes at most.
+  [[nodiscard]] std::size_t chunks() const { return chunks_.size(); }
   [[nodiscard]] bool has(std::uint32_t page) const { return page < sizes_.size() && sizes_[page] != 0; }
 
   /// For a page below pages().

@@ -37,8 +37,6 @@ inline constexpr Duration kStalled = std::chrono::milliseconds(150);
 inline constexpr Duration kSavingStopped = std::chrono::milliseconds(200);
 /// If no witness answers either, it compares its totals with a peer's this often.
 inline constexpr Duration kComparison = std::chrono::milliseconds(60);
-/// A replica spreads the folding of a rollup over this long, since all on one machine start it in the same instant.
-inline constexpr Duration kFolding = 3 * kRollupInterval;
 /// A witness tells the others about its disk this often. It is the least age that an answer can be sure of.
 inline constexpr Duration kDiskPoll = std::chrono::microseconds(2500);
 /// A fresh answer has all that was stamped this much longer ago than the freshness bound.
