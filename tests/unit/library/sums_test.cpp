@@ -215,6 +215,26 @@ TEST_F(Sums, OwnTotalsGoOnWhileTheThreadThatSendsTheSignalsIsStuck) {
   replica.stop({});
 }
 
+TEST_F(Sums, AnAnswerThatAgedWhileItsReaderWasHeldUpIsAskedForAgain) {
+  const auto replica = join(0);
+  const auto other = join(1);
+  std::atomic<int> fresh_in_a_row = 0;
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const Time began = Clock::now();
+      if (const bool is_fresh = fresh(*replica, 7).has_value(); Clock::now() - began >= 30ms) {
+        fresh_in_a_row = is_fresh ? fresh_in_a_row + 1 : 0;
+      }
+    }
+  });
+  // The reader lets go of the lock for long only while it waits for a reply.
+  EXPECT_TRUE(eventually([&] {
+    replica->exclusively([] { std::this_thread::sleep_for(30ms); });
+    std::this_thread::sleep_for(20ms);
+    return fresh_in_a_row >= 5;
+  }));
+}
+
 TEST_F(Sums, AReadThatHoldsTheReplicasLockDoesNotWait) {
   const auto replica = join(0);
   std::optional<Reading> reading;
