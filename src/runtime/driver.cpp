@@ -132,12 +132,13 @@ void Driver::add_meter(RateMeter& meter) {
 
 NodeStatus Driver::status() {
   const std::size_t granted = socket_.buffer_bytes(SO_RCVBUF);
+  // This waits for the fast thread, and then for a core, so readers must be able to have the lock meanwhile.
+  NodeStatus other = fast_ ? fast_->status() : NodeStatus{};
   const auto held = lock();
   socket_.impairer().report(context().metrics);
   context().metrics.datagrams_sent = socket_.datagrams_sent();
   NodeStatus status = machine().status(Clock::now());
   if (fast_) {
-    NodeStatus other = fast_->status();
     // The thread that publishes says whether the replica is ready.
     if (fast_->publishes()) {
       std::swap(status, other);

@@ -235,6 +235,30 @@ TEST_F(Sums, AnAnswerThatAgedWhileItsReaderWasHeldUpIsAskedForAgain) {
   }));
 }
 
+TEST_F(Sums, AStatusThatWaitsForTheThreadThatSendsTheSignalsHoldsUpNoReader) {
+  std::atomic<bool> sticks = false;
+  std::atomic<bool> is_stuck = false;
+  Replica replica(cluster, 0);
+  replica.before_tick([&](Time, Time) {
+    is_stuck = sticks.load();
+    if (is_stuck) {
+      sticks.wait(true);
+    }
+  });
+  replica.start();
+  ASSERT_TRUE(eventually([&] { return replica.caught_up(); }));
+  sticks = true;
+  EXPECT_TRUE(eventually([&] { return is_stuck.load(); }));
+  const auto status = std::async(std::launch::async, [&] { return replica.status(); });
+  EXPECT_EQ(status.wait_for(50ms), std::future_status::timeout);
+  const auto read = std::async(std::launch::async, [&] { return own(replica, 7); });
+  EXPECT_EQ(read.wait_for(60s), std::future_status::ready);
+  sticks = false;
+  sticks.notify_all();
+  status.wait();
+  replica.stop({});
+}
+
 TEST_F(Sums, AReadThatHoldsTheReplicasLockDoesNotWait) {
   const auto replica = join(0);
   std::optional<Reading> reading;
