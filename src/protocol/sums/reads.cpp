@@ -20,6 +20,11 @@ double with_one_more_query(double repeats, std::size_t waiting) {
   return std::min(repeats + kRepeatsForQuery, kRepeatsSaved + static_cast<double>(waiting));
 }
 
+/// All that the order needs of the witness's last reply.
+Answer last_reply_of(const auto& witness) {
+  return {.proven = witness.proven, .source = witness.run, .version = witness.version};
+}
+
 }  // namespace
 
 void AnswerOrder::shown(const Answer& own) {
@@ -76,8 +81,7 @@ std::size_t Reads::after(std::size_t witness, Time now) const {
 bool Reads::prefer_one_in_order(Time now) {
   const auto worth = [&](const Witness& one) {
     const bool answers = now - one.replied_at < kReplyCounts;
-    const Answer latest{.proven = one.proven, .source = one.run, .version = one.version};
-    return std::pair(answers && order_.allows(latest), answers);
+    return std::pair(answers && order_.allows(last_reply_of(one)), answers);
   };
   if (const auto best = std::ranges::max_element(witnesses_, {}, worth); worth(*best) > worth(witnesses_[preferred_])) {
     preferred_ = static_cast<std::size_t>(best - witnesses_.begin());
@@ -86,7 +90,9 @@ bool Reads::prefer_one_in_order(Time now) {
 }
 
 void Reads::ask(std::uint64_t id, Read& read, std::size_t witness, Time now) {
-  const bool wants_proof = order_.needs_proof(witnesses_[witness].run);
+  // A new proof takes two syncs. After a local read, the one that the witness has is nearly always enough.
+  const Witness& asked = witnesses_[witness];
+  const bool wants_proof = order_.needs_proof(asked.run) && !order_.allows(last_reply_of(asked));
   Query query{{run_, to_ns(now), id}, wants_proof, {}, read.variable, read.keys};
   if (wants_proof && order_.is_covered()) {
     query.after = order_.last_vector();
