@@ -201,7 +201,10 @@ TEST(BoardFile, AfterAFailedSyncItIsWrittenAnew) {
 
 TEST(OrderSet, ItPassesOnTheFieldsOfLaterReleasesAndRefusesDamage) {
   OrderSet orders;
-  orders.add(ingest::Prefix::parse("2001:db8::/48"), {.id = {1, 1}, .extensions = {1, 2, 3}});
+  Order order;
+  order.id = {1, 1};
+  order.extensions = {1, 2, 3};
+  orders.add(ingest::Prefix::parse("2001:db8::/48"), order);
   std::string bytes = orders.encode();
   OrderSet other;
   other.merge(OrderSet::decode(bytes));
