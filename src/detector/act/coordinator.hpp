@@ -183,7 +183,7 @@ class Coordinator {
   /// The name of the output that the rules have for this kind of record, or zero.
   [[nodiscard]] std::uint64_t output_for(RecordKind kind) const;
   /// Whether the plan has the ban or route that an output has been told of, and the rules have that output.
-  [[nodiscard]] bool is_due(const Subject& told) const;
+  [[nodiscard]] bool is_due(const Record& told) const;
   [[nodiscard]] std::vector<Subject> due(RecordKind kind, Time now) const;
   std::vector<Notification> notifications(RecordKind kind, Time now);
   [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;

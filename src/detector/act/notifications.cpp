@@ -24,6 +24,11 @@ std::uint16_t last_runner(const Record& told) { return static_cast<std::uint16_t
 
 bool is_done(const Record& told) { return !told.in_doubt && !told.runner && !told.failed; }
 
+/// What an output did for a drop does not serve a diversion, or the reverse, so it is undone first.
+bool is_outdated(const Record& told, const Plan::Item& ban) {
+  return !told.subject.filter && (told.handling.diverts || ban.handling.diverts) && told.handling != ban.handling;
+}
+
 /// Actors that know the same history derive the same id, so a stand-in repeats that of a leader which has fallen
 /// silent. A run that makes up for a possibly later, opposite one is no repeat, and must not be dropped as one.
 std::uint64_t action_id(const Record& next, const Record* told, std::uint64_t banned_since) {
@@ -45,10 +50,12 @@ std::uint64_t Coordinator::output_for(RecordKind kind) const {
   return kind == RecordKind::kBanLine || kind == RecordKind::kRouteLine ? json_lines_ : 0;
 }
 
-bool Coordinator::is_due(const Subject& told) const {
-  return told.name != 0 && told.name == output_for(told.kind) &&
-         (told.kind == RecordKind::kRouteLine ? plan_.routes.contains({*told.target.prefix, told.filter})
-                                              : plan_.bans.contains(told.target));
+bool Coordinator::is_due(const Record& told) const {
+  const auto& [kind, target, filter, actor, name] = told.subject;
+  return name != 0 && name == output_for(kind) &&
+         (kind == RecordKind::kRouteLine ? plan_.routes.contains({*target.prefix, filter})
+                                         : plan_.bans.contains(target)) &&
+         !is_outdated(told, plan_.bans.at(target));
 }
 
 std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
@@ -171,6 +178,9 @@ bool Coordinator::may_tell(const Subject& subject, Time now) const {
   if (told == nullptr || runs_elsewhere(*told, now)) {
     return told == nullptr;
   }
+  if (!is_due(*told) && (told->on || !is_done(*told))) {
+    return false;
+  }
   if (!told->on || told->in_doubt || is_undone) {
     return true;
   }
@@ -196,7 +206,7 @@ std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kin
     return notifications;
   }
   for (const Record& told : board_.of(kind)) {
-    if (is_mine_to_lift(told, now) && !is_due(told.subject) && may_lift(told, now)) {
+    if (is_mine_to_lift(told, now) && !is_due(told) && may_lift(told, now)) {
       add(told.subject, false, told);
     }
   }
@@ -254,7 +264,7 @@ std::vector<Coordinator::Notification> Coordinator::lines(Time now) {
 // A run of an earlier life must not keep the leader waiting. It may have died with that life, or may still go on.
 void Coordinator::note_cut_short(const std::set<Subject>& running) {
   for (const Record& told : board_.of(RecordKind::kScript)) {
-    if (told.runner == id_ && !running.contains(told.subject) && (told.on || is_due(told.subject))) {
+    if (told.runner == id_ && !running.contains(told.subject) && (told.on || is_due(told))) {
       Record ended = told;
       ++ended.stamp;
       ended.runner.reset();
@@ -329,7 +339,7 @@ Coordinator::Arrears Coordinator::arrears(Time now) {
   plan(now);
   for (const RecordKind kind : kNotices) {
     for (const Record& told : board_.of(kind)) {
-      if ((told.on || !is_done(told)) && !is_due(told.subject)) {
+      if ((told.on || !is_done(told)) && !is_due(told)) {
         owe(told.subject, &told, false);
       }
     }

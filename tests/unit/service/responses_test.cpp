@@ -193,6 +193,42 @@ TEST_F(Diversions, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
   EXPECT_EQ(told[low], "bub");
 }
 
+TEST_F(Diversions, AScriptUndoesADropBeforeItDivertsTheSamePrefixAndTheReverse) {
+  run(kGrace);
+  ban(0, low);
+  run(1s);
+  ban(1, low, {}, "scrub");
+  run(1s);
+  EXPECT_EQ(told[low], "bub");
+  scripts_fail = true;
+  ban(2, low);
+  run(500ms);
+  scripts_fail = false;
+  run(2s);
+  EXPECT_EQ(told[low], "bubuub");
+  ban(0, low, {}, "blackhole");
+  run(1s);
+  EXPECT_EQ(told[low], "bubuub");
+}
+
+TEST_F(Diversions, TheLinesSayThatADropHasBecomeADiversion) {
+  config.json_lines = "/lines";
+  reload();
+  std::vector<std::string> lines;
+  run(kGrace);
+  for (const char* response : {"", "scrub"}) {
+    ban(0, low, {}, response);
+    for (int step = 0; step < 10; ++step) {
+      run(kStep);
+      for (const Coordinator::Notification& line : at(0).lines(clock(0))) {
+        lines.push_back((line.record.on ? "ban " : "unban ") + line.record.handling.response);
+        at(0).board().merge(line.record);
+      }
+    }
+  }
+  EXPECT_THAT(lines, ElementsAre("ban ", "unban ", "ban scrub"));
+}
+
 TEST(BanWithATime, EndsAtEveryActorWithNoLeaderOrWitnessAndNeverReturns) {
   World world;
   world.ban(0, victim(1), 30s, "");
