@@ -30,7 +30,12 @@ bool read_diverts(Section& section, const act::Response& response, const act::Re
                             is_same_address(response.next_hops[0], blackhole.next_hops[0]) ||
                             is_same_address(response.next_hops[1], blackhole.next_hops[1]);
   const bool has_next_hop = !std::ranges::all_of(response.next_hops, &std::string::empty);
-  bool drops = is_blackhole || !has_next_hop || has_community(":666");
+  // The well-known ones, such as NO_EXPORT, only say where a route may go.
+  const auto is_of_blackhole = [&](const std::string& it) {
+    return !it.starts_with("65535:") && std::ranges::count(blackhole.communities, it) != 0;
+  };
+  bool drops = is_blackhole || !has_next_hop || has_community(":666") ||
+               std::ranges::any_of(response.communities, is_of_blackhole);
   section.read("drops", drops);
   if (!drops && (is_blackhole || !has_next_hop)) {
     section.fail("drops", "can be false only with a next hop of its own, and without the community 65535:666");
@@ -51,7 +56,7 @@ act::Response read_response(Section& section, const act::Response& blackhole) {
     if (!response.diverts && response.lengths.at(family)) {
       section.fail(kLengthKeys.at(family),
                    "would drop the traffic of a victim's neighbours. It needs a response that diverts: one with a next "
-                   "hop of its own, and no community that ends in :666");
+                   "hop of its own, and no community that ends in :666 or that the blackhole has");
     }
   }
   return response;

@@ -25,12 +25,12 @@ constexpr std::string_view kAcme = "[[group]]\nname = 'acme'\nprefixes = ['10.0.
 
 Prefix net(std::string_view text) { return Prefix::parse(text); }
 
-service::RulesFile parse(std::string_view text, std::string_view detect = "") {
+service::RulesFile parse(std::string_view text, std::string_view detect = "", std::string_view exabgp = "") {
   service::Settings settings{.rules_file = "rules.toml"};
   settings.cluster.replicas.resize(3);
   return service::RulesFile::parse(
-      settings, fmt::format("version = 1\n[detect]\npps = 1000\n{}\n[actions.exabgp]\npipe = '/pipe'\n{}\n{}", detect,
-                            kScrub, text));
+      settings, fmt::format("version = 1\n[detect]\npps = 1000\n{}\n[actions.exabgp]\npipe = '/pipe'\n{}\n{}\n{}",
+                            detect, exabgp, kScrub, text));
 }
 
 std::string acme(std::string_view more) { return fmt::format("{}{}", kAcme, more); }
@@ -56,6 +56,16 @@ TEST(ResponseFields, OnlyAResponseThatSurelyDivertsMayCoverMoreThanAVictim) {
   refuses(acme("pps = 1\nflowspec = true\nresponse = 'scrub'"), "only one of them");
   refuses("[[group]]\nname = 'g'\nprefixes = ['2001:db8::/32']\nresponse = 'scrub'", "needs next_hop_v6");
   refuses("[[group]]\nname = 'g'\nprefixes = ['10.0.0.0/19']\nsum_pps = 1\non_sum = 'scrub'", "max_announcements");
+}
+
+TEST(ResponseFields, OneWithTheBlackholesOwnCommunitiesDropsUnlessItSaysOtherwise) {
+  const auto diverts = [](std::string_view route) {
+    const std::string text = fmt::format("[[response]]\nname = 'x'\nnext_hop_v4 = '192.0.2.9'\n{}", route);
+    return parse(text, "", "communities = ['65001:9999', '65535:65281']").actions.exabgp.responses.at("x").diverts;
+  };
+  EXPECT_FALSE(diverts("communities = ['65001:9999']"));
+  EXPECT_TRUE(diverts("communities = ['65001:9999']\ndrops = false"));
+  EXPECT_TRUE(diverts("communities = ['65535:65281']"));
 }
 
 TEST(Response, WidensOrDividesAPrefix) {
