@@ -107,17 +107,20 @@ std::vector<bool> members_of(const std::string& name, const Configuration& confi
 /// A query for the packets of a target.
 struct Wanted {
   std::size_t place = 0;
-  const ingest::TrafficMatch* match = nullptr;
+  const act::TargetRule* rule = nullptr;
 };
 
 /// Finds the queries whose targets a sample counts for.
 class WantedTargets {
  public:
-  void add(std::size_t place, const Json& query, const act::TargetRules& rules) {
+  explicit WantedTargets(const Configuration& configuration)
+      : rules_(&configuration.rules.policy.targets), table_(configuration.table.get()) {}
+
+  void add(std::size_t place, const Json& query) {
     std::string cause;
     const auto prefix = ingest::Prefix::try_parse(query.at("target").get<std::string>(), cause);
-    if (const act::TargetRule* const rule = rules.find(query.at("limit")); prefix && rule != nullptr) {
-      wanted_.emplace(*prefix, Wanted{place, &rule->match});
+    if (const act::TargetRule* const rule = rules_->find(query.at("limit")); prefix && rule != nullptr) {
+      wanted_.emplace(*prefix, Wanted{place, rule});
       lengths_.insert(prefix->length());
     }
   }
@@ -129,7 +132,8 @@ class WantedTargets {
     for (const unsigned length : lengths_) {
       const auto [first, last] = wanted_.equal_range({packet.destination, length});
       for (const Wanted& one : std::ranges::subrange(first, last) | std::views::values) {
-        if (one.match->fits(ingest::MatchedFields::of(packet))) {
+        if (one.rule->match.fits(ingest::MatchedFields::of(packet)) &&
+            !has_narrower_target(packet.destination, length, one.rule)) {
           put_in(one.place);
         }
       }
@@ -137,6 +141,18 @@ class WantedTargets {
   }
 
  private:
+  /// A narrower tracked prefix takes its addresses out of a target, and so does a narrower group with its own limit.
+  [[nodiscard]] bool has_narrower_target(const Address& address, unsigned length, const act::TargetRule* rule) const {
+    if (length == address.width()) {
+      return false;
+    }
+    const std::optional<Key> key = table_->longest_match(address);
+    return (key && table_->prefix_of(*key)->length() > length) ||
+           std::ranges::count(rules_->applying_to({address, address.width()}), rule) == 0;
+  }
+
+  const act::TargetRules* rules_;
+  const ingest::PrefixTable* table_;
   std::multimap<ingest::Prefix, Wanted> wanted_;
   std::set<unsigned> lengths_;
 };
@@ -354,13 +370,13 @@ Json answer_queries(std::string_view body, const ingest::Sampler* sampler, Time 
   std::vector<std::pair<Time, std::vector<Sample>>> wanted;
   absl::flat_hash_map<Key, std::vector<std::size_t>> places;
   std::vector<std::pair<std::size_t, std::vector<bool>>> places_of_sums;
-  WantedTargets targets;
+  WantedTargets targets(configuration);
   Time earliest = now;
   for (const Json& query : queries) {
     // A cursor from the future is from before this host was restarted.
     const Time cursor = cursor_in(query.at("cursor"));
     if (query.contains("target")) {
-      targets.add(wanted.size(), query, configuration.rules.policy.targets);
+      targets.add(wanted.size(), query);
     } else if (const std::string sum = query.at("sum"); sum.empty()) {
       places[Key{query.at("key").get<std::uint32_t>()}].push_back(wanted.size());
     } else {

@@ -6,6 +6,7 @@
 #include "detector/act/docket.hpp"
 #include "detector/ingest/tally.hpp"
 #include "detector/service/rules_file.hpp"
+#include "detector/service/sample_exchange.hpp"
 #include "protocol/targets/target_adder.hpp"
 
 namespace tallycast::service {
@@ -112,6 +113,37 @@ class TargetLimits : public testing::Test {
   Adder spared{table.keys(), 1024};
   ingest::Tally tally{ingest::Matcher(table, rules.policy.allow), traffic};
 };
+
+TEST_F(TargetLimits, OnlyPacketsThatCountForATargetAreEvidenceOnIt) {
+  const Configuration configuration{.table = std::make_shared<const ingest::PrefixTable>(ingest::PrefixList(
+                                        std::vector{Prefix::parse("10.0.0.0/20"), Prefix::parse("10.0.1.0/24")})),
+                                    .rules = parse(R"(
+[[detect.limit]]
+match = { protocol = "tcp" }
+pps = 100
+[[group]]
+name = "web"
+prefixes = ["10.0.0.80"]
+[[group.limit]]
+match = { protocol = "tcp" }
+pps = 90000
+)")};
+  ingest::Tally nested(ingest::Matcher(*configuration.table, {}), traffic);
+  nested.date(ingest::Dating::at(kNow));
+  for (const char* const address : {"10.0.0.7", "10.0.0.80", "10.0.1.7"}) {
+    nested.count(to(address));
+  }
+  nested.flush();
+  nested.sampler().end_tick(kNow, kNow);
+  SampleCall call{0, {{.since = kNow - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
+  call.queries[0].target =
+      ingest::target_of(Prefix::parse("10.0.0.0/20"), configuration.rules.policy.targets.all()[0].id);
+  const Time now = kNow + 10ms;
+  const Json answer = answer_queries(encode_queries(call.queries, now), &nested.sampler(), now, configuration);
+  const act::Testimony testimony = decode_reply(call, answer, now, now).value().testimonies.at(0).second;
+  ASSERT_EQ(testimony.shares.size(), 1);
+  EXPECT_EQ(testimony.shares[0].address, Prefix::parse("10.0.0.7").address());
+}
 
 TEST_F(TargetLimits, AHostHasTheLimitOfTheLongestPrefixThatSetsOne) {
   EXPECT_THAT(count(to("10.0.1.0")), ElementsAre("10.0.1.0/32 default"));
