@@ -87,6 +87,22 @@ TEST_P(SealRules, BothRestartWhenBothDisksHaveTheSeal) {
   EXPECT_EQ(sim.total(kR0).packets, 3);
 }
 
+TEST_P(SealRules, APowerCutBehindASealMayCostAnyOneDisk) {
+  for (const NodeId lost : {kW0, kW1, kW2}) {
+    seal();
+    save();
+    sim.run_for(kUntilMarked);
+    for (const NodeId node : {kW0, kW1, kW2, kR0}) {
+      sim.crash(node, node == lost ? Fate::kEmpty : Fate::kKept);
+    }
+    sim.heal();
+    demand("the recovery", [this] { return sim.ready(kR0) && sim.ready(kW0) && sim.ready(kW1) && sim.ready(kW2); }, 2s);
+    save();
+  }
+  sim.finish();
+  EXPECT_EQ(sim.total(kR0).packets, 6);
+}
+
 TEST_P(SealRules, OneThatIsCutOffIsOutlivedAndHelpsNoMore) {
   sim.fabric.drop(between(kW0, kW2));
   sim.fabric.drop(between(kW1, kW2));
