@@ -93,14 +93,18 @@ void Coordinator::log_scripts(Time now) {
     }
   }
   plan(now);
-  std::vector<Subject> scripts = crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<Subject>();
-  std::erase_if(scripts, [&](const Subject& script) { return !may_tell(script, now); });
-  for (const Record& told : board_.of(RecordKind::kScript)) {
-    if (told.is_held_by(id_)) {
-      scripts.push_back(told.subject);
+  std::map<Subject, Handling> scripts;
+  for (const Subject& script : crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<Subject>()) {
+    if (may_tell(script, now)) {
+      scripts.emplace(script, plan_.bans.at(script.target).handling);
     }
   }
-  script_log_.follow(std::move(scripts), [&] { return stamp(now); }, now);
+  for (const Record& told : board_.of(RecordKind::kScript)) {
+    if (told.is_held_by(id_)) {
+      scripts.emplace_hint(scripts.end(), told.subject, told.handling);
+    }
+  }
+  script_log_.follow(scripts, [&] { return stamp(now); }, now);
 }
 
 // A host that is only out of reach may hold bans for floods which this actor cannot see.

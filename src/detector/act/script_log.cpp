@@ -1,7 +1,6 @@
 #include "detector/act/script_log.hpp"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "detector/act/order_store.hpp"
@@ -12,26 +11,56 @@ namespace {
 
 constexpr std::string_view kCellName = "ban-scripts";
 
+template <std::uint8_t Version>
 struct StoredEntry {
   std::uint16_t host = 0;
   StoredPrefix prefix;
   std::uint64_t script = 0;
   std::uint64_t stamp = 0;
-  static void fields(auto& io, auto& self) { io(self.host, self.prefix, self.script, self.stamp); }
+  Buffer response;
+  bool diverts = false;
+  static void fields(auto& io, auto& self) {
+    io(self.host, self.prefix, self.script, self.stamp);
+    if constexpr (Version >= 2) {
+      io(self.response, self.diverts);
+    }
+  }
 };
 
+template <std::uint8_t Version>
 struct StoredLog {
-  static constexpr std::uint8_t kVersion = 1;
+  static constexpr std::uint8_t kVersion = Version;
   /// In order of host.
-  std::vector<StoredEntry> entries;
+  std::vector<StoredEntry<Version>> entries;
   static void fields(auto& io, auto& self) { io(self.entries); }
 };
+
+template <std::uint8_t Version>
+ScriptLogStore::Entries entries_in(std::string_view value) {
+  const auto log = decode_stored<StoredLog<Version>>(value, "the witnesses' records of scripts");
+  ScriptLogStore::Entries entries;
+  for (const auto& [host, prefix, script, stamp, response, diverts] : log.entries) {
+    const Subject subject{.kind = RecordKind::kScript, .target = {prefix.checked()}, .name = script};
+    entries.push_back({host, subject, stamp, {{response.begin(), response.end()}, diverts}});
+  }
+  return entries;
+}
+
+std::string value_of(const ScriptLogStore::Entries& entries) {
+  StoredLog<2> log;
+  for (const auto& [host, script, stamp, handling] : entries) {
+    log.entries.push_back({host, StoredPrefix::of(*script.target.prefix), script.name, stamp,
+                           Buffer(handling.response.begin(), handling.response.end()), handling.diverts});
+  }
+  return encode_stored(log);
+}
 
 }  // namespace
 
 Record ScriptLog::Entry::added_to(const Record* known) const {
   // The script may never have started, so a ban that is still due is run again, unless another host has run it.
   Record record{.subject = script, .stamp = stamp, .on = true, .since = stamp, .in_doubt = true, .action = stamp};
+  record.handling = handling;
   if (known != nullptr && known->on) {
     record = *known;
   }
@@ -39,17 +68,21 @@ Record ScriptLog::Entry::added_to(const Record* known) const {
   return record;
 }
 
-void ScriptLog::follow(std::vector<Subject> scripts, const std::function<std::uint64_t()>& stamp, Time now) {
-  std::ranges::sort(scripts);
-  scripts.erase(std::ranges::unique(scripts).begin(), scripts.end());
-  if (std::ranges::equal(scripts, std::views::keys(slots_))) {
+void ScriptLog::follow(const std::map<Subject, Handling>& scripts, const std::function<std::uint64_t()>& stamp,
+                       Time now) {
+  const auto is_same = [](const auto& script, const auto& slot) {
+    return script.first == slot.first && script.second == slot.second.handling;
+  };
+  if (std::ranges::equal(scripts, slots_, is_same)) {
     return;
   }
   const Slot added{stamp(), ++revision_, now + kLongestWait};
   const std::map<Subject, Slot> before = std::exchange(slots_, {});
-  for (const Subject& script : scripts) {
+  for (const auto& [script, handling] : scripts) {
     const auto known = before.find(script);
-    slots_.emplace_hint(slots_.end(), script, known == before.end() ? added : known->second);
+    Slot slot = known == before.end() ? added : known->second;
+    slot.handling = handling;
+    slots_.emplace_hint(slots_.end(), script, std::move(slot));
   }
 }
 
@@ -62,7 +95,7 @@ std::vector<ScriptLog::Entry> ScriptLog::entries() const {
   std::vector<Entry> entries;
   entries.reserve(slots_.size());
   for (const auto& [script, slot] : slots_) {
-    entries.push_back({host_, script, slot.stamp});
+    entries.push_back({host_, script, slot.stamp, slot.handling});
   }
   return entries;
 }
@@ -81,18 +114,19 @@ Time ScriptLog::next_due(Time now) const {
 }
 
 std::optional<ScriptLogStore::Entries> ScriptLogStore::exchange(const std::optional<Entries>& own) {
-  StoredLog log;
+  Entries entries;
   const auto replace = [&](const Cell& cell) -> std::optional<std::string> {
-    log = cell.value.empty() ? StoredLog() : decode_stored<StoredLog>(cell.value, "the witnesses' records of scripts");
-    if (!own || (own->empty() && log.entries.empty())) {
+    entries.clear();
+    if (!cell.value.empty()) {
+      entries = cell.value.starts_with('\1') ? entries_in<1>(cell.value) : entries_in<2>(cell.value);
+    }
+    if (!own || (own->empty() && entries.empty())) {
       return std::nullopt;
     }
-    std::erase_if(log.entries, [this](const StoredEntry& it) { return it.host == host_; });
-    for (const auto& [host, script, stamp] : *own) {
-      log.entries.push_back({host, StoredPrefix::of(*script.target.prefix), script.name, stamp});
-    }
-    std::ranges::stable_sort(log.entries, {}, &StoredEntry::host);
-    std::string value = encode_stored(log);
+    std::erase_if(entries, [this](const ScriptLog::Entry& it) { return it.host == host_; });
+    entries.insert(entries.end(), own->begin(), own->end());
+    std::ranges::stable_sort(entries, {}, &ScriptLog::Entry::host);
+    std::string value = value_of(entries);
     return value == cell.value ? std::nullopt : std::optional(std::move(value));
   };
   std::optional<Cell> cell = cells_->update(kCellName, cached_, replace, kRegisterLimit);
@@ -100,10 +134,6 @@ std::optional<ScriptLogStore::Entries> ScriptLogStore::exchange(const std::optio
     return std::nullopt;
   }
   cached_ = std::move(*cell);
-  Entries entries;
-  for (const auto& [host, prefix, script, stamp] : log.entries) {
-    entries.push_back({host, {.kind = RecordKind::kScript, .target = {prefix.checked()}, .name = script}, stamp});
-  }
   return entries;
 }
 

@@ -25,6 +25,7 @@ class ScriptLog {
     Subject script;
     /// From before the run.
     std::uint64_t stamp = 0;
+    Handling handling;
 
     /// A record to merge with a board's, which is null if it has none.
     [[nodiscard]] Record added_to(const Record* known) const;
@@ -32,8 +33,8 @@ class ScriptLog {
 
   explicit ScriptLog(std::uint16_t host) : host_(host) {}
 
-  /// `scripts` are the bans that this host holds or is about to run, in any order. New ones get a new stamp.
-  void follow(std::vector<Subject> scripts, const std::function<std::uint64_t()>& stamp, Time now);
+  /// `scripts` are the bans that this host holds or is about to run. New ones get a new stamp.
+  void follow(const std::map<Subject, Handling>& scripts, const std::function<std::uint64_t()>& stamp, Time now);
   /// This host may have run the ban script, and only the end of its own unban script releases it. A ban after that gets
   /// a new entry, or that unban would pass for its end.
   void hold(const Subject& script) { held_.insert(script); }
@@ -55,6 +56,7 @@ class ScriptLog {
     std::uint64_t stamp = 0;
     std::uint64_t revision = 0;
     Time due;
+    Handling handling;
   };
 
   std::uint16_t host_;

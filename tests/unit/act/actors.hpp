@@ -175,6 +175,8 @@ class World {
   /// Every run, as "/notify b".
   std::vector<std::string> runs;
   std::vector<std::uint64_t> action_ids;
+  /// What the last run was told of its ban.
+  Handling last_handling;
   bool scripts_end = true;
   bool scripts_fail = false;
   std::vector<TrafficKind> filters;
@@ -253,6 +255,7 @@ class World {
       told_at[id][prefix] += told[prefix].back();
       runs.push_back(notification.output.string() + " " + told[prefix].back());
       action_ids.push_back(notification.record.action);
+      last_handling = notification.record.handling;
       actor.scripts.push_back(notification.record.subject);
       at(id).board().merge(notification.record);
     }

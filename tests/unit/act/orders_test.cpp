@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "detector/act/stored.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -500,6 +501,19 @@ TEST(Orders, AnotherTimeUnderTheSameTextIsRefused) {
   EXPECT_EQ(unban_for(60s), CommandResult::Outcome::kDone);
   EXPECT_EQ(unban_for(7200s), CommandResult::Outcome::kRefused);
   EXPECT_EQ(unban_for(60s), CommandResult::Outcome::kDone);
+}
+
+TEST(ScriptLog, OneOfVersion1IsRead) {
+  MemoryRegister cells;
+  const Subject script{.kind = RecordKind::kScript, .target = {victim(1)}, .name = 7};
+  Buffer bytes;
+  Writer{bytes}(std::uint8_t{1}, std::uint32_t{1}, std::uint16_t{2}, StoredPrefix::of(victim(1)), script.name,
+                std::uint64_t{9});
+  const auto write = [&](const Cell&) { return std::optional(std::string(bytes.begin(), bytes.end())); };
+  ASSERT_TRUE(cells.update("ban-scripts", {}, write, 1s));
+  const ScriptLogStore::Entries entries = ScriptLogStore(cells, 0).exchange(ScriptLogStore::Entries()).value();
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_THAT(entries[0], testing::FieldsAre(2, script, 9, Handling{}));
 }
 
 TEST(ScriptLog, ABanScriptIsUndoneThoughEveryFolderIsLost) {

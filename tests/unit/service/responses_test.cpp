@@ -221,6 +221,20 @@ TEST_F(Diversions, AScriptUndoesADropBeforeItDivertsTheSamePrefixAndTheReverse) 
   EXPECT_EQ(told[low], "bubuub");
 }
 
+TEST_F(Diversions, AScriptIsToldThatItUndoesOneThoughEveryFolderIsLost) {
+  ban(0, low, 5s, "scrub");
+  run(4900ms);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    kill(id);
+    actors.at(id).disk = {};
+  }
+  run(1s);
+  heal();
+  run(kGrace + 5s);
+  EXPECT_EQ(told[low], "bu");
+  EXPECT_EQ(last_handling, (Handling{"scrub", true}));
+}
+
 TEST_F(Diversions, TheLinesSayThatADropHasBecomeADiversion) {
   config.json_lines = "/lines";
   reload();
