@@ -44,6 +44,26 @@ The check found the first five of these weaker. [The system was mended](credit.m
 | The simulator's checks | Freshness is owed with no aggregator, and takers of sums must agree with no witness. Whatever a replica applies must be on two disks. | Stricter. |
 | The history checker | Its faults strike witnesses as servers, and `dead_run_turns_up` goes by the header. | As strict. The filter's offsets match the header, and no other filter reads a body. |
 
+## Tests that changed with the seal, responses and limits for hosts
+
+Another reader, who had made none of these changes, compared them with the tests before. That too was by reading, with no mutant built. No scenario was changed or deleted.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The simulator's census | A meter's repeats are allowed by the flood, and no longer by the second. A failing seed prompted it. | **Looser where the trouble has more floods a second than the healthy period,** and stricter where it has fewer. That share is drawn, so the old bound was wrong. The margin is unchanged, and trouble that multiplies the repeats of one flood still fails. |
+| The cluster tests' `run` | It accepts exit code 4 from `status` wherever it demanded 0. | As strict about readiness, since a blind node used to give 0. But **no cluster test now demands 0,** so none would notice a false 4. |
+| `Seeds.KeepEveryPromise` | 4% of its seeds now lose a site. | Those seeds no longer run their faults or sums. The other trials keep theirs, and the tests that pin one seed name its trial. |
+| The benchmark's samples of arrivals | Their gap allows for the entries of floods. | Scenarios with many floods check fewer arrivals, by the same limits. The aim is still a million samples. |
+| The benchmark's judge | It excuses no witness beside one that is gone for good, and ends in an outage only if the faults do. | Stricter. |
+| `OnlyTheCopyOfASignalThatGoesWithTheUpdatesIsSpare`, three `spare_` mutants, and the spare signals in `udp_test.cpp` | They are deleted with the mechanism. | Nothing is left to check. `UpdatesThatAreStuckAtTheLastSwitchHoldUpNoSignal` has gained the case that the mechanism failed, and has no mutant now. |
+| `AQueueThatDropsMuchHalvesTheTicks` | It is the restored test above. Its mutant `loss_ignored` has moved to a new test with a policer. | Stricter on drops. Its rate of 30,000 has become one above and one below. |
+| The other six restored tests | They are as that table says. | As strict or stricter. `NoneWaitsForAnIdlePublisher` times more updates, but from the last that their digest calls saved. |
+| `test_reload.py`, `test_an_input_can_name_its_replicas` | The input that `reload` must refuse is a capture, where it was an interface. | As strict, since interfaces now change with no restart. |
+| `test_renumbering_refuses_rules_that_would_not_fit` | It also demands the refusal while the cluster runs. | Stricter. |
+| `Inquiry.*`, `test_exabgp.py`, `test_routers.py` | Their filters name a destination port. | Still exact. The filter for a whole protocol has a case of its own. |
+| `SflowToRoutes.*` | Its world can also send flow records, and then runs longer. | As strict. Without a timeout, its times and draws are unchanged. |
+| The mutants `only_its_pair`, `recovers_without_merging`, `earlier_lives_unlearned` and `torn_write_is_read`, and three in the meter | They follow code that has moved. | Each takes away the same rule, and names the same test and promise. |
+
 ## The benchmark and the impairer
 
 **Dating a stamp by the arrival at a witness** is as strict as 0.7.0. Three witnesses draw samples where three aggregators did, and the earliest sighting counts. Apply times now end when a witness sums the update, which is later.
