@@ -92,6 +92,7 @@ class Responses : public testing::Test {
   std::vector<std::string> verdicts(Time now = kNow) {
     std::vector<std::string> texts;
     const std::vector<Verdict> all = docket.review(now).value();
+    texts.reserve(all.size());
     for (const Verdict& verdict : all) {
       texts.push_back(verdict.prefix->to_string() + (verdict.handling.diverts ? " " + verdict.handling.response : ""));
     }
