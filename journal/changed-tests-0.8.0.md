@@ -51,7 +51,7 @@ Another reader, who had made none of these changes, compared them with the tests
 | test | change | verdict |
 | --- | --- | --- |
 | The simulator's census | A meter's repeats are allowed by the flood, and no longer by the second. A failing seed prompted it. | **Looser where the trouble has more floods a second than the healthy period,** and stricter where it has fewer. That share is drawn, so the old bound was wrong. The margin is unchanged, and trouble that multiplies the repeats of one flood still fails. |
-| The cluster tests' `run` | It accepts exit code 4 from `status` wherever it demanded 0. | As strict about readiness, since a blind node used to give 0. But **no cluster test now demands 0,** so none would notice a false 4. |
+| The cluster tests' `run` | It accepts exit code 4 from `status` wherever it demanded 0. | As strict about readiness, since a blind node used to give 0. Only `test_apply.py` still demands 0. |
 | `Seeds.KeepEveryPromise` | 4% of its seeds now lose a site. | Those seeds no longer run their faults or sums. The other trials keep theirs, and the tests that pin one seed name its trial. |
 | The benchmark's samples of arrivals | Their gap allows for the entries of floods. | Scenarios with many floods check fewer arrivals, by the same limits. The aim is still a million samples. |
 | The benchmark's judge | It excuses no witness beside one that is gone for good, and ends in an outage only if the faults do. | Stricter. |
