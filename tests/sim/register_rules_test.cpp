@@ -391,6 +391,18 @@ TEST_P(RegisterRules, EachReplicaGivesBackItsOwnCells) {
   EXPECT_TRUE(sim.run_until([&] { return !sim.callers[2].is_busy(); }, 1s));
 }
 
+TEST_P(RegisterRules, AChangeComesBackThoughItsFenceWasLostWithTwoDisks) {
+  RegisterScript sim(GetParam());
+  sim.hosts.kill(kW2);
+  ASSERT_TRUE(sim.run_until([&] { return is_outlived(sim, kW2); }, 3s) && sim.call(0, 8));
+  // Otherwise a replica that compares vectors with witness 2 would tell it of the fence.
+  sim.fabric.drop(of_kind({Kind::kVectorRequest}) & from({kR0, kR1, kR2}));
+  sim.replace_folders({});
+  sim.hosts.start(kW2);
+  sim.await_recovery();
+  EXPECT_TRUE(sim.call(1, 0, 2s) && sim.call(1, 8));
+}
+
 TEST_P(RegisterRules, VotesThatChangedNothingMayBeLost) {
   RegisterScript sim(GetParam());
   ASSERT_TRUE(sim.call(0, 8));

@@ -160,8 +160,10 @@ void Acceptor::ask_once(Endpoint holder) {
 }
 
 void Acceptor::on_list(Endpoint from, const CellReply& reply, Time now) {
-  // A state from lives that all three folders have forgotten would outrank every ballot to come.
-  if (from.party == Party::kProposer && !reaches(lives_->all(), reply.lives)) {
+  // A state from lives that all three folders have forgotten would outrank every ballot to come. A fence does not,
+  // since its witness's next life is above it.
+  const auto is_known = [](Life own, Life named) { return named <= own || named == life_after(own, 0); };
+  if (from.party == Party::kProposer && !std::ranges::equal(lives_->all(), reply.lives, is_known)) {
     return;
   }
   if (has_one_source_ && !has_merged() && (reply.is_refused || reply.lives != lives_->all())) {

@@ -38,3 +38,5 @@ edit(forgotten_answer_stays witness/witness_machine.cpp "all_needed(still_stands
 mutant(late_answer_counts AnAnswerOfAnEarlierLifeInFlightIsIgnored P5 witness/witness_machine.cpp "&& is_latest" "")
 mutant(replaced_process_answers AReplacedProcessDoesNotAnswerForItsSuccessor P5 witness/witness_machine.cpp
        "is_outranked ?" "false ?")
+mutant(lost_fence_keeps_cells_out AChangeComesBackThoughItsFenceWasLostWithTwoDisks liveness control/acceptor.cpp
+       " || named == life_after(own, 0)" "")
