@@ -23,7 +23,7 @@ class Places {
     const std::string what = fmt::format("{} port {}", protocol, place.port);
     std::map<std::string, std::string>& users = ports_[{host_of(node), what}];
     for (const auto& [host, other] : users) {
-      if (host == place.host || covers(host, place.host) || covers(place.host, host)) {
+      if (place.clashes_with({host, place.port})) {
         refuse(other, user, what, node);
       }
     }
@@ -42,9 +42,6 @@ class Places {
   using Place = std::pair<std::string, std::string>;
 
   static std::string host_of(const NodeSpec& node) { return HostPort::parse(node.address).host; }
-  static bool covers(const std::string& listening, const std::string& host) {
-    return listening == "0.0.0.0" ? host.find(':') == std::string::npos : listening == "::";
-  }
   [[noreturn]] static void refuse(const std::string& first, const std::string& second, const std::string& what,
                                   const NodeSpec& node) {
     throw Error(fmt::format("{} and {} both have {} on {}; give each its own", first, second, what, host_of(node)));

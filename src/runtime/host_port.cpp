@@ -16,6 +16,10 @@ namespace {
 /// How much of a bad address an error shows.
 constexpr std::size_t kShown = 60;
 
+bool covers(const std::string& listening, const std::string& host) {
+  return listening == "0.0.0.0" ? host.find(':') == std::string::npos : listening == "::";
+}
+
 }  // namespace
 
 std::optional<HostPort> HostPort::split(std::string_view text, std::uint16_t usual) {
@@ -39,6 +43,10 @@ HostPort HostPort::parse(std::string_view text) {
         fmt::format("{:?} is not a numeric IPv4 address and port, such as 192.0.2.1:7400", text.substr(0, kShown)));
   }
   return *parts;
+}
+
+bool HostPort::clashes_with(const HostPort& other) const {
+  return port == other.port && (host == other.host || covers(host, other.host) || covers(other.host, host));
 }
 
 HostPort HostPort::resolved() const {

@@ -20,6 +20,8 @@ struct HostPort {
   /// From a numeric IPv4 address and a port, as "192.0.2.1:7400". Throws Error.
   static HostPort parse(std::string_view text);
 
+  /// Whether one host cannot listen on both.
+  [[nodiscard]] bool clashes_with(const HostPort& other) const;
   /// The same port at the host's numeric IPv4 address, which may take a DNS query. Throws Error.
   [[nodiscard]] HostPort resolved() const;
   /// For a numeric IPv4 address.

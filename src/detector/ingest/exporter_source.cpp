@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 #include <utility>
 
@@ -25,7 +26,7 @@ constexpr std::size_t kMostGates = 16'384;
 constexpr Duration kPause = std::chrono::seconds(1);
 constexpr Duration kSweepInterval = std::chrono::milliseconds(100);
 
-Descriptor listen_on(const std::string& text, std::string_view protocol) {
+Descriptor listen_on(const std::string& text, std::string_view protocol, bool may_be_in_use = false) {
   const std::optional<HostPort> parts = HostPort::split(text);
   const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
@@ -41,7 +42,7 @@ Descriptor listen_on(const std::string& text, std::string_view protocol) {
   if (socket.fd() < 0 ||
       ::setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUF, &kSocketBufferBytes, sizeof kSocketBufferBytes) != 0 ||
       ::setsockopt(socket.fd(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) != 0 ||
-      ::bind(socket.fd(), local->ai_addr, local->ai_addrlen) != 0) {
+      (::bind(socket.fd(), local->ai_addr, local->ai_addrlen) != 0 && (errno != EADDRINUSE || !may_be_in_use))) {
     throw Error(fmt::format("cannot listen for {} on {}: {}", protocol, text, last_system_error()));
   }
   return socket;
@@ -59,6 +60,10 @@ Address address_of(const sockaddr_in6& sender) {
 }
 
 }  // namespace
+
+void try_listening(const ExporterOptions& options, bool holds_port) {
+  listen_on(options.listen, "exporters", holds_port);
+}
 
 ExporterSource::ExporterSource(const Protocol& protocol, const ExporterOptions& options)
     : Source(fmt::format("{} on {}", protocol.name, options.listen), options.inside),

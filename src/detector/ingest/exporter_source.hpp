@@ -20,6 +20,9 @@ struct ExporterSocket {
   friend bool operator==(const ExporterSocket&, const ExporterSocket&) = default;
 };
 
+/// Throws Error if a listener could not be opened. `holds_port` says that the caller would first free that.
+void try_listening(const ExporterOptions& options, bool holds_port);
+
 /// Takes datagrams from the listed exporters, reports those that are missing, and gives each its gate.
 class ExporterSource : public Source {
  public:

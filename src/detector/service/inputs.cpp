@@ -11,10 +11,12 @@
 #include <ranges>
 
 #include "detector/detect/outlook.hpp"
+#include "detector/ingest/exporter_source.hpp"
 #include "detector/ingest/interface_claim.hpp"
 #include "detector/service/capture_start.hpp"
 #include "protocol/targets/target_signaller.hpp"
 #include "runtime/cluster_file.hpp"
+#include "runtime/host_port.hpp"
 #include "runtime/scheduling.hpp"
 #include "runtime/thread.hpp"
 
@@ -55,9 +57,8 @@ std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
   return own;
 }
 
-/// What only one source on a host can have: an interface, or a port.
-std::string place_of(const InputSpec& input) {
-  return input.listener ? input.listener->listen.substr(input.listener->listen.rfind(':')) : input.interface;
+HostPort address_of(const ingest::ExporterOptions& listener) {
+  return HostPort::split(listener.listen).value_or(HostPort{});
 }
 
 /// Inputs that agree in this are read through the same socket. A tunnel decides how much of each frame is captured.
@@ -143,12 +144,16 @@ void Inputs::set(const Settings& settings) {
 void Inputs::try_out(const Settings& settings) const {
   const std::scoped_lock alone(tending_);
   for (const InputSpec& input : live_inputs(settings, id_)) {
-    const auto has_its_place = [&input](const auto& old) { return place_of(old.second) == place_of(input); };
-    if (std::ranges::any_of(live_, has_its_place)) {
+    const auto present = std::views::values(live_);
+    // One that is down already must not hold up other changes.
+    if (std::ranges::count(present, socket_of(input), socket_of) != 0) {
       continue;
     }
     if (input.listener) {
-      std::ignore = open(input, false);
+      const auto has_its_port = [wanted = address_of(*input.listener)](const InputSpec& old) {
+        return old.listener && wanted.clashes_with(address_of(*old.listener));
+      };
+      ingest::try_listening(*input.listener, std::ranges::any_of(present, has_its_port));
       continue;
     }
     // Opening an interface would change its settings.

@@ -1,0 +1,50 @@
+#include "detector/service/inputs.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "process/ports.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class ListenerTrial : public testing::Test {
+ protected:
+  NodeSpec node() { return {.address = ports.take_address()}; }
+  [[nodiscard]] ingest::ExporterOptions listener(const char* host) const {
+    return {.listen = fmt::format("{}:{}", host, port)};
+  }
+  [[nodiscard]] Settings listening_on(const char* host) const {
+    return {.cluster = cluster, .inputs = {{.replicas = {0}, .listener = listener(host)}}};
+  }
+
+  process::Ports ports;
+  std::uint16_t port = ports.take();
+  Cluster cluster{.key = make_cluster_key(),
+                  .switches = {node()},
+                  .witnesses = {node(), node(), node()},
+                  .replicas = {node()},
+                  .variables = {{std::string(kTrafficVariable), 1}}};
+  Replica replica{cluster, 0};
+};
+
+TEST_F(ListenerTrial, RefusesAnAddressThatTheHostLacksThoughThePortStays) {
+  const Inputs inputs(listening_on("0.0.0.0"), 0, replica);
+  EXPECT_THAT([&] { inputs.try_out(listening_on("203.0.113.77")); }, ThrowsMessage<Error>(HasSubstr("cannot listen")));
+  EXPECT_NO_THROW(inputs.try_out(listening_on("127.0.0.2")));
+}
+
+TEST_F(ListenerTrial, RefusesAnAddressInUseUnlessItsOwnListenerHasIt) {
+  const Inputs inputs(listening_on("127.0.0.2"), 0, replica);
+  EXPECT_NO_THROW(inputs.try_out(listening_on("127.0.0.2")));
+  EXPECT_NO_THROW(inputs.try_out(listening_on("0.0.0.0")));
+  const auto stranger = ingest::open_listener(listener("127.0.0.3"));
+  EXPECT_THAT([&] { inputs.try_out(listening_on("127.0.0.3")); }, ThrowsMessage<Error>(HasSubstr("cannot listen")));
+}
+
+}  // namespace
+}  // namespace tallycast::service
