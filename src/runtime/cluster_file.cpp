@@ -205,6 +205,10 @@ Cluster read_cluster(Section& top, KeyFiles& keys) {
 
 Cluster load_cluster(const std::filesystem::path& file) {
   Section top = Section::parse(file);
+  return load_cluster(file, top);
+}
+
+Cluster load_cluster(const std::filesystem::path& file, Section& top) {
   KeyFiles keys;
   Cluster cluster = read_cluster(top, keys);
   cluster.key = load_key(keys.key);

@@ -30,6 +30,8 @@ class Section;
 
 /// All that the top level of a cluster file says to the library, but for the keys. It does not validate the cluster.
 Cluster read_cluster(Section& top, KeyFiles& keys);
+/// As load_cluster(file), whose top level has been parsed already.
+Cluster load_cluster(const std::filesystem::path& file, Section& top);
 
 /// Throws Error unless the file holds a key.
 ClusterKey load_key(const std::filesystem::path& file);

@@ -166,8 +166,8 @@ std::string token_from(const ClusterKey& key) {
 }  // namespace
 
 Settings Settings::load(const std::filesystem::path& file) {
-  Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file)};
   Section top = Section::parse(file);
+  Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file, top)};
   Section service = top.table("service");
   const bool detects =
       top.has("input") || service.has("prefix_file") || service.has("changes_file") || service.has("rules_file");
@@ -196,14 +196,14 @@ Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
 
 Settings Settings::with(std::shared_ptr<const Revision> revision) const {
   std::string name;
-  Section::parse(file, revision->cluster()).read("name", name);
-  Settings next = name == cluster.name ? with_text(revision->cluster()) : *this;
+  Section top = Section::parse(file, revision->cluster());
+  top.read("name", name);
+  Settings next = name == cluster.name ? with_text(top) : *this;
   next.applied = std::move(revision);
   return next;
 }
 
-Settings Settings::with_text(std::string_view cluster_text) const {
-  Section top = Section::parse(file, cluster_text);
+Settings Settings::with_text(Section top) const {
   KeyFiles unused;
   Settings next = with(read_cluster(top, unused));
   if (next.cluster.name != cluster.name ||

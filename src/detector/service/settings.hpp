@@ -12,6 +12,7 @@
 #include "detector/ingest/prefix_table.hpp"
 #include "detector/ingest/source.hpp"
 #include "detector/service/apply/revision.hpp"
+#include "runtime/cluster_file_section.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::service {
@@ -54,7 +55,7 @@ struct Settings {
   [[nodiscard]] Settings with(std::shared_ptr<const Revision> revision) const;
   /// With the nodes, tuning and inputs of another host's cluster file. Secrets and paths stay as they are. Throws Error
   /// if it is bad, or has another name, other variables or other shards.
-  [[nodiscard]] Settings with_text(std::string_view cluster_text) const;
+  [[nodiscard]] Settings with_text(Section top) const;
   /// The texts of the two files as they are now, with the id zero.
   [[nodiscard]] Revision as_revision() const;
   /// A copy for a running node whose replicas have changed since it read the file.

@@ -53,7 +53,8 @@ Plan make_plan(const ApplyApi& api, const Request& request) {
     throw HttpError(http_status::kMalformed, "the call is malformed; use the nodes' release of the command");
   }
   Plan plan{Revision::decode(text_of(call->revision))};
-  const RulesFile rules = RulesFile::parse(api.settings->with_text(plan.revision.cluster()), plan.revision.rules());
+  const Settings wanted = api.settings->with_text(Section::parse(api.settings->file, plan.revision.cluster()));
+  const RulesFile rules = RulesFile::parse(wanted, plan.revision.rules());
   // That reads the latest revision too. Rules may be urgent, so by themselves they wait for no other shard.
   const std::uint8_t shards = call->prefixes.empty() ? 1 : api.settings->cluster.shards;
   for (std::uint8_t shard = 0; shard < shards; ++shard) {
