@@ -100,6 +100,7 @@ def test_a_bad_change_is_refused_whole(up):
             ("no interface absent0", f'{text}[[input]]\nreplicas = [1]\ninterface = "absent0"', rules(), []),
             ("cannot listen", f'{text}[[input]]\nreplicas = [1]\nsflow = "%s:%d"' % holder.getsockname(), rules(), []),
             ("these variables", f'{text}[[variable]]\nname = "more"\nkeys = 1', rules(), []),
+            ("`found` added", re.sub(r"(?m)^identity = .*", "", text), rules(), []),
             ("Stop it first", text.replace(taken, taken.replace(".1:", ".3:")), rules(), []),
             ("lacks replica 1", text[: text.rindex("[[replica]]")] + text[text.index("[service]") :], rules(), []),
         ):

@@ -85,6 +85,11 @@ std::vector<std::string> Reloader::try_out(const Shared& revision) const {
                               name_of(role), next.cluster.nodes(role).size()));
     }
   }
+  if (name_.role == Role::kWitness && !next.cluster.identity.empty() &&
+      next.identity_in_text != next.cluster.identity) {
+    throw Error(fmt::format("the cluster file must have the line that `found` added at its top: identity = {:?}",
+                            next.cluster.identity));
+  }
   // The others would refuse its last counts.
   if (name_.in(next.cluster).address != name_.in(known->cluster).address) {
     throw Error("it runs, and would get another address. Stop it first");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "detector/detect/file_rules.hpp"
 #include "detector/ingest/prefix_file.hpp"
@@ -212,7 +213,7 @@ Settings Settings::with_text(Section top) const {
   }
   next.cluster.key = cluster.key;
   next.cluster.other_key = cluster.other_key;
-  next.cluster.identity = cluster.identity;
+  next.identity_in_text = std::exchange(next.cluster.identity, cluster.identity);
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(next.cluster, role);
     for (std::size_t id = 0; id < nodes.size(); ++id) {

@@ -44,6 +44,8 @@ struct Settings {
   std::vector<InputSpec> inputs;
   /// The revision whose texts take the place of the host's files. Null if none does.
   std::shared_ptr<const Revision> applied;
+  /// As the text of with_text() has it. A node keeps its own, but `join` gives this one to new hosts.
+  std::string identity_in_text;
 
   /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
   static Settings load(const std::filesystem::path& file);
