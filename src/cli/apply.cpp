@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <map>
 
 #include "cli/clashes.hpp"
@@ -102,12 +103,14 @@ class Change {
     refuse_clashes(settings_);
     const Revision draft = settings_.as_revision();
     std::ignore = service::RulesFile::parse(settings_, draft.rules());
+    // A dead host keeps both surveys waiting, so they run side by side.
+    auto survey = std::async([this] { return answering(settings_.cluster, service::names_of(settings_.cluster)); });
     followers_ = running_followers(settings_);
     const Answer answer = send_change(settings_, followers_, calls::kPlan, call_body(draft, prefixes_));
     plan_ = answer.ok() ? answer.body : throw Error(answer.error());
     present_ = Revision::decode(service::unescaped(plan_.at("present")));
     next_ = Revision(service::RevisionId::parse(plan_.value("next", "")), draft.cluster(), draft.rules());
-    nodes_ = answering(settings_.cluster, service::names_of(settings_.cluster));
+    nodes_ = survey.get();
     try_out(settings_.cluster, nodes_);
     try_out_at_old_addresses();
   }

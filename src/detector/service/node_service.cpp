@@ -178,6 +178,9 @@ class RunningNode {
       return Json{{"needs_restart", reloader_.try_out(std::make_shared<const Revision>(std::move(revision)))}};
     });
     add(apply_calls::kTake, [this](Revision revision) {
+      if (const PrefixMap* prefixes = node_->prefixes()) {
+        prefixes->hurry();
+      }
       return revisions_->take(std::move(revision)) ? Json{{"problems", reloader_.problems()}}
                                                    : throw Error("it is stopping");
     });

@@ -159,7 +159,14 @@ void PrefixMap::stop() {
   followers_.clear();
 }
 
+void PrefixMap::hurry() const {
+  const std::scoped_lock lock(mutex_);
+  ++hurried_;
+  resting_.notify_all();
+}
+
 void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
+  std::uint64_t heeded = 0;
   while (!stop.stop_requested()) {
     std::string failure;
     bool was_answered = true;
@@ -170,7 +177,8 @@ void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
     }
     std::unique_lock lock(mutex_);
     failures_[shard] = failure;
-    resting_.wait_for(lock, stop, was_answered ? kFollowEvery : kRetryEvery, [] { return false; });
+    resting_.wait_for(lock, stop, was_answered ? kFollowEvery : kRetryEvery,
+                      [&] { return std::exchange(heeded, hurried_) != hurried_; });
   }
 }
 

@@ -70,6 +70,8 @@ class PrefixMap {
   void start();
   /// Waits for the calls to the registers that are under way, so stop the node first.
   void stop();
+  /// Has the witnesses asked now, and not at the next turn.
+  void hurry() const;
   /// Reads a shard's changes, and uses them. False if its witnesses do not answer. Throws Error for any other failure.
   bool follow(std::uint8_t shard, Duration limit);
   /// Connects, and reads every shard once. Throws Error if that fails.
@@ -141,7 +143,8 @@ class PrefixMap {
   std::shared_ptr<const State> state_;
   /// By shard: why it could not be followed the last time.
   std::vector<std::string> failures_;
-  std::condition_variable_any resting_;
+  mutable std::condition_variable_any resting_;
+  mutable std::uint64_t hurried_ = 0;
   std::vector<std::jthread> followers_;
 };
 
