@@ -1,35 +1,47 @@
-# Reads are late on a slower machine
-
-This is open. The cause has not been found, and no change has been tried. All that follows the first section comes from reading the code, and was not measured.
+# Reads were late on a slower machine
 
 ## The problem
 
-In one run on a slower machine, `kestrel` saved all 40 million entries a second on 25 of 32 cores, with an apply p99 of 27 ms and an ack p99 of 31 ms. But only 0.92 of its reads were fresh, against a target of 0.999.
-The read p99 was 207 ms, and the p99 of the age of a replica's own totals was 1.95 s.
+On a slower machine, `kestrel` saved everything on 24.5 of 32 cores. But only 0.95 to 0.965 of its reads were fresh, against a target of 0.999, and the read p99 was 107 to 189 ms.
+Each replica reads every 47 ms, and skips a read that cannot start within 20 ms. Most of the misses were skips, and they came in bursts.
 
-| reads | count | seconds into the run |
-| --- | --- | --- |
-| Skipped | 15,676 | 1.8 to 2.4, 6.0 to 6.2, 9.9, and 31.5 to 31.9 |
-| Refused and stale | 1,648 and 8,764 | 4.9 to 7.6, and 30.0 to 30.1 as a switch died |
+## How we found the causes
 
-Each replica reads every 47 ms, and skips a read that cannot start within 20 ms. So a skip means that the reader had no core, or that its last read took over 67 ms.
+That machine is an EPYC of family 25 (Zen 3), with no AVX-512. A loop in the cache takes twice as long there once all cores are busy, so they are probably threads of shared cores, and the last quarter of them is worth little.
 
-## The suspects
+- **Its busy cores, five times a second,** rose from 24 to 31 or 32 for about a second, after 1.5 s of traffic and again after 9 s. The bursts lay there. In a profile on a faster machine, such rises were the first threads, all folding at once.
+- **A trace of the scheduler,** with 260 replicas on 16 shared cores, showed readers asleep for 76 s in all until their own first thread woke them, 989 times for over 20 ms. That thread was preempted once in each 0.1 ms of running, and held the lock meanwhile.
+- **A count of page faults** gave 480 at each replica in the first second of traffic. Nearly all were in the queue of pages and the allocator.
+- **A later trace** showed 1.6% of readers waiting over 4 ms for a witness. One read in 21 follows a local read, and each of those asked for a new proof.
 
-| suspect | what the code shows |
-| --- | --- |
-| Readers wait for their own replica's first thread. | This is the likeliest. That thread holds the readers' mutex for a whole turn. `Loop::receive` takes every page that the fast thread has passed on, up to 8 MiB, outside its limit of 6 ms. Three of the four bursts of skips had no stale or refused read, which a silent witness should have caused. |
-| Folding feeds on itself. | `RolledTotals::work` makes up for 110 ms in one turn, and its pace doubles with each rollup that piles up. A turn folds 9% of a rollup while two are held, and more than a whole one with six. A rollup's head wakes all 400 replicas together. |
-| Readers get no core. | The benchmark's reader asks for no priority. The first thread of a replica that serves peers has a nice value of -3, and ticks, switches, meters and witnesses run in real time. |
-| A witness drops queries past 8 MiB of backlog. | This is unlikely. In `kestrel` the limit is now 64 MiB, an eighth of the ring, or about 370 ms of the stream. An apply p99 of 27 ms leaves little room for that. |
-| A witness codes an image or sweeps a rollup while queries wait. | Both go a segment at a time, with queries answered in between. An image is not asked for during a cut, though one that meets a cut just begun finishes it in one turn. |
-| A witness's real time runs out. | On 32 cores each thread may use 9 ms of every 10. No counter says whether one ran out. |
+## What each change gained
 
-A reader that is late can also lose an answer that has come. While it listens for its reply, the first thread leaves the replies' socket to it, but still runs `Reads::poll`.
-If the reader has no core or no mutex until the read's deadline, that ends the read from the replica's own totals, as stale or refused, while the reply lies in the socket.
+These are runs on the slower machine, with no fault. Each row adds to the one above. The start is the worst part, so shorter runs look worse.
 
-## What to try, in order
+| change | seconds | fresh | read p99, ms | cores |
+| --- | --- | --- | --- | --- |
+| None | 16 | 0.799, 0.974, 0.942 | 1,836, 51, 265 | 27.0, 24.2, 24.6 |
+| Folding takes up to 4.8 s, where it took 1.2 s or less. It hurries only as the pool fills. | 16 | 0.236, 0.983, 0.987 | 7,095, 30, 27 | 30.5, 24.2, 24.4 |
+| A reader gets the lock between trains, an answer that aged after it came is asked for again, and a late reader's reply is taken in for it. | 10 | 0.067, 0.332, 0.985 | 5,686, 2,870, 40 | 29.7, 29.5, 25.0 |
+| The queue of pages and 2 MiB of heap are touched at the start. A replica takes 6 MiB more. | 10 | 0.072, 0.808, 0.925 | 5,344, 230, 188 | 29.4, 28.0, 25.8 |
+| [A wider cipher](wide-gcm.md), AVX2 in the witness's merge, and the benchmark's first look at a node before the start | 10 | 0.984, 0.987, 0.990 | 58, 32, 29 | 24.5, 23.3, 24.2 |
+| **The first thread asks for a time slice of 30 ms.** | 10 | 0.9983, 0.9988, 0.9968 | 16, 13, 25 | 22.9, 22.5, 23.1 |
+| A read after a local one needs no new proof. These runs had the switch's death. | 40 | 0.9978, 0.9983, 0.9983 | 16, 11, 12 | 24.3, 23.3, 23.4 |
 
-1. Have the first thread take waiting replies before it ends a read, and wake the reader that listens.
-2. Bound the pages and the folds of one turn, and let a waiting reader have the mutex between turns.
-3. Count the reads that reach their deadline, and the times that a witness leaves real time.
+The third and fourth rows ran alternately while the host was busy: their cores waited 5 to 102 s for it, against 0.3 s in most runs. So they show nothing about the touching, and only that stale and refused reads fell from about 960 in 16 s to 76 in 10 s.
+The first run on a fresh machine was the worst of each batch, with more time in the kernel. In the first two rows it collapsed, and in the fifth and the last it did not.
+
+The long slice is the largest gain. A rollup's head wakes all 400 first threads within a tick, and the kernel runs the earliest deadline first. With equal slices a reader queued behind them, and now it passes them. Linux has honoured the request since 6.12.
+
+## What failed, and wrong guesses
+
+- **That the lock was the cause.** It was one of four, and skips stayed until the slice changed.
+- **Folding eight records at a time,** with both counters in one vector. A record with gaps took 3.1 to 3.6 ns in place of 4.0 to 4.5, but one without took 2.4 to 3.1 in place of 1.8. Steady rollups have no gaps, so it was not committed.
+- **Verifying a page only when it is folded** would save seven eighths of the cipher's work. It was not built, because a replica would then adopt a rollup that it might be unable to read.
+- **Putting off each replica's adoption at random** would flatten the rush at the head, and make its totals older. It was not built either.
+
+## What is left
+
+- A switch's death makes 80 to 300 reads stale, and the first 0.1 s of traffic costs 60 to 100. A minute at 0.999 allows 510.
+- An ack p99 is 21 or 30 ms and nothing between, since a replica takes its digests at its ticks.
+- The fast thread's profile is flat. It takes 210 µs a tick on the faster machine, of which 81 are the kernel's, and no function has more than 7.
