@@ -105,6 +105,10 @@ bool add_actions(Json& actions, const act::Group* group, std::span<const act::Ba
   return has_news;
 }
 
+Duration steady_interval(const act::Terms& terms, int calls) {
+  return terms.may_ban || terms.may_divert ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
+}
+
 }  // namespace
 
 AttackTracker::AttackTracker(Host host, act::Actions& actions, const std::filesystem::path& data_dir)
@@ -437,9 +441,7 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   }
   // However many attacks go on, looking at them again takes only a part of the time.
   const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
-  const Duration steady = inquiry.terms().may_ban || inquiry.terms().may_divert
-                              ? std::min(kSteadyInterval * calls, kLongestInterval)
-                              : kLongestInterval;
+  const Duration steady = steady_interval(inquiry.terms(), calls);
   attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
   attack.looked = look.now;
   using enum Agenda::Standing;
