@@ -43,6 +43,8 @@ struct Scene {
     std::optional<Time> flagged;
     std::optional<Time> proved;
     Time last_proved;
+    /// From the alert's start until the host was last over its limit, by the latest proof.
+    Duration proved_for{};
     std::size_t alerts = 0;
     bool is_active = false;
   };
@@ -133,6 +135,7 @@ class Hosted : public Scene, public Watched {
       if (alert.proof() && alert.active()) {
         own.proved = own.proved.value_or(world.now());
         own.last_proved = world.now();
+        own.proved_for = alert.proof()->last_over - alert.started;
       }
     }
   }
@@ -260,6 +263,10 @@ TEST_P(TargetRules, OnlyAHostsOwnEvidenceOfASecondsTrafficProvesABan) {
     EXPECT_NEAR((sim.seen[1][replica].proved.value() - begin) / 1ms, 110, 13);
     if (sim.seen[1][replica].last_proved > begin + 900ms) {
       throw Violation("P11", "a flood is proved again long after its end");
+    }
+    // It lasts 300 ms, and meters take some tens more to see its end.
+    if (const Duration length = sim.seen[1][replica].proved_for; length > 400ms) {
+      throw Violation("P11", "a proof has the flood go on for {} ms", length / 1ms);
     }
     EXPECT_GT(sim.seen[4][replica].last_proved, sim.world.now() - 600ms);
   }

@@ -24,7 +24,7 @@ Halves::Halves(const Context& context) {
   const bool is_even = index_of(context.self) % 2 == 0;
   // Of an odd number, the last and the first are a pair with no odd one.
   const bool is_of_both = last % 2 == 0 && (index_of(context.self) == 0 || index_of(context.self) == last);
-  const bool may_be_left_alone = share_host(cluster, kBoth, kEven) != share_host(cluster, kBoth, kOdd);
+  const bool may_be_left_alone = share_host(cluster, kEven, kBoth) != share_host(cluster, kOdd, kBoth);
   if (!is_of_both && !may_be_left_alone) {
     spared_ = is_even ? kOdd : kEven;
   }
