@@ -83,7 +83,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
 | [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. **Replaced** by credit. |
 | [credit](credit.md) | A publisher may have a floor unsaved, and what it had saved lately. It halves a tick when many of its own frames are lost or late. |
-| [Marginal failovers](marginal-failovers.md) | Why three failovers passed only with their own seeds. |
+| [marginal-failovers](marginal-failovers.md) | Why three failovers passed only with their own seeds. |
 | [backing-off](backing-off.md) | Hellos, probes, detours and repairs slow down in trouble, and do not add to it. |
 | [late-acknowledgments](late-acknowledgments.md) | A publisher doubts its way sooner, repeats are bounded, and the window no longer misreads resends. |
 | [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
