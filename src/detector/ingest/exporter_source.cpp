@@ -136,8 +136,9 @@ void ExporterSource::read(Time now, Tally& tally) {
 }
 
 void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally) {
-  if (arrival - now > kPause) {
-    notice_pause(arrival, tally.gates());
+  // A pause may begin within a pull. Its backlog has old times of arrival, so only the clock shows its end.
+  if (const Time ran = arrival > now ? Clock::now() : now; ran - now > kPause) {
+    notice_pause(ran, tally.gates());
   }
   const Address& sender = socket.address;
   if (!is_listed(sender)) {
