@@ -38,7 +38,7 @@ void Coordinator::configure(Rules rules, Time now) {
     crew_.wake(now);
   }
   if (rules.digest != rules_.digest) {
-    vouched_.clear();
+    vouched_ = {};
   }
   rules_ = std::move(rules);
   const bool was_actor = crew_.is_actor();
@@ -267,13 +267,11 @@ void Coordinator::end_forbidden_wishes(Time now) {
   if (!are_rules_agreed(now)) {
     return;
   }
-  std::vector<Prefix> forbidden;
-  std::ranges::set_difference(plan_.called_for, plan_.upheld, std::back_inserter(forbidden));
-  for (const Prefix& prefix : forbidden) {
+  for (const Prefix& prefix : plan_.refused) {
     for (const Record& wish : board_.of(RecordKind::kWish, {prefix})) {
       const std::uint16_t actor = wish.subject.actor;
       const bool is_left = actor == id_ ? !wished_.contains({prefix}) : crew_.leads() && !crew_.is_alive(actor, now);
-      if (wish.on && is_left) {
+      if (wish.on && is_left && !plan_.upheld.contains(prefix, wish.handling)) {
         board_.merge(
             {.subject = wish.subject, .stamp = wish.stamp + 1, .at = wish.at, .until = wish.until, .last_over = now});
       }
@@ -317,7 +315,8 @@ bool Coordinator::has_work() const {
 const Plan& Coordinator::plan(Time now) {
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
     const auto may_ban = [this](const Prefix& prefix, const Handling& handling) {
-      return !rules_.veto(prefix, handling) || (vouched_.contains(prefix) && rules_.is_undecided(prefix, handling));
+      return !rules_.veto(prefix, handling) ||
+             (vouched_.contains(prefix, handling) && rules_.is_undecided(prefix, handling));
     };
     const Plan::Basis basis{may_ban,
                             rules_.is_undecided,

@@ -215,7 +215,7 @@ class Coordinator {
   bool has_wishes_left_ = false;
   Crew::Dissent dissent_;
   /// What an actor that has read the prefixes last upheld, while this one has not.
-  std::set<ingest::Prefix> vouched_;
+  BanSet vouched_;
   std::uint64_t judged_serial_ = UINT64_MAX;
   Time agreed_;
   Plan plan_;

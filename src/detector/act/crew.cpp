@@ -91,8 +91,7 @@ void Crew::set_speaker(bool speaks, std::set<std::uint64_t> accepted) {
   }
 }
 
-void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const std::set<ingest::Prefix>& upheld,
-                     Time now) {
+void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const BanSet& upheld, Time now) {
   bool is_news = std::exchange(own_.rules, rules) != rules;
   is_news = std::exchange(own_.has_read_prefixes, has_read_prefixes) != has_read_prefixes || is_news;
   const bool has_changed = upheld_ != upheld;

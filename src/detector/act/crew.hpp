@@ -26,7 +26,7 @@ class Crew {
   void wake(Time now);
   void set_speaker(bool speaks, std::set<std::uint64_t> accepted);
   /// Call it in each step, before dissent(), with the bans of the present board that the rules uphold.
-  void set_rules(const std::string& rules, bool has_read_prefixes, const std::set<ingest::Prefix>& upheld, Time now);
+  void set_rules(const std::string& rules, bool has_read_prefixes, const BanSet& upheld, Time now);
   void resign() { resigned_ = true; }
   /// Another actor takes over only once a notification in hand is on the board, or this one's notifications have
   /// stalled.
@@ -69,7 +69,7 @@ class Crew {
   [[nodiscard]] const Standing& standing_of(std::uint16_t actor) const { return peers_.at(actor).standing; }
   /// The other actors that are alive and may judge otherwise, each with the bans that it upholds. That is left out
   /// until it has judged all that this board had when it began to dissent, since it upholds no ban that it lacks.
-  using Dissent = std::map<std::uint16_t, std::optional<std::set<ingest::Prefix>>>;
+  using Dissent = std::map<std::uint16_t, std::optional<BanSet>>;
   [[nodiscard]] Dissent dissent() const;
   /// How far all of those have judged this board. That they do not uphold a later ban says nothing of their rules.
   [[nodiscard]] std::uint64_t judged_serial() const;
@@ -125,7 +125,7 @@ class Crew {
   Duration takeover_{};
   std::map<std::uint16_t, Peer> peers_;
   Standing own_;
-  std::set<ingest::Prefix> upheld_;
+  BanSet upheld_;
   std::uint64_t upheld_revision_ = 0;
   std::optional<Time> last_step_;
   Time woke_;

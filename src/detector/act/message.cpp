@@ -174,6 +174,20 @@ std::optional<std::string> take_packed_field(std::string_view name, std::string_
   return unpacked(std::exchange(fields, fields.substr(end + 2)).substr(head.size(), end - head.size()));
 }
 
+Json json_of(const std::set<ingest::Prefix>& prefixes) {
+  Json json = Json::array();
+  std::ranges::transform(prefixes, std::back_inserter(json), &ingest::Prefix::to_string);
+  return json;
+}
+
+std::set<ingest::Prefix> prefixes_in(const Json& json) {
+  std::set<ingest::Prefix> prefixes;
+  for (const Json& prefix : json) {
+    prefixes.insert(ingest::Prefix::parse(prefix.get<std::string>()));
+  }
+  return prefixes;
+}
+
 }  // namespace
 
 std::string encode(const Message& message) {
@@ -207,8 +221,8 @@ std::string encode(const Message& message) {
     json["has_read_prefixes"] = false;
   }
   if (message.standing.upheld) {
-    std::ranges::transform(*message.standing.upheld, std::back_inserter(json["upheld"] = Json::array()),
-                           &ingest::Prefix::to_string);
+    json["upheld"] = json_of(message.standing.upheld->drops);
+    json["upheld_diversions"] = json_of(message.standing.upheld->diversions);
   }
   const std::string rest = json.dump(-1, ' ', false, Json::error_handler_t::replace).substr(1) + "\n";
   std::string text = "{";
@@ -270,10 +284,7 @@ Message decode(std::string_view text) try {
     message.outputs[output.at(0)] = output.at(1).get<std::string>();
   }
   if (const auto upheld = json.find("upheld"); upheld != json.end()) {
-    std::set<ingest::Prefix>& prefixes = message.standing.upheld.emplace();
-    for (const Json& prefix : *upheld) {
-      prefixes.insert(ingest::Prefix::parse(prefix.get<std::string>()));
-    }
+    message.standing.upheld = {prefixes_in(*upheld), prefixes_in(json.value("upheld_diversions", Json::array()))};
   }
   return message;
 } catch (const Json::exception& error) {

@@ -14,6 +14,21 @@
 
 namespace tallycast::act {
 
+/// Rules that allow a prefix's diversion may forbid its drop, and the reverse, so the two are judged apart.
+struct BanSet {
+  std::set<ingest::Prefix> drops;
+  std::set<ingest::Prefix> diversions;
+
+  void insert(const ingest::Prefix& prefix, const Handling& handling) {
+    (handling.diverts ? diversions : drops).insert(prefix);
+  }
+  [[nodiscard]] bool contains(const ingest::Prefix& prefix, const Handling& handling) const {
+    return (handling.diverts ? diversions : drops).contains(prefix);
+  }
+  [[nodiscard]] bool empty() const { return drops.empty() && diversions.empty(); }
+  friend bool operator==(const BanSet&, const BanSet&) = default;
+};
+
 /// How an actor stands. Each message has all of it.
 struct Standing {
   /// It could lead: it is an actor, and is not stopping.
@@ -29,7 +44,7 @@ struct Standing {
   /// It has read every shard's changes of prefixes.
   bool has_read_prefixes = true;
   /// The bans on its board that its rules uphold. Only an actor that may judge otherwise is told.
-  std::optional<std::set<ingest::Prefix>> upheld;
+  std::optional<BanSet> upheld;
 
   [[nodiscard]] bool judges_like(const Standing& other) const {
     return rules == other.rules && has_read_prefixes == other.has_read_prefixes;

@@ -133,7 +133,7 @@ bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
 bool Coordinator::may_lift(const Record& told, Time now) const {
   const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
   const bool is_unsure = lacks_orders() || !is_judged(board_.orders_serial());
-  if (prefix && (is_unsure ? plan_.upheld : plan_.undecided).contains(*prefix)) {
+  if (prefix && (is_unsure ? plan_.upheld : plan_.undecided).contains(*prefix, told.handling)) {
     return false;
   }
   if (runs_elsewhere(told, now) || (!dissent_.empty() && !outputs_.contains(told.subject.name))) {

@@ -288,13 +288,13 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
     return sentences;
   }
   std::vector<Prefix> forbidden;
-  const std::set<Prefix>& upheld = plan(now).upheld;
+  const BanSet& upheld = plan(now).upheld;
   for (const auto& [prefix, order] : board_.orders().live()) {
     if (!board_.orders().is_in_force(order) || order.ban_end().value_or(now) < now) {
       continue;
     }
     const bool is_from_register = order.dating == Order::Dating::kFromRegister;
-    if (upheld.contains(prefix)) {
+    if (upheld.contains(prefix, order.handling)) {
       if (is_from_register) {
         once_upheld_.insert(prefix);
       }
@@ -316,8 +316,10 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
       continue;
     }
     const bool is_restored = board_.orders().is_suspended(order);
-    const bool is_allowed = lacks_orders() ? present.upheld.contains(prefix) : present.bans.contains({prefix});
-    if (is_restored || (order.is_ban() && !is_allowed && !present.undecided.contains(prefix))) {
+    const auto ban = present.bans.find({prefix});
+    const bool is_allowed = lacks_orders() ? present.upheld.contains(prefix, order.handling)
+                                           : ban != present.bans.end() && ban->second.by_hand;
+    if (is_restored || (order.is_ban() && !is_allowed && !present.undecided.contains(prefix, order.handling))) {
       bans.push_back({prefix, time_of(order.since, now), is_restored});
     }
   }

@@ -52,12 +52,13 @@ bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::B
   if (!may_ban && !basis.is_undecided(prefix, handling)) {
     return false;
   }
-  plan.upheld.insert(prefix);
-  if (std::ranges::any_of(dissent, [&](const auto& it) { return it.second && !it.second->contains(prefix); })) {
+  plan.upheld.insert(prefix, handling);
+  if (std::ranges::any_of(dissent,
+                          [&](const auto& it) { return it.second && !it.second->contains(prefix, handling); })) {
     return false;
   }
   if (!may_ban) {
-    plan.undecided.insert(prefix);
+    plan.undecided.insert(prefix, handling);
   }
   return may_ban;
 }
@@ -158,16 +159,19 @@ Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& disse
     }
     if (!prefix || (basis.is_proved(wish) && judge(*prefix, wish.handling, basis, dissent, plan))) {
       add(wish, basis, plan.bans[wish.subject.target]);
+    } else {
+      plan.refused.insert(*prefix);
     }
   }
   for (const Route& route : basis.exabgp->pipe.empty() ? std::vector<Route>() : routes_in_line(plan.bans)) {
-    TALLYCAST_ASSERT(plan.upheld.contains(route.prefix));
+    const Handling& handling = plan.bans.at({route.prefix}).handling;
+    TALLYCAST_ASSERT(plan.upheld.contains(route.prefix, route.filter ? Handling{} : handling));
     if (plan.routes.size() >= basis.exabgp->max_announcements) {
       plan.waiting.push_back(route);
       continue;
     }
     plan.routes.emplace(route, route_id(route));
-    if (const std::string& name = plan.bans.at({route.prefix}).handling.response; !name.empty()) {
+    if (const std::string& name = handling.response; !name.empty()) {
       plan.responses.emplace(route.prefix, *basis.exabgp->response(name));
     }
   }

@@ -75,9 +75,11 @@ struct Plan {
 
   /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
   std::set<ingest::Prefix> called_for;
-  std::set<ingest::Prefix> upheld;
+  BanSet upheld;
   /// The bans that this actor cannot judge yet. It upholds them for the others, but has no route.
-  std::set<ingest::Prefix> undecided;
+  BanSet undecided;
+  /// The prefixes with a wish that is in no ban.
+  std::set<ingest::Prefix> refused;
   std::map<Target, Item> bans;
   /// Each with its route_id().
   std::map<Route, std::uint64_t> routes;

@@ -77,11 +77,11 @@ class World {
     const auto is_unread = [unread = unread](const Prefix& prefix, const Handling& = {}) {
       return unread.contains(prefix);
     };
-    const auto veto = [allowed = allowed, retired = retired, is_unread](const Prefix& prefix, const Handling&) {
+    const auto veto = [allowed = allowed, retired = retired, is_unread](const Prefix& prefix, const Handling& how) {
       if (is_unread(prefix) || retired.contains(prefix)) {
         return std::optional<std::string>("it is in no tracked prefix");
       }
-      return allowed.contains(prefix) ? std::optional<std::string>("it is allowed") : std::nullopt;
+      return allowed.contains(prefix) && !how.diverts ? std::optional<std::string>("it is allowed") : std::nullopt;
     };
     const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
     at(id).configure(
@@ -89,7 +89,9 @@ class World {
          [allowance](const Record& wish) { return wish.passed.covers(allowance); },
          fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size() + retired.size()),
          [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), is_unread,
-         [allowed = allowed](const Prefix& prefix, const Handling&) { return allowed.contains(prefix); }},
+         [allowed = allowed](const Prefix& prefix, const Handling& how) {
+           return allowed.contains(prefix) && !how.diverts;
+         }},
         clock(id));
   }
   void reload() {

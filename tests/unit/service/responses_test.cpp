@@ -161,6 +161,19 @@ class Diversions : public testing::Test, public World {
     reload();
   }
 
+  void drop_by_hand_what_floods_divert() {
+    detector = [this](std::uint16_t id) {
+      Verdict verdict{
+          .prefix = low, .passed = actors.at(id).allowance, .proved_from = clock(id), .until = clock(id) + kLinger};
+      verdict.handling = {"scrub", true};
+      at(id).want({verdict});
+    };
+    ban(0, low);
+    run(1s);
+    ASSERT_TRUE(drops(0));
+  }
+  bool drops(std::uint16_t id) { return at(id).plan(clock(id)).bans.at({low}).blackhole; }
+
   Prefix low = net("10.0.0.0/24");
   Prefix high = net("10.0.1.0/24");
 };
@@ -202,6 +215,33 @@ TEST_F(Diversions, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
   unban(0, net("10.0.0.0/22"), 0s);
   run(3s);
   EXPECT_EQ(told[low], "bub");
+}
+
+TEST_F(Diversions, OneThatAnActorUpholdsKeepsUpNoBlackholeThatItForbids) {
+  drop_by_hand_what_floods_divert();
+  allowed.insert(low);
+  configure(2);
+  run(2s);
+  for (std::uint16_t id = 0; id < 3; ++id) {
+    EXPECT_FALSE(drops(id)) << id;
+    EXPECT_EQ(at(id).suspended(clock(id)).size(), 1) << id;
+  }
+}
+
+TEST_F(Diversions, ABlackholeThatAllForbidIsLiftedForGoodThoughItsPrefixIsDiverted) {
+  drop_by_hand_what_floods_divert();
+  allowed.insert(low);
+  reload();
+  run(5s);
+  allowed.clear();
+  reload();
+  run(2s);
+  EXPECT_FALSE(drops(0));
+}
+
+TEST_F(Diversions, AMessageKeepsThoseThatAreUpheldApartFromDrops) {
+  const Message message{.standing = {.upheld = BanSet{{low}, {high}}}};
+  EXPECT_EQ(decode(encode(message)).standing, message.standing);
 }
 
 TEST_F(Diversions, AScriptUndoesADropBeforeItDivertsTheSamePrefixAndTheReverse) {
