@@ -278,6 +278,33 @@ TEST_P(SignalRules, RatesThatWereHeldUpRaiseNoLateFlag) {
   sim.run_for(500ms);
 }
 
+/// A node that first measures a switch through such a queue could take half of it for the offset of their clocks.
+void flood_behind_queue(const Match& is_queued, bool restarts) {
+  Plan plan = plan_for(2);
+  plan.cluster.switches.resize(4);
+  Watched sim(plan);
+  sim.service.trust_all(kNever);
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.world.host_clocks.of(node) = {};
+  }
+  sim.fabric.queueing = [is_queued](const Packet& packet) { return is_queued(packet) ? 1150ms : 0ms; };
+  if (restarts) {
+    sim.hosts.kill(kR0);
+    sim.hosts.start(kR0);
+  }
+  sim.run_for(10s);
+  sim.fabric.drop(from({node_id(Role::kSwitch, 1)}) & to({kR0}));
+  sim.run_for(3s);
+  sim.flood_through(kR0, Key{1}, 200, 30ms);
+  sim.flood_through(kR1, Key{2}, 200, 30ms);
+  sim.run_for(2s);
+}
+
+TEST_P(SignalRules, AStandingQueueToANodeRaisesNoLateFlag) { flood_behind_queue(to({kR0}), false); }
+TEST_P(SignalRules, AStandingQueueFromANodeRaisesNoLateFlag) { flood_behind_queue(from({kR0}), false); }
+TEST_P(SignalRules, AStandingQueueToANewNodeRaisesNoLateFlag) { flood_behind_queue(to({kR0}), true); }
+TEST_P(SignalRules, AStandingQueueFromANewNodeRaisesNoLateFlag) { flood_behind_queue(from({kR0}), true); }
+
 TEST_P(SignalRules, AlertsEndThoughSignalsAreLost) {
   Watched sim(busy(plan_for(12), 5));
   sim.fabric.weather = {.loss = 0.15, .loss_burst = 4};

@@ -50,7 +50,10 @@ void FastLane::on_signal(const Frame& frame, Time now) {
     return;
   }
   link_.on_signal(signal_, now);
-  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, link_.common(now), context_->waited};
+  CommonTime common = link_.common(now);
+  // Its age rests on the clocks at both ends.
+  common.error += std::chrono::microseconds(signal_.clock.error_us);
+  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, common, context_->waited};
   // A signal of another era could be of any age.
   if (!signal_.clock.end.local(arrival.common)) {
     return;
@@ -63,7 +66,8 @@ void FastLane::on_signal(const Frame& frame, Time now) {
 void FastLane::on_rates(const Frame& frame, Time now) {
   context_->with<RatesFrame>(frame, [&](const RatesFrame& rates) {
     // A report that cannot be placed could be of any age, and one that has waited out a pause is no news.
-    const std::optional<Time> dated = rates.made.local(link_.common(now));
+    const CommonTime common = link_.common(now);
+    const std::optional<Time> dated = rates.made.local(common);
     if (!dated || now - *dated > timers::kTooOld) {
       return;
     }
@@ -74,6 +78,12 @@ void FastLane::on_rates(const Frame& frame, Time now) {
       return;
     }
     rises_.add(frame, now);
+    // A peak that may be too old for an alert gets its earliest date.
+    for (RatePeak& peak : report->peaks) {
+      if (const Time earliest = peak.at - common.error; now - earliest > timers::kTooOld) {
+        peak.at = earliest;
+      }
+    }
     report->source = index_of(frame.sender());
     if (report->age) {
       *report->age += now - made;

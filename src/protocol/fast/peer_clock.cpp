@@ -7,6 +7,9 @@ using namespace std::chrono_literals;
 
 /// A path that has become longer is taken for a queue for one or two of these.
 constexpr Duration kPeriod = 20s;
+/// Whatever one way takes beyond this is a queue, even if no round trip has been quicker. So a path hides no more of a
+/// frame's age, and that fits between timers::kTooOld and the second that P8 allows.
+constexpr Duration kLongestPath = 300ms;
 /// How far a clock's rate may stray from what was measured.
 constexpr double kWander = 15e-6;
 /// What P8 allows for a path's two directions, halved. A synchronised clock may be off by as much.
@@ -54,7 +57,7 @@ void PeerClock::sample(const FastWelcome& welcome, const HostClock& own, Time no
 }
 
 Duration PeerClock::least_half(const Sample& sample) const {
-  return std::min({sample.half, quickest_[0].half, quickest_[1].half, least_before_});
+  return std::min({sample.half, quickest_[0].half, quickest_[1].half, least_before_, kLongestPath});
 }
 
 void PeerClock::measure_rate(const Sample& sample) {

@@ -50,7 +50,7 @@ Duration age_of(const Slice& slice, const SignalArrival& arrival) {
   return arrival.now + arrival.common.offset - Time(kBin * end_bin);
 }
 
-bool is_usable(Duration age) { return age <= timers::kTooOld && age >= -kMostAhead; }
+bool is_usable(Duration age, Duration error = {}) { return age + error <= timers::kTooOld && age >= -kMostAhead; }
 
 /// A meter that is short of time drops what has waited longest. All frames of a signal have the same patience, since
 /// most floods of a carpet are in the later ones.
@@ -242,7 +242,7 @@ void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& lab
   frames[label.frame] = true;
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
-    if (is_usable(age)) {
+    if (is_usable(age, arrival.common.error)) {
       pieces_.push_back({.slice = slice, .sampling = label.sampling});
     } else if (slice.size() > 0) {
       ingress.unseen.note(std::chrono::abs(age), arrival.now);

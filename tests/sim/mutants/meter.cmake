@@ -14,7 +14,10 @@ mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 f
 mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
 edit(old_rates_flag fast/lane.cpp "now - *dated > timers::kTooOld" "false")
 mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
-edit(backlog_is_metered rates/reception.cpp "age <= timers::kTooOld &&" "")
+edit(backlog_is_metered rates/reception.cpp "age + error <= timers::kTooOld &&" "")
+mutant(any_queue_is_path AStandingQueueToANodeRaisesNoLateFlag P8 fast/peer_clock.cpp "kLongestPath = 300ms" "kLongestPath = 1h")
+mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/lane.cpp "peak.at - common.error" "peak.at")
+mutant(signals_trust_clock AStandingQueueFromANewNodeRaisesNoLateFlag P8 rates/reception.cpp "age, arrival.common.error" "age")
 mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 rates/reception.cpp
        "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")
 mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp "current_to == kNever ?" "current_to == kNever || [&] { double lost = 0; for (auto& one : ingresses_) { lost += one.lost; } return lost > 0.5; }() ?")
