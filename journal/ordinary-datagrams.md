@@ -105,7 +105,9 @@ That is a thirteenth of Kestrel's load, since the benchmark cannot outlive one o
 
 - **A crowded host stays overloaded.** With real-time priority, a host that has once fallen behind goes from 2 busy cores to nearly 5, and stays there after the traffic has stopped. Its replicas' requests for whole rollups then overload the first tier.
   The tunnel has no real-time priority, so we think that the fast threads starve it, and wake the more for being behind. We did not prove that, nor try a host whose kernel carries the traffic. A bounded turn, as the witness has, is the next thing to try.
-- **Such a host raised flags over a second after their floods had ended,** against P8: 4 in run 12 and 34 in run 15. The 16 that the reports list were real floods, 1.05 to 1.3 s old. Clocks stated errors of up to 650 ms, and a replica leaves its own out of a report's age. That may be the cause, and was not traced.
+- **Such a host raised flags over a second after their floods had ended,** against P8: 4 in run 12 and 34 in run 15. The 16 that the reports list were real floods, 1.05 to 1.3 s old. The simulator does the same with a standing queue in one direction.
+  A replica that first measures a stand-in switch through the queue took half of it for their clocks' offset, so rates of 1.3 s seemed 650 ms old. Now a path is at most 300 ms each way, the rest is an error, and errors count in an age. We have not rerun the machines.
+  Counting whole paths too would end flags between two sites that are each 500 ms of round trip away. So two nodes that have misjudged queues in opposite directions can still hide 600 ms.
 - **Five floods of 2,286 were missed** in runs 16 to 18, all before the first fault. They were not traced. In run 14, up to 300 replicas stated errors of over 1 ms in the first seconds of traffic.
 - **Hellos and Welcomes are 9% of the switches' datagrams,** seven times what `kestrel` has on loopback. A path of over 1 ms keeps a replica greeting every 25 ms, and jitter makes it probe.
 - **Lists were left alone.** By their timers they are a sixth of a healthy replica's rates, or about 1% of the switches' datagrams. The rest are rises, which should not wait for two leaves.
