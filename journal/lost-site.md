@@ -41,3 +41,27 @@ A second fence, zombies and late answers are only in the simulator.
 
 The overload runs compared what an aggregator sends in trouble with what it sends in health, by the second. But it sends 20 repeats for each flood, and each flood's strength is drawn. One seed had 7 of 12 floods over the limit in
 health and 24 of 25 in trouble, and failed. Those repeats are now judged by the flood, which allows less than before when the trouble has fewer floods.
+
+## A fence that is forgotten
+
+After two lost folders, the witnesses take cells back from replicas, but not those whose ballots name a life that no folder knows. A fence is such a life once both survivors' disks are gone, so a loss that used to mend itself
+waited for the operator. The fence that follows a known life is now allowed, since the next life outranks it. A survivor's life from a restart behind the seal is not, so that case still waits.
+
+## Seeds
+
+Of 32,000 seeds of the kind `lost-site`, none lost anything, and nine were late. Four asked the dead witness for snapshots. In four, the run itself killed a witness while another had yet to hear of its fence.
+In one, the witnesses counted two folders as lost and waited, most likely because a mark named a zombie's life. That is not confirmed. The last 8,000, after the fixes, all passed.
+
+## The restart under load
+
+A copy of `site-loss` that was cut to 17 s had no wrong answer and missed no flood, on 16 cores. The survivor served 1.88 s after its start, and the drain took 2.25 s, against 2 s. It peaked at 1,364 MiB, against 1,024,
+because it read its whole log into memory. The log is now replayed write by write, through 2 MiB.
+
+The whole scenario was then run three times before that change and three times after, on a machine that it saturated at 29 to 31 cores. No total was wrong, but floods were missed in four runs, and in one the counts had not drained by the end.
+
+| | whole log in memory | write by write |
+| --- | --- | --- |
+| A witness's peak, MiB | 1,361 to 1,399 | 903 to 1,064 |
+| Catching up, s | 4.5 to 9.9 | 2.3 to 21 |
+
+So `site-loss` has not been seen to meet its `[expect]`.
