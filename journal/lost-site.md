@@ -34,7 +34,7 @@ A fence is a life with no random bits. Both survivors therefore choose the same 
 ## The models
 
 With one fence and one update, the whole search has 790,000 states for one restart. Two updates did not finish in ten minutes, so trimming and registration are searched with the third cut off for good,
-and the restart after the first seal. The register's search has two restarts, in 11 million states. `NO_LATEST_ANSWERS` needs `UPDATES=1 FAULTS=2 SEALING LATE`, and took three minutes, so it is left to its mutants.
+and the restart after the first seal. The register's search has two restarts, in 11 million states. `NO_LATEST_ANSWERS` needs `UPDATES=1 FAULTS=2 SEALING LATE`, and took three minutes, so it is left to its mutants. With the rule, that search holds, in 11.5 million states.
 A second fence, zombies and late answers are only in the simulator.
 
 ## A check that was wrong
@@ -64,4 +64,4 @@ The whole scenario was then run three times before that change and three times a
 | A witness's peak, MiB | 1,361 to 1,399 | 903 to 1,064 |
 | Catching up, s | 4.5 to 9.9 | 2.3 to 21 |
 
-So `site-loss` has not been seen to meet its `[expect]`.
+So `site-loss` has not been seen to meet its `[expect]`. `site-cut` and `site-replaced` have not been run.
