@@ -155,3 +155,14 @@ the loss at a dead ingress. The heir leaves out what came until 3 s after the re
 
 **A list of bounded size.** Of n datagrams, any subset may have reached the owner, so an exact cut can need n bits, and an heir must keep each datagram's counts until it has the cut. Both have limits, since a sender chooses n.
 Only their being finite is forced, and the values in [the manual](../docs/traffic.md#one-owner-for-each-exporter) are a choice. Past them the heir leaves samples out.
+
+## A paused owner that counted its backlog
+
+Once under the thread sanitizer, a router's 11,489 samples were counted as 14,503. Its owner had been paused, the exporter forced to another replica, and the owner resumed.
+A resumed owner sets its backlog aside, and gives the witnesses half a second before it goes by its own list. Two things could use that time up before any witness was asked:
+
+- If the pause began within a pull, the wait was dated by a datagram's time of arrival, which lay in the pause.
+- The thread that asks needs the inputs' lock, and the pull of the backlog holds it.
+
+With each `recvmsg` delayed by 0.9 ms, the test failed 4 times of 4. Dating the wait by the clock left that at 4 of 4. With the time counted from when the lock is first free, it passed 8 of 8.
+The suite has the test without the delay, so it seldom meets this case.

@@ -131,6 +131,17 @@ bool ExporterOwners::settle_waiting() {
   return std::ranges::all_of(cells, [this](std::size_t cell) { return settle(cell); });
 }
 
+// After a pause, nothing can ask the witnesses until the inputs have read their backlog and given up their lock.
+Time ExporterOwners::asking_since(const ExporterGate::Heard& heard) {
+  if (!heard.opened) {
+    return heard.waited.from;
+  }
+  if (heard.waited.from > pause_seen_) {
+    pause_seen_ = Clock::now();
+  }
+  return pause_seen_;
+}
+
 void ExporterOwners::poll() {
   if (!inputs_->has_listened()) {
     return;
@@ -142,7 +153,7 @@ void ExporterOwners::poll() {
     for (const OwnerRecord& record : owned_) {
       for (const ingest::Address& sender : record.senders) {
         const auto gate = tally.gates().find({record.agent, sender});
-        const Time since = gate == tally.gates().end() ? started_ : gate->second.heard().waited.from;
+        const Time since = gate == tally.gates().end() ? started_ : asking_since(gate->second.heard());
         if (now - since >= (record.wanted_by.empty() ? kPatience : kSharedPatience)) {
           ExporterGate& made = tally.gates().try_emplace({record.agent, sender}, State::kWaiting, now).first->second;
           tally.add_untimed(made.state() == State::kWaiting ? made.open(now, unix_ms(now), record.handover)

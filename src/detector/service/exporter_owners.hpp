@@ -54,6 +54,7 @@ class ExporterOwners final : private Ownership::Host {
   bool settle(std::size_t cell);
   /// False as soon as one of them cannot be settled.
   bool settle_waiting();
+  Time asking_since(const ingest::ExporterGate::Heard& heard);
   /// Why some of what came to a gate may be in no rate. Empty if all is.
   [[nodiscard]] std::string trouble_of(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard,
                                        const OwnerRecord& record, const std::vector<std::uint16_t>& silent) const;
@@ -65,6 +66,7 @@ class ExporterOwners final : private Ownership::Host {
   std::filesystem::path file_;
   Time started_;
   bool is_holding_ = false;
+  Time pause_seen_;
   /// The thread's, while that runs. Empty for a replica that has nothing to do with exporters.
   std::optional<Ownership> ownership_;
 
