@@ -81,9 +81,9 @@ std::vector<std::pair<TrafficKind, Load>> loads_on(std::size_t rung, std::span<c
 bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> packets, const Allowance& allowance) {
   std::erase_if(packets, [&](const Packet& packet) { return packet.ladder.at(rung) != rule; });
   std::set<TrafficKind> narrower;
-  // With less traffic the proof needs a longer stretch, in which other rules may be the heaviest.
-  for (std::size_t before = SIZE_MAX; narrower.size() != before;) {
-    before = narrower.size();
+  // With less traffic the proof needs a longer stretch, in which other rules may be the heaviest. Each choice is tried
+  // by itself, since together they may be more rules than a victim can have.
+  for (std::set<std::set<TrafficKind>> tried; tried.insert(narrower).second;) {
     Evidence left;
     for (const Packet& packet : packets) {
       if (std::ranges::none_of(packet.ladder, [&](const TrafficKind& it) { return narrower.contains(it); })) {
@@ -94,6 +94,7 @@ bool is_needed(std::size_t rung, const TrafficKind& rule, std::vector<Packet> pa
     if (!since) {
       return false;
     }
+    narrower.clear();
     for (std::size_t lower = 0; lower < rung; ++lower) {
       const auto loads = loads_on(lower, packets, allowance.limit, [&](const Packet& packet) {
         return packet.span.begin >= *since && packet.ladder.at(lower) != rule;
