@@ -37,11 +37,15 @@ The long slice is the largest gain. A rollup's head wakes all 400 first threads 
 
 - **That the lock was the cause.** It was one of four, and skips stayed until the slice changed.
 - **Folding eight records at a time,** with both counters in one vector. A record with gaps took 3.1 to 3.6 ns in place of 4.0 to 4.5, but one without took 2.4 to 3.1 in place of 1.8. Steady rollups have no gaps, so it was not committed.
+- **Having a witness hold a read for up to 20 ms when its proof has just grown too old.** In alternate runs of 36 s, stale reads were 368, 218 and 212 without it, and 241, 115 and 214 with it.
+  Those at the switch's death were 171, 111 and 84, and then 125, 29 and 155, so they have another cause. It is commit 9e563420, on the branch `reads-lapse`.
 - **Verifying a page only when it is folded** would save seven eighths of the cipher's work. It was not built, because a replica would then adopt a rollup that it might be unable to read.
 - **Putting off each replica's adoption at random** would flatten the rush at the head, and make its totals older. It was not built either.
 
 ## What is left
 
-- A switch's death makes 80 to 300 reads stale, and the first 0.1 s of traffic costs 60 to 100. A minute at 0.999 allows 510.
+- A switch's death makes 25 to 300 reads stale, and the first 0.1 s of traffic costs 55 to 160. Neither is traced. A minute at 0.999 allows 510.
+- The read p99 is [10 to 12 ms](figures-0.8.0.md) over a minute. The flag p99 was just over 20 ms in three of those six runs of 36 s.
+- In one run of 16 s each, with that wait, `double-kestrel` saved all 80 million entries a second on 27.6 cores and was 0.91 fresh. `quad-kestrel` filled the machine, saved 83 of its 160 million, and missed two floods.
 - An ack p99 is 21 or 30 ms and nothing between, since a replica takes its digests at its ticks.
 - The fast thread's profile is flat. It takes 210 µs a tick on the faster machine, of which 81 are the kernel's, and no function has more than 7.
