@@ -276,8 +276,12 @@ void run_node(const std::filesystem::path& folder, const std::string& record_pat
   scenario.seed = record.orders.seed;
   scenario.length = record.orders.length;
   scenario.cluster = record.orders.cluster;
-  TestHooks::offset_host_clock(clock_offset_of(scenario, record.orders.node));
-  Attendant attendant(scenario, load_cluster(folder / kClusterFile), record);
+  const Cluster cluster = load_cluster(folder / kClusterFile);
+  // Separate machines' clocks are only as good as their kernels say.
+  if (cluster.switches.front().address.starts_with("127.")) {
+    TestHooks::offset_host_clock(clock_offset_of(scenario, record.orders.node));
+  }
+  Attendant attendant(scenario, cluster, record);
   while (true) {
     const timespec wait{0, std::max(attendant.attend(), Duration{}).count()};
     ::sigtimedwait(&orders, nullptr, &wait);
