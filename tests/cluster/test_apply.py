@@ -192,7 +192,7 @@ def test_a_new_host_joins_by_the_key_alone_and_takes_over_nodes_with_no_other_re
     cluster.replicas.append(new)
     assert "restart" not in desk.run("apply").stdout
     run(*join)
-    assert (host / "api-token").stat().st_mode & 0o077 == 0
+    assert not (host / "api-token").exists()
     for node in (*moved, new):
         node.argv[node.argv.index("--cluster") + 1] = str(host / "cluster.toml")
         node.start()

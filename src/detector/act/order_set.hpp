@@ -59,7 +59,7 @@ struct Order {
   /// A ban with none lasts until it is lifted.
   Duration lasts{};
   Handling handling;
-  /// Room for fields of later releases. They are passed on unread.
+  /// Its Author, and then room for fields of later releases, which are passed on unread.
   std::vector<std::uint8_t> extensions;
 
   [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }

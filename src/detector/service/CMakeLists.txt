@@ -3,9 +3,9 @@ pkg_check_modules(MICROHTTPD REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd)
 pkg_check_modules(HTTP_CLIENT REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 
 tallycast_module(tallycast_service tallycast_library tallycast_ingest tallycast_detect tallycast_act fmt::fmt
-                 nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::Crypto)
-file(GLOB apply_sources CONFIGURE_DEPENDS apply/*.cpp)
-target_sources(tallycast_service PRIVATE ${apply_sources})
+                 nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::SSL)
+file(GLOB more_sources CONFIGURE_DEPENDS access/*.cpp apply/*.cpp)
+target_sources(tallycast_service PRIVATE ${more_sources})
 target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD PkgConfig::HTTP_CLIENT)
 target_compile_definitions(tallycast_service PUBLIC TALLYCAST_VERSION="${PROJECT_VERSION}")
 

@@ -1,5 +1,6 @@
 #include "detector/service/attacks_api.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
@@ -40,8 +41,25 @@ ingest::Prefix parse_prefix(std::string_view text) {
 /// The field that stands in place of a prefix.
 const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
 
-/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request" and "for_ms", and a ban of
-/// a prefix "response".
+/// Takes its fields out of `body`. Only a node, which passes an order on, may say who gave that.
+void read_author(const Request& request, Json& body, act::Author& author) {
+  author.name = request.caller;
+  if (request.caller == kKeyHolder && body.contains("by") && body["by"].is_string()) {
+    author.name = body["by"];
+    body.erase("by");
+  }
+  if (body.contains("reason") && body["reason"].is_string()) {
+    author.reason = body["reason"];
+    body.erase("reason");
+  }
+  if (author.reason.size() > act::kLongestReason || std::ranges::any_of(author.reason, absl::ascii_iscntrl)) {
+    throw HttpError(http_status::kMalformed,
+                    fmt::format("a reason is one line of up to {} bytes", act::kLongestReason));
+  }
+}
+
+/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request", "reason" and "for_ms", and
+/// a ban of a prefix "response".
 act::Command command_in(const Request& request, bool ban) {
   request.allow_only({});
   Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
@@ -53,6 +71,7 @@ act::Command command_in(const Request& request, bool ban) {
   if (command.request.empty() || command.request.size() > kLongestRequest) {
     throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
   }
+  read_author(request, body, command.author);
   const bool bans_prefix = ban && body.contains("prefix");
   if (bans_prefix && body.contains("response") && body["response"].is_string()) {
     command.response = body["response"];
@@ -271,7 +290,7 @@ void AttacksApi::add_to(Routes& routes) const {
         Method::kPost, [this, verb](const Request& request) {
           const act::Command command = command_in(request, verb == "ban");
           Json body = subject_of(command);
-          body["request"] = command.request;
+          body.update({{"request", command.request}, {"by", command.author.name}, {"reason", command.author.reason}});
           if (command.lasts) {
             body["for_ms"] = *command.lasts / milliseconds(1);
           }

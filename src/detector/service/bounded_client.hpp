@@ -4,7 +4,7 @@
 #include <httplib.h>
 
 #include <cstddef>
-#include <functional>
+#include <cstdint>
 
 #include "runtime/host_port.hpp"
 #include "tallycast/types.hpp"
@@ -13,18 +13,21 @@ namespace tallycast::service {
 
 class BoundedClient : private httplib::ClientImpl {
  public:
-  /// A call fails after a silence of `timeout`, or when it has taken twice that beyond what its bytes need on a very
-  /// narrow link. `most_bytes` is for the answer's body.
-  BoundedClient(const HostPort& server, Duration timeout, std::size_t most_bytes);
+  /// With the first three, nothing of the request has been sent.
+  enum class Outcome : std::uint8_t { kUnreachable, kNoTls, kStranger, kUnanswered, kTooLong, kAnswered };
 
-  httplib::Result call(httplib::Request request);
-  [[nodiscard]] bool was_too_long() const { return bytes_read_ > room_; }
+  /// `timeout` is as Channel's, and `most_bytes` is for the answer's body. `trust` is null for plain HTTP.
+  BoundedClient(const HostPort& server, SSL_CTX* trust, Duration timeout, std::size_t most_bytes);
+
+  Outcome call(httplib::Request request, httplib::Response& response);
 
  private:
-  class Connection;
+  class Stream;
 
-  bool process_socket(const Socket& socket, std::function<bool(httplib::Stream&)> callback) override;
+  [[nodiscard]] bool is_too_long() const { return bytes_read_ > room_; }
 
+  HostPort server_;
+  SSL_CTX* trust_;
   Duration timeout_;
   std::size_t most_bytes_;
   /// The bytes that may be read, which are few until the headers have ended.

@@ -21,6 +21,7 @@ namespace http_status {
 inline constexpr unsigned kOk = 200;
 inline constexpr unsigned kMalformed = 400;
 inline constexpr unsigned kUnauthorized = 401;
+inline constexpr unsigned kForbidden = 403;
 inline constexpr unsigned kNotFound = 404;
 inline constexpr unsigned kWrongMethod = 405;
 inline constexpr unsigned kConflict = 409;
@@ -35,6 +36,8 @@ using Query = std::vector<std::pair<std::string, std::string>>;
 struct Request {
   Query query;
   std::string body;
+  /// The name of its token, or kKeyHolder. Empty for a call that needs neither, and has neither.
+  std::string caller;
 
   /// Every value of a parameter, in order.
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;

@@ -6,6 +6,8 @@
 #include <future>
 
 #include "detector/act/json_input.hpp"
+#include "detector/service/access/certificates.hpp"
+#include "detector/service/access/channel.hpp"
 #include "detector/service/bounded_client.hpp"
 #include "detector/service/call_signature.hpp"
 #include "detector/service/unparsed_answer.hpp"
@@ -24,6 +26,24 @@ Answer failure(std::string_view cause) { return {0, {{"error", cause}}}; }
 /// Whatever answers in the node's place, such as a proxy, may have passed the call on.
 Answer lost(std::string_view cause, unsigned status = 0) {
   return {.status = status, .body = {{"error", cause}}, .is_lost = true};
+}
+
+Answer failure(BoundedClient::Outcome outcome, const std::string& address) {
+  switch (outcome) {
+    using enum BoundedClient::Outcome;
+    case kUnreachable:
+      return failure("cannot connect to " + address);
+    case kNoTls:
+      return failure(fmt::format("no answer from {} to a TLS handshake", address));
+    case kStranger:
+      return {
+          .body = {{"error", fmt::format("what answers at {} has another cluster key, or is another node", address)}},
+          .is_stranger = true};
+    case kTooLong:
+      return lost(fmt::format("the answer from {} is too long", address));
+    default:
+      return lost("no answer from " + address);
+  }
 }
 
 }  // namespace
@@ -66,33 +86,28 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
     request.path = call.query.empty() ? call.path
                                       : httplib::append_query_params(call.path, {call.query.begin(), call.query.end()});
   }
-  BoundedClient client(HostPort::parse(address), call.timeout, token_.empty() ? kLongestForNode : kLongestForOperator);
+  BoundedClient client(HostPort::parse(address), uses_tls(address) ? trust_in(*cluster_) : nullptr, call.timeout,
+                       token_.empty() ? kLongestForNode : kLongestForOperator);
   const Time sent = Clock::now();
-  const httplib::Result result = client.call(std::move(request));
-  if (client.was_too_long()) {
-    return lost(fmt::format("the answer from {} is too long", address));
+  httplib::Response result;
+  if (const BoundedClient::Outcome outcome = client.call(std::move(request), result);
+      outcome != BoundedClient::Outcome::kAnswered) {
+    return failure(outcome, address);
   }
-  if (!result) {
-    const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
-    Answer answer = failure(fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
-    answer.is_lost =
-        result.error() != httplib::Error::Connection && result.error() != httplib::Error::ConnectionTimeout;
-    return answer;
-  }
-  const auto status = static_cast<unsigned>(result->status);
+  const auto status = static_cast<unsigned>(result.status);
   if (signature &&
-      !same_secret(result->get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result->body))) {
-    Answer answer = lost(fmt::format("what answers at {} has another cluster key, or is another node", address));
-    answer.is_stranger = true;
+      !same_secret(result.get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result.body))) {
+    Answer answer = failure(BoundedClient::Outcome::kStranger, address);
+    answer.is_lost = true;
     return answer;
   }
   const Time midway = sent + (Clock::now() - sent) / 2;
-  if (signature && result->get_header_value("Content-Type") == kUnparsedType) {
-    return {status, {{kUnparsedField, result->body}}, midway};
+  if (signature && result.get_header_value("Content-Type") == kUnparsedType) {
+    return {status, {{kUnparsedField, result.body}}, midway};
   }
-  Json body = act::parse_json_or_null<Json>(result->body);
+  Json body = act::parse_json_or_null<Json>(result.body);
   if (!body.is_object()) {
-    return lost(fmt::format("{} answered {} without JSON", address, result->status), http_status::kInternal);
+    return lost(fmt::format("{} answered {} without JSON", address, result.status), http_status::kInternal);
   }
   if (nonce && status == http_status::kUnauthorized && body.value("run", Json()) == nonce->receiver_run) {
     return lost(fmt::format("{} has had this call before", address));
@@ -120,7 +135,7 @@ std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call&
 }
 
 Client operator_client(const Settings& settings) {
-  return settings.detects() ? Client(settings.cluster, settings.token) : Client(settings.cluster);
+  return settings.detects() ? Client(settings.cluster, settings.own_token()) : Client(settings.cluster);
 }
 
 }  // namespace tallycast::service

@@ -11,12 +11,18 @@
 
 #include "detector/ingest/prefix_table.hpp"
 #include "detector/ingest/source.hpp"
+#include "detector/service/access/tokens.hpp"
 #include "detector/service/apply/revision.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::service {
 
 using ingest::kTrafficVariable;
+
+inline constexpr std::string_view kTokenFileName = "api-token";
+
+/// Throws Error unless the file holds one word that is long enough.
+std::string load_token(const std::filesystem::path& file);
 
 /// One source of traffic: an interface, a listener for sFlow or IPFIX, or a capture file.
 struct InputSpec {
@@ -35,7 +41,9 @@ struct InputSpec {
 struct Settings {
   std::filesystem::path file;
   Cluster cluster;
+  /// That of `token_file`, which hosts keep in clear. Empty if there is none.
   std::string token;
+  std::vector<TokenSpec> tokens;
   std::filesystem::path prefix_file;
   /// Only in a cluster that a release before 0.7.0 made.
   std::filesystem::path changes_file;
@@ -63,6 +71,10 @@ struct Settings {
     copy.cluster = running;
     return copy;
   }
+  /// All that a node takes.
+  [[nodiscard]] std::vector<TokenSpec> accepted_tokens() const;
+  /// What a command sends: the token in the environment, or else that of this folder. Empty if there is none.
+  [[nodiscard]] std::string own_token() const;
   /// False for a cluster whose replicas are other programs, which embed the library. It has no prefixes or rules.
   [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
   /// The interfaces that are read on the host of this replica.

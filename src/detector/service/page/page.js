@@ -212,8 +212,9 @@ const unbanButton = ({ prefix }) =>
 function banRow(ban) {
   const whole = ban.diverted ? `divert by ${ban.response}` : ban.blackholed && (ban.response ?? "blackhole");
   const routes = [...(whole ? [whole] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
+  const author = [ban.by ?? "an operator", ban.reason].filter(Boolean).join(": ");
   const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
-  const cells = [unbanButton(ban), ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none"];
+  const cells = [unbanButton(ban), ban.prefix, ban.by_hand ? author : "an alert", routes.join(", ") || "none"];
   return keyed(ban.prefix, row("", ...cells, ...times));
 }
 
