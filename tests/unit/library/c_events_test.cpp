@@ -250,6 +250,26 @@ TEST_F(CEvents, AFollowedTotalChangesAndGrowsStale) {
   EXPECT_NE(tallycast_follow(traffic, keys.data(), 2, 100), nullptr) << "closing ends this one";
 }
 
+TEST_F(CEvents, WithSumsAReplicaClosesWhileItsFollowerWaitsForAWitness) {
+  cluster.aggregators.push_back({.address = ports.take_address()});
+  cluster.replicas[0].takes = Takes::kSums;
+  start_nodes();
+  open();
+  const std::uint32_t key = 7;
+  const tallycast_follower* const follower = tallycast_follow(traffic, &key, 1, 30);
+  tallycast_adder* const adder = tallycast_make_adder(traffic);
+  tallycast_add(adder, key, 100, 1);
+  EXPECT_THAT(next_event(), Tells(TALLYCAST_CHANGED, key));
+
+  nodes.clear();
+  tallycast_add(adder, key, 100, 1);
+  tallycast_counts counts{};
+  EXPECT_TRUE(
+      eventually([&] { return tallycast_peek(follower, 0, tallycast_now(), &counts, nullptr) == TALLYCAST_STALE; }));
+  EXPECT_EQ(counts.bytes, 100);
+  EXPECT_EQ(tallycast_close(std::exchange(replica, nullptr), 50), TALLYCAST_UNKNOWN);
+}
+
 TEST_F(CEvents, AHookCountsOnANamedThreadWithTheChosenCoreAndPriority) {
   struct Seen {
     tallycast_adder* adder = nullptr;
