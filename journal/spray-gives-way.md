@@ -26,3 +26,12 @@ We ran 200 replicas on 16 cores, with 44,000 keys a tick at 30 of them and then 
 | After | 34 | 7 | 0.61 |
 
 `ASpraysBacklogGivesWayWhileTicksWaitForACore` sees about 210 updates with the rule and 525 without, where 660 are usual. We had first expected under 165, forgetting that a backlog may leave faster than usual.
+
+Whole runs of `spray` then alternated with and without the rule, on an older machine. The gain in the worst flag is within the noise there.
+
+| | flag p99, ms | worst flag, ms | drain, s |
+| --- | --- | --- | --- |
+| Without | 73, 37, 41 | 133, 76, 62 | 1.7, 2.2, 1.8 |
+| With | 35, 35, 36 | 78, 64, 62 | 2.3, 1.7, 2.6 |
+
+A witness passed the scenario's 1,024 MiB in one run without the rule and two with it, and reached 1,500. That is not traced.

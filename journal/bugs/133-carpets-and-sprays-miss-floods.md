@@ -43,8 +43,16 @@ The meter of 0.5.0 ended the misses of `carpet` and `box-400`. Skew now leaves o
 The floods that `big-carpet` missed were the lone ones beside a carpet. A trace of each round showed that a meter which drops frames made more work for itself in two ways. The repeated heads of its lost ticks counted as a skew of 34 ms,
 which woke every resting key. And a key whose rate the loss had thinned under its limit stayed awake. It then took under a tenth of the frames. Heads now count as lateness only, and a key rests for as long as it counts as over.
 
-In 0.8.0 the meter is [divided among threads](../divided-meter.md). One run of each of the four scenarios then missed no flood and had no flag later than 42 ms. On a machine that was about 40% slower, the worst flags of `big-carpet` still took 92 to 158 ms,
-with one miss in three runs, and those of `spray` 112 to 257 ms. That is open.
+In 0.8.0 the meter is [divided among threads](../divided-meter.md), and [a spray's backlog gives way](../spray-gives-way.md). On a fast machine, one run of each scenario had no flag later than 42 ms.
+These whole runs of 80293812 were on an older, quiet one, where `kestrel-margins` takes 28 of the 32 cores. None missed a flood or raised a false flag. The late flags are still open.
+
+| scenario | flag p99 in ms | worst flag in ms |
+| --- | --- | --- |
+| `carpet` | 25, 23, 23 | 25, 24, 24 |
+| `kestrel-margins` | 31, 32, 31 | 39, 39, **51** |
+| `big-carpet` | **54, 55, 60** | **70, 71, 84** |
+| The same for 9 s, with 2,500 prefixes through all 200 ingresses | 36, 34, 35 | **69, 63, 70** |
+| `spray` | 34.9, **35.0, 36.0** | **78, 64, 62** |
 
 ## Misses under `full`
 
