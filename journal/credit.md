@@ -75,6 +75,8 @@ Over all 8.5 s, the last row loses 0.4 to 2.0 for 100 past the switch, and 1.4 t
 | `ASprayOnANarrowUplinkDelaysNoFlagInSilence` got 93 flags of the needed 101 in one fresh seed of 30. | Read, not traced: the grace of a failover came back whenever a sample had just ended, and a sample that began before the queue hid it. | The last frame decides on the grace, and a sample begins with the first late frame. | 111 to 117 flags in 80 seeds. |
 | A long uplink queued for up to 63 ms, where 60 are allowed. | The limit grew on while a sample filled. | It grows slowly while frames are late. With no growth at all, as few as 611 frames passed, where 600 must. | Up to 50 ms, and at least 755 frames, in 60 seeds. |
 
+At first a lone update's stamp was asked for too. No digest is repeated for one, so its probe then came after 40 ms in place of 14. That probably failed seeds 518 and 2132, in which a leaf went deaf. A lone update is now probed at once.
+
 ## Real time for the services
 
 We gave the first threads of witnesses and aggregators, and the aggregators' second, the priority of a replica's tick, for at most two thirds of every 10 ms of processor time on 16 cores.
@@ -93,6 +95,18 @@ Commit 5408e112 has the draft, which has not been tried since the switch's sende
 
 On the same loaded machine `narrow-uplinks` and `heavy-loss` met their expectations, and `held-back` did on an earlier draft. `heavy-loss` saved 13.3 of its 20 million entries a second, and drained in 4.9 s.
 On that draft, 120 seeds of overload had no failure and 564 excused misses, against one failure and 1,348 with the window.
+
+With the brink, each scenario ran on 16 cores while other work filled the other 16. No run had a wrong total, a false fresh answer, a false flag or a missed flood. The first three and the last three had the final rules for queues.
+
+| scenario | expectations | figures |
+| --- | --- | --- |
+| `choked` | Met | It lost 76,000 datagrams, and drained in 2.0 s. |
+| `outage` | Met | It drained in 0.8 s. |
+| `heavy-loss` | Met | It saved 17.6 million entries a second, drained in 0.6 s and converged in 0.8 s. |
+| `narrow-uplinks`, `held-back` | Met | |
+| `jittery` | Missed | The flag p99 was 30.3 ms, against 30. |
+| `regional` | Missed | The flag p99 was 47.9 ms, against 35. |
+| `far-sites` | Missed | It took 14 of the 16 cores and saved two thirds of its load. So did 0.7.0, and the credit without the brink. Its replicas wake 30 times a tick. |
 
 The commits from 42f186f4 to 27c7a4a4 are the first draft of the brink. It also widened the simulator's bound on an aggregator's datagrams, which was left out.
 

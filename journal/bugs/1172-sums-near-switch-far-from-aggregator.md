@@ -30,6 +30,7 @@ The finder's script at 150 ms then passed, but totals were exact only 1.15 to 1.
 the worst of its eight seeds took 0.91 s from the drain before the second part, and 0.37 s with it. The script then took 0.48, 0.77 and 1.08 s from the last publish, so P3 is still missed at times.
 `KnownIssues.SumsConvergeWithinASecondWithTheSwitchesAtTheGreatestDistance`, at 250 ms, is expected to fail.
 It still fails now that [the witnesses send the rollups](../one-history.md).
+In that test a count crosses the distance three times, which takes 750 ms, and any loss adds 500. So only spare pages and updates could keep the bound at its 1% loss.
 
 ## Cost
 

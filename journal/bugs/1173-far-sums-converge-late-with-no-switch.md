@@ -21,6 +21,11 @@ a poll announces the rollup, 550 ms since the last multicast before it is fetche
 A replica polls every 40 ms while a rollup is overdue, fetches at once one that its sender could not multicast, and asks for the pages together with the head.
 In the simulator the worst of eight seeds went from 1,075 ms to 859 ms. The finder's script takes 0.87 to 1.38 s, and still fails. The waits for the cut and for the switch remain.
 
+On 0.8.0, 2 seeds of 16 took over a second at 70 ms, and the slowest 1,220 ms. In three traces the replica learned of the last rollup after about 480 ms, spread its requests over 270 ms, and lost one or two round trips more to lost pages.
+It now asks three times as fast, up to 2,000 pages a second, unless a round trip has lost eight pages within the last 10 s. Then 32 seeds took at most 850 ms, and the median went from 840 to 710 ms.
+
+At 250 ms no pull can keep the bound. Word of the rollup, the request and the pages take 750 ms, and one lost page takes 500 more. The witness would have to send the pages unasked, with spare ones, which was not built.
+
 ## Test
 
 `FarConvergence.TakesUnderASecondWithEverySwitchDown` in `tests/sim/far_sums_test.cpp`. One of its eight seeds took over a second without the fix. `KnownIssues.SumsConvergeWithinASecondAtTheGreatestDistanceWithEverySwitchDown`, at 250 ms, is expected to fail.
