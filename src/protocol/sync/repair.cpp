@@ -383,7 +383,8 @@ Time Repairer::poll(Time now, bool image_coming) {
     Stream::Repair& repair = stream->repair;
     // The timeout may have shrunk since the last request.
     repair.due = repair.due == kNever ? kNever : std::min(repair.due, now + link_->backoff(8));
-    const Time allowed = suppressed_until(*stream) + queue;
+    // The first neighbour waits for no other's answer.
+    const Time allowed = suppressed_until(*stream) + (peers_->rank() > 0 ? queue : Duration{});
     if (std::max(due(*stream), allowed) <= now && round.room > 0) {
       ask(*stream, round, now);
     }
