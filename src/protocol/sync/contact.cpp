@@ -96,6 +96,10 @@ Time Contact::poll(Duration timeout, Time now) {
     count_doubt(now);
     unanswered_ = 0;
   }
+  // The answers of others to the same doubt may have shown that the timeout was far too long.
+  if (state_ == State::kSuspected && hello_due_ > hello_sent_ + (2 * timeout * thinning_)) {
+    hello_due_ = hello_sent_ + (timeout * thinning_);
+  }
   if (now >= hello_due_) {
     state_ = state_ == State::kSuspected && unanswered_ >= 2 ? State::kLost : state_;
     repeated_ = unanswered_ > 0 ? now : repeated_;

@@ -37,6 +37,13 @@ void RoundTrip::sample(Time sent, Time now) {
   if (sample < deviation_) {
     deviation_ -= deviation_ / 4;
   }
+  // Or it would still be slow to leave a dead leaf or switch, several Hellos after that spell.
+  const bool is_outdated = timeout() > std::max(8 * sample, 2 * timers::kAssumedRoundTrip);
+  outdated_since_ = is_outdated ? std::min(outdated_since_, now) : kNever;
+  if (is_outdated && now - outdated_since_ >= timers::kHelloInterval) {
+    *mean_ /= 4;
+    deviation_ /= 4;
+  }
 }
 
 Duration RoundTrip::timeout() const {

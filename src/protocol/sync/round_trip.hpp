@@ -26,6 +26,8 @@ class RoundTrip {
   Time slow_at_ = kLongAgo;
   /// That sample, unless one has been in time since.
   Duration slow_{};
+  /// Since then every sample has been far below the timeout.
+  Time outdated_since_ = kNever;
 };
 
 }  // namespace tallycast
