@@ -75,7 +75,7 @@ Over all 8.5 s, the last row loses 0.4 to 2.0 for 100 past the switch, and 1.4 t
 | `ASprayOnANarrowUplinkDelaysNoFlagInSilence` got 93 flags of the needed 101 in one fresh seed of 30. | Read, not traced: the grace of a failover came back whenever a sample had just ended, and a sample that began before the queue hid it. | The last frame decides on the grace, and a sample begins with the first late frame. | 111 to 117 flags in 80 seeds. |
 | A long uplink queued for up to 63 ms, where 60 are allowed. | The limit grew on while a sample filled. | It grows slowly while frames are late. With no growth at all, as few as 611 frames passed, where 600 must. | Up to 50 ms, and at least 755 frames, in 60 seeds. |
 
-At first a lone update's stamp was asked for too. No digest is repeated for one, so its probe then came after 40 ms in place of 14. That probably failed seeds 518 and 2132, in which a leaf went deaf. A lone update is now probed at once.
+At first a lone update's stamp was asked for too. No digest is repeated for one, so its probe then came after 40 ms in place of 14. A lone update is now probed at once.
 
 ## Real time for the services
 
