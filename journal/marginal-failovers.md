@@ -4,7 +4,7 @@ Three tests of the simulator failed whenever some change moved the dice. Each ha
 
 ## Repairs that were fetched twice
 
-`Storms.ALeafThatStallsStartsNone` failed with 7 of 18 fresh seeds. After a stall of 30 ms, the host's link carried up to 53 ms of extra traffic, where 45 are allowed.
+`Storms.ALeafThatStallsStartsNone` failed with 7 of 18 fresh seeds. After a stall of 30 ms, the host's link carried up to 54 ms of extra traffic, where 45 are allowed.
 In the two traces, the first answer itself filled the link's queue for over 10 ms, while the timeout was that of an empty link. So the first neighbour asked again, or the second took it for dead and asked too.
 
 Live frames wait in the same queue, so the age of the newest stamp shows its length. Neighbours now add that to both waits, up to 60 ms. All 18 seeds then passed.
