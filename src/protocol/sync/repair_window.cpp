@@ -18,6 +18,8 @@ constexpr std::size_t kSamples = 8;
 constexpr std::size_t kMostExpired = 256;
 constexpr Duration kLeastMargin = 1ms;
 
+bool lacks_much(const RepairWindow::Request& request) { return 4 * request.arrived < 3 * request.updates; }
+
 }  // namespace
 
 RepairWindow::RepairWindow(const Context& context, const SwitchLink& link)
@@ -52,6 +54,10 @@ void RepairWindow::add(const Request& request) {
 std::optional<RepairWindow::Request> RepairWindow::on_update(NodeId from, Time now) {
   const auto request = std::ranges::find(open_, from, &Request::to);
   if (request == open_.end()) {
+    const auto lacks_it = [from](const Short& one) { return one.request.to == from && lacks_much(one.request); };
+    if (const auto ended = std::ranges::find_if(short_, lacks_it); ended != short_.end()) {
+      ++ended->request.arrived;
+    }
     return std::nullopt;
   }
   request->heard = now;
@@ -87,8 +93,12 @@ RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& f
   // Answers that wait in this node's own socket say nothing about the path.
   const bool queued =
       !context_->backlogged && sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
-  if (queued || 4 * request.arrived < 3 * sent) {
-    shrink(request, queued, now);
+  Request served = request;
+  served.updates = sent;
+  if (queued) {
+    shrink(request, true, now);
+  } else if (lacks_much(served)) {
+    short_.push_back({served, now + std::min((now - request.sent) / 2, timers::kMostQueueing)});
   } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
     size_ = std::min(size_ + ((request.arrived + 3) / 4), kMostWindow);
   }
@@ -117,6 +127,12 @@ void RepairWindow::shrink(const Request& request, bool queued, Time now) {
 }
 
 std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue) {
+  std::erase_if(short_, [&](const Short& one) {
+    if (now >= one.until && lacks_much(one.request)) {
+      shrink(one.request, false, now);
+    }
+    return now >= one.until;
+  });
   std::vector<Request> ended;
   if (open_.empty()) {
     return ended;

@@ -45,6 +45,12 @@ class RepairWindow {
   [[nodiscard]] Time due(Duration queue = {}) const;
 
  private:
+  /// An answer that lacked much when its end came. On a path that reorders, the rest may follow until then.
+  struct Short {
+    Request request;
+    Time until;
+  };
+
   Request close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now);
   void sample(Duration round_trip, Time now);
   void shrink(const Request& request, bool queued, Time now);
@@ -57,6 +63,7 @@ class RepairWindow {
   /// Oldest first. An answer to an expired request still says how long answers take.
   std::deque<Request> open_;
   std::deque<Request> expired_;
+  std::vector<Short> short_;
   /// Timeouts since the last answer that came in time.
   unsigned strikes_ = 0;
   /// The latest round trips, oldest first, and the same sorted.
