@@ -24,6 +24,10 @@ constexpr std::size_t kQueryCost = 64;
 /// The first thread is held up for this many searches and sends at most.
 constexpr std::size_t kQueriesAtOnce = 8;
 constexpr std::size_t kKeysAtOnce = 8;
+/// One part in this many of the freshness bound is left for a reply's way back.
+constexpr int kReplyPart = 10;
+/// A slow sync or a switch's death keeps proofs away for less than this. Past it, no read waits for one.
+constexpr Duration kLapse = 2 * sums::kProofPatience;
 
 }  // namespace
 
@@ -73,6 +77,10 @@ void SumsMachine::add_updates(Time now) {
     if (feed.situation) {
       situation_ = std::move(*feed.situation);
       context_->cluster_id = situation_.cluster_id;
+      const Duration bound = context_->cluster.tuning.freshness_bound;
+      if (const Time until = situation_.current + bound - (bound / kReplyPart); now <= until) {
+        fresh_until_ = until;
+      }
       if (!rollups_) {
         rollups_.emplace(*context_, segments_, totals_, pool_, run_, now);
       }
@@ -172,6 +180,13 @@ void SumsMachine::take_turns() {
   std::ranges::stable_sort(waiting_, {}, &Waiting::turn);
 }
 
+bool SumsMachine::lacks_proof(const Waiting& waiting, Time now) const {
+  const Query& query = waiting.query;
+  const bool has_just_lapsed = query.ticket.read != 0 && now > fresh_until_ && now < fresh_until_ + kLapse;
+  return has_just_lapsed ||
+         (query.wants_proof && situation_.proven <= waiting.came && !totals_.vector().holds(query.after));
+}
+
 Time SumsMachine::answer_queries(Time now) {
   for (; waiting_.size() > kMostWaiting; waiting_.pop_front()) {
     ++context_->metrics.dropped_rate_limited;
@@ -181,9 +196,7 @@ Time SumsMachine::answer_queries(Time now) {
   std::size_t done = 0;
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     const Time patience = waiting.came + sums::kProofPatience;
-    const bool lacks_proof = waiting.query.wants_proof && situation_.proven <= waiting.came && now < patience &&
-                             !totals_.vector().holds(waiting.query.after);
-    if (done >= kKeysReadInTurn || lacks_proof) {
+    if (done >= kKeysReadInTurn || (now < patience && lacks_proof(waiting, now))) {
       next = std::min(next, done >= kKeysReadInTurn ? now + kAtLeisure : patience);
       return false;
     }

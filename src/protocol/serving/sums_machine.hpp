@@ -51,6 +51,8 @@ class SumsMachine final : public FeedSink {
   [[nodiscard]] Standing standing(Time at) const;
   void answer(const Waiting& waiting, Time now);
   void take_turns();
+  /// Whether the query had better wait for the next proof.
+  [[nodiscard]] bool lacks_proof(const Waiting& waiting, Time now) const;
   Time answer_queries(Time now);
 
   Context* context_;
@@ -62,6 +64,8 @@ class SumsMachine final : public FeedSink {
   /// Made when the first proof comes.
   std::optional<RollupMaker> rollups_;
   Feed::Situation situation_;
+  /// When the last proof that came in time for a fresh answer ceases, or ceased, to give one.
+  Time fresh_until_ = kLongAgo;
   /// Complete unless the totals are frozen.
   std::optional<Feed::Image> image_;
   Time imaged_at_ = kLongAgo;

@@ -30,13 +30,13 @@ class QuickAnswers : public testing::Test {
   }
 
   /// As the first thread does. Returns whether the second may sleep on.
-  bool ask(const Query& query) {
+  bool ask(const Query& query, Time now = kStart) {
     send_in_fragments(asker.context, kWitness, query);
     Feed feed;
     for (rig::Datagram& datagram : asker.take()) {
       feed.datagrams.emplace_back(rig::replica(0), std::move(datagram.bytes));
     }
-    const bool is_done = machine.answer_at_once(feed, kStart);
+    const bool is_done = machine.answer_at_once(feed, now);
     machine.take(std::move(feed));
     return is_done;
   }
@@ -87,6 +87,19 @@ TEST_F(QuickAnswers, AnyOtherQueryIsLeftToTheSecondThread) {
     machine.poll(kStart + sums::kProofPatience);
     EXPECT_EQ(answers(), std::vector<std::uint64_t>{1500});
   }
+}
+
+TEST_F(QuickAnswers, AReadWaitsOutAShortLapseOfProofsButNoLongOne) {
+  using namespace std::chrono_literals;
+  const Query read{.ticket = {.read = 1}, .keys = {kEntry.key}};
+  feed_update();
+  machine.poll(kStart);
+  EXPECT_FALSE(ask(read, kStart + 25ms));
+  EXPECT_TRUE(answers().empty());
+  machine.take({.situation = Feed::Situation{.proven = kStart + 24ms, .current = kStart + 24ms}});
+  machine.poll(kStart + 30ms);
+  EXPECT_EQ(answers(), std::vector<std::uint64_t>{1500});
+  EXPECT_TRUE(ask(read, kStart + 100ms));
 }
 
 TEST_F(QuickAnswers, NobodyIsServedWhileManyUpdatesWait) {
