@@ -67,6 +67,7 @@ std::vector<SampleCall> Canvass::calls_for(std::span<const File> files) {
   for (const auto& [ticket, alert, inquiry, notes] : files) {
     notes->is_partial_ = alert->is_host() && !inquiry->terms().may_ban && files.size() * asked.size() > kFewQueries;
   }
+  const Time now = Clock::now();
   std::vector<SampleCall> calls;
   for (const NodeName ingress : asked) {
     if (fetcher_.is_busy(ingress.id)) {
@@ -77,7 +78,8 @@ std::vector<SampleCall> Canvass::calls_for(std::span<const File> files) {
       const Duration period = inquiry->terms().allowance.period;
       const auto known = notes->ingresses_.find(ingress.id);
       const bool is_large = std::ranges::count(alert->ingresses, ingress.id, &detect::IngressShare::replica) != 0;
-      if (notes->is_partial_ && !is_large) {
+      // Its packets last that long, and meanwhile the bans need the actor.
+      if (notes->is_partial_ && (!is_large || (alert->active() && now < alert->started + kLookBack))) {
         continue;
       }
       call.queries.push_back(
