@@ -23,6 +23,8 @@ constexpr Duration kSumsLast = std::chrono::milliseconds(1500);
 /// Two sources list the same traffic within this time of each other.
 constexpr Duration kListsApart = std::chrono::milliseconds(300);
 
+/// A proof that is newer by less than this is another meter's word for the same.
+constexpr Duration kProofsApart = std::chrono::milliseconds(100);
 /// A flood that took longer than this to prove is not expected to be proved again.
 constexpr Duration kSlowestProof = std::chrono::seconds(10);
 
@@ -155,9 +157,7 @@ void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const R
   if (!on_proof_ || peak.limit.window < needed.window || !exceeds(peak.proven, needed.rate)) {
     return;
   }
-  RateTarget host = peak.target;
-  host.limit = rule.id;
-  const auto found = active_.find(subject_of(host));
+  const auto found = active_.find(under_other_limit(peak.subject, rule.proof_id, rule.id));
   if (found == active_.end()) {
     return;
   }
@@ -167,7 +167,7 @@ void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const R
   // The meter's evidence may reach back further than a window, but not past its last proof.
   Time began = active.began;
   if (const std::optional<HostProof> earlier = active.alert.proof(); earlier && earlier->passed == needed) {
-    if (proof.last_over <= earlier->last_over + kJoint) {
+    if (proof.last_over <= earlier->last_over + kProofsApart) {
       return;
     }
     proof.proved = highest(proof.proved, earlier->proved);

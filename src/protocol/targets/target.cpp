@@ -12,9 +12,8 @@ constexpr unsigned kLongestPrefix = 128;
 }  // namespace
 
 Subject subject_of(const RateTarget& target) {
-  const std::array<std::uint64_t, 5> fields{target.high, target.low, target.limit, target.length,
-                                            target.is_ipv6 ? 1U : 0U};
-  return Subject{raw(kFirstTarget) | load<6>(sha256({std::as_bytes(std::span(fields))}).data())};
+  const std::array<std::uint64_t, 4> fields{target.high, target.low, target.length, target.is_ipv6 ? 1U : 0U};
+  return under_other_limit(Subject{load<6>(sha256({std::as_bytes(std::span(fields))}).data())}, 0, target.limit);
 }
 
 void write_label(Writer& write, const RateTarget& target) {

@@ -31,6 +31,10 @@ constexpr std::uint32_t block_of(Key lent) { return raw(lent) >> kLentKeyBits; }
 
 /// A digest, which is the same at every node.
 Subject subject_of(const RateTarget& target);
+/// That of the same prefix under another limit. It needs no new digest.
+constexpr Subject under_other_limit(Subject subject, std::uint32_t limit, std::uint32_t other) {
+  return Subject{raw(kFirstTarget) | ((raw(subject) - limit + other) % raw(kFirstTarget))};
+}
 /// Whether this is the first part of a list, of keys or of targets.
 inline bool begins_list(const RateCoverage& part) { return part.first == Subject{} || part.first == kFirstTarget; }
 
