@@ -190,7 +190,7 @@ def check_recovery(history: History, _: Facts) -> Iterator[Finding]:
     for recovery in history("recovery"):
         for answer in recovery["answers"]:
             if not recovered(answer):
-                causes = set(cluster_causes(answer["detection"]["causes"]))
+                causes = set(cluster_causes((answer["detection"] or {}).get("causes", [])))
                 only_late = causes and causes <= CAUSES_OF_WAITS and is_calm(answer)
                 waited = path_wait(recovery["waits"], answer["replica"], 1) / (answer["t1"] - recovery["t"])
                 kind = "starved" if only_late and waited > STARVED_SHARE else "late"
