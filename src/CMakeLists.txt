@@ -1,6 +1,5 @@
 # The library: the state machines, the runtime that drives them, the keeping of flags, and the C functions.
-file(GLOB library_sources CONFIGURE_DEPENDS
-     protocol/*/*.cpp runtime/*.cpp detector/detect/*.cpp c/*.cpp)
+file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS protocol/*.cpp runtime/*.cpp detector/alerts/*.cpp c/*.cpp)
 add_library(tallycast_library STATIC ${library_sources})
 add_library(tallycast::tallycast ALIAS tallycast_library)
 set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME tallycast
@@ -29,7 +28,7 @@ target_link_libraries(tallycast_shared PRIVATE tallycast_library fmt::fmt)
 target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map)
 
 if(TALLYCAST_PROGRAM)
-  foreach(module process detector/ingest detector/detect detector/act detector/service cli)
+  foreach(module process testing detector cli)
     add_subdirectory(${module})
   endforeach()
 endif()

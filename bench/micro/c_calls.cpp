@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "process/ports.hpp"
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 #include "tallycast/replica.hpp"
 #include "tallycast/tallycast.h"
 

@@ -7,8 +7,8 @@
 #include <map>
 
 #include "bench/workload/traffic.hpp"
-#include "protocol/state/totals.hpp"
-#include "protocol/tick/gatherer.hpp"
+#include "protocol/exact/ledger/totals.hpp"
+#include "protocol/fast/ingress/gatherer.hpp"
 #include "protocol/wire/messages.hpp"
 
 namespace tallycast {

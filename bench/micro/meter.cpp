@@ -10,10 +10,10 @@
 #include <map>
 
 #include "bench/workload/floods.hpp"
-#include "detector/detect/detector.hpp"
-#include "protocol/fast/signal_sink.hpp"
-#include "protocol/fast/signaller.hpp"
-#include "protocol/state/pages.hpp"
+#include "detector/alerts/detector.hpp"
+#include "protocol/base/pages.hpp"
+#include "protocol/fast/ingress/signaller.hpp"
+#include "protocol/fast/signal/signal_sink.hpp"
 
 namespace tallycast {
 namespace {

@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "../../tests/unit/ingest/flow_router.hpp"
-#include "detector/ingest/ipfix_exporter.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/ingest/tally.hpp"
-#include "protocol/targets/target_adder.hpp"
+#include "detector/inputs/ipfix/ipfix_exporter.hpp"
+#include "detector/inputs/tally.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "protocol/fast/ingress/target_adder.hpp"
 
 namespace tallycast::ingest {
 namespace {

@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "bench/workload/traffic.hpp"
-#include "protocol/sums/rolled_totals.hpp"
-#include "protocol/sums/rollup_code.hpp"
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/sums/rolled_totals.hpp"
+#include "protocol/exact/sums/rollup_code.hpp"
+#include "protocol/exact/sums/timing.hpp"
 
 namespace tallycast {
 namespace {

@@ -28,9 +28,9 @@
 #include <thread>
 #include <vector>
 
-#include "protocol/state/pages.hpp"
+#include "protocol/base/pages.hpp"
 #include "protocol/wire/bytes.hpp"
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast {
 namespace {

@@ -6,9 +6,9 @@
 #include <deque>
 
 #include "bench/workload/traffic.hpp"
-#include "protocol/fast/signaller.hpp"
-#include "protocol/replica/pending_tick.hpp"
-#include "protocol/state/prefetch.hpp"
+#include "protocol/base/prefetch.hpp"
+#include "protocol/exact/replica/pending_tick.hpp"
+#include "protocol/fast/ingress/signaller.hpp"
 #include "tallycast/adder.hpp"
 
 namespace tallycast {

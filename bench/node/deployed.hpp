@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "bench/workload/roles.hpp"
-#include "detector/service/detection.hpp"
-#include "detector/service/monitor.hpp"
+#include "detector/node/detection.hpp"
+#include "detector/node/reports/monitor.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/replica.hpp"
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <utility>
 
-#include "protocol/targets/target_signaller.hpp"
-#include "runtime/targets.hpp"
+#include "protocol/fast/ingress/target_signaller.hpp"
+#include "runtime/api/targets.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::bench {

@@ -12,7 +12,7 @@
 
 #include "bench/node/harness.hpp"
 #include "bench/node/record.hpp"
-#include "runtime/scheduling.hpp"
+#include "runtime/os/scheduling.hpp"
 
 namespace tallycast::bench {
 namespace {

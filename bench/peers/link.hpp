@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "protocol/wire/bytes.hpp"
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 #include "setup.hpp"
 
 namespace tallycast::peers {

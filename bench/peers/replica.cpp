@@ -8,7 +8,7 @@
 #include "bench/node/tape.hpp"
 #include "link.hpp"
 #include "nodes.hpp"
-#include "runtime/scheduling.hpp"
+#include "runtime/os/scheduling.hpp"
 #include "ticks.hpp"
 
 namespace tallycast::peers {

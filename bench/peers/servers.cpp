@@ -10,8 +10,8 @@
 
 #include "bench/run/interrupt.hpp"
 #include "link.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/scheduling.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/os/scheduling.hpp"
 
 namespace tallycast::peers {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "link.hpp"
 #include "nodes.hpp"
-#include "protocol/state/totals.hpp"
-#include "runtime/scheduling.hpp"
+#include "protocol/exact/ledger/totals.hpp"
+#include "runtime/os/scheduling.hpp"
 #include "ticks.hpp"
 #include "windows.hpp"
 

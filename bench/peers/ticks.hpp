@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bench/workload/scenario.hpp"
-#include "protocol/tick/gatherer.hpp"
+#include "protocol/fast/ingress/gatherer.hpp"
 #include "protocol/wire/bytes.hpp"
 
 namespace tallycast::peers {

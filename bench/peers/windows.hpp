@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bench/judge/evidence.hpp"
-#include "protocol/state/pages.hpp"
+#include "protocol/base/pages.hpp"
 #include "protocol/wire/entries.hpp"
 
 namespace tallycast::peers {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "bench/workload/parallel.hpp"
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::bench {
 namespace {

@@ -10,7 +10,7 @@
 #include "bench/node/memory_file.hpp"
 #include "bench/run/interrupt.hpp"
 #include "bench/run/packing.hpp"
-#include "runtime/host_port.hpp"
+#include "runtime/config/host_port.hpp"
 
 namespace tallycast::bench {
 namespace {

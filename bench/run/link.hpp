@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::bench {

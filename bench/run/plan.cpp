@@ -7,12 +7,12 @@
 
 #include "bench/judge/truth.hpp"
 #include "bench/node/harness.hpp"
-#include "protocol/fast/view.hpp"
+#include "protocol/fast/signal/view.hpp"
 #include "protocol/wire/frame.hpp"
 #include "protocol/wire/sha256.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/founding.hpp"
-#include "runtime/sizing.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/sizing.hpp"
+#include "runtime/disk/founding.hpp"
 
 namespace tallycast::bench {
 namespace {

@@ -17,7 +17,7 @@
 #include "bench/workload/parallel.hpp"
 #include "process/session.hpp"
 #include "protocol/wire/frame.hpp"
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::bench {
 namespace {

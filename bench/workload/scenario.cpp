@@ -7,7 +7,7 @@
 #include <span>
 
 #include "bench/workload/figures.hpp"
-#include "runtime/cluster_file_section.hpp"
+#include "runtime/config/cluster_file_section.hpp"
 
 namespace tallycast::bench {
 namespace {

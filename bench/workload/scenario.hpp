@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/test_hooks.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/node.hpp"
 #include "tallycast/types.hpp"

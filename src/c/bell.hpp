@@ -5,7 +5,7 @@
 
 #include <atomic>
 
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::c {
 

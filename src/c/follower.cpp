@@ -5,7 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "runtime/thread.hpp"
+#include "runtime/os/thread.hpp"
 
 namespace tallycast::c {
 

@@ -9,8 +9,8 @@
 
 #include "c/follower.hpp"
 #include "c/submissions.hpp"
-#include "detector/detect/detector.hpp"
-#include "detector/detect/file_rules.hpp"
+#include "detector/alerts/detector.hpp"
+#include "detector/alerts/file_rules.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the names are the C header's.
 struct tallycast_variable {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/thread.hpp"
+#include "runtime/os/thread.hpp"
 
 namespace tallycast::c {
 namespace {

@@ -10,11 +10,11 @@
 #include "cli/difference.hpp"
 #include "cli/followers.hpp"
 #include "cli/text_output.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/service/apply/apply_api.hpp"
-#include "detector/service/http_server.hpp"
-#include "detector/service/prefix_api.hpp"
-#include "detector/service/rules_file.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/http/http_server.hpp"
+#include "detector/node/apply/apply_api.hpp"
+#include "detector/node/prefix_api.hpp"
+#include "detector/prefixes/prefix_file.hpp"
 
 namespace tallycast::cli {
 namespace {

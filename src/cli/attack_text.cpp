@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/text_output.hpp"
-#include "detector/detect/rules.hpp"
+#include "detector/alerts/rules.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "detector/service/json.hpp"
+#include "detector/config/json.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "detector/service/backup_api.hpp"
-#include "detector/service/http_client.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/backup_api.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "runtime/backup.hpp"
+#include "runtime/disk/backup.hpp"
 
 namespace tallycast::cli {
 

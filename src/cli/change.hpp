@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "detector/ingest/prefix_table.hpp"
-#include "detector/service/node_name.hpp"
+#include "detector/config/node_name.hpp"
+#include "detector/prefixes/prefix_table.hpp"
 
 namespace tallycast::cli {
 

@@ -5,8 +5,8 @@
 
 #include <map>
 
-#include "detector/service/node_name.hpp"
-#include "runtime/host_port.hpp"
+#include "detector/config/node_name.hpp"
+#include "runtime/config/host_port.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -1,7 +1,7 @@
 // Ports and folders that a cluster file gives out twice, so that whichever node starts second would exit.
 #pragma once
 
-#include "detector/service/settings.hpp"
+#include "detector/config/settings.hpp"
 
 namespace tallycast::cli {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <sstream>
 
-#include "runtime/cluster_file.hpp"
-#include "runtime/host_port.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/host_port.hpp"
 
 namespace tallycast::cli {
 

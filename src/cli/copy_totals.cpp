@@ -6,11 +6,11 @@
 #include <memory>
 #include <thread>
 
-#include "detector/act/order_store.hpp"
-#include "detector/service/prefix_map.hpp"
+#include "detector/bans/order_store.hpp"
+#include "detector/node/prefix_map.hpp"
 #include "process/ports.hpp"
-#include "runtime/control_register.hpp"
-#include "runtime/holding.hpp"
+#include "runtime/api/control_register.hpp"
+#include "runtime/api/holding.hpp"
 
 namespace tallycast::cli {
 namespace {

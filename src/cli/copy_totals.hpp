@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "runtime/backup.hpp"
+#include "runtime/disk/backup.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/replica.hpp"
 

@@ -11,9 +11,9 @@
 #include "cli/demo_traffic.hpp"
 #include "cli/local_cluster.hpp"
 #include "cli/text_output.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/ingest/text.hpp"
-#include "runtime/sizing.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "detector/prefixes/text.hpp"
+#include "runtime/config/sizing.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "detector/ingest/prefix.hpp"
+#include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::cli {

@@ -6,13 +6,13 @@
 
 #include <algorithm>
 
-#include "detector/act/config.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/service/prefix_api.hpp"
-#include "detector/service/rules_file.hpp"
-#include "protocol/fast/view.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/cluster_file_section.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/node/prefix_api.hpp"
+#include "detector/policy/config.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "protocol/fast/signal/view.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -8,8 +8,8 @@
 #include <string>
 #include <string_view>
 
-#include "detector/ingest/prefix_list.hpp"
-#include "detector/service/settings.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/prefixes/prefix_list.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {

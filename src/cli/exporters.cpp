@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "cli/text_output.hpp"
-#include "detector/service/exporter_owners.hpp"
-#include "detector/service/http_client.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/exporter_owners.hpp"
 
 namespace tallycast::cli {
 namespace {

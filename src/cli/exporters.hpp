@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "detector/service/json.hpp"
+#include "detector/config/json.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "detector/service/prefix_api.hpp"
+#include "detector/node/prefix_api.hpp"
 
 namespace tallycast::cli {
 namespace {

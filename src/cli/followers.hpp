@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "detector/service/http_client.hpp"
+#include "detector/http/http_client.hpp"
 
 namespace tallycast::cli {
 

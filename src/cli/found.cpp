@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <thread>
 
-#include "detector/service/http_client.hpp"
-#include "runtime/folder.hpp"
-#include "runtime/founding.hpp"
+#include "detector/http/http_client.hpp"
+#include "runtime/disk/folder.hpp"
+#include "runtime/disk/founding.hpp"
 
 namespace tallycast::cli {
 namespace {

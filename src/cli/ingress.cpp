@@ -8,11 +8,11 @@
 #include <algorithm>
 
 #include "cli/deployment.hpp"
-#include "detector/service/rules_file.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/cluster_file_section.hpp"
-#include "runtime/folder.hpp"
-#include "runtime/host_port.hpp"
+#include "detector/config/rules_file.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -5,14 +5,14 @@
 
 #include <set>
 
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/ingest/text.hpp"
-#include "detector/service/http_client.hpp"
-#include "detector/service/rules_file.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/founding.hpp"
-#include "runtime/host_port.hpp"
-#include "runtime/sizing.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "detector/prefixes/text.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/config/sizing.hpp"
+#include "runtime/disk/founding.hpp"
 
 namespace tallycast::cli {
 namespace {

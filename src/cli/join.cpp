@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "cli/deployment.hpp"
-#include "detector/service/apply/follower.hpp"
-#include "detector/service/apply/join_api.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/cluster_file_section.hpp"
-#include "runtime/host_port.hpp"
+#include "detector/node/apply/follower.hpp"
+#include "detector/node/apply/join_api.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+#include "runtime/config/host_port.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -6,9 +6,9 @@
 #include <map>
 
 #include "cli/text_output.hpp"
-#include "detector/detect/advice.hpp"
-#include "detector/service/configuration.hpp"
-#include "detector/service/prefix_api.hpp"
+#include "detector/alerts/advice.hpp"
+#include "detector/node/configuration.hpp"
+#include "detector/node/prefix_api.hpp"
 
 namespace tallycast::cli {
 namespace {

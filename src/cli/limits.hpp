@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "detector/service/json.hpp"
-#include "detector/service/settings.hpp"
+#include "detector/config/json.hpp"
+#include "detector/config/settings.hpp"
 
 namespace tallycast::cli {
 

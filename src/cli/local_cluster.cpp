@@ -5,9 +5,9 @@
 #include <fstream>
 #include <iostream>
 
-#include "detector/service/health.hpp"
-#include "detector/service/inputs.hpp"
-#include "runtime/cluster_file.hpp"
+#include "detector/node/inputs.hpp"
+#include "detector/node/reports/health.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {

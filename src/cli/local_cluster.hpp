@@ -9,12 +9,12 @@
 #include <vector>
 
 #include "cli/local_plan.hpp"
-#include "detector/service/http_client.hpp"
-#include "detector/service/settings.hpp"
-#include "detector/service/signals.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/signals.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
-#include "runtime/folder.hpp"
+#include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
 

@@ -11,15 +11,15 @@
 #include <utility>
 
 #include "cli/stopped.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/ingest/source.hpp"
-#include "detector/service/node_name.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/cluster_file_section.hpp"
-#include "runtime/folder.hpp"
-#include "runtime/founding.hpp"
-#include "runtime/host_port.hpp"
-#include "runtime/sizing.hpp"
+#include "detector/config/node_name.hpp"
+#include "detector/inputs/source.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/config/sizing.hpp"
+#include "runtime/disk/folder.hpp"
+#include "runtime/disk/founding.hpp"
 
 namespace tallycast::cli {
 namespace {

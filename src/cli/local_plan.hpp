@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "cli/deployment.hpp"
-#include "detector/service/settings.hpp"
+#include "detector/config/settings.hpp"
 #include "process/ports.hpp"
 
 namespace tallycast::cli {

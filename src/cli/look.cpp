@@ -9,10 +9,10 @@
 #include "cli/attack_text.hpp"
 #include "cli/exporters.hpp"
 #include "cli/text_output.hpp"
-#include "detector/service/attacks_api.hpp"
-#include "detector/service/health.hpp"
-#include "detector/service/settings.hpp"
-#include "runtime/cluster_file.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/node/attacks/attacks_api.hpp"
+#include "detector/node/reports/health.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -22,12 +22,12 @@
 #include "cli/renumber.hpp"
 #include "cli/reshard.hpp"
 #include "cli/restore.hpp"
-#include "detector/act/command.hpp"
-#include "detector/act/exabgp_bridge.hpp"
-#include "detector/ingest/text.hpp"
-#include "detector/service/detection.hpp"
-#include "detector/service/node_service.hpp"
-#include "runtime/cluster_file.hpp"
+#include "detector/bans/command.hpp"
+#include "detector/node/detection.hpp"
+#include "detector/node/node_service.hpp"
+#include "detector/prefixes/text.hpp"
+#include "detector/routes/exabgp_bridge.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
 namespace {

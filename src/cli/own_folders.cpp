@@ -6,8 +6,8 @@
 #include <map>
 #include <set>
 
-#include "protocol/shards/shard_map.hpp"
-#include "protocol/witness/folder_reader.hpp"
+#include "protocol/exact/shards/shard_map.hpp"
+#include "protocol/exact/witness/folder_reader.hpp"
 
 namespace tallycast::cli {
 namespace {

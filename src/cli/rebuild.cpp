@@ -8,9 +8,9 @@
 
 #include "cli/deployment.hpp"
 #include "cli/stopped.hpp"
-#include "detector/ingest/prefix_table.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/host_port.hpp"
+#include "detector/prefixes/prefix_table.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/host_port.hpp"
 
 namespace tallycast::cli {
 

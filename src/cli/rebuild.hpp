@@ -8,7 +8,7 @@
 
 #include "cli/cluster_document.hpp"
 #include "cli/copy_totals.hpp"
-#include "runtime/folder.hpp"
+#include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
 

@@ -7,11 +7,11 @@
 #include "cli/deployment.hpp"
 #include "cli/followers.hpp"
 #include "cli/rebuild.hpp"
-#include "detector/act/old_orders.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/service/prefix_api.hpp"
-#include "detector/service/prefix_map.hpp"
-#include "detector/service/rules_file.hpp"
+#include "detector/bans/old_orders.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/node/prefix_api.hpp"
+#include "detector/node/prefix_map.hpp"
+#include "detector/prefixes/prefix_file.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "cli/rebuild.hpp"
-#include "detector/ingest/prefix_list.hpp"
+#include "detector/prefixes/prefix_list.hpp"
 
 namespace tallycast::cli {
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "detector/act/old_orders.hpp"
-#include "detector/service/prefix_map.hpp"
-#include "runtime/holding.hpp"
+#include "detector/bans/old_orders.hpp"
+#include "detector/node/prefix_map.hpp"
+#include "runtime/api/holding.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -10,11 +10,11 @@
 
 #include "cli/backup.hpp"
 #include "cli/copy_totals.hpp"
-#include "detector/service/backup_api.hpp"
-#include "detector/service/http_client.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/backup_api.hpp"
 #include "process/child.hpp"
-#include "runtime/folder.hpp"
-#include "runtime/host_port.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
 namespace {

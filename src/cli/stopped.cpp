@@ -5,9 +5,9 @@
 
 #include <algorithm>
 
-#include "detector/service/http_client.hpp"
-#include "runtime/host_port.hpp"
-#include "runtime/port_probe.hpp"
+#include "detector/http/http_client.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
 namespace {

@@ -1,7 +1,7 @@
 // Making sure that a cluster does not run, before its files or folders are changed.
 #pragma once
 
-#include "detector/service/settings.hpp"
+#include "detector/config/settings.hpp"
 
 namespace tallycast::cli {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "detector/service/node_name.hpp"
+#include "detector/config/node_name.hpp"
 
 namespace tallycast::cli {
 

@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "detector/service/figures.hpp"
-#include "detector/service/json.hpp"
+#include "detector/config/json.hpp"
+#include "detector/node/reports/figures.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::cli {

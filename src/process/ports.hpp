@@ -6,7 +6,7 @@
 #include <set>
 #include <string>
 
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::process {
 

@@ -9,7 +9,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::process {
 

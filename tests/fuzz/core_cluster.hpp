@@ -4,10 +4,10 @@
 #include <deque>
 #include <memory>
 
-#include "protocol/shards/sharded_replica.hpp"
-#include "protocol/switch/switch_machine.hpp"
-#include "protocol/witness/log_file.hpp"
-#include "protocol/witness/witness_machine.hpp"
+#include "protocol/exact/shards/sharded_replica.hpp"
+#include "protocol/exact/witness/log_file.hpp"
+#include "protocol/exact/witness/witness_machine.hpp"
+#include "protocol/fabric/switch/switch_machine.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast::rig {

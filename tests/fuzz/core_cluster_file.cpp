@@ -1,5 +1,5 @@
 // Any text, as a cluster file. It is refused with an Error, or gives a valid cluster.
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 #include "unit/runtime/support.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

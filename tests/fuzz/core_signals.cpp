@@ -1,7 +1,7 @@
 // Any signals and rates, validly signed, into a meter and a detector.
-#include "detector/detect/detector.hpp"
-#include "protocol/fast/lane.hpp"
-#include "protocol/targets/target.hpp"
+#include "detector/alerts/detector.hpp"
+#include "protocol/fast/lane/lane.hpp"
+#include "protocol/fast/signal/target.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,6 +1,6 @@
 // Any text, as a file of prefix changes and as the log of a register. It is read or refused with an Error.
 #include "as_file.hpp"
-#include "detector/ingest/change_file.hpp"
+#include "detector/prefixes/change_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tallycast::ingest;  // NOLINT(google-build-using-namespace)

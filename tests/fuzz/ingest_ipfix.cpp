@@ -2,7 +2,7 @@
 // chooses its port and the pause before it.
 #include <cstdlib>
 
-#include "detector/ingest/ipfix_exporter.hpp"
+#include "detector/inputs/ipfix/ipfix_exporter.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   namespace ingest = tallycast::ingest;

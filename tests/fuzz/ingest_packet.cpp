@@ -1,7 +1,7 @@
 // Any bytes, as a frame of each link type.
 #include <cstdlib>
 
-#include "detector/ingest/packet.hpp"
+#include "detector/packets/packet.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using tallycast::ingest::Link;

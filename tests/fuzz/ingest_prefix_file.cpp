@@ -2,8 +2,8 @@
 #include <cstdlib>
 
 #include "as_file.hpp"
-#include "detector/ingest/matcher.hpp"
-#include "detector/ingest/prefix_file.hpp"
+#include "detector/prefixes/matcher.hpp"
+#include "detector/prefixes/prefix_file.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   namespace ingest = tallycast::ingest;

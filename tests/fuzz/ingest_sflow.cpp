@@ -1,7 +1,7 @@
 // Any bytes, as an sFlow datagram.
 #include <cstdlib>
 
-#include "detector/ingest/sflow.hpp"
+#include "detector/inputs/sflow.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   namespace ingest = tallycast::ingest;

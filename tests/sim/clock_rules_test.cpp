@@ -1,7 +1,7 @@
 // The common clock by itself, with real links and relays and nothing else, so that a test can last for hours.
 #include <gtest/gtest.h>
 
-#include "protocol/fast/relay.hpp"
+#include "protocol/fast/lane/relay.hpp"
 #include "sim/world/host_clocks.hpp"
 #include "sim/world/plan.hpp"
 

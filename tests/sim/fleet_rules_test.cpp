@@ -1,5 +1,5 @@
 // Among many switches and behind leaves, trouble must not multiply the datagrams that caused it.
-#include "protocol/fast/halves.hpp"
+#include "protocol/fast/lane/halves.hpp"
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {

@@ -1,7 +1,7 @@
 // What the seeds have found now and then. The checks of known issues are expected to fail.
 #include <gtest/gtest-spi.h>
 
-#include "protocol/fast/timers.hpp"
+#include "protocol/base/fast_timers.hpp"
 #include "sim/watched.hpp"
 
 namespace tallycast::sim {

@@ -1,6 +1,6 @@
 // What a power cut and damage may make of a log that is written over an earlier one. The mutants folder takes the rules
 // away, one at a time.
-#include "protocol/witness/log_file.hpp"
+#include "protocol/exact/witness/log_file.hpp"
 #include "sim/script.hpp"
 
 namespace tallycast::sim {

@@ -7,11 +7,11 @@
 #include <memory>
 
 #include "fuzz/core_cluster.hpp"
-#include "protocol/aggregator/aggregator_machine.hpp"
-#include "protocol/fast/view.hpp"
-#include "protocol/serving/sums_machine.hpp"
-#include "protocol/shards/sharded_totals.hpp"
-#include "protocol/tick/division.hpp"
+#include "protocol/exact/serving/sums_machine.hpp"
+#include "protocol/exact/shards/sharded_totals.hpp"
+#include "protocol/fast/ingress/division.hpp"
+#include "protocol/fast/signal/view.hpp"
+#include "protocol/nodes/aggregator_machine.hpp"
 
 namespace tallycast {
 namespace {

@@ -1,7 +1,7 @@
 // The tools for scripts in which replicas take sums.
 #pragma once
 
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/sums/timing.hpp"
 #include "sim/script.hpp"
 
 namespace tallycast::sim {

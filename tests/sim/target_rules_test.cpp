@@ -1,7 +1,7 @@
 // Limits on subjects that are not keys, such as hosts. The mutants folder takes some of their rules away.
 #include <map>
 
-#include "protocol/targets/target_signaller.hpp"
+#include "protocol/fast/ingress/target_signaller.hpp"
 #include "sim/watched.hpp"
 
 namespace tallycast::sim {

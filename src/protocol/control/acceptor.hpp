@@ -9,7 +9,7 @@
 
 #include "protocol/control/cell_store.hpp"
 #include "protocol/control/value_exchange.hpp"
-#include "protocol/state/witnesses.hpp"
+#include "protocol/machine/witnesses.hpp"
 
 namespace tallycast {
 

@@ -4,8 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "protocol/base/invariant.hpp"
 #include "protocol/control/register.hpp"
-#include "protocol/state/invariant.hpp"
 #include "protocol/wire/records.hpp"
 
 namespace tallycast {

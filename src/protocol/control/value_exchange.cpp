@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/control/register.hpp"
-#include "protocol/sync/repair_server.hpp"
+#include "protocol/exact/repair/repair_server.hpp"
 
 namespace tallycast {
 namespace {

@@ -5,11 +5,11 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/base/timers.hpp"
 #include "protocol/control/cell_store.hpp"
-#include "protocol/state/budget.hpp"
-#include "protocol/state/context.hpp"
-#include "protocol/state/timers.hpp"
-#include "protocol/sync/page_pull.hpp"
+#include "protocol/exact/repair/page_pull.hpp"
+#include "protocol/machine/budget.hpp"
+#include "protocol/machine/context.hpp"
 
 namespace tallycast {
 

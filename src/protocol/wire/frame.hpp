@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "protocol/state/invariant.hpp"
+#include "protocol/base/invariant.hpp"
 #include "protocol/wire/bytes.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/types.hpp"

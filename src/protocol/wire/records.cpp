@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "protocol/state/invariant.hpp"
+#include "protocol/base/invariant.hpp"
 
 namespace tallycast {
 namespace {

@@ -6,9 +6,9 @@
 #include <functional>
 #include <utility>
 
-#include "protocol/state/layout.hpp"
 #include "protocol/wire/bytes.hpp"
 #include "protocol/wire/frame.hpp"
+#include "protocol/wire/layout.hpp"
 
 namespace tallycast {
 

@@ -6,8 +6,8 @@
 #include <iostream>
 
 #include "fuzz/core_cluster.hpp"
-#include "protocol/fast/signal.hpp"
-#include "protocol/rates/frames.hpp"
+#include "protocol/fast/rates/frames.hpp"
+#include "protocol/fast/signal/signal.hpp"
 
 namespace tallycast {
 namespace {

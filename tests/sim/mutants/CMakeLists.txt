@@ -48,7 +48,7 @@ function(mutant name test promise file old new)
                                                   PASS_REGULAR_EXPRESSION "exception with description \"${promise}: ")
 endfunction()
 
-mutant(no_deduplication ADoubledUpdateCountsOnce P1 state/ledger.cpp
+mutant(no_deduplication ADoubledUpdateCountsOnce P1 exact/ledger/ledger.cpp
        "if (header.id.number <= stream.through) {"
        "if (header.id.number <= stream.through) { merge(stream, update.frame.bytes(), now);")
 

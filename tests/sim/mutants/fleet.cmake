@@ -1,16 +1,16 @@
 # Trouble does not multiply datagrams.
-mutant(all_neighbours_fetch ThePagesThatALeafLosesAreFetchedAboutOnce P10 sums/page_sources.cpp "std::bit_width(turn)" "0")
-mutant(pages_not_passed_on ThePagesThatALeafLosesAreFetchedAboutOnce P10 sums/page_sources.cpp
+mutant(all_neighbours_fetch ThePagesThatALeafLosesAreFetchedAboutOnce P10 exact/sums/page_sources.cpp "std::bit_width(turn)" "0")
+mutant(pages_not_passed_on ThePagesThatALeafLosesAreFetchedAboutOnce P10 exact/sums/page_sources.cpp
        "context_->network.send(*leaf, page.bytes());" "")
-mutant(one_neighbour_fetches NeighboursTakeOverFromThoseThatAreDead P10 sums/page_sources.cpp "std::bit_width(turn)"
+mutant(one_neighbour_fetches NeighboursTakeOverFromThoseThatAreDead P10 exact/sums/page_sources.cpp "std::bit_width(turn)"
        "1000 * turn")
-mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/link.cpp "needs_all ? all"
+mutant(rates_from_all_switches AReplicaThatMissesASwitchTakesRatesFromOnlyOneMore P10 fast/lane/link.cpp "needs_all ? all"
        "needs_all || !is_sound_ ? all")
-mutant(idle_switch_is_lossy AnswersThatAreOnlyLateBringNoRepeats P10 fast/link.cpp "switches_[index].asked = now;" "")
-mutant(first_answer_is_a_loss AnswersThatAreOnlyLateBringNoRepeats P10 fast/link.cpp "source.asked != kLongAgo" "true")
-mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 fast/relay.cpp "is_copy && upstream_" "false")
+mutant(idle_switch_is_lossy AnswersThatAreOnlyLateBringNoRepeats P10 fast/lane/link.cpp "switches_[index].asked = now;" "")
+mutant(first_answer_is_a_loss AnswersThatAreOnlyLateBringNoRepeats P10 fast/lane/link.cpp "source.asked != kLongAgo" "true")
+mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 fast/lane/relay.cpp "is_copy && upstream_" "false")
 
 # A meter does without a copy of a signal only while another meter has it.
-mutant(last_switch_halves AnyMeterAndAnySwitchOfALargeClusterMayDieAtOnce P8 fast/halves.cpp "!is_of_both && " "")
-mutant(lone_meter_halved TheLastMeterOfALargeClusterGetsBothCopies P8 fast/halves.cpp "{kEven, kOdd, kBoth}" "{*spared_}")
-mutant(only_copy_halved SignalsThatHaveOnlyOneWayGoToEveryMeter P8 fast/halves.cpp "agrees(replica) && " "")
+mutant(last_switch_halves AnyMeterAndAnySwitchOfALargeClusterMayDieAtOnce P8 fast/lane/halves.cpp "!is_of_both && " "")
+mutant(lone_meter_halved TheLastMeterOfALargeClusterGetsBothCopies P8 fast/lane/halves.cpp "{kEven, kOdd, kBoth}" "{*spared_}")
+mutant(only_copy_halved SignalsThatHaveOnlyOneWayGoToEveryMeter P8 fast/lane/halves.cpp "agrees(replica) && " "")

@@ -1,36 +1,36 @@
 # The meter.
-mutant(copies_count ASignalCountsOnceHoweverOftenItComes P8 rates/reception.cpp "is_new = !frames[label.frame]" "is_new = true")
-mutant(runs_overlap TheTicksOfTwoRunsOfAReplicaNeverOverlap P8 rates/reception.cpp "kMostOverlap = 1500us" "kMostOverlap = 1s")
-mutant(dates_ignored TrafficUnderTheLimitIsNeverFlaggedAsItMoves P8 rates/cells.cpp "const float first = batch.firsts[record];"
+mutant(copies_count ASignalCountsOnceHoweverOftenItComes P8 fast/meter/reception.cpp "is_new = !frames[label.frame]" "is_new = true")
+mutant(runs_overlap TheTicksOfTwoRunsOfAReplicaNeverOverlap P8 fast/meter/reception.cpp "kMostOverlap = 1500us" "kMostOverlap = 1s")
+mutant(dates_ignored TrafficUnderTheLimitIsNeverFlaggedAsItMoves P8 fast/meter/cells.cpp "const float first = batch.firsts[record];"
        "const float first = batch.first_twos[record];")
-mutant(one_page_only TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/cells.cpp "first == last ?" "true ?")
-mutant(short_memory AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate P8 rates/sector.cpp "offset_ - timers::kTooOld -" "offset_ -")
-mutant(rise_waits TheWeakestFloodIsFlaggedWheneverItBegins P8 rates/judge.cpp "!was_over && sight.fullest.share > limit()" "false")
-mutant(gap_keeps_sure_rate NoRateIsCalledSureAfterAGapThatHidAFlood P9 ../detector/detect/outlook.cpp
+mutant(one_page_only TheWeakestFloodIsFlaggedWheneverItBegins P8 fast/meter/cells.cpp "first == last ?" "true ?")
+mutant(short_memory AFloodIsFlaggedThoughHalfOfItsSignalsComeHalfASecondLate P8 fast/meter/sector.cpp "offset_ - timers::kTooOld -" "offset_ -")
+mutant(rise_waits TheWeakestFloodIsFlaggedWheneverItBegins P8 fast/meter/judge.cpp "!was_over && sight.fullest.share > limit()" "false")
+mutant(gap_keeps_sure_rate NoRateIsCalledSureAfterAGapThatHidAFlood P9 ../detector/alerts/outlook.cpp
        "if (health.longest_gap > Duration{}) {" "if (false) {")
-mutant(short_stop_unreported AStopOf25MsDuringAFloodIsReported P9 rates/reception.cpp "kLateTick = 25ms" "kLateTick = 1s")
-mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane.cpp
+mutant(short_stop_unreported AStopOf25MsDuringAFloodIsReported P9 fast/meter/reception.cpp "kLateTick = 25ms" "kLateTick = 1s")
+mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane/lane.cpp
        "status.weaknesses.push_back({\"not_ready\"});" "")
-mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
-edit(old_rates_flag fast/lane.cpp "now - *dated > timers::kTooOld" "false")
-mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/detect/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
-edit(backlog_is_metered rates/reception.cpp "age + error <= timers::kTooOld &&" "")
-mutant(any_queue_is_path AStandingQueueToANodeRaisesNoLateFlag P8 fast/peer_clock.cpp "kLongestPath = 300ms" "kLongestPath = 1h")
-mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/lane.cpp "peak.at - common.error" "peak.at")
-mutant(signals_trust_clock AStandingQueueFromANewNodeRaisesNoLateFlag P8 rates/reception.cpp "age, arrival.common.error" "age")
-mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 rates/reception.cpp
+mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/alerts/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+edit(old_rates_flag fast/lane/lane.cpp "now - *dated > timers::kTooOld" "false")
+mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/alerts/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+edit(backlog_is_metered fast/meter/reception.cpp "age + error <= timers::kTooOld &&" "")
+mutant(any_queue_is_path AStandingQueueToANodeRaisesNoLateFlag P8 fast/signal/peer_clock.cpp "kLongestPath = 300ms" "kLongestPath = 1h")
+mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/lane/lane.cpp "peak.at - common.error" "peak.at")
+mutant(signals_trust_clock AStandingQueueFromANewNodeRaisesNoLateFlag P8 fast/meter/reception.cpp "age, arrival.common.error" "age")
+mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 fast/meter/reception.cpp
        "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")
-mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 rates/reception.cpp "current_to == kNever ?" "current_to == kNever || [&] { double lost = 0; for (auto& one : ingresses_) { lost += one.lost; } return lost > 0.5; }() ?")
-mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 rates/reception.cpp
+mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 fast/meter/reception.cpp "current_to == kNever ?" "current_to == kNever || [&] { double lost = 0; for (auto& one : ingresses_) { lost += one.lost; } return lost > 0.5; }() ?")
+mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 fast/meter/reception.cpp
        "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
-mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 rates/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
-mutant(loss_unreported LossIsReported P9 rates/reception.cpp "ingress.lost += lost;" "")
-edit(loss_unreported rates/reception.cpp "recent_.lost += lost;" "")
-mutant(steady_loss_unreported SteadyLossIsReportedThoughItHasNoBurst P9 rates/reception.cpp "ingress.lost += lost;" "")
-mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 rates/reception.cpp "review.shortfall += cut;" "")
-mutant(lateness_unreported ADelayOfOver30MsIsReported P9 rates/reception.cpp "health.late.add(index);" "")
-mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 rates/reception.cpp "ingress.late.worst(now)" "{}")
-mutant(intervals_are_moments TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 rates/evidence.cpp
+mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 fast/meter/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
+mutant(loss_unreported LossIsReported P9 fast/meter/reception.cpp "ingress.lost += lost;" "")
+edit(loss_unreported fast/meter/reception.cpp "recent_.lost += lost;" "")
+mutant(steady_loss_unreported SteadyLossIsReportedThoughItHasNoBurst P9 fast/meter/reception.cpp "ingress.lost += lost;" "")
+mutant(cuts_unreported CutsThatCouldHideAFloodAreReported P9 fast/meter/reception.cpp "review.shortfall += cut;" "")
+mutant(lateness_unreported ADelayOfOver30MsIsReported P9 fast/meter/reception.cpp "health.late.add(index);" "")
+mutant(stops_unreported ReplicasThatAreStoppedAgainAndAgainSaySo P9 fast/meter/reception.cpp "ingress.late.worst(now)" "{}")
+mutant(intervals_are_moments TrafficThatLeavesAStalledIngressIsNotCountedTwice P8 fast/meter/evidence.cpp
        "end_bin - std::max<std::int64_t>(slice.interval_bins, 1)" "end_bin - 1")
-mutant(collected_at_ticks UnmarkedCountsKeepBothMargins P8 tick/ticker.cpp "host_->has_undated() ?" "false ?")
-mutant(long_stop_unreported NoRateIsCalledSureAfterAStopThatHidAFlood P9 rates/reception.cpp "timers::kTooOld - timers::kRound" "1h")
+mutant(collected_at_ticks UnmarkedCountsKeepBothMargins P8 nodes/ticker.cpp "host_->has_undated() ?" "false ?")
+mutant(long_stop_unreported NoRateIsCalledSureAfterAStopThatHidAFlood P9 fast/meter/reception.cpp "timers::kTooOld - timers::kRound" "1h")

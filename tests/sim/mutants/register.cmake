@@ -8,7 +8,7 @@ mutant(ballots_outlive_restarts ARestartVoidsTheBallotsUnderWay register control
        "Ballot{lives_->all()}," "")
 edit(ballots_outlive_restarts control/acceptor.cpp "proposal.ballot.lives != lives_->all() ||" "")
 mutant(copies_vote ACopyIsNoVote register control/acceptor.cpp ".is_copy = true" ".is_copy = false")
-mutant(votes_unchecked TwoLostDisksLeaveEveryChangeOrNoAnswer register witness/lost_updates.cpp "lacks_cells() ||" "")
+mutant(votes_unchecked TwoLostDisksLeaveEveryChangeOrNoAnswer register exact/witness/lost_updates.cpp "lacks_cells() ||" "")
 mutant(earlier_runs_given_back TwoLostDisksLeaveEveryChangeOrNoAnswer register control/acceptor.cpp
        "seen = taken.mapped().second;" "seen = {};")
 mutant(late_answers_count LateAnswersOfLostDisksFinishNoCall register control/proposer.cpp

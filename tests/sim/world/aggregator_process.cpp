@@ -1,7 +1,7 @@
 #include "sim/world/aggregator_process.hpp"
 
-#include "protocol/aggregator/aggregator_machine.hpp"
-#include "protocol/shards/multiplexer.hpp"
+#include "protocol/exact/shards/multiplexer.hpp"
+#include "protocol/nodes/aggregator_machine.hpp"
 
 namespace tallycast::sim {
 namespace {

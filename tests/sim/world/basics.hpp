@@ -15,7 +15,7 @@
 
 #include "bench/workload/random.hpp"
 #include "bench/workload/scenario.hpp"
-#include "protocol/state/context.hpp"
+#include "protocol/machine/context.hpp"
 
 namespace tallycast::sim {
 

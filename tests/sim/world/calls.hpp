@@ -6,7 +6,7 @@
 #include <map>
 #include <span>
 
-#include "protocol/state/layout.hpp"
+#include "protocol/wire/layout.hpp"
 #include "tallycast/observer.hpp"
 
 namespace tallycast::sim {

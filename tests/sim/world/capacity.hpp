@@ -5,8 +5,8 @@
 
 #include <optional>
 
-#include "runtime/throttle.hpp"
 #include "sim/world/fabric.hpp"
+#include "testing/throttle.hpp"
 
 namespace tallycast::sim {
 

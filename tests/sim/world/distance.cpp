@@ -1,6 +1,6 @@
 #include "sim/world/distance.hpp"
 
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/sums/timing.hpp"
 #include "sim/world/chaos.hpp"
 
 namespace tallycast::sim {

@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/test_hooks.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "sim/world/basics.hpp"
 #include "unit/state/tap.hpp"
 

@@ -1,6 +1,6 @@
 #include "sim/world/flags.hpp"
 
-#include "protocol/state/context.hpp"
+#include "protocol/machine/context.hpp"
 
 namespace tallycast::sim {
 namespace {

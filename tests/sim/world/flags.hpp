@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "detector/detect/detector.hpp"
+#include "detector/alerts/detector.hpp"
 #include "sim/world/world.hpp"
 
 namespace tallycast::sim {

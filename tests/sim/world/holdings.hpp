@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/state/ledger.hpp"
+#include "protocol/exact/ledger/ledger.hpp"
 #include "sim/world/history.hpp"
 
 namespace tallycast::sim {

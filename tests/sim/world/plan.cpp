@@ -1,6 +1,6 @@
 #include "sim/world/plan.hpp"
 
-#include "protocol/state/layout.hpp"
+#include "protocol/wire/layout.hpp"
 
 namespace tallycast::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "detector/detect/alert.hpp"
+#include "detector/alerts/alert.hpp"
 #include "sim/world/capacity.hpp"
 #include "tallycast/cluster.hpp"
 

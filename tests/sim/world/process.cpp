@@ -2,9 +2,9 @@
 
 #include <bit>
 
-#include "protocol/fast/view.hpp"
-#include "protocol/shards/shard_map.hpp"
-#include "protocol/switch/switch_pipeline.hpp"
+#include "protocol/exact/shards/shard_map.hpp"
+#include "protocol/fast/signal/view.hpp"
+#include "protocol/nodes/switch_pipeline.hpp"
 
 namespace tallycast::sim {
 namespace {

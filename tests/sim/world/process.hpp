@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/fast/lane.hpp"
+#include "protocol/fast/lane/lane.hpp"
 #include "sim/world/audit.hpp"
 #include "sim/world/disk.hpp"
 #include "sim/world/thread.hpp"

@@ -1,6 +1,6 @@
 #include "sim/world/replica_process.hpp"
 
-#include "protocol/targets/target_signaller.hpp"
+#include "protocol/fast/ingress/target_signaller.hpp"
 
 namespace tallycast::sim {
 namespace {

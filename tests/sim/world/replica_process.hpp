@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "protocol/shards/sharded_totals.hpp"
-#include "protocol/tick/ticker.hpp"
+#include "protocol/exact/shards/sharded_totals.hpp"
+#include "protocol/nodes/ticker.hpp"
 #include "sim/world/calls.hpp"
 #include "sim/world/flags.hpp"
 #include "sim/world/process.hpp"

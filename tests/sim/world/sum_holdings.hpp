@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "protocol/sums/saved_vector.hpp"
+#include "protocol/exact/sums/saved_vector.hpp"
 #include "sim/world/holdings.hpp"
 
 namespace tallycast::sim {

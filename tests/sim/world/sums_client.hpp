@@ -1,7 +1,7 @@
 // The client of a replica that takes sums, in one shard. It reads through the witnesses, and checks every answer.
 #pragma once
 
-#include "protocol/sums/sums_taker.hpp"
+#include "protocol/exact/replica/sums_taker.hpp"
 #include "sim/world/audit.hpp"
 #include "sim/world/world.hpp"
 

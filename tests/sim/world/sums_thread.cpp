@@ -1,6 +1,6 @@
 #include "sim/world/sums_thread.hpp"
 
-#include "protocol/shards/shard_map.hpp"
+#include "protocol/exact/shards/shard_map.hpp"
 #include "sim/world/sum_holdings.hpp"
 
 namespace tallycast::sim {

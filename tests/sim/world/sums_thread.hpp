@@ -1,7 +1,7 @@
 // A witness's second thread, which may lag or stall while the first runs on.
 #pragma once
 
-#include "protocol/serving/sums_machine.hpp"
+#include "protocol/exact/serving/sums_machine.hpp"
 #include "sim/world/process.hpp"
 
 namespace tallycast::sim {

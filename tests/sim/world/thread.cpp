@@ -1,8 +1,8 @@
 #include "sim/world/thread.hpp"
 
-#include "protocol/fast/timers.hpp"
-#include "protocol/state/timers.hpp"
-#include "protocol/tick/ticker.hpp"
+#include "protocol/base/fast_timers.hpp"
+#include "protocol/base/timers.hpp"
+#include "protocol/nodes/ticker.hpp"
 
 namespace tallycast::sim {
 namespace {

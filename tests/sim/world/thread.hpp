@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/tick/division.hpp"
+#include "protocol/fast/ingress/division.hpp"
 #include "sim/world/world.hpp"
 
 namespace tallycast::sim {

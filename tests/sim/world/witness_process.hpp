@@ -1,7 +1,7 @@
 // A witness: its disk, and its second thread if it serves sums.
 #pragma once
 
-#include "protocol/witness/witness_machine.hpp"
+#include "protocol/exact/witness/witness_machine.hpp"
 #include "sim/world/sums_thread.hpp"
 
 namespace tallycast::sim {

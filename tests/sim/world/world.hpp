@@ -2,10 +2,10 @@
 #pragma once
 
 #include "bench/workload/floods.hpp"
-#include "protocol/fast/view.hpp"
-#include "protocol/shards/shard_map.hpp"
-#include "protocol/state/metrics.hpp"
-#include "protocol/sums/saved_vector.hpp"
+#include "protocol/base/metrics.hpp"
+#include "protocol/exact/shards/shard_map.hpp"
+#include "protocol/exact/sums/saved_vector.hpp"
+#include "protocol/fast/signal/view.hpp"
 #include "sim/world/census.hpp"
 #include "sim/world/fabric.hpp"
 #include "sim/world/history.hpp"

@@ -5,8 +5,8 @@
 
 #include <array>
 
-#include "detector/act/coordinator.hpp"
-#include "detector/act/order_store.hpp"
+#include "detector/bans/coordinator.hpp"
+#include "detector/bans/order_store.hpp"
 #include "unit/act/support.hpp"
 #include "unit/control/memory_register.hpp"
 

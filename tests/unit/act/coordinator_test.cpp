@@ -1,4 +1,4 @@
-#include "detector/act/coordinator.hpp"
+#include "detector/bans/coordinator.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

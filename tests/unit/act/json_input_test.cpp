@@ -1,4 +1,4 @@
-#include "detector/act/json_input.hpp"
+#include "detector/bans/json_input.hpp"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "detector/act/condition.hpp"
+#include "detector/actor/condition.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {

@@ -1,4 +1,4 @@
-#include "detector/act/notifier.hpp"
+#include "detector/actor/notifier.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "detector/act/stored.hpp"
+#include "detector/bans/stored.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {

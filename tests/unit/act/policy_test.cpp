@@ -1,4 +1,4 @@
-#include "detector/act/policy.hpp"
+#include "detector/policy/policy.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,10 +6,10 @@
 #include <ctime>
 #include <random>
 
-#include "detector/act/config.hpp"
-#include "detector/act/docket.hpp"
-#include "detector/act/prefix_search.hpp"
-#include "detector/detect/rule_table.hpp"
+#include "detector/alerts/rule_table.hpp"
+#include "detector/policy/config.hpp"
+#include "detector/policy/prefix_search.hpp"
+#include "detector/proof/docket.hpp"
 #include "unit/act/support.hpp"
 #include "unit/detect/rig.hpp"
 

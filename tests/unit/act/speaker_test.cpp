@@ -1,10 +1,10 @@
-#include "detector/act/speaker.hpp"
+#include "detector/routes/speaker.hpp"
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "detector/act/announcer.hpp"
+#include "detector/routes/announcer.hpp"
 #include "unit/act/support.hpp"
 
 namespace tallycast::act {

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "detector/act/board_file.hpp"
-#include "detector/act/config.hpp"
-#include "detector/act/message.hpp"
-#include "detector/act/old_orders.hpp"
+#include "detector/bans/board_file.hpp"
+#include "detector/bans/message.hpp"
+#include "detector/bans/old_orders.hpp"
+#include "detector/policy/config.hpp"
 #include "unit/act/support.hpp"
 
 namespace tallycast::act {

@@ -15,8 +15,8 @@
 #include <thread>
 #include <vector>
 
-#include "detector/ingest/prefix_table.hpp"
-#include "runtime/descriptor.hpp"
+#include "detector/prefixes/prefix_table.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::act {
 

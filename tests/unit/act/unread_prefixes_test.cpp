@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "detector/act/docket.hpp"
+#include "detector/proof/docket.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {

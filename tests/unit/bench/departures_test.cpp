@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/state/pages.hpp"
+#include "protocol/base/pages.hpp"
 
 namespace tallycast::bench {
 namespace {

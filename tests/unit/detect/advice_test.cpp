@@ -1,5 +1,5 @@
 // Recorded peaks, and the limits that they suggest.
-#include "detector/detect/advice.hpp"
+#include "detector/alerts/advice.hpp"
 
 #include <gtest/gtest.h>
 

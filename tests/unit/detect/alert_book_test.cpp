@@ -1,5 +1,5 @@
 // What an alert adds up from the lists of several meters.
-#include "detector/detect/alert_book.hpp"
+#include "detector/alerts/alert_book.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // The meter's sums, against a reference that keeps every bin.
-#include "protocol/rates/cells.hpp"
+#include "protocol/fast/meter/cells.hpp"
 
 #include <gtest/gtest.h>
 

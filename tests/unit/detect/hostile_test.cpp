@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "protocol/fast/sum_groups.hpp"
+#include "protocol/fast/signal/sum_groups.hpp"
 #include "unit/detect/rig.hpp"
 
 namespace tallycast::detect {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/fast/signaller.hpp"
+#include "protocol/fast/ingress/signaller.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/state/rig.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "protocol/rates/frames.hpp"
+#include "protocol/fast/rates/frames.hpp"
 #include "rig.hpp"
 
 namespace tallycast::detect {

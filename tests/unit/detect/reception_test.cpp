@@ -1,5 +1,5 @@
 // What a meter makes of the times at which signals come.
-#include "protocol/rates/reception.hpp"
+#include "protocol/fast/meter/reception.hpp"
 
 #include <gtest/gtest.h>
 

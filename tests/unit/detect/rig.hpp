@@ -10,8 +10,8 @@
 #include <random>
 #include <vector>
 
-#include "detector/detect/detector.hpp"
-#include "protocol/fast/signal_sink.hpp"
+#include "detector/alerts/detector.hpp"
+#include "protocol/fast/signal/signal_sink.hpp"
 
 namespace tallycast::detect {
 

@@ -4,8 +4,8 @@
 #include <latch>
 #include <set>
 
-#include "protocol/rates/intake.hpp"
-#include "runtime/crew.hpp"
+#include "protocol/fast/meter/intake.hpp"
+#include "runtime/os/crew.hpp"
 #include "unit/detect/rig.hpp"
 
 namespace tallycast::detect {

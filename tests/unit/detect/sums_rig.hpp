@@ -4,7 +4,7 @@
 #include <array>
 #include <deque>
 
-#include "protocol/fast/lane.hpp"
+#include "protocol/fast/lane/lane.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/state/rig.hpp"
 

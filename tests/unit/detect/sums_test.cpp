@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "protocol/rates/frames.hpp"
+#include "protocol/fast/rates/frames.hpp"
 #include "unit/detect/sums_rig.hpp"
 
 namespace tallycast::detect {

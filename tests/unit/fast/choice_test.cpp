@@ -1,5 +1,5 @@
 // The choice of a signal's entries, against a full sort.
-#include "protocol/fast/choice.hpp"
+#include "protocol/fast/ingress/choice.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
 // What an aggregator sends for its rises.
-#include "protocol/fast/rate_sender.hpp"
+#include "protocol/fast/lane/rate_sender.hpp"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "protocol/rates/frames.hpp"
+#include "protocol/fast/rates/frames.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,12 +1,12 @@
 // What a signal holds, and how a relay copies it.
-#include "protocol/fast/signaller.hpp"
+#include "protocol/fast/ingress/signaller.hpp"
 
 #include <gtest/gtest.h>
 
 #include <cmath>
 #include <map>
 
-#include "protocol/fast/relay.hpp"
+#include "protocol/fast/lane/relay.hpp"
 #include "tallycast/rates.hpp"
 #include "unit/state/rig.hpp"
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "protocol/targets/lent_keys.hpp"
-#include "protocol/targets/target_adder.hpp"
+#include "protocol/fast/ingress/lent_keys.hpp"
+#include "protocol/fast/ingress/target_adder.hpp"
 
 namespace tallycast {
 namespace {

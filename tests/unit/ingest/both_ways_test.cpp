@@ -1,5 +1,5 @@
 // Routers that sample in one direction or both, in simulated time. All shares are of the true traffic.
-#include "detector/ingest/both_ways.hpp"
+#include "detector/inputs/both_ways.hpp"
 
 #include <random>
 

@@ -1,8 +1,8 @@
-#include "detector/ingest/change_file.hpp"
+#include "detector/prefixes/change_file.hpp"
 
 #include <fmt/format.h>
 
-#include "detector/ingest/text.hpp"
+#include "detector/prefixes/text.hpp"
 #include "fixtures.hpp"
 
 namespace tallycast::ingest {

@@ -1,9 +1,9 @@
 // What a replica counts before its prefixes are confirmed.
-#include "detector/ingest/early_traffic.hpp"
+#include "detector/inputs/early_traffic.hpp"
 
 #include <gmock/gmock.h>
 
-#include "detector/ingest/matcher.hpp"
+#include "detector/prefixes/matcher.hpp"
 #include "unit/ingest/fixtures.hpp"
 
 namespace tallycast::ingest {

@@ -1,9 +1,9 @@
 // Steady traffic through exporters and paths that delay it, in simulated time. Rates are in units of the true one.
-#include "detector/ingest/exporter_clock.hpp"
+#include "detector/inputs/exporter_clock.hpp"
 
 #include <random>
 
-#include "detector/ingest/exporter_hold.hpp"
+#include "detector/inputs/exporter_hold.hpp"
 #include "fixtures.hpp"
 
 namespace tallycast::ingest {

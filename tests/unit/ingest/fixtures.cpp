@@ -7,7 +7,7 @@
 #include <fstream>
 #include <thread>
 
-#include "detector/ingest/prefix_file.hpp"
+#include "detector/prefixes/prefix_file.hpp"
 
 namespace tallycast::ingest {
 namespace {

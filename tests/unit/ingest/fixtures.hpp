@@ -14,9 +14,9 @@
 #include <string_view>
 #include <vector>
 
-#include "detector/ingest/prefix_table.hpp"
-#include "detector/ingest/source.hpp"
-#include "detector/ingest/tally.hpp"
+#include "detector/inputs/source.hpp"
+#include "detector/inputs/tally.hpp"
+#include "detector/prefixes/prefix_table.hpp"
 
 namespace tallycast {
 inline std::ostream& operator<<(std::ostream& out, const Counts& counts) {

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "detector/ingest/ipfix.hpp"
+#include "detector/inputs/ipfix/ipfix.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::ingest {

@@ -11,7 +11,7 @@
 
 #include "fixtures.hpp"
 #include "process/child.hpp"
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {

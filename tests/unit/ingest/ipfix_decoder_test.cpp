@@ -1,4 +1,4 @@
-#include "detector/ingest/ipfix_decoder.hpp"
+#include "detector/inputs/ipfix/ipfix_decoder.hpp"
 
 #include "fixtures.hpp"
 #include "flow_router.hpp"

@@ -1,4 +1,4 @@
-#include "detector/ingest/ipfix_exporter.hpp"
+#include "detector/inputs/ipfix/ipfix_exporter.hpp"
 
 #include <random>
 

@@ -1,4 +1,4 @@
-#include "detector/ingest/matcher.hpp"
+#include "detector/prefixes/matcher.hpp"
 
 #include <random>
 #include <set>

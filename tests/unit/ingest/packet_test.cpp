@@ -1,4 +1,4 @@
-#include "detector/ingest/packet.hpp"
+#include "detector/packets/packet.hpp"
 
 #include "fixtures.hpp"
 

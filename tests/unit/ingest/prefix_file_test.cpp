@@ -1,4 +1,4 @@
-#include "detector/ingest/prefix_file.hpp"
+#include "detector/prefixes/prefix_file.hpp"
 
 #include <zlib.h>
 

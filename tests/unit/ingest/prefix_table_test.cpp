@@ -1,4 +1,4 @@
-#include "detector/ingest/key_log.hpp"
+#include "detector/prefixes/key_log.hpp"
 #include "fixtures.hpp"
 #include "tallycast/cluster.hpp"
 

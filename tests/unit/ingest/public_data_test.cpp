@@ -7,10 +7,10 @@
 #include <fstream>
 #include <set>
 
-#include "detector/ingest/ipfix_decoder.hpp"
-#include "detector/ingest/prefix_file.hpp"
-#include "detector/ingest/sflow.hpp"
-#include "detector/ingest/text.hpp"
+#include "detector/inputs/ipfix/ipfix_decoder.hpp"
+#include "detector/inputs/sflow.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "detector/prefixes/text.hpp"
 #include "fixtures.hpp"
 
 namespace tallycast::ingest {

@@ -1,4 +1,4 @@
-#include "detector/ingest/sflow.hpp"
+#include "detector/inputs/sflow.hpp"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -9,7 +9,7 @@
 #include "fixtures.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::ingest {
 namespace {

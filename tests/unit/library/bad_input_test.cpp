@@ -1,6 +1,6 @@
 // Running nodes, given bad datagrams, arguments and files.
 #include "protocol/wire/records.hpp"
-#include "runtime/udp.hpp"
+#include "runtime/net/udp.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {

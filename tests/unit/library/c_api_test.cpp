@@ -1,7 +1,7 @@
 #include <cstdlib>
 #include <thread>
 
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 #include "tallycast/tallycast.h"
 #include "unit/library/fixture.hpp"
 

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "c/key_news.hpp"
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 #include "tallycast/file_limits.hpp"
 #include "unit/library/fixture.hpp"
 

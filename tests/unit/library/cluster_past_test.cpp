@@ -4,8 +4,8 @@
 #include <fstream>
 
 #include "protocol/wire/records.hpp"
-#include "runtime/cluster_file.hpp"
-#include "runtime/test_hooks.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "tallycast/tallycast.h"
 #include "unit/library/folders.hpp"
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <set>
 
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/tallycast.h"
 #include "unit/library/fixture.hpp"

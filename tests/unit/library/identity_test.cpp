@@ -1,7 +1,7 @@
 // Folders and frames of another cluster, and folders that have lost what was saved.
 #include "protocol/wire/frame_cipher.hpp"
 #include "protocol/wire/records.hpp"
-#include "runtime/udp.hpp"
+#include "runtime/net/udp.hpp"
 #include "unit/library/folders.hpp"
 
 namespace tallycast {

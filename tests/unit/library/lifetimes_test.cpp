@@ -1,7 +1,7 @@
 // What dies first, what is left empty, and what happens during a stop.
 #include <thread>
 
-#include "runtime/test_hooks.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {

@@ -1,5 +1,5 @@
 // Two folders that are lost together, and folders that are emptied under running witnesses.
-#include "runtime/test_hooks.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/folders.hpp"
 

@@ -1,6 +1,6 @@
 // Data folders that earlier releases wrote. Every release must open them: fix the code, never the files.
 #include "protocol/wire/records.hpp"
-#include "runtime/control_register.hpp"
+#include "runtime/api/control_register.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {

@@ -2,10 +2,10 @@
 #include <atomic>
 #include <thread>
 
-#include "protocol/state/layout.hpp"
-#include "runtime/control_register.hpp"
-#include "runtime/mark_file.hpp"
-#include "runtime/test_hooks.hpp"
+#include "protocol/wire/layout.hpp"
+#include "runtime/api/control_register.hpp"
+#include "runtime/disk/mark_file.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {

@@ -1,8 +1,8 @@
 // The register, on real sockets, threads and disks.
 #include <thread>
 
-#include "runtime/control_register.hpp"
-#include "runtime/test_hooks.hpp"
+#include "runtime/api/control_register.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "unit/library/folders.hpp"
 
 namespace tallycast {

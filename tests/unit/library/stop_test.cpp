@@ -1,5 +1,5 @@
 // Stopping a replica, and what becomes of each publish.
-#include "runtime/test_hooks.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {

@@ -1,7 +1,7 @@
 // Replicas that take sums, as an application uses them.
 #include <thread>
 
-#include "runtime/test_hooks.hpp"
+#include "runtime/os/test_hooks.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/fixture.hpp"
 

@@ -1,5 +1,5 @@
 // The gatherer against a plain map.
-#include "protocol/tick/gatherer.hpp"
+#include "protocol/fast/ingress/gatherer.hpp"
 
 #include <gtest/gtest.h>
 

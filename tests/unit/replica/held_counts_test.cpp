@@ -1,5 +1,5 @@
 // The table of held counts against a plain map.
-#include "protocol/replica/held_counts.hpp"
+#include "protocol/exact/replica/held_counts.hpp"
 
 #include <gtest/gtest.h>
 

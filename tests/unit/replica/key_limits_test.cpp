@@ -1,5 +1,5 @@
 // The limits by which a replica weighs its entries.
-#include "protocol/fast/key_limits.hpp"
+#include "protocol/fast/signal/key_limits.hpp"
 
 #include <gtest/gtest.h>
 

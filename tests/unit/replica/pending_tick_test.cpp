@@ -1,5 +1,5 @@
 // What a tick's frames carry when there is not room for everything.
-#include "protocol/replica/pending_tick.hpp"
+#include "protocol/exact/replica/pending_tick.hpp"
 
 #include <gtest/gtest.h>
 

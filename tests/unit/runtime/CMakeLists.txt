@@ -1,1 +1,1 @@
-tallycast_test(runtime_test tallycast_process tallycast_library)
+tallycast_test(runtime_test tallycast_process tallycast_testing)

@@ -3,7 +3,7 @@
 #include <ctime>
 #include <utility>
 
-#include "runtime/host_clock.hpp"
+#include "runtime/os/host_clock.hpp"
 
 namespace tallycast {
 namespace {

@@ -1,5 +1,5 @@
 // A witness's files.
-#include "runtime/file_disk.hpp"
+#include "runtime/disk/file_disk.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>

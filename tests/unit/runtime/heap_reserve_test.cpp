@@ -1,4 +1,4 @@
-#include "runtime/heap_reserve.hpp"
+#include "runtime/os/heap_reserve.hpp"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

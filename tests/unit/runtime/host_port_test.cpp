@@ -1,4 +1,4 @@
-#include "runtime/host_port.hpp"
+#include "runtime/config/host_port.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // The damage done on purpose, against what was asked for.
-#include "runtime/impairer.hpp"
+#include "testing/impairer.hpp"
 
 #include <gtest/gtest.h>
 
@@ -46,16 +46,19 @@ Outcome impair(const Impairment& impairment) {
       Writer{train}(number);
     }
     for (const NodeId from : {rig::kSwitch, rig::witness(0)}) {
-      impairer.take({from, train, 8}, now);
+      impairer.take({from, train, 8}, now, 0);
     }
-    impairer.release(now, [&](const Delivery& delivery) {
-      delivery.for_each([&](Bytes datagram) {
-        const std::uint64_t number = parse<std::uint64_t>(datagram).value();
-        if (delivery.from == rig::kSwitch) {
-          outcome.copies.at(number).emplace_back(kStep * (step - (number / kPerTrain)));
-        }
-      });
-    });
+    impairer.release(
+        now,
+        [&](const Delivery& delivery) {
+          delivery.for_each([&](Bytes datagram) {
+            const std::uint64_t number = parse<std::uint64_t>(datagram).value();
+            if (delivery.from == rig::kSwitch) {
+              outcome.copies.at(number).emplace_back(kStep * (step - (number / kPerTrain)));
+            }
+          });
+        },
+        0);
   }
   impairer.report(outcome.metrics);
   return outcome;
@@ -156,7 +159,7 @@ TEST(Impairer, SendingThreadsShareOneThrottle) {
   const Cluster cluster = rig::on_loopback(rig::small_cluster(), ports);
   const Socket from(cluster, rig::kSwitch);
   const Socket to(cluster, rig::replica(0));
-  from.impairer().throttle(2000);
+  Impairer::of(from).throttle(2000);
   const auto send = [&](Outbox& outbox) {
     for (int count = 0; count < 5000; ++count) {
       outbox.add(rig::replica(0), Buffer(8));
@@ -172,7 +175,7 @@ TEST(Impairer, SendingThreadsShareOneThrottle) {
   const double seconds = std::chrono::duration<double>(Clock::now() - begin).count();
 
   Metrics metrics;
-  from.impairer().report(metrics);
+  Impairer::of(from).report(metrics);
   const std::uint64_t passed = from.datagrams_sent() - metrics.impaired_datagrams;
   EXPECT_EQ(from.datagrams_sent(), 10'000U);
   EXPECT_GE(passed, 11U);

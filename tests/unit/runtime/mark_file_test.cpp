@@ -1,5 +1,5 @@
 // What a replica finds in its file of marks.
-#include "runtime/mark_file.hpp"
+#include "runtime/disk/mark_file.hpp"
 
 #include <gmock/gmock.h>
 

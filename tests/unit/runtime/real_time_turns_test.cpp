@@ -1,4 +1,4 @@
-#include "runtime/real_time_turns.hpp"
+#include "runtime/os/real_time_turns.hpp"
 
 #include <gtest/gtest.h>
 #include <sched.h>

@@ -1,8 +1,9 @@
 // What a delay does to a thread's waiting and receiving.
-#include "runtime/receiver.hpp"
+#include "runtime/net/receiver.hpp"
 
 #include <gtest/gtest.h>
 
+#include "testing/impairer.hpp"
 #include "unit/runtime/support.hpp"
 
 namespace tallycast {
@@ -14,7 +15,7 @@ constexpr Duration kDelay = 30ms;
 
 class Delayed : public testing::Test {
  protected:
-  Delayed() { to.impairer().impair({.delay = kDelay}); }
+  Delayed() { Impairer::of(to).impair({.delay = kDelay}); }
 
   /// Returns a time before the sending.
   Time send(Kind kind) {

@@ -1,4 +1,4 @@
-#include "runtime/sizing.hpp"
+#include "runtime/config/sizing.hpp"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "process/ports.hpp"
-#include "runtime/descriptor.hpp"
+#include "runtime/os/descriptor.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast::rig {

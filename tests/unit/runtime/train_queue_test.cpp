@@ -1,5 +1,5 @@
 // The queue of trains between a node's two threads.
-#include "runtime/train_queue.hpp"
+#include "runtime/net/train_queue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 // Sockets, trains and the egress buffer, on loopback.
-#include "runtime/udp.hpp"
+#include "runtime/net/udp.hpp"
 
 #include <gmock/gmock.h>
 
-#include "runtime/egress.hpp"
+#include "runtime/net/egress.hpp"
 #include "unit/runtime/own_network.hpp"
 #include "unit/runtime/support.hpp"
 

@@ -1,4 +1,4 @@
-#include "runtime/waiters.hpp"
+#include "runtime/os/waiters.hpp"
 
 #include <gtest/gtest.h>
 

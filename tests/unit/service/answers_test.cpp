@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "detector/service/counts_api.hpp"
-#include "detector/service/health.hpp"
-#include "detector/service/node_report.hpp"
-#include "detector/service/outlook.hpp"
+#include "detector/node/counts_api.hpp"
+#include "detector/node/reports/health.hpp"
+#include "detector/node/reports/node_report.hpp"
+#include "detector/node/reports/outlook.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <random>
 
-#include "detector/service/apply/follower.hpp"
-#include "detector/service/apply/table_difference.hpp"
+#include "detector/node/apply/follower.hpp"
+#include "detector/node/apply/table_difference.hpp"
 #include "unit/control/memory_register.hpp"
 
 namespace tallycast::service {

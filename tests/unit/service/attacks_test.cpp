@@ -5,9 +5,9 @@
 
 #include <fstream>
 
-#include "detector/service/agenda.hpp"
-#include "detector/service/attack_history.hpp"
-#include "detector/service/flood_board.hpp"
+#include "detector/node/attacks/agenda.hpp"
+#include "detector/node/attacks/attack_history.hpp"
+#include "detector/node/reports/flood_board.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -1,10 +1,10 @@
-#include "detector/service/capture_start.hpp"
+#include "detector/node/capture_start.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {

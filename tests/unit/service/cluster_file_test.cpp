@@ -1,4 +1,4 @@
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

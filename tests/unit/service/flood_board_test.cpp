@@ -1,5 +1,5 @@
 // Which floods a full board keeps.
-#include "detector/service/flood_board.hpp"
+#include "detector/node/reports/flood_board.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "detector/service/http_client.hpp"
+#include "detector/http/http_client.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,8 +6,8 @@
 
 #include <thread>
 
-#include "runtime/descriptor.hpp"
-#include "runtime/host_port.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/os/descriptor.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -4,9 +4,9 @@
 #include <latch>
 #include <thread>
 
-#include "detector/service/call_signature.hpp"
-#include "detector/service/connections.hpp"
-#include "detector/service/shared_run.hpp"
+#include "detector/http/call_signature.hpp"
+#include "detector/http/connections.hpp"
+#include "detector/node/shared_run.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -1,4 +1,4 @@
-#include "detector/service/inputs.hpp"
+#include "detector/node/inputs.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,5 +1,5 @@
 // Whom an actor bans, from the ingresses' samplers to its verdicts, in simulated time.
-#include "detector/act/inquiry.hpp"
+#include "detector/proof/inquiry.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,8 +8,8 @@
 #include <random>
 #include <ranges>
 
-#include "detector/act/docket.hpp"
-#include "detector/service/canvass.hpp"
+#include "detector/node/attacks/canvass.hpp"
+#include "detector/proof/docket.hpp"
 
 namespace tallycast::act {
 namespace {

@@ -1,5 +1,5 @@
 // One router that sends to two replicas, in simulated time.
-#include "detector/service/ownership.hpp"
+#include "detector/node/ownership.hpp"
 
 #include <gtest/gtest.h>
 

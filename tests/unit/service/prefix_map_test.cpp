@@ -1,11 +1,11 @@
-#include "detector/service/prefix_map.hpp"
+#include "detector/node/prefix_map.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
 #include "../control/memory_register.hpp"
-#include "runtime/cluster_file.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {

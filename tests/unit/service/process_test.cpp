@@ -8,7 +8,7 @@
 
 #include "process/child.hpp"
 #include "process/ports.hpp"
-#include "runtime/host_port.hpp"
+#include "runtime/config/host_port.hpp"
 
 namespace tallycast::process {
 namespace {

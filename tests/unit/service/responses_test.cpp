@@ -1,8 +1,8 @@
 // Responses for each customer: from the rules file to verdicts, and from orders and verdicts to routes.
 #include <gmock/gmock.h>
 
-#include "detector/act/docket.hpp"
-#include "detector/service/rules_file.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/proof/docket.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {

@@ -7,10 +7,10 @@
 #include <deque>
 #include <random>
 
-#include "detector/act/docket.hpp"
-#include "detector/ingest/ipfix_exporter.hpp"
-#include "detector/ingest/sflow_exporter.hpp"
-#include "detector/service/sample_exchange.hpp"
+#include "detector/inputs/ipfix/ipfix_exporter.hpp"
+#include "detector/inputs/sflow/sflow_exporter.hpp"
+#include "detector/node/attacks/sample_exchange.hpp"
+#include "detector/proof/docket.hpp"
 #include "unit/act/actors.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/ingest/flow_router.hpp"

@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
-#include "detector/act/docket.hpp"
-#include "detector/ingest/tally.hpp"
-#include "detector/service/rules_file.hpp"
-#include "detector/service/sample_exchange.hpp"
-#include "protocol/targets/target_adder.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/inputs/tally.hpp"
+#include "detector/node/attacks/sample_exchange.hpp"
+#include "detector/proof/docket.hpp"
+#include "protocol/fast/ingress/target_adder.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -1,7 +1,7 @@
 // Input that a correct peer on a steady clock never sends.
 #include <gtest/gtest.h>
 
-#include "protocol/sync/follower.hpp"
+#include "protocol/exact/repair/follower.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

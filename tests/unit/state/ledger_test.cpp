@@ -1,5 +1,5 @@
 // The ledger and its images.
-#include "protocol/state/ledger.hpp"
+#include "protocol/exact/ledger/ledger.hpp"
 
 #include <gtest/gtest.h>
 

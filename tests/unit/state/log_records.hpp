@@ -1,7 +1,7 @@
 // For tests that forge or inspect a witness's log.
 #pragma once
 
-#include "protocol/witness/log_file.hpp"
+#include "protocol/exact/witness/log_file.hpp"
 
 namespace tallycast {
 

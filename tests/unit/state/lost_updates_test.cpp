@@ -1,5 +1,5 @@
 // How long a witness waits for what may be lost.
-#include "protocol/witness/lost_updates.hpp"
+#include "protocol/exact/witness/lost_updates.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // The ring of recent bodies.
-#include "protocol/state/retained.hpp"
+#include "protocol/exact/ledger/retained.hpp"
 
 #include <gtest/gtest.h>
 

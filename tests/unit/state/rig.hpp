@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/state/context.hpp"
-#include "protocol/state/image.hpp"
-#include "protocol/state/ledger.hpp"
+#include "protocol/exact/ledger/image.hpp"
+#include "protocol/exact/ledger/ledger.hpp"
+#include "protocol/machine/context.hpp"
 #include "unit/state/tap.hpp"
 
 namespace tallycast::rig {

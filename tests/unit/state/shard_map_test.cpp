@@ -1,5 +1,5 @@
 // The division of keys, topics and nodes among shards.
-#include "protocol/shards/shard_map.hpp"
+#include "protocol/exact/shards/shard_map.hpp"
 
 #include <gmock/gmock.h>
 

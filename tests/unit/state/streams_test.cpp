@@ -1,5 +1,5 @@
 // Vectors, their short form in receipts, and the counting of witnesses.
-#include "protocol/state/streams.hpp"
+#include "protocol/exact/ledger/streams.hpp"
 
 #include <gtest/gtest.h>
 

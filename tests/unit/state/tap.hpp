@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "protocol/state/layout.hpp"
 #include "protocol/wire/frame_cipher.hpp"
+#include "protocol/wire/layout.hpp"
 
 namespace tallycast::rig {
 

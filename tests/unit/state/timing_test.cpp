@@ -3,8 +3,8 @@
 
 #include <utility>
 
-#include "protocol/state/budget.hpp"
-#include "protocol/state/publisher_clock.hpp"
+#include "protocol/exact/ledger/publisher_clock.hpp"
+#include "protocol/machine/budget.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,5 +1,5 @@
 // Totals against a plain map.
-#include "protocol/state/totals.hpp"
+#include "protocol/exact/ledger/totals.hpp"
 
 #include <gtest/gtest.h>
 

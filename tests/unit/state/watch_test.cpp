@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "protocol/state/totals.hpp"
+#include "protocol/exact/ledger/totals.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

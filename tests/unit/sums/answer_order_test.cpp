@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "protocol/sums/reads.hpp"
+#include "protocol/exact/sums/reads.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

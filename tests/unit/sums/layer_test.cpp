@@ -1,4 +1,4 @@
-#include "protocol/serving/layer.hpp"
+#include "protocol/exact/serving/layer.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 // Which queries a witness answers without waking its second thread.
 #include <gtest/gtest.h>
 
-#include "protocol/serving/sums_machine.hpp"
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/serving/sums_machine.hpp"
+#include "protocol/exact/sums/timing.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,9 +1,9 @@
 // The pace at which a replica folds its rollups.
-#include "protocol/sums/rolled_totals.hpp"
+#include "protocol/exact/sums/rolled_totals.hpp"
 
 #include <gtest/gtest.h>
 
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/sums/timing.hpp"
 
 namespace tallycast {
 namespace {

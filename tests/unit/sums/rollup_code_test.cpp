@@ -1,12 +1,12 @@
 // The coding of a rollup's keys, and the rule for where a rollup applies.
-#include "protocol/sums/rollup_code.hpp"
+#include "protocol/exact/sums/rollup_code.hpp"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "protocol/sums/reads.hpp"
-#include "protocol/sums/saved_vector.hpp"
+#include "protocol/exact/sums/reads.hpp"
+#include "protocol/exact/sums/saved_vector.hpp"
 
 namespace tallycast {
 namespace {

@@ -1,12 +1,12 @@
-#include "protocol/sums/rollup_intake.hpp"
+#include "protocol/exact/sums/rollup_intake.hpp"
 
 #include <gtest/gtest.h>
 
 #include <map>
 #include <set>
 
-#include "protocol/serving/rollup_sender.hpp"
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/serving/rollup_sender.hpp"
+#include "protocol/exact/sums/timing.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,8 +1,8 @@
-#include "protocol/serving/rollup_maker.hpp"
+#include "protocol/exact/serving/rollup_maker.hpp"
 
 #include <gtest/gtest.h>
 
-#include "protocol/sums/timing.hpp"
+#include "protocol/exact/sums/timing.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

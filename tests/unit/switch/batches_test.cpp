@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "protocol/fast/view.hpp"
-#include "protocol/switch/switch_pipeline.hpp"
+#include "protocol/fast/signal/view.hpp"
+#include "protocol/nodes/switch_pipeline.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,9 +1,9 @@
 // The data plane's limits, and the control plane's allocation of registers.
-#include "protocol/switch/pipeline.hpp"
+#include "protocol/fabric/switch/pipeline.hpp"
 
 #include <gtest/gtest.h>
 
-#include "protocol/switch/slots.hpp"
+#include "protocol/fabric/switch/slots.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "protocol/switch/switch_machine.hpp"
+#include "protocol/fabric/switch/switch_machine.hpp"
 #include "protocol/wire/digest.hpp"
 #include "unit/state/rig.hpp"
 

@@ -1,7 +1,7 @@
 // Frames that share datagrams.
 #include <gtest/gtest.h>
 
-#include "protocol/switch/trains.hpp"
+#include "protocol/fabric/switch/trains.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,4 +1,4 @@
-#include "protocol/witness/crowding.hpp"
+#include "protocol/exact/witness/crowding.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // What a node takes for word of a publisher or for the time, whom it asks for repairs, and what it answers.
-#include "protocol/sync/follower.hpp"
+#include "protocol/exact/repair/follower.hpp"
 
 #include <gtest/gtest.h>
 

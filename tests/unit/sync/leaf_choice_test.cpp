@@ -1,7 +1,7 @@
 // Where a replica goes when its leaf is silent.
 #include <gtest/gtest.h>
 
-#include "protocol/sync/switch_link.hpp"
+#include "protocol/fabric/link/switch_link.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,5 +1,5 @@
 // When a request for repair is over, and when a node gives up on repair and asks for a snapshot.
-#include "protocol/sync/repair.hpp"
+#include "protocol/exact/repair/repair.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
 // A slow spell that is over must not slow down the next failover.
 #include <gtest/gtest.h>
 
-#include "protocol/sync/contact.hpp"
-#include "protocol/sync/round_trip.hpp"
+#include "protocol/fabric/link/contact.hpp"
+#include "protocol/fabric/link/round_trip.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

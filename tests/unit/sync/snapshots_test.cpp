@@ -1,5 +1,5 @@
 // How many clients a snapshot server takes at once.
-#include "protocol/sync/snapshots.hpp"
+#include "protocol/exact/repair/snapshots.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,12 +1,12 @@
 // What a link makes of its switches' answers and sequences.
-#include "protocol/sync/switch_link.hpp"
+#include "protocol/fabric/link/switch_link.hpp"
 
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <set>
 
-#include "protocol/shards/shard_map.hpp"
+#include "protocol/exact/shards/shard_map.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {

@@ -1,5 +1,5 @@
 // Whole vectors over a lossy link, and the lives that they leave out.
-#include "protocol/sync/vectors.hpp"
+#include "protocol/exact/repair/vectors.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,30 @@
+find_package(nlohmann_json REQUIRED)
+find_package(ZLIB REQUIRED)
+pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
+pkg_check_modules(MICROHTTPD REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd)
+pkg_check_modules(HTTP_CLIENT REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+
+tallycast_module(tallycast_ingest tallycast_library fmt::fmt absl::flat_hash_map absl::strings ZLIB::ZLIB
+                 PkgConfig::PCAP OpenSSL::Crypto
+                 FOLDERS prefixes packets inputs)
+
+# The sources of alerts/ are built into the library, whose C functions keep flags.
+add_library(tallycast_detect INTERFACE)
+target_link_libraries(tallycast_detect INTERFACE tallycast::tallycast absl::flat_hash_map fmt::fmt)
+
+tallycast_module(tallycast_act tallycast_detect tallycast_ingest fmt::fmt absl::strings nlohmann_json::nlohmann_json
+                 FOLDERS policy proof bans routes actor)
+
+tallycast_module(tallycast_service tallycast_testing tallycast_ingest tallycast_detect tallycast_act fmt::fmt
+                 nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::Crypto
+                 FOLDERS config http node)
+target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD PkgConfig::HTTP_CLIENT)
+target_compile_definitions(tallycast_service PUBLIC TALLYCAST_VERSION="${PROJECT_VERSION}")
+
+# The page is compiled in, so that the program is one file.
+foreach(kind html css js)
+  file(READ node/page/page.${kind} page_${kind})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS node/page/page.${kind})
+endforeach()
+configure_file(node/page/page_files.hpp.in page_files.hpp @ONLY)
+target_include_directories(tallycast_service SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,128 @@
+#include "detector/actor/alert_json.hpp"
+
+#include <fmt/chrono.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "detector/inputs/target_counter.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double to_thousandths(double value) { return std::round(value * 1000) / 1000; }
+
+Json rate_json(const detect::Rate& rate) {
+  return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
+}
+
+Json limit_json(const detect::Rate& limit) {
+  const auto or_null = [](double value) { return value > 0 ? Json(value) : Json(); };
+  return {{"bits_per_s", or_null(limit.bits_per_s)}, {"packets_per_s", or_null(limit.packets_per_s)}};
+}
+
+}  // namespace
+
+Json kind_json(const TrafficKind& kind) {
+  Json json{{"protocol", kind.protocol ? Json(protocol_name(*kind.protocol)) : Json()},
+            {"source_port", kind.source_port ? Json(*kind.source_port) : Json()},
+            {"tcp_flags", kind.tcp_flags ? Json(flag_letters(*kind.tcp_flags)) : Json()},
+            {"fragment", kind.fragment}};
+  if (kind.destination_port) {
+    json["destination_port"] = *kind.destination_port;
+  }
+  return json;
+}
+
+Json findings_json(const Findings& findings) {
+  Json json{{"victims", Json::array()}, {"kinds", Json::array()}};
+  for (const auto& [address, share] : findings.victims) {
+    json["victims"].push_back({{"address", address.to_string()}, {"share", to_thousandths(share)}});
+  }
+  for (const auto& [kind, share] : findings.kinds) {
+    json["kinds"].push_back(kind_json(kind));
+    json["kinds"].back()["share"] = to_thousandths(share);
+  }
+  return json;
+}
+
+Json bans_json(const BanList& list) {
+  const auto time_json = [](std::optional<Time> time) { return time ? Json(wall_time(*time)) : Json(); };
+  Json json{
+      {"bans", Json::array()}, {"exemptions", Json::array()}, {"suspended", Json::array()}, {"fresh", list.is_fresh}};
+  for (const Ban& ban : list.bans) {
+    Json filters = Json::array();
+    std::ranges::transform(ban.filters, std::back_inserter(filters), kind_json);
+    json["bans"].push_back({{"prefix", ban.prefix.to_string()},
+                            {"by_hand", ban.by_hand},
+                            {"blackholed", ban.blackholed},
+                            {"filters", std::move(filters)},
+                            {"started", time_json(ban.started)},
+                            {"ends", time_json(ban.ends)}});
+    if (!ban.response.empty()) {
+      json["bans"].back().update({{"response", ban.response}, {"diverted", ban.diverted}});
+    }
+  }
+  for (const auto& [prefix, started, ends, is_over_limit] : list.exemptions) {
+    json["exemptions"].push_back({{"prefix", prefix.to_string()},
+                                  {"started", wall_time(started)},
+                                  {"ends", wall_time(ends)},
+                                  {"over_limit", is_over_limit}});
+  }
+  for (const auto& [prefix, started, is_restored] : list.suspended) {
+    json["suspended"].push_back({{"prefix", prefix.to_string()},
+                                 {"started", time_json(started)},
+                                 {"cause", is_restored ? "restore" : "rules"}});
+  }
+  return json;
+}
+
+std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table) {
+  if (alert.of_target) {
+    return ingest::prefix_of(alert.target());
+  }
+  return alert.key ? table.prefix_of(*alert.key) : std::nullopt;
+}
+
+Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {
+  const std::optional<ingest::Prefix> prefix = prefix_of(alert, table);
+  const detect::Alert::OfTarget* const target = alert.of_target.get();
+  Json ingresses = Json::array();
+  for (const detect::IngressShare& ingress : alert.ingresses) {
+    const bool is_named = ingress.replica < names.size() && !names[ingress.replica].empty();
+    ingresses.push_back({{"replica", ingress.replica},
+                         {"name", is_named ? Json(names[ingress.replica]) : Json()},
+                         {"share", to_thousandths(ingress.share)}});
+  }
+  using Milliseconds = std::chrono::duration<double, std::milli>;
+  return {{"id", alert.id},
+          {"prefix", prefix ? Json(prefix->to_string()) : Json()},
+          {"rule", alert.rule},
+          {"sum", alert.is_sum()},
+          {"host", target != nullptr && target->is_host},
+          {"match", target != nullptr && !target->match.empty() ? Json(target->match) : Json()},
+          {"active", alert.active()},
+          {"rate", rate_json(alert.rate)},
+          {"peak", rate_json(alert.peak)},
+          {"limit", limit_json(alert.limit)},
+          {"started", wall_time(alert.started)},
+          {"ended", alert.ended ? Json(wall_time(*alert.ended)) : Json()},
+          {"fresh", alert.fresh},
+          {"age_ms", alert.age ? Json(to_thousandths(Milliseconds(*alert.age).count())) : Json()},
+          {"ingresses", std::move(ingresses)},
+          {"victims", Json::array()},
+          {"kinds", Json::array()}};
+}
+
+std::string wall_time(Time time) {
+  using std::chrono::floor;
+  const auto wall = floor<std::chrono::milliseconds>(std::chrono::system_clock::now() - (Clock::now() - time));
+  const auto second = floor<std::chrono::seconds>(wall);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(second)),
+                     (wall - second).count());
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,28 @@
+// The JSON of alerts and bans, which the HTTP interface and the actions' lines share.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+
+#include "detector/alerts/alert.hpp"
+#include "detector/bans/ban.hpp"
+#include "detector/prefixes/prefix_table.hpp"
+#include "detector/proof/findings.hpp"
+
+namespace tallycast::act {
+
+/// What is attacked. Empty for a sum, and for a key that the table lacks.
+std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest::PrefixTable& table);
+/// `names` are the ingresses', by replica id. It may be shorter, and a name may be empty.
+nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table,
+                                  std::span<const std::string> names = {});
+/// The fields "victims" and "kinds", which alert_json() leaves empty.
+nlohmann::ordered_json findings_json(const Findings& findings);
+nlohmann::ordered_json kind_json(const TrafficKind& kind);
+nlohmann::ordered_json bans_json(const BanList& list);
+
+/// In UTC, as "2027-01-05T00:07:05.123Z".
+std::string wall_time(Time time);
+
+}  // namespace tallycast::act

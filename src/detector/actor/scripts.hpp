@@ -1,0 +1,64 @@
+// Runs notify scripts without ever waiting for one.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "detector/bans/board.hpp"
+#include "detector/bans/file.hpp"
+#include "detector/policy/config.hpp"
+
+namespace tallycast::act {
+
+struct ScriptRun {
+  ScriptConfig script;
+  Subject subject;
+  std::uint32_t packets_per_s = 0;
+  bool ban = false;
+  /// Its standard input. It need not read it.
+  std::string input;
+  /// Written as it starts. If this process is killed meanwhile, both happen or neither.
+  Write note;
+};
+
+class Scripts {
+ public:
+  /// `on_failure` gets the cause when a script cannot start, fails or times out.
+  explicit Scripts(std::function<void(const std::string&)> on_failure) : on_failure_(std::move(on_failure)) {}
+  Scripts(const Scripts&) = delete;
+  Scripts& operator=(const Scripts&) = delete;
+  Scripts(Scripts&&) = delete;
+  Scripts& operator=(Scripts&&) = delete;
+  /// Kills those that still run.
+  ~Scripts();
+
+  /// False if it cannot start.
+  bool start(ScriptRun run, Time now);
+  /// Kills the scripts that are overdue. Returns those that have ended, each with whether it exited with 0.
+  std::vector<std::pair<Subject, bool>> reap(Time now);
+  /// For a stop. Unbans keep their whole timeout.
+  void hurry_bans(Time deadline);
+
+  [[nodiscard]] std::set<Subject> running() const;
+
+ private:
+  struct Running {
+    ScriptRun run;
+    pid_t pid = 0;
+    pid_t watchdog = 0;
+    Time deadline;
+  };
+
+  void report(const std::string& cause) const;
+
+  std::function<void(const std::string&)> on_failure_;
+  std::vector<Running> running_;
+};
+
+}  // namespace tallycast::act

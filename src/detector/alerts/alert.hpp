@@ -1,0 +1,105 @@
+// What the detector reports.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "detector/alerts/rules.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::detect {
+
+using tallycast::IngressShare;
+
+/// Adds up how much of a flood each ingress has carried.
+class IngressLoads {
+ public:
+  void add(std::uint16_t replica, double load);
+  void add(const IngressLoads& other);
+  /// What the shares leave of the load came through ingresses that they do not name.
+  void add(std::span<const IngressShare> shares, double load);
+  /// As Alert::ingresses.
+  [[nodiscard]] std::vector<IngressShare> shares() const;
+
+ private:
+  /// By replica, and not yet divided by the total.
+  std::vector<IngressShare> loads_;
+  double total_ = 0;
+};
+
+/// What the meters have counted during an alert. The sums' spans may overlap, but not their traffic.
+struct MeteredSums {
+  /// The latest, oldest first.
+  std::vector<DatedSum> recent;
+  /// How many there have been in all.
+  std::size_t count = 0;
+};
+
+/// A meter has found that a host's own traffic passed what its limit allows in a period.
+struct HostProof {
+  RateLimit passed;
+  /// The most that surely passed within one period.
+  Rate proved;
+  /// The start of the newest stretch of traffic that proves it, or of the flood if that is later.
+  Time from;
+  Time last_over;
+  /// If the flood goes on, it is proved again by then.
+  Time renewed_by;
+  bool is_first = true;
+};
+
+struct Alert {
+  /// Counts this detector's alerts from 1.
+  std::uint64_t id = 0;
+  /// Empty for an alert on a target, or on a group's sum, which `rule` names.
+  std::optional<Key> key;
+  std::string rule;
+  Rate limit;
+  /// Over the window that raised the alert. A lower bound, unless it is an estimate from samples.
+  Rate rate;
+  /// The highest rate so far.
+  Rate peak;
+  /// The `now` of the call that raised it.
+  Time started;
+  /// Empty while it is active.
+  std::optional<Time> ended;
+  /// Once it has ended: when the rate was last seen over the limit. That is long before the end if nothing was heard
+  /// meanwhile.
+  std::optional<Time> last_over;
+  /// When it was raised: how long ago the newest traffic that the meter had seen passed, and whether that is fresh.
+  bool fresh = false;
+  std::optional<Duration> age;
+  /// Up to five replicas that have carried the most of the flood so far, largest first.
+  std::vector<IngressShare> ingresses;
+  /// The KeyName that its key had.
+  std::uint32_t name = 0;
+  MeteredSums metered;
+  /// Only an alert on a target has this. Most alerts are of keys, and are copied often.
+  struct OfTarget {
+    RateTarget target;
+    Subject subject{};
+    bool is_host = false;
+    /// As in TargetRule.
+    std::string match;
+    std::optional<HostProof> proof;
+  };
+  std::shared_ptr<const OfTarget> of_target;
+
+  [[nodiscard]] bool is_sum() const { return !key && !of_target; }
+  [[nodiscard]] bool is_host() const { return of_target && of_target->is_host; }
+  [[nodiscard]] RateTarget target() const { return of_target ? of_target->target : RateTarget{}; }
+  [[nodiscard]] std::optional<HostProof> proof() const { return of_target ? of_target->proof : std::nullopt; }
+  [[nodiscard]] Subject subject() const {
+    if (of_target) {
+      return of_target->subject;
+    }
+    return key ? subject_of(*key) : subject_of_sum(rule);
+  }
+  [[nodiscard]] bool active() const { return !ended.has_value(); }
+};
+
+}  // namespace tallycast::detect

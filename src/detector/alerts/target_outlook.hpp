@@ -1,0 +1,13 @@
+// Says when a limit for hosts or for a kind of traffic may miss a flood.
+#pragma once
+
+#include "detector/alerts/outlook.hpp"
+
+namespace tallycast::detect {
+
+/// `outlook` has the reports on targets, and `rules` is a RuleTable::of_targets(). Whatever weakens those becomes one
+/// weakness, which leaves the sure rate of prefixes as it is. Returns the multiple of its limit from which a target's
+/// flood is sure to be flagged, or zero if none is known.
+double add_target_weakness(NodeStatus& status, const Outlook& outlook, const RuleTable& rules, Time now);
+
+}  // namespace tallycast::detect

@@ -1,0 +1,193 @@
+#include "detector/bans/board_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "detector/bans/message.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/disk/folder.hpp"
+
+namespace tallycast::act {
+namespace {
+
+constexpr std::size_t kLeastOutdated = 1000;
+
+Duration wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+/// Empty if the kernel does not say.
+const std::string& this_boot() {
+  static const std::string kBoot = [] {
+    std::string id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+    return id;
+  }();
+  return kBoot;
+}
+
+/// Unlike a process's id, it does not recur in a container.
+std::uint64_t this_process() {
+  static const auto kProcess = static_cast<std::uint64_t>(wall_now().count());
+  return kProcess;
+}
+
+/// A line is a message to the actor's next life.
+std::string line_for(std::vector<Record> records, const Outputs& outputs, std::optional<OrderSet> orders = {},
+                     bool follows_orders = false) {
+  Message message;
+  message.life = follows_orders ? this_process() : 0;
+  message.orders = std::move(orders);
+  message.sent = Clock::now();
+  message.wall = wall_now();
+  message.records = std::move(records);
+  message.boot = this_boot();
+  for (const Record& record : message.records) {
+    if (const auto output = outputs.find(record.subject.name); output != outputs.end()) {
+      message.outputs.insert(*output);
+    }
+  }
+  return encode(message);
+}
+
+/// Restates the line's times by this boot's clock. Only the wall clock spans a reboot, and that may have been set back
+/// by any amount, so it prolongs no ban. The floods that go on are proved again.
+void date(Message& line) {
+  const Time now = Clock::now();
+  if (line.boot == this_boot() && !this_boot().empty() && line.sent <= now) {
+    return;
+  }
+  const Duration age = wall_now() - (line.boot ? line.wall : line.sent.time_since_epoch());
+  if (line.boot || age < Duration::zero()) {
+    std::erase_if(line.records, [](const Record& it) { return it.subject.kind == RecordKind::kWish; });
+  }
+  const Time written = std::min(now - age, line.boot && !line.boot->empty() ? Time() : now);
+  for (Record& record : line.records) {
+    shift(record, written - line.sent);
+  }
+  if (line.orders) {
+    line.orders->shift(written - line.sent, Order::Dating::kOverReboot, now);
+  }
+}
+
+}  // namespace
+
+BoardFile::Contents BoardFile::read() {
+  Contents contents;
+  std::ifstream in(path_);
+  for (std::string line; std::getline(in >> std::ws, line);) {
+    try {
+      Message message = decode(line);
+      must_replace_ = must_replace_ || !message.boot;
+      date(message);
+      std::ranges::move(message.records, std::back_inserter(contents.records));
+      contents.outputs.merge(message.outputs);
+      // Each such line has all that the ones before it had.
+      if (message.orders) {
+        records_ += message.orders->size();
+        contents.orders = std::move(message.orders);
+        contents.follows_orders = message.life == this_process();
+      }
+    } catch (const UnknownVersion& error) {
+      throw Error(fmt::format("cannot read {}: {}", path_.string(), error.what()));
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  records_ += contents.records.size();
+  return contents;
+}
+
+void BoardFile::set_aside_for(const std::filesystem::path& other) {
+  std::error_code absent;
+  // That of a missing file is the earliest of all times.
+  if (last_write_time(other, absent) > last_write_time(path_, absent)) {
+    std::filesystem::rename(path_, path_.string() + ".old", absent);
+  }
+}
+
+bool BoardFile::needs_replacing(std::size_t records) const {
+  return must_replace_ || records_ > 4 * records + kLeastOutdated;
+}
+
+void BoardFile::replace(Contents contents) {
+  auto& [records, outputs, orders, follows_orders] = contents;
+  const std::size_t size = records.size() + (orders ? orders->size() : 0);
+  std::string text = line_for({}, {}, std::move(orders), follows_orders);
+  for (Record& record : records) {
+    text += line_for({std::move(record)}, outputs);
+  }
+  make_folder(path_.parent_path());
+  replace_file(path_, text);
+  must_replace_ = false;
+  records_ = size;
+  file_ = {};
+  file_ = open_to_append(path_);
+}
+
+void BoardFile::append(Contents changes) {
+  auto& [records, outputs, orders, follows_orders] = changes;
+  if (path_.empty()) {
+    return;
+  }
+  if (file_.fd() < 0) {
+    make_folder(path_.parent_path());
+    file_ = open_to_append(path_);
+  }
+  if (records.empty() && !orders) {
+    return;
+  }
+  records_ += records.size() + (orders ? orders->size() : 0);
+  // The last write may have been cut short.
+  const std::string line =
+      fmt::format("\n{}", line_for(std::move(records), outputs, std::move(orders), follows_orders));
+  if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
+    const int code = written < 0 ? errno : ENOSPC;
+    file_ = {};
+    fail("cannot write to " + path_.string(), code);
+  }
+}
+
+Descriptor BoardFile::open_for_notes() const try {
+  if (path_.empty()) {
+    return {};
+  }
+  make_folder(path_.parent_path());
+  return open_to_append(path_);
+} catch (const Error&) {
+  return {};
+}
+
+std::string BoardFile::note(const Record& record, const std::filesystem::path& output, const Board& board,
+                            std::uint16_t actor) {
+  std::vector records{record};
+  if (const Record* wish = board.find({RecordKind::kWish, record.subject.target, {}, actor})) {
+    records.push_back(*wish);
+  }
+  return fmt::format("\n{}",
+                     line_for(std::move(records), output.empty() ? Outputs() : Outputs{{record.subject.name, output}}));
+}
+
+void BoardFile::remove() {
+  file_ = {};
+  std::error_code absent;
+  std::filesystem::remove(path_, absent);
+}
+
+void BoardFile::sync() {
+  if (path_.empty()) {
+    return;
+  }
+  for (const std::filesystem::path& path : {path_, path_.parent_path()}) {
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.fd() < 0 || ::fsync(file.fd()) != 0) {
+      const int code = errno;
+      // The kernel now takes the pages for written, so another sync would succeed and prove nothing.
+      must_replace_ = true;
+      fail("cannot sync " + path.string(), code);
+    }
+  }
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,53 @@
+// An actor's copy of the board on disk: the file `bans`, with a line for each batch of changes.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "detector/bans/file.hpp"
+#include "detector/bans/message.hpp"
+
+namespace tallycast::act {
+
+/// With no folder, it keeps nothing. Methods throw Error with the cause.
+class BoardFile {
+ public:
+  explicit BoardFile(const std::filesystem::path& folder) : path_(folder.empty() ? folder : folder / "bans") {}
+
+  struct Contents {
+    std::vector<Record> records;
+    Outputs outputs;
+    std::optional<OrderSet> orders;
+    /// As Coordinator's. It is read back only by the process that wrote it, in which a restore starts the node again.
+    bool follows_orders = false;
+  };
+  /// Empty if there is no file. It passes over damaged lines, such as the half line that a crash can leave, and over
+  /// wishes whose age cannot be known.
+  Contents read();
+  /// Renames the file if that other one was written after it.
+  void set_aside_for(const std::filesystem::path& other);
+  /// Whether most of the file is outdated, for a board of this many records, or it has lines of version 1, which would
+  /// be taken for those of whatever outputs the next start has, or a sync has failed.
+  [[nodiscard]] bool needs_replacing(std::size_t records) const;
+  void replace(Contents contents);
+  void append(Contents changes);
+  /// For a write that must be made together with another: the file, or none if it cannot be opened, and the line that
+  /// appends a record. Any thread may call them. The line is ahead of the rest of the file, so it also has the actor's
+  /// wish for the same target, without which its reader would undo the action.
+  [[nodiscard]] Descriptor open_for_notes() const;
+  [[nodiscard]] static std::string note(const Record& record, const std::filesystem::path& output, const Board& board,
+                                        std::uint16_t actor);
+  void remove();
+  /// Makes what was written outlast a loss of power.
+  void sync();
+
+ private:
+  std::filesystem::path path_;
+  Descriptor file_;
+  std::size_t records_ = 0;
+  bool must_replace_ = false;
+};
+
+}  // namespace tallycast::act

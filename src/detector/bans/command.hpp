@@ -1,0 +1,42 @@
+// What an operator asks of the actors, and how that ends.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "detector/prefixes/prefix.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::act {
+
+inline constexpr Duration kDefaultExemption = std::chrono::minutes(10);
+inline constexpr Duration kLongestOrder = std::chrono::days(365);
+
+struct Command {
+  bool ban = false;
+  /// Empty: resume every ban that a restore has suspended, or lift every ban.
+  std::optional<ingest::Prefix> prefix;
+  /// The same for each attempt at one order, so that a second attempt changes nothing, and ends as the first did.
+  std::string request;
+  /// For an unban, in place of kDefaultExemption. With it, a prefix that is exempt already gets a new end.
+  /// A ban without it lasts until it is lifted.
+  std::optional<Duration> lasts;
+  /// For a ban, in place of what drops the prefix's traffic under the rules.
+  std::string response;
+};
+
+struct CommandResult {
+  enum class Outcome : std::uint8_t { kDone, kRefused, kNotBanned, kUnavailable, kNotYetSaved };
+  Outcome outcome = Outcome::kDone;
+  /// With kDone, why it has not had all of its effect, or empty.
+  std::string cause;
+  /// When the exemption that an unban made ends, unless it has.
+  std::optional<Time> exempt_until;
+  /// What a ban with a response announces.
+  std::vector<ingest::Prefix> announced;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,237 @@
+// Turns verdicts and orders into records, and the board into what this actor must do. It has no I/O and no clock.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "detector/bans/command.hpp"
+#include "detector/bans/crew.hpp"
+#include "detector/bans/plan.hpp"
+#include "detector/bans/script_log.hpp"
+#include "detector/proof/verdict.hpp"
+
+namespace tallycast::act {
+
+/// Every actor announces the plan's routes. The leader also tells the script and the JSON lines of each change in it,
+/// except that the actor which ran a ban script runs its unban. While actors' rules differ, the plan has only the bans
+/// that all of them uphold.
+class Coordinator {
+ public:
+  /// With more, a step would take so long that the actor seemed dead. Floods that go on come before bans that
+  /// linger or are exempt. Then older wishes stay, and larger floods go first.
+  static constexpr std::size_t kMostWishes = 4096;
+
+  struct Rules {
+    ActionConfig config;
+    std::vector<std::uint16_t> actors;
+    /// Why no output may cover a prefix, or empty.
+    std::function<std::optional<std::string>(const ingest::Prefix&, const Handling&)> veto;
+    /// The JSON of a verdict's alert.
+    std::function<std::string(const Verdict&)> describe;
+    /// Whether these rules uphold the proof of a wish.
+    Upholds is_proved = [](const Record&) { return true; };
+    /// Differs between actors whose rules or prefixes differ.
+    std::string digest;
+    /// Whether they let a wish have Flowspec rules.
+    Upholds may_filter = [](const Record&) { return true; };
+    /// False until it has read every shard's changes of prefixes.
+    bool has_read_prefixes = true;
+    /// Whether the veto rests only on prefixes whose changes this actor has yet to read.
+    Holds is_undecided = [](const ingest::Prefix&, const Handling&) { return false; };
+    /// Whether the veto holds whatever is tracked. Any other only suspends a ban by hand, since routes flap.
+    Holds is_forbidden = [](const ingest::Prefix&, const Handling&) { return true; };
+    /// As Plan::Basis's.
+    std::function<std::string(const ingest::Prefix&)> dropping_response = [](const ingest::Prefix&) { return ""; };
+  };
+  /// A script to run or a line to write, and the record that says it was done.
+  struct Notification {
+    Record record;
+    bool by_hand = false;
+    /// As JSON, or empty.
+    std::string alert;
+    /// The script or the file. Empty if this actor has never known it.
+    std::filesystem::path output;
+    Duration timeout{};
+    /// The rules no longer name the output.
+    bool is_former = false;
+  };
+  /// What the outputs have yet to confirm.
+  struct Arrears {
+    std::size_t count = 0;
+    /// The one that has waited longest, and whether it is a ban.
+    Subject oldest;
+    bool on = false;
+    bool has_failed = false;
+  };
+
+  /// `wall_clock` is the time since 1970 at `now`. Stamps follow it where they can.
+  Coordinator(std::uint16_t id, std::uint64_t life, Time now, Duration wall_clock)
+      : id_(id), life_(life), born_(now), crew_(id, life, board_, wall_clock - now.time_since_epoch()) {}
+
+  void configure(Rules rules, Time now);
+  /// Takes in records from a file, and the outputs that an earlier life knew. Configure it first.
+  void restore(std::vector<Record> records, Outputs outputs, Time now);
+  /// The whole set that this actor's evidence calls for.
+  void want(std::vector<Verdict> verdicts);
+  /// How many of them are beyond kMostWishes, and wait for room.
+  [[nodiscard]] std::size_t left_out() const { return left_out_; }
+  /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
+  std::vector<std::string> step(Time now);
+
+  /// A second attempt, with the same request, changes nothing and ends as the first did. `knows_all` says that the
+  /// board has every order that was confirmed before the command came.
+  CommandResult carry_out(const Command& command, bool knows_all, Time now);
+  /// Those that a command with a prefix is for. Its response may widen or divide that. Empty if they would be too many.
+  [[nodiscard]] std::vector<ingest::Prefix> prefixes_of(const Command& command) const;
+  /// Whether no other order has taken the place of a command that was carried out.
+  [[nodiscard]] bool stands(const Command& command) const;
+  /// Both are in order of prefix. Bans that any actor's rules forbid are suspended until all have the same rules.
+  std::vector<SuspendedBan> suspended(Time now);
+  std::vector<Exemption> exemptions(Time now);
+
+  /// Why an order for the prefix has not had all of its effect, or empty. Absent if a route is only unconfirmed.
+  std::optional<std::string> shortfall(const ingest::Prefix& prefix, bool ban, Time now);
+
+  /// Its orders may be those of an old folder, so it neither enforces nor lifts their bans. Floods cannot wait for
+  /// that.
+  [[nodiscard]] bool lacks_orders() const { return crew_.is_actor() && !board_.is_caught_up(); }
+  /// It has had all orders, and has been at work ever since. A life that begins at once inherits that from the last.
+  [[nodiscard]] bool follows_orders() const;
+  void set_follows_orders(bool follows) { follows_orders_ = follows; }
+  /// It has the orders or has waited for them, has heard from the others, and knows what those with other rules uphold.
+  [[nodiscard]] bool may_act(Time now) const;
+  /// Whether the plan rests on what every actor with other rules says of the board up to this serial.
+  [[nodiscard]] bool is_judged(std::uint64_t serial) const { return judged_serial_ >= serial; }
+  /// The actors that have had other rules for longer than a reload takes.
+  [[nodiscard]] std::vector<std::uint16_t> dissenters(Time now) const;
+  /// It has run a ban script whose unban is yet to come, so it must follow the board even if it is no actor.
+  [[nodiscard]] bool holds_bans() const;
+
+  /// The scripts to start, while those of `running` run here, and the lines to write. Merge each record once its
+  /// script has started or its line is written.
+  std::vector<Notification> scripts(const std::set<Subject>& running, Time now);
+  std::vector<Notification> lines(Time now);
+  /// For a script that this actor started.
+  void script_ended(const Subject& subject, bool has_succeeded, Time now);
+  /// No ban script starts until this lets it.
+  ScriptLog& script_log() { return script_log_; }
+  /// Takes in the register's log, for the runs that no actor at hand remembers. `silent` are the replicas whose updates
+  /// do not arrive.
+  void recall_scripts(const std::vector<ScriptLog::Entry>& entries, const std::vector<std::uint16_t>& silent, Time now);
+  /// Counts those that have been owed at every call for some seconds.
+  Arrears arrears(Time now);
+  [[nodiscard]] const Outputs& outputs() const { return outputs_; }
+
+  /// False if the cluster only watches, has lifted all that it did before, and has never had an order.
+  [[nodiscard]] bool has_work() const;
+  /// The last step had more wishes than it could write, so the next should come soon.
+  [[nodiscard]] bool has_wishes_left() const { return has_wishes_left_; }
+  const Plan& plan(Time now);
+  /// The plan's routes that no speaker has accepted, and those that wait for room.
+  std::size_t missing_routes(Time now);
+  /// Those that have wishes which an exemption voids.
+  std::set<ingest::Prefix> unbanned(Time now);
+  /// In order of prefix.
+  std::vector<Ban> bans(Time now);
+
+  Board& board() { return board_; }
+  Crew& crew() { return crew_; }
+
+ private:
+  static constexpr std::array kNotices{RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine};
+
+  std::uint64_t stamp(Time now);
+  void write(Record record, Time now);
+  /// Learns which actors have other rules, and tells them what these uphold.
+  void follow_rules(Time now);
+  void state_wishes(Time now);
+  /// When these rules end a wish, which may be sooner than those under which it was made.
+  [[nodiscard]] Time end_of(const Record& wish) const;
+  void end_old_wishes(Time now);
+  [[nodiscard]] bool are_rules_agreed(Time now) const;
+  void end_forbidden_wishes(Time now);
+  /// The oldest wish for the target that is not void, or null.
+  [[nodiscard]] const Record* first_wish(const Target& target) const;
+  [[nodiscard]] std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
+  [[nodiscard]] Record wish_for(const Verdict& verdict, Time now) const;
+  [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
+  [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
+
+  // In orders.cpp.
+  CommandResult repeat(const Command& command, const OrderSet::Request& first, Time now);
+  CommandResult ban(const Command& command, Time now);
+  [[nodiscard]] Order ban_order(const ingest::Prefix& prefix, Order order) const;
+  CommandResult unban(const Command& command, bool knows_all, Time now);
+  CommandResult unban_all(const Command& command, Time now);
+  CommandResult exempt(const std::vector<std::optional<ingest::Prefix>>& prefixes, const Command& command, Time now);
+  /// Adds the order for each prefix, under an id of its own.
+  void give(const std::vector<std::optional<ingest::Prefix>>& prefixes, Order order);
+  void drop_orders(const std::vector<ingest::Prefix>& prefixes);
+  void complete_unban_of_all(Time now);
+  void settle_restore(Time now);
+  void drop_old_orders(Time now);
+  std::vector<std::string> lift_forbidden(Time now);
+
+  // In notifications.cpp. These rest on the latest plan.
+  /// The name of the output that the rules have for this kind of record, or zero.
+  [[nodiscard]] std::uint64_t output_for(RecordKind kind) const;
+  /// Whether the plan has the ban or route that an output has been told of, and the rules have that output.
+  [[nodiscard]] bool is_due(const Record& told) const;
+  [[nodiscard]] std::vector<Subject> due(RecordKind kind, Time now) const;
+  std::vector<Notification> notifications(RecordKind kind, Time now);
+  [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;
+  /// The stamp of an operator's unban of the record's prefix, or zero.
+  [[nodiscard]] std::uint64_t unbanned_at(const Record& told) const;
+  void log_scripts(Time now);
+  void note_cut_short(const std::set<Subject>& running);
+  /// Completes a notification that is about to be done.
+  void seal(Notification& notification, Time now);
+  /// For an open record of a ban or route that the plan lacks.
+  [[nodiscard]] bool may_lift(const Record& told, Time now) const;
+  [[nodiscard]] bool is_mine_to_lift(const Record& told, Time now) const;
+  [[nodiscard]] bool runs_elsewhere(const Record& told, Time now) const;
+
+  std::uint16_t id_;
+  std::uint64_t life_;
+  std::uint64_t orders_given_ = 0;
+  bool follows_orders_ = false;
+  Time born_;
+  Time configured_;
+  std::uint64_t last_stamp_ = 0;
+  Rules rules_;
+  Board board_;
+  Crew crew_;
+  std::vector<Verdict> verdicts_;
+  std::size_t left_out_ = 0;
+  /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
+  std::set<Target> wished_;
+  bool has_wishes_left_ = false;
+  Crew::Dissent dissent_;
+  /// What an actor that has read the prefixes last upheld, while this one has not.
+  BanSet vouched_;
+  std::uint64_t judged_serial_ = UINT64_MAX;
+  Time agreed_;
+  Plan plan_;
+  std::optional<std::uint64_t> planned_at_;
+  /// Bans from the register that some rules of this life have allowed.
+  std::set<ingest::Prefix> once_upheld_;
+  Outputs outputs_;
+  std::uint64_t script_ = 0;
+  std::uint64_t json_lines_ = 0;
+  /// That of the last rules that had a script.
+  Duration script_timeout_ = ScriptConfig().timeout;
+  /// The scripts whose latest run here is an unban.
+  std::set<Subject> lifting_;
+  ScriptLog script_log_{id_};
+  bool has_recalled_scripts_ = false;
+  std::map<Subject, Time> owed_since_;
+};
+
+}  // namespace tallycast::act

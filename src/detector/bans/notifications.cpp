@@ -1,0 +1,359 @@
+// The coordinator's dealings with scripts and JSON lines. A notification stays owed until its own output has confirmed
+// it.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "detector/bans/coordinator.hpp"
+#include "detector/bans/exabgp.hpp"
+
+namespace tallycast::act {
+namespace {
+
+constexpr std::size_t kMostScripts = 8;
+/// Scripts that fail slowly must leave room for new bans.
+constexpr std::size_t kMostWithRetries = kMostScripts / 2;
+constexpr std::size_t kMostLines = 64;
+/// The wait after a failure doubles this many times, to about four minutes.
+constexpr Duration kFirstRetry = std::chrono::seconds(1);
+constexpr unsigned kMostDoublings = 8;
+constexpr Duration kOverdue = std::chrono::seconds(5);
+
+std::uint16_t last_runner(const Record& told) { return static_cast<std::uint16_t>(told.stamp) / 2; }
+
+bool is_done(const Record& told) { return !told.in_doubt && !told.runner && !told.failed; }
+
+/// What an output did for a drop does not serve a diversion, or the reverse, so it is undone first.
+bool is_outdated(const Record& told, const Plan::Item& ban) {
+  return !told.subject.filter && (told.handling.diverts || ban.handling.diverts) && told.handling != ban.handling;
+}
+
+/// Actors that know the same history derive the same id, so a stand-in repeats that of a leader which has fallen
+/// silent. A run that makes up for a possibly later, opposite one is no repeat, and must not be dropped as one.
+std::uint64_t action_id(const Record& next, const Record* told, std::uint64_t banned_since) {
+  if (told != nullptr && told->action != 0 && told->on == next.on && (told->runner || told->failed) &&
+      !told->in_doubt && (next.on || !told->unseen_until)) {
+    return told->action;
+  }
+  const auto& [kind, target, filter, actor, name] = next.subject;
+  return name_of(fmt::format("{} {} {} {} {} {} {}", raw(kind), name, next.on, told == nullptr ? 0 : told->action,
+                             banned_since, target.prefix ? route_id({*target.prefix, filter}) : 0, target.group));
+}
+
+}  // namespace
+
+std::uint64_t Coordinator::output_for(RecordKind kind) const {
+  if (kind == RecordKind::kScript) {
+    return script_;
+  }
+  return kind == RecordKind::kBanLine || kind == RecordKind::kRouteLine ? json_lines_ : 0;
+}
+
+bool Coordinator::is_due(const Record& told) const {
+  const auto& [kind, target, filter, actor, name] = told.subject;
+  return name != 0 && name == output_for(kind) &&
+         (kind == RecordKind::kRouteLine ? plan_.routes.contains({*target.prefix, filter})
+                                         : plan_.bans.contains(target)) &&
+         !is_outdated(told, plan_.bans.at(target));
+}
+
+std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
+  std::vector<Subject> subjects;
+  const std::uint64_t name = output_for(kind);
+  if (name != 0 && kind == RecordKind::kRouteLine) {
+    for (const auto& [route, id] : plan_.routes) {
+      if (is_accepted(id, now)) {
+        subjects.push_back({kind, {route.prefix}, route.filter, 0, name});
+      }
+    }
+  } else if (name != 0) {
+    for (const auto& [target, item] : plan_.bans) {
+      if (target.prefix || kind == RecordKind::kBanLine) {
+        subjects.push_back({kind, target, {}, 0, name});
+      }
+    }
+  }
+  return subjects;
+}
+
+std::uint64_t Coordinator::unbanned_at(const Record& told) const {
+  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+  const Order* order = prefix ? board_.orders().find(*prefix) : nullptr;
+  return order == nullptr || order->is_ban() ? 0 : order->stamp;
+}
+
+void Coordinator::log_scripts(Time now) {
+  // An unban of an earlier life may have a later stamp than this life's ban, if a folder was lost and a clock is wrong.
+  for (const Subject& script : script_log_.held()) {
+    if (const Record* told = board_.find(script); told != nullptr && !told->is_held_by(id_)) {
+      Record held = *told;
+      held.history[id_] |= 1U;
+      board_.merge(std::move(held));
+    }
+  }
+  plan(now);
+  std::map<Subject, Handling> scripts;
+  for (const Subject& script : crew_.leads() && may_act(now) ? due(RecordKind::kScript, now) : std::vector<Subject>()) {
+    if (may_tell(script, now)) {
+      scripts.emplace(script, plan_.bans.at(script.target).handling);
+    }
+  }
+  for (const Record& told : board_.of(RecordKind::kScript)) {
+    if (told.is_held_by(id_)) {
+      scripts.emplace_hint(scripts.end(), told.subject, told.handling);
+    }
+  }
+  script_log_.follow(scripts, [&] { return stamp(now); }, now);
+}
+
+// A host that is only out of reach may hold bans for floods which this actor cannot see.
+void Coordinator::recall_scripts(const std::vector<ScriptLog::Entry>& entries, const std::vector<std::uint16_t>& silent,
+                                 Time now) {
+  const bool is_first = !std::exchange(has_recalled_scripts_, true);
+  for (const ScriptLog::Entry& entry : entries) {
+    const bool is_gone =
+        !crew_.is_alive(entry.host, now - kGrace) &&
+        (std::ranges::count(silent, entry.host) != 0 || std::ranges::count(crew_.actors(), entry.host) == 0);
+    if (entry.host == id_ ? is_first : is_gone) {
+      board_.merge(entry.added_to(board_.find(entry.script)));
+    }
+    if (entry.host == id_ && is_first) {
+      script_log_.hold(entry.script);
+    }
+  }
+  log_scripts(now);
+}
+
+// A script goes on while its actor stalls, and only its own address waits for it, so this is slower than a takeover.
+bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
+  return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now - kGrace);
+}
+
+bool Coordinator::may_lift(const Record& told, Time now) const {
+  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+  const bool is_unsure = lacks_orders() || !is_judged(board_.orders_serial());
+  if (prefix && (is_unsure ? plan_.upheld : plan_.undecided).contains(*prefix, told.handling)) {
+    return false;
+  }
+  if (runs_elsewhere(told, now) || (!dissent_.empty() && !outputs_.contains(told.subject.name))) {
+    return false;
+  }
+  if (told.on) {
+    // Without the others, an actor that has just started may be about to prove the flood again.
+    return now >= born_ + kGrace || unbanned_at(told) > told.stamp ||
+           !board_.of(RecordKind::kWish, told.subject.target).empty();
+  }
+  if (told.failed) {
+    return now >= told.until || unbanned_at(told) > told.stamp;
+  }
+  // A lost unban leaves a customer cut off, so one that may not have finished is run again at once.
+  return !is_done(told) || told.is_held_by(id_) || now >= told.unseen_until;
+}
+
+// A script may act on its own host, which only that host can undo, or on something that all share. So the leader
+// stands in for a host that is away, and that host runs its own unban when it returns.
+bool Coordinator::is_mine_to_lift(const Record& told, Time now) const {
+  const auto is_bound = [&](std::uint16_t actor) {
+    return told.is_held_by(actor) || (!told.on && told.unseen_until && last_runner(told) == actor);
+  };
+  const auto will_lift = [&](const auto& run) {
+    return is_bound(run.first) && crew_.is_alive(run.first, now - kGrace);
+  };
+  return is_bound(id_) || (told.runner == id_ && !told.on) ||
+         (crew_.leads() && told.is_told() && std::ranges::none_of(told.history, will_lift));
+}
+
+bool Coordinator::may_tell(const Subject& subject, Time now) const {
+  const Record* told = board_.find(subject);
+  bool is_undone = false;
+  // The script that this one replaces may act on the same thing, so its unban goes first, or is made up for.
+  if (subject.kind == RecordKind::kScript) {
+    for (const Record& former : board_.of(subject.kind, subject.target)) {
+      if (former.subject == subject) {
+        continue;
+      }
+      if (dissent_.empty() && (former.on || former.runner)) {
+        return false;
+      }
+      is_undone = is_undone || (told != nullptr && !former.on && is_done(former) && former.stamp > told->stamp);
+    }
+  }
+  if (told == nullptr || runs_elsewhere(*told, now)) {
+    return told == nullptr;
+  }
+  if (!is_due(*told) && (told->on || !is_done(*told))) {
+    return false;
+  }
+  if (!told->on || told->in_doubt || is_undone) {
+    return true;
+  }
+  return told->runner || told->failed ? now >= told->until : told->unseen_until && now >= told->unseen_until;
+}
+
+std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kind, Time now) {
+  std::vector<Notification> notifications;
+  const auto add = [&](const Subject& subject, bool on, const auto& ban) -> Notification& {
+    const auto output = outputs_.find(subject.name);
+    const Record* told = board_.find(subject);
+    const bool is_retry = told != nullptr && told->on == on && !is_done(*told);
+    return notifications.emplace_back(Notification{.record = {.subject = subject,
+                                                              .on = on,
+                                                              .since = is_retry ? told->since : 0,
+                                                              .handling = ban.handling,
+                                                              .packets_per_s = ban.packets_per_s,
+                                                              .runs = is_retry ? told->runs : 0},
+                                                   .output = output == outputs_.end() ? "" : output->second,
+                                                   .is_former = subject.name == 0 || subject.name != output_for(kind)});
+  };
+  if (!may_act(now)) {
+    return notifications;
+  }
+  for (const Record& told : board_.of(kind)) {
+    if (is_mine_to_lift(told, now) && !is_due(told) && may_lift(told, now)) {
+      add(told.subject, false, told);
+    }
+  }
+  for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
+    if (may_tell(subject, now) && (kind != RecordKind::kScript || script_log_.may_run(subject, now))) {
+      const Plan::Item& item = plan_.bans.at(subject.target);
+      add(subject, true, item).by_hand = item.by_hand;
+    }
+  }
+  return notifications;
+}
+
+void Coordinator::seal(Notification& notification, Time now) {
+  Record& record = notification.record;
+  record.stamp = stamp(now);
+  record.at = now;
+  record.since = record.since == 0 ? record.stamp : record.since;
+  record.action =
+      action_id(record, board_.find(record.subject), record.on ? plan_.bans.at(record.subject.target).since : 0);
+  if (const auto wish = record.on ? plan_.bans.at(record.subject.target).wish : std::nullopt) {
+    notification.alert = board_.find(*wish)->text;
+  }
+  if (record.subject.kind != RecordKind::kScript) {
+    return;
+  }
+  if (const Record* told = board_.find(record.subject)) {
+    record.history = told->history;
+    const auto unseen =
+        std::max(told->unseen_until, told->runner && told->on != record.on ? std::optional(told->until) : std::nullopt);
+    record.unseen_until = unseen > now ? unseen : std::nullopt;
+  }
+  lifting_.erase(record.subject);
+  if (record.on) {
+    script_log_.hold(record.subject);
+  } else {
+    lifting_.insert(record.subject);
+  }
+  const bool holds = record.on || record.is_held_by(id_);
+  record.history[id_] = record.stamp + (holds ? 1 : 0);
+  record.runner = id_;
+  ++record.runs;
+  notification.timeout = script_timeout_;
+  record.until = now + script_timeout_;
+}
+
+std::vector<Coordinator::Notification> Coordinator::lines(Time now) {
+  plan(now);
+  std::vector<Notification> lines = notifications(RecordKind::kBanLine, now);
+  std::ranges::move(notifications(RecordKind::kRouteLine, now), std::back_inserter(lines));
+  lines.resize(std::min(lines.size(), kMostLines));
+  std::ranges::for_each(lines, [&](Notification& line) { seal(line, now); });
+  return lines;
+}
+
+// A run of an earlier life must not keep the leader waiting. It may have died with that life, or may still go on.
+void Coordinator::note_cut_short(const std::set<Subject>& running) {
+  for (const Record& told : board_.of(RecordKind::kScript)) {
+    if (told.runner == id_ && !running.contains(told.subject) && (told.on || is_due(told))) {
+      Record ended = told;
+      ++ended.stamp;
+      ended.runner.reset();
+      ended.failed = true;
+      ended.unseen_until = std::max(told.unseen_until, std::optional(told.until));
+      board_.merge(std::move(ended));
+    }
+  }
+}
+
+std::vector<Coordinator::Notification> Coordinator::scripts(const std::set<Subject>& running, Time now) {
+  plan(now);
+  note_cut_short(running);
+  std::set<Target> busy;
+  std::ranges::transform(running, std::inserter(busy, busy.end()), &Subject::target);
+  std::vector<Notification> owed =
+      running.size() < kMostScripts ? notifications(RecordKind::kScript, now) : std::vector<Notification>();
+  std::vector<Notification> scripts;
+  for (const bool retries : {false, true}) {
+    for (Notification& notification : owed) {
+      if ((notification.record.runs != 0) == retries && busy.size() < (retries ? kMostWithRetries : kMostScripts) &&
+          busy.insert(notification.record.subject.target).second) {
+        seal(scripts.emplace_back(notification), now);
+      }
+    }
+  }
+  return scripts;
+}
+
+void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time now) {
+  const bool has_lifted = lifting_.erase(subject) != 0 && has_succeeded;
+  if (has_lifted) {
+    script_log_.release(subject);
+  }
+  if (const Record* told = board_.find(subject); told != nullptr && told->runner == id_) {
+    const bool is_given_up = !told->on && unbanned_at(*told) > told->since && unbanned_at(*told) < told->stamp;
+    if (is_given_up) {
+      script_log_.release(subject);
+    }
+    // It keeps the time of the start, so that it overrules no run that another actor has made meanwhile.
+    Record ended = *told;
+    ++ended.stamp;
+    ended.runner.reset();
+    ended.failed = !has_succeeded && !is_given_up;
+    ended.until = now + kFirstRetry * (1U << std::min(told->runs - 1, kMostDoublings));
+    ended.history[id_] += !ended.failed && !told->on && told->is_held_by(id_) ? 1 : 0;
+    board_.merge(std::move(ended));
+  } else if (told != nullptr && has_lifted && !told->on && told->is_held_by(id_)) {
+    // Another host began its own unban at the same time, and the record names only one runner.
+    Record lifted = *told;
+    ++lifted.history[id_];
+    board_.merge(std::move(lifted));
+  }
+}
+
+Coordinator::Arrears Coordinator::arrears(Time now) {
+  const std::map<Subject, Time> before = std::exchange(owed_since_, {});
+  Arrears arrears;
+  Time oldest = now;
+  const auto owe = [&](const Subject& subject, const Record* told, bool on) {
+    const auto known = before.find(subject);
+    const Time since = owed_since_[subject] = known == before.end() ? now : known->second;
+    const std::size_t count = arrears.count += now - since > kOverdue ? 1 : 0;
+    if (since < oldest) {
+      oldest = since;
+      arrears = {count, subject, on, told != nullptr && told->on == on && (told->failed || told->runs > 1)};
+    }
+  };
+  if (!crew_.leads()) {
+    return arrears;
+  }
+  plan(now);
+  for (const RecordKind kind : kNotices) {
+    for (const Record& told : board_.of(kind)) {
+      if ((told.on || !is_done(told)) && !is_due(told)) {
+        owe(told.subject, &told, false);
+      }
+    }
+    for (const Subject& subject : due(kind, now)) {
+      if (const Record* told = board_.find(subject); told == nullptr || !told->on || !is_done(*told)) {
+        owe(subject, told, true);
+      }
+    }
+  }
+  return arrears;
+}
+
+}  // namespace tallycast::act

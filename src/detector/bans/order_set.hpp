@@ -1,0 +1,149 @@
+// One copy of the operators' orders. Copies merge in any order and any number of times. It has no I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "detector/policy/response.hpp"
+#include "detector/prefixes/prefix.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::act {
+
+/// A stamp is a time in these units, above twice the id of the actor that made it. The end of a script adds one.
+inline constexpr Duration kStampUnit = std::chrono::microseconds(100);
+inline constexpr unsigned kIdBits = 16;
+/// No clock reaches it, and later stamps still fit.
+inline constexpr std::uint64_t kLastStamp = std::uint64_t{1} << 63U;
+/// Before any flood, by any actor's clock.
+inline constexpr Time kLongAgo{-std::chrono::years(30)};
+
+/// The run of the actor that took an order, and the order's number in that run, from 1.
+struct OrderId {
+  std::uint64_t run = 0;
+  std::uint64_t number = 0;
+  friend auto operator<=>(const OrderId&, const OrderId&) = default;
+};
+
+struct Order {
+  /// The numbers are stored and sent. Where copies of one order differ in either, the lower stands.
+  enum class Kind : std::uint8_t {
+    kBan = 0,
+    /// Only a restored register knows it, so it may have been lifted after the backup.
+    kSuspendedBan = 1,
+    /// An unban. No automatic ban may rest on traffic from before its end.
+    kExemption = 2,
+  };
+  /// How `given` reached this copy. A wall clock may be wrong by any amount.
+  enum class Dating : std::uint8_t { kSteadyClocks = 0, kOverReboot = 1, kFromRegister = 2 };
+
+  Kind kind = Kind::kBan;
+  OrderId id;
+  /// The digest of its request, or zero.
+  std::uint64_t request = 0;
+  /// Above that of every order which its actor had seen.
+  std::uint64_t stamp = 0;
+  /// Those two of the ban whose place this ban took. It stands for that one if its own request has been undone.
+  std::uint64_t earlier_request = 0;
+  std::uint64_t earlier_stamp = 0;
+  /// The stamp at which the ban began.
+  std::uint64_t since = 0;
+  Time given;
+  Dating dating = Dating::kSteadyClocks;
+  /// A ban with none lasts until it is lifted.
+  Duration lasts{};
+  Handling handling;
+  /// Room for fields of later releases. They are passed on unread.
+  std::vector<std::uint8_t> extensions;
+
+  [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }
+  [[nodiscard]] Time end() const { return given + lasts; }
+  [[nodiscard]] std::optional<Time> ban_end() const {
+    return lasts > Duration::zero() ? std::optional(end()) : std::nullopt;
+  }
+  friend bool operator==(const Order&, const Order&) = default;
+};
+
+/// It holds the live orders, and a vector of all that it has seen. An order that the vector covers and the set lacks
+/// has been lifted, so nothing need be kept of an unban to overrule a copy of any age.
+class OrderSet {
+ public:
+  static constexpr std::size_t kMostRequests = 10'000;
+
+  /// How the first attempt at a request ended.
+  struct Request {
+    std::uint64_t digest = 0;
+    bool was_refused = false;
+    std::uint64_t stamp = 0;
+    friend auto operator<=>(const Request&, const Request&) = default;
+    static void fields(auto& io, auto& self) { io(self.digest, self.was_refused, self.stamp); }
+  };
+
+  /// Replaces the prefix's order. With no prefix it is an unban of all, and lifts every ban with an earlier stamp.
+  /// A run's orders must be added by rising number.
+  void add(const std::optional<ingest::Prefix>& prefix, Order order);
+  void add(std::vector<Request> requests);
+  void lift(const ingest::Prefix& prefix) { live_.erase(prefix); }
+  /// For a copy from a backup. `stamp` is above that of every order from before the restore. Until settle_restore(), no
+  /// such ban is in force even if a folder has it too, since that folder may have missed its unban.
+  void suspend_bans(std::uint64_t stamp);
+  /// Notes that no folder knows more than this copy.
+  void settle_restore() { settled_ = restored_; }
+  /// They keep their ids, so an unban that comes to light later still lifts them.
+  void resume_bans();
+  /// Notes that it has the orders which releases before 0.7.0 kept among the totals.
+  void mark_upgraded() { is_upgraded_ = true; }
+  /// True if this copy has changed.
+  bool merge(const OrderSet& other);
+  /// Restates the times for a clock that is `offset` ahead, and on which none is after `now`.
+  void shift(Duration offset, Order::Dating dating, Time now);
+
+  [[nodiscard]] const std::map<ingest::Prefix, Order>& live() const { return live_; }
+  [[nodiscard]] const Order* find(const ingest::Prefix& prefix) const;
+  [[nodiscard]] const Order* last_unban_of_all() const { return unban_of_all_ ? &*unban_of_all_ : nullptr; }
+  [[nodiscard]] const Request* request(std::uint64_t digest) const;
+  [[nodiscard]] bool has_seen(const OrderId& id) const;
+  [[nodiscard]] bool has_seen_any() const { return !seen_.empty(); }
+  [[nodiscard]] bool is_upgraded() const { return is_upgraded_; }
+  [[nodiscard]] bool is_restoring() const { return restored_ > settled_; }
+  [[nodiscard]] bool is_suspended(const Order& order) const;
+  [[nodiscard]] bool is_in_force(const Order& order) const { return order.is_ban() && !is_suspended(order); }
+  [[nodiscard]] std::uint64_t latest_stamp() const;
+  [[nodiscard]] std::size_t size() const { return live_.size() + seen_.size() + requests_.size(); }
+  friend bool operator==(const OrderSet&, const OrderSet&) = default;
+
+  [[nodiscard]] std::string encode() const;
+  /// Throws Error for bytes that are malformed, or of a later release.
+  static OrderSet decode(std::string_view bytes);
+
+ private:
+  static OrderSet of_stored(auto stored);
+  void change_kind(Order::Kind from, Order::Kind to);
+  void apply_unban_of_all();
+  void merge_requests(const std::vector<Request>& more);
+  /// Whether this copy, which has `own` for the same prefix, knows that the order's request is undone, or the order
+  /// over.
+  [[nodiscard]] bool has_undone_request(const Order& order, const Order* own) const;
+  [[nodiscard]] bool has_lifted(const Order& order, const Order* own) const;
+  /// Which of two copies' orders for one prefix stands. Either may be null.
+  [[nodiscard]] std::optional<Order> survivor(const Order* own, const OrderSet& other, const Order* theirs) const;
+
+  std::map<ingest::Prefix, Order> live_;
+  std::optional<Order> unban_of_all_;
+  /// For each run, the number of its last order.
+  std::map<std::uint64_t, std::uint64_t> seen_;
+  /// The newest, in order of digest.
+  std::vector<Request> requests_;
+  bool is_upgraded_ = false;
+  /// The stamps of the last restore, and of the last that was settled.
+  std::uint64_t restored_ = 0;
+  std::uint64_t settled_ = 0;
+};
+
+}  // namespace tallycast::act

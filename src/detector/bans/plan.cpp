@@ -1,0 +1,181 @@
+#include "detector/bans/plan.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "detector/bans/exabgp.hpp"
+#include "detector/proof/findings.hpp"
+#include "protocol/base/invariant.hpp"
+
+namespace tallycast::act {
+namespace {
+
+/// The filters of all wishes, without those that another covers. Each actor's own are few enough, and are enough.
+void add_filters(const std::vector<TrafficKind>& more, std::set<TrafficKind>& filters) {
+  std::set<TrafficKind> all = filters;
+  for (const TrafficKind& kind : more) {
+    if (std::ranges::none_of(all, [&](const TrafficKind& it) { return it.covers(kind); })) {
+      std::erase_if(all, [&](const TrafficKind& it) { return kind.covers(it); });
+      all.insert(kind);
+    }
+  }
+  filters = all.size() > kMostFilters ? filters : all;
+}
+
+void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
+  // An order decides the route. Otherwise a blackhole goes before a diversion.
+  const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix;
+  if (!record.handling.diverts) {
+    add_filters(record.filters, item.filters);
+    if (prefix && !item.by_hand && (record.filters.empty() || !basis.may_filter(record))) {
+      item.blackhole = true;
+      item.handling = {basis.dropping_response(*prefix)};
+    }
+  } else if (!item.blackhole && !item.handling.diverts) {
+    item.handling = record.handling;
+  }
+  item.since = std::min(item.since, record.since);
+  item.until = std::max(item.until, basis.end_of(record));
+  item.lingers = item.lingers && record.lingers;
+  item.size = std::max(item.size, share_of(record.rate(), record.passed.limit));
+  if (record.packets_per_s >= item.packets_per_s) {
+    item.packets_per_s = record.packets_per_s;
+    item.wish = record.subject;
+  }
+}
+
+/// Notes whether this actor upholds a ban, and whether it is undecided. True if all uphold it, and it is decided.
+bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::Basis& basis,
+           const Crew::Dissent& dissent, Plan& plan) {
+  const bool may_ban = basis.may_ban(prefix, handling);
+  if (!may_ban && !basis.is_undecided(prefix, handling)) {
+    return false;
+  }
+  plan.upheld.insert(prefix, handling);
+  if (std::ranges::any_of(dissent,
+                          [&](const auto& it) { return it.second && !it.second->contains(prefix, handling); })) {
+    return false;
+  }
+  if (!may_ban) {
+    plan.undecided.insert(prefix, handling);
+  }
+  return may_ban;
+}
+
+void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
+  for (const auto& [prefix, order] : orders.live()) {
+    // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
+    if (!plan.called_for.contains(prefix) || !judge(prefix, order.handling, basis, dissent, plan) ||
+        !orders.is_in_force(order) || basis.withholds_bans_by_hand) {
+      continue;
+    }
+    plan.bans[{prefix}] = {
+        .by_hand = true,
+        .blackhole = !order.handling.diverts,
+        .handling = order.handling.response.empty() ? Handling{basis.dropping_response(prefix)} : order.handling,
+        .since = order.since,
+        .ordered_until = order.ban_end()};
+  }
+}
+
+/// Bans by hand go first, then floods that were seen lately, then the rest. Among floods, the larger goes first.
+std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
+  std::vector<std::pair<std::tuple<bool, bool, double, std::uint64_t>, Route>> aged;
+  for (const auto& [target, item] : bans) {
+    const bool by_alert = !item.by_hand;
+    const std::tuple rank(by_alert, by_alert && item.lingers, by_alert ? -item.size : 0, item.since);
+    if (target.prefix && (item.blackhole || item.handling.diverts)) {
+      aged.emplace_back(rank, Route{*target.prefix});
+    }
+    if (target.prefix && !item.blackhole) {
+      for (const TrafficKind& filter : item.filters) {
+        aged.emplace_back(rank, Route{*target.prefix, filter});
+      }
+    }
+  }
+  std::ranges::sort(aged);
+  std::vector<Route> routes(aged.size());
+  std::ranges::transform(aged, routes.begin(), [](const auto& route) { return route.second; });
+  return routes;
+}
+
+}  // namespace
+
+ExemptionEnds::ExemptionEnds(const OrderSet& orders) {
+  for (const auto& [prefix, order] : orders.live()) {
+    if (!order.is_ban()) {
+      ends_.emplace_hint(ends_.end(), prefix, order.end());
+      lengths_.insert(prefix.length());
+    }
+  }
+}
+
+Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
+  Time end = kLongAgo;
+  if (!target.prefix) {
+    return end;
+  }
+  const ingest::Prefix& prefix = *target.prefix;
+  for (auto inner = ends_.lower_bound(prefix);
+       !handling.diverts && inner != ends_.end() && prefix.contains(inner->first); ++inner) {
+    end = std::max(end, inner->second);
+  }
+  for (const unsigned length : lengths_) {
+    if (const auto outer = ends_.find({prefix.address(), std::min(length, prefix.length())}); outer != ends_.end()) {
+      end = std::max(end, outer->second);
+    }
+  }
+  return end;
+}
+
+Plan Plan::for_watching(const Board& board, Time now) {
+  Plan plan;
+  for (const auto& [prefix, order] : board.orders().live()) {
+    if (const Time end = order.ban_end().value_or(Time::max()); order.is_ban() && end >= now) {
+      plan.lasts_until = std::min(plan.lasts_until, end);
+      plan.called_for.insert(plan.called_for.end(), prefix);
+    }
+  }
+  return plan;
+}
+
+Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
+  Plan plan = for_watching(board, now);
+  plan.exemption_ends = ExemptionEnds(board.orders());
+  add_bans_by_hand(board.orders(), basis, dissent, plan);
+  for (const Record& wish : board.of(RecordKind::kWish)) {
+    if (!wish.on || basis.end_of(wish) < now) {
+      continue;
+    }
+    plan.lasts_until = std::min(plan.lasts_until, basis.end_of(wish));
+    if (plan.exemption_ends.voids(wish)) {
+      plan.exempt.insert(plan.exempt.end(), wish.subject);
+      continue;
+    }
+    const std::optional<ingest::Prefix>& prefix = wish.subject.target.prefix;
+    if (prefix) {
+      plan.called_for.insert(*prefix);
+    }
+    if (!prefix || (basis.is_proved(wish) && judge(*prefix, wish.handling, basis, dissent, plan))) {
+      add(wish, basis, plan.bans[wish.subject.target]);
+    } else {
+      plan.refused.insert(*prefix);
+    }
+  }
+  for (const Route& route : basis.exabgp->pipe.empty() ? std::vector<Route>() : routes_in_line(plan.bans)) {
+    const Handling& handling = plan.bans.at({route.prefix}).handling;
+    TALLYCAST_ASSERT(plan.upheld.contains(route.prefix, route.filter ? Handling{} : handling));
+    if (plan.routes.size() >= basis.exabgp->max_announcements) {
+      plan.waiting.push_back(route);
+      continue;
+    }
+    plan.routes.emplace(route, route_id(route));
+    if (const std::string& name = handling.response; !name.empty()) {
+      plan.responses.emplace(route.prefix, *basis.exabgp->response(name));
+    }
+  }
+  return plan;
+}
+
+}  // namespace tallycast::act

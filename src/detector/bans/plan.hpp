@@ -1,0 +1,101 @@
+// The desired state: the bans and routes that a board calls for. Equal boards and settings give equal plans.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "detector/bans/crew.hpp"
+#include "detector/policy/config.hpp"
+
+namespace tallycast::act {
+
+/// Whether this actor's rules uphold a wish for a prefix.
+using Upholds = std::function<bool(const Record&)>;
+/// A question to those rules, about such a ban of a prefix.
+using Holds = std::function<bool(const ingest::Prefix&, const Handling&)>;
+
+/// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
+inline constexpr Duration kGrace = std::chrono::seconds(3);
+
+/// When the exemptions end, those that have ended included.
+class ExemptionEnds {
+ public:
+  ExemptionEnds() = default;
+  explicit ExemptionEnds(const OrderSet& orders);
+
+  /// The last end among those that overlap the target, or kLongAgo.
+  /// A diversion drops nothing, so only those that hold all of it count.
+  [[nodiscard]] Time of(const Target& target, const Handling& handling) const;
+  [[nodiscard]] bool voids(const Record& wish) const { return wish.at <= of(wish.subject.target, wish.handling); }
+
+ private:
+  std::map<ingest::Prefix, Time> ends_;
+  std::set<unsigned> lengths_;
+};
+
+struct Plan {
+  /// This actor's rules. They hold for the wishes of dead actors and earlier lives too.
+  struct Basis {
+    Holds may_ban;
+    /// Whether it may not only because this actor has yet to read the changes of prefixes.
+    Holds is_undecided;
+    Upholds is_proved;
+    /// Whether a wish may have Flowspec rules, and when it ends.
+    Upholds may_filter;
+    std::function<Time(const Record&)> end_of;
+    /// The response that drops a prefix's traffic where its ban names none, or empty.
+    std::function<std::string(const ingest::Prefix&)> dropping_response;
+    const ExabgpConfig* exabgp = nullptr;
+    bool withholds_bans_by_hand = false;
+  };
+  struct Item {
+    bool by_hand = false;
+    /// It has a route that drops all of its traffic.
+    bool blackhole = false;
+    Handling handling;
+    /// They count only where there is no blackhole.
+    std::set<TrafficKind> filters;
+    std::uint64_t since = UINT64_MAX;
+    /// When the last of its wishes lapses, and when an order with a time ends.
+    Time until;
+    std::optional<Time> ordered_until;
+    /// Whether all of its wishes linger, and the largest rate among them as a multiple of the limit.
+    bool lingers = true;
+    double size = 0;
+    std::uint32_t packets_per_s = 0;
+    /// The wish with the highest rate, if there is any.
+    std::optional<Subject> wish;
+  };
+
+  /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
+  std::set<ingest::Prefix> called_for;
+  BanSet upheld;
+  /// The bans that this actor cannot judge yet. It upholds them for the others, but has no route.
+  BanSet undecided;
+  /// The prefixes with a wish that is in no ban.
+  std::set<ingest::Prefix> refused;
+  std::map<Target, Item> bans;
+  /// Each with its route_id().
+  std::map<Route, std::uint64_t> routes;
+  /// For those of the routes that are no usual blackholes.
+  std::map<ingest::Prefix, Response> responses;
+  /// The routes that wait for room, next in line first.
+  std::vector<Route> waiting;
+  ExemptionEnds exemption_ends;
+  /// The wishes that those void.
+  std::set<Subject> exempt;
+  /// When the first wish or ban by hand ends, and with it this plan.
+  Time lasts_until = Time::max();
+
+  /// That of rules that name no outputs. It only knows which bans by hand are called for.
+  static Plan for_watching(const Board& board, Time now);
+  static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,149 @@
+#include "detector/config/response_fields.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tallycast::service {
+namespace {
+
+using ingest::Prefix;
+
+/// By family.
+constexpr std::array kNextHopKeys{"next_hop_v4", "next_hop_v6"};
+constexpr std::array kLengthKeys{"announce_length_v4", "announce_length_v6"};
+
+bool is_same_address(const std::string& one, const std::string& other) {
+  std::string cause;
+  const std::optional<Prefix> parsed = Prefix::try_parse(one, cause);
+  return parsed && parsed == Prefix::try_parse(other, cause);
+}
+
+/// Nothing shows what routers do with a route, so without `drops` it diverts only where all signs say so.
+bool read_diverts(Section& section, const act::Response& response, const act::Response& blackhole) {
+  const auto has_community = [&](std::string_view end) {
+    return std::ranges::any_of(response.communities, [end](const std::string& it) { return it.ends_with(end); });
+  };
+  const bool is_blackhole = has_community("65535:666") ||
+                            is_same_address(response.next_hops[0], blackhole.next_hops[0]) ||
+                            is_same_address(response.next_hops[1], blackhole.next_hops[1]);
+  const bool has_next_hop = !std::ranges::all_of(response.next_hops, &std::string::empty);
+  // The well-known ones, such as NO_EXPORT, only say where a route may go.
+  const auto is_of_blackhole = [&](const std::string& it) {
+    return !it.starts_with("65535:") && std::ranges::count(blackhole.communities, it) != 0;
+  };
+  bool drops = is_blackhole || !has_next_hop || has_community(":666") ||
+               std::ranges::any_of(response.communities, is_of_blackhole);
+  section.read("drops", drops);
+  if (!drops && (is_blackhole || !has_next_hop)) {
+    section.fail("drops", "can be false only with a next hop of its own, and without the community 65535:666");
+  }
+  return !drops;
+}
+
+act::Response read_response(Section& section, const act::Response& blackhole) {
+  act::Response response;
+  read_route(section, response);
+  response.diverts = read_diverts(section, response, blackhole);
+  if (!response.diverts) {
+    response = blackhole;
+    read_route(section, response);
+  }
+  for (std::size_t family = 0; family < kLengthKeys.size(); ++family) {
+    section.read(kLengthKeys.at(family), response.lengths.at(family));
+    if (!response.diverts && response.lengths.at(family)) {
+      section.fail(kLengthKeys.at(family),
+                   "would drop the traffic of a victim's neighbours. It needs a response that diverts: one with a next "
+                   "hop of its own, and no community that ends in :666 or that the blackhole has");
+    }
+  }
+  return response;
+}
+
+/// Gives the response that `key` names, once it has checked that the group can use it.
+const act::Response& chosen(Section& section, std::string_view key, const std::string& name,
+                            const act::ExabgpConfig& exabgp, const act::Group& group) {
+  const act::Response* const response = name == act::kFlowspec ? &exabgp.blackhole : exabgp.response(name);
+  if (response == nullptr || name.empty()) {
+    section.fail(key,
+                 fmt::format(R"(is '{}', but must be "blackhole", "flowspec" or the name of a [[response]])", name));
+  }
+  for (const Prefix& prefix : group.prefixes) {
+    if (response->next_hops.at(raw(prefix.family())).empty()) {
+      section.fail(key, fmt::format("is '{}', which needs {} for {}", name, kNextHopKeys.at(raw(prefix.family())),
+                                    prefix.to_string()));
+    }
+  }
+  return *response;
+}
+
+void check_sum(Section& section, const act::ExabgpConfig& exabgp, const act::Group& group) {
+  const act::Response& response = chosen(section, "on_sum", group.on_sum, exabgp, group);
+  if (!group.limits_sum()) {
+    section.fail("on_sum", "needs sum_pps or sum_mbps");
+  }
+  if (!response.diverts) {
+    section.fail("on_sum",
+                 fmt::format("is '{}', which drops traffic, but a sum proves no address to be a victim. Name a "
+                             "[[response]] that diverts, or set ban_prefixes",
+                             group.on_sum));
+  }
+  std::set<Prefix> routes;
+  for (const Prefix& prefix : group.prefixes) {
+    const std::vector<Prefix> pieces = response.announced_for(prefix, act::kMostAnnouncements);
+    routes.insert(pieces.begin(), pieces.end());
+    if (pieces.empty() || routes.size() > exabgp.max_announcements) {
+      section.fail("on_sum",
+                   fmt::format("needs more routes than max_announcements, which is {}", exabgp.max_announcements));
+    }
+  }
+}
+
+}  // namespace
+
+void read_route(Section& section, act::Response& response) {
+  for (std::size_t family = 0; family < kNextHopKeys.size(); ++family) {
+    section.read(kNextHopKeys.at(family), response.next_hops.at(family));
+  }
+  section.read("communities", response.communities);
+}
+
+void read_responses(Section& top, act::ExabgpConfig& exabgp) {
+  for (Section& section : top.tables("response")) {
+    std::string name;
+    section.require("name", name);
+    if (name.size() > act::kLongestResponseName || std::ranges::any_of(name, absl::ascii_iscntrl) || name.empty()) {
+      section.fail("name", fmt::format("must be a text of 1 to {} bytes", act::kLongestResponseName));
+    }
+    if (name == act::kFlowspec || exabgp.response(name) != nullptr) {
+      section.fail("name", fmt::format("'{}' is taken: give the response another", name));
+    }
+    const act::Response& response = exabgp.responses[name] = read_response(section, exabgp.blackhole);
+    section.finish();
+    try {
+      response.validate();
+    } catch (const Error& error) {
+      section.fail("name", fmt::format("'{}': {}", name, error.what()));
+    }
+  }
+}
+
+void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp, act::Group& group) {
+  section.read("response", group.response);
+  section.read("on_sum", group.on_sum);
+  if (group.response && section.has("flowspec")) {
+    section.fail("response", "takes the place of flowspec, so give only one of them");
+  }
+  if (group.response) {
+    chosen(section, "response", *group.response, exabgp, group);
+  } else if (section.has("flowspec")) {
+    group.response = "";
+  }
+  if (section.has("on_sum")) {
+    check_sum(section, exabgp, group);
+  }
+}
+
+}  // namespace tallycast::service

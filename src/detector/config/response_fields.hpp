@@ -1,0 +1,17 @@
+// The keys of a rules file that say which routes a ban gets.
+#pragma once
+
+#include "detector/policy/config.hpp"
+#include "detector/policy/groups.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+
+namespace tallycast::service {
+
+/// The next hops and the communities.
+void read_route(Section& section, act::Response& response);
+/// Every [[response]]. The rest of `exabgp` must have been read.
+void read_responses(Section& top, act::ExabgpConfig& exabgp);
+/// A group's `response` and `on_sum`. The rest of the group must have been read.
+void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp, act::Group& group);
+
+}  // namespace tallycast::service

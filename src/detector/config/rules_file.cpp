@@ -1,0 +1,159 @@
+#include "detector/config/rules_file.hpp"
+
+#include <fmt/format.h>
+
+#include "detector/alerts/detector.hpp"
+#include "detector/alerts/rule_table.hpp"
+#include "detector/config/prefix_fields.hpp"
+#include "detector/config/replica_fields.hpp"
+#include "detector/config/response_fields.hpp"
+#include "detector/config/target_fields.hpp"
+#include "detector/prefixes/text.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr unsigned kVersion = 1;
+constexpr double kBitsInMegabit = 1e6;
+
+std::optional<double> read_bits(Section& section, std::string_view key) {
+  std::optional<double> megabits;
+  section.read(key, megabits);
+  return megabits ? std::optional(*megabits * kBitsInMegabit) : std::nullopt;
+}
+
+std::optional<Duration> read_window(Section& section) {
+  std::optional<Duration> window;
+  section.read("window_ms", window);
+  if (window && (*window < kMinWindow || *window > kMaxWindow)) {
+    const auto ms = [](Duration span) { return span / std::chrono::milliseconds(1); };
+    section.fail("window_ms", fmt::format("must be from {} to {}", ms(kMinWindow), ms(kMaxWindow)));
+  }
+  return window;
+}
+
+void read_detect(Section section, RulesFile& rules) {
+  rules.window = read_window(section).value_or(rules.window);
+  act::Policy& policy = rules.policy;
+  section.read("pps", policy.limit.packets_per_s);
+  policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
+  section.read("hold_ms", policy.hold);
+  section.read("min_samples", policy.min_samples);
+  section.read("detect_within_ms", policy.detect_within);
+  section.read("ban_prefixes", policy.ban_prefixes);
+  const std::vector<ingest::Prefix> allowed = read_prefixes(section, "allow");
+  policy.allow.insert(allowed.begin(), allowed.end());
+  if (const std::vector<ingest::Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
+    policy.bannable.emplace(own.begin(), own.end());
+  }
+  read_target_limits(section, policy);
+  section.finish();
+}
+
+act::Group read_group(Section& section, act::Policy& policy, act::ExabgpConfig& exabgp) {
+  act::Group group;
+  section.require("name", group.name);
+  group.prefixes = read_prefixes(section, "prefixes");
+  section.read("pps", group.packets_per_s);
+  group.bits_per_s = read_bits(section, "mbps");
+  section.read("sum_pps", group.sum_limit.packets_per_s);
+  group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
+  section.read("hold_ms", group.hold);
+  group.window = read_window(section);
+  section.read("ban_prefixes", group.ban_prefixes);
+  section.read("alert_only", group.alert_only);
+  read_target_limits(section, group, policy);
+  if (section.has("flowspec")) {
+    if (!group.packets_per_s && !group.bits_per_s && !group.limits_targets) {
+      section.fail("flowspec", "applies only to a group that sets pps or mbps, for its prefixes or its hosts");
+    }
+    section.read("flowspec", exabgp.flowspec_by_group[group.name]);
+  }
+  read_choice_of_responses(section, exabgp, group);
+  section.finish();
+  return group;
+}
+
+void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
+  section.read("pipe", exabgp.pipe);
+  read_route(section, exabgp.blackhole);
+  section.read("shortest_v4", exabgp.shortest_v4);
+  section.read("shortest_v6", exabgp.shortest_v6);
+  section.read("max_announcements", exabgp.max_announcements);
+  section.read("flowspec", exabgp.flowspec);
+  section.finish();
+}
+
+void read_actions(Section section, const Cluster& cluster, act::ActionConfig& actions) {
+  section.read("json_lines", actions.json_lines);
+  section.read("json_lines", actions.json_lines_text);
+  section.read("takeover_ms", actions.takeover);
+  section.read("confirm_ms", actions.confirm);
+  section.read("linger_ms", actions.linger);
+  std::vector<std::uint32_t> actors;
+  read_replicas(section, "actors", cluster, actors);
+  for (const std::uint32_t id : actors) {
+    if (id >= kMaxReplicas) {
+      section.fail("actors", fmt::format("has {}, which is not a replica's id", id));
+    }
+    actions.actors.push_back(static_cast<std::uint16_t>(id));
+  }
+  Section script = section.table("script");
+  script.read("path", actions.script.path);
+  script.read("path", actions.script_text);
+  script.read("timeout_ms", actions.script.timeout);
+  script.finish();
+  read_exabgp(section.table("exabgp"), actions.exabgp);
+  section.finish();
+}
+
+}  // namespace
+
+RulesFile RulesFile::load(const Settings& settings) { return parse(settings, read_text_file(settings.rules_file)); }
+
+RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
+  RulesFile rules{.file = settings.rules_file};
+  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
+  Section top = Section::parse(rules.file, text);
+  top.require_version(kVersion);
+  read_detect(top.table("detect"), rules);
+  read_actions(top.table("actions"), settings.cluster, rules.actions);
+  read_responses(top, rules.actions.exabgp);
+  std::vector<act::Group> groups;
+  for (Section& group : top.tables("group")) {
+    groups.push_back(read_group(group, rules.policy, rules.actions.exabgp));
+  }
+  rules.policy.groups = act::Groups(std::move(groups));
+  top.finish();
+  naming_file(rules.file, [&] {
+    rules.policy.validate();
+    rules.actions.validate(settings.cluster);
+  });
+  return rules;
+}
+
+std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
+  return fmt::format(
+      "# Limits, groups and actions. `tallycast check` validates changes, and `tallycast reload` applies them.\n"
+      "version = {}\n\n"
+      "[detect]\n"
+      "window_ms = {}\n"
+      "# For each prefix, over the whole network. Zero means no limit.\n"
+      "pps = {}\n"
+      "mbps = {}\n",
+      kVersion, window_ms, pps, mbps);
+}
+
+detect::Rules RulesFile::compile(const ingest::PrefixTable& table, act::Misfits* misfits) const {
+  return naming_file(file, [&] {
+    detect::Rules compiled = act::compile(policy, table, misfits);
+    compiled.confirm = actions.confirm;
+    // Some limits are on the file as a whole, and only the detector's table knows them.
+    std::ignore = detect::RuleTable(compiled, window);
+    return compiled;
+  });
+}
+
+}  // namespace tallycast::service

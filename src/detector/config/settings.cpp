@@ -1,0 +1,300 @@
+#include "detector/config/settings.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "detector/alerts/file_rules.hpp"
+#include "detector/config/prefix_fields.hpp"
+#include "detector/config/replica_fields.hpp"
+#include "detector/config/roster.hpp"
+#include "detector/prefixes/prefix_file.hpp"
+#include "detector/prefixes/text.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+#include "runtime/config/host_port.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr std::size_t kMinTokenLength = 16;
+
+std::string load_token(const std::filesystem::path& file) {
+  std::string token = read_secret_file(file);
+  if (token.size() < kMinTokenLength || !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
+    throw Error(fmt::format("{} must hold one word of at least {} ASCII characters", file.string(), kMinTokenLength));
+  }
+  return token;
+}
+
+std::string read_address(Section& section, std::string_view key, bool allow_ipv6 = false) {
+  std::string address;
+  section.require(key, address);
+  try {
+    if (!allow_ipv6 || !address.starts_with('[') || !HostPort::split(address)) {
+      HostPort::parse(address);
+    }
+  } catch (const Error& error) {
+    section.fail(key, error.what());
+  }
+  return address;
+}
+
+std::vector<std::uint32_t> read_readers(Section& section, const Cluster& cluster) {
+  const std::size_t replicas = cluster.replicas.size();
+  std::vector<std::uint32_t> ids(replicas);
+  std::iota(ids.begin(), ids.end(), 0);
+  read_replicas(section, "replicas", cluster, ids);
+  std::ranges::sort(ids);
+  if (ids.empty() || ids.back() >= replicas || std::ranges::adjacent_find(ids) != ids.end()) {
+    section.fail("replicas", fmt::format("must list replica ids below {}, each once", replicas));
+  }
+  return ids;
+}
+
+ingest::Mirror read_mirror(Section& section) {
+  std::string name;
+  section.read("inside", name);
+  const auto* found = std::ranges::find(ingest::kTunnelNames, name);
+  if (found == ingest::kTunnelNames.end()) {
+    section.fail("inside", R"(must be "erspan", "gre" or "vxlan")");
+  }
+  ingest::Mirror mirror{static_cast<ingest::Tunnel>(found - ingest::kTunnelNames.begin()),
+                        read_prefixes(section, "mirror_from"), read_prefixes(section, "mirror_to")};
+  if (mirror.from.empty() != mirror.to.empty() || (name.empty() && !mirror.to.empty())) {
+    section.fail("mirror_from", "and mirror_to must be given together, and with inside");
+  }
+  return mirror;
+}
+
+ingest::ExporterOptions read_listener(Section& section, const ingest::Mirror& inside) {
+  using enum ingest::ExportProtocol;
+  const bool is_sflow = section.has("sflow");
+  ingest::ExporterOptions options{.protocol = is_sflow ? kSflow : kIpfixOrNetflow,
+                                  .listen = read_address(section, is_sflow ? "sflow" : "ipfix", true),
+                                  .exporters = read_prefixes(section, "exporters"),
+                                  .inside = inside};
+  if (section.read("exporter_hold_ms", options.hold); options.hold > ingest::kLongestHold) {
+    section.fail("exporter_hold_ms", "must be at most 60000");
+  }
+  if (is_sflow) {
+    if (section.read("exporter_mtu", options.mtu); options.mtu < 1280) {
+      section.fail("exporter_mtu", "must be at least 1280");
+    }
+  } else if (section.read("sampling", options.sampling); section.has("sampling") && options.sampling == 0) {
+    section.fail("sampling", "must be at least 1, which means every packet");
+  }
+  return options;
+}
+
+InputSpec read_input(Section& section, const Cluster& cluster) {
+  InputSpec input{.replicas = read_readers(section, cluster), .inside = read_mirror(section)};
+  constexpr std::array kKinds{"interface", "sflow", "ipfix", "pcap"};
+  if (std::ranges::count_if(kKinds, [&](auto key) { return section.has(key); }) != 1) {
+    section.fail("interface", "or sflow or ipfix (for NetFlow too) or pcap must be given, and only one of them");
+  }
+  if (section.has("sflow") || section.has("ipfix")) {
+    input.listener = read_listener(section, input.inside);
+  } else if (section.has("pcap")) {
+    section.read("pcap", input.pcap);
+    section.require("start_file", input.start_file);
+  } else if (section.read("interface", input.interface); input.interface.empty()) {
+    section.fail("interface", "must not be empty");
+  } else if (input.interface == "any") {
+    section.fail(
+        "interface",
+        R"(cannot be "any", which sees a packet again at each bridge, bond and VLAN; give each interface an [[input]])");
+  }
+  section.finish();
+  for (const auto& [key, value] : section.canonical()) {
+    input.text += key == "replicas" ? "" : fmt::format("{}={}\n", key, value);
+  }
+  return input;
+}
+
+/// All loopback addresses are one host.
+std::string host_of(const std::string& address) {
+  return address.starts_with("127.") ? "localhost" : HostPort::parse(address).host;
+}
+
+std::vector<InputSpec> read_inputs(Section& top, const Cluster& cluster) {
+  std::vector<InputSpec> inputs;
+  std::set<std::pair<std::string, std::string>> read;
+  for (Section& input : top.tables("input")) {
+    const InputSpec& spec = inputs.emplace_back(read_input(input, cluster));
+    for (const std::uint32_t id : spec.replicas) {
+      const NodeSpec& replica = cluster.replicas[id];
+      if (!spec.interface.empty() && !replica.retired &&
+          !read.emplace(host_of(replica.address), spec.interface).second) {
+        input.fail("interface", fmt::format("{} is read twice on {}, so each packet would be counted twice; give it to "
+                                            "one replica, in one [[input]]",
+                                            spec.interface, host_of(replica.address)));
+      }
+    }
+  }
+  return inputs;
+}
+
+void check_addresses(Section& top, bool needs_http) {
+  for (const Role role : kAllRoles) {
+    for (Section& node : top.tables(name_of(role))) {
+      read_address(node, "address");
+      if (needs_http || node.has("http")) {
+        read_address(node, "http");
+      }
+    }
+  }
+}
+
+/// The nodes that this program runs serve HTTP on the same port number as their UDP, as `init` would have it.
+void default_http(Cluster& cluster) {
+  for (const Role role : kAllRoles) {
+    for (NodeSpec& node : nodes_of(cluster, role)) {
+      node.http = node.http.empty() && role != Role::kReplica ? node.address : node.http;
+    }
+  }
+}
+
+/// Whoever has the key may do anything, and the token tells nothing about the key.
+std::string token_from(const ClusterKey& key) {
+  constexpr std::string_view kPurpose = "tallycast api token";
+  return ingest::sha256_hex({std::as_bytes(std::span(kPurpose)), std::as_bytes(std::span(key))});
+}
+
+}  // namespace
+
+Settings Settings::load(const std::filesystem::path& file) {
+  Section top = Section::parse(file);
+  Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file, top)};
+  Section service = top.table("service");
+  const bool detects =
+      top.has("input") || service.has("prefix_file") || service.has("changes_file") || service.has("rules_file");
+  check_addresses(top, detects);
+  default_http(settings.cluster);
+  std::filesystem::path token_file;
+  service.read("token_file", token_file);
+  if (detects) {
+    service.require("token_file", token_file);
+    service.require("prefix_file", settings.prefix_file);
+    service.read("changes_file", settings.changes_file);
+    service.require("rules_file", settings.rules_file);
+  }
+  service.finish();
+  if (top.has("limit") && !detect::load_file_rules(file, settings.cluster).empty() && detects) {
+    top.fail("limit", "is for a cluster whose replicas embed the library; this one's limits go in its rules file");
+  }
+  settings.inputs = read_inputs(top, settings.cluster);
+  settings.token = token_file.empty() ? token_from(settings.cluster.key) : load_token(token_file);
+  return settings;
+}
+
+Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
+  return FolderNote::read(file).applied >= latest->id() ? *this : with(latest);
+}
+
+Settings Settings::with(std::shared_ptr<const Revision> revision) const {
+  std::string name;
+  Section top = Section::parse(file, revision->cluster());
+  top.read("name", name);
+  Settings next = name == cluster.name ? with_text(top) : *this;
+  next.applied = std::move(revision);
+  return next;
+}
+
+Settings Settings::with_text(Section top) const {
+  KeyFiles unused;
+  Settings next = with(read_cluster(top, unused));
+  if (next.cluster.name != cluster.name ||
+      ClusterDigests::of(next.cluster).variables != ClusterDigests::of(cluster).variables) {
+    throw Error("a running cluster's name, variables and shards cannot change");
+  }
+  next.cluster.key = cluster.key;
+  next.cluster.other_key = cluster.other_key;
+  next.identity_in_text = std::exchange(next.cluster.identity, cluster.identity);
+  for (const Role role : kAllRoles) {
+    std::vector<NodeSpec>& nodes = nodes_of(next.cluster, role);
+    for (std::size_t id = 0; id < nodes.size(); ++id) {
+      nodes[id].data_dir = id < cluster.nodes(role).size() ? cluster.nodes(role)[id].data_dir : nodes[id].data_dir;
+    }
+  }
+  naming_file(file, [&] { next.cluster.validate(); });
+  check_addresses(top, true);
+  next.inputs = read_inputs(top, next.cluster);
+  const auto is_capture = [](const InputSpec& input) { return !input.pcap.empty(); };
+  std::erase_if(next.inputs, is_capture);
+  for (InputSpec own : inputs) {
+    if (is_capture(own)) {
+      std::erase_if(own.replicas, [&](std::uint32_t id) { return id >= next.cluster.replicas.size(); });
+      next.inputs.push_back(std::move(own));
+    }
+  }
+  return next;
+}
+
+Revision Settings::as_revision() const { return {{}, read_text_file(file), read_text_file(rules_file)}; }
+
+std::vector<std::string> Settings::input_digests() const {
+  std::vector<std::multiset<std::string_view>> texts(cluster.replicas.size());
+  for (const InputSpec& input : inputs) {
+    std::ranges::for_each(input.replicas, [&](std::uint32_t id) { texts[id].insert(input.text); });
+  }
+  std::vector<std::string> digests(texts.size());
+  std::ranges::transform(texts, digests.begin(),
+                         [](const auto& own) { return short_digest(fmt::to_string(fmt::join(own, ""))); });
+  return digests;
+}
+
+std::vector<std::string> Settings::interfaces_beside(std::uint16_t id) const {
+  const auto is_beside = [&](std::uint32_t other) {
+    return !cluster.replicas[other].retired &&
+           host_of(cluster.replicas[other].address) == host_of(cluster.replicas[id].address);
+  };
+  std::vector<std::string> names;
+  for (const InputSpec& input : inputs) {
+    if (!input.interface.empty() && std::ranges::any_of(input.replicas, is_beside)) {
+      names.push_back(input.interface);
+    }
+  }
+  return names;
+}
+
+void Settings::require_detector() const {
+  if (!detects()) {
+    throw Error(
+        fmt::format("{} has no prefix_file in [service], so its replicas are programs that embed the library. "
+                    "To count prefixes, make a cluster with `tallycast init`",
+                    file.string()));
+  }
+}
+
+const VariableSpec& Settings::traffic() const {
+  require_detector();
+  const auto found = std::ranges::find(cluster.variables, kTrafficVariable, &VariableSpec::name);
+  if (found == cluster.variables.end()) {
+    throw Error(fmt::format("{} has no variable named \"{}\"", file.string(), kTrafficVariable));
+  }
+  return *found;
+}
+
+ingest::PrefixTable Settings::load_base_prefixes() const {
+  require_detector();
+  return table_of(ingest::read_prefix_file(prefix_file), prefix_file);
+}
+
+ingest::PrefixTable Settings::table_of(ingest::PrefixList list, const std::filesystem::path& source) const {
+  const std::uint32_t keys = traffic().keys;
+  const auto spare = static_cast<std::uint32_t>(keys - std::min<std::size_t>(keys, list.size()));
+  ingest::PrefixTable table(std::move(list), spare, ingest::numbering_of(traffic().schema));
+  if (table.keys() != keys || table.schema() != traffic().schema) {
+    throw Error(
+        fmt::format("{} is not the prefix list that {} was made with, so totals would go to the wrong prefixes. "
+                    "Use the original list, and change it with `tallycast prefixes add` or `retire`",
+                    source.string(), file.string()));
+  }
+  return table;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,84 @@
+// The cluster file as the program reads it: the library's Cluster, and the sections [service] and [[input]].
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "detector/config/revision.hpp"
+#include "detector/inputs/source.hpp"
+#include "detector/prefixes/prefix_table.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::service {
+
+using ingest::kTrafficVariable;
+
+/// One source of traffic: an interface, a listener for sFlow or IPFIX, or a capture file.
+struct InputSpec {
+  /// The replicas that read it. They split a capture file between them.
+  std::vector<std::uint32_t> replicas;
+  std::string interface;
+  std::optional<ingest::ExporterOptions> listener;
+  std::filesystem::path pcap;
+  /// The capture plays from the time in this file, once that appears. See write_start_file().
+  std::filesystem::path start_file;
+  ingest::Mirror inside;
+  /// All its keys but `replicas`, in a form that does not depend on layout or comments.
+  std::string text;
+};
+
+struct Settings {
+  std::filesystem::path file;
+  Cluster cluster;
+  std::string token;
+  std::filesystem::path prefix_file;
+  /// Only in a cluster that a release before 0.7.0 made.
+  std::filesystem::path changes_file;
+  std::filesystem::path rules_file;
+  std::vector<InputSpec> inputs;
+  /// The revision whose texts take the place of the host's files. Null if none does.
+  std::shared_ptr<const Revision> applied;
+  /// As the text of with_text() has it. A node keeps its own, but `join` gives this one to new hosts.
+  std::string identity_in_text;
+
+  /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
+  static Settings load(const std::filesystem::path& file);
+
+  /// What a host with these files runs by, if that is the latest revision. They count only if it was made from them, in
+  /// which case they are its texts or later edits of those.
+  [[nodiscard]] Settings at(const std::shared_ptr<const Revision>& latest) const;
+  /// With the revision's texts in place of the files. A cluster file from before a resharding or renumbering is void.
+  [[nodiscard]] Settings with(std::shared_ptr<const Revision> revision) const;
+  /// With the nodes, tuning and inputs of another host's cluster file. Secrets and paths stay as they are. Throws Error
+  /// if it is bad, or has another name, other variables or other shards.
+  [[nodiscard]] Settings with_text(Section top) const;
+  /// The texts of the two files as they are now, with the id zero.
+  [[nodiscard]] Revision as_revision() const;
+  /// A copy for a running node whose replicas have changed since it read the file.
+  [[nodiscard]] Settings with(const Cluster& running) const {
+    Settings copy = *this;
+    copy.cluster = running;
+    return copy;
+  }
+  /// False for a cluster whose replicas are other programs, which embed the library. It has no prefixes or rules.
+  [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
+  /// The interfaces that are read on the host of this replica.
+  [[nodiscard]] std::vector<std::string> interfaces_beside(std::uint16_t id) const;
+  /// For each replica, by id, a digest of the inputs that it reads.
+  [[nodiscard]] std::vector<std::string> input_digests() const;
+  /// Throws Error unless it detects.
+  void require_detector() const;
+  [[nodiscard]] const VariableSpec& traffic() const;
+  /// Reads the prefix file, without later changes. Throws Error if it is not the list that the cluster was made with.
+  [[nodiscard]] ingest::PrefixTable load_base_prefixes() const;
+  /// As above, for a list that was read from `source`.
+  [[nodiscard]] ingest::PrefixTable table_of(ingest::PrefixList list, const std::filesystem::path& source) const;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,46 @@
+#include "detector/http/http.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/config/json.hpp"
+#include "detector/prefixes/text.hpp"
+
+namespace tallycast::service {
+
+std::vector<std::string_view> Request::values(std::string_view name) const {
+  std::vector<std::string_view> found;
+  for (const auto& [key, value] : query) {
+    if (key == name) {
+      found.emplace_back(value);
+    }
+  }
+  return found;
+}
+
+void Request::allow_only(std::initializer_list<std::string_view> names) const {
+  for (const auto& [key, value] : query) {
+    if (!key.empty() && std::ranges::find(names, key) == names.end()) {
+      throw HttpError(http_status::kMalformed, fmt::format("unknown parameter {}", ingest::quote(key)));
+    }
+  }
+}
+
+unsigned Request::count(unsigned usual, unsigned most) const {
+  allow_only({"count"});
+  unsigned count = usual;
+  for (const std::string_view text : values("count")) {
+    count = ingest::parse_number(text).value_or(0);
+  }
+  if (count == 0 || count > most) {
+    throw HttpError(http_status::kMalformed, fmt::format("count must be from 1 to {}", most));
+  }
+  return count;
+}
+
+Response Response::json(const Json& value, unsigned status) { return {status, to_text(value) + "\n"}; }
+
+Response Response::error(unsigned status, std::string_view cause) { return json({{"error", cause}}, status); }
+
+}  // namespace tallycast::service

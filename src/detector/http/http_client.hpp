@@ -1,0 +1,75 @@
+// Calls to a cluster's nodes.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "detector/config/json.hpp"
+#include "detector/config/node_name.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/http/http.hpp"
+#include "detector/http/replay_guard.hpp"
+
+namespace tallycast::service {
+
+struct Call {
+  std::string path;
+  Query query;
+  Method method = Method::kGet;
+  std::string body;
+  /// The longest silence. The whole call may take twice as long, and more only while its bytes keep coming.
+  Duration timeout = std::chrono::seconds(1);
+};
+
+/// How the error begins when an order was sent to a node that did not answer.
+inline constexpr std::string_view kOutcomeUnknown = "it is not known whether the order takes effect";
+
+struct Answer {
+  /// Zero if the node did not answer.
+  unsigned status = 0;
+  /// An object, which has "error" unless ok().
+  Json body = Json::object();
+  /// Half way through the call, which is about when the node made the answer.
+  Time midway;
+  /// What answered does not have the cluster key, or is another node. The status is zero.
+  bool is_stranger = false;
+  /// The node may have got the call, and no answer of its own came back.
+  bool is_lost = false;
+
+  [[nodiscard]] bool ok() const { return status == http_status::kOk; }
+  [[nodiscard]] std::string error() const { return body.value("error", ""); }
+};
+
+/// Of the history that an answer to /v1/status names, or zero.
+inline std::uint64_t generation_of(const Answer& status) {
+  return status.body.value("history", Json::object()).value("generation", std::uint64_t{0});
+}
+
+/// Usable from any thread. `cluster` must outlive it.
+class Client {
+ public:
+  /// Signs its calls with the cluster key, and takes only answers that are signed.
+  explicit Client(const Cluster& cluster) : cluster_(&cluster) {}
+  /// For an operator's commands, which send the API token.
+  Client(const Cluster& cluster, std::string token) : cluster_(&cluster), token_(std::move(token)) {}
+
+  [[nodiscard]] const Cluster& cluster() const { return *cluster_; }
+  [[nodiscard]] Answer ask(NodeName node, const Call& call) const;
+  /// Asks many at a time, so that dead hosts cost one timeout between them. Answers are in the order of `nodes`.
+  [[nodiscard]] std::vector<Answer> ask_all(std::span<const NodeName> nodes, const Call& call) const;
+
+ private:
+  /// It is signed if there is a nonce.
+  [[nodiscard]] Answer send(NodeName node, const Call& call, const std::optional<CallNonce>& nonce) const;
+
+  const Cluster* cluster_;
+  std::string token_;
+};
+
+/// A command's client. A cluster of the library alone has no token of its own, so it is called as by a node.
+Client operator_client(const Settings& settings);
+
+}  // namespace tallycast::service

@@ -1,0 +1,288 @@
+#include "detector/http/http_server.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <microhttpd.h>
+#include <netinet/tcp.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include <fcntl.h>
+#include "detector/http/call_signature.hpp"
+#include "detector/prefixes/text.hpp"
+#include "runtime/config/host_port.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// Holds a request line and its headers. A thousand escaped IPv6 prefixes take 70 KiB, and 56 KiB more once parsed.
+constexpr std::size_t kConnectionMemory = std::size_t{256} << 10U;
+constexpr unsigned kIdleSeconds = 60;
+constexpr auto kDrainLimit = std::chrono::seconds(1);
+
+/// One request, from its headers to the end of its answer.
+struct Exchange {
+  const Route* route = nullptr;
+  std::optional<Response> refusal;
+  Request request;
+  /// If another node made the call.
+  std::optional<CallSignature> signature;
+  std::size_t most_body_bytes = kMaxBodyBytes;
+};
+
+/// Without SO_REUSEPORT, so that a second process on the port fails instead of taking half of the calls.
+int listen_on(std::string_view text) {
+  const sockaddr_in address = HostPort::parse(text).socket_address();
+  const int socket = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  const int on = 1;
+  if (socket < 0 || ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      ::setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on) != 0 ||
+      ::bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      ::listen(socket, kMaxConnections) != 0) {
+    const std::string cause = ingest::last_system_error();
+    ::close(socket);
+    throw Error(fmt::format("cannot serve HTTP on {}: {}", text, cause));
+  }
+  return socket;
+}
+
+absl::string_view header(MHD_Connection* connection, const char* name) {
+  return absl::NullSafeStringView(MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name));
+}
+
+int socket_of(MHD_Connection* connection) {
+  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+}
+
+std::uint32_t peer_of(MHD_Connection* connection) {
+  const sockaddr* const peer = MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CLIENT_ADDRESS)->client_addr;
+  return reinterpret_cast<const sockaddr_in*>(peer)->sin_addr.s_addr;
+}
+
+std::uint64_t declared_length(MHD_Connection* connection) {
+  std::uint64_t length = 0;
+  return absl::SimpleAtoi(header(connection, "Content-Length"), &length) ? length : 0;
+}
+
+Query query_of(MHD_Connection* connection) {
+  const auto collect = [](void* query, MHD_ValueKind /*kind*/, const char* key, std::size_t key_size, const char* value,
+                          std::size_t value_size) {
+    static_cast<Query*>(query)->emplace_back(std::string_view(key, key_size), std::string_view(value, value_size));
+    return MHD_YES;
+  };
+  Query query;
+  MHD_get_connection_values_n(connection, MHD_GET_ARGUMENT_KIND, collect, &query);
+  return query;
+}
+
+/// A request's target may be a whole URL, as when it comes through a proxy.
+std::string_view path_of(std::string_view target) {
+  for (const absl::string_view scheme : {"http://", "https://"}) {
+    if (absl::StartsWithIgnoreCase({target.data(), target.size()}, scheme)) {
+      const std::size_t path = target.find('/', scheme.size());
+      return path == std::string_view::npos ? "/" : target.substr(path);
+    }
+  }
+  return target;
+}
+
+Response too_large(const Exchange& call) {
+  return Response::error(http_status::kTooLarge,
+                         fmt::format("the body is over the limit of {} bytes", call.most_body_bytes));
+}
+
+Response answer(const Exchange& call) {
+  if (call.refusal) {
+    return *call.refusal;
+  }
+  try {
+    if (call.signature && !call.signature->covers(call.request.body)) {
+      return Response::error(http_status::kUnauthorized, "the body is not the one that was signed");
+    }
+    return call.route->handle(call.request);
+  } catch (const HttpError& error) {
+    return Response::error(error.status(), error.what());
+  } catch (const std::exception& error) {
+    return Response::error(http_status::kInternal, error.what());
+  }
+}
+
+MHD_Result send(MHD_Connection* connection, const Exchange& call, Response response) {
+  const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> out(
+      MHD_create_response_from_buffer(response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY),
+      &MHD_destroy_response);
+  MHD_add_response_header(out.get(), "Content-Type", response.content_type.c_str());
+  MHD_add_response_header(out.get(), "Cache-Control", "no-store");
+  MHD_add_response_header(out.get(), "X-Content-Type-Options", "nosniff");
+  if (response.content_type.starts_with("text/html")) {
+    MHD_add_response_header(out.get(), "Content-Security-Policy",
+                            "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'");
+  }
+  if (response.status == http_status::kUnauthorized) {
+    MHD_add_response_header(out.get(), "WWW-Authenticate", "Bearer");
+  }
+  if (response.status == http_status::kWrongMethod) {
+    MHD_add_response_header(out.get(), "Allow", call.route->method == Method::kPost ? "POST" : "GET, HEAD");
+  }
+  if (call.signature) {
+    MHD_add_response_header(out.get(), kAnswerSignatureHeader,
+                            call.signature->of_answer(response.status, response.body).c_str());
+  }
+  return MHD_queue_response(connection, response.status, out.get());
+}
+
+}  // namespace
+
+class HttpServer::Daemon {
+ public:
+  Daemon(int socket, const Settings& settings, NodeName self, Routes routes)
+      : token_(settings.token),
+        keys_{.key = settings.cluster.key, .other_key = settings.cluster.other_key},
+        self_(self),
+        routes_(std::move(routes)),
+        daemon_(MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr,
+                                 nullptr, &on_data, this,                                                  //
+                                 MHD_OPTION_LISTEN_SOCKET, socket,                                         //
+                                 MHD_OPTION_CONNECTION_LIMIT, kSocketsPerConnection * connection_limit(),  //
+                                 MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,                              //
+                                 MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,                    //
+                                 MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,                       //
+                                 MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
+                &MHD_stop_daemon) {
+    if (!daemon_) {
+      throw Error("cannot start the HTTP server");
+    }
+  }
+
+  void drain() {
+    std::unique_lock lock(mutex_);
+    idle_.wait_for(lock, kDrainLimit, [this] { return calls_ == 0; });
+  }
+
+ private:
+  /// Called once with the headers, once for each part of the body, and once more at its end.
+  static MHD_Result on_data(void* self, MHD_Connection* connection, const char* target, const char* method,
+                            const char* /*version*/, const char* part, std::size_t* part_size, void** state) noexcept {
+    auto* call = static_cast<Exchange*>(*state);
+    if (call == nullptr) {
+      *state = call = static_cast<Daemon*>(self)->begin(connection, path_of(target), method).release();
+      // A small body is read even after a refusal, so that the connection stays usable. So is one a little over the
+      // limit, because a client that is still sending would see a reset instead of the answer.
+      const std::uint64_t length = declared_length(connection);
+      const bool waits_for_leave = !header(connection, "Expect").empty();
+      return length > (waits_for_leave ? 1 : 64) * call->most_body_bytes ? send(connection, *call, too_large(*call))
+                                                                         : MHD_YES;
+    }
+    if (*part_size == 0) {
+      return send(connection, *call, answer(*call));
+    }
+    if (!call->refusal && call->request.body.size() + *part_size > call->most_body_bytes) {
+      call->refusal = too_large(*call);
+    }
+    if (!call->refusal && call->route->method == Method::kPost) {
+      call->request.body.append(part, *part_size);
+    }
+    *part_size = 0;
+    return MHD_YES;
+  }
+
+  static void on_connection(void* self, MHD_Connection* connection, void** /*state*/,
+                            MHD_ConnectionNotificationCode event) {
+    Connections& connections = static_cast<Daemon*>(self)->connections_;
+    if (event == MHD_CONNECTION_NOTIFY_STARTED) {
+      connections.opened(socket_of(connection), peer_of(connection));
+    } else {
+      connections.closed(socket_of(connection));
+    }
+  }
+
+  static void on_end(void* self, MHD_Connection* /*connection*/, void** state, MHD_RequestTerminationCode /*why*/) {
+    if (const std::unique_ptr<Exchange> call{static_cast<Exchange*>(std::exchange(*state, nullptr))}) {
+      static_cast<Daemon*>(self)->count(-1);
+    }
+  }
+
+  std::unique_ptr<Exchange> begin(MHD_Connection* connection, std::string_view path, std::string_view method) {
+    count(+1);
+    auto call = std::make_unique<Exchange>();
+    const auto route = routes_.find(path);
+    const bool needs_token = path.starts_with("/v1/");
+    const absl::string_view credentials = header(connection, "Authorization");
+    call->request.query = query_of(connection);
+    call->signature =
+        CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
+    call->route = route == routes_.end() ? nullptr : &route->second;
+    if (call->signature && !replays_.admit(call->signature->nonce())) {
+      call->refusal = Response::json(
+          {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},
+          http_status::kUnauthorized);
+    } else if (needs_token && !call->signature && !has_token(credentials)) {
+      call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
+    } else if (path.starts_with("/v1/peer/") && !call->signature) {
+      call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
+    } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
+      call->refusal = Response::error(http_status::kUnavailable,
+                                      fmt::format("refused: {} connections are already open", connection_limit()));
+      if (route != routes_.end() && route->second.on_turned_away) {
+        route->second.on_turned_away();
+      }
+    } else if (route == routes_.end()) {
+      call->refusal = Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
+    } else if (const bool post = route->second.method == Method::kPost;
+               post ? method != "POST" : method != "GET" && method != "HEAD") {
+      call->refusal =
+          Response::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
+    } else {
+      call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
+    }
+    return call;
+  }
+
+  [[nodiscard]] bool has_token(absl::string_view credentials) const {
+    const absl::string_view scheme = "Bearer ";
+    if (!absl::StartsWithIgnoreCase(credentials, scheme)) {
+      return false;
+    }
+    return same_secret(std::string(absl::StripAsciiWhitespace(credentials.substr(scheme.size()))), token_);
+  }
+
+  void count(int change) {
+    const std::scoped_lock lock(mutex_);
+    calls_ += change;
+    idle_.notify_all();
+  }
+
+  std::string token_;
+  Cluster keys_;
+  NodeName self_;
+  Routes routes_;
+  ReplayGuard replays_;
+  Connections connections_{connection_limit()};
+  std::mutex mutex_;
+  std::condition_variable idle_;
+  int calls_ = 0;
+  /// Last, because its threads use the rest.
+  std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
+};
+
+HttpServer::HttpServer(std::string_view address) : socket_(listen_on(address)) {}
+
+void HttpServer::serve(const Settings& settings, NodeName self, Routes routes) {
+  // The daemon closes its own copy of the socket.
+  daemon_ = std::make_unique<Daemon>(checked(::fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0), "cannot start the HTTP server"),
+                                     settings, self, std::move(routes));
+}
+
+HttpServer::~HttpServer() {
+  if (daemon_) {
+    daemon_->drain();
+  }
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,43 @@
+// Serves routes over HTTP/1.1, with a thread for each connection.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "detector/config/node_name.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/http/connections.hpp"
+#include "detector/http/http.hpp"
+#include "runtime/os/descriptor.hpp"
+
+namespace tallycast::service {
+
+inline constexpr std::size_t kMaxBodyBytes = std::size_t{1} << 20U;
+/// A signed call may carry all orders, or a whole change of prefixes.
+inline constexpr std::size_t kMaxSignedBodyBytes = std::size_t{32} << 20U;
+
+class HttpServer {
+ public:
+  /// Takes the address. Calls wait until serve(). Throws Error if it cannot be bound.
+  explicit HttpServer(std::string_view address);
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+  HttpServer(HttpServer&&) = delete;
+  HttpServer& operator=(HttpServer&&) = delete;
+  /// Lets calls in progress answer, then closes every connection.
+  ~HttpServer();
+
+  /// Paths under /v1/ need the bearer token, or a signature for the node `self`. Those under /v1/peer/ need the latter.
+  /// A signed call is taken once.
+  void serve(const Settings& settings, NodeName self, Routes routes);
+
+ private:
+  class Daemon;
+
+  Descriptor socket_;
+  std::unique_ptr<Daemon> daemon_;
+};
+
+}  // namespace tallycast::service

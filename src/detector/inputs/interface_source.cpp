@@ -1,0 +1,212 @@
+// Frames from a live interface.
+#include <fmt/format.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/ethernet.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <utility>
+
+#include "detector/inputs/links.hpp"
+#include "detector/inputs/port_drops.hpp"
+#include "detector/inputs/source.hpp"
+#include "detector/packets/capture.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+/// More than the kernel's ring holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
+constexpr unsigned kMaxFramesPerPull = 200'000;
+constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
+/// Long enough for the node's monitor to record it.
+constexpr Duration kLapseShown = std::chrono::seconds(3);
+/// Network cards take frames that are a little over the MTU.
+constexpr int kMtuSlackBytes = 512;
+
+class InterfaceSource final : public Source {
+ public:
+  InterfaceSource(const std::string& interface, const Mirror& inside, bool was_lost)
+      : Source("the interface " + interface, inside),
+        interface_(interface),
+        index_(if_nametoindex(interface.c_str())),
+        capture_(Capture::of_interface(interface, inside.tunnel)),
+        watch_(index_),
+        lapse_shown_until_(was_lost ? Clock::now() + kLapseShown : Time{}) {
+    for (const std::string& device : devices()) {
+      if (auto order = merging(device)) {
+        std::ignore = ask_kernel(device, SIOCETHTOOL, &*order);
+      }
+    }
+    tend();
+  }
+
+  [[nodiscard]] bool lost() const override { return renamed_ || !capture_.error().empty(); }
+  [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
+  void tend() override {
+    renamed_ = renamed_ || if_nametoindex(interface_.c_str()) != index_;
+    std::vector<std::string> merge = devices();
+    port_drops_.look(index_, merge);
+    std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
+    const bool has_lapsed = watch_.has_lapsed();
+    const std::scoped_lock lock(mutex_);
+    merging_.swap(merge);
+    lapse_shown_until_ = has_lapsed ? Clock::now() + kLapseShown : lapse_shown_until_;
+  }
+
+ private:
+  /// The kernel's structures for features, with room for more than it has.
+  static constexpr std::uint32_t kBlocks = 8;
+  template <typename Block>
+  struct Features {
+    std::uint32_t command;
+    std::uint32_t size;
+    std::array<Block, kBlocks> blocks;
+  };
+  struct FeatureNames {
+    std::uint32_t command = ETHTOOL_GSTRINGS;
+    std::uint32_t set = ETH_SS_FEATURES;
+    std::uint32_t size = 0;
+    std::array<std::array<char, ETH_GSTRING_LEN>, std::size_t{32} * kBlocks> names{};
+  };
+
+  /// Those at which its frames can be merged.
+  [[nodiscard]] std::vector<std::string> devices() const {
+    std::vector<std::string> names = interfaces_below(interface_);
+    names.push_back(interface_);
+    return names;
+  }
+
+  [[nodiscard]] std::optional<ifreq> ask_kernel(const std::string& device, unsigned long question,
+                                                void* data = nullptr) const {
+    ifreq request{};
+    request.ifr_data = static_cast<char*>(data);
+    device.copy(request.ifr_name, sizeof request.ifr_name - 1);
+    return ::ioctl(capture_.socket(), question, &request) >= 0 ? std::optional(request) : std::nullopt;
+  }
+
+  /// Receive offload joins the segments of a flow, and leaves no sign of it where they are small. Returns the order
+  /// that turns it off, if it is on. The kernel fixes the names of its features, and not their numbers.
+  [[nodiscard]] std::optional<Features<ethtool_set_features_block>> merging(const std::string& device) const {
+    Features<ethtool_get_features_block> features{ETHTOOL_GFEATURES, kBlocks};
+    FeatureNames names;
+    if ((ask_kernel(device, SIOCGIFFLAGS).value_or(ifreq{}).ifr_flags & IFF_LOOPBACK) != 0 ||
+        !ask_kernel(device, SIOCETHTOOL, &features) || features.size > kBlocks ||
+        !ask_kernel(device, SIOCETHTOOL, &names)) {
+      return std::nullopt;
+    }
+    std::optional<Features<ethtool_set_features_block>> order;
+    for (std::uint32_t i = 0; i < names.size; ++i) {
+      const std::string_view name = names.names.at(i).data();
+      const std::uint32_t bit = features.blocks.at(i / 32).active & 1U << (i % 32);
+      if (bit != 0 && (name == "rx-gro" || name == "rx-lro" || name == "rx-gro-hw")) {
+        order = order.value_or(Features<ethtool_set_features_block>{ETHTOOL_SFEATURES, features.size});
+        order->blocks.at(i / 32).valid |= bit;
+      }
+    }
+    return order;
+  }
+
+  void read(Time now, Tally& tally) override {
+    const bool is_backlog = !std::exchange(started_, true);
+    // Asking is too dear for every pull.
+    const bool counts_drops = is_backlog || now >= next_drops_;
+    const std::optional<PortDrops::Growth> growth = counts_drops ? port_drops_.take() : std::nullopt;
+    std::uint32_t largest = 0;
+    Stamps stamps;
+    for (unsigned taken = 0; taken < kMaxFramesPerPull && !renamed_; ++taken) {
+      const std::optional<Frame> frame = capture_.next();
+      if (!frame) {
+        break;
+      }
+      if (frame->is_unwanted) {
+        port_drops_.note_unwanted();
+      }
+      if (is_backlog) {
+        ++tally.counters().skipped;
+      } else {
+        tally.date(Dating::at(stamps.time_of(frame->timestamp).value_or(Time{})));
+        tally.count(unwrapper().unwrap(frame->packet, tally));
+        largest = std::max(largest, frame->packet.ip_bytes);
+      }
+    }
+    if (counts_drops) {
+      next_drops_ = now + kDropsInterval;
+      (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
+    }
+    if (const std::uint64_t lost = growth ? port_drops_.settle(*growth) : 0; lost != 0 && !is_backlog) {
+      tally.counters().dropped += lost;
+      port_dropped_.note(now);
+    }
+    const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(interface_, SIOCGIFMTU) : std::nullopt;
+    if (mtu && std::cmp_greater(largest, mtu->ifr_mtu + kMtuSlackBytes)) {
+      merged_.note(now);
+    }
+  }
+
+  void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
+    add_if_unreadable(troubles);
+    if (port_dropped_.at(now)) {
+      troubles.push_back(
+          {"input_drops",
+           fmt::format("The interface {0} drops frames before they can be captured. Raise its MTU to the largest frame "
+                       "that is mirrored, and see `ip -s -s link show {0}` for other causes.",
+                       interface_)});
+    }
+    const std::scoped_lock lock(mutex_);
+    if (merged_.at(now) || !merging_.empty()) {
+      troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates read too "
+                                                       "low. Run `ethtool -K {0} gro off lro off rx-gro-hw off`.",
+                                                       merging_.empty() ? interface_ : merging_.front())});
+    }
+    const std::optional<ifreq> state = ask_kernel(interface_, SIOCGIFFLAGS);
+    const int flags = state ? state->ifr_flags : IFF_UP | IFF_RUNNING;
+    if (lost()) {
+      troubles.push_back(
+          {"input_down",
+           fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.", interface_,
+                       capture_.error().empty() ? "it was renamed or deleted" : capture_.error())});
+    } else if ((flags & IFF_UP) == 0) {
+      troubles.push_back(
+          {"input_down", fmt::format("The interface {0} is down. Run `ip link set {0} up`.", interface_)});
+    } else if ((flags & IFF_RUNNING) == 0) {
+      troubles.push_back(
+          {"input_no_carrier",
+           fmt::format("The interface {} has no carrier. Check its cable and the port at the other end.", interface_)});
+    } else if (now < lapse_shown_until_) {
+      troubles.push_back({"input_down", fmt::format("The interface {} has just been down or without a carrier, so a "
+                                                    "flood may have been missed.",
+                                                    interface_)});
+    } else if (silent()) {
+      troubles.push_back(
+          {"input_silent",
+           fmt::format("The interface {} is up but receives nothing. Check the mirror that feeds it.", interface_)});
+    }
+  }
+
+  std::string interface_;
+  unsigned index_;
+  Capture capture_;
+  LinkWatch watch_;
+  PortDrops port_drops_;
+  Lately port_dropped_;
+  bool started_ = false;
+  Time next_drops_;
+  std::atomic<bool> renamed_ = false;
+  /// For what tend() has found.
+  mutable std::mutex mutex_;
+  std::vector<std::string> merging_;
+  Time lapse_shown_until_;
+  Lately merged_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside, bool was_lost) {
+  return std::make_unique<InterfaceSource>(name, inside, was_lost);
+}
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,178 @@
+#include "detector/inputs/ipfix/ipfix.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "detector/packets/reader.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+using enum Element;
+
+constexpr std::uint16_t kFirstTemplateId = 256;
+constexpr std::uint16_t kEnterpriseBit = 0x8000;
+static_assert(raw(kCount) <= 64);
+
+/// By IANA's numbers, which NetFlow 9 shares.
+constexpr auto kElements = std::to_array<std::pair<std::uint16_t, Element>>({
+    {1, kBytes},           {2, kPackets},        {4, kProtocol},         {6, kTcpFlags},        {7, kSourcePort},
+    {8, kSourceV4},        {10, kInput},         {11, kDestinationPort}, {12, kDestinationV4},  {14, kOutput},
+    {21, kEndUptime},      {22, kStartUptime},   {23, kBytesOut},        {24, kPacketsOut},     {27, kSourceV6},
+    {28, kDestinationV6},  {34, kOneIn},         {48, kSampler},         {50, kOneIn},          {61, kDirection},
+    {88, kFragmentOffset}, {104, kFrameSection}, {145, kTemplate},       {150, kStartSeconds},  {151, kEndSeconds},
+    {152, kStartMs},       {153, kEndMs},        {154, kStartNtp},       {155, kEndNtp},        {156, kStartNtp},
+    {157, kEndNtp},        {158, kStartAgeUs},   {160, kBootMs},         {197, kFragmentFlags}, {224, kIpSize},
+    {302, kSampler},       {305, kTaken},        {306, kSkipped},        {309, kTaken},         {310, kPopulation},
+    {312, kFrameSize},     {313, kIpSection},    {315, kFrameSection},   {323, kSeenMs},        {324, kSeenNtp},
+    {325, kSeenNtp},
+});
+
+Element element_of(std::uint16_t number) {
+  const auto* const found = std::ranges::find(kElements, number, &std::pair<std::uint16_t, Element>::first);
+  return found == kElements.end() ? kIgnored : found->second;
+}
+
+/// NetFlow 9 numbers the scopes of its options apart from its fields.
+Element scope_of(std::uint16_t number) {
+  constexpr std::array kScopes{kIgnored, kIgnored, kInput, kIgnored, kIgnored, kTemplate};
+  return number < kScopes.size() ? kScopes.at(number) : kIgnored;
+}
+
+FlowTemplate netflow5_template() {
+  constexpr auto kFields = std::to_array<FlowTemplate::Field>({
+      {kSourceV4, 4},
+      {kDestinationV4, 4},
+      {kIgnored, 4},
+      {kInput, 2},
+      {kOutput, 2},
+      {kPackets, 4},
+      {kBytes, 4},
+      {kStartUptime, 4},
+      {kEndUptime, 4},
+      {kSourcePort, 2},
+      {kDestinationPort, 2},
+      {kIgnored, 1},
+      {kTcpFlags, 1},
+      {kProtocol, 1},
+      {kIgnored, 9},
+  });
+  FlowTemplate fixed;
+  std::ranges::for_each(kFields, [&](const FlowTemplate::Field& field) { fixed.add(field.element, field.size); });
+  return fixed;
+}
+
+bool read_netflow5(Reader reader, FlowMessage& message) {
+  static const FlowTemplate fixed = netflow5_template();
+  FlowHeader& header = message.header;
+  const std::size_t count = reader.half();
+  header.uptime_ms = reader.word();
+  header.unix_ms = std::int64_t{reader.word()} * 1000;
+  header.unix_ms += reader.word() / 1'000'000 % 1000;
+  header.sequence = reader.word();
+  header.domain = reader.half();
+  header.rate = reader.half() & 0x3FFFU;  // The rest is the mode of sampling.
+  message.sets = {{.definition = fixed}, {.records = reader.take(count * fixed.least_bytes)}};
+  return reader.ok() && is_padding(reader.rest());
+}
+
+/// `count` is the field that follows the template's id.
+FlowTemplate read_template(Reader& reader, std::uint16_t version, bool is_options, unsigned count) {
+  FlowTemplate read{.is_options = is_options};
+  unsigned scopes = 0;
+  if (is_options && version == kNetflow9) {
+    scopes = count / 4;
+    count = scopes + (reader.half() / 4U);
+  } else if (is_options) {
+    reader.half();  // IPFIX's scopes are elements like any other.
+  }
+  for (unsigned nth = 0; nth < count && reader.ok(); ++nth) {
+    const std::uint16_t number = reader.half();
+    read.add(nth < scopes ? scope_of(number) : element_of(number), reader.half());
+    if (version == kIpfix && number >= kEnterpriseBit) {
+      reader.word();
+    }
+  }
+  return read;
+}
+
+bool read_templates(Reader reader, bool is_options, FlowMessage& message) {
+  while (!is_padding(reader.rest())) {
+    const std::uint16_t id = reader.half();
+    const std::uint16_t count = reader.half();
+    // That withdraws a template, which means nothing over UDP.
+    if (message.header.version == kIpfix && count == 0 && id != 0) {
+      continue;
+    }
+    FlowTemplate read = read_template(reader, message.header.version, is_options, count);
+    if (!reader.ok() || id < kFirstTemplateId || read.least_bytes == 0) {
+      return false;
+    }
+    message.sets.push_back({id, std::move(read)});
+  }
+  return true;
+}
+
+bool read_sets(Reader reader, FlowMessage& message) {
+  const unsigned of_templates = message.header.version == kIpfix ? 2 : 0;
+  while (reader.ok() && !is_padding(reader.rest())) {
+    const std::uint16_t id = reader.half();
+    // A size that is below that of these two fields wraps, and fails.
+    const Bytes body = reader.take(std::size_t{reader.half()} - 4);
+    if (id >= kFirstTemplateId) {
+      message.sets.push_back({.template_id = id, .records = body});
+    } else if ((id == of_templates || id == of_templates + 1) &&
+               !read_templates(Reader(body), id != of_templates, message)) {
+      return false;
+    }
+  }
+  return reader.ok();
+}
+
+bool read_templated(Reader reader, std::size_t size, FlowMessage& message) {
+  FlowHeader& header = message.header;
+  // NetFlow 9 has a count of records here, which exporters work out in different ways.
+  const std::size_t stated_size = reader.half();
+  if (header.version == kNetflow9) {
+    header.uptime_ms = reader.word();
+  }
+  header.unix_ms = std::int64_t{reader.word()} * 1000;
+  header.sequence = reader.word();
+  header.domain = reader.word();
+  return (header.version == kNetflow9 || stated_size == size) && read_sets(reader, message);
+}
+
+}  // namespace
+
+void FlowTemplate::add(Element element, std::uint16_t size) {
+  if (size == 0) {
+    return;
+  }
+  least_bytes += size == kVariable ? 1 : size;
+  const std::uint64_t bit = std::uint64_t{1} << raw(element);
+  element = (std::exchange(elements, elements | bit) & bit) != 0 ? kIgnored : element;
+  if (element == kIgnored && !fields.empty() && fields.back().element == kIgnored &&
+      fields.back().size + size < kVariable) {
+    fields.back().size += size;
+  } else {
+    fields.push_back({element, size});
+  }
+}
+
+bool is_padding(Bytes bytes) {
+  return bytes.size() < 4 || std::ranges::all_of(bytes, [](std::uint8_t byte) { return byte == 0; });
+}
+
+std::optional<FlowMessage> parse_ipfix(Bytes bytes) {
+  Reader reader(bytes);
+  const std::uint16_t version = reader.half();
+  FlowMessage message{.header = {.version = version}};
+  const bool is_whole = version == kNetflow9 || version == kIpfix
+                            ? read_templated(reader, bytes.size(), message)
+                            : version == kNetflow5 && read_netflow5(reader, message);
+  return is_whole ? std::optional(std::move(message)) : std::nullopt;
+}
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,189 @@
+#include "detector/inputs/ipfix/ipfix_record.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+
+namespace tallycast::ingest {
+namespace {
+
+using enum Element;
+using std::chrono::milliseconds;
+
+constexpr std::size_t kLongestPadding = 7;
+constexpr std::uint64_t kShortestPacket = 20;
+constexpr std::uint64_t kLongestPacket = 65'535;
+constexpr std::uint64_t kMoreFragments = 0x20;
+/// A header's time is rounded down to a second, and may have been read a little before the last record was made.
+constexpr std::int64_t kMostAheadMs = 2000;
+/// Keeps a wild time from overflowing.
+constexpr std::int64_t kLongestAgeMs = 86'400'000;
+constexpr std::uint32_t kNtpSecondsAtUnixZero = 2'208'988'800;
+
+template <typename Word>
+Word saturated(std::uint64_t value) {
+  return static_cast<Word>(std::min<std::uint64_t>(value, std::numeric_limits<Word>::max()));
+}
+
+std::uint64_t unix_ms_of_ntp(std::uint64_t time) {
+  const std::uint32_t seconds = static_cast<std::uint32_t>(time >> 32U) - kNtpSecondsAtUnixZero;
+  return (std::uint64_t{seconds} * 1000) + ((time & UINT32_MAX) * 1000 >> 32U);
+}
+
+/// Makes the packet one of a flow with these counts, and of their mean size.
+void spread(Counts counts, Packet& packet) {
+  const std::uint64_t mean = counts.packets == 0 ? 0 : counts.bytes / counts.packets;
+  if (mean < kShortestPacket || mean > kLongestPacket) {
+    // A flow that has had no packet since its last record may get one more as it ends.
+    packet = {.kind = counts == Counts{} ? Packet::Kind::kNotIp : Packet::Kind::kMalformed};
+    return;
+  }
+  packet.ip_bytes = packet.stated_bytes = static_cast<std::uint32_t>(mean);
+  packet.claimed_bytes = 0;
+  packet.rest_of_flow = {counts.bytes - mean, counts.packets - 1};
+}
+
+}  // namespace
+
+bool RecordCursor::next() {
+  const Bytes rest = reader_.rest();
+  if (rest.size() < layout_->least_bytes || (rest.size() <= kLongestPadding && is_padding(rest))) {
+    return false;
+  }
+  for (const auto& [element, stated] : layout_->fields) {
+    std::size_t size = stated;
+    if (stated == FlowTemplate::kVariable) {
+      size = reader_.byte();
+      size = size == UINT8_MAX ? reader_.half() : size;
+    }
+    values_.at(raw(element)) = reader_.take(size);
+  }
+  return reader_.ok();
+}
+
+std::uint64_t RecordCursor::number(Element element) const {
+  std::uint64_t value = 0;
+  for (const std::uint8_t byte : bytes(element)) {
+    value = value << 8U | byte;
+  }
+  return value;
+}
+
+// A rate that is no whole number is rounded down, so that it shows no flood that never was.
+std::uint32_t RecordCursor::rate() const {
+  const std::uint64_t taken = number(kTaken);
+  std::uint64_t rate = number(kOneIn);
+  if (taken != 0 && (has(kPopulation) || has(kSkipped))) {
+    rate = has(kPopulation) ? number(kPopulation) / taken : 1 + (number(kSkipped) / taken);
+  }
+  return rate <= UINT32_MAX ? static_cast<std::uint32_t>(rate) : 0;
+}
+
+FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) const {
+  const bool has_section = has(kFrameSection) || has(kIpSection);
+  const std::optional<Counts> counted = counts();
+  FlowRecord record{.packet = has_section ? from_section() : from_fields(),
+                    .is_header = has_section && (!counted || counted->packets == 1),
+                    .departs = number(kDirection) == 1,
+                    .rate = header.rate != 0 ? header.rate : rate(),
+                    .input = saturated<std::uint32_t>(number(kInput)),
+                    .output = saturated<std::uint32_t>(number(kOutput)),
+                    .sampler = has(kSampler) ? std::optional(number(kSampler)) : std::nullopt};
+  if (counted && record.packet.kind == Packet::Kind::kIp) {
+    spread(*counted, record.packet);
+  } else if (!has_section) {
+    // Counts with no address hide traffic, and so does an address with no counts.
+    const bool hides = counted || record.packet.kind == Packet::Kind::kIp;
+    record.packet = {.kind = hides ? Packet::Kind::kMalformed : Packet::Kind::kNotIp};
+  }
+
+  const std::optional<Ages> known = ages(header, has(kBootMs) ? number(kBootMs) : boot_ms, record.is_header);
+  const auto bounded = [](std::int64_t ms) { return milliseconds(std::clamp<std::int64_t>(ms, 0, kLongestAgeMs)); };
+  record.length = bounded(known ? known->first - known->last : ms_until(kStartUptime, number(kEndUptime)));
+  // A flow that ends after its datagram left was timed by another clock than the header.
+  if (known && std::min(known->first, known->last) >= -kMostAheadMs) {
+    record.age = std::max<Duration>(bounded(std::max(known->first, known->last)), record.length);
+  }
+  return record;
+}
+
+Packet RecordCursor::from_section() const {
+  const bool is_frame = has(kFrameSection);
+  const auto size = saturated<std::uint16_t>(number(is_frame ? kFrameSize : kIpSize));
+  Packet packet = is_frame ? parse_packet(Link::kEthernet, bytes(kFrameSection), size)
+                           : parse_packet(Link::kRawIp, bytes(kIpSection), size);
+  if (size == 0) {
+    packet.assume_stated_length();
+  }
+  return packet;
+}
+
+Packet RecordCursor::from_fields() const {
+  // A template may have the addresses of both families, and leave one pair at zero.
+  const bool is_ipv6 = bytes(kDestinationV6).size() == 16 && number(kDestinationV4) == 0;
+  const Bytes source = bytes(is_ipv6 ? kSourceV6 : kSourceV4);
+  const Bytes destination = bytes(is_ipv6 ? kDestinationV6 : kDestinationV4);
+  if (!is_ipv6 && destination.size() != 4) {
+    return {.kind = Packet::Kind::kNotIp};
+  }
+  const auto address_at = is_ipv6 ? ipv6_at : ipv4_at;
+  const Address to = address_at(destination, 0);
+  return {.kind = Packet::Kind::kIp,
+          .source = source.size() == destination.size() ? address_at(source, 0) : Address{to.family},
+          .destination = to,
+          .fields = {.protocol = has(kProtocol) ? saturated<std::uint8_t>(number(kProtocol)) : kUnknownProtocol,
+                     .tcp_flags = static_cast<std::uint8_t>(number(kTcpFlags)),
+                     .source_port = saturated<std::uint16_t>(number(kSourcePort)),
+                     .destination_port = saturated<std::uint16_t>(number(kDestinationPort)),
+                     .fragment = number(kFragmentOffset) != 0 || (number(kFragmentFlags) & kMoreFragments) != 0}};
+}
+
+std::optional<Counts> RecordCursor::counts() const {
+  if (has(kBytes) && has(kPackets)) {
+    return Counts{number(kBytes), number(kPackets)};
+  }
+  return has(kBytesOut) && has(kPacketsOut) ? std::optional(Counts{number(kBytesOut), number(kPacketsOut)})
+                                            : std::nullopt;
+}
+
+std::int64_t RecordCursor::ms_until(Element uptime, std::uint64_t later_ms) const {
+  return static_cast<std::int32_t>(later_ms - number(uptime));
+}
+
+std::optional<RecordCursor::Ages> RecordCursor::ages(const FlowHeader& header, std::uint64_t boot_ms,
+                                                     bool is_header) const {
+  const auto both = [this](Element start, Element end, const auto& age_of) {
+    return Ages{age_of(start), age_of(has(end) ? end : start)};
+  };
+  const auto since = [&](std::uint64_t unix_ms) {
+    return std::max(header.unix_ms - saturated<std::int64_t>(unix_ms), -(INT64_MAX / 2));
+  };
+  const bool has_uptimes = has(kStartUptime) && (number(kStartUptime) != 0 || number(kEndUptime) != 0);
+  if (has_uptimes && header.uptime_ms) {
+    return both(kStartUptime, kEndUptime, [&](Element time) { return ms_until(time, *header.uptime_ms); });
+  }
+  if (number(kStartMs) != 0) {
+    return both(kStartMs, kEndMs, [&](Element time) { return since(number(time)); });
+  }
+  if (number(kStartNtp) != 0) {
+    return both(kStartNtp, kEndNtp, [&](Element time) { return since(unix_ms_of_ntp(number(time))); });
+  }
+  if (number(kStartSeconds) != 0) {
+    return both(kStartSeconds, kEndSeconds, [&](Element time) { return since(number(time) * 1000); });
+  }
+  // A flow's time of observation may be that of its record.
+  if (is_header && (number(kSeenMs) != 0 || number(kSeenNtp) != 0)) {
+    const std::int64_t age = since(number(kSeenMs) != 0 ? number(kSeenMs) : unix_ms_of_ntp(number(kSeenNtp)));
+    return Ages{age, age};
+  }
+  if (has(kStartAgeUs)) {
+    return Ages{.first = (saturated<std::uint32_t>(number(kStartAgeUs)) / 1000) + 1};
+  }
+  if (has_uptimes && boot_ms != 0) {
+    const std::uint64_t uptime_ms = static_cast<std::uint64_t>(header.unix_ms) - boot_ms;
+    return both(kStartUptime, kEndUptime, [&](Element time) { return ms_until(time, uptime_ms); });
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallycast::ingest

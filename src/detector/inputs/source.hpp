@@ -1,0 +1,176 @@
+// Where traffic comes from. Each open_ function throws Error with the cause.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "detector/inputs/pulse.hpp"
+#include "detector/inputs/tally.hpp"
+#include "detector/inputs/tunnel_watch.hpp"
+#include "detector/inputs/unwrapper.hpp"
+#include "detector/prefixes/prefix.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+/// Why a source's traffic is not all counted.
+struct Trouble {
+  /// A constant, for a metric's label. Empty if nothing is lost.
+  std::string_view cause;
+  std::string sentence;
+};
+
+/// The one cause that hides no flood. It may only show one that never was.
+inline constexpr std::string_view kLongerHold = "sflow_hold";
+
+/// Turns the kernel's timestamps, which are of the wall clock, into Clock's time. Make one for each pull.
+class Stamps {
+ public:
+  Stamps();
+  /// Empty for a time that is yet to come, which shows that the wall clock has been set back.
+  std::optional<Time> time_of(Duration stamp);
+
+ private:
+  Time epoch_;
+  Time now_;
+};
+
+struct ExporterOptions;
+
+/// Dates what it counts by when that passed, so it may be pulled at any time. What came before the first pull is
+/// skipped. For one thread at a time.
+class Source {
+ public:
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+  Source(Source&&) = delete;
+  Source& operator=(Source&&) = delete;
+  virtual ~Source() = default;
+
+  /// Counts the traffic up to `now` and flushes the tally. Never waits for traffic, and bad input never throws.
+  void pull(Time now, Tally& tally);
+  /// These two hold from the next pull. The source keeps what has arrived, and what it knows of its exporters.
+  void set_inside(const Mirror& inside) {
+    if (inside != unwrapper_.mirror()) {
+      unwrapper_ = Unwrapper(inside);
+    }
+  }
+  /// For a listener, whose protocol and address must stay the same.
+  virtual void set_options(const ExporterOptions& /*options*/) {}
+  /// As of the last pull. Empty while all is well.
+  [[nodiscard]] std::vector<Trouble> troubles() const;
+  /// A pull is worth making when this can be read, or at the time that is due.
+  [[nodiscard]] virtual int descriptor() const { return -1; }
+  [[nodiscard]] virtual Time due() const { return Time::max(); }
+  /// Checks settings that take long to ask for. Another thread may pull meanwhile.
+  virtual void tend() {}
+  /// True once a file has been read to its end.
+  [[nodiscard]] virtual bool finished() const { return false; }
+  /// True once an interface has been deleted or renamed. Only a new source can read one that takes its name.
+  [[nodiscard]] virtual bool lost() const { return false; }
+  /// The most packets that one sample stands for. It holds between samples, however rare they are.
+  [[nodiscard]] virtual std::uint32_t sampling() const { return 1; }
+  /// How long the intervals of a flood that begins now would be.
+  [[nodiscard]] virtual Duration interval(Time /*now*/) const { return {}; }
+
+ protected:
+  /// `name` is as in "the interface mirror0".
+  Source(std::string name, Mirror inside) : name_(std::move(name)), unwrapper_(std::move(inside)) {}
+
+  virtual void read(Time now, Tally& tally) = 0;
+  virtual void add_troubles(Time now, std::vector<Trouble>& troubles) const = 0;
+
+  [[nodiscard]] Unwrapper& unwrapper() { return unwrapper_; }
+  /// For a source of frames. One of samples judges each exporter by itself.
+  void add_if_unreadable(std::vector<Trouble>& troubles) const;
+  [[nodiscard]] const std::string& name() const { return name_; }
+  /// Whether frames or samples have stopped coming, or never began.
+  [[nodiscard]] bool silent() const { return arrivals_.overdue(now_); }
+
+ private:
+  std::string name_;
+  Unwrapper unwrapper_;
+  Time now_;
+  Legibility legibility_;
+  Pulse arrivals_;
+  Pulse matches_;
+  std::uint64_t unmatched_in_a_row_ = 0;
+  TunnelWatch tunnels_;
+  Lately dropped_;
+  /// Of the packets that have not been judged yet.
+  std::uint64_t round_packets_ = 0;
+  std::uint64_t round_overstated_ = 0;
+  Lately overstated_;
+  Lately claimed_;
+  Lately hearsay_;
+};
+
+struct ReplayOptions {
+  /// pcap or pcapng.
+  std::filesystem::path file;
+  /// When the file's first frame passes. Absent: at the first pull. Clock is shared by a machine's processes.
+  std::optional<Time> start;
+  /// What to do if the first pull comes after `start`. True: skip the frames whose time has passed, as a restarted
+  /// replica must, or it would count them twice. False: play the whole file from that pull.
+  bool skip_missed = true;
+  /// Keeps share number `share` of `shares`, by a hash of the source address. Frames without one go to share 0.
+  std::uint32_t share = 0;
+  std::uint32_t shares = 1;
+  Mirror inside;
+};
+
+/// Plays a capture file once, at its recorded pace.
+std::unique_ptr<Source> open_replay(const ReplayOptions& options);
+
+/// Captures what an interface receives, in promiscuous mode. Needs CAP_NET_RAW. With CAP_NET_ADMIN it also stops the
+/// interface from merging packets. `was_lost` says that it takes the place of a source that had stopped.
+std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& inside = {}, bool was_lost = false);
+
+/// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
+std::string overlap_among(std::span<const std::string> interfaces);
+
+/// The names of the interfaces whose frames come to this one, as a bond's ports' do.
+std::vector<std::string> interfaces_below(const std::string& interface);
+
+inline constexpr Duration kLongestHold = std::chrono::minutes(1);
+
+enum class ExportProtocol : std::uint8_t { kSflow, kIpfixOrNetflow };
+
+struct ExporterOptions {
+  ExportProtocol protocol = ExportProtocol::kSflow;
+  /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".
+  std::string listen = "127.0.0.1:6343";
+  /// Datagrams from other addresses are refused, since exporters have no authentication. Empty: loopback only.
+  std::vector<Prefix> exporters;
+  /// How long a sample may wait in its exporter before it enters a datagram, if the operator has said. Absent: the
+  /// standard's second.
+  std::optional<Duration> hold;
+  Mirror inside;
+  /// The largest packet that the sampled links carry.
+  std::uint16_t mtu = 1500;
+  /// Other replicas have exporters too, which may be the same routers. So samples wait at their gates
+  /// until someone opens those.
+  bool is_contested = false;
+  /// For IPFIX and NetFlow: one packet in so many is measured, wherever an exporter has not said. Zero: unknown.
+  std::uint32_t sampling = 0;
+};
+
+/// Receives sFlow version 5, and scales each flow sample by its own rate.
+std::unique_ptr<Source> open_sflow(const ExporterOptions& options);
+
+/// Receives IPFIX and NetFlow 9 and 5, and gives each record the interval in which its packets passed.
+std::unique_ptr<Source> open_ipfix(const ExporterOptions& options);
+
+inline std::unique_ptr<Source> open_listener(const ExporterOptions& options) {
+  return options.protocol == ExportProtocol::kSflow ? open_sflow(options) : open_ipfix(options);
+}
+
+}  // namespace tallycast::ingest

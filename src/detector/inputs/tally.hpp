@@ -1,0 +1,202 @@
+// The packet path: from a parsed packet to a key's counters.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "detector/inputs/both_ways.hpp"
+#include "detector/inputs/early_traffic.hpp"
+#include "detector/inputs/exporter_gate.hpp"
+#include "detector/inputs/target_counter.hpp"
+#include "detector/packets/packet.hpp"
+#include "detector/packets/sampler.hpp"
+#include "detector/prefixes/matcher.hpp"
+#include "tallycast/adder.hpp"
+#include "tallycast/node.hpp"
+
+namespace tallycast::ingest {
+
+/// What became of the input. Each field counts frames, samples or flow records, unscaled, unless it says otherwise.
+struct TrafficCounters {
+  std::uint64_t matched = 0;
+  /// Scaled by the sampling rate.
+  Counts matched_sum;
+  std::uint64_t unmatched = 0;
+  /// IP bytes, scaled by the sampling rate.
+  std::uint64_t unmatched_bytes = 0;
+  std::uint64_t not_ip = 0;
+  /// Also datagrams that cannot be read, and a capture file's damaged end.
+  std::uint64_t malformed = 0;
+  /// Frames or datagrams that the kernel lost because its buffer was full.
+  std::uint64_t dropped = 0;
+  /// Frames or datagrams from before the source's first pull.
+  std::uint64_t skipped = 0;
+  /// Datagrams from an address that is not a listed exporter.
+  std::uint64_t refused = 0;
+  /// Their IP header states more bytes than the frame had.
+  std::uint64_t overstated = 0;
+  /// As the fields of Packet: those with bytes that are only claimed, and those that are hearsay.
+  std::uint64_t claimed = 0;
+  std::uint64_t hearsay = 0;
+  /// sFlow datagrams with samples that were counted already, and those that never came.
+  std::uint64_t duplicates = 0;
+  std::uint64_t missed = 0;
+  /// Samples and records of the exporters that another replica owned.
+  std::uint64_t left_to_owner = 0;
+  /// Samples that an sFlow exporter says it could not take.
+  std::uint64_t exporter_drops = 0;
+  /// Of IPFIX and NetFlow: datagrams that came again, and sequence numbers that never came.
+  std::uint64_t flow_duplicates = 0;
+  std::uint64_t flows_missed = 0;
+  /// The sets that were given up for lack of their template, and the records for lack of their sampling rate.
+  std::uint64_t without_template = 0;
+  std::uint64_t without_rate = 0;
+
+  /// Named "traffic_matched" and so on.
+  [[nodiscard]] std::vector<Metric> metrics() const;
+};
+
+/// Some packets passed at unknown moments between these two times. With both at zero they have no time: they are added
+/// to the totals, but to no rate, and prove nothing.
+struct Dating {
+  Time from;
+  Time to;
+  friend bool operator==(const Dating&, const Dating&) = default;
+
+  /// For a packet whose time is known.
+  static Dating at(Time time) { return {std::chrono::floor<Grain>(time), std::chrono::floor<Grain>(time)}; }
+  /// Clock starts with the host, and an interval that began before then has no time.
+  static Dating between(Time from, Time to) {
+    return from < Time{Grain{1}} ? Dating{} : Dating{std::chrono::floor<Grain>(from), std::chrono::ceil<Grain>(to)};
+  }
+
+ private:
+  /// Packets that are this close together share a mark in the adder.
+  using Grain = std::chrono::duration<std::int64_t, std::ratio<1, 4000>>;
+};
+
+/// Remembers at least the last hundred thousand hashes, with a value for each.
+template <typename Value>
+class RecentHashes {
+ public:
+  /// Gives the value that it had.
+  std::optional<Value> exchange(std::uint64_t hash, const Value& value) {
+    if (newer_.size() == 100'000) {
+      newer_.swap(older_);
+      newer_.erase(newer_.begin(), newer_.end());  // Unlike clear(), it keeps the memory.
+    }
+    if (const auto [found, is_new] = newer_.try_emplace(hash, value); !is_new) {
+      return std::exchange(found->second, value);
+    }
+    const auto found = older_.find(hash);
+    return found == older_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+ private:
+  absl::flat_hash_map<std::uint64_t, Value> newer_;
+  absl::flat_hash_map<std::uint64_t, Value> older_;
+};
+
+/// In which sequence of datagrams an sFlow sample came, when, and with what uptime.
+struct SampleStamp {
+  const void* run = nullptr;
+  Time arrived;
+  std::uint32_t uptime_ms = 0;
+};
+
+/// Credits packets to the longest prefix of their destination. For one thread at a time; any number of sources
+/// may share it. Counting takes no lock and makes no system call. Once the table is confirmed, it allocates nothing.
+class Tally {
+ public:
+  /// `note_sampled` is told how many packets a sample stands for, before the adder gets it.
+  Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t)> note_sampled = {});
+
+  /// Gives it a second adder, for the addresses that a matcher spares. It must have one before it counts by such a
+  /// matcher.
+  void spare_in(Adder& adder);
+  /// Later packets also count for their targets by this one, unless it is null. It gets the old one in exchange.
+  void swap_targets(std::unique_ptr<TargetCounter>& targets) {
+    flush();
+    targets_.swap(targets);
+  }
+  /// For the packets that are counted from now on.
+  void date(const Dating& dating) {
+    if (dating != dating_) {
+      redate(dating);
+    }
+  }
+  /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
+  void count(const Packet& packet, std::uint32_t rate = 1, Worth worth = {});
+  /// The same for one in the datagram that `gate` heard last, which may have it set aside or left to its owner.
+  void count_at(ExporterGate& gate, const Dating& dating, const Packet& packet, std::uint32_t rate, Worth worth = {});
+  /// For a gate that is not open, which keeps the counts.
+  void set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate);
+  /// Adds what a gate has kept to the totals.
+  void add_untimed(const ExporterGate::Aside& counts);
+  void flush();
+  [[nodiscard]] Key key_of(const Address& address) const { return matcher_.match(address); }
+  [[nodiscard]] bool tracks(const Address& address) const { return key_of(address) != kNoKey; }
+  /// Later packets use `matcher`. Returns the old one, so that the caller can free it off the packet thread.
+  /// It adds the early counts again by their addresses, so withdraw early_counts() from the variable first.
+  Matcher replace(Matcher matcher);
+  /// Tells it the matcher's table. What it counts for unconfirmed keys, or for none, is *early*.
+  void follow(const PrefixTable& table);
+  [[nodiscard]] std::vector<Entry> early_counts();
+  /// As ExporterGate::move_keys, for every gate. Early counts go by their addresses instead.
+  void move_aside(const std::function<std::optional<Key>(Key)>& move);
+
+  /// What all sources have seen lately, so that none counts it again.
+  [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
+  /// Whole datagrams are fewer than their samples, and so are remembered for longer.
+  [[nodiscard]] RecentHashes<std::monostate>& recent_datagrams() { return recent_datagrams_; }
+  [[nodiscard]] ExporterGates& gates() { return gates_; }
+  [[nodiscard]] BothWays& both_ways() { return both_ways_; }
+  /// Other threads may use its const methods.
+  [[nodiscard]] Sampler& sampler() { return sampler_; }
+  [[nodiscard]] const Sampler& sampler() const { return sampler_; }
+  [[nodiscard]] TrafficCounters& counters() { return counters_; }
+  [[nodiscard]] const TrafficCounters& counters() const { return counters_; }
+
+ private:
+  struct Batch {
+    std::size_t size = 0;
+    std::array<Address, Matcher::kBatch> addresses;
+    std::array<Counts, Matcher::kBatch> counts;
+    /// One packet in so many was measured.
+    std::array<std::uint32_t, Matcher::kBatch> rates;
+    /// Null for a packet that is not a sample.
+    std::array<Sample*, Matcher::kBatch> samples;
+    std::array<TargetCounter::Noted, Matcher::kBatch> noted;
+  };
+  void redate(const Dating& dating);
+  void flush(Batch& batch);
+  void add_untimed(const Address& address, Counts counts);
+  [[nodiscard]] std::optional<Address> address_of(Key key) const;
+
+  Matcher matcher_;
+  Adder* traffic_;
+  Adder* spared_ = nullptr;
+  std::unique_ptr<TargetCounter> targets_;
+  /// One for each family.
+  std::array<Batch, 2> batches_;
+  TrafficCounters counters_;
+  std::function<void(std::uint32_t)> note_sampled_;
+  std::optional<Dating> dating_;
+  RecentHashes<SampleStamp> recent_samples_;
+  RecentHashes<std::monostate> recent_datagrams_;
+  ExporterGates gates_;
+  /// Empty once the whole table is confirmed.
+  std::optional<EarlyTraffic> early_;
+  BothWays both_ways_;
+  Sampler sampler_;
+};
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,79 @@
+#include "detector/inputs/target_counter.hpp"
+
+#include <algorithm>
+
+#include "protocol/fast/ingress/target_adder.hpp"
+
+namespace tallycast::ingest {
+namespace {
+
+/// The first address after the prefix. IPv6 follows IPv4, and nothing follows that.
+std::optional<Address> after(const Prefix& prefix) {
+  const auto [family, high, low] = prefix.address();
+  const __uint128_t size = prefix.length() == 0 ? 0 : __uint128_t{1} << (128 - prefix.length());
+  if (const __uint128_t next = (__uint128_t{high} << 64U) + low + size; next != 0) {
+    return Address{family, static_cast<std::uint64_t>(next >> 64U), static_cast<std::uint64_t>(next)};
+  }
+  return family == Family::kIpv4 ? std::optional(Address::ipv6(0, 0)) : std::nullopt;
+}
+
+}  // namespace
+
+TargetCounter::TargetCounter(const std::map<Prefix, std::vector<Counted>>& limits, const PrefixTable& table,
+                             TargetAdder& adder)
+    : adder_(&adder) {
+  // The prefixes around the present address, widest first, and their places.
+  std::vector<std::pair<Prefix, std::uint32_t>> around;
+  const auto start_at = [&](const std::optional<Address>& address) {
+    if (address) {
+      starts_.push_back(*address);
+      places_.push_back(around.empty() ? 0 : around.back().second);
+    }
+  };
+  const auto leave = [&] {
+    const Prefix left = around.back().first;
+    around.pop_back();
+    start_at(after(left));
+  };
+  bool needs_lengths = false;
+  for (const auto& [prefix, own] : limits) {
+    while (!around.empty() && !around.back().first.contains(prefix)) {
+      leave();
+    }
+    around.emplace_back(prefix, limits_.size());
+    start_at(prefix.address());
+    for (const Counted& limit : limits_.emplace_back(own)) {
+      has_kinds_ = has_kinds_ || !limit.match.is_all();
+      needs_lengths = needs_lengths || limit.length < prefix.address().width();
+    }
+  }
+  while (!around.empty()) {
+    leave();
+  }
+  for (std::uint32_t key = 0; needs_lengths && key < table.keys(); ++key) {
+    lengths_.push_back(static_cast<std::uint8_t>(table.prefix_of(Key{key}).value_or(Prefix()).length()));
+  }
+}
+
+void TargetCounter::count(const Address& destination, Key key, const Noted& packet, Counts counts,
+                          Period passed) const {
+  const std::size_t next = std::ranges::upper_bound(starts_, destination) - starts_.begin();
+  for (const Counted& limit : limits_[places_[next - 1]]) {
+    if (has_kinds_ && !limit.match.fits(packet.fields)) {
+      continue;
+    }
+    const bool may_be_longer = limit.length < destination.width() && raw(key) < lengths_.size();
+    const Prefix prefix(destination, may_be_longer ? std::max(limit.length, lengths_[raw(key)]) : limit.length);
+    const std::uint64_t claimed = packet.claimed_bytes * counts.packets;
+    adder_->mark({passed, packet.sampling});
+    adder_->add(target_of(prefix, packet.proves ? limit.proving_limit : limit.limit),
+                {counts.bytes - claimed, counts.packets});
+    if (claimed > 0) [[unlikely]] {
+      adder_->add(target_of(prefix, limit.limit), {.bytes = claimed});
+    }
+  }
+}
+
+void TargetCounter::flush() const { adder_->flush(); }
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,66 @@
+// A node's copy of the latest revision.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "detector/config/revision.hpp"
+#include "detector/config/roster.hpp"
+#include "detector/http/http_client.hpp"
+#include "protocol/control/register.hpp"
+
+namespace tallycast::service {
+
+/// Of the cell in the first shard's register, and of the copy in a node's folder.
+inline constexpr const char* kAppliedName = "applied";
+
+/// Only a revision that two witnesses have saved is passed around, so a node takes the latest from whoever has it, and
+/// never goes back. Usable from any thread.
+class RevisionFollower {
+ public:
+  using Shared = std::shared_ptr<const Revision>;
+
+  /// Begins from the node's own copy, or from a later one that a running node lends.
+  RevisionFollower(const Settings& own_files, NodeName self);
+
+  [[nodiscard]] Shared latest() const;
+  /// From now on `use` gets each later revision before latest() gives it, one call at a time. The thread
+  /// asks other nodes whenever follow() has not succeeded lately. `roster` must outlive it.
+  [[nodiscard]] std::jthread start(const Roster& roster, std::function<void(const Shared&)> use);
+  /// Waits for a call of `use`, and makes no other. Ending the thread does that too.
+  void stop();
+  /// Takes the witnesses' revision, or gives them back a later one that they have lost. False if they do not answer,
+  /// or before start(). Throws Error for a revision that it cannot decode.
+  bool follow(ControlRegister& witnesses, Duration limit);
+  /// Does nothing unless it is later. False if it is, and there is nobody to use it.
+  bool take(Revision revision);
+
+  /// The call behind borrow_revision().
+  void add_to(Routes& routes) const;
+
+ private:
+  [[nodiscard]] bool is_current() const;
+  void keep(const Revision& revision) const;
+  void ask_others(const Roster& roster, const std::stop_token& stop);
+
+  NodeName self_;
+  std::string cluster_name_;
+  std::filesystem::path folder_;
+  std::atomic<Time> followed_at_ = Time::min();
+
+  /// Taken in this order. Each guards the members after it.
+  std::mutex taking_;
+  std::function<void(const Shared&)> use_;
+  bool is_kept_ = true;
+  mutable std::mutex mutex_;
+  Shared latest_ = std::make_shared<const Revision>();
+  std::condition_variable_any resting_;
+};
+
+/// The latest revision that any of these nodes has, if it is later than `after`. Otherwise one with the id zero.
+Revision borrow_revision(const Client& client, std::span<const NodeName> nodes, RevisionId after, Duration limit);
+
+}  // namespace tallycast::service

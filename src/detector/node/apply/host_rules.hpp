@@ -1,0 +1,20 @@
+// The rules as one host runs them. Applied rules say whether there is a script, a pipe or a log, and only the host's
+// own rules file says where. So nothing that comes over the network makes a node run a program or write a file.
+#pragma once
+
+#include <string>
+
+#include "detector/config/rules_file.hpp"
+
+namespace tallycast::service {
+
+struct HostRules {
+  RulesFile rules;
+  /// Says which paths of the applied rules the host does not name. Empty if it names all.
+  std::string other_paths;
+
+  /// Throws Error as RulesFile::load does.
+  static HostRules load(const Settings& settings);
+};
+
+}  // namespace tallycast::service

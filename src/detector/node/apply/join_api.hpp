@@ -1,0 +1,21 @@
+// What a new host needs besides the applied files.
+#pragma once
+
+#include "detector/http/http_client.hpp"
+
+namespace tallycast::service {
+
+struct HostFiles {
+  /// The list that the cluster began with.
+  ingest::PrefixList prefixes;
+  std::string token;
+  /// Tells whether the list goes with a cluster file.
+  std::string cluster_name;
+
+  /// Throws Error if the node does not give them.
+  static HostFiles fetch(const Client& client, NodeName node);
+  /// The call behind fetch(). It needs the cluster key, with which the token is encrypted. `settings` must outlive it.
+  static void add_to(Routes& routes, const Settings& settings);
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,58 @@
+#include "detector/node/apply/node_change.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "detector/config/roster.hpp"
+#include "runtime/config/cluster_file.hpp"
+
+namespace tallycast::service {
+namespace {
+
+std::vector<std::string> captures_of(NodeName node, const Settings& settings) {
+  std::vector<std::string> texts;
+  for (const InputSpec& input : settings.inputs) {
+    if (node.role == Role::kReplica && !input.pcap.empty() && std::ranges::count(input.replicas, node.id) != 0) {
+      texts.push_back(input.text);
+    }
+  }
+  return texts;
+}
+
+}  // namespace
+
+NodeChange NodeChange::of(NodeName node, const Settings& started, Cluster running, const Settings& next) {
+  std::vector<std::string> left;
+  const auto compare = [&left](std::string_view name, const auto& one, const auto& other) {
+    if (one != other) {
+      left.emplace_back(name);
+    }
+  };
+  const Cluster& wanted = next.cluster;
+  for (const Role role : kAllRoles) {
+    std::vector<NodeSpec>& nodes = nodes_of(running, role);
+    for (std::size_t id = 0; id < std::min(nodes.size(), wanted.nodes(role).size()); ++id) {
+      if (role != node.role || id != node.id) {
+        nodes[id].address = wanted.nodes(role)[id].address;
+        nodes[id].http = wanted.nodes(role)[id].http;
+      }
+    }
+    if (role == Role::kReplica && extends(wanted.replicas, nodes)) {
+      nodes = wanted.replicas;
+    }
+    compare(name_of(role), nodes, wanted.nodes(role));
+  }
+  const ClusterDigests before = ClusterDigests::of(running);
+  const ClusterDigests after = ClusterDigests::of(wanted);
+  compare("name", running.name, wanted.name);
+  compare("variables or shards", before.variables, after.variables);
+  compare("tuning", before.settings.at("tuning"), after.settings.at("tuning"));
+  compare("the cluster key", before.settings.at("keys"), after.settings.at("keys"));
+  compare("the API token", started.token, next.token);
+  compare("service", std::tie(started.prefix_file, started.changes_file, started.rules_file),
+          std::tie(next.prefix_file, next.changes_file, next.rules_file));
+  compare("captures", captures_of(node, started), captures_of(node, next));
+  return {std::move(running), std::move(left)};
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,22 @@
+// How much of new settings a running node can take.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "detector/config/node_name.hpp"
+#include "detector/config/settings.hpp"
+
+namespace tallycast::service {
+
+struct NodeChange {
+  /// The running cluster, with the other nodes' new addresses and the new list of replicas.
+  Cluster cluster;
+  /// The names of the parts that have changed, and that the node reads only when it starts.
+  std::vector<std::string> needs_restart;
+
+  /// `running` is the cluster of `started`, with the changes that the node has taken since.
+  static NodeChange of(NodeName node, const Settings& started, Cluster running, const Settings& next);
+};
+
+}  // namespace tallycast::service

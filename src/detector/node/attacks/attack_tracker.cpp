@@ -1,0 +1,710 @@
+#include "detector/node/attacks/attack_tracker.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "detector/actor/alert_json.hpp"
+#include "detector/policy/prefix_search.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+/// Two more ticks of a flood tell its victim from a busy neighbour.
+constexpr Duration kFirstLook = milliseconds(20);
+/// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
+constexpr Duration kSteadyInterval = milliseconds(100);
+constexpr Duration kLongestInterval = seconds(1);
+constexpr Duration kIdleInterval = milliseconds(400);
+/// Long enough for the last of the actors to act on a short alert.
+constexpr Duration kOpenAfterEnd = seconds(4);
+constexpr Duration kUndecidedTooLong = seconds(2);
+/// How far apart two replicas' alerts for one attack may start.
+constexpr Duration kFlagSpread = seconds(1);
+/// The samples that are kept for all attacks together, and the least and most for one.
+constexpr std::size_t kRoomForAll = 131'072;
+constexpr std::size_t kLeastRoom = 128;
+constexpr std::size_t kMostRoom = 2048;
+/// A case whose alert has ended waits this long for a look, and among this many. Its packets are soon gone anyway.
+constexpr Duration kWaitAfterEnd = seconds(1);
+constexpr std::size_t kMostEnded = 16'384;
+constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
+constexpr Duration kBacklogShown = seconds(10);
+constexpr std::size_t kMostRefreshed = 1024;
+constexpr std::size_t kMostKnown = 65'536;
+/// For 256 attacks and their victims.
+constexpr std::size_t kPcapsKept = 512;
+/// The most victims whose actions the history lists for one attack.
+constexpr std::size_t kMostNoted = 64;
+
+/// The JSON line of a sum's alert waits this long for its victim to be known.
+constexpr Duration kWaitForVictim = milliseconds(300);
+
+/// Empty if the rules have no such sum.
+std::optional<act::Terms> terms_for_sum(const RulesFile& rules, const std::string& name) {
+  const act::Group* group = rules.policy.groups.named(name);
+  if (group == nullptr || !group->limits_sum()) {
+    return std::nullopt;
+  }
+  const Duration window = group->window.value_or(rules.window);
+  return act::Terms{.allowance = {group->sum_limit, std::max(rules.actions.confirm, window)},
+                    .window = window,
+                    .hold = group->hold.value_or(rules.policy.hold),
+                    .may_divert = !group->on_sum.empty() && !rules.actions.watch_only()};
+}
+
+/// Adds what the ban does. True if any of it is news.
+bool add_actions(Json& actions, const act::Ban& ban) {
+  const std::size_t before = actions.size();
+  const auto note = [&](const Json& action) {
+    if (std::ranges::count(actions, action) == 0) {
+      actions.push_back(action);
+    }
+  };
+  const std::string prefix = ban.prefix.to_string();
+  note({{"action", "ban"}, {"prefix", prefix}});
+  if (ban.blackholed) {
+    note({{"action", "blackhole"}, {"prefix", prefix}});
+  }
+  if (ban.diverted) {
+    note({{"action", "divert"}, {"prefix", prefix}, {"response", ban.response}});
+  }
+  for (const act::TrafficKind& filter : ban.filters) {
+    note({{"action", "flowspec"}, {"prefix", prefix}, {"filter", act::kind_json(filter)}});
+  }
+  return actions.size() != before;
+}
+
+/// The same for the prefix's own ban, and a diversion around it. `bans` are in order of prefix.
+bool add_actions(Json& actions, const ingest::Prefix& banned, std::span<const act::Ban> bans,
+                 std::span<const act::Ban> diversions) {
+  const auto ban = std::ranges::lower_bound(bans, banned, {}, &act::Ban::prefix);
+  bool has_news = ban != bans.end() && ban->prefix == banned && add_actions(actions, *ban);
+  for (const act::Ban& wider : diversions) {
+    has_news = (wider.prefix.contains(banned) && add_actions(actions, wider)) || has_news;
+  }
+  return has_news;
+}
+
+/// The same for the diversions of a group's sum. `group` may be null.
+bool add_actions(Json& actions, const act::Group* group, std::span<const act::Ban> diversions) {
+  bool has_news = false;
+  for (const act::Ban& ban : diversions) {
+    const auto overlaps = [&](const ingest::Prefix& it) { return it.contains(ban.prefix) || ban.prefix.contains(it); };
+    if (group != nullptr && ban.response == group->on_sum && actions.size() < 2 * kMostNoted &&
+        std::ranges::any_of(group->prefixes, overlaps)) {
+      has_news = add_actions(actions, ban) || has_news;
+    }
+  }
+  return has_news;
+}
+
+Duration steady_interval(const act::Terms& terms, int calls) {
+  return terms.may_ban || terms.may_divert ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
+}
+
+}  // namespace
+
+AttackTracker::AttackTracker(Host host, act::Actions& actions, const std::filesystem::path& data_dir)
+    : host_(std::move(host)),
+      actions_(&actions),
+      history_(data_dir),
+      canvass_(host_.sources),
+      wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
+      thread_([this] { run(); }) {}
+
+AttackTracker::~AttackTracker() {
+  stopping_ = true;
+  ::eventfd_write(wake_.fd(), 1);
+  thread_.join();
+  const std::unique_ptr<Mail> unread(mail_.exchange(nullptr));
+}
+
+void AttackTracker::on_alert(const detect::Alert& alert) {
+  std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
+  mail = mail ? std::move(mail) : std::make_unique<Mail>();
+  // The detector bounds the active alerts. Only one that has come and gone unread may be dropped.
+  if (mail->size() >= kMostKnown && !alert.active() && mail->erase(alert.id) != 0) {
+    ++passed_over_;
+  } else {
+    mail->insert_or_assign(alert.id, alert);
+  }
+  mail_ = mail.release();
+  if (const std::optional<detect::HostProof> proof = alert.proof(); proof && proof->is_first) {
+    hurries_ = true;
+  }
+  ::eventfd_write(wake_.fd(), 1);
+}
+
+std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
+  return inquiry ? inquiry->findings() : std::make_shared<const act::Findings>();
+}
+
+void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
+  const std::size_t fresh = sums.count - std::min(sums_taken, sums.count);
+  sums_taken += fresh;
+  if (inquiry && inquiry->wants_counts() && !alert.of_target) {
+    for (const auto& [from, to, bits, packets] : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
+      inquiry->count({from, to, act::Load::exactly(packets, bits)});
+    }
+  }
+}
+
+void AttackTracker::run() {
+  Time next_refresh;
+  Time next_tidy;
+  const auto tell_actions = [this] {
+    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
+      actions_->want(std::move(*verdicts));
+    }
+  };
+  for (bool stopping = false; !stopping;) {
+    const bool is_idle = cases_.empty() && docket_.empty() && unstudied_ == 0;
+    const Time wake =
+        std::min(Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
+    pollfd woken{wake_.fd(), POLLIN};
+    ::poll(&woken, 1,
+           static_cast<int>(std::chrono::ceil<milliseconds>(std::max(wake - Clock::now(), Duration())).count()));
+    eventfd_t wakes = 0;
+    ::eventfd_read(wake_.fd(), &wakes);
+    stopping = stopping_;
+    hurries_ = false;
+    const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
+    follow_configuration();
+    for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
+      take(alert);
+    }
+    if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
+      refresh();
+      next_refresh = Clock::now() + kLongestInterval;
+    }
+    tell_actions();
+    if (const std::vector<std::uint64_t> due = agenda_.take(Clock::now(), kMostKeysInCall); !due.empty() && !stopping) {
+      study(due);
+    }
+    shed(Clock::now());
+    tell_actions();
+    const bool tidies = Clock::now() >= next_tidy || stopping;
+    if (tidies) {
+      docket_.set_unbanned(actions_->unbanned());
+      note_actions();
+    }
+    for (const std::uint64_t serial : std::exchange(changed_, {})) {
+      record(cases_.at(serial));
+    }
+    if (tidies) {
+      tidy(Clock::now());
+      next_tidy = Clock::now() + kFirstLook + kTidyingForCase * std::ssize(cases_);
+    }
+  }
+}
+
+// The detector reports only starts and ends, and the peak may come between them.
+void AttackTracker::refresh() {
+  for (const detect::Alert& alert : host_.active_alerts(kMostRefreshed)) {
+    // This list may be older than the mail, and must not take an end back.
+    if (const auto serial = serials_.find(alert.id);
+        serial != serials_.end() && cases_.at(serial->second).alert.active()) {
+      take(alert);
+    }
+  }
+}
+
+act::Statutes AttackTracker::statutes() const {
+  const RulesFile& rules = configuration_->rules;
+  return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
+}
+
+void AttackTracker::follow_configuration() {
+  if (auto latest = host_.configuration(); latest != configuration_) {
+    configuration_ = std::move(latest);
+    docket_.configure(statutes());
+    for (Case& attack : std::views::values(cases_)) {
+      apply_terms(attack);
+    }
+  }
+}
+
+const act::TargetRule* AttackTracker::rule_of_target(const detect::Alert& alert) const {
+  return configuration_->rules.policy.targets.find(alert.target().limit);
+}
+
+void AttackTracker::enter_proof(Case& attack, Time now) {
+  attack.proof_entered.reset();
+  const std::optional<detect::HostProof> proof = attack.alert.proof();
+  const act::TargetRule* const rule = rule_of_target(attack.alert);
+  if (!proof || rule == nullptr) {
+    return;
+  }
+  const ingest::Prefix host = ingest::prefix_of(attack.alert.target());
+  const act::Terms terms = statutes().terms_for(*rule, host);
+  if (!terms.may_ban || terms.flowspec || RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
+    return;
+  }
+  const bool lasts = attack.alert.active() && now < proof->renewed_by;
+  docket_.enter({.prefix = host,
+                 .rate = attack.alert.peak,
+                 .passed = terms.allowance,
+                 .proved = proof->proved,
+                 .proved_from = proof->from,
+                 .last_over = proof->last_over,
+                 .lasting = lasts},
+                attack.alert, attack.findings(), now);
+  attack.convicted.insert(host);
+  attack.proof_entered = lasts ? std::optional(now) : std::nullopt;
+}
+
+void AttackTracker::apply_terms(Case& attack) {
+  const detect::Alert& alert = attack.alert;
+  // An alert may come before the change file that names its key.
+  const std::optional<ingest::Prefix> tracked = act::prefix_of(alert, *configuration_->table);
+  std::optional<act::Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
+  if (const act::TargetRule* const rule = rule_of_target(alert)) {
+    terms = statutes().terms_for(*rule, ingest::prefix_of(alert.target()));
+    // The meters prove a host's blackhole. Only the choice of filters needs packets.
+    terms->may_ban = terms->may_ban && (!rule->is_for_hosts || terms->flowspec);
+  } else if (alert.of_target && attack.inquiry) {
+    terms.emplace(attack.inquiry->terms()).may_ban = false;
+  } else if (tracked && alert.key) {
+    terms = statutes().terms_for(*tracked);
+    terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
+  }
+  if (terms && attack.inquiry) {
+    attack.inquiry->set_terms(*terms);
+  } else if (terms) {
+    attack.inquiry.emplace(tracked, *terms, alert);
+    schedule(attack, alert.started + kFirstLook);
+  }
+}
+
+void AttackTracker::schedule(Case& attack, Time due) {
+  if (!attack.closed) {
+    attack.slot = {attack.slot.standing, due, attack.interval / 2, share_of(attack.alert.peak, attack.alert.limit)};
+    agenda_.put(attack.serial, attack.slot);
+  }
+}
+
+void AttackTracker::close(Case& attack, Time now) {
+  attack.closed = attack.closed.value_or(now);
+  if (attack.inquiry) {
+    keep_victims(attack, now);
+  }
+  agenda_.remove(attack.serial);
+  changed_.insert(attack.serial);
+}
+
+void AttackTracker::take(const detect::Alert& alert) {
+  const auto serial = serials_.find(alert.id);
+  Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
+  attack.alert.peak = highest(attack.alert.peak, alert.peak);
+  attack.take_sums(alert.metered);
+  attack.alert.rule = alert.rule;
+  attack.alert.limit = alert.limit;
+  attack.alert.ingresses = alert.ingresses;
+  attack.alert.ended = alert.ended;
+  attack.alert.last_over = alert.last_over;
+  changed_.insert(attack.serial);
+  if (alert.ended && attack.inquiry) {
+    attack.inquiry->flagged(alert.last_over.value_or(alert.started));
+    attack.interval = std::min(attack.interval, kSteadyInterval / 2);
+    schedule(attack, std::min(attack.slot.due, Clock::now()));
+    ended_.emplace_back(Clock::now(), attack.serial);
+  } else if (alert.ended) {
+    close(attack, *alert.ended);
+  }
+  attack.has_sum_to_enter = alert.is_sum();
+  const auto last_proved = [](const detect::Alert& of) { return of.proof().value_or(detect::HostProof{}).last_over; };
+  const bool has_new_proof = last_proved(alert) > last_proved(attack.alert);
+  attack.alert.of_target = has_new_proof ? alert.of_target : attack.alert.of_target;
+  if (has_new_proof || (alert.ended && attack.proof_entered)) {
+    enter_proof(attack, Clock::now());
+  }
+  const std::scoped_lock lock(mutex_);
+  known_[{alert.subject(), alert.id}] = {alert.started, alert.ended, attack.findings()};
+  known_order_.emplace(alert.id, alert.subject());
+  if (known_order_.size() > kMostKnown) {
+    const auto [id, subject] = known_order_.extract(known_order_.begin()).value();
+    known_.erase({subject, id});
+  }
+}
+
+void AttackTracker::enter_sum(Case& attack, Time now) {
+  if (attack.has_sum_to_enter &&
+      (attack.closed || !attack.findings()->victims.empty() || now - attack.alert.started > kWaitForVictim)) {
+    attack.has_sum_to_enter = false;
+    docket_.enter_sum(attack.alert, attack.findings(), now);
+  }
+}
+
+// Sparse samples may end an alert in the middle of a flood. The tracker weighs all of them, and knows better.
+AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
+  const auto next = known_.upper_bound({alert.subject(), UINT64_MAX});
+  const bool has_past = next != known_.begin() && std::prev(next)->first.first == alert.subject();
+  if (auto before = has_past ? serials_.find(std::prev(next)->first.second) : serials_.end();
+      before != serials_.end()) {
+    Case& attack = cases_.at(before->second);
+    if (!attack.closed && attack.inquiry && attack.alert.ended && attack.looked >= *attack.alert.ended) {
+      serials_.erase(before);
+      serials_[attack.latest_alert = alert.id] = attack.serial;
+      attack.sums_taken = 0;
+      attack.inquiry->flagged(alert.started);
+      schedule(attack, Clock::now());
+      return attack;
+    }
+    close(attack, Clock::now());
+  }
+  const std::uint64_t serial = serials_[alert.id] = history_.next_serial();
+  Case& attack = cases_[serial] = {.alert = alert, .serial = serial, .latest_alert = alert.id};
+  apply_terms(attack);
+  return attack;
+}
+
+void AttackTracker::shed(Time now) {
+  for (; !ended_.empty() && (now - ended_.front().first > kWaitAfterEnd || ended_.size() > kMostEnded);
+       ended_.pop_front()) {
+    const auto found = cases_.find(ended_.front().second);
+    if (found == cases_.end()) {
+      continue;
+    }
+    Case& attack = found->second;
+    if (!attack.closed && attack.alert.ended && attack.looked < *attack.alert.ended &&
+        attack.slot.standing != Agenda::Standing::kProved) {
+      passed_over_ += attack.slot.standing == Agenda::Standing::kNew ? 1 : 0;
+      close(attack, now);
+    }
+  }
+}
+
+void AttackTracker::study(std::span<const std::uint64_t> serials) {
+  const Time now = Clock::now();
+  const auto file_of = [](Case& attack) {
+    return Canvass::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
+  };
+  std::vector<Canvass::File> files;
+  for (const std::uint64_t serial : serials) {
+    Case& attack = cases_.at(serial);
+    if (attack.inquiry->wants_counts()) {
+      attack.take_sums(host_.metered(attack.latest_alert));
+    }
+    files.push_back(file_of(attack));
+  }
+  canvass_.look(
+      files,
+      [&](std::uint64_t serial) {
+        const auto found = cases_.find(serial);
+        return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
+      },
+      hurries_);
+  const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
+  for (const std::uint64_t serial : serials) {
+    Case& attack = cases_.at(serial);
+    conclude(attack, {now, canvass_.laggard(attack.notes, attack.alert).heard_until, room});
+  }
+}
+
+// An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
+bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect::Alert& alert) const {
+  if (alert.of_target) {
+    return std::ranges::count(configuration_->rules.policy.targets.applying_to(prefix), rule_of_target(alert)) == 0;
+  }
+  return prefix.length() == prefix.address().width() &&
+         configuration_->table->longest_match(prefix.address()) != alert.key;
+}
+
+void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
+  act::Inquiry& inquiry = *attack.inquiry;
+  std::vector<act::Conviction> convictions = inquiry.judge(look);
+  std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
+  bool has_news = keep_victims(attack, look.now);
+  for (const act::Conviction& conviction : convictions) {
+    has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
+    attack.last_proved =
+        std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
+  }
+  const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
+  if ((has_news || is_early || (inquiry.is_calm() && attack.examined < inquiry.last_over()) ||
+       look.now - attack.examined >= kLongestInterval) &&
+      (has_news || !canvass_.lacks_most(attack.notes, attack.alert))) {
+    keep_findings(attack, look.now);
+  }
+  inquiry.make_room(look);
+  for (const act::Conviction& conviction : convictions) {
+    const auto victim = attack.victims.find(conviction.prefix);
+    const bool has_own_alert = victim != attack.victims.end() && !attack.has_one_flood();
+    docket_.enter(conviction, has_own_alert ? victim->second.alert : attack.alert, conviction.findings, Clock::now());
+  }
+  // However many attacks go on, looking at them again takes only a part of the time.
+  const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
+  const Duration steady = steady_interval(inquiry.terms(), calls);
+  attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
+  attack.looked = look.now;
+  using enum Agenda::Standing;
+  const bool is_proved = std::ranges::any_of(convictions, &act::Conviction::lasting);
+  attack.slot.standing = is_proved ? kProved : kUndecided;
+  if (inquiry.is_calm() || !(is_proved || inquiry.has_suspect())) {
+    attack.slot.standing = kCalm;
+  }
+  // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
+  const bool is_allowed = inquiry.tracked()
+                              ? act::longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
+                              : !terms_for_sum(configuration_->rules, attack.alert.rule);
+  const bool is_lifted = attack.alert.of_target && rule_of_target(attack.alert) == nullptr;
+  if (attack.alert.ended && (inquiry.is_calm() || is_allowed || is_lifted)) {
+    close(attack, look.now);
+  }
+  schedule(attack, look.now + attack.interval);
+}
+
+void AttackTracker::keep_findings(Case& attack, Time now) {
+  attack.examined = now;
+  const std::span<const ingest::Sample> packets = attack.inquiry->examine();
+  if (packets.empty()) {
+    return;
+  }
+  changed_.insert(attack.serial);
+  if (attack.alert.key) {
+    keep_pcap(attack.serial, {.key = *attack.alert.key, .file = to_pcap(packets)});
+  } else if (const ingest::Prefix prefix = ingest::prefix_of(attack.alert.target()); attack.alert.of_target) {
+    keep_pcap(attack.serial, {.victim = prefix, .file = to_pcap(packets)});
+  }
+  const std::scoped_lock lock(mutex_);
+  if (const auto known = known_.find({attack.alert.subject(), attack.latest_alert}); known != known_.end()) {
+    known->second.findings = attack.findings();
+  }
+}
+
+bool AttackTracker::keep_victims(Case& attack, Time now) {
+  const std::size_t before = attack.floods;
+  for (const auto& [address, flood] : attack.inquiry->records()) {
+    if (flood.described != now && !attack.closed) {
+      continue;
+    }
+    const ingest::Prefix prefix(address, address.width());
+    Victim& victim = attack.victims[prefix];
+    if (victim.serial == 0 || victim.alert.started != flood.began) {
+      victim = {history_.next_serial()};
+      ++attack.floods;
+    }
+    if (attack.inquiry->has_held_samples()) {
+      attack.alert.peak = highest(attack.alert.peak, flood.peak);
+    }
+    victim.alert = flood.applied_to(attack.alert);
+    victim.alert.last_over = flood.last_over;
+    victim.alert.ended.reset();
+    if (flood.is_over || attack.closed) {
+      victim.alert.ended = std::clamp(now, flood.last_over, flood.last_over + attack.inquiry->terms().hold);
+    }
+    victim.findings = flood.findings;
+    victim.has_changed = true;
+    changed_.insert(attack.serial);
+    if (const std::optional<Key> key = configuration_->table->longest_match(address);
+        key && !flood.trace.packets().empty()) {
+      keep_pcap(victim.serial, {*key, prefix, to_pcap(flood.trace.packets())});
+    }
+  }
+  return attack.floods != before;
+}
+
+void AttackTracker::keep_pcap(std::uint64_t serial, Pcap pcap) {
+  const std::scoped_lock lock(mutex_);
+  pcaps_[serial] = std::move(pcap);
+  if (pcaps_.size() > kPcapsKept) {
+    pcaps_.erase(std::prev(pcaps_.end()));
+  }
+}
+
+std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) const {
+  if (!attack.inquiry || !attack.inquiry->tracked()) {
+    return "";
+  }
+  const ingest::Prefix& tracked = *attack.inquiry->tracked();
+  if (tracked.length() == 0 && !configuration_->rules.actions.watch_only()) {
+    return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
+                       tracked.to_string());
+  }
+  if (!attack.closed && attack.inquiry->terms().may_ban && attack.notes.is_crowded()) {
+    return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
+                       tracked.to_string());
+  }
+  const Time unbanned_since =
+      attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
+  if (!attack.alert.active() || attack.looked - unbanned_since < kUndecidedTooLong / 2 ||
+      now - unbanned_since < kUndecidedTooLong) {
+    return "";
+  }
+  const act::Terms& terms = attack.inquiry->terms();
+  const std::string prefix = tracked.to_string();
+  const Canvass::Laggard laggard = canvass_.laggard(attack.notes, attack.alert);
+  if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
+      (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
+    return fmt::format("The victim of the attack on {} is not known, as {} does not answer over HTTP.", prefix,
+                       laggard.name.to_string());
+  }
+  // The alert of a short burst has ended by then.
+  const Duration patience = terms.allowance.period + terms.hold;
+  if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + patience) {
+    return "";
+  }
+  return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
+                     prefix,
+                     attack.inquiry->wants_counts() ? "" : " To ban a flood that is spread over it, set ban_prefixes.");
+}
+
+void AttackTracker::tidy(Time now) {
+  std::string undecided;
+  for (auto next = cases_.begin(); next != cases_.end();) {
+    Case& attack = next->second;
+    enter_sum(attack, now);
+    if (now - attack.proof_entered.value_or(now) >= kLongestInterval) {
+      enter_proof(attack, now);
+    }
+    std::erase_if(attack.victims, [&](const auto& it) {
+      return attack.floods > 1 && now - it.second.alert.ended.value_or(now) > kOpenAfterEnd;
+    });
+    undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
+    if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd)) {
+      serials_.erase(attack.latest_alert);
+      next = cases_.erase(next);
+    } else {
+      ++next;
+    }
+  }
+  std::vector problems{backlog_problem(now), undecided, docket_.problem()};
+  const std::scoped_lock lock(mutex_);
+  problems_.swap(problems);
+}
+
+std::string AttackTracker::backlog_problem(Time now) {
+  if (const std::uint64_t more = passed_over_.exchange(0); more != 0) {
+    unstudied_ += more;
+    last_unstudied_ = now;
+  }
+  unstudied_ = now - last_unstudied_ > kBacklogShown ? 0 : unstudied_;
+  if (unstudied_ == 0 && now - agenda_.next_due().value_or(now) < kUndecidedTooLong) {
+    return "";
+  }
+  return fmt::format(
+      "There are more attacks than this actor can study, so victims are found and banned late. {} ended before it "
+      "could look at them.",
+      unstudied_);
+}
+
+void AttackTracker::note_actions() {
+  const bool is_any_convicted =
+      std::ranges::any_of(cases_, [](const auto& it) { return !it.second.convicted.empty(); });
+  const auto bans = is_any_convicted ? actions_->bans() : nullptr;
+  if (!bans || bans->empty()) {
+    return;
+  }
+  std::vector<act::Ban> diversions;
+  std::ranges::copy_if(*bans, std::back_inserter(diversions), &act::Ban::diverted);
+  const act::Groups& groups = configuration_->rules.policy.groups;
+  for (auto& [serial, attack] : cases_) {
+    bool has_news = attack.alert.is_sum() && !attack.convicted.empty() &&
+                    add_actions(attack.actions, groups.named(attack.alert.rule), diversions);
+    for (const ingest::Prefix& convicted : attack.convicted) {
+      const bool is_wide = convicted.length() < convicted.address().width();
+      has_news =
+          ((is_wide || attack.floods == 0) && add_actions(attack.actions, convicted, *bans, diversions)) || has_news;
+    }
+    for (auto& [prefix, victim] : attack.victims) {
+      if (!attack.convicted.empty() && add_actions(victim.actions, prefix, *bans, diversions)) {
+        has_news = victim.has_changed = true;
+      }
+    }
+    if (has_news) {
+      changed_.insert(serial);
+    }
+  }
+}
+
+Json AttackTracker::entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions) const {
+  const Time now = Clock::now();
+  const Time last_over = alert.ended ? alert.last_over.value_or(alert.started) : now;
+  Json json = act::alert_json(alert, *configuration_->table, host_.sources.peers.roster->get()->names);
+  json.update(act::findings_json(findings));
+  json.update({{"victim", nullptr},
+               {"duration_ms", std::max(last_over - alert.started, Duration::zero()) / milliseconds(1)},
+               {"actions", actions},
+               {"updated", act::wall_time(now)}});
+  return json;
+}
+
+void AttackTracker::record(Case& attack) {
+  detect::Alert alert = attack.alert;
+  if (!attack.closed) {
+    alert.ended.reset();
+  } else if (alert.ended && attack.inquiry) {
+    const Time calm = attack.inquiry->last_over();
+    // An actor that heard nothing for a while learns of the end late.
+    const Time due = calm + attack.inquiry->terms().hold + attack.inquiry->terms().window;
+    alert.ended = *alert.ended > due + kFlagSpread ? due : std::max(*alert.ended, calm);
+    alert.last_over = calm;
+  }
+  for (auto& [prefix, victim] : attack.victims) {
+    // The first victim's entry follows the alert's for as long as there is no other flood.
+    if ((std::exchange(victim.has_changed, attack.has_one_flood()) || attack.has_one_flood()) &&
+        history_.would_keep(victim.serial)) {
+      Json json = entry_for(attack.has_one_flood() ? alert : victim.alert, *victim.findings, victim.actions);
+      json["victim"] = prefix.address().to_string();
+      history_.put(victim.serial, json);
+    }
+  }
+  if (!history_.would_keep(attack.serial)) {
+    return;
+  }
+  if (attack.floods == 0) {
+    Json json = entry_for(alert, *attack.findings(), attack.actions);
+    if (const ingest::Prefix host = ingest::prefix_of(alert.target());
+        alert.proof() && host.length() == host.address().width()) {
+      json["victim"] = host.address().to_string();
+    }
+    history_.put(attack.serial, json);
+    return;
+  }
+  const std::optional<act::Inquiry::OtherFlood>& other = attack.inquiry->other_flood();
+  alert.peak = other && other->rate ? *other->rate : alert.peak;
+  Json json = entry_for(alert, other ? other->findings : act::Findings{}, attack.actions);
+  json[kExplained] = !other;
+  history_.put(attack.serial, json);
+}
+
+std::optional<act::Findings> AttackTracker::findings(Subject subject, Time time) const {
+  const std::scoped_lock lock(mutex_);
+  std::optional<act::Findings> nearest;
+  Duration least = kFlagSpread;
+  for (auto it = known_.lower_bound({subject, 0}); it != known_.end() && it->first.first == subject; ++it) {
+    const auto& [started, ended, findings] = it->second;
+    // An earlier attack's findings must not pass for those of one that this actor has yet to flag.
+    if (time < ended.value_or(Time::max()) && started - time < least) {
+      least = started - time;
+      nearest = *findings;
+    }
+  }
+  return nearest;
+}
+
+std::string AttackTracker::sample(Key key, const ingest::Prefix& prefix) const {
+  const std::scoped_lock lock(mutex_);
+  auto found = std::ranges::find_if(pcaps_, [&](const auto& it) { return it.second.victim == prefix; });
+  if (found == pcaps_.end()) {
+    found = std::ranges::find_if(pcaps_, [&](const auto& it) { return it.second.key == key && !it.second.victim; });
+  }
+  return found == pcaps_.end() ? "" : found->second.file;
+}
+
+std::vector<std::string> AttackTracker::problems() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector problems = problems_;
+  problems.push_back(history_.problem());
+  std::erase(problems, "");
+  return problems;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,312 @@
+#include "detector/node/attacks/attacks_api.hpp"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "detector/actor/alert_json.hpp"
+#include "detector/bans/json_input.hpp"
+#include "detector/http/unparsed_answer.hpp"
+#include "detector/prefixes/text.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+/// An actor that has only just stopped must not hold a list of alerts up for long.
+constexpr Duration kFindingsTimeout = std::chrono::milliseconds(250);
+constexpr Duration kListTimeout = std::chrono::seconds(2);
+constexpr Duration kOrderTimeout = std::chrono::seconds(4);
+/// An actor that has just started or woken takes up to this long to be able to answer.
+constexpr Duration kSettlingLimit = std::chrono::seconds(3);
+constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+constexpr std::size_t kLongestRequest = 100;
+constexpr std::size_t kMostValuesInOrder = 16;
+constexpr std::size_t kMostFindings = 4096;
+
+ingest::Prefix parse_prefix(std::string_view text) {
+  std::string cause;
+  if (const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(text, cause)) {
+    return *prefix;
+  }
+  throw HttpError(http_status::kMalformed, cause);
+}
+
+/// The field that stands in place of a prefix.
+const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
+
+/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request" and "for_ms", and a ban of
+/// a prefix "response".
+act::Command command_in(const Request& request, bool ban) {
+  request.allow_only({});
+  Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
+  act::Command command{.ban = ban, .request = new_request_id()};
+  if (body.contains("request") && body["request"].is_string()) {
+    command.request = body["request"];
+    body.erase("request");
+  }
+  if (command.request.empty() || command.request.size() > kLongestRequest) {
+    throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
+  }
+  const bool bans_prefix = ban && body.contains("prefix");
+  if (bans_prefix && body.contains("response") && body["response"].is_string()) {
+    command.response = body["response"];
+    body.erase("response");
+  }
+  if ((bans_prefix || !ban) && body.contains("for_ms")) {
+    constexpr std::uint64_t kMostMs = act::kLongestOrder / milliseconds(1);
+    const unsigned least_ms = ban ? 1 : 0;
+    if (const Json& ms = body["for_ms"]; !ms.is_number_unsigned() || ms < least_ms || ms > kMostMs) {
+      throw HttpError(http_status::kMalformed,
+                      fmt::format("for_ms must be a whole number from {} to {}", least_ms, kMostMs));
+    }
+    command.lasts = milliseconds(body["for_ms"].get<std::int64_t>());
+    body.erase("for_ms");
+  }
+  if (body.size() == 1 && body.contains("prefix") && body["prefix"].is_string()) {
+    command.prefix = parse_prefix(body["prefix"].get<std::string>());
+  } else if (body != Json{{all_of(ban), true}}) {
+    throw HttpError(http_status::kMalformed,
+                    fmt::format(R"(the body must be like {{"prefix": "192.0.2.7"}} or {{"{}": true}})", all_of(ban)));
+  }
+  return command;
+}
+
+Json subject_of(const act::Command& command) {
+  return command.prefix ? Json{{"prefix", command.prefix->to_string()}} : Json{{all_of(command.ban), true}};
+}
+
+Response carry_out(act::Actions& actions, const act::Command& command) {
+  // In the order of CommandResult::Outcome.
+  constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
+                                 http_status::kUnavailable, http_status::kTimedOut};
+  const auto [outcome, cause, exempt_until, announced] = actions.carry_out(command);
+  Json answer = subject_of(command);
+  answer["banned"] = command.ban;
+  if (!command.ban) {
+    answer["exempt_until"] = exempt_until ? Json(act::wall_time(*exempt_until)) : Json();
+  }
+  for (const ingest::Prefix& prefix : announced) {
+    answer["announced"].push_back(prefix.to_string());
+  }
+  if (!cause.empty()) {
+    answer["warning"] = cause;
+  }
+  return outcome == act::CommandResult::Outcome::kDone ? Response::json(answer)
+                                                       : Response::error(kStatuses.at(raw(outcome)), cause);
+}
+
+Response exchange(const Actor& at, const Request& request) try {
+  if (std::optional<std::string> answer = at.actions->exchange(request.body)) {
+    return {http_status::kOk, std::move(*answer), kUnparsedType};
+  }
+  throw HttpError(http_status::kUnavailable, "it is not an actor at work");
+} catch (const Error& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
+Response list_bans(const act::Actions& actions) {
+  const auto bans = actions.list();
+  if (!bans) {
+    throw HttpError(http_status::kUnavailable, "it is no actor, or has yet to hear from the others");
+  }
+  return Response::json(act::bans_json(*bans));
+}
+
+Response list_findings(const AttackTracker& tracker, const Request& request) try {
+  const Time now = Clock::now();
+  Json list = Json::array();
+  for (const auto& [subject, age_us] :
+       act::parse_json<Json>(request.body).get<std::vector<std::pair<std::uint64_t, std::uint64_t>>>()) {
+    const Time started = now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
+    const std::optional<act::Findings> findings = tracker.findings(Subject{subject}, started);
+    list.push_back(findings ? act::findings_json(*findings) : Json::object());
+  }
+  return Response::json({{"findings", std::move(list)}});
+} catch (const Json::exception& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
+Response relay(const Answer& answer) { return Response::json(answer.body, answer.status); }
+
+}  // namespace
+
+std::string new_request_id() {
+  std::random_device random;
+  return fmt::format("{:016x}", std::uniform_int_distribution<std::uint64_t>()(random));
+}
+
+act::Actions::Call call_to_actors(Peers peers) {
+  return [peers = std::move(peers)](std::uint16_t replica, const std::string& text) {
+    const Answer answer =
+        peers.ask({Role::kReplica, replica}, {.path = "/v1/peer/board", .method = Method::kPost, .body = text});
+    return answer.ok() ? std::optional(answer.body.value(kUnparsedField, "")) : std::nullopt;
+  };
+}
+
+std::vector<NodeName> AttacksApi::all_actors() const {
+  std::vector<NodeName> names;
+  for (const std::uint16_t id : configuration_()->rules.actions.actors_in(peers_.roster->get()->cluster)) {
+    names.push_back({Role::kReplica, id});
+  }
+  return names;
+}
+
+Answer AttacksApi::ask_actors(const Call& call) const {
+  std::string cause = "the cluster has none";
+  std::string lost;
+  std::optional<Answer> stale;
+  const Time deadline = Clock::now() + kSettlingLimit;
+  for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
+    may_settle = false;
+    // One that is silent may only be cut off from the switches, which actors do not need.
+    std::vector<NodeName> names = actors();
+    std::ranges::copy_if(all_actors(), std::back_inserter(names), [heard = names](NodeName name) {
+      return std::ranges::count(heard, name.id, &NodeName::id) == 0;
+    });
+    for (const NodeName actor : names) {
+      Answer answer = peers_.ask(actor, call);
+      if (answer.ok() && !answer.body.value("fresh", true)) {
+        stale = std::move(answer);
+        continue;
+      }
+      if (answer.status != 0 && answer.status != http_status::kUnavailable) {
+        return answer;
+      }
+      may_settle = may_settle || answer.status != 0;
+      cause = fmt::format("{}: {}", actor.to_string(), answer.error());
+      lost = answer.is_lost ? cause : lost;
+    }
+    if (stale) {
+      return *stale;
+    }
+  }
+  if (call.method == Method::kPost && !lost.empty()) {
+    throw HttpError(http_status::kTimedOut, fmt::format("{}; {}", kOutcomeUnknown, lost));
+  }
+  throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
+}
+
+std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) const {
+  std::vector<Json> found(alerts.size(), Json::object());
+  for (const NodeName actor : actors()) {
+    std::vector<std::size_t> places;
+    Json body = Json::array();
+    for (std::size_t i = 0; i < std::min(alerts.size(), kMostFindings); ++i) {
+      if (found[i].empty()) {
+        places.push_back(i);
+        body.push_back({raw(alerts[i].subject()), (Clock::now() - alerts[i].started) / microseconds(1)});
+      }
+    }
+    if (places.empty()) {
+      break;
+    }
+    Answer answer = peers_.ask(
+        actor,
+        {.path = "/v1/peer/findings", .method = Method::kPost, .body = to_text(body), .timeout = kFindingsTimeout});
+    for (std::size_t i = 0; answer.ok() && i < places.size(); ++i) {
+      found[places[i]] = std::move(answer.body.at("findings").at(i));
+    }
+  }
+  return found;
+}
+
+Response AttacksApi::attacks(const Request& request) const {
+  const unsigned count = request.count(kDefaultAttackCount, kAttacksKept);
+  std::vector<Json> attacks;
+  bool answered = false;
+  bool is_fresh = false;
+  const Call call{.path = "/v1/peer/attacks", .query = {{"count", std::to_string(count)}}, .timeout = kListTimeout};
+  for (Answer& answer : peers_.ask_all(actors(), call)) {
+    if (answer.ok()) {
+      answered = true;
+      is_fresh = is_fresh || answer.body.value("fresh", true);
+      std::ranges::move(answer.body.at("attacks"), std::back_inserter(attacks));
+    }
+  }
+  if (!answered) {
+    throw HttpError(http_status::kUnavailable, "no actor can answer, and only they keep the history");
+  }
+  attacks = merge_attacks(std::move(attacks));
+  attacks.resize(std::min<std::size_t>(attacks.size(), count));
+  return Response::json({{"attacks", std::move(attacks)}, {"fresh", is_fresh}});
+}
+
+Response AttacksApi::sample(const Request& request) const {
+  request.allow_only({"prefix"});
+  const std::vector<std::string_view> texts = request.values("prefix");
+  if (texts.size() != 1) {
+    throw HttpError(http_status::kMalformed, "give one prefix, or a victim's address");
+  }
+  const ingest::Prefix prefix = parse_prefix(texts[0]);
+  const auto table = configuration_()->table;
+  std::optional<Key> key = table->find(prefix);
+  key = key ? key : table->longest_match(prefix.address());
+  for (const NodeName actor : key ? actors() : std::vector<NodeName>()) {
+    const Answer answer = peers_.ask(actor, {.path = "/v1/peer/sample",
+
+                                             .method = Method::kPost,
+                                             .body = fmt::format("{} {}", raw(*key), prefix.to_string())});
+    if (std::string file; absl::Base64Unescape(answer.body.value("pcap", ""), &file) && !file.empty()) {
+      return {http_status::kOk, std::move(file), "application/vnd.tcpdump.pcap"};
+    }
+  }
+  throw HttpError(http_status::kNotFound, fmt::format("no actor has packets of an attack on {}", prefix.to_string()));
+}
+
+void AttacksApi::add_to(Routes& routes) const {
+  routes["/v1/attacks"].handle = [this](const Request& request) { return attacks(request); };
+  routes["/v1/sample"].handle = [this](const Request& request) { return sample(request); };
+  routes["/v1/bans"].handle = [this](const Request& request) {
+    request.allow_only({});
+    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout}));
+  };
+  for (const std::string verb : {"ban", "unban"}) {
+    routes["/v1/" + verb] = {
+        Method::kPost, [this, verb](const Request& request) {
+          const act::Command command = command_in(request, verb == "ban");
+          Json body = subject_of(command);
+          body["request"] = command.request;
+          if (command.lasts) {
+            body["for_ms"] = *command.lasts / milliseconds(1);
+          }
+          if (!command.response.empty()) {
+            body["response"] = command.response;
+          }
+          return relay(ask_actors(
+              {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
+        }};
+  }
+}
+
+void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
+  const auto add = [&](const std::string& name, Method method, Response (*handle)(const Actor&, const Request&)) {
+    routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
+  };
+  add("ban", Method::kPost,
+      [](const Actor& at, const Request& request) { return carry_out(*at.actions, command_in(request, true)); });
+  add("unban", Method::kPost,
+      [](const Actor& at, const Request& request) { return carry_out(*at.actions, command_in(request, false)); });
+  add("board", Method::kPost, exchange);
+  add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
+  add("findings", Method::kPost,
+      [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
+  add("sample", Method::kPost, [](const Actor& at, const Request& request) {
+    const std::pair<std::string, std::string> words = absl::StrSplit(request.body, ' ');
+    const Key key{ingest::parse_number(words.first).value_or(raw(ingest::kNoKey))};
+    return Response::json({{"pcap", absl::Base64Escape(at.tracker->sample(key, parse_prefix(words.second)))}});
+  });
+  add("attacks", Method::kGet, [](const Actor& at, const Request& request) {
+    const std::vector<std::string> texts =
+        at.tracker->history().newest(request.count(kDefaultAttackCount, kAttacksKept));
+    return Response{http_status::kOk, fmt::format("{{\"attacks\":[{}],\"fresh\":{}}}\n", fmt::join(texts, ","),
+                                                  at.actions->is_in_touch())};
+  });
+}
+
+}  // namespace tallycast::service

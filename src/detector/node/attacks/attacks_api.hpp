@@ -1,0 +1,51 @@
+// The calls on attacks and bans. Actors hold the answers, and any replica passes the calls on to them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "detector/node/attacks/attack_tracker.hpp"
+
+namespace tallycast::service {
+
+inline constexpr unsigned kDefaultAttackCount = 100;
+
+/// For the field "request" of an order, by which actors know a second attempt at it.
+std::string new_request_id();
+/// How an actor reaches the others.
+act::Actions::Call call_to_actors(Peers peers);
+
+/// Usable from any thread.
+class AttacksApi {
+ public:
+  AttacksApi(Peers peers, std::function<std::shared_ptr<const Configuration>()> configuration)
+      : peers_(std::move(peers)), configuration_(std::move(configuration)) {}
+
+  /// The fields "victims" and "kinds" for each alert, or an empty object where they are not known.
+  [[nodiscard]] std::vector<Json> findings(std::span<const detect::Alert> alerts) const;
+  void add_to(Routes& routes) const;
+
+ private:
+  /// In order of preference: all of them, and those that are not silent.
+  [[nodiscard]] std::vector<NodeName> all_actors() const;
+  [[nodiscard]] std::vector<NodeName> actors() const { return peers_.heard(all_actors()); }
+  /// The answer of the first actor that has one.
+  [[nodiscard]] Answer ask_actors(const Call& call) const;
+  [[nodiscard]] Response attacks(const Request& request) const;
+  [[nodiscard]] Response sample(const Request& request) const;
+
+  Peers peers_;
+  std::function<std::shared_ptr<const Configuration>()> configuration_;
+};
+
+/// An actor's side of those calls.
+struct Actor {
+  act::Actions* actions = nullptr;
+  const AttackTracker* tracker = nullptr;
+};
+/// `actor` throws HttpError if the replica is not an actor that is at work.
+void add_actor_routes(Routes& routes, const std::function<Actor()>& actor);
+
+}  // namespace tallycast::service

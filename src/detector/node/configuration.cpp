@@ -1,0 +1,39 @@
+#include "detector/node/configuration.hpp"
+
+#include <fmt/format.h>
+
+#include "runtime/config/cluster_file_section.hpp"
+
+namespace tallycast::service {
+
+Configuration Configuration::of(std::shared_ptr<const ingest::PrefixTable> table, RulesFile rules, Fit fit) {
+  Configuration made{std::move(table), std::move(rules)};
+  act::Misfits misfits;
+  made.compiled = made.rules.compile(*made.table, &misfits);
+  made.compiled.names = made.table->names();
+  made.misfit = misfits.empty() ? "" : fmt::format("{}: {}", made.rules.file.string(), misfits.front());
+  return fit == Fit::kAny || made.misfit.empty() ? std::move(made) : throw Error(made.misfit);
+}
+
+Configuration Configuration::load(const Settings& settings, std::shared_ptr<const ingest::PrefixTable> table) {
+  return of(std::move(table), RulesFile::load(settings), Fit::kWhole);
+}
+
+void Configuration::require_fit(const ingest::PrefixTable& now, const ingest::PrefixTable& next) const try {
+  naming_file(rules.file, [&] { act::require_rules_kept(rules.policy, now, next); });
+  // Rules may name prefixes that a restore has taken away, and those can be added again one at a time.
+  act::Misfits before;
+  act::Misfits after;
+  std::ignore = rules.compile(now, &before);
+  std::ignore = rules.compile(next, &after);
+  std::ranges::sort(before);
+  for (const std::string& cause : after) {
+    if (!std::ranges::binary_search(before, cause)) {
+      throw Error(fmt::format("{}: {}", rules.file.string(), cause));
+    }
+  }
+} catch (const Error& error) {
+  throw Error(fmt::format("the rules would not fit: {}", error.what()));
+}
+
+}  // namespace tallycast::service

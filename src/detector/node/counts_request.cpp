@@ -1,0 +1,135 @@
+#include "detector/node/counts_request.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <semaphore>
+
+#include "detector/bans/json_input.hpp"
+#include "detector/prefixes/text.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using Body = nlohmann::json;
+
+/// Twice what a publish can hold, so that one which is a little too long is told why.
+constexpr std::size_t kMostValues = 8 * kMaxCountsInPublish;
+/// A tree takes several times the memory of its text.
+constexpr std::ptrdiff_t kTreesAtOnce = 4;
+
+[[noreturn]] void malformed(const std::string& cause) { throw HttpError(http_status::kMalformed, cause); }
+
+ingest::Prefix parse_prefix(std::string_view text) {
+  try {
+    return ingest::Prefix::parse(text);
+  } catch (const Error& error) {
+    malformed(error.what());
+  }
+}
+
+Body parse_body(std::string_view text) {
+  try {
+    return act::parse_json<Body>(text, kMostValues);
+  } catch (const act::BadJson& error) {
+    malformed(fmt::format("the body is not JSON that this call takes: {}", error.what()));
+  }
+}
+
+void expect_fields(const Body& object, std::initializer_list<std::string_view> names, std::string_view where) {
+  if (!object.is_object() || object.size() != names.size() ||
+      !std::ranges::all_of(names, [&](std::string_view name) { return object.contains(name); })) {
+    malformed(fmt::format("{} must be an object with exactly these fields: {}", where, fmt::join(names, ", ")));
+  }
+}
+
+std::uint64_t whole_number(const Body& item, std::string_view name, std::string_view where) {
+  const Body& value = item.at(name);
+  if (!value.is_number_unsigned()) {
+    malformed(fmt::format("{}.{} must be a whole number from 0 to 2^64 - 1, with no point or exponent", where, name));
+  }
+  return value.get<std::uint64_t>();
+}
+
+PrefixCounts parse_item(const Body& item, std::string_view where) {
+  expect_fields(item, {"prefix", "bytes", "packets"}, where);
+  if (!item.at("prefix").is_string()) {
+    malformed(fmt::format("{}.prefix must be a string", where));
+  }
+  return {parse_prefix(item.at("prefix").get_ref<const std::string&>()),
+          {whole_number(item, "bytes", where), whole_number(item, "packets", where)}};
+}
+
+/// For a parameter that has one possible value.
+bool is_set(const Request& request, std::string_view name, std::string_view only) {
+  const std::vector<std::string_view> values = request.values(name);
+  for (const std::string_view value : values) {
+    if (value != only) {
+      malformed(fmt::format("{} takes only \"{}\", not {}", name, only, ingest::quote(value)));
+    }
+  }
+  return !values.empty();
+}
+
+Duration unix_time_of(const Request& request, std::string_view name) {
+  const std::vector<std::string_view> values = request.values(name);
+  const std::string_view text = values.size() == 1 ? values.front() : "";
+  const char* const end = std::to_address(text.end());
+  double seconds = -1;
+  if (std::from_chars(std::to_address(text.begin()), end, seconds).ptr != end || std::isnan(seconds) || seconds < 0 ||
+      seconds > UINT32_MAX) {
+    malformed(fmt::format(
+        "{} must be one Unix time in seconds, such as 1800000000.25; give both from and to, or neither", name));
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace
+
+std::vector<PrefixCounts> parse_publish(std::string_view body) {
+  static std::counting_semaphore<kTreesAtOnce> places(kTreesAtOnce);
+  places.acquire();
+  const absl::Cleanup leave = [] { places.release(); };
+  const Body top = parse_body(body);
+  expect_fields(top, {"counts"}, "the body");
+  const Body& items = top.at("counts");
+  if (!items.is_array() || items.empty() || items.size() > kMaxCountsInPublish) {
+    malformed(fmt::format("counts must be a list of 1 to {} items", kMaxCountsInPublish));
+  }
+  std::vector<PrefixCounts> counts;
+  counts.reserve(items.size());
+  for (const Body& item : items) {
+    counts.push_back(parse_item(item, fmt::format("counts[{}]", counts.size())));
+  }
+  return counts;
+}
+
+std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now) {
+  request.allow_only({"from", "to"});
+  if (request.query.empty()) {
+    return std::nullopt;
+  }
+  const Time epoch = now - wall_now.time_since_epoch();
+  const Period passed{epoch + unix_time_of(request, "from"), epoch + unix_time_of(request, "to")};
+  if (passed.from > passed.to) {
+    malformed("from must not be later than to");
+  }
+  // One of the two clocks is wrong, which must not keep the counts from the totals.
+  return passed.to > now + std::chrono::seconds(1) ? std::nullopt : std::optional(passed);
+}
+
+TotalsRequest parse_totals(const Request& request) {
+  request.allow_only({"prefix", "require", "source"});
+  TotalsRequest totals{.require_fresh = is_set(request, "require", "fresh"),
+                       .local = is_set(request, "source", "local")};
+  const std::vector<std::string_view> texts = request.values("prefix");
+  if (texts.empty() || texts.size() > kMaxPrefixesInRead) {
+    malformed(fmt::format("name 1 to {} prefixes, each as prefix=CIDR", kMaxPrefixesInRead));
+  }
+  std::ranges::transform(texts, std::back_inserter(totals.prefixes), parse_prefix);
+  return totals;
+}
+
+}  // namespace tallycast::service

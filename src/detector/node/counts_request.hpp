@@ -1,0 +1,41 @@
+// What clients send to name prefixes and counts. Everything here throws HttpError for a bad request.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "detector/http/http.hpp"
+#include "detector/prefixes/prefix.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::service {
+
+inline constexpr std::size_t kMaxPrefixesInRead = 1000;
+inline constexpr std::size_t kMaxCountsInPublish = 10'000;
+
+struct PrefixCounts {
+  ingest::Prefix prefix;
+  Counts counts;
+};
+
+/// The body of /v1/publish.
+std::vector<PrefixCounts> parse_publish(std::string_view body);
+
+/// The query of /v1/publish, which may give the Unix times between which the counts passed. A client's clock may be a
+/// little ahead, so the period may end up to a second after `now`. Later times count as none.
+std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now);
+
+struct TotalsRequest {
+  std::vector<ingest::Prefix> prefixes;
+  bool require_fresh = false;
+  /// From the replica's own memory, even if it takes sums.
+  bool local = false;
+};
+
+/// The query of /v1/totals.
+TotalsRequest parse_totals(const Request& request);
+
+}  // namespace tallycast::service

@@ -1,0 +1,159 @@
+#include "detector/node/detection.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "detector/actor/alert_json.hpp"
+#include "detector/alerts/rule_table.hpp"
+#include "detector/config/node_name.hpp"
+#include "detector/node/counts_api.hpp"
+#include "detector/node/reports/outlook.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// More than a detector can have.
+constexpr unsigned kAllAlerts = 1'000'000;
+
+Json to_json(const detect::Rate& rate) {
+  return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
+}
+
+}  // namespace
+
+Detection::Detection(Configuration first, const Roster& roster, Host host)
+    : roster_(&roster),
+      host_(std::move(host)),
+      attacks_(host_.peers, [this] { return configuration(); }),
+      detector_(host_.make_detector({.window = first.rules.window,
+                                     .rules = std::exchange(first.compiled, {}),
+                                     .survey = true,
+                                     .reserved_tracks = kReservedTracks,
+                                     .on_shown = [this](const detect::Alert& alert) { floods_.note(alert); }})),
+      configuration_(std::make_shared<const Configuration>(std::move(first))) {}
+
+std::shared_ptr<const Configuration> Detection::configuration() const {
+  const std::scoped_lock lock(mutex_);
+  return configuration_;
+}
+
+std::shared_ptr<const ingest::PrefixTable> Detection::serving_table() const {
+  if (!host_.serving()) {
+    throw not_caught_up();
+  }
+  return configuration()->table;
+}
+
+void Detection::apply(Configuration next) {
+  detector_->set_rules(std::exchange(next.compiled, {}), next.rules.window);
+  auto applied = std::make_shared<const Configuration>(std::move(next));
+  const std::scoped_lock lock(mutex_);
+  configuration_.swap(applied);
+}
+
+void Detection::add_to(NodeReport& report) const {
+  const auto current = configuration();
+  const auto name = [known = roster_->get()](const std::vector<std::uint16_t>& replicas) {
+    std::vector<NodeName> nodes;
+    std::ranges::transform(replicas, std::back_inserter(nodes), [](auto id) { return NodeName{Role::kReplica, id}; });
+    return list(nodes, known->cluster);
+  };
+  Rate limit;
+  detector_->hold([&] {
+    limit = detector_->provable_limit(Clock::now());
+    detector_->add_status(report.status, Clock::now(), name);
+    report.lapses = detector_->lapses(report.status, Clock::now());
+    report.floods = floods_.list(*current->table, Clock::now());
+  });
+  report.loaded = {current->table->changes(), current->table->changes_digest(), current->rules.digest};
+  // Until the keys are confirmed, the rules may name prefixes that this node has yet to read.
+  if (!current->misfit.empty() && current->table->is_confirmed()) {
+    report.status.weaken("prefix_changes", fmt::format("A rule does not apply in full: {}.", current->misfit));
+  }
+  report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
+  assess(report, limit);
+}
+
+void Detection::add_to(Routes& routes) const {
+  routes["/v1/alerts"].handle = [this](const Request& request) { return alerts(request); };
+  routes["/v1/top"].handle = [this](const Request& request) { return top(request); };
+  routes["/v1/peaks"].handle = [this](const Request& request) { return peaks(request); };
+  attacks_.add_to(routes);
+}
+
+Json Detection::freshness() const { return host_.freshness ? to_json(host_.freshness()) : Json::object(); }
+
+Response Detection::alerts(const Request& request) const {
+  Request rest = request;
+  const bool by_size = std::erase(rest.query, Query::value_type("keep", "largest")) != 0;
+  const std::size_t count = rest.count(kAllAlerts, kAllAlerts);
+  const auto table = serving_table();
+  std::vector<detect::Alert> shown;
+  std::vector<detect::Alert> ended;
+  detect::DetectorStats stats;
+  detector_->hold([&] {
+    shown = by_size ? detector_->largest_alerts(count) : detector_->active_alerts(count);
+    ended = detector_->ended_alerts();
+    stats = detector_->stats();
+  });
+  std::ranges::move(std::span(ended).last(std::min(ended.size(), count - shown.size())), std::back_inserter(shown));
+  std::vector<std::string> texts;
+  texts.reserve(shown.size());
+  const std::vector<Json> findings = attacks_.findings(shown);
+  const auto roster = roster_->get();
+  for (std::size_t i = 0; i < shown.size(); ++i) {
+    Json alert = act::alert_json(shown[i], *table, roster->names);
+    alert.update(findings[i]);
+    texts.push_back(to_text(alert));
+  }
+  Json head = freshness();
+  head.update({{"active", stats.alerts_active}, {"ended", stats.alerts_started - stats.alerts_active}});
+  return {http_status::kOk, with_field(head, "alerts", fmt::format("[{}]", fmt::join(texts, ",")))};
+}
+
+Response Detection::top(const Request& request) const {
+  const unsigned count = request.count(kDefaultTopCount, kMaxTopCount);
+  const auto table = serving_table();
+  Json answer = freshness();
+  const Time now = Clock::now();
+  if (!detector_->has_survey(now)) {
+    throw HttpError(http_status::kUnavailable, "there are no recent rates yet, or none arrive; see tallycast status");
+  }
+  answer["network"] = to_json(detector_->network_rate(now));
+  Json& prefixes = answer["prefixes"] = Json::array();
+  for (const auto& [key, rate, name] : detector_->busiest(count, now)) {
+    if (const std::optional<ingest::Prefix> prefix = table->prefix_of(key)) {
+      prefixes.push_back({{"prefix", prefix->to_string()}});
+      prefixes.back().update(to_json(rate));
+    }
+  }
+  return Response::json(answer);
+}
+
+Response Detection::peaks(const Request& request) const {
+  request.allow_only({});
+  const auto table = serving_table();
+  const Time now = Clock::now();
+  const auto rules = detector_->rules();
+  Json answer{{"since", act::wall_time(std::max(started_, now - detect::kPeakKept))}, {"peaks", Json::array()}};
+  if (host_.freshness) {
+    answer["fresh"] = host_.freshness().fresh;
+  }
+  for (const detect::RecordedPeak& peak : detector_->peaks(now)) {
+    const std::optional<Key> key = key_of(peak.subject);
+    const std::optional<ingest::Prefix> prefix = key ? table->prefix_of(*key) : std::nullopt;
+    if (prefix || !key) {
+      answer["peaks"].push_back({{"prefix", prefix ? Json(prefix->to_string()) : Json()},
+                                 {"rule", rules->rule(peak.subject).name},
+                                 {"window_ms", std::chrono::duration<double, std::milli>(peak.window).count()},
+                                 {"peak", to_json(peak.rate)},
+                                 {"proven", to_json(peak.proven)},
+                                 {"at", act::wall_time(peak.at)}});
+    }
+  }
+  return Response::json(answer);
+}
+
+}  // namespace tallycast::service

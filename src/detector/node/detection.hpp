@@ -1,0 +1,67 @@
+// The detector of a replica or an aggregator, with its rules and the calls that show its work.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "detector/alerts/detector.hpp"
+#include "detector/http/http.hpp"
+#include "detector/node/attacks/attacks_api.hpp"
+#include "detector/node/configuration.hpp"
+#include "detector/node/reports/flood_board.hpp"
+#include "detector/node/reports/node_report.hpp"
+
+namespace tallycast::service {
+
+inline constexpr unsigned kDefaultTopCount = 20;
+inline constexpr unsigned kMaxTopCount = 100;
+
+/// Usable from any thread, but only one at a time may change the configuration.
+class Detection {
+ public:
+  /// The node that it runs in.
+  struct Host {
+    /// Of its totals. Empty at an aggregator, which has none.
+    std::function<Freshness()> freshness;
+    /// Whether clients may be answered.
+    std::function<bool()> serving;
+    Peers peers;
+    /// Completes the options.
+    std::function<std::unique_ptr<detect::Detector>(detect::DetectorOptions)> make_detector;
+  };
+
+  /// `roster` must outlive it.
+  Detection(Configuration first, const Roster& roster, Host host);
+
+  [[nodiscard]] detect::Detector& detector() const { return *detector_; }
+  /// Its `compiled` is empty, since the detector has those.
+  [[nodiscard]] std::shared_ptr<const Configuration> configuration() const;
+  /// Throws HttpError until the host is serving.
+  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> serving_table() const;
+
+  void apply(Configuration next);
+
+  /// Call it last, since it judges all the weaknesses in the report.
+  void add_to(NodeReport& report) const;
+  /// /v1/top, and the calls on alerts, attacks and bans.
+  void add_to(Routes& routes) const;
+
+ private:
+  [[nodiscard]] Json freshness() const;
+  [[nodiscard]] Response alerts(const Request& request) const;
+  [[nodiscard]] Response top(const Request& request) const;
+  [[nodiscard]] Response peaks(const Request& request) const;
+
+  const Roster* roster_;
+  Host host_;
+  Time started_ = Clock::now();
+  AttacksApi attacks_;
+  /// Use it inside Detector::hold.
+  mutable FloodBoard floods_;
+  std::unique_ptr<detect::Detector> detector_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Configuration> configuration_;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,442 @@
+#include "detector/node/inputs.hpp"
+
+#include <fmt/format.h>
+#include <net/if.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <iterator>
+#include <ranges>
+
+#include "detector/alerts/outlook.hpp"
+#include "detector/inputs/exporter_source.hpp"
+#include "detector/inputs/interface_claim.hpp"
+#include "detector/node/capture_start.hpp"
+#include "protocol/fast/ingress/target_signaller.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/os/scheduling.hpp"
+#include "runtime/os/thread.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// While traffic flows, the thread wakes this often and no more.
+constexpr Duration kPullInterval = std::chrono::milliseconds(1);
+/// Under overload it still leaves the lock to others for this long.
+constexpr Duration kShortestRest = std::chrono::microseconds(50);
+/// With no traffic, sources are pulled so that they notice their silence.
+constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
+constexpr Duration kNoteInterval = std::chrono::milliseconds(20);
+constexpr Duration kTendingInterval = std::chrono::milliseconds(500);
+
+bool is_open(const std::unique_ptr<ingest::Source>& source) { return source != nullptr; }
+
+bool others_listen(const Settings& settings, std::uint16_t id) {
+  const auto is_other = [&](std::uint32_t reader) {
+    return reader != id && !settings.cluster.replicas[reader].retired;
+  };
+  return std::ranges::any_of(settings.inputs, [&](const InputSpec& input) {
+    return input.listener && std::ranges::any_of(input.replicas, is_other);
+  });
+}
+
+/// A replica's interfaces and listeners.
+std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
+  std::vector<InputSpec> own;
+  std::ranges::copy_if(settings.inputs, std::back_inserter(own), [id](const InputSpec& input) {
+    return input.pcap.empty() && std::ranges::count(input.replicas, id) != 0;
+  });
+  for (InputSpec& input : own) {
+    if (input.listener && others_listen(settings, id)) {
+      input.listener->is_contested = true;
+    }
+  }
+  return own;
+}
+
+HostPort address_of(const ingest::ExporterOptions& listener) {
+  return HostPort::split(listener.listen).value_or(HostPort{});
+}
+
+/// Inputs that agree in this are read through the same socket. A tunnel decides how much of each frame is captured.
+std::string socket_of(const InputSpec& input) {
+  return input.listener ? fmt::format("{} {}", input.listener->listen, fmt::underlying(input.listener->protocol))
+                        : fmt::format("{} in {}", input.interface, fmt::underlying(input.inside.tunnel));
+}
+
+std::unique_ptr<ingest::Source> open(const InputSpec& input, bool was_lost) {
+  return input.listener ? ingest::open_listener(*input.listener)
+                        : ingest::open_interface(input.interface, input.inside, was_lost);
+}
+
+}  // namespace
+
+void write_start_file(const std::filesystem::path& file, Time start) {
+  replace_file(file, fmt::format("{}\n", start.time_since_epoch().count()));
+}
+
+Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
+    : id_(id),
+      // A cluster from an early release has no name.
+      cluster_name_(settings.cluster.name.empty() ? settings.cluster.witnesses.front().address : settings.cluster.name),
+      replica_(&replica),
+      traffic_(replica.variable(kTrafficVariable)),
+      waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
+  for (const InputSpec& input : settings.inputs) {
+    if (!input.pcap.empty() && std::ranges::count(input.replicas, id) != 0) {
+      // If the capture has already begun, an earlier life has counted that part.
+      waiting_.push_back(
+          {input.start_file,
+           {.file = input.pcap, .skip_missed = std::filesystem::exists(input.start_file), .inside = input.inside}});
+      waiting_.back().nth = static_cast<std::size_t>(
+          std::ranges::count(settings.inputs.data(), &input, input.start_file, &InputSpec::start_file));
+      std::ranges::copy_if(input.replicas, std::back_inserter(waiting_.back().readers),
+                           [&](std::uint32_t reader) { return !settings.cluster.replicas[reader].retired; });
+    }
+  }
+  set(settings);
+  if (!settings.applied && !(failures_.empty() && overlap_.empty())) {
+    throw Error(failures_.empty() ? overlap_ : failures_.begin()->second);
+  }
+}
+
+void Inputs::set(const Settings& settings) {
+  const std::scoped_lock alone(tending_);
+  if (is_stopped_) {
+    return;
+  }
+  std::vector<InputSpec> added = live_inputs(settings, id_);
+  for (const auto& [place, old] : std::exchange(live_, {})) {
+    if (const auto heir = std::ranges::find(added, socket_of(old), socket_of); heir != added.end()) {
+      adjust(place, *heir);
+      live_.emplace(place, std::move(*heir));
+      added.erase(heir);
+    } else {
+      replace(place, nullptr);
+      claims_.erase(place);
+    }
+  }
+  for (InputSpec& input : added) {
+    has_listened_ = has_listened_ || input.listener;
+    live_.emplace(sources_.size(), std::move(input));
+    replace(sources_.size(), nullptr);
+  }
+  host_interfaces_ = settings.interfaces_beside(id_);
+  tend();
+  if (adder_ == nullptr && !(live_.empty() && waiting_.empty())) {
+    adder_ = &traffic_.make_adder();
+  }
+  std::set<std::uint32_t> readers;
+  for (const InputSpec& input : settings.inputs) {
+    readers.insert(input.replicas.begin(), input.replicas.end());
+  }
+  for (std::uint32_t replica = 0; replica < settings.cluster.replicas.size(); ++replica) {
+    lacks_input_.at(replica) = !readers.contains(replica);
+  }
+  std::string digest = settings.input_digests().at(id_);
+  const std::scoped_lock lock(mutex_);
+  digest_.swap(digest);
+}
+
+void Inputs::try_out(const Settings& settings) const {
+  const std::scoped_lock alone(tending_);
+  for (const InputSpec& input : live_inputs(settings, id_)) {
+    const auto present = std::views::values(live_);
+    // One that is down already must not hold up other changes.
+    if (std::ranges::count(present, socket_of(input), socket_of) != 0) {
+      continue;
+    }
+    if (input.listener) {
+      const auto has_its_port = [wanted = address_of(*input.listener)](const InputSpec& old) {
+        return old.listener && wanted.clashes_with(address_of(*old.listener));
+      };
+      ingest::try_listening(*input.listener, std::ranges::any_of(present, has_its_port));
+      continue;
+    }
+    // Opening an interface would change its settings.
+    if (::if_nametoindex(input.interface.c_str()) == 0) {
+      throw Error(fmt::format("its host has no interface {}", input.interface));
+    }
+    const Descriptor probe(checked(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "capturing needs CAP_NET_RAW"));
+    if (std::string overlap = ingest::overlap_among(settings.interfaces_beside(id_)); !overlap.empty()) {
+      throw Error(overlap);
+    }
+  }
+}
+
+bool Inputs::may_have_input(std::uint16_t replica) const {
+  return replica >= lacks_input_.size() || !lacks_input_.at(replica);
+}
+
+std::string Inputs::digest() const {
+  const std::scoped_lock lock(mutex_);
+  return digest_;
+}
+
+void Inputs::use_targets(const ingest::PrefixTable& table, const RulesFile& rules) {
+  const std::vector<TargetLimit> limits =
+      detect::limits_of(rules.policy.targets.compile(), rules.window, rules.actions.confirm);
+  if (limits.empty() && targets_ == nullptr) {
+    return;
+  }
+  // A replica with no input signals too, or the meters would take it for silent.
+  targets_ = &targets_of(*replica_);
+  targets_->set_limits(limits);
+  std::unique_ptr<ingest::TargetCounter> counter;
+  if (!limits.empty() && adder_ != nullptr) {
+    counter = std::make_unique<ingest::TargetCounter>(rules.policy.targets.counted(), table, targets_->adder());
+  }
+  const std::scoped_lock lock(mutex_);
+  tally_ ? tally_->swap_targets(counter) : first_targets_.swap(counter);
+}
+
+void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
+                 const std::function<void()>& between) {
+  const std::tuple identity{table.keys(), table.changes_digest(), allowed};
+  if (adder_ == nullptr || std::exchange(table_, identity) == identity) {
+    const std::scoped_lock lock(mutex_);
+    between();
+    if (tally_) {
+      tally_->follow(table);
+    }
+    return;
+  }
+  // The new matcher is built, and the old one freed, while the thread runs on.
+  ingest::Matcher matcher(table, allowed);
+  const bool starts_sparing = spared_ == nullptr && !allowed.empty();
+  spared_ = starts_sparing ? &traffic_.make_adder() : spared_;
+  const std::scoped_lock lock(mutex_);
+  const bool is_first = !tally_;
+  traffic_.withdraw_held(is_first ? std::vector<Entry>() : tally_->early_counts());
+  between();
+  if (tally_) {
+    matcher = tally_->replace(matcher);
+  } else {
+    tally_.emplace(matcher, *adder_, [this](std::uint32_t packets) { traffic_.note_sampled(packets); });
+    tally_->swap_targets(first_targets_);
+    sampler_ = &tally_->sampler();
+  }
+  tally_->follow(table);
+  if (starts_sparing) {
+    tally_->spare_in(*spared_);
+  }
+  if (!is_first) {
+    return;
+  }
+  // This pull skips the backlog, so whatever comes after the call is counted.
+  pull();
+  thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void Inputs::run(const std::stop_token& stop) {
+  prefer_this_thread(Urgency::kSubscriber);
+  std::vector<pollfd> waits;
+  for (bool is_last = false; !is_last;) {
+    is_last = stop.stop_requested();
+    const Time began = Clock::now();
+    Time due = began + kIdleInterval;
+    waits.assign({{waker_.fd(), POLLIN}});
+    {
+      const std::scoped_lock lock(mutex_);
+      is_closing_ = false;
+      turned_.notify_one();
+      pull();
+      for (const auto& source : sources_ | std::views::filter(is_open)) {
+        waits.push_back({source->descriptor(), POLLIN});
+        due = std::min(due, source->due());
+      }
+    }
+    std::this_thread::sleep_for(std::max(began + kPullInterval - Clock::now(), kShortestRest));
+    const timespec patience{.tv_nsec = std::max(due - Clock::now(), Duration::zero()).count()};
+    if (eventfd_t wakes = 0;
+        !is_last && ::ppoll(waits.data(), waits.size(), &patience, nullptr) > 0 && waits[0].revents != 0) {
+      ::eventfd_read(waker_.fd(), &wakes);
+    }
+  }
+}
+
+void Inputs::pull() {
+  const Time now = Clock::now();
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    source->pull(now, *tally_);
+  }
+  tally_->sampler().end_tick(now, Clock::now());
+  if (tally_->gates().has_question) {
+    asked_.notify_one();
+  }
+  if (now >= next_note_) {
+    next_note_ = now + kNoteInterval;
+    note_added_until(now);
+  }
+}
+
+/// The replica is named as holding counts back unless this comes, so a thread that stands still need not say so.
+void Inputs::note_added_until(Time time) {
+  if (!tally_->gates().hold_counts()) {
+    replica_->note_added_until(time);
+  }
+}
+
+void Inputs::stop() {
+  const std::scoped_lock alone(tending_);
+  is_stopped_ = true;
+  if (thread_.request_stop()) {
+    ::eventfd_write(waker_.fd(), 1);
+    thread_.join();
+    const std::scoped_lock lock(mutex_);
+    note_added_until(Time::max());
+  }
+}
+
+void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) {
+  std::unique_lock lock(mutex_);
+  sources_.resize(std::max(sources_.size(), place + 1));
+  sources_[place].swap(source);
+  // A first pull skips the backlog, so it must not wait for the thread.
+  if (tally_ && sources_[place]) {
+    pull();
+  }
+  failures_.erase(place);
+  ::eventfd_write(waker_.fd(), 1);
+  // A socket keeps its port for as long as the thread waits on it.
+  is_closing_ = tally_ && source;
+  turned_.wait(lock, [this] { return !is_closing_; });
+  if (tally_ && source) {
+    source->pull(Clock::now(), *tally_);
+  }
+}
+
+void Inputs::adjust(std::size_t place, const InputSpec& input) {
+  const std::scoped_lock lock(mutex_);
+  if (!sources_[place]) {
+    return;
+  }
+  // What has arrived counts by the settings of its time.
+  if (tally_) {
+    pull();
+  }
+  sources_[place]->set_inside(input.inside);
+  if (input.listener) {
+    sources_[place]->set_options(*input.listener);
+  }
+}
+
+void Inputs::reopen(std::size_t place, const InputSpec& input, bool has_lapsed) {
+  if (!input.interface.empty() && !claims_.contains(place)) {
+    try {
+      claims_.emplace(place, ingest::claim_interface(cluster_name_, input.interface));
+    } catch (const Error&) {
+      // Nobody counts from when the other replica lets go until this one tries again.
+      next_tending_ = Clock::now();
+      throw;
+    }
+  }
+  replace(place, open(input, has_lapsed));
+}
+
+void Inputs::tend() {
+  next_tending_ = Clock::now() + kTendingInterval;
+  const auto is_interface = [](const auto& one) { return !one.second.interface.empty(); };
+  const std::string overlap = std::ranges::any_of(live_, is_interface) ? ingest::overlap_among(host_interfaces_) : "";
+  for (const auto& [place, input] : live_) {
+    std::unique_lock lock(mutex_);
+    const bool is_lost = !sources_[place] || sources_[place]->lost();
+    const bool has_lapsed = sources_[place] || !overlap_.empty() || failures_.contains(place);
+    lock.unlock();
+    try {
+      if (!overlap.empty() && !input.interface.empty()) {
+        replace(place, nullptr);
+      } else if (is_lost) {
+        reopen(place, input, has_lapsed);
+      } else {
+        sources_[place]->tend();
+      }
+    } catch (const Error& error) {
+      // A lost source goes on saying so, but one that is closed cannot.
+      if (lock.lock(); !sources_[place]) {
+        failures_[place] = error.what();
+      }
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  overlap_ = overlap;
+}
+
+void Inputs::poll() {
+  const std::scoped_lock alone(tending_);
+  if (!live_.empty() && Clock::now() >= next_tending_) {
+    tend();
+  }
+  const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
+  if (due != waiting_.end()) {
+    const auto [start, readers] = read_capture_start(due->start_file, due->readers, due->nth);
+    if (const auto place = std::ranges::find(readers, id_); place != readers.end()) {
+      due->options.start = start;
+      due->options.share = static_cast<std::uint32_t>(place - readers.begin());
+      due->options.shares = static_cast<std::uint32_t>(readers.size());
+      replace(sources_.size(), ingest::open_replay(due->options));
+    }
+    waiting_.erase(due);
+  }
+}
+
+void Inputs::with_tally(const std::function<void(ingest::Tally&)>& work) {
+  const std::scoped_lock lock(mutex_);
+  if (tally_) {
+    work(*tally_);
+  }
+}
+
+void Inputs::move_waiting(const std::function<std::optional<Key>(Key)>& move) {
+  if (tally_) {
+    tally_->move_aside(move);
+  }
+}
+
+void Inputs::await_question(const std::stop_token& stop, Time deadline) {
+  std::unique_lock lock(mutex_);
+  asked_.wait_until(lock, stop, deadline,
+                    [this] { return tally_ && std::exchange(tally_->gates().has_question, false); });
+}
+
+void Inputs::report(NodeStatus& status, const RateLimit& limit, Duration within) const {
+  std::uint64_t finished = 0;
+  std::uint32_t sampling = 1;
+  Duration interval{};
+  const std::scoped_lock lock(mutex_);
+  const ingest::TrafficCounters counters = tally_ ? tally_->counters() : ingest::TrafficCounters{};
+  for (const auto& source : sources_ | std::views::filter(is_open)) {
+    finished += source->finished() ? 1 : 0;
+    sampling = std::max(sampling, source->sampling());
+    interval = std::max(interval, source->interval(Clock::now()));
+    for (const auto& [cause, sentence] : source->troubles()) {
+      const auto unseen = cause == ingest::kLongerHold ? std::optional(Counts{}) : std::nullopt;
+      cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
+    }
+  }
+  if (!overlap_.empty()) {
+    status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));
+  }
+  for (const auto& [place, cause] : failures_) {
+    status.weaken("input_down", fmt::format("An input is not read: {}.", cause));
+  }
+  // The meters learn of an interval only from tracked samples, and there may be none until a flood comes.
+  if (interval > Duration{} && limit.rate != Rate{}) {
+    detect::add_if_long(status, limit, interval, within, sampling, "an exporter");
+  }
+  if (sampling > 1 && limit.rate != Rate{} && time_to_prove(limit, 2, sampling).value_or(Duration::max()) > within) {
+    status.weaken(
+        "sparse_samples",
+        fmt::format("Samples of 1 in {} are too rare to prove a flood of twice the limit within {} ms. To flag "
+                    "floods sooner, sample more often.",
+                    sampling, within / std::chrono::milliseconds(1)),
+        Counts{});
+  }
+  std::ranges::copy(counters.metrics(), std::back_inserter(status.metrics));
+  status.metrics.push_back({"captures_finished", "Capture files that have been read to their end.", false, finished});
+}
+
+}  // namespace tallycast::service

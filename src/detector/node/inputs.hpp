@@ -1,0 +1,147 @@
+// A replica's sources of traffic, and the thread that reads them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <thread>
+#include <tuple>
+#include <vector>
+
+#include "detector/config/rules_file.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/inputs/source.hpp"
+#include "detector/inputs/tally.hpp"
+#include "runtime/api/targets.hpp"
+#include "runtime/os/descriptor.hpp"
+#include "tallycast/rates.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::service {
+
+/// Starts a capture at `start` on every replica that waits for `file`.
+void write_start_file(const std::filesystem::path& file, Time start);
+
+/// One thread reads all sources, so that it can tell what two of them both deliver. poll() and stop()
+/// belong to the thread that made it, set() and use() to one at a time, and the rest to any.
+class Inputs {
+ public:
+  /// Opens this replica's sources. Throws Error for one that cannot be opened, or two that see the same packets,
+  /// unless they were applied: the replica must then run, to get the revision that mends them.
+  Inputs(const Settings& settings, std::uint16_t id, Replica& replica);
+  Inputs(const Inputs&) = delete;
+  Inputs& operator=(const Inputs&) = delete;
+  Inputs(Inputs&&) = delete;
+  Inputs& operator=(Inputs&&) = delete;
+  ~Inputs() { stop(); }
+
+  /// Closes, opens or adjusts the interfaces and listeners. One that cannot be opened is reported, and tried again.
+  /// Call use() afterwards.
+  void set(const Settings& settings);
+  /// Throws Error if set() could not open a source that is new.
+  void try_out(const Settings& settings) const;
+  /// Counts by `table` from now on, and leaves the `allowed` parts of its prefixes out of their rates. The first call
+  /// starts the counting. It calls `between` once, when the adders have all that the old table counted, and are idle.
+  void use(
+      const ingest::PrefixTable& table, const std::set<ingest::Prefix>& allowed,
+      const std::function<void()>& between = [] {});
+  /// Counts by the limits for hosts and kinds of traffic in these rules. Call it before each use().
+  void use_targets(const ingest::PrefixTable& table, const RulesFile& rules);
+  /// Opens the captures whose start file has appeared, and the other sources that are lost or could not be opened.
+  void poll();
+  /// Counts what has arrived, and no more after that.
+  void stop();
+  /// Runs `work` between two pulls, if the counting has begun.
+  void with_tally(const std::function<void(ingest::Tally&)>& work);
+  /// As ExporterGate::move_keys, for every gate. Only from the `between` of use().
+  void move_waiting(const std::function<std::optional<Key>(Key)>& move);
+  /// Waits until an exporter's owner is to be found.
+  void await_question(const std::stop_token& stop, Time deadline);
+  /// Null for a replica with no input. Only after use().
+  [[nodiscard]] const ingest::Sampler* sampler() const { return sampler_; }
+  /// Whether this run has had a listener for exporters.
+  [[nodiscard]] bool has_listened() const { return has_listened_; }
+  /// False if the settings give that replica no input.
+  [[nodiscard]] bool may_have_input(std::uint16_t replica) const;
+  /// As in Settings::input_digests().
+  [[nodiscard]] std::string digest() const;
+  /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
+  /// prove `within` that time.
+  void report(NodeStatus& status, const RateLimit& limit, Duration within) const;
+
+ private:
+  struct WaitingReplay {
+    std::filesystem::path start_file;
+    ingest::ReplayOptions options;
+    /// The input's replicas that are not retired.
+    std::vector<std::uint32_t> readers;
+    /// Among the inputs with that start file.
+    std::size_t nth = 0;
+  };
+
+  void run(const std::stop_token& stop);
+  void pull();
+  void note_added_until(Time time);
+  void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
+  void adjust(std::size_t place, const InputSpec& input);
+  void reopen(std::size_t place, const InputSpec& input, bool has_lapsed);
+  void tend();
+
+  std::uint16_t id_;
+  std::string cluster_name_;
+  Replica* replica_;
+  Variable traffic_;
+  /// Null until the rules have had such limits.
+  TargetSignaller* targets_ = nullptr;
+  /// Waits here until there is a tally.
+  std::unique_ptr<ingest::TargetCounter> first_targets_;
+  /// Null for a replica with no input, which then needs no matcher and no thread.
+  Adder* adder_ = nullptr;
+  /// Null until something is allowed.
+  Adder* spared_ = nullptr;
+  /// What tells the table in use from others.
+  std::tuple<std::uint32_t, std::string, std::set<ingest::Prefix>> table_;
+  std::atomic<const ingest::Sampler*> sampler_ = nullptr;
+  std::atomic<bool> has_listened_ = false;
+  /// By replica.
+  std::array<std::atomic<bool>, kMaxReplicas> lacks_input_{};
+  Descriptor waker_;
+
+  /// Held to open or close a source, and for what follows. It is taken before `mutex_`.
+  mutable std::mutex tending_;
+  std::vector<WaitingReplay> waiting_;
+  /// The interfaces and listeners, by place in `sources_`.
+  std::map<std::size_t, InputSpec> live_;
+  /// For the interfaces among them, from before the first pull until after the last.
+  std::map<std::size_t, Descriptor> claims_;
+  /// Those of all replicas on this host.
+  std::vector<std::string> host_interfaces_;
+  Time next_tending_;
+  bool is_stopped_ = false;
+
+  /// Held for each pull, and to change what follows.
+  mutable std::mutex mutex_;
+  std::vector<std::unique_ptr<ingest::Source>> sources_;
+  std::condition_variable_any asked_;
+  /// The thread clears it at its next turn.
+  bool is_closing_ = false;
+  std::condition_variable turned_;
+  /// While two interfaces have come to overlap, the interfaces' sources are null, and this says why.
+  std::string overlap_;
+  /// By place: why a source is null otherwise.
+  std::map<std::size_t, std::string> failures_;
+  std::string digest_;
+  std::optional<ingest::Tally> tally_;
+  Time next_note_;
+  std::jthread thread_;
+};
+
+}  // namespace tallycast::service

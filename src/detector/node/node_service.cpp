@@ -1,0 +1,291 @@
+#include "detector/node/node_service.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/http/http_server.hpp"
+#include "detector/node/apply/apply_api.hpp"
+#include "detector/node/apply/join_api.hpp"
+#include "detector/node/back_off.hpp"
+#include "detector/node/backup_api.hpp"
+#include "detector/node/library_aggregator.hpp"
+#include "detector/node/reloader.hpp"
+#include "detector/node/reports/health.hpp"
+#include "detector/node/reports/monitor.hpp"
+#include "detector/node/shared_run.hpp"
+#include "detector/node/signals.hpp"
+#include "detector/node/traffic_aggregator.hpp"
+#include "detector/node/traffic_replica.hpp"
+#include "runtime/disk/founding.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// A switch, leaf or witness.
+class PlainNode final : public NodeService {
+ public:
+  PlainNode(const Settings& settings, NodeName name) : cluster_(&settings.cluster), name_(name) {}
+
+  void start() override { node_ = std::make_unique<Node>(*cluster_, name_.role, name_.id); }
+  Node& node() override { return *node_; }
+  [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
+  Routes routes() override {
+    const auto accept = [this](const Request&) { return Response::json({{"accepted", node_->accept_loss()}}); };
+    const auto prepare = [this](const Request& request) {
+      request.allow_only({});
+      try {
+        const bool prepared = prepare_witness(*cluster_, name_.id, request.body);
+        return Response::json({{"prepared", prepared}, {"identity", cluster_->identity}});
+      } catch (const Error& error) {
+        return Response::error(http_status::kConflict, error.what());
+      }
+    };
+    return name_.role == Role::kWitness
+               ? Routes{{"/v1/accept-loss", {Method::kPost, accept}}, {"/v1/found", {Method::kPost, prepare}}}
+               : Routes{};
+  }
+
+ private:
+  const Cluster* cluster_;
+  NodeName name_;
+  std::unique_ptr<Node> node_;
+};
+
+std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                                          NodeName name, const ReplicaOptions& options) {
+  if (name.role == Role::kReplica) {
+    settings.require_detector();
+    return std::make_unique<TrafficReplica>(settings, roster, revisions, name.id, options);
+  }
+  if (name.role == Role::kAggregator && settings.detects()) {
+    return std::make_unique<TrafficAggregator>(settings, roster, revisions, name.id);
+  }
+  if (name.role == Role::kAggregator) {
+    return std::make_unique<LibraryAggregator>(settings, name.id);
+  }
+  return std::make_unique<PlainNode>(settings, name);
+}
+
+class RunningNode {
+ public:
+  RunningNode(const Settings& settings, RevisionFollower& revisions, NodeName name, const NodeOptions& options)
+      : name_(name),
+        spec_(&name.in(settings.cluster)),
+        embeds_(!settings.detects()),
+        revisions_(&revisions),
+        roster_(settings.cluster),
+        node_(make_service(settings, roster_, revisions, name, options.replica)),
+        reloader_(settings, revisions.latest(), name, roster_, *node_),
+        backups_(settings.cluster, name, *node_),
+        server_(spec_->http) {
+    node_->start();
+    TestHooks::impair(node_->node(), options.impairment);
+    if (settings.detects()) {
+      following_ = revisions.start(roster_, std::bind_front(&Reloader::take, &reloader_));
+    }
+    log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
+    monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
+    server_.serve(settings, name, routes(settings));
+  }
+
+  /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
+  bool supervise(const Signals& signals, BackOff& back_off, const std::function<bool()>& is_done) {
+    while (!name_.in(roster_.get()->cluster).retired && !is_done()) {
+      node_->poll();
+      back_off.poll();
+      const auto latest = monitor_->last();
+      if (latest && latest->status.failed) {
+        return false;
+      }
+      if (latest && latest->status.metric("real_time_refused") > 0 && !std::exchange(has_told_of_priority_, true)) {
+        log(name_,
+            "real-time priority was refused, so flags can be late while the host is busy; allow it with LimitRTPRIO=2 "
+            "or CAP_SYS_NICE");
+      }
+      if (const std::optional<int> signal = signals.wait(latest && latest->status.ready ? kReadyPace : kStartingPace);
+          signal == SIGHUP) {
+        log(name_, reloads_.get().status == http_status::kOk ? "reloaded" : "not reloaded in full");
+      } else if (signal) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  bool stop() {
+    revisions_->stop();
+    return node_->stop();
+  }
+  [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
+
+ private:
+  [[nodiscard]] NodeReport report() const {
+    NodeReport report = node_->report();
+    const auto known = roster_.get();
+    report.name = name_.in(known->cluster).name;
+    report.digests = known->digests;
+    report.revision = revisions_->latest()->id().number;
+    report.shard = name_.shard_in(known->cluster);
+    report.status.metrics.push_back({"shards", "How many shards the cluster has.", false, known->cluster.shards});
+    report.status.metrics.push_back({"embedded_replicas",
+                                     "1 if the cluster's replicas are programs that embed the library.", false,
+                                     embeds_ ? 1U : 0U});
+    std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
+    return report;
+  }
+
+  [[nodiscard]] std::shared_ptr<const NodeReport> latest() const {
+    std::shared_ptr<const NodeReport> report = monitor_->latest();
+    if (!report) {
+      throw HttpError(http_status::kUnavailable, "the node's thread is stuck");
+    }
+    return report;
+  }
+
+  [[nodiscard]] Response probe(bool needs_ready) const {
+    const auto report = latest();
+    const NodeStatus& status = report->status;
+    if (status.failed || (needs_ready && !status.ready)) {
+      return Response::error(http_status::kUnavailable, status.failed ? "the node has failed" : "not caught up yet");
+    }
+    return Response::json({{"ok", true}});
+  }
+
+  Response reload() {
+    try {
+      reloader_.reload();
+    } catch (const Error& error) {
+      return Response::error(http_status::kConflict, error.what());
+    }
+    const NodeReport now = report();
+    return Response::json(to_json(now.digests, now.loaded));
+  }
+
+  /// An empty list of alerts means nothing at a node that is blind.
+  [[nodiscard]] Response with_detection(Response alerts) const {
+    alerts.body.insert(1, fmt::format("\"detection\":{},", to_text(detection_json(*monitor_->last()))));
+    return alerts;
+  }
+
+  void add_apply_routes(Routes& routes) {
+    const auto add = [&routes](const char* path, std::function<Json(Revision)> answer) {
+      routes[path] = refusing_errors([answer = std::move(answer)](const Request& request) {
+        return Response::json(answer(Revision::decode(request.body)));
+      });
+    };
+    add(apply_calls::kTry, [this](Revision revision) {
+      return Json{{"needs_restart", reloader_.try_out(std::make_shared<const Revision>(std::move(revision)))}};
+    });
+    add(apply_calls::kTake, [this](Revision revision) {
+      if (const PrefixMap* prefixes = node_->prefixes()) {
+        prefixes->hurry();
+      }
+      return revisions_->take(std::move(revision)) ? Json{{"problems", reloader_.problems()}}
+                                                   : throw Error("it is stopping");
+    });
+    revisions_->add_to(routes);
+  }
+
+  Routes routes(const Settings& settings) {
+    Routes routes = node_->routes();
+    backups_.add_to(routes);
+    add_apply_routes(routes);
+    HostFiles::add_to(routes, settings);
+    routes["/healthz"].handle = [this](const Request&) { return probe(false); };
+    routes["/readyz"].handle = [this](const Request&) { return probe(true); };
+    routes["/metrics"].handle = [this](const Request&) {
+      return Response{http_status::kOk, to_prometheus(*latest()), "text/plain; version=0.0.4; charset=utf-8"};
+    };
+    routes["/v1/status"].handle = [this](const Request& request) {
+      request.allow_only({});
+      return Response::json(to_json(report()));
+    };
+    routes["/v1/reload"] = {Method::kPost, [this](const Request& request) {
+                              request.allow_only({});
+                              return reloads_.get();
+                            }};
+    if (name_.role == Role::kReplica) {
+      routes["/v1/cluster"].handle = [this](const Request& request) {
+        request.allow_only({});
+        return surveys_.get();
+      };
+    }
+    if (const auto alerts = routes.find("/v1/alerts"); alerts != routes.end()) {
+      alerts->second.handle = [this, list = alerts->second.handle](const Request& request) {
+        return with_detection(list(request));
+      };
+    }
+    return routes;
+  }
+
+  NodeName name_;
+  const NodeSpec* spec_;
+  bool embeds_;
+  RevisionFollower* revisions_;
+  Roster roster_;
+  std::unique_ptr<NodeService> node_;
+  Reloader reloader_;
+  std::jthread following_;
+  BackupApi backups_;
+  std::unique_ptr<Monitor> monitor_;
+  SharedRun<Response> reloads_{[this] { return reload(); }};
+  SharedRun<Response> surveys_{[this] { return Response::json(survey(Client(roster_.get()->cluster))); }};
+  bool has_told_of_priority_ = false;
+  /// Last, because its threads use the rest.
+  HttpServer server_;
+};
+
+}  // namespace
+
+int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options) {
+  const Signals signals{SIGINT, SIGTERM, SIGHUP};
+  BackOff back_off(options.back_off_file);
+  if (back_off.wait() > Duration::zero()) {
+    log(name, fmt::format("the last runs failed, so waiting {} s", back_off.wait() / std::chrono::seconds(1)));
+    if (signals.wait(back_off.wait()).value_or(SIGHUP) != SIGHUP) {
+      back_off.clear();
+      return 0;
+    }
+  }
+  Settings settings = Settings::load(cluster_file);
+  std::optional<RevisionFollower> revisions(std::in_place, settings, name);
+  settings = settings.at(revisions->latest());
+  if (name.in(settings.cluster).retired) {
+    log(name, "retired, so not starting");
+    return 0;
+  }
+  if (connection_limit() < kMaxConnections) {
+    log(name, fmt::format("the limit on open files or on threads leaves room for only {} HTTP connections",
+                          connection_limit()));
+  }
+  std::optional<RunningNode> node(std::in_place, settings, *revisions, name, options);
+  bool asked = false;
+  // A node starts again in the same process when its cluster is founded or restored.
+  while (true) {
+    IdentityWatch identity(cluster_file, name.role == Role::kWitness && settings.cluster.identity.empty());
+    bool is_restored = false;
+    asked = node->supervise(signals, back_off, [&] { return (is_restored = node->is_restored()) || identity.poll(); });
+    if (!is_restored && !identity.has_come()) {
+      break;
+    }
+    node.reset();
+    if (is_restored && name.role == Role::kWitness) {
+      install_checkpoint(Folder(name.in(settings.cluster).data_dir));
+    }
+    settings = Settings::load(cluster_file);
+    settings = settings.at(revisions.emplace(settings, name).latest());
+    node.emplace(settings, *revisions, name, options);
+  }
+  const bool clean = asked && node->stop();
+  node.reset();
+  if (!asked) {
+    log(name, "failed");
+    return 1;
+  }
+  back_off.clear();
+  log(name, clean ? "stopped" : "stopped before its last counts were saved; check the switches and witnesses");
+  return clean ? 0 : 1;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,53 @@
+// One node as a process: the library's node, its HTTP calls and its signals.
+#pragma once
+
+#include <filesystem>
+
+#include "detector/config/node_name.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/http/http.hpp"
+#include "detector/node/configuration.hpp"
+#include "detector/node/reports/node_report.hpp"
+#include "runtime/os/test_hooks.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::service {
+
+class PrefixMap;
+
+/// What differs between roles. A constructor reads and checks the node's files, and sends nothing.
+class NodeService {
+ public:
+  virtual ~NodeService() = default;
+
+  /// Calls beyond those that every node has.
+  virtual Routes routes() { return {}; }
+  /// Joins the cluster. Nothing that a restart would meet again may fail after this.
+  virtual void start() = 0;
+  /// After start().
+  virtual Node& node() = 0;
+  /// Called from any thread.
+  [[nodiscard]] virtual NodeReport report() const = 0;
+  /// Called several times a second from the main thread. An Error ends the node.
+  virtual void poll() {}
+  /// Takes the rules and inputs of these settings. An Error leaves the node as it was.
+  virtual void reload(const Settings& /*next*/, Fit /*fit*/) {}
+  /// Throws Error if this host lacks something that they need.
+  virtual void try_out(const Settings& /*next*/) const {}
+  /// Null at a node that knows nothing of prefixes.
+  [[nodiscard]] virtual const PrefixMap* prefixes() const { return nullptr; }
+  /// False if counts may have been lost.
+  virtual bool stop() { return true; }
+};
+
+struct NodeOptions {
+  ReplicaOptions replica;
+  /// See BackOff.
+  std::filesystem::path back_off_file;
+  Impairment impairment;
+};
+
+/// Runs a node until SIGINT or SIGTERM, or until it fails. Returns the exit status.
+int run_node(const std::filesystem::path& cluster_file, NodeName name, const NodeOptions& options);
+
+}  // namespace tallycast::service

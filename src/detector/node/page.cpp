@@ -1,0 +1,18 @@
+#include "detector/node/page.hpp"
+
+#include "page_files.hpp"
+
+namespace tallycast::service {
+
+Routes page_routes() {
+  const auto serve = [](std::string_view text, const std::string& type) {
+    return Route{Method::kGet, [=](const Request&) {
+                   return Response{http_status::kOk, std::string(text), type + "; charset=utf-8"};
+                 }};
+  };
+  return {{"/", serve(kPageHtml, "text/html")},
+          {"/page.css", serve(kPageCss, "text/css")},
+          {"/page.js", serve(kPageScript, "text/javascript")}};
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,125 @@
+#include "detector/node/prefix_api.hpp"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "detector/prefixes/lines.hpp"
+#include "detector/prefixes/text.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kCachePath = "/v1/peer/prefixes/cache";
+constexpr Duration kChangeLimit = 3s;
+/// A silent node must not hold up another's start for long.
+constexpr Duration kLendLimit = 300ms;
+constexpr std::size_t kMostLenders = 8;
+
+std::vector<ingest::PrefixChange> parse_changes(const std::string& body) {
+  using enum ingest::PrefixChange::Kind;
+  std::vector<ingest::PrefixChange> changes;
+  std::size_t number = 0;
+  for (const absl::string_view text : absl::StrSplit(body, '\n')) {
+    ++number;
+    const std::vector<std::string> words =
+        absl::StrSplit(text.substr(0, 256), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    if (words.empty() && text.size() <= 256) {
+      continue;
+    }
+    std::string cause = R"(expected "add PREFIX" or "retire PREFIX")";
+    const bool is_change = text.size() <= 256 && words.size() == 2 && (words[0] == "add" || words[0] == "retire");
+    const std::optional<ingest::Prefix> prefix = is_change ? ingest::Prefix::try_parse(words[1], cause) : std::nullopt;
+    if (!prefix) {
+      throw HttpError(http_status::kMalformed, fmt::format("line {}: {}", number, cause));
+    }
+    changes.push_back({words[0] == "add" ? kAdd : kRetire, *prefix});
+  }
+  return changes;
+}
+
+Response answer_with(const PrefixMap::Outcome& outcome, const ingest::PrefixTable& table) {
+  using enum PrefixMap::Outcome::Kind;
+  if (outcome.kind == kDone) {
+    return Response::json({{"changed", outcome.changed}, {"room", table.room()}, {"prefix_changes", table.changes()}});
+  }
+  if (outcome.kind == kUnknown) {
+    return Response::error(http_status::kTimedOut, outcome.cause);
+  }
+  return Response::error(outcome.kind == kRefused ? http_status::kConflict : http_status::kUnavailable, outcome.cause);
+}
+
+/// Of the one among them that has read the most of the latest history. Nothing if none answers.
+std::optional<std::string> borrow_cache(const Client& client, std::span<const NodeName> nodes, Duration limit) {
+  const std::string variables = ClusterDigests::of(client.cluster()).variables;
+  const std::vector<Answer> answers = client.ask_all(nodes, {.path = "/v1/status", .timeout = limit});
+  const auto rank = [&](const Answer& answer) {
+    return std::tuple(answer.body.value("variables", "") == variables, generation_of(answer),
+                      answer.body.value("ready", false), answer.body.value("prefix_changes", std::size_t{0}));
+  };
+  const auto best = std::ranges::max_element(answers, {}, rank);
+  if (best == answers.end() || !std::get<0>(rank(*best))) {
+    return std::nullopt;
+  }
+  Answer answer = client.ask(nodes[best - answers.begin()], {.path = kCachePath, .timeout = kChangeLimit});
+  return answer.ok() ? std::optional(unescaped(answer.body["cache"])) : std::nullopt;
+}
+
+}  // namespace
+
+std::string unescaped(const Json& text) {
+  std::string bytes;
+  absl::Base64Unescape(text.is_string() ? text.get<std::string>() : "", &bytes);
+  return bytes;
+}
+
+Route prefix_change_route(PrefixMap& map, PrefixMap::Check check) {
+  const auto change = [&map, check = std::move(check)](const Request& request) {
+    request.allow_only({});
+    const PrefixMap::Outcome outcome = map.change(parse_changes(request.body), check, kChangeLimit);
+    return answer_with(outcome, *map.table());
+  };
+  return {Method::kPost, change};
+}
+
+void add_prefix_routes(Routes& routes, const PrefixMap& map) {
+  routes[kCachePath].handle = [&map](const Request&) {
+    return Response::json({{"cache", absl::Base64Escape(map.cache())}});
+  };
+}
+
+std::vector<NodeName> followers_of(const Cluster& cluster) {
+  std::vector<NodeName> nodes = names_of(cluster, Role::kReplica);
+  std::ranges::copy(names_of(cluster, Role::kAggregator), std::back_inserter(nodes));
+  return nodes;
+}
+
+std::string starting_prefixes(const Cluster& cluster, NodeName self) {
+  if (std::string own = cached_prefixes(self.in(cluster).data_dir); !own.empty()) {
+    return own;
+  }
+  std::vector<NodeName> lenders = followers_of(cluster);
+  std::erase(lenders, self);
+  std::ranges::stable_sort(lenders, {}, &NodeName::id);
+  lenders.resize(std::min(lenders.size(), kMostLenders));
+  return borrow_cache(Client(cluster), lenders, kLendLimit).value_or("");
+}
+
+std::string local_prefixes(const Cluster& cluster) {
+  const std::vector<NodeName> nodes = followers_of(cluster);
+  const auto newest = std::ranges::max_element(nodes, {}, [&](NodeName node) {
+    std::error_code absent;
+    return last_write_time(node.in(cluster).data_dir / kPrefixesName, absent);
+  });
+  return newest == nodes.end() ? "" : cached_prefixes(newest->in(cluster).data_dir);
+}
+
+PrefixMap::Table known_prefixes(const Settings& settings) {
+  const auto cache = borrow_cache(Client(settings.cluster), followers_of(settings.cluster), Call{}.timeout);
+  return PrefixMap(settings, cache ? *cache : local_prefixes(settings.cluster)).table();
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,34 @@
+// The HTTP calls by which commands change the prefixes, and nodes pass them on.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "detector/config/roster.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/prefix_map.hpp"
+
+namespace tallycast::service {
+
+/// Whoever can retire prefixes can hide any flood, so this call needs the cluster key, and not just the token.
+inline constexpr const char* kPrefixesPath = "/v1/peer/prefixes";
+
+/// The calls that give a node's prefix changes to others. The map must outlive the routes.
+void add_prefix_routes(Routes& routes, const PrefixMap& map);
+/// For kPrefixesPath, at a replica.
+Route prefix_change_route(PrefixMap& map, PrefixMap::Check check);
+
+/// The bytes for which a string of Base64 stands. Empty for any other value.
+std::string unescaped(const Json& text);
+
+/// The replicas and aggregators, which follow the prefix changes.
+std::vector<NodeName> followers_of(const Cluster& cluster);
+
+/// The cache for a node to start from: its own, or with an empty folder, that of a node that is running.
+std::string starting_prefixes(const Cluster& cluster, NodeName self);
+/// The newest cache among the nodes' folders on this host. Empty if there is none.
+std::string local_prefixes(const Cluster& cluster);
+/// For commands: the prefixes as a running node has them, or else as the files on this host do.
+PrefixMap::Table known_prefixes(const Settings& settings);
+
+}  // namespace tallycast::service

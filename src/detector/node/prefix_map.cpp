@@ -1,0 +1,545 @@
+#include "detector/node/prefix_map.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <ranges>
+#include <set>
+
+#include "protocol/exact/shards/shard_map.hpp"
+#include "protocol/wire/sha256.hpp"
+#include "runtime/api/control_register.hpp"
+#include "runtime/api/holding.hpp"
+#include "runtime/config/cluster_file.hpp"
+#include "runtime/os/thread.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using namespace std::chrono_literals;
+using ingest::KeyLog;
+using ingest::KeyRecord;
+using ingest::PrefixTable;
+
+constexpr Duration kFollowEvery = 500ms;
+/// A replica holds a shard's counts back until it has read the shard once.
+constexpr Duration kRetryEvery = 50ms;
+constexpr Duration kReadLimit = 5s;
+/// Half of a register, so that its other users keep room.
+constexpr std::size_t kMostLogBytes = std::size_t{32} << 20U;
+
+struct CachedCell {
+  Bytes name;
+  ClusterId history{};
+  std::uint64_t version = 0;
+  Bytes value;
+  static void fields(auto& io, auto& m) { io(m.name, m.history, m.version, m.value); }
+};
+
+/// In the file it follows its own SHA-256.
+struct Cache {
+  static constexpr std::uint8_t kFormat = 1;
+  std::uint8_t format = kFormat;
+  Bytes schema;
+  std::vector<std::vector<CachedCell>> shards;
+  static void fields(auto& io, auto& m) { io(m.format, m.schema, m.shards); }
+};
+
+std::vector<CellLog> logs_in(Bytes file, std::string_view schema) {
+  Reader read(file);
+  Digest digest{};
+  read(digest);
+  const std::optional<Cache> cache = digest == sha256(read.rest()) ? parse<Cache>(read.rest()) : std::nullopt;
+  std::vector<CellLog> logs;
+  if (cache && cache->format == Cache::kFormat && text_of(cache->schema) == schema) {
+    for (const std::vector<CachedCell>& shard : cache->shards) {
+      CellLog::Cells cells;
+      for (const auto& [name, history, version, value] : shard) {
+        cells.emplace_back(text_of(name), Cell{history, version, text_of(value)});
+      }
+      logs.emplace_back(cells);
+    }
+  }
+  return logs;
+}
+
+std::vector<KeyRange> ranges_of(const Cluster& cluster) {
+  const ShardMap map(cluster);
+  std::vector<KeyRange> ranges(cluster.shards);
+  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
+    ranges[shard] = map.keys_of(shard, map.whole().variable_named(kTrafficVariable));
+  }
+  return ranges;
+}
+
+std::uint8_t shard_in(std::span<const KeyRange> ranges, Key key) {
+  return static_cast<std::uint8_t>(std::ranges::upper_bound(ranges, raw(key), {}, &KeyRange::end) - ranges.begin());
+}
+
+std::string silence_of(std::uint8_t shard, std::size_t shards) {
+  return fmt::format("two witnesses{} must answer; see `tallycast status`",
+                     shards > 1 ? fmt::format(" of shard {}", shard) : "");
+}
+
+void append_records(const CellLog& log, std::vector<KeyRecord>& records) {
+  std::ranges::copy(KeyLog::decode(log.bytes()).records, std::back_inserter(records));
+}
+
+/// The totals need not be fresh, so far sites get them too.
+std::vector<Counts> read_current(const Variable& variable, std::span<const Key> keys) {
+  const Time asked = Clock::now();
+  std::vector<Counts> totals;
+  for (Time answered = asked; totals.size() < keys.size();) {
+    const Time now = Clock::now();
+    const std::optional<Reading> reading =
+        variable.read(keys.subspan(totals.size(), std::min(keys.size() - totals.size(), kMaxReadKeys)));
+    if (reading && reading->freshness().age && now - *reading->freshness().age >= asked) {
+      std::ranges::copy(reading->even_if_stale(), std::back_inserter(totals));
+      answered = now;
+    } else if (now > answered + kReadLimit) {
+      throw Error("the totals that the prefix changes must be checked against cannot be read yet");
+    } else {
+      std::this_thread::sleep_for(2ms);
+    }
+  }
+  return totals;
+}
+
+}  // namespace
+
+std::string cached_prefixes(const std::filesystem::path& folder) {
+  std::ostringstream text;
+  text << std::ifstream(folder.empty() ? folder : folder / kPrefixesName, std::ios::binary).rdbuf();
+  return std::move(text).str();
+}
+
+PrefixMap::Host PrefixMap::Host::of(const Replica& replica) {
+  return {.register_of = [&replica](std::uint8_t shard) -> ControlRegister& {
+            return tallycast::register_of(replica, shard);
+          },
+          .read = [&replica](std::string_view variable,
+                             std::span<const Key> keys) { return read_current(replica.variable(variable), keys); },
+          .may_follow_loss = [&replica] { return tallycast::may_follow_loss(replica); }};
+}
+
+PrefixMap::PrefixMap(const Settings& settings, PrefixTable base, std::string_view cache)
+    : settings_(&settings),
+      base_(std::move(base)),
+      ranges_(ranges_of(settings.cluster)),
+      file_(base_, settings.changes_file),
+      presumed_(file_.records()),
+      failures_(ranges_.size()) {
+  const std::vector<CellLog> logs = logs_in(bytes_of(cache), base_.schema());
+  std::vector<Shard> shards(ranges_.size());
+  for (std::size_t shard = 0; shard < logs.size(); ++shard) {
+    // After a resharding the records still hold, but in other cells.
+    if (logs.size() == shards.size() && logs[shard].head().version != 0) {
+      shards[shard].log = logs[shard];
+      std::erase_if(presumed_, [&](const KeyRecord& record) { return ingest::holds(ranges_[shard], record.key); });
+    }
+    append_records(logs[shard], presumed_);
+  }
+  state_ = state_of(shards, table_of(shards));
+}
+
+void PrefixMap::connect(Host host, std::filesystem::path folder) {
+  host_ = std::move(host);
+  folder_ = std::move(folder);
+}
+
+void PrefixMap::start() {
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    followers_.push_back(start_thread([this, shard](const std::stop_token& stop) { run(shard, stop); }));
+  }
+}
+
+void PrefixMap::stop() {
+  std::ranges::for_each(followers_, &std::jthread::request_stop);
+  followers_.clear();
+}
+
+void PrefixMap::hurry() const {
+  const std::scoped_lock lock(mutex_);
+  ++hurried_;
+  resting_.notify_all();
+}
+
+void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
+  std::uint64_t heeded = 0;
+  while (!stop.stop_requested()) {
+    std::string failure;
+    bool was_answered = true;
+    try {
+      was_answered = follow(shard, kReadLimit);
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+    std::unique_lock lock(mutex_);
+    failures_[shard] = failure;
+    resting_.wait_for(lock, stop, was_answered ? kFollowEvery : kRetryEvery,
+                      [&] { return std::exchange(heeded, hurried_) != hurried_; });
+  }
+}
+
+std::shared_ptr<const PrefixMap::State> PrefixMap::state() const {
+  const std::scoped_lock lock(mutex_);
+  return state_;
+}
+
+PrefixTable PrefixMap::table_of(std::span<const Shard> shards) const {
+  std::vector<KeyRecord> records;
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (shards[shard].is_confirmed) {
+      append_records(shards[shard].log, records);
+    } else {
+      std::ranges::copy_if(presumed_, std::back_inserter(records),
+                           [&](const KeyRecord& record) { return ingest::holds(ranges_[shard], record.key); });
+    }
+  }
+  return base_.with(records);
+}
+
+std::shared_ptr<const PrefixMap::State> PrefixMap::state_of(const std::vector<Shard>& shards,
+                                                            const PrefixTable& table) const {
+  std::vector<KeyRange> unconfirmed;
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (!shards[shard].is_confirmed) {
+      unconfirmed.push_back(ranges_[shard]);
+    }
+  }
+  return std::make_shared<const State>(
+      State{shards, std::make_shared<const PrefixTable>(table.with_unconfirmed(unconfirmed))});
+}
+
+bool PrefixMap::is_confirmed(std::uint8_t shard, const PrefixTable& table) const {
+  return table.is_confirmed(Key{ranges_[shard].begin});
+}
+
+bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
+  const auto before = state();
+  std::optional<CellLog> log = fetch(shard, limit);
+  if (!log) {
+    return false;
+  }
+  const bool is_first = !before->shards[shard].is_confirmed;
+  std::map<std::uint8_t, CellLog> logs{{shard, *std::move(log)}};
+  // Counts that are held for this shard may belong to a prefix whose key is in another.
+  for (std::uint8_t other = 0; is_first && other < settings_->cluster.shards; ++other) {
+    if (other != shard && !before->shards[other].is_confirmed) {
+      if (std::optional<CellLog> also = fetch(other, kFollowEvery)) {
+        logs.emplace(other, *std::move(also));
+      }
+    }
+  }
+  adopt(std::move(logs));
+  return true;
+}
+
+void PrefixMap::read_from(const Replica& replica, Duration limit) {
+  connect(Host::of(replica));
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    if (!follow(shard, limit)) {
+      throw Error("the prefix changes could not be read");
+    }
+  }
+}
+
+std::optional<CellLog> PrefixMap::fetch(std::uint8_t shard, Duration limit) {
+  auto [log, was_read] = state()->shards[shard];
+  if (!was_read) {
+    log.forget_head();
+  }
+  const std::uint64_t version = log.head().version;
+  if (!log.refresh(host_.register_of(shard), limit) || (!was_read && !import_file(shard, log, limit)) ||
+      (shard == 0 && !host_.follow_rules(limit))) {
+    return std::nullopt;
+  }
+  // No other shard waits long for the first.
+  if (shard != 0 && was_read && log.head().version != version) {
+    host_.follow_rules(kFollowEvery);
+  }
+  return log;
+}
+
+// In an old cluster, a log that was never written does not mean that no key is in use.
+bool PrefixMap::import_file(std::uint8_t shard, CellLog& log, Duration limit) {
+  const bool is_blank = log.head().version == 0;
+  if (settings_->changes_file.empty() &&
+      std::ranges::count(settings_->cluster.variables, ingest::kClaimsVariable, &VariableSpec::name) == 0) {
+    return true;
+  }
+  if (!host_.read) {
+    return !is_blank;
+  }
+  const KeyLog held = KeyLog::decode(log.bytes());
+  const PrefixTable now = base_.with(held.records);
+  const auto news = [&](std::span<const Counts> claims) {
+    return file_.later_import(now, ranges_[shard], held.lines_imported, claims).encode();
+  };
+  // Reading the claims may need a witness's answer, which an ordinary start must do without.
+  if (!is_blank && news({}).empty()) {
+    return true;
+  }
+  const ingest::OldTotals old{ranges_[shard], read_claims(shard), std::bind_front(host_.read, kTrafficVariable)};
+  const Buffer more = is_blank ? file_.first_import(old).encode() : news(old.claims);
+  const bool is_done = log.append(host_.register_of(shard), more, limit) == Swap::Outcome::kDone;
+  if (is_done && is_blank) {
+    has_imported_ = true;
+  }
+  return is_done;
+}
+
+// Release 0.3.0 kept all claims in the first shard. Later ones gave each shard a topic, with a slot for every spare
+// key.
+std::vector<Counts> PrefixMap::read_claims(std::uint8_t shard) const {
+  const std::vector<VariableSpec>& variables = settings_->cluster.variables;
+  const auto claims = std::ranges::find(variables, ingest::kClaimsVariable, &VariableSpec::name);
+  if (claims == variables.end()) {
+    return {};
+  }
+  const std::size_t through_shard = std::max(ranges_[shard].end, base_.base_keys()) - base_.base_keys();
+  std::vector<Key> slots(claims->topics > 1 ? std::max(through_shard, file_.spare_keys_used()) : base_.spare_keys());
+  for (std::uint32_t nth = 0; nth < slots.size(); ++nth) {
+    const std::uint8_t topic = claims->topics > 1 ? shard_in(ranges_, Key{base_.base_keys() + nth}) : 0;
+    slots[nth] = Key{(topic * base_.spare_keys()) + nth};
+  }
+  return host_.read(ingest::kClaimsVariable, slots);
+}
+
+void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
+  const std::scoped_lock alone(adopting_);
+  const auto before = state();
+  std::vector<Shard> shards = before->shards;
+  bool has_news = false;
+  bool was_cached = true;
+  for (auto& [shard, log] : logs) {
+    const Cell& held = shards[shard].log.head();
+    if (!shards[shard].is_confirmed || log.head().history != held.history || log.head().version > held.version) {
+      was_cached = was_cached && held.version != 0 && held.value == log.head().value;
+      shards[shard] = {std::move(log), true};
+      has_news = true;
+    }
+  }
+  if (!has_news) {
+    return;
+  }
+  const auto after = state_of(shards, was_cached ? *before->table : table_of(shards));
+  host_.use(after->table);
+  {
+    const std::scoped_lock lock(mutex_);
+    state_ = after;
+  }
+  if (after->table->is_confirmed()) {
+    presumed_ = std::vector<KeyRecord>();
+  }
+  keep(was_cached || before->table->is_confirmed() ? std::vector<KeyRecord>() : before->table->records(),
+       *after->table);
+}
+
+void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& after) const try {
+  std::vector<std::string> lost;
+  for (const KeyRecord& record : presumed) {
+    if (record.state == KeyRecord::State::kTracked && !after.find(record.prefix)) {
+      lost.push_back(record.prefix.to_string());
+    }
+  }
+  if (folder_.empty()) {
+    return;
+  }
+  create_directories(folder_);
+  if (!lost.empty()) {
+    const std::filesystem::path list = folder_ / "lost-prefixes.txt";
+    host_.log(
+        fmt::format("the witnesses lack {} of the prefixes that this node tracked, such as {}. To track them "
+                    "again: tallycast prefixes add --file {}",
+                    lost.size(), lost.front(), list.string()));
+    replace_file(list, fmt::format("{}\n", fmt::join(lost, "\n")));
+  }
+  if (const std::string text = cache(); text != cached_prefixes(folder_)) {
+    replace_file(folder_ / kPrefixesName, text);
+  }
+} catch (const std::exception& error) {
+  host_.log(fmt::format("the next start will begin with older prefixes: {}", error.what()));
+}
+
+// A new prefix takes the lowest free key. So two callers that add the same one meet in one shard, and one of them sees
+// the other's record. A shard that is full stays so, and concerns only the prefixes that it has.
+std::optional<std::uint8_t> PrefixMap::follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit) {
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    const Table now = table();
+    const bool may_have_more = !is_confirmed(shard, *now) || !free_keys(shard).empty();
+    const auto concerns_it = [&](const ingest::PrefixChange& change) {
+      const std::optional<Key> key = now->find(change.prefix);
+      return key ? ingest::holds(ranges_[shard], *key) : may_have_more;
+    };
+    if (std::ranges::any_of(changes, concerns_it) && !follow(shard, limit)) {
+      return shard;
+    }
+  }
+  return std::nullopt;
+}
+
+void PrefixMap::set_origins(const PrefixTable& before, std::span<KeyRecord> records) const {
+  auto added = records | std::views::filter([&](const KeyRecord& record) { return !before.record_of(record.key); });
+  std::vector<Key> keys;
+  std::ranges::transform(added, std::back_inserter(keys), &KeyRecord::key);
+  const std::vector<Counts> totals = host_.read(kTrafficVariable, keys);
+  for (auto total = totals.begin(); KeyRecord & record : added) {
+    record.counts = *total++;
+  }
+}
+
+Swap::Outcome PrefixMap::commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records,
+                                Duration limit) {
+  Shard next = planned_by.shards[shard];
+  if (!next.is_confirmed) {
+    return Swap::Outcome::kConflict;
+  }
+  const Swap::Outcome outcome = next.log.append(host_.register_of(shard), KeyLog{std::move(records)}.encode(), limit);
+  if (outcome == Swap::Outcome::kDone) {
+    adopt({{shard, next.log}});
+  }
+  return outcome;
+}
+
+void PrefixMap::require_room(const State& now, const std::vector<KeyRecord>& records) const {
+  const std::uint8_t shard = shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
+  if (now.shards[shard].log.bytes().size() + KeyLog{records}.encode().size() > kMostLogBytes) {
+    throw Error(
+        "the witnesses have no room for so many changes; stop the cluster and run `tallycast prefixes renumber`");
+  }
+}
+
+PrefixMap::Table PrefixMap::table_after(std::span<const ingest::PrefixChange> changes) const {
+  const auto now = state();
+  const std::vector<KeyRecord> records = now->table->plan(changes);
+  if (records.empty()) {
+    return now->table;
+  }
+  require_room(*now, records);
+  return std::make_shared<const PrefixTable>(now->table->with(records));
+}
+
+PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Check& check,
+                                     Duration limit) {
+  using enum Outcome::Kind;
+  const std::scoped_lock alone(changing_);
+  std::size_t changed = 0;
+  bool may_have_changed = false;
+  const auto fail = [&](Outcome::Kind kind, std::string cause) {
+    return Outcome{may_have_changed ? kUnknown : kind, std::move(cause)};
+  };
+  try {
+    std::shared_ptr<const State> planned_by;
+    Time news_due;
+    // Each round makes the changes of one shard, by a plan that is made afresh.
+    for (unsigned unanswered = 0;;) {
+      if (const std::optional<std::uint8_t> silent = follow_shards_of(changes, limit)) {
+        return fail(kUnavailable, silence_of(*silent, ranges_.size()));
+      }
+      const auto now = state();
+      if (std::exchange(planned_by, now) != now) {
+        news_due = Clock::now() + (2 * limit);
+      } else if (Clock::now() > news_due) {
+        throw Error("the witnesses lack prefix changes that this replica has. Check that their folders are not old");
+      }
+      std::vector<KeyRecord> records = now->table->plan(changes);
+      if (records.empty()) {
+        return {kDone, "", changed};
+      }
+      check(*now->table, now->table->with(records));
+      changed = std::max(changed, records.size());
+      const auto [lowest, highest] = std::ranges::minmax(records, {}, &KeyRecord::key);
+      const std::uint8_t shard = shard_in(ranges_, lowest.key);
+      require_room(*now, records);
+      std::erase_if(records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
+      if (host_.may_follow_loss()) {
+        set_origins(*now->table, records);
+      }
+      // Even a conflict may be with this very attempt.
+      may_have_changed = true;
+      const Swap::Outcome outcome = commit(*now, shard, records, limit);
+      if (outcome == Swap::Outcome::kDone && shard == shard_in(ranges_, highest.key)) {
+        return {kDone, "", changed};
+      }
+      if (outcome == Swap::Outcome::kUnknown && ++unanswered > 1) {
+        return fail(kUnknown, silence_of(shard, ranges_.size()));
+      }
+    }
+  } catch (const Error& error) {
+    return fail(kRefused, error.what());
+  }
+}
+
+void PrefixMap::copy_to(const Cluster& cluster, const Host& host, Duration limit) const {
+  const auto now = state();
+  std::uint32_t lines_imported = 0;
+  for (const Shard& shard : now->shards) {
+    lines_imported = std::max(lines_imported, KeyLog::decode(shard.log.bytes()).lines_imported);
+  }
+  const std::vector<KeyRange> ranges = ranges_of(cluster);
+  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
+    KeyLog part{now->table->records(), lines_imported};
+    std::erase_if(part.records, [&](const KeyRecord& record) { return !ingest::holds(ranges[shard], record.key); });
+    CellLog log(kPrefixesName);
+    ControlRegister& target = host.register_of(shard);
+    if (!log.refresh(target, limit) || log.head().version != 0 ||
+        log.append(target, part.encode(), limit) != Swap::Outcome::kDone) {
+      throw Error("the prefix changes could not be saved");
+    }
+  }
+}
+
+std::string PrefixMap::cache() const {
+  const auto now = state();
+  std::vector<CellLog::Cells> cells;
+  cells.reserve(now->shards.size());
+  Cache cache{.schema = bytes_of(base_.schema())};
+  for (const Shard& shard : now->shards) {
+    std::vector<CachedCell>& kept = cache.shards.emplace_back();
+    for (const auto& [name, cell] : cells.emplace_back(shard.log.cells())) {
+      kept.push_back({bytes_of(name), cell.history, cell.version, bytes_of(cell.value)});
+    }
+  }
+  const Buffer bytes = serialize(cache);
+  return text_of(sha256(bytes)) + text_of(bytes);
+}
+
+CellLog::Cells PrefixMap::cells(std::uint8_t shard) const {
+  const auto [log, was_read] = state()->shards.at(shard);
+  if (!was_read) {
+    throw Error("this node has not read the prefix changes from the witnesses");
+  }
+  return log.head().version == 0 ? CellLog::Cells() : log.cells();
+}
+
+std::vector<Key> PrefixMap::free_keys(std::uint8_t shard) const {
+  const Table now = table();
+  std::vector<Key> keys;
+  for (std::uint32_t key = std::max(ranges_.at(shard).begin, now->base_keys()); key < ranges_[shard].end; ++key) {
+    if (!now->record_of(Key{key})) {
+      keys.push_back(Key{key});
+    }
+  }
+  return keys;
+}
+
+std::vector<std::string> PrefixMap::problems() const {
+  std::vector<std::string> problems;
+  if (const std::size_t nameless = table()->nameless_keys(); nameless > 0) {
+    problems.push_back(fmt::format(
+        "An earlier release has added {} prefixes that no replica's file of prefix changes has named yet, and they are "
+        "not counted. Start a replica that has the latest file, or add them again, which resumes their totals.",
+        nameless));
+  }
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& failure : std::set(failures_.begin(), failures_.end())) {
+    if (!failure.empty()) {
+      problems.push_back(fmt::format("Not following the prefix changes, because {}.", failure));
+    }
+  }
+  return problems;
+}
+
+}  // namespace tallycast::service

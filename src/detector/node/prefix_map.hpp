@@ -1,0 +1,154 @@
+// A node's copy of which prefix has which key. Each shard's register holds that for the shard's own keys, so a key's
+// meaning is saved, lost and restored together with its total.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "detector/config/cell_log.hpp"
+#include "detector/config/settings.hpp"
+#include "detector/prefixes/change_file.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast::service {
+
+/// The name of each shard's CellLog, and of the cache in a node's folder.
+inline constexpr const char* kPrefixesName = "prefixes";
+
+/// A shard's keys are *confirmed* once this run has read its register. Until then they have the meanings in the cache,
+/// which may be those of a history that a restore has ended. Usable from any thread.
+class PrefixMap {
+ public:
+  using Table = std::shared_ptr<const ingest::PrefixTable>;
+
+  struct Host {
+    std::function<ControlRegister&(std::uint8_t shard)> register_of;
+    /// Gives totals that hold all that was saved before the call, or throws Error. Without it, the node leaves the
+    /// import of an old change file to others.
+    std::function<std::vector<Counts>(std::string_view variable, std::span<const Key>)> read;
+    /// Gets each new table before table() gives it, one call at a time.
+    std::function<void(const Table&)> use = [](const Table&) {};
+    std::function<void(std::string_view)> log = [](std::string_view) {};
+    /// Whether a free key may have the total of a prefix whose record was lost.
+    std::function<bool()> may_follow_loss = [] { return false; };
+    /// Has the node take the latest rules, which may have come with new prefixes. False if the first shard's witnesses
+    /// do not answer. So a node whose keys are all confirmed has read the rules too.
+    std::function<bool(Duration limit)> follow_rules = [](Duration) { return true; };
+
+    /// The replica must outlive it.
+    static Host of(const Replica& replica);
+  };
+
+  struct Outcome {
+    enum class Kind : std::uint8_t {
+      kDone,
+      /// These two have changed nothing.
+      kRefused,
+      kUnavailable,
+      /// Any part of the changes may have been made. It is safe to make them again.
+      kUnknown,
+    };
+    Kind kind = Kind::kDone;
+    std::string cause;
+    std::size_t changed = 0;
+  };
+  /// Sees the tables before and after a change, and may throw Error to refuse it.
+  using Check = std::function<void(const ingest::PrefixTable&, const ingest::PrefixTable&)>;
+
+  /// Begins from `cache`, which is what cache() gave at some node, unless that is damaged or of another numbering.
+  /// `settings` must outlive it. Throws Error for a bad prefix file or change file.
+  PrefixMap(const Settings& settings, ingest::PrefixTable base, std::string_view cache);
+  PrefixMap(const Settings& settings, std::string_view cache)
+      : PrefixMap(settings, settings.load_base_prefixes(), cache) {}
+
+  /// Call it once, before any call that needs the witnesses. The cache is kept in `folder`, if there is one.
+  void connect(Host host, std::filesystem::path folder = {});
+  /// Follows every shard from now on, each on a thread of its own.
+  void start();
+  /// Waits for the calls to the registers that are under way, so stop the node first.
+  void stop();
+  /// Has the witnesses asked now, and not at the next turn.
+  void hurry() const;
+  /// Reads a shard's changes, and uses them. False if its witnesses do not answer. Throws Error for any other failure.
+  bool follow(std::uint8_t shard, Duration limit);
+  /// Connects, and reads every shard once. Throws Error if that fails.
+  void read_from(const Replica& replica, Duration limit);
+
+  /// Changes in one shard take effect together. Gives up when a shard that it needs has not answered for `limit`.
+  Outcome change(std::span<const ingest::PrefixChange> changes, const Check& check, Duration limit);
+  /// What change() would make of the present table. Throws Error if it would refuse.
+  [[nodiscard]] Table table_after(std::span<const ingest::PrefixChange> changes) const;
+  /// Writes the map into the blank registers of a cluster with the same keys in other shards. Throws Error.
+  void copy_to(const Cluster& cluster, const Host& host, Duration limit) const;
+
+  [[nodiscard]] Table table() const { return state()->table; }
+  [[nodiscard]] bool is_confirmed(std::uint8_t shard, const ingest::PrefixTable& table) const;
+  /// Whether this run was the first to take a change file over.
+  [[nodiscard]] bool has_imported() const { return has_imported_; }
+  [[nodiscard]] std::string cache() const;
+  /// For a backup. Throws Error unless the shard is confirmed.
+  [[nodiscard]] CellLog::Cells cells(std::uint8_t shard) const;
+  /// If one of these has a total, this copy is older than the totals.
+  [[nodiscard]] std::vector<Key> free_keys(std::uint8_t shard) const;
+  [[nodiscard]] std::vector<std::string> problems() const;
+
+ private:
+  struct Shard {
+    CellLog log{kPrefixesName};
+    bool is_confirmed = false;
+  };
+  struct State {
+    std::vector<Shard> shards;
+    Table table;
+  };
+
+  [[nodiscard]] std::shared_ptr<const State> state() const;
+  [[nodiscard]] ingest::PrefixTable table_of(std::span<const Shard> shards) const;
+  [[nodiscard]] std::shared_ptr<const State> state_of(const std::vector<Shard>& shards,
+                                                      const ingest::PrefixTable& table) const;
+  std::optional<CellLog> fetch(std::uint8_t shard, Duration limit);
+  bool import_file(std::uint8_t shard, CellLog& log, Duration limit);
+  [[nodiscard]] std::vector<Counts> read_claims(std::uint8_t shard) const;
+  void adopt(std::map<std::uint8_t, CellLog> logs);
+  /// Writes the cache, and lists the presumed prefixes that have turned out to be lost.
+  void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after) const;
+  /// Returns the first of those shards that does not answer.
+  std::optional<std::uint8_t> follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit);
+  void require_room(const State& now, const std::vector<ingest::KeyRecord>& records) const;
+  /// Has each key that is new since `before` count from its present total.
+  void set_origins(const ingest::PrefixTable& before, std::span<ingest::KeyRecord> records) const;
+  /// Appends the records, which lie in the shard, if its log is still that of `planned_by`.
+  Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<ingest::KeyRecord> records,
+                       Duration limit);
+  void run(std::uint8_t shard, const std::stop_token& stop);
+
+  const Settings* settings_;
+  ingest::PrefixTable base_;
+  /// By shard.
+  std::vector<KeyRange> ranges_;
+  ingest::ChangeFile file_;
+  /// What holds for the shards that are not confirmed.
+  std::vector<ingest::KeyRecord> presumed_;
+  Host host_;
+  std::filesystem::path folder_;
+  std::atomic<bool> has_imported_ = false;
+
+  /// Taken in this order. The last guards the members after it.
+  std::mutex changing_;
+  std::mutex adopting_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const State> state_;
+  /// By shard: why it could not be followed the last time.
+  std::vector<std::string> failures_;
+  mutable std::condition_variable_any resting_;
+  mutable std::uint64_t hurried_ = 0;
+  std::vector<std::jthread> followers_;
+};
+
+/// The cache in a node's folder. Empty if there is none.
+std::string cached_prefixes(const std::filesystem::path& folder);
+
+}  // namespace tallycast::service

@@ -1,0 +1,338 @@
+#include "detector/node/traffic_replica.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/config/log.hpp"
+#include "detector/node/apply/apply_api.hpp"
+#include "detector/node/page.hpp"
+#include "runtime/api/control_register.hpp"
+
+namespace tallycast::service {
+namespace {
+
+constexpr auto kStopLimit = std::chrono::seconds(10);
+constexpr auto kRefusalShown = std::chrono::seconds(3);
+
+/// A partial subscriber still needs the small variables of a cluster from before 0.7.0, to upgrade them.
+ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, ReplicaOptions options) {
+  if (options.topics && options.topics->empty() && settings.cluster.replicas[id].takes != Takes::kSums) {
+    throw Error(R"(a replica with no totals could flag nothing, unless it has takes = "sums")");
+  }
+  std::uint32_t topic = 0;
+  for (const VariableSpec& variable : settings.cluster.variables) {
+    for (std::uint32_t i = 0; options.topics && variable.name != kTrafficVariable && i < variable.topics; ++i) {
+      options.topics->push_back(Topic{topic + i});
+    }
+    topic += variable.topics;
+  }
+  options.holds_counts = true;
+  return options;
+}
+
+}  // namespace
+
+TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                               std::uint16_t id, const ReplicaOptions& options)
+    : TrafficReplica(settings, roster, revisions, id, options, HostRules::load(settings)) {}
+
+TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
+                               std::uint16_t id, const ReplicaOptions& options, HostRules host_rules)
+    : settings_(&settings),
+      roster_(&roster),
+      revisions_(&revisions),
+      id_(id),
+      replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
+      traffic_(replica_.variable(kTrafficVariable)),
+      inputs_(settings, id, replica_),
+      owners_(settings, id, roster, replica_, inputs_),
+      prefixes_(settings, starting_prefixes(settings.cluster, {Role::kReplica, id})),
+      detection_(Configuration::of(prefixes_.table(), std::move(host_rules.rules)), roster,
+                 {.freshness = [this] { return freshness(); },
+                  .serving = [this] { return is_serving(); },
+                  .peers = peers(),
+                  .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
+      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
+      other_paths_(std::move(host_rules.other_paths)) {
+  PrefixMap::Host host = PrefixMap::Host::of(replica_);
+  host.log = std::bind_front(log, NodeName{Role::kReplica, id});
+  host.use = [this](const PrefixMap::Table& table) {
+    const std::scoped_lock lock(changing_);
+    use(Configuration::of(table, detection_.configuration()->rules));
+  };
+  host.follow_rules = [this](Duration limit) { return revisions_->follow(register_of(replica_, 0), limit); };
+  prefixes_.connect(std::move(host), settings.cluster.replicas[id].data_dir);
+  detection_.detector().attach(replica_);
+  if (settings.cluster.replicas[id].takes == Takes::kUpdates) {
+    traffic_.watch().set_step(kNoEntries);
+  }
+}
+
+TrafficReplica::~TrafficReplica() {
+  inputs_.stop();
+  replica_.stop(Duration::zero());
+  prefixes_.stop();
+}
+
+std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
+  traffic_.set_limits(options.rules.limits());
+  options.variable = traffic_.index();
+  options.on_proof = options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
+  options.meters = settings_->cluster.aggregators.empty();
+  return std::make_unique<detect::Detector>(std::move(options));
+}
+
+void TrafficReplica::on_alert(const detect::Alert& alert) {
+  // A tracker outlives its replica's time as an actor, and must still see its alerts end.
+  if (tracker_ && (is_actor_ || !alert.active())) {
+    tracker_->on_alert(alert);
+  }
+}
+
+Freshness TrafficReplica::freshness() const {
+  const std::optional<Reading> reading = traffic_.read({});
+  return reading ? reading->freshness() : replica_.freshness();
+}
+
+void TrafficReplica::start() {
+  // Whatever cannot be kept there says so, and the replica counts all the same.
+  std::error_code ignored;
+  create_directories(settings_->cluster.replicas[id_].data_dir, ignored);
+  // Others call this replica heard from its first signal, so it must count even while no witness answers.
+  inputs_.use_targets(*prefixes_.table(), detection_.configuration()->rules);
+  inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
+  replica_.start();
+  prefixes_.start();
+  owners_.start();
+}
+
+void TrafficReplica::poll() {
+  inputs_.poll();
+  owners_.poll();
+  // A ban of release 0.2.0, which had one shard, names its prefix by the key.
+  if (!active_ && replica_.caught_up_in_any_shard() &&
+      (settings_->cluster.shards > 1 || prefixes_.table()->is_confirmed())) {
+    const std::scoped_lock alone(changing_);
+    try {
+      activate();
+    } catch (const Error& error) {
+      // This does not end the replica, because it could then not say why, and each restart would take a new life.
+      const std::scoped_lock lock(mutex_);
+      refusal_ = error.what();
+    }
+  }
+}
+
+void TrafficReplica::use(Configuration next) {
+  const auto before = detection_.configuration()->table;
+  const auto table = next.table;
+  if (active_) {
+    actions_->reconfigure(action_settings(next));
+  }
+  const Limits limits = next.compiled.limits();
+  const bool moves_keys = !table->keeps_keys_of(*before);
+  if (!moves_keys) {
+    traffic_.set_limits(limits);
+  }
+  detection_.apply(std::move(next));
+  inputs_.use_targets(*table, detection_.configuration()->rules);
+  inputs_.use(*table, detection_.configuration()->rules.policy.allow, [&] {
+    if (moves_keys) {
+      const auto move = [&](Key key) { return table->heir_of(key, *before); };
+      traffic_.move_held(move);
+      inputs_.move_waiting(move);
+      // That has ended the tick, so no count of the old keys is signalled under the new names.
+      traffic_.set_limits(limits);
+    }
+  });
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    if (prefixes_.is_confirmed(shard, *table)) {
+      replica_.release(shard);
+    }
+  }
+}
+
+bool TrafficReplica::is_serving() const {
+  bool has_prefixes = false;
+  for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
+    has_prefixes = has_prefixes || prefixes_.is_confirmed(shard, *prefixes_.table());
+  }
+  return has_prefixes && replica_.caught_up_in_any_shard();
+}
+
+std::shared_ptr<const ingest::PrefixTable> TrafficReplica::table_for_clients() const {
+  return replica_.caught_up_in_any_shard() ? prefixes_.table() : throw not_caught_up();
+}
+
+Peers TrafficReplica::peers() const {
+  return {.roster = roster_, .silent_publishers = [this] { return replica_.freshness().silent_publishers; }};
+}
+
+act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
+  const RulesFile& rules = configuration.rules;
+  // Actors with the same applied rules may still have other paths.
+  const std::string digest =
+      short_digest(fmt::format("{} {:?} {:?}", rules.digest, rules.actions.script_text, rules.actions.json_lines_text));
+  return {rules.actions, rules.policy, configuration.table, roster_->get()->cluster, digest, rules.window};
+}
+
+std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
+  const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
+  const auto may_have_input = [this](std::uint16_t id) { return inputs_.may_have_input(id); };
+  return std::make_unique<AttackTracker>(
+      AttackTracker::Host{[this] { return detection_.configuration(); },
+                          active_alerts,
+                          {peers(), may_have_input},
+                          [this](std::uint64_t id) { return detection_.detector().metered(id); }},
+      actions, settings_->cluster.replicas[id_].data_dir);
+}
+
+void TrafficReplica::activate() {
+  // A history that cannot be read must refuse before the actor has shown itself to the others.
+  std::ignore = AttackHistory(settings_->cluster.replicas[id_].data_dir);
+  actions_ = std::make_unique<act::Actions>(replica_, id_, action_settings(*detection_.configuration()),
+                                            call_to_actors(peers()));
+  follow_actors();
+  active_ = true;
+}
+
+void TrafficReplica::follow_actors() {
+  const bool is_actor =
+      std::ranges::count(detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster), id_) != 0;
+  if (is_actor && !tracker_) {
+    std::unique_ptr<AttackTracker> tracker = make_tracker(*actions_);
+    replica_.exclusively([&] { tracker_.swap(tracker); });
+  }
+  // No signal leaves inside exclusively(), so a reload must not enter it for nothing.
+  if (is_actor == is_actor_) {
+    return;
+  }
+  replica_.exclusively([&] {
+    is_actor_ = is_actor;
+    if (is_actor) {
+      detection_.detector().catch_up();
+      std::ranges::for_each(detection_.detector().active_alerts(),
+                            [this](const detect::Alert& alert) { on_alert(alert); });
+    }
+  });
+}
+
+void TrafficReplica::reload(const Settings& next, Fit fit) {
+  HostRules host = HostRules::load(next.with(roster_->get()->cluster));
+  const std::scoped_lock alone(changing_);
+  Configuration configuration = Configuration::of(detection_.configuration()->table, std::move(host.rules), fit);
+  inputs_.set(next);
+  use(std::move(configuration));
+  if (active_) {
+    follow_actors();
+  }
+  const std::scoped_lock lock(mutex_);
+  other_paths_ = std::move(host.other_paths);
+}
+
+void TrafficReplica::try_out(const Settings& next) const {
+  const HostRules host = HostRules::load(next);
+  if (!host.other_paths.empty() && std::ranges::count(host.rules.actions.actors_in(next.cluster), id_) != 0) {
+    throw Error(host.other_paths);
+  }
+  inputs_.try_out(next);
+}
+
+bool TrafficReplica::stop() {
+  std::this_thread::sleep_for(owners_.releases_from() - Clock::now());
+  std::unique_lock alone(changing_);
+  inputs_.stop();
+  alone.unlock();
+  const bool has_counted_all = owners_.stop(kStopLimit);
+  return replica_.stop(kStopLimit) && has_counted_all;
+}
+
+void TrafficReplica::note_refusal() {
+  refusing_until_ = Clock::now() + kRefusalShown;
+  traffic_.note_omitted();
+}
+
+Response TrafficReplica::publish(const Request& request) {
+  const auto note = [this](unsigned status) {
+    if (status == http_status::kUnavailable) {
+      note_refusal();
+    }
+  };
+  try {
+    Response response = counts_.publish(request);
+    note(response.status);
+    return response;
+  } catch (const HttpError& error) {
+    note(error.status());
+    throw;
+  }
+}
+
+void TrafficReplica::report_keys(NodeStatus& status) const {
+  std::ranges::copy(prefixes_.problems(), std::back_inserter(status.problems));
+  const bool is_confirmed = prefixes_.table()->is_confirmed();
+  if (status.ready && !is_confirmed) {
+    status.problems.emplace_back("Still reading the prefix changes from the witnesses, and holding counts back.");
+  }
+  status.ready = status.ready && is_confirmed && active_;
+  const std::scoped_lock lock(mutex_);
+  if (is_actor_ && !other_paths_.empty()) {
+    status.problems.push_back(fmt::format("Actions: {}, and run tallycast reload.", other_paths_));
+  }
+  if (!active_ && !refusal_.empty()) {
+    status.problems.push_back(fmt::format("Not acting, because {}.", refusal_));
+  }
+}
+
+NodeReport TrafficReplica::report() const {
+  NodeReport report{.status = replica_.status()};
+  NodeStatus& status = report.status;
+  const auto files = detection_.configuration();
+  inputs_.report(status, {.rate = files->rules.policy.limit, .window = files->rules.window},
+                 files->rules.policy.detect_within);
+  owners_.report(report);
+  if (active_) {
+    std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
+    std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
+    std::ranges::copy(is_actor_ ? tracker_->problems() : std::vector<std::string>(),
+                      std::back_inserter(status.problems));
+  }
+  report_keys(status);
+  if (Clock::now() < refusing_until_.load()) {
+    status.weaken("publishes_refused", "Publishes are being refused, so a flood that only they report is not flagged.");
+  }
+  detection_.add_to(report);
+  // The detector has a change before the inputs do, and commands wait for this number.
+  report.loaded->prefix_changes = prefixes_.table()->changes();
+  report.loaded->inputs = inputs_.digest();
+  return report;
+}
+
+Routes TrafficReplica::routes() {
+  Routes routes = page_routes();
+  detection_.add_to(routes);
+  add_prefix_routes(routes, prefixes_);
+  ApplyApi{settings_, roster_, &replica_, revisions_, &prefixes_}.add_to(routes);
+  routes[kPrefixesPath] = prefix_change_route(
+      prefixes_, [this](const auto& now, const auto& next) { detection_.configuration()->require_fit(now, next); });
+  routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); },
+                           [this] { note_refusal(); }};
+  routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };
+  routes[std::string(kSamplesPath)] = {
+      Method::kPost, [this](const Request& request) {
+        return Response::json(
+            answer_queries(request.body, inputs_.sampler(), Clock::now(), *detection_.configuration()));
+      }};
+  routes[std::string(kMoveExporterPath)] = {Method::kPost,
+                                            [this](const Request& request) { return owners_.move(request); }};
+  add_actor_routes(routes, [this] {
+    if (!active_ || !is_actor_) {
+      throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");
+    }
+    return Actor{actions_.get(), tracker_.get()};
+  });
+  return routes;
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,94 @@
+// The program's replica: traffic in, the detector, actions, and the calls that show them.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "detector/actor/actions.hpp"
+#include "detector/node/apply/follower.hpp"
+#include "detector/node/apply/host_rules.hpp"
+#include "detector/node/counts_api.hpp"
+#include "detector/node/detection.hpp"
+#include "detector/node/exporter_owners.hpp"
+#include "detector/node/inputs.hpp"
+#include "detector/node/node_service.hpp"
+#include "detector/node/prefix_api.hpp"
+
+namespace tallycast::service {
+
+class TrafficReplica final : public NodeService {
+ public:
+  /// The first three must outlive it.
+  TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id,
+                 const ReplicaOptions& options);
+  TrafficReplica(const TrafficReplica&) = delete;
+  TrafficReplica& operator=(const TrafficReplica&) = delete;
+  TrafficReplica(TrafficReplica&&) = delete;
+  TrafficReplica& operator=(TrafficReplica&&) = delete;
+  ~TrafficReplica() override;
+
+  [[nodiscard]] NodeReport report() const override;
+  Routes routes() override;
+  Node& node() override { return replica_; }
+  [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
+  void start() override;
+  void poll() override;
+  void reload(const Settings& next, Fit fit) override;
+  void try_out(const Settings& next) const override;
+  bool stop() override;
+
+ private:
+  TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id,
+                 const ReplicaOptions& options, HostRules host_rules);
+
+  std::unique_ptr<detect::Detector> make_detector(detect::DetectorOptions options);
+  void on_alert(const detect::Alert& alert);
+  /// Of an answer given now. With sums, this asks a witness.
+  [[nodiscard]] Freshness freshness() const;
+  /// Counts, flags and acts by it from now on, and publishes in the shards whose keys it has confirmed.
+  void use(Configuration next);
+  /// Until it has the witnesses' prefixes, its lists may lack the floods at added ones.
+  [[nodiscard]] bool is_serving() const;
+  [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
+  Response publish(const Request& request);
+  void note_refusal();
+  void report_keys(NodeStatus& status) const;
+  /// Starts acting, which relies on what the keys mean.
+  void activate();
+  [[nodiscard]] Peers peers() const;
+  [[nodiscard]] act::ActionSettings action_settings(const Configuration& configuration) const;
+  /// Studies alerts from now on if the rules make this replica an actor, and otherwise no longer.
+  void follow_actors();
+  [[nodiscard]] std::unique_ptr<AttackTracker> make_tracker(act::Actions& actions) const;
+
+  const Settings* settings_;
+  const Roster* roster_;
+  RevisionFollower* revisions_;
+  std::uint16_t id_;
+  Replica replica_;
+  Variable traffic_;
+  Inputs inputs_;
+  ExporterOwners owners_;
+  PrefixMap prefixes_;
+  Detection detection_;
+  CountsApi counts_;
+  /// Set before `active_`.
+  std::unique_ptr<act::Actions> actions_;
+  /// Set before `is_actor_` first is, and then kept.
+  std::unique_ptr<AttackTracker> tracker_;
+  std::atomic<bool> is_actor_ = false;
+  std::atomic<bool> active_ = false;
+  std::atomic<Time> refusing_until_;
+
+  /// Held throughout a change of configuration.
+  std::mutex changing_;
+  mutable std::mutex mutex_;
+  /// The rest is guarded by `mutex_`. This says why the replica could not begin to act.
+  std::string refusal_;
+  /// As in HostRules.
+  std::string other_paths_;
+};
+
+}  // namespace tallycast::service

@@ -1,0 +1,96 @@
+// Keeps a sample of the last second's packets, so that an attack can be examined after it has been flagged.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "detector/packets/packet.hpp"
+#include "tallycast/types.hpp"
+
+namespace tallycast::ingest {
+
+struct Sample {
+  /// The packet passed between these two times. If that is in doubt, the first is zero.
+  Time since;
+  Time time;
+  /// How many packets it stands for. With none it may repeat another sample, and proves nothing.
+  std::uint64_t packets = 0;
+  /// The sampler was taking one in so many of the packets, samples and records that it was offered.
+  std::uint32_t stride = 1;
+  /// So many of its packets were measured with it, in one flow. They make the sample less of a matter of chance.
+  std::uint32_t rest_of_flow = 0;
+  Key key{};
+  /// As many as were measured.
+  std::uint32_t ip_bytes = 0;
+  std::uint8_t size = 0;
+  std::array<std::uint8_t, 79> bytes{};
+  /// The totals have more of it than `ip_bytes`, on its sender's word.
+  bool has_claimed_bytes = false;
+
+  /// From the IP header on. It is never shorter than that header's fixed part.
+  [[nodiscard]] Bytes captured() const { return Bytes(bytes).first(size); }
+  [[nodiscard]] Address destination() const { return parse_packet(Link::kRawIp, captured(), ip_bytes).destination; }
+};
+
+/// Takes every packet while there are few, and about 25,000 a second at random when there are more. One thread feeds
+/// it, and never waits for the threads that read it.
+class Sampler {
+ public:
+  Sampler();
+
+  /// The sample, if this packet is taken. It lasts until end_tick(), and the caller sets its key.
+  Sample* offer(const Packet& packet, std::uint32_t rate) {
+    if (packet.rest_of_flow.packets != 0) [[unlikely]] {
+      return offer_flow(packet, rate);
+    }
+    return --skip_ == 0 ? take(packet, rate, stride_) : nullptr;
+  }
+  /// This tick's last sample, or null.
+  [[nodiscard]] const Sample* latest() const { return staged_.empty() ? nullptr : &staged_.back(); }
+  /// The packets that are offered from now on may have passed as early as `since`.
+  void backdate(Time since) { backdated_ = since; }
+  /// A tick is one turn of reading the sources, here from `began` to `ended`.
+  void end_tick(Time began, Time ended);
+
+  /// The ticks whose samples are kept.
+  struct Range {
+    /// Those that ended after the first time, and no later than the second.
+    Time after;
+    Time until;
+    /// A later tick has ended, but found a reader in its way.
+    bool behind = false;
+  };
+  /// Visits the samples of the ticks that ended after `after`, newest first. Any thread may call it.
+  Range visit(Time after, const std::function<void(const Sample&)>& visitor) const;
+
+ private:
+  Sample* offer_flow(const Packet& packet, std::uint32_t rate);
+  /// It had one chance in `stride`.
+  Sample* take(const Packet& packet, std::uint32_t rate, std::uint64_t stride);
+  void draw_skip();
+
+  /// One packet in `stride_` is taken, and the next is `skip_` packets away.
+  std::uint64_t stride_ = 1;
+  std::uint64_t skip_ = 1;
+  std::uint64_t offered_ = 0;
+  std::size_t taken_ = 0;
+  std::minstd_rand random_;
+  Time stride_chosen_;
+  Time backdated_ = Time::max();
+  /// Its capacity is fixed, so that the packet path allocates nothing.
+  std::vector<Sample> staged_;
+
+  mutable std::mutex mutex_;
+  std::deque<Sample> kept_;
+  Range range_;
+  std::atomic<bool> behind_ = false;
+};
+
+}  // namespace tallycast::ingest

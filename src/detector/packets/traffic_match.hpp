@@ -1,0 +1,40 @@
+// Which packets a limit for a kind of traffic counts.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "detector/packets/packet.hpp"
+
+namespace tallycast::ingest {
+
+/// From what was captured, or else as its exporter gave them. A port that is not known is zero.
+struct MatchedFields {
+  std::uint8_t protocol = kUnknownProtocol;
+  bool fragment = false;
+  std::optional<std::uint8_t> tcp_flags;
+  std::uint16_t source_port = 0;
+  std::uint16_t destination_port = 0;
+
+  static MatchedFields of(const Packet& packet);
+};
+
+/// A packet must fit every field that is set, and one item of each list that is not empty. The lists are sorted.
+struct TrafficMatch {
+  /// The two for congestion say nothing of an attack, and are passed over.
+  static constexpr std::uint8_t kFlagsCompared = 0x3F;
+
+  std::optional<std::uint8_t> protocol;
+  std::vector<std::uint16_t> source_ports;
+  std::vector<std::uint16_t> destination_ports;
+  std::optional<std::uint8_t> tcp_flags;
+  std::optional<bool> fragment;
+
+  [[nodiscard]] bool is_all() const { return *this == TrafficMatch{}; }
+  [[nodiscard]] bool fits(const MatchedFields& packet) const;
+  friend bool operator==(const TrafficMatch&, const TrafficMatch&) = default;
+};
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,76 @@
+// What is done about alerts.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "detector/policy/response.hpp"
+#include "tallycast/cluster.hpp"
+
+namespace tallycast::act {
+
+inline constexpr std::size_t kMaxActors = 4;
+inline constexpr unsigned kMostAnnouncements = 1000;
+/// With these, the orders fit into one cell of the register.
+inline constexpr unsigned kMostBansByHand = 8192;
+inline constexpr unsigned kMostExemptions = 16'384;
+
+struct ScriptConfig {
+  /// An absolute path. Empty: no script.
+  std::filesystem::path path;
+  /// After this long it is killed, with its children.
+  Duration timeout = std::chrono::seconds(10);
+};
+
+struct ExabgpConfig {
+  /// The named pipe that ExaBGP takes commands from. Empty: no announcements.
+  std::filesystem::path pipe;
+  Response blackhole{{"192.0.2.1", "100::1"}, {"65535:666"}};
+  std::map<std::string, Response, std::less<>> responses;
+  /// The traffic of a prefix shorter than this is never dropped. At least 8 and 16.
+  unsigned shortest_v4 = 24;
+  unsigned shortest_v6 = 48;
+  /// At once, over the whole cluster.
+  unsigned max_announcements = 20;
+  /// Where nearly all of a victim's traffic is of one kind, drop only that kind. Groups, by name, may differ.
+  bool flowspec = false;
+  std::map<std::string, bool, std::less<>> flowspec_by_group;
+
+  /// The blackhole for an empty name. Null if there is none.
+  [[nodiscard]] const Response* response(std::string_view name) const;
+};
+
+/// The same on every replica. With no file, script or pipe, the cluster only watches.
+struct ActionConfig {
+  /// Actions are appended here, one JSON object a line. Empty: none.
+  std::filesystem::path json_lines;
+  ScriptConfig script;
+  ExabgpConfig exabgp;
+  /// The replicas that act, in order of preference. They must subscribe to everything.
+  /// Empty: the first three that do.
+  std::vector<std::uint16_t> actors;
+  /// How long each actor waits for the one before it.
+  Duration takeover = std::chrono::milliseconds(500);
+  /// An address is banned once its traffic within this time has passed what its limit allows in this time.
+  Duration confirm = std::chrono::seconds(1);
+  /// How long a ban outlasts its flood. A blackhole hides the attack, so this sets how often it is let in again.
+  Duration linger = std::chrono::seconds(60);
+  /// The paths as the rules file has them, which is the same on hosts that keep it in different folders.
+  std::string script_text;
+  std::string json_lines_text;
+
+  [[nodiscard]] bool watch_only() const { return json_lines.empty() && script.path.empty() && exabgp.pipe.empty(); }
+  /// `actors`, or its default, without the replicas that are retired.
+  [[nodiscard]] std::vector<std::uint16_t> actors_in(const Cluster& cluster) const;
+  /// Looks at no file, so that any host can check a configuration. Throws Error, naming the setting and the cause.
+  void validate(const Cluster& cluster) const;
+  /// Why the script could not run on this host, or empty.
+  [[nodiscard]] std::string script_trouble() const;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,87 @@
+// The groups of a rules file, and which of them decides each setting for a prefix.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <initializer_list>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "detector/alerts/rules.hpp"
+#include "detector/prefixes/prefix.hpp"
+
+namespace tallycast::act {
+
+struct Group {
+  std::string name;
+  /// The group holds every tracked prefix inside these.
+  std::vector<ingest::Prefix> prefixes;
+  /// Limits on each member. Absent: the default's. Zero: none.
+  std::optional<double> bits_per_s;
+  std::optional<double> packets_per_s;
+  /// Limits on all members together. Zero: none.
+  detect::Rate sum_limit;
+  /// These two are for the limits that the group sets. One that sets none gives them to its members, whatever their
+  /// limits are.
+  std::optional<Duration> hold;
+  std::optional<Duration> window;
+  /// Absent: the default's.
+  std::optional<bool> ban_prefixes;
+  /// No ban may cover an address for which this is true.
+  std::optional<bool> alert_only;
+  /// It has limits for hosts or kinds of traffic, which are in Policy::targets.
+  bool limits_targets = false;
+  /// For its members' bans. Empty where the group leaves that to its `flowspec`.
+  std::optional<std::string> response;
+  /// The response that diverts all its prefixes once its sum is proved to be over the limit, or empty.
+  std::string on_sum;
+
+  /// What a group may say of each member. One that sets limits also decides their window.
+  enum class Setting : std::uint8_t {
+    kLimits,
+    kWindow,
+    kHold,
+    kBanPrefixes,
+    kResponse,
+    kAlertOnly,
+    kAlertOnlyOn,
+    kAlertOnlyOff
+  };
+  [[nodiscard]] bool sets(Setting setting) const;
+  [[nodiscard]] bool limits_sum() const { return sum_limit != detect::Rate{}; }
+};
+
+/// Immutable and indexed, because each ban is checked against it at every change of the board.
+class Groups {
+ public:
+  /// For each prefix of a group that has some setting, the position of the first such group.
+  using Index = std::map<ingest::Prefix, std::uint32_t>;
+
+  Groups() = default;
+  explicit Groups(std::vector<Group> groups);
+  Groups(std::initializer_list<Group> groups) : Groups(std::vector(groups)) {}
+
+  [[nodiscard]] auto begin() const { return groups_.begin(); }
+  [[nodiscard]] auto end() const { return groups_.end(); }
+  [[nodiscard]] std::size_t size() const { return groups_.size(); }
+  [[nodiscard]] const Group& operator[](std::size_t position) const { return groups_[position]; }
+
+  [[nodiscard]] const Index& index(Group::Setting setting) const { return indexes_.at(raw(setting)); }
+  /// Of the groups that have the setting, the one with the longest prefix that holds this one, or null.
+  [[nodiscard]] const Group* deciding(Group::Setting setting, const ingest::Prefix& prefix) const;
+  /// Null if there is none.
+  [[nodiscard]] const Group* named(const std::string& name) const;
+  /// Whether a group that overlaps the prefix has this response, for its members or its sum.
+  [[nodiscard]] bool choose(const std::string& response, const ingest::Prefix& prefix) const;
+
+ private:
+  std::vector<Group> groups_;
+  std::array<Index, raw(Group::Setting::kAlertOnlyOff) + 1> indexes_;
+  std::map<std::string, std::uint32_t> positions_;
+  std::map<std::string, std::set<ingest::Prefix>> by_response_;
+};
+
+}  // namespace tallycast::act

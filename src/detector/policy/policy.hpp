@@ -1,0 +1,58 @@
+// Limits as an operator states them: for prefixes.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "detector/alerts/rules.hpp"
+#include "detector/policy/groups.hpp"
+#include "detector/policy/target_rules.hpp"
+#include "detector/prefixes/prefix.hpp"
+#include "detector/prefixes/prefix_table.hpp"
+
+namespace tallycast::act {
+
+struct Policy {
+  /// For each tracked prefix. Zero: none.
+  detect::Rate limit;
+  Duration hold = detect::kDefaultHold;
+  unsigned min_samples = 1;
+  Duration detect_within = detect::kDefaultWithin;
+  Groups groups;
+  /// No ban covers any of these, and the tracked prefixes inside them raise no alert and count toward no sum.
+  std::set<ingest::Prefix> allow;
+  /// A flood that no single address accounts for may get a whole prefix banned.
+  bool ban_prefixes = false;
+  TargetRules targets;
+  /// The operator's own addresses. No ban lies outside them. Absent: all that are tracked.
+  std::optional<std::set<ingest::Prefix>> bannable;
+
+  /// The limits on this tracked prefix by itself.
+  [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;
+  /// What `ban_prefixes` says for this tracked prefix.
+  [[nodiscard]] bool bans_whole(const ingest::Prefix& tracked) const;
+  /// Whether `alert_only` holds for all of the prefix.
+  [[nodiscard]] bool only_flags(const ingest::Prefix& prefix) const;
+
+  /// Checks all that needs no prefix table. Throws Error, naming the group and the cause.
+  void validate() const;
+};
+
+/// The longest tracked prefix that holds this one and is wider.
+std::optional<ingest::Prefix> tracked_around(const ingest::Prefix& prefix, const ingest::PrefixTable& table);
+/// Whether tracked prefixes of this length or longer hold all of the prefix's addresses.
+bool is_filled(const ingest::Prefix& prefix, const ingest::PrefixTable& table);
+
+/// A sentence for each prefix in a policy whose rule cannot apply to all of its traffic.
+using Misfits = std::vector<std::string>;
+
+/// Validates the policy and states it in keys. Do it again when the table changes, and not on the replica's thread.
+/// Unless `misfits` takes them, it throws Error for the first of those too.
+detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Misfits* misfits = nullptr);
+/// Throws Error, naming the rule, if going from one table to the other retires a prefix whose traffic would then count
+/// for a wider one, to which that rule does not apply.
+void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before, const ingest::PrefixTable& after);
+
+}  // namespace tallycast::act

@@ -1,0 +1,22 @@
+// The records of one shard's keys, as its register holds them. docs/wire.md gives the format.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "detector/prefixes/prefix_table.hpp"
+
+namespace tallycast::ingest {
+
+struct KeyLog {
+  std::vector<KeyRecord> records;
+  /// How many lines of a ChangeFile they take account of.
+  std::uint32_t lines_imported = 0;
+
+  /// The bytes of two logs, one after the other, are those of a log with the records of both.
+  [[nodiscard]] Buffer encode() const;
+  /// Throws Error if the bytes are malformed.
+  static KeyLog decode(Bytes bytes);
+};
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,115 @@
+// Proves from sampled traffic that it passed a limit. It has no I/O and no clock.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "detector/alerts/rules.hpp"
+#include "detector/packets/sampler.hpp"
+
+namespace tallycast::act {
+
+/// An amount of traffic, as far as samples show it.
+struct Load {
+  struct Estimate {
+    double sum = 0;
+    /// Zero where every packet was seen.
+    double variance = 0;
+  };
+  Estimate packets;
+  Estimate bits;
+
+  static Load of(const ingest::Sample& sample);
+  /// Of traffic that was counted, and not sampled.
+  static Load exactly(double packets, double bits) { return {{packets}, {bits}}; }
+  Load& operator+=(const Load& other);
+  /// With each sum raised by so many of its standard deviations.
+  [[nodiscard]] Load moved_by(double deviations) const;
+
+  /// How long traffic at the limit would take to carry as much, in the unit that is further over.
+  [[nodiscard]] double seconds_at(const detect::Rate& limit) const;
+  /// The chance that traffic at the limit, over `span`, would give samples as heavy as these is below e to the minus
+  /// this. It is zero under the limit, and infinite for exact counts above it.
+  [[nodiscard]] double surprise(const detect::Rate& limit, Duration span) const;
+  [[nodiscard]] detect::Rate rate_over(Duration span) const;
+};
+
+/// Traffic that passed, all of it, between two times.
+struct Span {
+  Time begin;
+  Time end;
+  Load load;
+
+  static Span of(const ingest::Sample& sample) { return {sample.since, sample.time, Load::of(sample)}; }
+};
+
+/// The traffic that a limit allows within any one period.
+struct Allowance {
+  detect::Rate limit;
+  Duration period{};
+  /// A digest of the kind of traffic that it is for, or zero for all.
+  std::uint32_t kind = 0;
+
+  /// How finely evidence for it is dated.
+  [[nodiscard]] Duration grain() const { return period / 50; }
+  /// Whether all of its traffic counts for that one too.
+  [[nodiscard]] bool counts_for(const Allowance& other) const { return other.kind == 0 || other.kind == kind; }
+  /// Whether traffic that passes this allowance also passes that one.
+  [[nodiscard]] bool covers(const Allowance& other) const;
+  friend bool operator==(const Allowance&, const Allowance&) = default;
+};
+
+/// The recent traffic of one address or prefix, from any ingresses and in any order. Whatever is missing only makes a
+/// proof come later.
+class Evidence {
+ public:
+  /// What is known of a flood that has been proved.
+  struct Flood {
+    /// When the traffic was last over the limit.
+    Time last_over;
+    /// The traffic that led up to that moment.
+    Span lead;
+    /// How long all its traffic took to become known, on average. Some ingresses may hold theirs far longer than
+    /// others.
+    Duration lag{};
+    /// That traffic, in seconds at the limit.
+    double volume = 0;
+  };
+
+  /// Spans are widened to multiples of `grain`, so that those of many ingresses share their memory.
+  void add(const Span& span, Duration grain);
+  void add(const Evidence& other);
+  /// Drops the spans that ended by `time`.
+  void forget(Time time);
+  /// Drops the spans that ended after `time`.
+  void forget_after(Time time);
+  /// Drops the spans that are too old to be of use.
+  void trim(const Allowance& allowance, Time now);
+
+  /// Whether more than the allowance surely passed within one period. It rests on the newest spans.
+  [[nodiscard]] std::optional<Time> proof_since(const Allowance& allowance) const;
+  /// For each unit, the most that surely passed within one period, as a rate. It rests on the newest spans.
+  [[nodiscard]] detect::Rate most_within(Duration period) const;
+  /// Moves the flood on while its traffic keeps up with the limit, or starts one on a proof. False if neither happened.
+  bool follow(const Allowance& allowance, std::optional<Flood>& flood);
+  /// Whether the traffic since the flood's last moment has fallen further behind the limit than chance explains.
+  [[nodiscard]] bool has_calmed(const Flood& flood, const detect::Rate& limit, Time now) const;
+
+  /// The most by which the traffic from any moment until `now` seems to pass the limit, in seconds at the limit.
+  /// Spans are taken to begin `hold` later than they say, as they do if their exporter held nothing back.
+  [[nodiscard]] double excess(const detect::Rate& limit, Time now, Duration hold = {}) const;
+  [[nodiscard]] Load total() const;
+
+ private:
+  /// Calls `stops(begin, length, periods, load)` for ever longer stretches that end with the newest span, until it is
+  /// true. `periods` is the length, rounded up to whole ones.
+  void walk_back(Duration period, const auto& stops) const;
+  /// Where the traffic since `from` was furthest ahead of the limit, if it ever was.
+  [[nodiscard]] std::optional<Flood> crest(const detect::Rate& limit, Time from, Time after) const;
+
+  /// By begin and end.
+  std::map<std::pair<Time, Time>, Load> spans_;
+};
+
+}  // namespace tallycast::act

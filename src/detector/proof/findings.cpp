@@ -1,0 +1,284 @@
+#include "detector/proof/findings.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <map>
+#include <random>
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Address;
+using ingest::Prefix;
+using ingest::Sample;
+using Seconds = std::chrono::duration<double>;
+
+constexpr double kFloodLevel = 0.8;
+constexpr std::size_t kSamplesForVictim = 4;
+constexpr std::size_t kSamplesForField = 3;
+constexpr std::size_t kSamplesForRate = 16;
+constexpr double kLeastShownField = 0.02;
+constexpr double kSurpriseOfVictim = 2;
+constexpr Duration kShortestOnset = std::chrono::milliseconds(20);
+/// Samples that arrive closer together than this may be one batch.
+constexpr Duration kLongestBatch = std::chrono::milliseconds(50);
+constexpr int kFewestBatches = 3;
+constexpr double kLeftByThinning = 0.75;
+constexpr double kNearlyAll = 0.9;
+/// A sample with no time reaches an actor with a longer interval than this.
+constexpr Duration kLongestInterval = std::chrono::minutes(30);
+constexpr std::size_t kMostShown = 16;
+
+struct Seen {
+  Address destination;
+  TrafficKind kind;
+  /// How many seconds' worth of the limit it is.
+  double load = 0;
+};
+
+struct Part {
+  double load = 0;
+  std::size_t samples = 0;
+};
+
+Load load_of(std::span<const Sample> samples) {
+  Load load;
+  for (const Sample& sample : samples) {
+    load += Load::of(sample);
+  }
+  return load;
+}
+
+/// The limit in the one unit in which the samples are further over it.
+detect::Rate tighter_unit(std::span<const Sample> samples, const detect::Rate& limit) {
+  const Load load = load_of(samples);
+  const detect::Rate bits{.bits_per_s = limit.bits_per_s};
+  const detect::Rate packets{.packets_per_s = limit.packets_per_s};
+  return load.seconds_at(bits) > load.seconds_at(packets) ? bits : packets;
+}
+
+std::vector<Seen> weigh(std::span<const Sample> samples, const detect::Rate& limit) {
+  const detect::Rate unit = tighter_unit(samples, limit);
+  std::vector<Seen> seen;
+  for (const Sample& sample : samples) {
+    seen.push_back({sample.destination(), TrafficKind::of(sample.captured()), Load::of(sample).seconds_at(unit)});
+  }
+  return seen;
+}
+
+/// Largest first.
+template <typename Field>
+std::vector<std::pair<Field, Part>> parts_by(std::span<const Seen> seen, Field Seen::* field) {
+  std::map<Field, Part> sums;
+  for (const Seen& one : seen) {
+    sums[one.*field].load += one.load;
+    ++sums[one.*field].samples;
+  }
+  std::vector<std::pair<Field, Part>> parts(sums.begin(), sums.end());
+  std::ranges::stable_sort(parts, std::greater(), [](const auto& part) { return part.second.load; });
+  return parts;
+}
+
+/// Empties a field wherever its value has less than `least` of the load among the packets of that protocol.
+template <typename Field>
+void blur(std::vector<Seen>& seen, Field TrafficKind::* field, double least) {
+  std::map<std::pair<std::optional<std::uint8_t>, Field>, Part> parts;
+  for (const Seen& one : seen) {
+    parts[{one.kind.protocol, one.kind.*field}].load += one.load;
+    ++parts[{one.kind.protocol, one.kind.*field}].samples;
+  }
+  for (Seen& one : seen) {
+    const Part& part = parts[{one.kind.protocol, one.kind.*field}];
+    if (part.load < least || part.samples < kSamplesForField) {
+      (one.kind.*field).reset();
+    }
+  }
+}
+
+std::vector<KindShare> kinds_of(std::span<const Sample> samples, const detect::Rate& limit) {
+  std::vector<Seen> seen = weigh(samples, limit);
+  const double total = load_of(samples).seconds_at(limit);
+  std::ranges::for_each(seen, [](Seen& one) { one.kind.destination_port.reset(); });
+  blur(seen, &TrafficKind::source_port, kLeastShownField * total);
+  blur(seen, &TrafficKind::tcp_flags, kLeastShownField * total);
+  std::vector<KindShare> kinds;
+  for (const auto& [kind, part] : parts_by(seen, &Seen::kind)) {
+    if (kinds.empty() || (part.load >= total * kLeastShownField / 2 && kinds.size() < kMostShown)) {
+      kinds.push_back({kind, part.load / total});
+    }
+  }
+  return kinds;
+}
+
+}  // namespace
+
+void thin(std::vector<Sample>& samples, std::size_t most, const detect::Rate& limit) {
+  if (samples.size() <= most) {
+    return;
+  }
+  static thread_local std::minstd_rand random(std::random_device{}());
+  const auto chance = [] { return std::uniform_real_distribution<>()(random); };
+  const auto weight_of = [unit = limit != detect::Rate{} ? limit : detect::Rate{.packets_per_s = 1}](const Sample& it) {
+    return Load::of(it).seconds_at(unit);
+  };
+  std::ranges::stable_sort(samples, {}, &Sample::time);
+  double step = 0;
+  for (const Sample& sample : samples) {
+    step += weight_of(sample) / (kLeftByThinning * static_cast<double>(most));
+  }
+  auto kept = samples.begin();
+  for (auto next = samples.begin(); next != samples.end(); ++kept) {
+    *kept = *next++;
+    double weight = weight_of(*kept);
+    for (; next != samples.end() && weight < step; ++next) {
+      weight += weight_of(*next);
+      *kept = chance() * weight < weight_of(*next) ? *next : *kept;
+    }
+    if (weight > 0) {
+      kept->packets =
+          static_cast<std::uint64_t>(static_cast<double>(kept->packets) * weight / weight_of(*kept) + chance());
+    }
+  }
+  samples.erase(kept, samples.end());
+}
+
+Duration usual_interval(std::span<const Sample> samples) {
+  std::vector<Duration> lengths;
+  for (const Sample& sample : samples) {
+    if (sample.time - sample.since < kLongestInterval) {
+      lengths.push_back(sample.time - sample.since);
+    }
+  }
+  const auto usual = lengths.begin() + (std::ssize(lengths) - 1) / 2;
+  std::ranges::nth_element(lengths, usual);
+  return lengths.empty() ? Duration::zero() : *usual;
+}
+
+// Kadane's search for the best run. A flood in either unit must be found, whatever came before it in the other.
+std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::Rate& limit) {
+  std::span<const Sample> best;
+  double most = 0;
+  for (const detect::Rate& unit :
+       {detect::Rate{.bits_per_s = limit.bits_per_s}, {.packets_per_s = limit.packets_per_s}}) {
+    double excess = 0;
+    for (std::size_t first = 0, i = 0; i < samples.size(); ++i) {
+      excess -= i == 0 ? 0 : kFloodLevel * Seconds(samples[i].time - samples[i - 1].time).count();
+      first = excess < 0 ? i : first;
+      excess = std::max(excess, 0.0) + Load::of(samples[i]).seconds_at(unit);
+      if (excess > most) {
+        most = excess;
+        best = samples.subspan(first, i + 1 - first);
+      }
+    }
+  }
+  return best;
+}
+
+// The likelihood of a Poisson count, against one at the limit.
+std::span<const Sample> since_onset(std::span<const Sample> samples, const detect::Rate& limit) {
+  const Duration interval = std::max<Duration>(usual_interval(samples), kShortestOnset);
+  std::span<const Sample> best = samples;
+  double most = 0;
+  Load load;
+  for (std::size_t i = samples.size(); i-- > 0;) {
+    const double seen = (load += Load::of(samples[i])).seconds_at(limit);
+    const double allowed = Seconds(samples.back().time - samples[i].time + interval).count();
+    if (const double likelihood = seen * std::log(seen / allowed) - seen + allowed;
+        seen > allowed && likelihood > most) {
+      most = likelihood;
+      best = samples.subspan(i);
+    }
+  }
+  return best;
+}
+
+// The first sample may be dated long before the flood, if its exporter had been silent, so the usual wait stands in.
+Span span_of(std::span<const Sample> flood) {
+  return {flood.front().time - std::max(usual_interval(flood), Duration(1)), flood.back().time, load_of(flood)};
+}
+
+// The first tick only marks the start, because the flood began at some point inside it.
+std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_until) {
+  const auto first = std::ranges::upper_bound(flood, flood.front().time, {}, &Sample::time);
+  const std::span<const Sample> timed(first,
+                                      std::ranges::upper_bound(first, flood.end(), heard_until, {}, &Sample::time));
+  if (timed.size() < kSamplesForRate) {
+    return std::nullopt;
+  }
+  const Time begin = flood.front().time;
+  const Time end = timed.back().time;
+  // A backlog that was read late began before the first tick, so it counts only in a span that holds it.
+  std::vector<Span> spans;
+  std::ranges::transform(timed, std::back_inserter(spans), Span::of);
+  std::ranges::sort(spans, std::greater(), &Span::begin);
+  detect::Rate least;
+  Load load;
+  for (const Span& span : spans) {
+    least = highest(least, (load += span.load).rate_over(end - std::min(begin, span.begin)));
+  }
+  // A few batches do not show how long their traffic took.
+  const auto is_pause = [&](Time one, Time next) { return next - one > (end - begin) / kFewestBatches; };
+  if (end - begin < kLongestBatch || is_pause(begin, timed.front().time) ||
+      std::ranges::adjacent_find(timed, is_pause, &Sample::time) != timed.end()) {
+    return least;
+  }
+  // A batch can hold traffic from before the first arrival, so the lighter half gives the rate.
+  const auto middle = std::ranges::upper_bound(timed, begin + (end - begin) / 2, {}, &Sample::time);
+  const detect::Rate early = load_of({timed.begin(), std::ranges::upper_bound(timed, middle->time, {}, &Sample::time)})
+                                 .rate_over(middle->time - begin);
+  const detect::Rate late =
+      load_of({middle, timed.end()}).rate_over(end - (middle == timed.begin() ? begin : std::prev(middle)->time));
+  return highest(least, early.packets_per_s < late.packets_per_s ? early : late);
+}
+
+Findings describe(std::span<const Sample> flood, const detect::Rate& limit, const std::set<Address>& victims) {
+  const Span span = span_of(flood);
+  const double total = span.load.seconds_at(limit);
+  Findings findings{.kinds = kinds_of(flood, limit)};
+  const auto hosts = parts_by(weigh(flood, limit), &Seen::destination);
+  for (const auto& [address, part] : hosts) {
+    const bool is_over = part.samples >= kSamplesForVictim && part.load > Seconds(span.end - span.begin).count();
+    const bool is_named =
+        victims.empty() ? is_over || part.load >= hosts[0].second.load / 2 : victims.contains(address);
+    if (findings.victims.size() < kMostShown && is_named) {
+      findings.victims.push_back({address, part.load / total});
+    }
+  }
+  return findings;
+}
+
+bool has_victim(std::span<const Sample> flood, const detect::Rate& limit, Time known) {
+  const Address busiest = parts_by(weigh(flood, limit), &Seen::destination).front().first;
+  std::vector<Sample> own;
+  std::ranges::copy_if(flood, std::back_inserter(own), [&](const Sample& one) { return one.destination() == busiest; });
+  const Span span = span_of(flood_in(own, limit));
+  return span.load.surprise(limit, std::max(flood.back().time, known) - span.begin) > kSurpriseOfVictim;
+}
+
+// It must hold the address in the middle of the traffic.
+Prefix narrowest(std::span<const Sample> flood, const detect::Rate& limit) {
+  const Span span = span_of(flood);
+  std::vector<Seen> seen = weigh(flood, limit);
+  const auto load_in = [&](const Prefix& prefix) {
+    double load = 0;
+    for (const Seen& one : seen) {
+      load += prefix.contains(one.destination) ? one.load : 0;
+    }
+    return load;
+  };
+  std::ranges::sort(seen, {}, &Seen::destination);
+  const double total = load_in(Prefix(seen.front().destination, 0));
+  auto middle = seen.begin();
+  for (double load = middle->load; load < total / 2;) {
+    load += (++middle)->load;
+  }
+  const double enough = std::clamp(Seconds(span.end - span.begin).count(), kNearlyAll * total, total);
+  Prefix prefix(middle->destination, middle->destination.width());
+  while (prefix.length() > 0 && load_in(prefix) < enough) {
+    prefix = Prefix(middle->destination, prefix.length() - 1);
+  }
+  return prefix;
+}
+
+}  // namespace tallycast::act

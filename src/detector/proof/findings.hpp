@@ -1,0 +1,61 @@
+// Describes a flood from sampled packets: who is attacked, how hard, and with what. It has no I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "detector/policy/traffic_kind.hpp"
+#include "detector/prefixes/prefix.hpp"
+#include "detector/proof/evidence.hpp"
+
+namespace tallycast::act {
+
+struct Victim {
+  ingest::Address address;
+  /// Of the prefix's traffic, in bits or packets, whichever is further over its limit.
+  double share = 0;
+};
+
+struct KindShare {
+  TrafficKind kind;
+  double share = 0;
+};
+
+/// For people to read. No ban rests on it.
+struct Findings {
+  /// Both are largest first.
+  std::vector<Victim> victims;
+  std::vector<KindShare> kinds;
+};
+
+/// If there are more than `most`, merges light samples with their neighbours in time, so that one of each run stands
+/// for all of it.
+void thin(std::vector<ingest::Sample>& samples, std::size_t most, const detect::Rate& limit);
+/// The median length of the intervals of the samples that have one.
+Duration usual_interval(std::span<const ingest::Sample> samples);
+
+/// `samples` are in order of time. Returns those of the stretch in which they most exceed 0.8 of the limit.
+std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples, const detect::Rate& limit);
+
+/// Returns those from the moment at which a flood that still goes on most likely began.
+std::span<const ingest::Sample> since_onset(std::span<const ingest::Sample> samples, const detect::Rate& limit);
+
+// The rest take a flood's samples, which are in order of time and not empty.
+
+/// The flood's traffic, and about when it passed.
+Span span_of(std::span<const ingest::Sample> flood);
+/// An estimate by the samples' arrivals, and at least the rate over a span that holds their intervals. Leaves out what
+/// came after `heard_until`, since some ingress's share of that is missing. Empty if too little is left.
+std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time heard_until);
+/// Where no `victims` are known, it names the busiest addresses.
+Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit,
+                  const std::set<ingest::Address>& victims = {});
+/// Whether the busiest address, from the start of its own flood until `known`, is over the limit by itself.
+bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
+/// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
+ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
+
+}  // namespace tallycast::act

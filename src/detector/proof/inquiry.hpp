@@ -1,0 +1,215 @@
+// Decides from one attack's evidence whom to ban, and keeps a record of each victim. It has no I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "detector/alerts/alert.hpp"
+#include "detector/proof/evidence.hpp"
+#include "detector/proof/filter_choice.hpp"
+#include "detector/proof/flood_record.hpp"
+
+namespace tallycast::act {
+
+/// What one ingress has seen of a tracked prefix since it was last asked.
+struct Testimony {
+  struct Share {
+    /// Empty for the sum of the addresses that were too light to list.
+    std::optional<ingest::Address> address;
+    Span span;
+  };
+  /// Together they are all the traffic that it sampled, and none of it is in another testimony.
+  std::vector<Share> shares;
+  /// Some packets, which stand for that same traffic.
+  std::vector<ingest::Sample> samples;
+  /// The largest stride of its sampler meanwhile.
+  std::uint32_t stride = 1;
+  /// The shares lack traffic that the meters may have: it was asked too late, or the time or source is in doubt.
+  bool has_gap = false;
+  /// The meters have bytes that only their senders state.
+  bool has_claims = false;
+  std::uint16_t ingress = 0;
+};
+
+/// What the rules say about one tracked prefix.
+struct Terms {
+  Allowance allowance;
+  /// The rule's window.
+  Duration window{};
+  bool may_ban = false;
+  bool may_ban_prefix = false;
+  /// The prefix's counts may have traffic to allowed addresses, which is no evidence.
+  bool has_allowed_part = false;
+  bool flowspec = false;
+  Duration hold{};
+  /// For a group's sum: its proof calls for a diversion.
+  bool may_divert = false;
+};
+
+/// Stands for the prefix in the conviction of a group's sum.
+inline constexpr ingest::Prefix kWholeSum;
+
+/// An address, or a prefix, whose own traffic has been proved to pass the allowance.
+struct Conviction {
+  ingest::Prefix prefix;
+  /// Empty for a blackhole.
+  std::vector<TrafficKind> filters;
+  detect::Rate rate;
+  Allowance passed;
+  /// The most that surely passed within one of its periods.
+  detect::Rate proved;
+  /// The start of the newest stretch of traffic that proves it by itself.
+  Time proved_from;
+  Time last_over;
+  /// The flood may still go on.
+  bool lasting = true;
+  /// Of its own flood.
+  std::shared_ptr<const Findings> findings;
+};
+
+class Inquiry {
+ public:
+  /// `alert` is the first of the attack on `tracked`, which is empty for a group's sum.
+  Inquiry(const std::optional<ingest::Prefix>& tracked, const Terms& terms, const detect::Alert& alert);
+
+  [[nodiscard]] const std::optional<ingest::Prefix>& tracked() const { return tracked_; }
+  [[nodiscard]] const Terms& terms() const { return terms_; }
+  /// Under a larger allowance, or once it may have filters, each flood must be proved anew.
+  void set_terms(const Terms& terms);
+  /// Whether counts that came with no packets could lead to a ban.
+  [[nodiscard]] bool wants_counts() const;
+
+  void hear(const Testimony& testimony);
+  /// What the meters have counted for the prefix. The spans may overlap, but not their traffic.
+  void count(const Span& sum);
+  /// The detector saw the prefix over its limit at this time.
+  void flagged(Time time);
+
+  /// What a look at the ingresses came to.
+  struct Look {
+    Time now;
+    /// Every ingress that may have packets has given those from before this time.
+    Time heard_until;
+    /// The most samples to keep. The number of addresses to follow is in proportion.
+    std::size_t room = 0;
+  };
+  /// Returns the floods that go on, and once more each that has ended.
+  std::vector<Conviction> judge(const Look& look);
+  /// Renews the findings, which are of the whole attack so far. Returns the packets that they rest on, if any.
+  std::span<const ingest::Sample> examine();
+  /// Drops what is too old, or too much. Call it at the end of each look.
+  void make_room(const Look& look);
+
+  [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
+  /// A record that is over stays until make_room().
+  [[nodiscard]] const std::map<ingest::Address, VictimRecord>& records() const { return records_; }
+  /// Traffic over the limit beside the floods that have records.
+  struct OtherFlood {
+    Findings findings;
+    /// Empty if it came with no packets.
+    std::optional<detect::Rate> rate;
+  };
+  /// As of the last examine(), and only once there has been a record.
+  [[nodiscard]] const std::optional<OtherFlood>& other_flood() const { return other_flood_; }
+  /// As of the last examine(): in both units, nearly all of the traffic was to addresses that have records.
+  [[nodiscard]] bool has_only_victims() const { return has_only_victims_; }
+  /// The samples' intervals are longer than the rule's window, so the meters understate the rate.
+  [[nodiscard]] bool has_held_samples() const { return hold_ > terms_.window; }
+  /// An address is well on its way to a proof, so the next look should come soon.
+  [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
+  /// Whether the address has a flood that is proved.
+  [[nodiscard]] bool is_victim(const ingest::Address& address) const;
+  /// As of the last judge(): traffic that could lead to a ban keeps up with the limit.
+  [[nodiscard]] bool has_suspect() const { return has_suspect_; }
+  /// As of the last judge(): nothing is lasting, and the prefix as a whole is under its limit.
+  [[nodiscard]] bool is_calm() const { return is_calm_; }
+  [[nodiscard]] Time last_over() const { return whole_.flood->last_over; }
+
+ private:
+  struct Suspect {
+    Evidence evidence;
+    std::optional<Evidence::Flood> flood;
+    std::optional<Conviction> conviction;
+    /// The traffic that has moved its flood on, and the choice of its filters if it may have any.
+    Evidence proof;
+    std::optional<FilterChoice> choice;
+    /// Of the traffic that may yet turn out to be part of a flood.
+    detect::IngressLoads carriers;
+  };
+
+  void judge_address(const ingest::Address& address, Suspect& suspect);
+  /// For an address whose flood has just moved on.
+  void renew_record(const ingest::Address& address, Suspect& suspect, std::span<const ingest::Sample> packets);
+  void describe_victims(Time now);
+  void extend_trace(Time now);
+  void judge_spread(Time now);
+  void judge_counts();
+  void judge_sum(Time known, std::vector<Conviction>& convictions);
+  /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
+  void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets);
+  void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const;
+  void keep_some(std::span<const ingest::Sample> dropped);
+  [[nodiscard]] Duration grain() const { return terms_.allowance.grain(); }
+
+  std::optional<ingest::Prefix> tracked_;
+  Terms terms_;
+  Time started_;
+  Time looked_;
+  Time heard_until_;
+  /// The usual length of a sample's interval.
+  Duration hold_{};
+
+  Suspect whole_;
+  std::map<ingest::Address, Suspect> addresses_;
+  /// Its evidence is what no address of `addresses_` has, and its flood is the one that is spread over many.
+  Suspect spread_;
+  Time spread_judged_until_;
+  /// All the traffic of a sum that may divert. Unlike `whole_`, it has a flood only once that is proved.
+  Suspect sum_;
+  /// The traffic by the meters, which also have what was published with no packets.
+  Suspect counts_;
+  /// Sums whose packets may be yet to come.
+  std::vector<Span> sums_;
+  /// A flood that is reported seldom is not over before its next report is due.
+  Time next_sum_due_;
+  /// A testimony has had a gap since the last judge(), and sums that began before this time may hold its traffic.
+  bool has_gap_ = false;
+  Time gap_until_;
+  /// The same for claimed bytes. Of such sums, only the packets count.
+  bool has_claims_ = false;
+  Time claims_until_;
+  /// These three tell whether packets account for the counts.
+  Load counted_;
+  Load sampled_;
+  std::uint32_t stride_ = 1;
+
+  /// The newest, in order of time after a judge().
+  std::vector<ingest::Sample> samples_;
+  /// A few of those that had to make room. They show how far a flood that sweeps a prefix has gone.
+  std::deque<ingest::Sample> older_samples_;
+  /// Of all the prefix's traffic while it was over the limit.
+  Trace trace_;
+  std::optional<Time> first_found_;
+  /// The start of the trace is no longer chosen anew.
+  bool is_settled_ = false;
+  std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
+  std::map<ingest::Address, VictimRecord> records_;
+  /// The addresses in the trace that have or had a record.
+  std::set<ingest::Address> victims_;
+  bool had_record_ = false;
+  bool had_wide_conviction_ = false;
+  std::optional<OtherFlood> other_flood_;
+  bool has_only_victims_ = false;
+  bool in_a_hurry_ = false;
+  bool has_suspect_ = false;
+  bool is_calm_ = false;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,86 @@
+#include "detector/proof/verdict.hpp"
+
+#include <fmt/format.h>
+
+#include "detector/policy/prefix_search.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Prefix;
+
+std::optional<std::string> why_unusable(const Handling& handling, ingest::Family family, const ExabgpConfig& exabgp) {
+  const Response* const response = exabgp.response(handling.response);
+  if (response == nullptr) {
+    return fmt::format("the rules have no [[response]] named '{}'", handling.response);
+  }
+  if (response->diverts != handling.diverts) {
+    return fmt::format("the response '{}' now {} traffic", handling.response, response->diverts ? "diverts" : "drops");
+  }
+  if (response->next_hops.at(raw(family)).empty()) {
+    return fmt::format("the response '{}' has no next hop in its family", handling.response);
+  }
+  return std::nullopt;
+}
+
+// An allowed address loses nothing when it is diverted with its neighbours.
+std::optional<std::string> why_not_diverted(const Prefix& prefix, const Policy& policy) {
+  if (const unsigned shortest = kShortestRoutes.at(raw(prefix.family())); prefix.length() < shortest) {
+    return fmt::format("it is wider than /{}", shortest);
+  }
+  if (const Prefix* const allowed = longest_around(policy.allow, prefix)) {
+    return fmt::format("it lies in {} on the allow list", allowed->to_string());
+  }
+  return policy.only_flags(prefix) ? std::optional("its group has alert_only") : std::nullopt;
+}
+
+std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp) {
+  const unsigned shortest = prefix.family() == ingest::Family::kIpv4 ? exabgp.shortest_v4 : exabgp.shortest_v6;
+  if (prefix.length() < shortest) {
+    return fmt::format("it is wider than /{}", shortest);
+  }
+  for (const Prefix* allowed : {longest_around(policy.allow, prefix), first_within(policy.allow, prefix)}) {
+    if (allowed != nullptr) {
+      return fmt::format("it overlaps {} on the allow list", allowed->to_string());
+    }
+  }
+  const Groups& groups = policy.groups;
+  for (const auto* member : {longest_around(groups.index(Group::Setting::kAlertOnly), prefix),
+                             first_within(groups.index(Group::Setting::kAlertOnlyOn), prefix)}) {
+    if (member != nullptr && *groups[member->second].alert_only) {
+      return fmt::format("it overlaps {} of the group '{}', which has alert_only", member->first.to_string(),
+                         groups[member->second].name);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+                                         const Handling& handling) {
+  if (policy.bannable && longest_around(*policy.bannable, prefix) == nullptr) {
+    return "no prefix in bannable holds it";
+  }
+  if (std::optional<std::string> cause = why_unusable(handling, prefix.family(), exabgp)) {
+    return cause;
+  }
+  return handling.diverts ? why_not_diverted(prefix, policy) : why_not_dropped(prefix, policy, exabgp);
+}
+
+std::optional<std::string> why_never_banned(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
+                                            const ingest::PrefixTable& table, const Handling& handling) {
+  if (!table.longest_match(prefix.address()) && table.keys_within(prefix).empty()) {
+    return "it is in no tracked prefix";
+  }
+  if (std::optional<std::string> cause = why_forbidden(prefix, policy, exabgp, handling)) {
+    return cause;
+  }
+  if (const auto around = tracked_around(prefix, table);
+      (!around || around->length() == 0) && !is_filled(prefix, table)) {
+    return around ? "only the default route holds some of it" : "it has addresses that are in no tracked prefix";
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,379 @@
+#include "protocol/exact/ledger/ledger.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/base/early_room.hpp"
+#include "protocol/base/prefetch.hpp"
+#include "protocol/base/timers.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr unsigned kAttemptsBeforeBackoff = 8;
+
+Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
+
+}  // namespace
+
+Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics,
+               Outlet* to_outlet)
+    : streams(context.cluster.tuning.counters_start, context.cluster.replicas.size()),
+      retained(retain_bytes, context.metrics),
+      outlet(to_outlet),
+      context_(&context),
+      listener_(&listener),
+      topics_(std::move(topics)),
+      usual_room_(early_room(retain_bytes)),
+      most_held_bytes_(usual_room_),
+      heard_(context.cluster.replicas.size(), kLongAgo),
+      holding_until_(kMaxReplicas, kLongAgo) {
+  for (const VariableSpec& variable : context.layout.variables()) {
+    if (outlet == nullptr) {
+      totals.emplace_back(variable.keys, context.random());
+    }
+  }
+  if (partial()) {
+    const Layout& layout = context.layout;
+    topics_.resize(layout.all_topics());
+    for (Topic topic{}; raw(topic) < layout.topics(); topic = Topic{raw(topic) + 1}) {
+      if (topics_[raw(topic)]) {
+        topics_[raw(layout.catch_all(layout.variable_of(topic)))] = true;
+      }
+    }
+  }
+}
+
+void Ledger::anticipate(Bytes train, std::size_t segment) const {
+  if (train.size() > segment) {
+    std::ranges::for_each(totals, &Totals::anticipate);
+  }
+  for (std::size_t at = 0; at + kHeaderBytes <= train.size(); at += segment) {
+    const std::size_t publisher = std::min<std::size_t>(index_of(Frame(train.subspan(at)).sender()), heard_.size() - 1);
+    streams.prefetch(publisher);
+    __builtin_prefetch(&heard_[publisher], 1);
+  }
+}
+
+void Ledger::accept(const Update& update, Time now, Duration late) {
+  const UpdateHeader& header = update.header;
+  if (!well_formed(update)) {
+    ++context_->metrics.dropped_malformed;
+    return;
+  }
+  Stream& stream = streams.open(header.id);
+  if (header.id.number <= stream.through) {
+    ++context_->metrics.dropped_duplicate;
+    return;
+  }
+  stream.clock.observe(end_of(header) + late, now);
+  if (has_turn(stream, update, now)) {
+    apply(stream, update, now);
+    drain(stream, now);
+  } else {
+    hold(stream, header.id.number, update.frame.bytes(), now);
+  }
+}
+
+void Ledger::accept(const Manifest& manifest, Time now, Time when) {
+  if (!Streams::valid(manifest.first)) {
+    ++context_->metrics.dropped_malformed;
+    return;
+  }
+  Stream& stream = streams.open(manifest.first);
+  // One that has waited on its way to the switch has a new stamp, so its publisher's clock must date it too.
+  const Time end{std::chrono::microseconds(manifest.end_us)};
+  stream.clock.observe(end, now);
+  stream.clock_is_settled = stream.clock_is_settled || (when != kLongAgo && stream.first_samples.are_over(when));
+  if (!stream.clock_is_settled) {
+    glimpse(stream.publisher, when);
+  }
+  when = stream.clock_is_settled ? std::min(when, stream.clock.local(end)) : kLongAgo;
+  if (Word& word = announced_[stream.publisher]; when >= word.when && !streams.is_overtaken(stream)) {
+    word = {when, manifest.holding};
+  }
+  std::uint64_t number = manifest.first.number;
+  for (const Topic topic : manifest.topics) {
+    // A life's first update is always fetched, because it names what must be applied before it.
+    if (number > std::max(stream.through, streams.start() + 1) && raw(topic) < context_->layout.all_topics() &&
+        !subscribed(topic)) {
+      hold(stream, number, {}, now);
+    }
+    ++number;
+  }
+  drain(stream, now);
+}
+
+void Ledger::hear(std::uint16_t publisher, Time when) {
+  if (publisher < kMaxReplicas) {
+    heard_.resize(std::max(heard_.size(), std::size_t{publisher} + 1), kLongAgo);
+    heard_[publisher] = std::max(heard_[publisher], when);
+  }
+}
+
+void Ledger::forget_word(const Stream& stream) {
+  if (stream.publisher < heard_.size() && !streams.is_overtaken(stream)) {
+    heard_[stream.publisher] = kLongAgo;
+  }
+}
+
+void Ledger::set_holding(const Stream& stream, bool holding, Time now) {
+  if ((holding || now < any_holding_until_) && !streams.is_overtaken(stream)) {
+    // The word that ends the holding must show a life of its own. It may be older than the one that began it.
+    if (!holding && now < holding_until_[stream.publisher]) {
+      forget_word(stream);
+    }
+    holding_until_[stream.publisher] = holding ? now + timers::kSilent : kLongAgo;
+    any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);
+  }
+}
+
+void Ledger::pass_over(Stream& stream, Time now) {
+  streams.advance(stream, stream.through + 1);
+  sum(stream, now);
+  if (!streams.is_overtaken(stream)) {
+    const Word& word = announced_[stream.publisher];
+    set_holding(stream, word.holding, now);
+    hear(stream.publisher, word.when);
+  }
+}
+
+std::vector<std::uint16_t> Ledger::holding(Time now) const {
+  std::vector<std::uint16_t> holders;
+  for (std::uint16_t publisher = 0; now < any_holding_until_ && publisher < kMaxReplicas; ++publisher) {
+    if (now < holding_until_[publisher]) {
+      holders.push_back(publisher);
+    }
+  }
+  return holders;
+}
+
+bool Ledger::has_turn(const Stream& stream, const Update& update, Time now) {
+  const UpdateHeader& header = update.header;
+  if (header.id.number != stream.through + 1) {
+    return false;
+  }
+  if (!header.has_predecessor() || !Streams::valid(header.predecessor)) {
+    return true;
+  }
+  Stream& predecessor = streams.open(header.predecessor);
+  want(predecessor, header.predecessor.number, std::nullopt, now);
+  return predecessor.through >= header.predecessor.number;
+}
+
+void Ledger::merge(Stream& stream, Bytes body, Time now) {
+  if (outlet != nullptr) {
+    outlet->add(body, retained);
+    ++context_->metrics.updates_applied;
+    return;
+  }
+  // The ring is written past the cache.
+  prefetch_all(body);
+  const Update update = Update::open(body).value();
+  const Topic topic = update.frame.topic();
+  if (!subscribed(topic)) {
+    return;
+  }
+  const std::uint32_t variable = layout().variable_of(topic);
+  std::function<bool(Key)> wanted;
+  if (partial() && layout().is_catch_all(topic)) {
+    wanted = [this, variable](Key key) { return subscribed(layout().topic_of(variable, key)); };
+  }
+  const std::optional<std::uint32_t> entries = totals[variable].merge(update.block, layout().keys_of(topic), wanted);
+  // Every node takes a signed but malformed block as empty, so they still agree.
+  context_->metrics.dropped_malformed += entries ? 0 : 1;
+  ++context_->metrics.updates_applied;
+  context_->metrics.entries_applied += entries.value_or(0);
+  listener_->on_summed(stream, update, entries.value_or(0), now);
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): each step goes to an earlier life of one publisher.
+void Ledger::sum(Stream& stream, Time now) {
+  const std::uint64_t end = std::min(stream.through, std::max(stream.saved, stream.released));
+  if (end <= stream.summed) {
+    return;
+  }
+  Retained::Found bodies = retained.find(stream, stream.summed + 1, end, std::move(bodies_));
+  for (const auto& [number, body] : bodies) {
+    if (number == streams.start() + 1) {
+      // An image may have brought this one, and left the end of the earlier life unsummed.
+      const UpdateHeader header = Update::open(body).value().header;
+      if (Stream* const earlier = header.has_predecessor() ? streams.find(header.predecessor) : nullptr;
+          earlier != nullptr && earlier->publisher == stream.publisher && earlier->life < stream.life) {
+        note_saved(*earlier, header.predecessor.number);
+        sum(*earlier, now);
+      }
+    }
+    streams.sum(stream, number);
+    merge(stream, body, now);
+  }
+  bodies_ = std::move(bodies);
+  // A partial subscriber has no bodies of what it has passed over.
+  streams.sum(stream, end);
+  retained.release(stream, stream.released);
+}
+
+void Ledger::apply(Stream& stream, const Update& update, Time now) {
+  const UpdateHeader& header = update.header;
+  retained.keep(stream, header.id.number, update.frame);
+  streams.advance(stream, header.id.number);
+  stream.advanced_at = now;
+  set_holding(stream, header.holding(), now);
+  note_saved(stream, header.id.number - std::min<std::uint64_t>(header.unsaved, header.id.number));
+  // Two witnesses had the end of the earlier life on disk before this one was registered.
+  if (Stream* const earlier = header.has_predecessor() ? streams.find(header.predecessor) : nullptr) {
+    note_saved(*earlier, header.predecessor.number);
+    sum(*earlier, now);
+  }
+  listener_->on_applied(stream, update, now);
+  sum(stream, now);
+}
+
+void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
+  Metrics& metrics = context_->metrics;
+  want(stream, number, std::nullopt, now);
+  while (keeps_newest && held_bytes_ + frame.size() > most_held_bytes_ && stream.has_early &&
+         stream.early.begin()->first < number) {
+    drop_early(stream, stream.early.begin()->first);
+  }
+  if (!keeps_newest && number > stream.promised) {
+    displace_later(stream, number, frame.size());
+  }
+  if (held_bytes_ + frame.size() > most_held_bytes_) {
+    ++metrics.dropped_early;
+    return;
+  }
+  const auto [held, is_new] = stream.early.try_emplace(number);
+  held_bytes_ += is_new ? kEarlyOverhead : 0;
+  stream.has_early = true;
+  if (held->second.empty()) {
+    held->second.assign(frame.begin(), frame.end());
+    held_bytes_ += frame.size();
+  } else if (!frame.empty()) {
+    ++metrics.dropped_duplicate;
+  }
+  metrics.held_bytes = held_bytes_;
+}
+
+/// With no room for the updates that are next in turn, a repair whose answers are reordered would bring one or two.
+void Ledger::displace_later(Stream& stream, std::uint64_t number, std::size_t bytes) {
+  while (held_bytes_ + bytes > most_held_bytes_ && stream.has_early && stream.early.rbegin()->first > number &&
+         !stream.early.contains(number)) {
+    context_->metrics.held_bytes = held_bytes_ -= stream.early.rbegin()->second.size() + kEarlyOverhead;
+    ++context_->metrics.dropped_early;
+    stream.early.erase(std::prev(stream.early.end()));
+    stream.has_early = !stream.early.empty();
+  }
+}
+
+bool Ledger::drain_one(Stream& stream, Time now) {
+  const auto first = stream.early.begin();
+  const auto& [number, body] = *first;
+  if (number > stream.through + 1) {
+    return false;
+  }
+  if (number == stream.through + 1) {
+    if (const std::optional<Update> update = Update::open(body)) {
+      if (!has_turn(stream, *update, now)) {
+        return false;
+      }
+      apply(stream, *update, now);
+    } else if (number <= stream.released) {
+      pass_over(stream, now);
+    } else {
+      return false;
+    }
+  }
+  context_->metrics.held_bytes = held_bytes_ -= body.size() + kEarlyOverhead;
+  stream.early.erase(first);
+  stream.has_early = !stream.early.empty();
+  return true;
+}
+
+void Ledger::drain(Stream& stream, Time now) {
+  while (stream.has_early && drain_one(stream, now)) {
+  }
+  if (stream.newest) {
+    return;
+  }
+  // A later life may have been waiting for this one. Draining can open more lives, hence the copy.
+  for (Stream* const later : std::vector(streams.lives_of(stream.publisher))) {
+    while (later->has_early && drain_one(*later, now)) {
+    }
+  }
+}
+
+void Ledger::drain_all(Time now) {
+  for (Stream& stream : streams.all()) {
+    sum(stream, now);
+  }
+  // Every stream that holds anything is lagging. Draining can add to the list, hence the copy.
+  for (Stream* const stream : std::vector(lagging)) {
+    drain(*stream, now);
+  }
+}
+
+void Ledger::retire_lives() {
+  streams.retire([role = role_of(context_->self)](const Stream& stream) {
+    const std::uint64_t end = stream.through;
+    return stream.released >= end && stream.summed >= end && stream.disks.of_any() <= end &&
+           (role != Role::kWitness || stream.on_disk >= end);
+  });
+}
+
+void Ledger::want(Stream& stream, std::uint64_t number, std::optional<NodeId> source, Time now) {
+  if (number <= stream.through) {
+    return;
+  }
+  stream.wanted = std::max(stream.wanted, number);
+  if (!stream.lagging) {
+    stream.lagging = true;
+    stream.repair = {.since = now, .seen_through = stream.through};
+    lagging.push_back(&stream);
+  }
+  if (source) {
+    stream.repair.source = source;
+    // A hole that nobody can fill drives the back-off up, and must not delay what this node does have.
+    if (stream.repair.attempts > kAttemptsBeforeBackoff) {
+      stream.repair.attempts = 0;
+      stream.repair.due = now;
+    }
+  }
+}
+
+void Ledger::note_saved(Stream& stream, std::uint64_t number) {
+  stream.saved = std::max(stream.saved, number);
+  if (role_of(context_->self) != Role::kWitness) {
+    retained.release(stream, number);
+  }
+}
+
+void Ledger::save(Stream& stream, std::uint64_t number, Time now) {
+  if (number <= stream.saved) {
+    return;
+  }
+  note_saved(stream, number);
+  sum(stream, now);
+  if (stream.has_early) {
+    drain(stream, now);
+  }
+}
+
+void Ledger::make_room(std::size_t bytes) {
+  most_held_bytes_ = std::max(bytes, is_clogged() ? most_held_bytes_ : usual_room_);
+}
+
+void Ledger::drop_early(Stream& stream, std::uint64_t number) {
+  for (; !stream.early.empty() && stream.early.begin()->first <= number; stream.early.erase(stream.early.begin())) {
+    context_->metrics.held_bytes = held_bytes_ -= stream.early.begin()->second.size() + kEarlyOverhead;
+    ++context_->metrics.dropped_early;
+  }
+  stream.has_early = !stream.early.empty();
+}
+
+void Ledger::give_up(Stream& stream) {
+  drop_early(stream, UINT64_MAX);
+  stream.wanted = stream.through;
+}
+
+}  // namespace tallycast

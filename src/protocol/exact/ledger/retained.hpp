@@ -1,0 +1,95 @@
+// The bodies of applied updates, kept for other nodes' repairs.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "protocol/base/metrics.hpp"
+#include "protocol/base/pages.hpp"
+#include "protocol/exact/ledger/streams.hpp"
+#include "protocol/machine/frames.hpp"
+
+namespace tallycast {
+
+/// A fixed ring of recent frames. One that is overwritten before its stream has summed and released it moves to the
+/// heap, so an update that may exist nowhere else is never lost. The publishers' windows bound those.
+class Retained {
+ public:
+  /// A number and its frame, valid until the next change.
+  using Found = std::vector<std::pair<std::uint64_t, Bytes>>;
+
+  Retained(std::size_t bytes, Metrics& metrics);
+
+  void keep(Stream& stream, std::uint64_t number, Frame frame);
+  void pin(Stream& stream, std::uint64_t number, Bytes frame);
+  /// The stream's bodies up to `number` are safe elsewhere.
+  void release(Stream& stream, std::uint64_t number) {
+    stream.released = std::max(stream.released, number);
+    if (stream.has_pinned && !keeps_all_) {
+      unpin(stream);
+    }
+  }
+
+  /// Of the bodies on the heap.
+  [[nodiscard]] std::size_t pinned_bytes() const { return pinned_bytes_; }
+
+  /// While this is on, released bodies are kept too. Turning it off drops them.
+  void keep_all(bool on, Streams& streams);
+
+  /// What is here of the numbers from `first` to `last`, in order. `found` gives only its memory.
+  [[nodiscard]] Found find(const Stream& stream, std::uint64_t first, std::uint64_t last, Found found = {}) const;
+  /// What is here of a range of stamps, among the most recent frames, oldest first.
+  [[nodiscard]] std::vector<Bytes> find(Topic topic, const RangeRequest& range) const;
+
+  /// The frame that was kept last.
+  [[nodiscard]] Bytes newest() const { return bytes_of(slot(next_ - 1)); }
+  /// Starts fetching into the cache where find() will begin.
+  void anticipate(const Stream& stream) const { __builtin_prefetch(&slot(stream.last_kept)); }
+  /// Adds a frame that is here to a list for another thread. Only one that is about to go is copied.
+  void lend(Bytes frame, Frames& to) const;
+
+ private:
+  /// A frame lies in the part of the ring in which it starts, so each has room beyond its share.
+  using Part = Pages<std::uint8_t>;
+  static constexpr std::size_t kOverhang = 65'536;
+  static constexpr std::size_t kPartBytes = (std::size_t{4} << 20U) - kOverhang;
+
+  struct Slot {
+    Stream* stream;
+    std::uint64_t number;
+    /// The slot of the stream's previous frame.
+    std::uint64_t previous;
+    /// Counts up through every lap of the ring.
+    std::uint64_t position;
+    std::uint32_t low_sequence;
+    std::uint32_t size;
+  };
+
+  [[nodiscard]] Slot& slot(std::uint64_t index) const { return slots_[index & (slots_.size() - 1)]; }
+  [[nodiscard]] Bytes bytes_of(const Slot& kept) const {
+    const std::size_t at = kept.position % bytes_;
+    return parts_[at / kPartBytes]->all().subspan(at % kPartBytes, kept.size);
+  }
+  [[nodiscard]] bool has_room(std::size_t bytes, std::size_t slots) const;
+  void enter(std::size_t part);
+  void drop_oldest();
+  void unpin(Stream& stream);
+
+  Metrics* metrics_;
+  std::size_t bytes_;
+  std::vector<std::shared_ptr<Part>> parts_;
+  /// The part that is being filled, and how much of it is.
+  std::size_t part_ = 0;
+  std::size_t filled_ = 0;
+  Pages<Slot> slots_;
+  /// Slots count from 1, so that 0 means none.
+  std::uint64_t oldest_ = 1;
+  std::uint64_t next_ = 1;
+  std::uint64_t position_ = 0;
+  std::size_t pinned_bytes_ = 0;
+  bool keeps_all_ = false;
+};
+
+}  // namespace tallycast

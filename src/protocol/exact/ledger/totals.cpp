@@ -1,0 +1,194 @@
+#include "protocol/exact/ledger/totals.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/wire/small_counts.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::size_t kMostBatch = std::size_t{1} << 20U;
+/// About a tenth of a millisecond.
+constexpr std::size_t kEntriesPerWork = 32'768;
+constexpr std::size_t kLookAhead = 384;
+static_assert(kLookAhead <= EntryQueue::kSlack);
+constexpr std::size_t kMostFollowed = 512;
+/// A push must not overwrite what has yet to be added.
+constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
+
+void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
+  const std::size_t size = std::exchange(entries.size, 0);
+  entries.sum = {};
+  for (std::size_t index = 0; index < size; ++index) {
+    if (const Entry entry = entries[index]; wanted(entry.key)) {
+      entries.keys[entries.size] = raw(entry.key);
+      entries.counts[entries.size] = entries.counts[index];
+      entries.large[entries.size++] = entry.counts;
+      entries.sum += entry.counts;
+    }
+  }
+}
+
+}  // namespace
+
+Totals::Totals(std::uint32_t keys, std::uint64_t random)
+    : residuals_(keys, Touch::kNow),
+      bases_(keys, Touch::kNow),
+      batch_(std::clamp<std::size_t>(keys / 2, 1, kMostBatch)),
+      queue_(batch_ + (batch_ / 4) + (2 * kPushRoom)),
+      batch_due_(random % batch_),
+      sampler_(keys) {}
+
+std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted) {
+  if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
+    add_queued(queue_.capacity());
+  }
+  queue_.make_room(decoded_);
+  const bool valid = decode_block(block, keys, decoded_);
+  if (!valid) {
+    decode_block({}, keys, decoded_);
+  }
+  if (wanted) [[unlikely]] {
+    keep_only(decoded_, wanted);
+  }
+  sampler_.take(decoded_);
+  if (decoded_.any_large) {
+    add_large();
+  }
+  queue_.push(decoded_);
+  pristine_ = false;
+  return valid ? std::optional(static_cast<std::uint32_t>(decoded_.size)) : std::nullopt;
+}
+
+void Totals::add_large() {
+  // A base is seldom in the cache, so all are asked for before any is used.
+  std::array<std::uint16_t, kMaxBlockEntries + 1> indexes;
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < decoded_.size; ++index) {
+    indexes[count] = static_cast<std::uint16_t>(index);
+    count += decoded_.counts[index] == small::kTooLarge ? 1 : 0;
+  }
+  for (const std::uint16_t index : std::span(indexes).first(count)) {
+    __builtin_prefetch(&bases_[decoded_.keys[index]], 1, 2);
+  }
+  for (const std::uint16_t index : std::span(indexes).first(count)) {
+    add_to_base(decoded_.keys[index], decoded_.large[index]);
+  }
+}
+
+bool Totals::work() {
+  if (queue_.end() > batch_due_) {
+    add_queued(kEntriesPerWork);
+  }
+  return queue_.end() > batch_due_;
+}
+
+void Totals::add_queued(std::size_t most) const {
+  std::uint32_t* const residuals = residuals_.all().data();
+  std::pair<std::uint32_t, std::uint32_t> spill;
+  for (const std::uint64_t end = std::min(queue_.end(), added_ + most); added_ < end;) {
+    const auto [keys, counts, size] = queue_.slice(added_, std::min<std::uint64_t>(end - added_, EntryQueue::kPart));
+    queue_.prefetch(added_ + EntryQueue::kReadAhead, true);
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index < size; ++index) {
+      // Past the slice lie stale keys, which are harmless to prefetch.
+      __builtin_prefetch(residuals + keys[index + kLookAhead], 0, 2);
+      std::uint32_t& residual = residuals[keys[index]];
+      residual += counts[index] & ~small::kTooLarge;
+      if ((residual & small::kCarries) != 0) [[unlikely]] {
+        // Its base is seldom in the cache, so each spill waits for the next while the base is fetched.
+        __builtin_prefetch(&bases_[keys[index]], 1);
+        add_to_base(spill.first, small::unpack(spill.second));
+        spill = {keys[index], std::exchange(residual, 0)};
+      }
+    }
+    added_ += size;
+  }
+  add_to_base(spill.first, small::unpack(spill.second));
+  // Batches keep their phase, or a read made at every replica would bring all their batches into step.
+  while (added_ == queue_.end() && batch_due_ < added_) {
+    batch_due_ += batch_;
+  }
+}
+
+void Totals::add_to_base(std::uint32_t key, Counts counts) const {
+  if (frozen_ && key >= frozen_->next_key) [[unlikely]] {
+    frozen_->bases.try_emplace(Key{key}, bases_[key]);
+  }
+  bases_[key] += counts;
+}
+
+Counts Totals::get(Key key) const {
+  if (added_ != queue_.end()) {
+    add_queued(queue_.capacity());
+  }
+  return small::unpack(residuals_[raw(key)]) += bases_[raw(key)];
+}
+
+void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (const Counts* const total = sampler_.followed(keys[index])) {
+      totals[index] = *total;
+      continue;
+    }
+    totals[index] = get(keys[index]);
+    if (keys.size() <= kMostFollowed / 2) {
+      if (sampler_.following() == kMostFollowed) {
+        sampler_.follow_none();
+      }
+      sampler_.follow(keys[index], totals[index]);
+    }
+  }
+}
+
+void Totals::clear() {
+  frozen_.reset();
+  sampler_.follow_none();
+  added_ = queue_.end();
+  if (!pristine_) {
+    std::ranges::fill(bases_.all(), Counts{});
+    std::ranges::fill(residuals_.all(), 0);
+  }
+}
+
+void Totals::freeze() {
+  add_queued(queue_.capacity());
+  if (!frozen_residuals_) {
+    frozen_residuals_.emplace(keys(), Touch::kNow);
+  }
+  std::ranges::copy(residuals_.all(), frozen_residuals_->all().begin());
+  frozen_ = Frozen{{}, 0};
+}
+
+bool Totals::read_frozen(std::uint32_t count, std::vector<Entry>& out) {
+  if (!frozen_) {
+    return false;
+  }
+  const std::uint32_t begin = frozen_->next_key;
+  const std::uint32_t end = frozen_->next_key = begin + std::min(count, keys() - begin);
+  // The old bases are swapped in for the scan, which spares it a lookup for each key.
+  const auto swap_changed = [&] {
+    for (auto& [key, base] : frozen_->bases) {
+      if (raw(key) < end) {
+        std::swap(base, bases_[raw(key)]);
+      }
+    }
+  };
+  swap_changed();
+  std::size_t size = out.size();
+  out.resize(size + (end - begin));
+  for (std::uint32_t key = begin; key < end; ++key) {
+    out[size] = {Key{key}, small::unpack((*frozen_residuals_)[key]) += bases_[key]};
+    size += (out[size].counts.bytes | out[size].counts.packets) != 0 ? 1 : 0;
+  }
+  out.resize(size);
+  swap_changed();
+  absl::erase_if(frozen_->bases, [end](const auto& changed) { return raw(changed.first) < end; });
+  if (end == keys()) {
+    frozen_.reset();
+  }
+  return frozen_.has_value();
+}
+
+}  // namespace tallycast

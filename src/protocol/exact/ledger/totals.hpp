@@ -1,0 +1,88 @@
+// One variable's counters.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/base/pages.hpp"
+#include "protocol/exact/ledger/entry_queue.hpp"
+#include "protocol/exact/ledger/sampler.hpp"
+
+namespace tallycast {
+
+/// Adding entries as they arrive would miss the cache on nearly every one. So they queue, and are added in batches
+/// large enough to use each cache line several times. A total is a 16-byte base plus a 4-byte residual, and a batch
+/// touches little but the residuals. None of this shows: every read is exact.
+class Totals final : public Watch {
+ public:
+  /// `random` staggers the batches of nodes that share a machine.
+  explicit Totals(std::uint32_t keys, std::uint64_t random = 0);
+
+  /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
+  /// With `wanted`, the entries of other keys are left out, and not counted.
+  std::optional<std::uint32_t> merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted = {});
+  /// Starts fetching what the next merges will write.
+  void anticipate() const { queue_.prefetch_room(); }
+  /// The entries of the last merge that the Watch lets through.
+  [[nodiscard]] std::span<const Entry> passed() { return sampler_.passed(decoded_); }
+  /// All entries of the last merge, added up.
+  [[nodiscard]] Counts sum() const { return decoded_.sum; }
+  /// Does a short part of a batch, if one is due. Returns true if there is more. Without it, merge() does whole
+  /// batches.
+  bool work();
+
+  /// Empties the queue first, which can take a few milliseconds.
+  [[nodiscard]] Counts get(Key key) const;
+  /// Like get(), but the same few keys can be read again and again without emptying the queue.
+  void read(std::span<const Key> keys, std::span<Counts> totals);
+  [[nodiscard]] std::uint32_t keys() const { return static_cast<std::uint32_t>(bases_.size()); }
+
+  void set_step(Counts step) override { sampler_.set_step(step); }
+  void mark(Key key) override { sampler_.set_marked(key, true); }
+  void unmark(Key key) override { sampler_.set_marked(key, false); }
+
+  /// For installing a snapshot: zero every total, keeping the marks, and then add to some.
+  void clear();
+  void restore(Key key, Counts counts) {
+    pristine_ = false;
+    bases_[raw(key)] += counts;
+  }
+
+  /// Remembers the totals as they are now, so that they can be read out in steps while merging goes on.
+  void freeze();
+  /// Appends the frozen totals of the next `count` keys, leaving out zeros. Returns false after the last key.
+  bool read_frozen(std::uint32_t count, std::vector<Entry>& out);
+
+ private:
+  struct Frozen {
+    /// The old value of each base that has changed and is still to be read.
+    absl::flat_hash_map<Key, Counts> bases;
+    std::uint32_t next_key;
+  };
+
+  /// Counts that are too large to pack skip the queue, which has only a marker for them.
+  void add_large();
+  // These change where counts are kept, and no total.
+  void add_to_base(std::uint32_t key, Counts counts) const;
+  void add_queued(std::size_t most) const;
+
+  Pages<std::uint32_t> residuals_;
+  Pages<Counts> bases_;
+  std::size_t batch_;
+  EntryQueue queue_;
+  /// Positions in the queue: how far it has been added, and where the next batch becomes due.
+  mutable std::uint64_t added_ = 0;
+  mutable std::uint64_t batch_due_;
+  mutable std::optional<Frozen> frozen_;
+  /// Kept from one freeze to the next, because touching fresh memory would stall the node.
+  std::optional<Pages<std::uint32_t>> frozen_residuals_;
+  bool pristine_ = true;
+  Columns decoded_;
+  Sampler sampler_;
+};
+
+}  // namespace tallycast

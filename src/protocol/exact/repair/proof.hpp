@@ -1,0 +1,90 @@
+// Which of a ledger's updates are saved, and how current its totals are.
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/exact/ledger/ledger.hpp"
+#include "protocol/exact/repair/vectors.hpp"
+#include "protocol/fabric/link/switch_link.hpp"
+#include "tallycast/observer.hpp"
+
+namespace tallycast {
+
+/// An update is saved only when two of the three disks have it. So totals that cover the vectors of any two disks, each
+/// captured after some time, have everything that was saved before that time. Witnesses and the replicas that take
+/// updates reason alike.
+class Proof {
+ public:
+  /// All three must outlive it.
+  Proof(const Context& context, const SwitchLink& link, Ledger& ledger)
+      : context_(&context), link_(&link), ledger_(&ledger) {}
+
+  void on_applied(Stream& stream, const Update& update, Time now);
+  /// These two must come from a witness life that counts. The receipt's vector was captured after `after`, if that is
+  /// known. Returns false if it cannot be read. `behind` is as in Streams::read.
+  bool on_receipt(std::size_t witness, const Progress& receipt, std::optional<Time> after, Time now,
+                  std::vector<Stream*>* behind = nullptr);
+  void on_vector(std::size_t witness, const PeerVector& vector, Time now);
+  /// A later life of the witness may have acknowledged what this one never saw.
+  void forget(std::size_t witness);
+  /// Call after applying updates.
+  void advance(Time now);
+
+  /// Everything saved before this is in the totals. kLongAgo if nothing is proved.
+  [[nodiscard]] Time proven() const { return proven_; }
+  /// When the oldest update was stamped that is known here and is not in the totals. kNever if there is none.
+  [[nodiscard]] Time oldest_lacking() const;
+  /// Two witnesses still have the hole in this stream, and its life has ended or long sent nothing.
+  [[nodiscard]] bool is_dead_end(const Stream& stream) const;
+  /// Only the lists of the publishers whose counts the totals lack.
+  [[nodiscard]] Freshness missing(Time now) const;
+
+ private:
+  struct Claim {
+    Time after;
+    Target target;
+  };
+  struct Place {
+    const Stream* stream = nullptr;
+    std::uint64_t number = 0;
+    [[nodiscard]] bool is_summed() const { return stream->summed >= number; }
+  };
+  struct Waiting : Place {
+    /// No later than the stamp of this update, or of any that came after it.
+    Time stamped;
+  };
+  /// An update whose stamp could not be read, and a time at which it was not yet saved.
+  struct Undated {
+    UpdateId id;
+    Time unsaved_at = kLongAgo;
+  };
+
+  void on_disk(std::size_t witness, Stream& stream, std::uint64_t number, Time now);
+  void note_waiting(const Place& place, const Stamp& stamp, Time now);
+  /// When an update that has just been applied shows its publisher to have been alive. kLongAgo if it shows nothing.
+  Time date_of(Stream& stream, const Update& update, Time now);
+
+  const Context* context_;
+  const SwitchLink* link_;
+  Ledger* ledger_;
+  Time started_ = kNever;
+  std::array<std::deque<Claim>, kWitnesses> claims_;
+  Tally<Time> covered_{kLongAgo};
+  Time proven_ = kLongAgo;
+  /// In the order in which they were applied. Any but the first may have been summed.
+  std::deque<Waiting> waiting_;
+  std::size_t compacted_size_ = 0;
+  /// These three are by publisher. One that was silent, or held counts back, is named until the totals have the
+  /// update that ended it.
+  std::map<std::uint16_t, Place> returned_;
+  std::map<std::uint16_t, Place> drained_;
+  std::map<std::uint16_t, Undated> undated_;
+  std::bitset<kMaxReplicas> was_holding_;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,143 @@
+#include "protocol/exact/repair/repair_window.hpp"
+
+#include <algorithm>
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Updates on their way over one link.
+constexpr std::uint64_t kLeastWindow = 32;
+constexpr std::uint64_t kUsualWindow = 512;
+constexpr std::uint64_t kMostWindow = 1024;
+/// Publishers slow down for witnesses, which leaves room on their links. So these shrink less far for a
+/// queue, and not at all for loss: at 15%, a smaller window repairs more slowly than the holes come.
+constexpr std::uint64_t kLeastAtService = 256;
+constexpr std::size_t kSamples = 8;
+constexpr std::size_t kMostExpired = 256;
+constexpr Duration kLeastMargin = 1ms;
+
+}  // namespace
+
+RepairWindow::RepairWindow(const Context& context, const SwitchLink& link)
+    : context_(&context), link_(&link), size_(kUsualWindow) {}
+
+/// One slow peer says little about the next, so the slowest quarter of the answers is left out. Answers are too rare to
+/// show that a slow spell has ended, but the switch's are not.
+Duration RepairWindow::timeout() const {
+  const Duration of_link = link_->timeout();
+  const Duration usual = sorted_.empty() || context_->backlogged
+                             ? of_link
+                             : std::min((sorted_[sorted_.size() * 3 / 4] * 3 / 2) + kLeastMargin, 3 * of_link);
+  return std::clamp(timers::kMostBackoff, usual, usual * (1U << std::min(strikes_ / 2, 6U)));
+}
+
+/// The answers may date from a slow spell that is over, which the switch's timeout has forgotten.
+Duration RepairWindow::disorder() const {
+  const Duration spread = sorted_.empty() ? Duration{} : sorted_[sorted_.size() / 2] - sorted_.front();
+  return std::min({spread + (kLeastMargin / 2), timeout(), link_->timeout()});
+}
+
+void RepairWindow::add(const Request& request) {
+  if (!recent_.empty() && request.sent - sampled_at_ > timers::kRepairPathRemembered) {
+    recent_.clear();
+    sorted_.clear();
+    size_ = kUsualWindow;
+  }
+  open_.push_back(request);
+  awaited_ += request.updates;
+}
+
+std::optional<RepairWindow::Request> RepairWindow::on_update(NodeId from, Time now) {
+  const auto request = std::ranges::find(open_, from, &Request::to);
+  if (request == open_.end()) {
+    return std::nullopt;
+  }
+  request->heard = now;
+  if (++request->arrived < request->updates) {
+    return std::nullopt;
+  }
+  return close(request, request->updates, now);
+}
+
+std::optional<RepairWindow::Request> RepairWindow::on_gone(NodeId from, Time now) {
+  const auto request = std::ranges::find(open_, from, &Request::to);
+  return request == open_.end() ? std::nullopt : std::optional(close(request, request->arrived, now));
+}
+
+std::optional<RepairWindow::Request> RepairWindow::on_answered(const Answered& answer, Time now) {
+  if (const auto late = std::ranges::find(expired_, answer.tag, &Request::tag); late != expired_.end()) {
+    sample(now - late->sent, now);
+    expired_.erase(late);
+    return std::nullopt;
+  }
+  const auto found = std::ranges::find(open_, answer.tag, &Request::tag);
+  if (found == open_.end()) {
+    return std::nullopt;
+  }
+  return close(found, answer.sent, now);
+}
+
+RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now) {
+  const Request request = *found;
+  open_.erase(found);
+  strikes_ = 0;
+  sample(now - request.sent, now);
+  // Answers that wait in this node's own socket say nothing about the path.
+  const bool queued =
+      !context_->backlogged && sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
+  if (queued || 4 * request.arrived < 3 * sent) {
+    shrink(request, queued, now);
+  } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
+    size_ = std::min(size_ + ((request.arrived + 3) / 4), kMostWindow);
+  }
+  awaited_ -= request.updates;
+  return request;
+}
+
+void RepairWindow::sample(Duration round_trip, Time now) {
+  if (recent_.size() == kSamples) {
+    recent_.pop_front();
+  }
+  recent_.push_back(round_trip);
+  sorted_.assign(recent_.begin(), recent_.end());
+  std::ranges::sort(sorted_);
+  quickest_.observe(round_trip, now);
+  sampled_at_ = now;
+}
+
+/// Once for all requests that were on their way together.
+void RepairWindow::shrink(const Request& request, bool queued, Time now) {
+  if (request.sent >= shrunk_at_) {
+    const std::uint64_t at_service = queued ? kLeastAtService : size_;
+    size_ = std::max(size_ / 2, role_of(context_->self) == Role::kReplica ? kLeastWindow : at_service);
+    shrunk_at_ = now;
+  }
+}
+
+std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue) {
+  std::vector<Request> ended;
+  if (open_.empty()) {
+    return ended;
+  }
+  const auto overdue = [until = now - timeout() - queue](const Request& request) { return request.heard <= until; };
+  std::ranges::copy_if(open_, std::back_inserter(ended), overdue);
+  std::erase_if(open_, overdue);
+  for (const Request& request : ended) {
+    strikes_ += request.sent >= shrunk_at_ ? 1 : 0;
+    shrink(request, false, now);
+    awaited_ -= request.updates;
+    if (expired_.size() == kMostExpired) {
+      expired_.pop_front();
+    }
+    expired_.push_back(request);
+  }
+  return ended;
+}
+
+Time RepairWindow::due(Duration queue) const {
+  return open_.empty() ? kNever : std::ranges::min(open_, {}, &Request::heard).heard + timeout() + queue;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,308 @@
+#include "protocol/exact/replica/publisher.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/base/invariant.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr unsigned kLeftoverOffers = 40;
+/// Sending and saving a backlog is about half of what a spray costs.
+constexpr std::size_t kPartWhenGivingWay = 4;
+
+std::uint64_t in_us(Duration duration) {
+  return static_cast<std::uint64_t>(std::chrono::duration_cast<std::chrono::microseconds>(duration).count());
+}
+
+}  // namespace
+
+Publisher::Publisher(Context& context, SwitchLink& link, Observer& observer, Time now)
+    : context_(&context),
+      link_(&link),
+      observer_(&observer),
+      pending_(context),
+      registration_(std::in_place, context, link),
+      span_begin_(now) {}
+
+void Publisher::on_returned(const Frame& frame, Time now) {
+  // Nearly all are others' updates, so the publisher is looked at before anything is parsed.
+  if (!window_ || load<2>(&frame.bytes()[kHeaderBytes]) != index_of(context_->self)) {
+    return;
+  }
+  Mark id;
+  Reader{frame.body()}(id);
+  if (id.life == window_->life()) {
+    window_->on_returned(id.number, frame, now);
+  }
+}
+
+void Publisher::on_registered(std::size_t witness, const Registered& answer, Time now) {
+  if (!registration_) {
+    return;
+  }
+  const std::optional<Registration::Result> result = registration_->on_answer(witness, answer, now);
+  if (!result) {
+    return;
+  }
+  const Mark& end = result->predecessor;
+  if (window_ && end.life > life()) {
+    stop();
+    return;
+  }
+  retire(end.life == life() ? end.number : 0);
+  registration_.reset();
+  window_.emplace(*context_, *link_, *observer_, result->life);
+  predecessor_ = end;
+  last_with_entries_ = 0;
+  leftover_offers_ = 0;
+  published_at_ = kLongAgo;
+}
+
+void Publisher::on_digest(const BlockDigest& digest, const WitnessLives& known, Time now) {
+  if (window_ && digest.is_crowded) {
+    window_->on_crowded(now);
+  }
+  for (Bytes rows = digest.rows; std::optional<DigestRow> row = DigestRow::take(rows, index_of(context_->self));) {
+    for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+      // A witness that has restarted since may have lost what its earlier life told the speaker.
+      row->disks[witness] = digest.lives[witness] == known[witness] ? row->disks[witness] : 0;
+      present_.state(witness, ((digest.present >> witness) & 1U) != 0 ? now : kLongAgo);
+    }
+    if (window_ && row->life == life()) {
+      on_row(*row, known, now);
+    } else if (window_ && row->life > life()) {
+      on_later_life(*row);
+    }
+  }
+}
+
+void Publisher::on_row(const DigestRow& row, const WitnessLives& lives, Time now) {
+  window_->on_row(row, now);
+  const Mark saved{{row.publisher, row.life, saved_through()}};
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    if (std::min(saved.number, row.disks[witness]) > context_->cluster.tuning.counters_start) {
+      context_->marks.on_disk(witness, lives[witness], row.disks[witness], saved, now);
+    }
+  }
+}
+
+/// A life that has not published may be a successor, or a run that died while registering. The witnesses can tell, and
+/// let this process register again only in the second case.
+void Publisher::on_later_life(const DigestRow& row) {
+  if (std::ranges::max(row.disks) > context_->cluster.tuning.counters_start) {
+    stop();
+  } else if (!registration_) {
+    registration_.emplace(*context_, *link_, life(), row.life);
+  }
+}
+
+void Publisher::retire(std::uint64_t safe_through) {
+  if (!window_) {
+    return;
+  }
+  lost_track_ = lost_track_ || std::max(saved_through(), safe_through) < last_with_entries_;
+  for (const SendWindow::Outgoing& update : window_->updates()) {
+    if (const std::optional<Update> opened = Update::open(update.frame)) {
+      leftovers_[opened->header.id] = update.frame;
+    }
+  }
+  window_.reset();
+  manifests_.clear();
+}
+
+void Publisher::stop() {
+  retire(0);
+  registration_.reset();
+  superseded_ = true;
+}
+
+void Publisher::forget(std::size_t witness) {
+  if (registration_) {
+    registration_->forget(witness);
+  }
+  if (window_) {
+    window_->forget(witness);
+  }
+}
+
+Bytes Publisher::find(const UpdateId& id) const {
+  if (const auto found = leftovers_.find(id); found != leftovers_.end()) {
+    return found->second;
+  }
+  return window_ ? window_->find(id) : Bytes{};
+}
+
+Time Publisher::poll(Time now) {
+  // Leftovers go first, so that they are usually applied before the new life's updates.
+  const Time leftovers = offer_leftovers(now);
+  send_manifests();
+  return std::min(
+      {leftovers, registration_ ? registration_->poll(now) : kNever, window_ ? window_->poll(now) : kNever});
+}
+
+void Publisher::send_new(Time now) {
+  if (window_) {
+    send_manifests();
+    window_->send_new(now);
+  }
+}
+
+void Publisher::begin_tick(Time due, Time now, bool gives_way) {
+  tick_due_ = due;
+  const std::size_t room = may_publish() ? window_->begin_tick(now - span_begin_, now) : 0;
+  const std::size_t part = gives_way && pending_.held() > 0 ? kPartWhenGivingWay : 1;
+  pending_.prepare(is_paused_ ? 0 : (room + part - 1) / part);
+}
+
+void Publisher::end_tick(Time now) {
+  if (!may_publish() && pending_.has_calls()) {
+    return;
+  }
+  PendingTick::Pieces& pieces = pending_.take(span_begin_, now);
+  if (may_publish()) {
+    if (pieces.all.empty() && now - published_at_ >= timers::kHeartbeat && window_->has_sent_all() &&
+        !window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled) {
+      pieces.all.push_back(pending_.heartbeat(span_begin_));
+    }
+    if (!pieces.all.empty()) {
+      publish(pieces.all, now);
+    }
+  }
+  span_begin_ = now;
+  Metrics& metrics = context_->metrics;
+  metrics.held_keys = pending_.held();
+  metrics.ticks_held += window_ && metrics.held_keys > 0 ? 1 : 0;
+  metrics.unsaved_bytes = window_ ? window_->bytes() : 0;
+}
+
+void Publisher::publish(const std::vector<PendingTick::Piece>& pieces, Time now) {
+  TALLYCAST_ASSERT(window_);
+  make_manifests(window_->next_id(), pieces, now);
+  published_at_ = now;
+  // Whoever has only the first updates of such a tick still lacks old counts.
+  const bool is_late = std::ranges::any_of(
+      pieces, [now](const PendingTick::Piece& piece) { return piece.drained || now - piece.begin > timers::kSilent; });
+  for (const PendingTick::Piece& piece : pieces) {
+    publish(*window_, piece, is_holding_ || pending_.held() > 0 || (is_late && &piece != &pieces.back()), now);
+  }
+}
+
+void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, bool holding, Time now) {
+  const Mark id = window.next_id();
+  const std::uint64_t end_us = in_us(now.time_since_epoch());
+  const bool follows = id.number == context_->cluster.tuning.counters_start + 1 && predecessor_.life != Life{};
+  const UpdateHeader header{.id = id,
+                            .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
+                            .end_us = end_us,
+                            .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
+                            .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
+                                                               (holding ? UpdateHeader::kHolding : 0) |
+                                                               (piece.drained ? UpdateHeader::kDrained : 0)),
+                            .predecessor = predecessor_};
+  context_->metrics.entries_drained += header.drained() ? piece.entries.size() : 0;
+  last_with_entries_ = piece.entries.empty() ? last_with_entries_ : id.number;
+  Buffer frame = window.spare_frame();
+  frame.reserve(kHeaderBytes + UpdateHeader::kMaxBytes + piece.block_bytes + kSignatureBytes);
+  Context::begin(frame, piece.topic);
+  Writer writer(frame);
+  writer(header);
+  writer.append(pending_.block_of(piece));
+  context_->finish(frame, Kind::kUpdate);
+  observer_->on_published({id, piece.variable, piece.topic, piece.begin, now, piece.entries, header.drained(),
+                           piece.first_call, piece.end_call});
+  window.push(std::move(frame), tick_due_);
+}
+
+void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>& pieces, Time now) {
+  // Only a replica that takes some of the updates needs them.
+  if (!context_->has_takers_of_updates()) {
+    return;
+  }
+  // Every subscriber of a lone variable gets its catch-all topic, and so has nothing to pass over.
+  const Layout& layout = context_->layout;
+  const auto is_shared = [&layout](const PendingTick::Piece& piece) { return layout.is_catch_all(piece.topic); };
+  if (layout.topics() == 1 || (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared))) {
+    return;
+  }
+  Manifest manifest{
+      .first = first, .holding = is_holding_ || pending_.held() > 0, .end_us = in_us(now.time_since_epoch())};
+  for (const PendingTick::Piece& piece : pieces) {
+    manifest.topics.push_back(piece.topic);
+    if (manifest.topics.size() == Manifest::kMaxTopics || &piece == &pieces.back()) {
+      manifests_.push_back(manifest);
+      manifest.first.number += manifest.topics.size();
+      manifest.topics.clear();
+    }
+  }
+}
+
+/// A reader waits for each update that it has heard of, so none is announced while it waits for room.
+void Publisher::send_manifests() {
+  if (manifests_.empty()) {
+    return;
+  }
+  const std::uint64_t end = saved_through() + 1 + window_->sendable();
+  while (!manifests_.empty() && manifests_.front().first.number < end) {
+    Manifest& rest = manifests_.front();
+    Manifest part = rest;
+    part.topics.resize(std::min<std::uint64_t>(part.topics.size(), end - part.first.number));
+    context_->send(link_->current(), part, kManifestTopic);
+    rest.first.number += part.topics.size();
+    rest.topics.erase(rest.topics.begin(), rest.topics.begin() + std::ssize(part.topics));
+    if (rest.topics.empty()) {
+      manifests_.pop_front();
+    }
+  }
+}
+
+void Publisher::add_problems(std::vector<std::string>& problems, Time now) const {
+  if (!window_ || (!window_->unheard(now) && window_->state(now) != SendWindow::State::kStalled)) {
+    return;
+  }
+  // Only digests bring stamps, so with none of those, a switch that answers is taken to work.
+  const bool hears_witness = now - present_.of_any() <= timers::kUnanswered;
+  if (window_->unheard(now) && (hears_witness || !link_->answers(index_of(link_->current()), now))) {
+    problems.emplace_back(
+        "No switch carries this replica's updates, so its counts are held back. Check the switches and the way to "
+        "them.");
+  } else if (link_->has_lost_leaf(now)) {
+    problems.emplace_back(
+        "No leaf answers, so no digests or updates arrive here and counts are held back. Check the leaves.");
+  } else if (now - present_.of_two() > timers::kUnanswered) {
+    problems.emplace_back(
+        "Fewer than two witnesses acknowledge updates, so nothing is saved and counts are held back. Check the "
+        "witnesses.");
+  } else {
+    problems.emplace_back(
+        "The witnesses answer but are far behind in saving updates, so counts are held back. Their status says whether "
+        "the disks or the load are the cause.");
+  }
+}
+
+Time Publisher::offer_leftovers(Time now) {
+  if (leftovers_.empty() || !window_) {
+    return kNever;
+  }
+  if (now < leftovers_due_) {
+    return leftovers_due_;
+  }
+  Offer offer;
+  for (const auto& [id, frame] : leftovers_) {
+    if (offer.marks.empty() || (offer.marks.back().life != id.life && offer.marks.size() < Offer::kMaxMarks)) {
+      offer.marks.emplace_back();
+    }
+    offer.marks.back() = {id};
+  }
+  for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
+    context_->send(node_id(Role::kWitness, witness), offer);
+  }
+  // Only offers made while the witnesses are saving count.
+  if (accepting(now) && ++leftover_offers_ == kLeftoverOffers) {
+    leftovers_.clear();
+  }
+  return leftovers_due_ = now + timers::kLeftoverInterval;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,199 @@
+#include "protocol/exact/serving/rollup_maker.hpp"
+
+#include <algorithm>
+
+#include "protocol/exact/sums/rollup_code.hpp"
+#include "protocol/exact/sums/timing.hpp"
+
+namespace tallycast {
+namespace {
+
+constexpr std::size_t kMostFromOneBase = 8;
+/// One burst, whose size makes no difference.
+constexpr std::size_t kFewPages = 32;
+constexpr double kPagesServedPerSecond = 400'000;
+constexpr double kPagesServedAtOnce = 2048;
+/// Fewer in a lull would make rollups that are short at any pace.
+constexpr std::uint64_t kEntriesOfBusyLull = 10'000;
+
+}  // namespace
+
+RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals& totals, PagePool& pool,
+                         std::uint64_t run, Time now)
+    : context_(&context),
+      segments_(&segments),
+      totals_(&totals),
+      rota_(context, run, now),
+      pool_(&pool),
+      lanes_{Lane{RollupSender(context)}, Lane{RollupSender(context)}},
+      served_(kPagesServedPerSecond, kPagesServedAtOnce),
+      segment_(segments.all().size()) {}
+
+void RollupMaker::want_whole(Duration waited, Time now) {
+  // It asks until it hears of one, which takes a round trip. By its clock the last one may look a little older.
+  constexpr int kDriftDivisor = 500;
+  const bool has_one = whole_cut_at_ >= now - waited + (waited / kDriftDivisor);
+  if (!has_one && !lanes_[1].busy() && now - lanes_[1].sender.finished_at() > 3 * sums::kKeenPoll) {
+    whole_wanted_ = whole_wanted_.value_or(now);
+  }
+}
+
+/// Its totals were current at the cut, and the rollup is being made, is getting through, or has got through.
+bool RollupMaker::is_on_schedule(Time now) const {
+  const Lane& lane = lanes_[0];
+  const bool is_going = lane.draft || (lane.sender.busy() ? lane.sender.is_heard(now) : lane.sender.sent().multicast);
+  const Duration allowed = lane.busy() ? 2 * sums::kLongestSending : sums::kRollupInterval;
+  return rota_.leading() && is_going && sent_cut_at_ - sent_proven_ < sums::kStalled && now - sent_cut_at_ < allowed;
+}
+
+void RollupMaker::on_reply(std::size_t witness, const Reply& reply, Time now) {
+  rota_.on_reply(witness, reply, is_on_schedule(now), now);
+  if (!rota_.leading()) {
+    abandon_sending();
+  }
+}
+
+/// No replica will reach the cut of that rollup by it, so it must not become the base of the next.
+void RollupMaker::abandon_sending() { cut_was_sent_ = !lanes_[0].sender.abandon() && cut_was_sent_; }
+
+void RollupMaker::abandon_cut() {
+  if (std::exchange(segment_, segments_->all().size()) < segments_->all().size()) {
+    // A rollup that never leaves has not had its turn.
+    if (std::exchange(lanes_[0].draft, std::nullopt)) {
+      sent_cut_at_ = sent_proven_ = kLongAgo;
+    }
+    lanes_[1].draft.reset();
+  }
+  cut_at_ = whole_cut_at_ = kLongAgo;
+}
+
+void RollupMaker::finish_cut() {
+  while (is_cutting()) {
+    sweep_segment();
+  }
+}
+
+void RollupMaker::receive(NodeId from, const Frame& frame, const Feed::Situation& situation, Time now) {
+  for (Lane& lane : lanes_) {
+    if (frame.kind() == Kind::kEcho) {
+      lane.sender.on_echo(frame, now);
+    } else {
+      context_->with<PageRequest>(
+          frame, [&](const PageRequest& request) { lane.sender.serve(from, request, situation, served_, now); });
+    }
+  }
+}
+
+/// A rollup from the same vector as the last replaces it, which spares every replica the folding of that one. While the
+/// same keys stay busy, that costs only two bits for each key whenever the span doubles.
+bool RollupMaker::has_outgrown_base() const {
+  const std::size_t pages = lanes_[0].sender.sent().pages;
+  const bool is_idle = totals_->sum() == sent_sum_;
+  return is_idle || !totals_->base().digest || sent_from_base_ >= kMostFromOneBase ||
+         (pages > kFewPages && 3 * pages > 4 * first_pages_);
+}
+
+Time RollupMaker::consider_cut(const Standing& standing, Time now) {
+  const Time proven = from_ns(standing.proven_ns);
+  // The last of heavy traffic does not wait for its turn, since its rollup takes long enough to make and send.
+  const bool ends_traffic =
+      traffic_ == Traffic::kEnded && sent_cut_at_ < busy_at_ + sums::kLull && totals_->sum() != sent_sum_;
+  const Time due = rota_.due(sent_cut_at_ + (ends_traffic ? sums::kRollupSending : sums::kRollupInterval));
+  const bool has_news = totals_->version() != sent_version_ || proven > sent_proven_;
+  const bool sends = now >= due && has_news && !lanes_[0].busy();
+  // A cut that is proved after the request lets the replica serve as soon as it has it.
+  const bool sends_whole = whole_wanted_ && (proven >= *whole_wanted_ || now > *whole_wanted_ + sums::kStalled);
+  const bool is_covered = rota_.is_covered(cut_at_, cut_was_sent_, now) && !lanes_[0].busy();
+  if (!sends && !sends_whole && (rota_.leading() || !is_covered)) {
+    return due > now ? due : kNever;
+  }
+
+  const bool moves_base = is_covered && (!rota_.leading() || has_outgrown_base());
+  totals_->cut(moves_base);
+  if (moves_base) {
+    sent_from_base_ = 0;
+  }
+  segment_ = 0;
+  cut_at_ = now;
+  cut_was_sent_ = sends;
+  if (sends) {
+    RollupHead head{standing, {totals_->sum()}};
+    totals_->vector().describe(totals_->base(), head);
+    lanes_[0].draft.emplace(std::move(head));
+    rota_.on_sending();
+    sent_cut_at_ = now;
+    sent_proven_ = proven;
+    sent_sum_ = totals_->sum();
+    sent_version_ = totals_->version();
+  }
+  if (sends_whole) {
+    RollupHead head{standing, {totals_->sum()}};
+    totals_->vector().describe({}, head);
+    lanes_[1].draft.emplace(std::move(head));
+    whole_wanted_.reset();
+    whole_cut_at_ = now;
+    ++context_->metrics.snapshots_served;
+  }
+  return now;
+}
+
+void RollupMaker::sweep_segment() {
+  const Segment& segment = segments_->all()[segment_];
+  const auto [totals, growth] = totals_->sweep(segment_++);
+  if (lanes_[0].draft) {
+    lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, RollupDraft::room(*context_)));
+  }
+  if (lanes_[1].draft) {
+    lanes_[1].draft->add(segment.lane, encode_segment(totals, totals, RollupDraft::room(*context_)));
+  }
+}
+
+void RollupMaker::sign(Time now) {
+  const bool for_catching_up = !lanes_[0].draft;
+  Lane& lane = lanes_.at(for_catching_up ? 1 : 0);
+  if (std::optional<Rollup> rollup = lane.draft->sign(*context_, *pool_, for_catching_up)) {
+    if (!for_catching_up && sent_from_base_++ == 0) {
+      first_pages_ = rollup->pages();
+    }
+    lane.sender.start(std::move(*rollup), lane.draft->standing(), now);
+    lane.draft.reset();
+  }
+}
+
+void RollupMaker::watch_traffic(const Feed::Situation& situation, Time now) {
+  // Entries that trickle in never add up to a busy spell.
+  // But through a far switch, even a short rollup takes long.
+  if (totals_->entries() - entries_ >= (situation.timeout > sums::kStalled ? 1 : kEntriesOfBusyLull)) {
+    busy_at_ = now - counted_at_ < sums::kLull ? now : busy_at_;
+    counted_at_ = now;
+    entries_ = totals_->entries();
+  }
+  const bool says_empty = std::exchange(empty_ticks_, totals_->empty_ticks()) != totals_->empty_ticks();
+  if (now - busy_at_ < sums::kLull) {
+    traffic_ = Traffic::kBusy;
+  } else if (traffic_ != Traffic::kEnded) {
+    traffic_ = says_empty && situation.holding.empty() ? Traffic::kEnded : Traffic::kLull;
+  }
+}
+
+Time RollupMaker::poll(const Standing& standing, const Feed::Situation& situation, bool updates_wait, Time now) {
+  // It was paused or cut off.
+  if (const Time before = std::exchange(proven_, from_ns(standing.proven_ns)); proven_ - before > sums::kStalled) {
+    rota_.step_back(now);
+    abandon_sending();
+  }
+  Time next = now + kAtLeisure;
+  const bool sweeps = is_cutting();
+  if (!sweeps && !lanes_[0].draft && !lanes_[1].draft) {
+    next = totals_->is_frozen() ? next : std::max(next, consider_cut(standing, now));
+  } else if (!updates_wait || now - worked_at_ >= sums::kBurstInterval) {
+    worked_at_ = now;
+    sweeps ? sweep_segment() : sign(now);
+  }
+  watch_traffic(situation, now);
+  const Duration span = traffic_ == Traffic::kEnded ? sums::kRollupSending : sums::kLongestSending;
+  return std::min({next, rota_.poll(now), lanes_[0].sender.poll(situation, span, now),
+                   lanes_[1].sender.poll(situation, sums::kRollupSending, now)});
+}
+
+}  // namespace tallycast

@@ -1,0 +1,147 @@
+#include "protocol/exact/shards/sharded_replica.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/base/invariant.hpp"
+
+namespace tallycast {
+namespace {
+
+const NodeSpec& spec_of(const Context& context) { return context.cluster.replicas.at(index_of(context.self)); }
+
+}  // namespace
+
+Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics) {
+  if (!topics) {
+    return std::nullopt;
+  }
+  std::vector<Topic> own;
+  for (const Topic topic : *topics) {
+    if (const std::optional<Topic> local = map.local_topic(shard, topic)) {
+      own.push_back(*local);
+    }
+  }
+  return own;
+}
+
+ShardedReplica::Shard::Shard(ShardedReplica& whole, Context& context, const Topics& topics, Time now)
+    : part(whole.view_, context.shard()),
+      machine(context, part, topics_in(whole.map(), context.shard(), topics), whole.takes_updates_ ? nullptr : &board,
+              now) {}
+
+ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now)
+    : host_(&host),
+      takes_updates_(takes_updates(spec_of(*contexts.front()), topics)),
+      keeps_totals_(takes_updates_ || spec_of(*contexts.front()).takes == Takes::kSums),
+      view_(contexts.front()->cluster, host) {
+  for (Context* const context : contexts) {
+    ReplicaMachine& machine = shards_.emplace_back(*this, *context, topics, now).machine;
+    Multiplexer::add(machine);
+    if (machine.subscriber() != nullptr) {
+      view_.attach(context->shard(), machine.subscriber()->follower().ledger);
+    }
+  }
+}
+
+void ShardedReplica::connect(const std::function<void()>& wake_keeper, const std::function<void()>& wake_publisher) {
+  for (Shard& shard : shards_) {
+    shard.board.wake_keeper = wake_keeper;
+    shard.board.wake_publisher = wake_publisher;
+  }
+}
+
+void ShardedReplica::begin_tick(Time due, Time now, bool gives_way) {
+  calls_.run();
+  tell_publishers([&](Publisher& publisher) { publisher.begin_tick(due, now, gives_way); });
+}
+
+void ShardedReplica::end_tick(Time now) {
+  tell_publishers([&](Publisher& publisher) { publisher.end_tick(now); });
+}
+
+void ShardedReplica::take_expected_tick(Time now) {
+  if (const Time due = std::exchange(tick_due_, kNever); due != kNever) {
+    begin_tick(due, now);
+    host_->on_tick(due, now);
+    end_tick(now);
+  }
+}
+
+void ShardedReplica::poll_ticks(Time now) {
+  if (!superseded()) {
+    take_expected_tick(now);
+    tell_publishers([&](Publisher& publisher) { publisher.send_new(now); });
+  }
+  end_turn(now);
+}
+
+Time ShardedReplica::poll(Time now) {
+  // A run that has been taken over in one shard must not go on in the others, where it would report calls as refused.
+  if (superseded()) {
+    tell_publishers(&Publisher::stop);
+  } else {
+    take_expected_tick(now);
+  }
+  const Time next = Multiplexer::poll(now);
+  end_turn(now);
+  return next;
+}
+
+void ShardedReplica::end_turn(Time now) {
+  for (Shard& shard : shards_) {
+    const Publisher& publisher = shard.machine.publisher();
+    shard.is_accepting.store(publisher.accepting(now), std::memory_order_relaxed);
+    may_flag_ = may_flag_ || (keeps_totals_ ? shard.machine.caught_up() : publisher.life() != Life{});
+  }
+  may_flag_ = may_flag_ && !superseded();
+  host_->on_turn(now);
+}
+
+void ShardedReplica::deal(Give give, std::uint32_t variable, std::span<const Entry> entries) {
+  if (shards_.size() == 1) {
+    (shard(0).publisher().*give)(variable, entries);
+    return;
+  }
+  for (const Entry& entry : entries) {
+    const std::uint8_t own = map().shard_of(variable, entry.key);
+    const Entry local{map().local_key(own, variable, entry.key), entry.counts};
+    (shard(own).publisher().*give)(variable, {&local, 1});
+  }
+}
+
+std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::uint32_t variable,
+                                                                          std::span<const Entry> entries) {
+  std::vector<Share> shares(shards_.size());
+  for (const Entry& entry : entries) {
+    const std::uint8_t shard = map().shard_of(variable, entry.key);
+    shares[shard].shard = shard;
+    shares[shard].entries.reserve(entries.size() / shares.size());
+    shares[shard].entries.push_back(entry);
+  }
+  std::erase_if(shares, [](const Share& share) { return share.entries.empty(); });
+  const auto accepts = [this](const Share& share) { return shards_[share.shard].is_accepting.load(); };
+  if (shares.empty() ? !accepts({}) : !std::ranges::all_of(shares, accepts)) {
+    return std::nullopt;
+  }
+  for (Share& share : shares) {
+    share.call = shards_[share.shard].next_call++;
+    std::vector<Entry> local = share.entries;
+    for (Entry& entry : local) {
+      entry.key = map().local_key(share.shard, variable, entry.key);
+    }
+    calls_.leave([&publisher = shard(share.shard).publisher(), variable, call = share.call, local = std::move(local)] {
+      const std::uint64_t number = publisher.add_call(variable, local);
+      TALLYCAST_ASSERT(number == call);
+    });
+  }
+  return shares;
+}
+
+std::size_t ShardedReplica::backlog() {
+  std::size_t backlog = 0;
+  tell_publishers([&](const Publisher& publisher) { backlog += publisher.backlog(); });
+  return backlog;
+}
+
+}  // namespace tallycast

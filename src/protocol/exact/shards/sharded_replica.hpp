@@ -1,0 +1,122 @@
+// A replica of a whole cluster: one ReplicaMachine for each shard, shown to the application as one.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/base/handoff.hpp"
+#include "protocol/exact/replica/replica_machine.hpp"
+#include "protocol/exact/shards/multiplexer.hpp"
+#include "protocol/exact/shards/whole_view.hpp"
+
+namespace tallycast {
+
+/// Such a replica has its ShardedReplica on the first thread, which merges what the switches send. Any other has it on
+/// the fast thread, in its Ticker.
+inline bool takes_updates(const NodeSpec& replica, const Topics& topics) {
+  return replica.takes == Takes::kUpdates && (!topics || !topics->empty());
+}
+
+/// Those of the whole cluster's topics that one shard has, by its own numbers.
+Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics);
+
+/// It publishes, and merges any updates. ShardedTotals does the reading. All keys and topics are the whole cluster's.
+class ShardedReplica final : public Multiplexer {
+ public:
+  /// The entries of one call that lie in one shard.
+  struct Share {
+    std::uint8_t shard = 0;
+    std::vector<Entry> entries;
+    /// As in PublishedUpdate.
+    std::uint64_t call = 0;
+  };
+
+  /// Takes a context for each shard. Otherwise as ReplicaMachine.
+  ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now);
+
+  /// A tick's counts are added between these two calls, and the next poll sends them. See Publisher::begin_tick.
+  void begin_tick(Time due, Time now, bool gives_way = false);
+  void end_tick(Time now);
+  /// In their place, where the Ticker is another thread's: the next poll calls Observer::on_tick for the counts.
+  void expect_tick(Time due) { tick_due_ = std::min(tick_due_, due); }
+  Time poll(Time now) override;
+  /// Only publishes the tick that is expected. It runs no timer, and changes no total.
+  void poll_ticks(Time now);
+
+  [[nodiscard]] const ShardMap& map() const { return view_.map(); }
+  [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return shards_[shard].machine; }
+  /// Null if the replica takes updates.
+  [[nodiscard]] Board* board(std::uint8_t shard) { return takes_updates_ ? nullptr : &shards_[shard].board; }
+  /// Sets the wakers of every board. Call it before either thread runs.
+  void connect(const std::function<void()>& wake_keeper, const std::function<void()>& wake_publisher);
+  /// Calls a method of every shard's Publisher.
+  void tell_publishers(const auto& tell) {
+    for (Shard& shard : shards_) {
+      std::invoke(tell, shard.machine.publisher());
+    }
+  }
+
+  /// It has been given all that the application had counted by `time`. If that is long ago, its updates say so.
+  void note_added_until(Time time, Time now) {
+    tell_publishers([&](Publisher& publisher) { publisher.set_holding(time < now - timers::kSilent); });
+  }
+  void add(std::uint32_t variable, const Entry& entry) { add(variable, std::span(&entry, 1)); }
+  void add(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::add, variable, entries); }
+  /// These two are as in Publisher.
+  void lend(std::uint32_t variable, std::span<const Entry> entries) {
+    deal(shards_.size() == 1 ? &Publisher::lend : static_cast<Give>(&Publisher::add), variable, entries);
+  }
+  void hold(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::hold, variable, entries); }
+  /// Puts all the entries into their shards' next ticks, or none of them if any of those shards was not accepting at
+  /// the last poll. Returns the shares, of which a call with no entries has none.
+  /// One thread at a time may call this while another has the rest.
+  std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries);
+  /// Whether the next tick has only its own counts to publish.
+  [[nodiscard]] bool holds_nothing() { return calls_.size() == 0 && all_publishers(&Publisher::holds_nothing); }
+  /// Whether all that has been added is saved.
+  [[nodiscard]] bool drained() { return calls_.size() == 0 && all_publishers(&Publisher::drained); }
+  /// As Publisher::backlog, in all shards.
+  [[nodiscard]] std::size_t backlog();
+  /// A later run has taken over in some shard.
+  [[nodiscard]] bool superseded() { return !all_publishers(std::not_fn(&Publisher::superseded)); }
+
+  /// Null unless the replica takes updates. This never changes.
+  [[nodiscard]] Watch* watch(std::uint32_t variable) const { return view_.watch(variable); }
+  /// For FastLane::set_open. Once it has caught up in any shard, only a later run can stop its flags.
+  [[nodiscard]] bool may_flag() const { return may_flag_; }
+
+ private:
+  using Give = void (Publisher::*)(std::uint32_t variable, std::span<const Entry>);
+  struct Shard {
+    Shard(ShardedReplica& whole, Context& context, const Topics& topics, Time now);
+
+    WholeView::Part part;
+    /// For publish(): the Publisher's word at the last poll, and the number that it will give the next call.
+    std::atomic<bool> is_accepting{false};
+    std::uint64_t next_call = 0;
+    Board board;
+    ReplicaMachine machine;
+  };
+
+  bool all_publishers(const auto& holds) {
+    return std::ranges::all_of(shards_, [&](Shard& shard) { return std::invoke(holds, shard.machine.publisher()); });
+  }
+  void deal(Give give, std::uint32_t variable, std::span<const Entry> entries);
+  void take_expected_tick(Time now);
+  void end_turn(Time now);
+
+  Observer* host_;
+  bool takes_updates_;
+  bool keeps_totals_;
+  WholeView view_;
+  std::deque<Shard> shards_;
+  Handoff calls_;
+  Time tick_due_ = kNever;
+  bool may_flag_ = false;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,144 @@
+#include "protocol/exact/sums/rolled_totals.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "protocol/base/invariant.hpp"
+#include "protocol/base/prefetch.hpp"
+#include "protocol/exact/sums/rollup_code.hpp"
+#include "protocol/exact/sums/timing.hpp"
+
+namespace tallycast {
+namespace {
+
+/// A replica that was paused does not make up for all of it in one turn.
+constexpr Duration kMostOverdue = sums::kNap;
+/// All replicas on one machine start folding in the same instant, so each spreads what it has to fold over this long.
+constexpr Duration kFolding = 12 * sums::kRollupInterval;
+
+/// One rollup is arriving, one is the latest and one is being folded. When nearly all keys are busy, each takes nearly
+/// four bytes in each. More keys than these are seldom all busy.
+std::size_t pool_bytes(const Segments& segments, const std::vector<bool>& taken) {
+  constexpr std::size_t kBytesForKey = 12;
+  constexpr std::size_t kMostBusyKeys = 4'000'000;
+  const auto segments_taken = static_cast<std::size_t>(std::ranges::count(taken, true));
+  return kBytesForKey * std::min({segments_taken * Segment::kMostKeys, std::size_t{segments.keys()}, kMostBusyKeys});
+}
+
+}  // namespace
+
+RolledTotals::RolledTotals(const Segments& segments, std::vector<bool> taken)
+    : segments_(&segments),
+      taken_(std::move(taken)),
+      totals_(segments.keys(), takes_all() ? Touch::kNow : Touch::kLater),
+      pool_(pool_bytes(segments, taken_)),
+      unfolded_(taken_.size()) {}
+
+void RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
+  TALLYCAST_ASSERT(head.pages.size() == taken_.size());
+  for (const StreamSpan& span : head.streams) {
+    vector_.advance(span.to);
+  }
+  std::vector<std::uint32_t> first_page{rollup.head_pages()};
+  for (std::size_t segment = 0; segment < taken_.size(); ++segment) {
+    first_page.push_back(first_page.back() + head.pages[segment]);
+  }
+  if (head.whole) {
+    drop_adopted();
+  } else if (!adopted_.empty() && adopted_.back().from_digest == head.from_digest) {
+    // With or without the earlier one folded in, a segment lies between this one's two vectors.
+    adopted_.pop_back();
+    for (std::uint64_t& next : unfolded_) {
+      next = std::min(next, end());
+    }
+  }
+  adopted_.push_back({std::move(rollup), head.whole, head.from_digest, std::move(first_page)});
+}
+
+void RolledTotals::drop_adopted() {
+  dropped_ += adopted_.size();
+  adopted_.clear();
+  std::ranges::fill(unfolded_, dropped_);
+  cursor_ = 0;
+}
+
+void RolledTotals::replace(const Layout& layout, const Recount& totals) {
+  drop_adopted();
+  for (std::size_t segment = 0; const Segment& place : segments_->all()) {
+    if (taken_[segment++]) {
+      std::ranges::fill(totals_.all().subspan(place.offset, place.keys), Counts{});
+    }
+  }
+  totals.for_each(layout, [this](std::uint32_t variable, Key key, Counts counts) {
+    if (taken_[segments_->index_of(variable, key)]) {
+      totals_[segments_->offset_of(variable) + raw(key)] += counts;
+    }
+  });
+  for (const UpdateId& position : totals.vector) {
+    vector_.advance(position);
+  }
+}
+
+std::span<const Counts> RolledTotals::read(std::size_t segment) {
+  fold(segment, end());
+  return totals_.all().subspan(segments_->all()[segment].offset, segments_->all()[segment].keys);
+}
+
+const Rollup* RolledTotals::find(std::uint64_t id) const {
+  const auto found = std::ranges::find(adopted_, id, [](const Adopted& adopted) { return adopted.rollup.id(); });
+  return found == adopted_.end() ? nullptr : &found->rollup;
+}
+
+void RolledTotals::fold(std::size_t segment, std::uint64_t end) {
+  const Segment& place = segments_->all()[segment];
+  const std::span<Counts> totals = totals_.all().subspan(place.offset, place.keys);
+  for (std::uint64_t& next = unfolded_[segment]; next < end; ++next) {
+    const Adopted& adopted = adopted_[next - dropped_];
+    if (!taken_[segment]) {
+      continue;
+    }
+    if (adopted.whole) {
+      std::ranges::fill(totals, Counts{});
+    }
+    const std::uint32_t last = adopted.first_page[segment + 1] - 1;
+    for (std::uint32_t page = adopted.first_page[segment]; page <= last; ++page) {
+      prefetch_all(adopted.rollup.frame(std::min(page + 1, last)));
+      // Every replica stops at the same place in a page that is signed but malformed, so they still agree.
+      apply_page(adopted.rollup.data(page), totals);
+    }
+  }
+}
+
+void RolledTotals::read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals) {
+  const std::uint32_t offset = segments_->offset_of(variable);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    fold(segments_->index_of(variable, keys[index]), end());
+    totals[index] = totals_[offset + raw(keys[index])];
+  }
+}
+
+/// It goes up to four times as fast while the rollups that wait take more than their third of the pool.
+Duration RolledTotals::pause() const {
+  double waiting = 0;
+  for (const Adopted& adopted : adopted_ | std::views::take(adopted_.size() - 1)) {
+    waiting += static_cast<double>(adopted.rollup.chunks());
+  }
+  const double room = std::clamp(static_cast<double>(pool_.chunks()) / 3 / waiting, 0.5, 1.0);
+  const double share_of_oldest = static_cast<double>(adopted_.front().rollup.chunks()) / waiting;
+  return std::chrono::duration_cast<Duration>(kFolding * room * room * share_of_oldest) / std::ssize(taken_);
+}
+
+void RolledTotals::work(Time now) {
+  fold_due_ = std::max(fold_due_, now - (adopted_.size() > 1 ? kMostOverdue : Duration{}));
+  while (adopted_.size() > 1 && fold_due_ <= now) {
+    fold(cursor_, dropped_ + 1);
+    fold_due_ += pause();
+    if (++cursor_ == taken_.size()) {
+      adopted_.pop_front();
+      ++dropped_;
+      cursor_ = 0;
+    }
+  }
+}
+
+}  // namespace tallycast

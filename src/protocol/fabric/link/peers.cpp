@@ -1,0 +1,57 @@
+#include "protocol/fabric/link/peers.hpp"
+
+#include "protocol/fabric/link/leaf_choice.hpp"
+
+namespace tallycast {
+
+bool share_host(const Cluster& cluster, NodeId one, NodeId other) {
+  const auto host = [&](NodeId node) {
+    const std::string_view address = cluster.nodes(role_of(node)).at(index_of(node)).address;
+    return address.substr(0, address.find(':'));
+  };
+  return host(one) == host(other);
+}
+
+Peers::Peers(Context& context, std::optional<NodeId> left_out) : context_(&context) {
+  const Cluster& cluster = context.cluster;
+  const bool has_leaf = role_of(context.self) == Role::kReplica && !cluster.leaves.empty();
+  for (const Role role : {Role::kWitness, Role::kReplica}) {
+    const std::vector<NodeSpec>& nodes = cluster.nodes(role);
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const NodeId node = node_id(role, index);
+      if (!nodes[index].serves_peers || nodes[index].takes == Takes::kSums || nodes[index].retired ||
+          node == context.self || node == left_out) {
+        continue;
+      }
+      all_.push_back(node);
+      witnesses_ += role == Role::kWitness ? 1 : 0;
+      beside_witness_ = beside_witness_ || (role == Role::kWitness && share_host(cluster, node, context.self));
+      if (has_leaf && role == Role::kReplica && home_leaf(cluster, node) == home_leaf(cluster, context.self)) {
+        neighbours_.push_back(node);
+        rank_ += node < context.self || !cluster.replicas[index_of(context.self)].serves_peers ? 1 : 0;
+      }
+    }
+  }
+}
+
+bool Peers::takes_all_sums(NodeId node) const {
+  const std::vector<NodeSpec>& replicas = context_->cluster.replicas;
+  if (role_of(node) != Role::kReplica || index_of(node) >= replicas.size()) {
+    return false;
+  }
+  const NodeSpec& spec = replicas[index_of(node)];
+  return spec.takes == Takes::kSums && spec.serves_peers && !spec.retired;
+}
+
+std::optional<NodeId> Peers::taker_of_sums() const {
+  const std::size_t replicas = context_->cluster.replicas.size();
+  for (std::size_t step = 0, first = context_->random() % replicas; step < replicas; ++step) {
+    if (const NodeId node = node_id(Role::kReplica, (first + step) % replicas);
+        takes_all_sums(node) && node != context_->self) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallycast

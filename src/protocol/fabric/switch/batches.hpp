@@ -1,0 +1,32 @@
+// How long a switch or a leaf lets frames gather.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/base/timers.hpp"
+#include "protocol/fabric/link/switch_link.hpp"
+
+namespace tallycast {
+
+/// How much of one kind it gathers at most.
+inline constexpr std::size_t kMostBatchBytes = std::size_t{8} << 20U;
+
+struct Batches {
+  /// Signals wait no longer than this.
+  static constexpr Duration kLongest = std::chrono::milliseconds(1);
+
+  explicit Batches(const Context& context)
+      : round(role_of(context.self) == Role::kLeaf ? timers::kLeafBatch : batch_interval(context.cluster)),
+        in_round(static_cast<unsigned>((round + kLongest - Duration(1)) / kLongest)) {}
+
+  [[nodiscard]] Duration length() const { return round / in_round; }
+  /// How long a frame that wakes nobody may wait for others. With a round in the socket before that, and another for
+  /// the next poll, it is held for no more than timers::kLongestBatch.
+  [[nodiscard]] Duration patience() const { return std::max(timers::kLongestBatch - (2 * round), Duration{}); }
+
+  /// Stamped frames leave once in each round. It has more than one batch only where many replicas take updates.
+  Duration round;
+  unsigned in_round;
+};
+
+}  // namespace tallycast

@@ -1,0 +1,226 @@
+#include "protocol/fast/ingress/add_words.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <numeric>
+#include <utility>
+
+#include "protocol/base/invariant.hpp"
+#include "protocol/wire/bytes.hpp"
+#include "protocol/wire/instructions.hpp"
+
+namespace tallycast {
+namespace {
+
+/// Up to this many are sorted by comparing.
+constexpr std::size_t kFewAdds = 32;
+constexpr unsigned kLeastDigitBits = 6;
+constexpr unsigned kMostDigitBits = 11;
+constexpr std::size_t kFetchedAhead = 1024;
+constexpr std::size_t kAtOnce = 32;
+
+template <typename T>
+T* with_room(std::vector<T>& items, std::size_t size) {
+  items.resize(std::max(items.size(), size));
+  return items.data();
+}
+
+using Word = AddWords::Word;
+
+/// Converts kAtOnce at a time, for as long as there are so many and all fit. Returns how many that was.
+TALLYCAST_CLONES std::size_t copy_narrow(std::span<const PackedAdds::Word> adds, std::uint32_t tag, Word* __restrict to,
+                                         Word& any) {
+  static_assert(AddWords::kBytesAt == PackedAdds::kBytesAt && AddWords::kTagAt < PackedAdds::kKeyAt);
+  Word keys = 0;
+  std::size_t at = 0;
+  for (; at + kAtOnce <= adds.size(); at += kAtOnce) {
+    Word bits = 0;
+    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
+      const Word add = adds[at + nth];
+      bits |= add;
+      to[at + nth] =
+          (add >> PackedAdds::kKeyAt << AddWords::kKeyAt) | (Word{tag} << AddWords::kTagAt) | (add & UINT32_MAX);
+    }
+    if ((bits & UINT32_MAX) >> AddWords::kTagAt != 0) {
+      break;
+    }
+    keys |= bits;
+  }
+  any |= keys >> PackedAdds::kKeyAt << AddWords::kKeyAt;
+  return at;
+}
+
+/// Makes sums of sorted words kAtOnce at a time, for as long as each is narrow and the next has another key. Returns
+/// how many that was.
+TALLYCAST_CLONES std::size_t open_lone(std::span<const Word> words, Entry* __restrict sums,
+                                       AddWords::Tag* __restrict tags, Counts& total) {
+  std::size_t at = 0;
+  for (; at + kAtOnce < words.size(); at += kAtOnce) {
+    const Word* const from = &words[at];
+    Word unfit = 0;
+    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
+      unfit |= (from[nth] ^ from[nth + 1]) >> AddWords::kKeyAt == 0 ? Word{1} : 0;
+      unfit |= AddWords::tag_of(from[nth]) == AddWords::kWide ? Word{1} : 0;
+    }
+    if (unfit != 0) {
+      break;
+    }
+    std::uint64_t all_bytes = 0;
+    std::uint64_t all_packets = 0;
+    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
+      const auto [bytes, packets] = AddWords::narrow_counts(from[nth]);
+      // The key's padding is written too, since vectors leave no gaps.
+      auto* const to = reinterpret_cast<std::uint8_t*>(sums + at + nth);
+      store<8>(to + offsetof(Entry, key), from[nth] >> AddWords::kKeyAt);
+      store<8>(to + offsetof(Entry, counts.bytes), bytes);
+      store<8>(to + offsetof(Entry, counts.packets), packets);
+      all_bytes += bytes;
+      all_packets += packets;
+    }
+    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
+      tags[at + nth] = static_cast<AddWords::Tag>(AddWords::tag_of(from[nth]));
+    }
+    total += {all_bytes, all_packets};
+  }
+  return at;
+}
+
+/// A radix sort by the bits from `shift` up to `end`, since comparing random keys would mispredict half of its
+/// branches. A digit has far fewer values than there are words, so that its counts cost less than the pass.
+/// `spare` has room for as many entries, and all of it is fetched along the way, where the wait costs nothing.
+TALLYCAST_CLONES void sort_words(std::uint8_t* words, std::uint8_t* spare, std::size_t size, unsigned shift,
+                                 unsigned end) {
+  const unsigned most_bits = std::clamp<unsigned>(std::bit_width(size / 4), kLeastDigitBits, kMostDigitBits);
+  const unsigned passes = (end - shift + most_bits - 1) / most_bits;
+  const unsigned bits = (end - shift + passes - 1) / passes;
+  const std::size_t values = std::size_t{1} << bits;
+  std::array<std::uint32_t, 2U << kMostDigitBits> room;
+  // Only the end of the room is used by a small sort, and that is where the stack is warm.
+  std::uint32_t* const starts = room.data() + room.size() - values;
+  std::uint32_t* const counts = starts - values;
+  // The last pass must end in `words`.
+  std::uint8_t* from = passes % 2 == 0 ? words : spare;
+  std::uint8_t* to = passes % 2 == 0 ? spare : words;
+  std::fill_n(counts, values, 0);
+  for (std::size_t at = 0; at < size; ++at) {
+    const std::uint64_t word = load<8>(words + (8 * at));
+    __builtin_prefetch(spare + (8 * at) + kFetchedAhead, 1);
+    store<8>(from + (8 * at), word);
+    ++counts[(word >> shift) & (values - 1)];
+  }
+  for (unsigned pass = 1; pass <= passes; ++pass, shift += bits) {
+    std::exclusive_scan(counts, counts + values, starts, 0U);
+    std::fill_n(counts, values, 0);
+    const bool is_last = pass == passes;
+    const std::uint8_t* const fetched = spare + (8 * size * std::min(pass, 2U));
+    for (std::size_t at = 0; at < size; ++at) {
+      const std::uint64_t word = load<8>(from + (8 * at));
+      store<8>(to + (std::size_t{8} * starts[(word >> shift) & (values - 1)]++), word);
+      __builtin_prefetch(fetched + (8 * at), 1);
+      if (!is_last) {
+        ++counts[(word >> (shift + bits)) & (values - 1)];
+      }
+    }
+    std::swap(from, to);
+  }
+}
+
+}  // namespace
+
+void AddWords::make_room(std::size_t adds) {
+  with_room(words_, adds);
+  with_room(sums_, adds);
+  with_room(lone_tags_, adds);
+}
+
+AddWords::Word AddWords::word_of(const Entry& entry, std::uint32_t tag) {
+  const auto [bytes, packets] = entry.counts;
+  Word word = (Word{tag} << kTagAt) | (bytes << kBytesAt) | packets;
+  if (((bytes >> (kTagAt - kBytesAt)) | (packets >> kBytesAt)) != 0 || tag >= kWide) [[unlikely]] {
+    word = put_aside({entry.counts, tag});
+  }
+  return word | (Word{raw(entry.key)} << kKeyAt);
+}
+
+void AddWords::add(std::span<const Entry> entries, std::uint32_t tag) {
+  Word* to = with_room(words_, size_ + entries.size()) + size_;
+  Word any = any_;
+  for (const Entry& entry : entries) {
+    any |= * to++ = word_of(entry, tag);
+  }
+  any_ = any;
+  size_ += entries.size();
+}
+
+void AddWords::add(PackedAdds adds, std::uint32_t tag) {
+  Word* const to = with_room(words_, size_ + adds.size()) + size_;
+  for (std::size_t at = 0; at < adds.size();) {
+    at += tag < kWide ? copy_narrow(adds.words.subspan(at), tag, to + at, any_) : 0;
+    for (const std::size_t end = std::min(at + kAtOnce, adds.size()); at < end; ++at) {
+      any_ |= to[at] = word_of(adds[at], tag);
+    }
+  }
+  size_ += adds.size();
+}
+
+AddWords::Word AddWords::put_aside(Add add) {
+  TALLYCAST_ASSERT(wide_.size() >> kTagAt == 0);
+  wide_.push_back(add);
+  return (Word{kWide} << kTagAt) | (wide_.size() - 1);
+}
+
+void AddWords::sort() {
+  if (size_ <= kFewAdds) {
+    std::sort(words_.data(), words_.data() + size_);
+  } else {
+    sort_words(reinterpret_cast<std::uint8_t*>(words_.data()), reinterpret_cast<std::uint8_t*>(sums_.data()), size_,
+               kKeyAt, std::bit_width(any_ | (Word{1} << kKeyAt)));
+  }
+}
+
+std::span<const Entry> AddWords::sum() {
+  Entry* const sums = with_room(sums_, size_);
+  Tag* const lone_tags = with_room(lone_tags_, size_);
+  sort();
+  std::size_t count = 0;
+  Counts so_far;
+  Counts total;
+  Key last_key{UINT32_MAX};
+  for (std::span<const Word> rest = all(); !rest.empty();) {
+    const std::size_t lone =
+        last_key != key_of(rest.front()) ? open_lone(rest, sums + count, lone_tags + count, total) : 0;
+    count += lone;
+    const std::span next = rest.subspan(lone, std::min(kAtOnce, rest.size() - lone));
+    rest = rest.subspan(lone + next.size());
+    // With no branches: the present sum is written again at each of its adds.
+    for (const Word word : next) {
+      const Counts counts = open(word).counts;
+      const std::uint64_t is_new = std::exchange(last_key, key_of(word)) != key_of(word) ? 1 : 0;
+      count += is_new;
+      total += counts;
+      so_far = {(so_far.bytes & (is_new - 1)) + counts.bytes, (so_far.packets & (is_new - 1)) + counts.packets};
+      sums[count - 1] = {last_key, so_far};
+      lone_tags[count - 1] = static_cast<Tag>(tag_of(word) | (is_new - 1));
+    }
+  }
+  sum_count_ = count;
+  total_ = total;
+  return {sums, count};
+}
+
+std::span<const AddWords::Word> AddWords::of_sum(std::size_t nth) const {
+  const Key key = sums_[nth].key;
+  // Its first word lies behind the nth by no more than the number of repeated keys. The search has no branch to guess.
+  const Word* first = &words_[nth];
+  for (std::size_t places = size_ - sum_count_ + 1; places > 1; places -= places / 2) {
+    first += key_of(first[(places / 2) - 1]) < key ? places / 2 : 0;
+  }
+  const Word* end = first + 1;
+  while (end != words_.data() + size_ && key_of(*end) == key) {
+    ++end;
+  }
+  return {first, end};
+}
+
+}  // namespace tallycast

@@ -1,0 +1,420 @@
+#include "protocol/fast/ingress/signaller.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+#include <utility>
+
+#include "protocol/base/invariant.hpp"
+#include "protocol/base/prefetch.hpp"
+#include "protocol/fast/signal/target.hpp"
+#include "protocol/wire/datagram_size.hpp"
+#include "tallycast/rates.hpp"
+
+namespace tallycast {
+namespace {
+
+using Amount = TickCounts::Amount;
+
+/// A flood that is spread evenly gives each ingress at least its even share of the limit. Entries above the first part
+/// of a share are worth any further frame, and those above the second part a second frame.
+constexpr float kHeavyPart = 0.5F;
+constexpr float kSecondFramePart = 0.1F;
+/// Entries above this part fill the frames that leave anyway. It is under the bound on the sum of the cuts, to make up
+/// for the large ingresses, whose frames are full before they get there.
+constexpr float kWantedPart = 0.85F * static_cast<float>(kMostShortfall);
+/// The largest entries go however light they are, for the survey. All replicas together send about this many.
+constexpr std::size_t kSurveyEntries = 8192;
+constexpr std::size_t kFewestEntries = 16;
+/// All replicas together send at most about this many frames in a tick.
+constexpr std::size_t kClusterFrames = 20'000;
+/// The frames after these are not in order of size.
+constexpr std::size_t kOrderedFrames = 2;
+/// The limits of targets are so low that one packet of a scan may be half a share. So all replicas together send about
+/// this many frames of those that are no part of a head, and each at most the second number.
+constexpr std::size_t kClusterTargetFrames = 1600;
+constexpr std::size_t kMostTargetFrames = 16;
+/// A head has up to this many records.
+constexpr std::size_t kHeadRecords = 8;
+/// A record has one set of shares for both counters. If theirs differ by more than this, each bin gets a record.
+constexpr float kMostShareError = 1.0F / 32;
+
+std::uint64_t in_us(Duration duration) { return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1)); }
+
+float in_seconds(Duration duration) { return std::chrono::duration<float>(duration).count(); }
+
+std::uint32_t in_parts(float share) { return static_cast<std::uint32_t>((share * DatedCounts::kParts) + 0.499F); }
+
+/// The record of what passed so many bins before the last of a slice.
+std::uint64_t in_one_bin(Key key, Amount amount, std::size_t back) {
+  return DatedCounts(key, amount.bytes, amount.packets, back == 2 ? DatedCounts::kParts : 0,
+                     back >= 1 ? DatedCounts::kParts : 0)
+      .word();
+}
+
+std::size_t size_of(const TickHead& head) {
+  std::size_t size = TickHead::kFixedBytes;
+  for (const Slice& slice : head.slices) {
+    size += Slice::kFixedBytes + slice.records.size() + slice.labels.size();
+  }
+  return size;
+}
+
+std::size_t room_for_slices(const Tuning& tuning) {
+  static const std::size_t fixed = serialize(Signal{}).size();
+  return max_body(tuning) - fixed;
+}
+
+/// The heads must fit a frame, with one record more, even if each record has a slice and a label of its own.
+std::size_t most_in_head(const Tuning& tuning, std::size_t label_bytes) {
+  const std::size_t largest = Slice::kFixedBytes + DatedCounts::kBytes + label_bytes;
+  const std::size_t room = (room_for_slices(tuning) - (2 * largest)) / (kTicksRepeated + 1);
+  return std::min((room - TickHead::kFixedBytes) / largest, kHeadRecords);
+}
+
+}  // namespace
+
+Signaller::Signaller(Context& context, Time now)
+    : context_(&context), run_(static_cast<std::uint32_t>(context.random()) | 1U), span_begin_(now) {
+  for (const VariableSpec& variable : context.cluster.variables) {
+    variables_.push_back({TickCounts(variable.keys)});
+  }
+}
+
+Signaller::Signaller(Context& context, const TickTargets& targets, std::uint32_t run, Time now)
+    : context_(&context), run_(run), targets_(&targets), span_begin_(now) {
+  variables_.push_back({TickCounts(kMaxKeys)});
+}
+
+void Signaller::set_budget() {
+  const float seconds = in_seconds(context_->cluster.tuning.tick);
+  const std::size_t replicas = context_->cluster.replicas.size();
+  share_ = seconds / static_cast<float>(replicas);
+  ordered_frames_ = kOrderedFrames;
+  heavy_ = kHeavyPart * share_;
+  if (targets_ != nullptr) {
+    ordered_frames_ = std::clamp(kClusterTargetFrames / replicas, kOrderedFrames, kMostTargetFrames);
+    heavy_ = std::max(heavy_, TickHead::kLeastShare * seconds);
+  }
+}
+
+void Signaller::anticipate() const {
+  prefetch_all(std::span(&context_->cluster.tuning, 1));
+  __builtin_prefetch(&context_->cluster.replicas);
+  choice_.anticipate();
+  selector_.anticipate();
+  __builtin_prefetch(signal_.slices.data());
+  __builtin_prefetch(records_.data());
+  __builtin_prefetch(laid_out_.data());
+  prefetch_all(std::span(frames_.front()));
+  for (const Variable& variable : variables_) {
+    __builtin_prefetch(&variable.heads);
+    __builtin_prefetch(&variable.ended);
+    variable.counts.anticipate();
+    variable.limits.anticipate();
+  }
+}
+
+Signaller::Variable& Signaller::ready_to_add(std::uint32_t variable) {
+  Variable& own = variables_[variable];
+  if (own.has_next_limits && own.counts.empty()) {
+    own.has_next_limits = false;
+    std::swap(own.limits, own.next_limits);
+    if (own.limits.sums().digest() != own.next_limits.sums().digest()) {
+      own.heads = {};
+    }
+  }
+  return own;
+}
+
+void Signaller::add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes) {
+  Variable& own = ready_to_add(variable);
+  own.counts.add(entries, passed, lanes, own.limits.sums());
+}
+
+void Signaller::add_packed(std::uint32_t variable, PackedAdds adds, Period passed) {
+  Variable& own = ready_to_add(variable);
+  own.counts.add(adds, passed, Lanes::kBoth, own.limits.sums());
+}
+
+void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {
+  std::swap(variables_[variable].next_limits, limits);
+  variables_[variable].has_next_limits = true;
+}
+
+void Signaller::note_sampled(std::uint32_t variable, std::uint32_t packets) {
+  variables_[variable].sampling = std::max(variables_[variable].sampling, packets);
+}
+
+void Signaller::note_untimed(std::uint32_t variable) {
+  variables_[variable].untimed_until = ticks_ + 1 + kTicksRepeated;
+}
+
+void Signaller::note_omitted(std::uint32_t variable) { variables_[variable].omits_until = ticks_ + 1 + kTicksRepeated; }
+
+bool Signaller::is_repeated(const Head& head, std::uint64_t tick) {
+  return !head.records.empty() && head.head.tick.number + kTicksRepeated >= tick;
+}
+
+bool Signaller::is_busy(const Variable& variable, std::uint64_t tick) {
+  return !variable.counts.empty() || tick <= std::max(variable.omits_until, variable.untimed_until) ||
+         std::ranges::any_of(variable.heads, [tick](const Head& head) { return is_repeated(head, tick); });
+}
+
+void Signaller::end_tick(const Ways& ways, Time now) {
+  const Duration length = context_->cluster.tuning.tick;
+  const std::uint64_t span_us = in_us(now - std::exchange(span_begin_, now));
+  const TickDater::Date date = dater_.date(ways.common, now);
+  // The bins of its heads mean nothing on another time base.
+  if (date.clock.end.era != signal_.clock.end.era || signal_.clock.basis == ClockBasis::kNone) {
+    std::ranges::for_each(variables_, [](Variable& variable) { variable.heads = {}; });
+  }
+  auto busy = static_cast<std::size_t>(
+      std::ranges::count_if(variables_, [this](const Variable& one) { return is_busy(one, ticks_ + 1); }));
+  frame_count_ = 0;
+  // Meters learn the size of a step to a new keeper from the first signal after it, which must still state the step.
+  const bool has_stepped =
+      date.clock.keeper != signal_.clock.keeper && std::chrono::microseconds(date.clock.error_us) > kMostClockError;
+  if (busy > 0 || has_stepped || now + (length / 2) >= sent_ + timers::kFastBeat) {
+    sent_ = now;
+    newest_bin_ = date.newest_bin;
+    set_budget();
+    signal_.run = run_;
+    signal_.tick = {++ticks_, static_cast<std::uint32_t>(std::clamp<std::uint64_t>(span_us, 1, UINT32_MAX))};
+    signal_.clock = date.clock;
+    signal_.variables = static_cast<std::uint8_t>(std::min(busy, kMostSignalFrames));
+    if (busy == 0) {
+      signal_ = {.run = run_, .tick = signal_.tick, .clock = date.clock};
+      append();
+    }
+  }
+  crowded_at_ = busy > kMostSignalFrames ? now : crowded_at_;
+  const std::size_t most_frames = std::min(kClusterFrames / context_->cluster.replicas.size(), kMostSignalFrames);
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    Variable& variable = variables_[index];
+    if (busy > 0 && is_busy(variable, ticks_)) {
+      const std::span<const Entry> entries = variable.counts.finish(date.grid);
+      if (variable.counts.dating().omits) {
+        variable.omits_until = ticks_ + kTicksRepeated;
+      }
+      if (frame_count_ < kMostSignalFrames) {
+        signal_.variable = index;
+        // Each variable that is still to come is left a frame.
+        encode(variable, entries, std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1));
+      }
+      --busy;
+    }
+    variable.ended = variable.counts.take();
+    variable.sampling = 1;
+  }
+  // With no common time, no meter could place it.
+  ways.send(context_->network, std::span(frames_).first(ways.common.basis == ClockBasis::kNone ? 0 : frame_count_));
+}
+
+void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames) {
+  const KeyLimits& limits = variable.limits;
+  const float seconds = in_seconds(context_->cluster.tuning.tick);
+  const auto [chosen, unwanted] = choice_.choose(entries, limits, terms(most_frames), variable.likely_cut, selector_);
+  const std::size_t slices = make_records(variable, entries, chosen);
+  const KeyNames& names = limits.names();
+  const auto is_named = [&names](const Record& one) { return names.of(DatedCounts(one.word).key()) != 0; };
+  const auto named = static_cast<std::size_t>(names.empty() ? 0 : std::ranges::count_if(records_, is_named));
+  std::span<Record> rest(records_);
+  signal_.rank = 0;
+  signal_.tick.sampling = variable.sampling;
+  signal_.tick.frame = static_cast<std::uint8_t>(frame_count_);
+  signal_.interval_us = static_cast<std::uint32_t>(in_us(variable.counts.dating().longest)) |
+                        (ticks_ <= variable.omits_until ? Signal::kOmits : 0) |
+                        (ticks_ <= variable.untimed_until ? Signal::kUntimed : 0);
+  signal_.sums_digest = limits.sums().digest();
+  std::tie(signal_.totals, signal_.lasting) = variable.counts.totals();
+
+  Head& own = variable.heads.at(ticks_ % variable.heads.size());
+  const auto is_large = [seconds](const Record& one) { return one.weight > TickHead::kLeastShare * seconds; };
+  const std::size_t large = rest.size() - std::ranges::partition(rest, is_large).size();
+  own.head.tick = signal_.tick;
+  const std::size_t longest_label = targets_ != nullptr ? kLongestTargetLabel : KeyNames::kLabelBytes;
+  const std::size_t in_head = std::min(large, most_in_head(context_->cluster.tuning, longest_label));
+  selector_.put_largest_first(rest.first(large), in_head);
+  const std::span left_out = rest.subspan(in_head, large - in_head);
+  own.head.cut_share =
+      Single::of(left_out.empty() ? 0 : std::ranges::max(left_out, {}, &Record::weight).weight / seconds);
+  lay_out(rest, in_head, names, own.records, own.head.slices);
+  lend_heads(variable);
+  std::size_t taken = 0;
+  std::ranges::for_each(signal_.heads, [&taken](const TickHead& head) { taken += size_of(head); });
+
+  const std::size_t record_bytes = DatedCounts::kBytes + (targets_ != nullptr ? targets_->longest_label : 0);
+  std::size_t sure_to_go = 0;
+  float next = 0;
+  for (bool goes_on = true; goes_on; ++signal_.rank, ++signal_.tick.frame) {
+    std::size_t room = room_for_slices(context_->cluster.tuning) - std::exchange(taken, 0);
+    room -= KeyNames::room_for_labels(named, room, DatedCounts::kBytes);
+    // Each slice has a header, and at least one record.
+    const std::size_t count = std::max((room - std::min(room, slices * Slice::kFixedBytes)) / record_bytes,
+                                       room / (Slice::kFixedBytes + record_bytes));
+    if (signal_.rank == ordered_frames_) {
+      const auto heavy = std::ranges::count_if(rest, [this](const Record& one) { return one.weight > heavy_; });
+      sure_to_go = std::min(static_cast<std::size_t>(heavy), (most_frames - ordered_frames_) * count);
+      selector_.put_largest_first(rest, sure_to_go);
+    }
+    // Records that all leave need no order, and until the last of them the cut stays as it was.
+    const bool is_ordered = sure_to_go <= count;
+    sure_to_go -= std::min(sure_to_go, count);
+    if (is_ordered) {
+      selector_.put_largest_first(rest, std::min(count, rest.size()));
+    }
+    lay_out(rest, std::min(count, rest.size()), names, laid_out_, signal_.slices);
+    next = is_ordered ? std::max(unwanted, rest.empty() ? 0 : rest.front().weight) : next;
+    const Rate cut_rate = limits.general() * (next / seconds);
+    signal_.cut_share = Single::of(next / seconds);
+    signal_.cut_bits = Single::of(cut_rate.bits_per_s);
+    signal_.cut_packets = Single::of(cut_rate.packets_per_s);
+    append();
+    goes_on = !rest.empty() &&
+              rest.front().weight > (signal_.rank + 1U < ordered_frames_ ? kSecondFramePart * share_ : heavy_) &&
+              signal_.rank + 1U < most_frames;
+    take_back_heads(variable);
+    signal_.totals = {};
+    signal_.lasting = {};
+  }
+}
+
+void Signaller::lend_heads(Variable& variable) {
+  for (std::size_t later = 1; later <= variable.heads.size(); ++later) {
+    if (Head& head = variable.heads.at((ticks_ + later) % variable.heads.size()); is_repeated(head, ticks_)) {
+      signal_.heads.push_back(std::move(head.head));
+    }
+  }
+}
+
+void Signaller::take_back_heads(Variable& variable) {
+  for (TickHead& head : signal_.heads) {
+    variable.heads.at(head.tick.number % variable.heads.size()).head = std::move(head);
+  }
+  signal_.heads.clear();
+}
+
+Choice::Terms Signaller::terms(std::size_t most_frames) const {
+  const std::size_t in_frame = room_for_slices(context_->cluster.tuning) / DatedCounts::kBytes;
+  return {
+      .wanted = kWantedPart * share_,
+      .heavy = heavy_,
+      .fewest = targets_ != nullptr ? 0 : std::max(kSurveyEntries / context_->cluster.replicas.size(), kFewestEntries),
+      .most_light = kHeadRecords + (ordered_frames_ * in_frame),
+      .most = kHeadRecords + (most_frames * in_frame)};
+}
+
+std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> entries,
+                                    std::span<const Choice::Ranked> chosen) {
+  std::size_t most_bins = kBinsInSlice;
+  records_.clear();
+  for (const Choice::Ranked& one : chosen) {
+    const auto& [key, counts] = entries[one.position];
+    if (const auto [bins, newest] = variable.counts.bins_if_lone(one.position); bins == 1 && one.weight > 0) {
+      const std::size_t back = newest % kBinsInSlice;
+      most_bins = std::max(most_bins, newest - back + kBinsInSlice);
+      Record& record = records_.emplace_back();
+      record.weight = one.weight;
+      record.slice.newest = static_cast<std::uint16_t>(newest - back);
+      record.word = in_one_bin(key, {static_cast<float>(counts.bytes), static_cast<float>(counts.packets)}, back);
+      continue;
+    }
+    const auto [by_bin, across_bins] = variable.counts.split(one.position);
+    most_bins = std::max(most_bins, by_bin.size());
+    for (std::size_t newest = 0; newest < by_bin.size(); newest += kBinsInSlice) {
+      add_records(key, {.newest = static_cast<std::uint16_t>(newest)}, by_bin.subspan(newest, kBinsInSlice),
+                  variable.limits);
+    }
+    for (const auto& [bins, amount] : across_bins) {
+      // Each weighs as much as its whole key, so that a key with many intervals lacks no more than the cut.
+      records_.push_back({one.weight, bins, DatedCounts(key, amount.bytes, amount.packets, 0, 0).word()});
+    }
+  }
+  return (most_bins / kBinsInSlice) + variable.counts.dating().intervals;
+}
+
+void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amount> bins, const KeyLimits& limits) {
+  const Amount first = bins[2];
+  const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
+  const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
+  const KeyLimits::Scale& scale = limits.scale_of(key);
+  const float of_bytes = all.bytes * scale.per_byte;
+  const float of_packets = all.packets * scale.per_packet;
+  const float weight = std::max(of_bytes, of_packets);
+  if (weight <= 0) {
+    return;
+  }
+  const auto is_uneven = [&all](const Amount& part) {
+    return std::abs((part.bytes * all.packets) - (part.packets * all.bytes)) >
+           kMostShareError * all.bytes * all.packets;
+  };
+  if (std::min(of_bytes, of_packets) > std::min(kWantedPart * share_, weight / 2) &&
+      (is_uneven(first) || is_uneven(first_two))) {
+    for (std::uint32_t back = 0; back < kBinsInSlice; ++back) {
+      if (const Amount& bin = bins[back]; bin.bytes + bin.packets > 0) {
+        records_.push_back({weight, slice, in_one_bin(key, bin, back)});
+      }
+    }
+    return;
+  }
+  const float Amount::* const counter = of_bytes >= of_packets ? &Amount::bytes : &Amount::packets;
+  const DatedCounts record(key, all.bytes, all.packets, in_parts(first.*counter / all.*counter),
+                           in_parts(first_two.*counter / all.*counter));
+  records_.push_back({weight, slice, record.word()});
+}
+
+void Signaller::lay_out(std::span<Record>& rest, std::size_t count, const KeyNames& names, Buffer& records,
+                        std::vector<Slice>& slices) const {
+  const std::span<Record> taken = rest.first(count);
+  rest = rest.subspan(count);
+  if (!std::ranges::is_sorted(taken, {}, &Record::slice)) {
+    std::ranges::sort(taken, {}, &Record::slice);
+  }
+  // The labels follow the records, and must not move them.
+  records.reserve(count * (DatedCounts::kBytes + kLongestTargetLabel));
+  records.resize(count * DatedCounts::kBytes);
+  slices.clear();
+  for (std::size_t begin = 0, end = 0; begin < count; begin = end) {
+    const std::size_t labels = records.size();
+    for (; end < count && taken[end].slice == taken[begin].slice; ++end) {
+      store<DatedCounts::kBytes>(&records[end * DatedCounts::kBytes], taken[end].word);
+    }
+    for (std::size_t at = begin; !names.empty() && at < end; ++at) {
+      names.label(DatedCounts(taken[at].word).key(), at - begin, records);
+    }
+    for (std::size_t at = begin; targets_ != nullptr && at < end; ++at) {
+      Writer write(records);
+      write_label(write, targets_->targets[place_of(DatedCounts(taken[at].word).key())]);
+    }
+    slices.push_back({newest_bin_ + 1 - taken[begin].slice.newest - kBinsInSlice,
+                      Bytes(records).subspan(begin * DatedCounts::kBytes, (end - begin) * DatedCounts::kBytes),
+                      taken[begin].slice.count, Bytes(records).subspan(labels)});
+  }
+}
+
+void Signaller::append() {
+  if (targets_ != nullptr) {
+    signal_.variable = kTargetStream;
+    signal_.sums_digest = targets_->digest;
+  }
+  Buffer& frame = frames_.at(frame_count_++);
+  Context::begin(frame, {});
+  Writer{frame}(signal_);
+  context_->finish(frame, Signal::kKind);
+  context_->encrypt(frame);
+  TALLYCAST_ASSERT(frame.size() <= context_->cluster.tuning.datagram_bytes);
+}
+
+void Signaller::add_status(NodeStatus& status, Time now) const {
+  if (now - crowded_at_ <= timers::kRecurrence) {
+    status.weaken("many_variables",
+                  fmt::format("More than {} variables have counts in one tick, and the later ones are in no rate. List "
+                              "those that are metered first.",
+                              kMostSignalFrames));
+  }
+}
+
+}  // namespace tallycast

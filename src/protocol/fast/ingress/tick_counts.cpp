@@ -1,0 +1,165 @@
+#include "protocol/fast/ingress/tick_counts.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "tallycast/rates.hpp"
+
+namespace tallycast {
+namespace {
+
+/// A long interval is widened by up to this part of it, so that those of one tick share few slices.
+constexpr std::uint64_t kWidenedPart = 32;
+static_assert(kMaxKeys + kMostSums <= 1U << AddWords::kKeyBits);
+static_assert(kMaxInterval / kBin * (kWidenedPart + 2) / kWidenedPart <= UINT16_MAX);
+
+TickCounts::Bins bins_of(const Period& passed, const BinGrid& grid) {
+  if (passed.from == Time{} || passed.from < passed.to - kMaxInterval) {
+    return {};
+  }
+  const auto bins_back = [&grid](Time time) {
+    return static_cast<std::uint64_t>(std::max(grid.newest_ends - Duration(1) - time, Duration{}) / kBin);
+  };
+  const Time from = std::min(passed.from + BinGrid::kHeadStart, passed.to);
+  const std::uint64_t newest = bins_back(std::max(from, passed.to - grid.overhang));
+  const std::uint64_t exact = bins_back(from) - newest + 1;
+  if (newest >= TickCounts::kMostBins || newest + exact > grid.open) {
+    return {};
+  }
+  const std::uint64_t count = ((exact - 1) | (std::bit_floor((exact / kWidenedPart) | 1U) - 1)) + 1;
+  return {static_cast<std::uint16_t>(count), static_cast<std::uint16_t>(newest)};
+}
+
+}  // namespace
+
+template <typename Adds>
+void TickCounts::add(Adds adds, Period passed, Lanes lanes, const SumGroups& groups) {
+  if (adds.size() == 0) {
+    return;
+  }
+  if (runs_.empty() || runs_.back().passed != passed || runs_.back().lanes != lanes) {
+    runs_.push_back({passed, lanes});
+  }
+  adds_.add(adds, static_cast<std::uint32_t>(runs_.size() - 1));
+  if (groups.size() > 0) {
+    add_to_sums(adds, groups);
+  }
+}
+
+template void TickCounts::add(PackedAdds, Period, Lanes, const SumGroups&);
+template void TickCounts::add(std::span<const Entry>, Period, Lanes, const SumGroups&);
+
+void TickCounts::add_to_sums(const auto& adds, const SumGroups& groups) {
+  sums_.resize(groups.size());
+  for (std::size_t nth = 0; nth < adds.size(); ++nth) {
+    const Entry entry = adds[nth];
+    for (const std::uint32_t sum : groups.of(entry.key)) {
+      if (sums_[sum] == Counts{}) {
+        touched_sums_.push_back(sum);
+      }
+      sums_[sum] += entry.counts;
+    }
+  }
+  for (const std::uint32_t sum : touched_sums_) {
+    adds_.add(std::array{Entry{Key{keys_ + sum}, std::exchange(sums_[sum], {})}},
+              static_cast<std::uint32_t>(runs_.size() - 1));
+  }
+  touched_sums_.clear();
+}
+
+std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
+  dating_ = {};
+  intervals_.clear();
+  for (Run& run : runs_) {
+    run.bins = bins_of(run.passed, grid);
+    dating_.omits = dating_.omits || (run.bins.count == 0 && run.passed.to != Time{});
+    if (run.bins.count > 1) {
+      dating_.longest = std::max(dating_.longest, run.passed.to - run.passed.from);
+      intervals_.push_back(run.bins);
+    }
+  }
+  std::ranges::sort(intervals_);
+  dating_.intervals = intervals_.size() - std::ranges::unique(intervals_).size();
+  return summed_ = adds_.sum();
+}
+
+TickCounts::Split TickCounts::split(std::size_t nth) {
+  std::fill_n(bins_.begin(), std::exchange(used_bins_, 0), Amount{});
+  across_bins_.clear();
+  const auto place_of = [this](Bins bins) -> Amount& {
+    if (bins.count == 1) [[likely]] {
+      used_bins_ = std::max<std::size_t>(used_bins_, bins.newest + 1);
+      return bins_[bins.newest];
+    }
+    const auto found = std::ranges::lower_bound(across_bins_, bins, {}, &std::pair<Bins, Amount>::first);
+    return (found != across_bins_.end() && found->first == bins ? found : across_bins_.insert(found, {bins, {}}))
+        ->second;
+  };
+  for (const AddWords::Word word : adds_.of_sum(nth)) {
+    const auto [counts, run] = adds_.open(word);
+    if (const Bins bins = runs_[run].bins; bins.count > 0) {
+      Amount& amount = place_of(bins);
+      amount.bytes += static_cast<float>(counts.bytes);
+      amount.packets += static_cast<float>(counts.packets);
+    }
+  }
+  return {std::span(bins_).first((used_bins_ + kBinsInSlice - 1) / kBinsInSlice * kBinsInSlice), across_bins_};
+}
+
+std::span<const Entry> TickCounts::of_keys() const {
+  if (summed_.empty() || raw(summed_.back().key) < keys_) {
+    return summed_;
+  }
+  return {summed_.begin(), std::ranges::lower_bound(summed_, Key{keys_}, {}, &Entry::key)};
+}
+
+std::pair<Counts, LastingTotals> TickCounts::totals() const {
+  const auto is_brief = [](const Run& run) { return run.bins.count > 0 && kBin * run.bins.count < kLastingInterval; };
+  Counts brief;
+  if (std::ranges::all_of(runs_, is_brief)) {
+    brief = adds_.total();
+    for (const Entry& sum : summed_.subspan(of_keys().size())) {
+      brief = {brief.bytes - sum.counts.bytes, brief.packets - sum.counts.packets};
+    }
+    return {brief, {}};
+  }
+  double bytes = 0;
+  double packets = 0;
+  double in_bin = 0;
+  for (const AddWords::Word word : adds_.all()) {
+    const Key key = AddWords::key_of(word);
+    const auto [counts, tag] = adds_.open(word);
+    if (const Run& run = runs_[tag]; raw(key) < keys_ && is_brief(run)) {
+      brief += counts;
+    } else if (raw(key) < keys_ && run.bins.count > 0) {
+      bytes += static_cast<double>(counts.bytes);
+      packets += static_cast<double>(counts.packets);
+      in_bin += (static_cast<double>(counts.bytes) + static_cast<double>(counts.packets)) * kBin /
+                (run.passed.to - run.passed.from);
+    }
+  }
+  return {brief == Counts{} ? Counts{.packets = 1} : brief,
+          {Single::of(bytes), Single::of(packets),
+           static_cast<std::uint16_t>(in_bin > 0 ? (bytes + packets) / in_bin : 0)}};
+}
+
+std::span<const Entry> TickCounts::take() {
+  std::span<const Entry> taken = of_keys();
+  if (std::ranges::count(runs_, Lanes::kFastOnly, &Run::lanes) > 0) {
+    for (const AddWords::Word word : adds_.all()) {
+      const Key key = AddWords::key_of(word);
+      if (const auto [counts, run] = adds_.open(word); runs_[run].lanes == Lanes::kBoth && raw(key) < keys_) {
+        exact_.add(std::array{Entry{key, counts}});
+      }
+    }
+    taken = exact_.sum();
+    exact_.clear();
+  }
+  adds_.clear();
+  runs_.clear();
+  summed_ = {};
+  return taken;
+}
+
+}  // namespace tallycast

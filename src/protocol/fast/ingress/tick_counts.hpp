@@ -1,0 +1,118 @@
+// The counts of one variable in one tick, and when they passed.
+#pragma once
+
+#include <array>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "protocol/base/fast_timers.hpp"
+#include "protocol/fast/ingress/add_words.hpp"
+#include "protocol/fast/signal/signal.hpp"
+#include "protocol/fast/signal/sum_groups.hpp"
+
+namespace tallycast {
+
+/// The counts of Variable::publish reach the exact lane by themselves.
+enum class Lanes : bool { kBoth, kFastOnly };
+
+/// How a tick's end lies among the bins of the common clock.
+struct BinGrid {
+  /// When the bin in which the tick ends will end, on this node's clock.
+  Time newest_ends;
+  /// How many bins are open, counting back from that one.
+  std::size_t open = 0;
+  /// An interval that begins up to kHeadStart before a bin, or ends up to `overhang` after it, is taken not to.
+  static constexpr Duration kHeadStart = std::chrono::microseconds(100);
+  Duration overhang{};
+};
+
+/// Sums and sorts a tick once, for both lanes. Only the few keys that go into a signal are then split by time.
+class TickCounts {
+ public:
+  static constexpr std::size_t kMostBins = timers::kTooOld / kBin / kBinsInSlice * kBinsInSlice;
+  struct Amount {
+    float bytes = 0;
+    float packets = 0;
+  };
+  /// Bins in a row. They count back from the tick's newest.
+  struct Bins {
+    std::uint16_t count = 0;
+    std::uint16_t newest = 0;
+    friend auto operator<=>(const Bins&, const Bins&) = default;
+  };
+  /// What one key had.
+  struct Split {
+    /// In each open bin, newest first, as far back as it has any. It is whole slices.
+    std::span<const Amount> by_bin;
+    /// At unknown moments in several bins.
+    std::span<const std::pair<Bins, Amount>> across_bins;
+  };
+  /// How well the tick's counts are dated.
+  struct Dating {
+    /// The longest interval that lies across bins, and the number of different Bins that such intervals have.
+    Duration longest{};
+    std::size_t intervals = 0;
+    /// Some counts have times, and yet can be in no rate.
+    bool omits = false;
+  };
+
+  explicit TickCounts(std::uint32_t keys) : keys_(keys) {}
+
+  void make_room(std::size_t adds) { adds_.make_room(adds); }
+  void anticipate() const {
+    adds_.anticipate();
+    __builtin_prefetch(runs_.data());
+  }
+  /// Also adds them to their groups' sums, whose keys follow the variable's.
+  /// `Adds` is PackedAdds, or a span of entries.
+  template <typename Adds>
+  void add(Adds adds, Period passed, Lanes lanes, const SumGroups& groups);
+  [[nodiscard]] bool empty() const { return adds_.empty(); }
+
+  /// Ends the adding. Returns one entry for each key and each sum, in key order.
+  std::span<const Entry> finish(const BinGrid& grid);
+  /// The bins of the nth of those, if it is one small add, and otherwise none. It is far cheaper than split().
+  [[nodiscard]] Bins bins_if_lone(std::size_t nth) const {
+    const std::uint32_t run = adds_.lone_tag(nth);
+    return run == AddWords::kWide ? Bins{} : runs_[run].bins;
+  }
+  /// What the nth had. It is valid until the next call.
+  Split split(std::size_t nth);
+  [[nodiscard]] const Dating& dating() const { return dating_; }
+  /// Those of the variable's own keys.
+  [[nodiscard]] std::span<const Entry> of_keys() const;
+  /// Their sums, for Signal::totals and Signal::lasting. The first keeps a packet, to show that the tick was not empty.
+  [[nodiscard]] std::pair<Counts, LastingTotals> totals() const;
+  /// Starts the next tick. Returns what the last had for the exact lane, in key order, until the next finish().
+  std::span<const Entry> take();
+
+ private:
+  /// Adds that came together.
+  struct Run {
+    Period passed;
+    Lanes lanes = Lanes::kBoth;
+    /// Those that hold all of the period. None if it is in no rate.
+    Bins bins;
+  };
+
+  void add_to_sums(const auto& adds, const SumGroups& groups);
+
+  std::uint32_t keys_;
+  /// An add's tag is a position in `runs_`.
+  AddWords adds_;
+  std::vector<Run> runs_;
+  std::span<const Entry> summed_;
+  Dating dating_;
+
+  /// Scratch space.
+  std::vector<Counts> sums_;
+  std::vector<std::uint32_t> touched_sums_;
+  std::array<Amount, kMostBins> bins_{};
+  std::size_t used_bins_ = 0;
+  std::vector<std::pair<Bins, Amount>> across_bins_;
+  std::vector<Bins> intervals_;
+  AddWords exact_;
+};
+
+}  // namespace tallycast

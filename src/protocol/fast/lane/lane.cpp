@@ -1,0 +1,140 @@
+#include "protocol/fast/lane/lane.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/fast/rates/frames.hpp"
+#include "protocol/fast/signal/view.hpp"
+
+namespace tallycast {
+
+FastLane::FastLane(Context& context, Time now)
+    : context_(&context), link_(context, now), open_(role_of(context.self) == Role::kAggregator) {}
+
+void FastLane::add_meter(RateMeter& meter) {
+  meter.sink().join(context_->cluster);
+  meters_.push_back(&meter.sink());
+  seen_.make_room_for_signals();
+}
+
+void FastLane::add_listener(RateCallback listener) { listeners_.push_back(std::move(listener)); }
+
+void FastLane::receive(NodeId from, Bytes datagram, Time now) {
+  split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
+}
+
+void FastLane::receive_frame(NodeId from, Bytes datagram, Time now) {
+  if (const std::optional<Frame> copy = Frame::open(datagram);
+      copy && is_relayed(copy->kind()) &&
+      (rises_.has(*copy, now) || seen_.has(*copy) || !open_.load(std::memory_order_relaxed))) {
+    return;
+  }
+  const std::optional<Frame> frame = context_->admit(from, datagram, now);
+  if (frame && frame->kind() == Kind::kFastWelcome) {
+    link_.on_welcome(*frame, now);
+  } else if (frame && is_relayed(frame->kind())) {
+    seen_.add(*frame);
+    if (frame->kind() == Kind::kSignal) {
+      on_signal(*frame, now);
+    } else {
+      on_rates(*frame, now);
+    }
+  }
+}
+
+void FastLane::on_signal(const Frame& frame, Time now) {
+  Reader reader(frame.body());
+  reader(signal_);
+  if (!reader.ok() || !reader.rest().empty() || index_of(frame.sender()) >= kMaxReplicas) {
+    ++context_->metrics.dropped_malformed;
+    return;
+  }
+  link_.on_signal(signal_, now);
+  CommonTime common = link_.common(now);
+  // Its age rests on the clocks at both ends.
+  common.error += std::chrono::microseconds(signal_.clock.error_us);
+  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, common, context_->waited};
+  // A signal of another era could be of any age.
+  if (!signal_.clock.end.local(arrival.common)) {
+    return;
+  }
+  for (SignalSink* const meter : meters_) {
+    meter->receive(signal_, arrival);
+  }
+}
+
+void FastLane::on_rates(const Frame& frame, Time now) {
+  context_->with<RatesFrame>(frame, [&](const RatesFrame& rates) {
+    // A report that cannot be placed could be of any age, and one that has waited out a pause is no news.
+    const CommonTime common = link_.common(now);
+    const std::optional<Time> dated = rates.made.local(common);
+    if (!dated || now - *dated > timers::kTooOld) {
+      return;
+    }
+    const Time made = std::min(*dated, now);
+    std::optional<RateReport> report = rates::decode(rates.part, made);
+    if (!report) {
+      ++context_->metrics.dropped_malformed;
+      return;
+    }
+    rises_.add(frame, now);
+    // A peak that may be too old for an alert gets its earliest date.
+    for (RatePeak& peak : report->peaks) {
+      if (const Time earliest = peak.at - common.error; now - earliest > timers::kTooOld) {
+        peak.at = earliest;
+      }
+    }
+    report->source = index_of(frame.sender());
+    if (report->age) {
+      *report->age += now - made;
+    }
+    report->fresh = report->age && *report->age <= context_->cluster.tuning.freshness_bound;
+    for (const RateCallback& listener : listeners_) {
+      listener(*report, now);
+    }
+  });
+}
+
+Time FastLane::poll(Time now) {
+  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
+  Time next = link_.poll(now);
+  if (open_.load(std::memory_order_relaxed)) {
+    for (SignalSink* const meter : meters_) {
+      next = std::min(next, meter->poll(now));
+    }
+  }
+  return std::min(next, sender_.poll(now));
+}
+
+NodeStatus FastLane::status(Time now) const {
+  NodeStatus status = context_->status(now);
+  // The exact lane says what the node is waiting for.
+  if (!open_.load(std::memory_order_relaxed) && !(meters_.empty() && listeners_.empty())) {
+    status.weaknesses.push_back({"not_ready"});
+  }
+  if (!link_.hears_a_switch(now)) {
+    status.weaken("no_switch",
+                  "No switch answers, so floods are not flagged here, and what enters here may not be seen. Check the "
+                  "switches and the way to them.");
+  }
+  if (const std::optional<std::string> advice = meters_.empty() ? std::nullopt : advice_on_meters(context_->cluster)) {
+    status.problems.push_back(*advice);
+  }
+  return status;
+}
+
+void add_fast_status(NodeStatus& status, const NodeStatus& fast) {
+  add_up(status.metrics, fast.metrics);
+  for (const std::string& problem : fast.problems) {
+    if (std::ranges::count(status.problems, problem) == 0) {
+      status.problems.push_back(problem);
+    }
+  }
+  for (const Weakness& weakness : fast.weaknesses) {
+    if (std::ranges::count(status.weaknesses, weakness.cause, &Weakness::cause) == 0) {
+      status.weaknesses.push_back(weakness);
+    }
+  }
+}
+
+}  // namespace tallycast

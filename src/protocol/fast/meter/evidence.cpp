@@ -1,0 +1,195 @@
+#include "protocol/fast/meter/evidence.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <ranges>
+
+#include "protocol/base/fast_timers.hpp"
+
+namespace tallycast::rates {
+namespace {
+
+/// A sample's size is not stated, so each is taken to be at least a full packet. That only understates the evidence.
+constexpr float kFullPacket = 1500;
+/// However much may go unseen, traffic this far under its limit keeps no alert alive.
+constexpr float kMostUnseen = 0.5F;
+/// An alert waits for the next counts of any source that has this part of its flood.
+constexpr float kAwaitedPart = 16;
+
+/// The share of an observed mean that this many samples prove. By Chernoff's bound for a Poisson count it is the root
+/// of ln(u) + 1 - u + strength / n. Newton's method from the left never passes that root.
+double proven_share(double samples, double strength) {
+  // A span starts with a sample, which therefore says nothing about the rate.
+  const double counted = samples - 1;
+  if (counted < 0.5) {
+    return 0;
+  }
+  const double margin = strength / counted;
+  double share = std::max(std::exp(-1 - margin), 1 - std::sqrt(2 * margin));
+  for (int step = 0; step < 2 && share < 0.99; ++step) {
+    share -= (std::log(share) + 1 - share + margin) / ((1 / share) - 1);
+  }
+  return share * counted / samples;
+}
+
+/// The span that proves the most of one counter.
+struct Best {
+  float strength = 0;
+  double mean = 0;
+  double proven = 0;
+  float interval_bins = 0;
+
+  void weigh(double rate, const Evidence::Sum& span, float Amount::* counter) {
+    if (rate > proven) {
+      const double sum = span.amount.*counter;
+      const double variance = span.variance.*counter;
+      if (const double least = variance > 0 ? rate * proven_share(sum * sum / variance, strength) : rate;
+          least > proven) {
+        mean = static_cast<float>(rate);
+        proven = static_cast<float>(least);
+        interval_bins = std::min(span.longest, kAwaitedPart * span.intervals.*counter / span.amount.*counter);
+      }
+    }
+  }
+};
+
+Rate lowest(const Rate& one, const Rate& other) {
+  return {std::min(one.bits_per_s, other.bits_per_s), std::min(one.packets_per_s, other.packets_per_s)};
+}
+
+}  // namespace
+
+void Evidence::Sum::add(const Sum& other) {
+  amount.add(other.amount, 1);
+  variance.add(other.variance, 1);
+  intervals.add(other.intervals, 1);
+  longest = std::max(longest, other.longest);
+}
+
+void Evidence::add(const Sum& sum, std::int64_t end_bin) {
+  end_bin_ = std::max(end_bin_, end_bin);
+  kept_bins_ = std::max(kept_bins_, kIntervalsKept * (end_bin - sum.first_bin));
+  const auto place = std::ranges::lower_bound(sums_, sum.first_bin, {}, &Sum::first_bin);
+  if (place != sums_.end() && place->first_bin == sum.first_bin) {
+    place->add(sum);
+    return;
+  }
+  sums_.insert(place, sum);
+  if (++made_ % kMergedEvery == 0) {
+    merge();
+  }
+}
+
+/// A sum joins the one before it, which only makes its interval longer. They merge on a fixed grid, so that no traffic
+/// creeps further back with each merge.
+void Evidence::merge() {
+  std::size_t size = 0;
+  for (const Sum& sum : sums_) {
+    const std::int64_t age = end_bin_ - sum.first_bin;
+    const auto shift = std::bit_width((static_cast<std::uint64_t>(age) / kMergedPart) | 1U) - 1;
+    if (size > 0 && sums_[size - 1].first_bin >> shift == sum.first_bin >> shift) {
+      sums_[size - 1].add(sum);
+    } else if (age <= kept_bins_) {
+      sums_[size++] = sum;
+    }
+  }
+  sums_.resize(size);
+}
+
+Estimate Evidence::estimate(float strength, std::int64_t first_bin) const {
+  Best bits{.strength = strength};
+  Best packets = bits;
+  Sum span;
+  for (const Sum& sum : sums_ | std::views::reverse) {
+    span.add(sum);
+    const std::int64_t bins = std::max<std::int64_t>(end_bin_ - std::max(sum.first_bin, first_bin), 1);
+    const Rate mean = rate_of(span.amount, kBin * ((bins + window_bins_ - 1) / window_bins_ * window_bins_));
+    bits.weigh(mean.bits_per_s, span, &Amount::bytes);
+    packets.weigh(mean.packets_per_s, span, &Amount::packets);
+  }
+  return {{bits.mean, packets.mean},
+          {bits.proven, packets.proven},
+          kBin * std::lround(std::max(bits.interval_bins, packets.interval_bins))};
+}
+
+void Proof::add(DatedCounts record, const Slice& slice, std::uint32_t sampling) {
+  const Amount amount = Amount::of(record);
+  Amount variance;
+  if (sampling > 1) {
+    const auto packets = static_cast<float>(sampling);
+    const float packet = std::max(kFullPacket, amount.bytes / std::max(amount.packets, 1.0F));
+    variance = {amount.bytes * packets * packet, amount.packets * packets};
+  }
+  const auto add_share = [&](float share, std::uint64_t last_bin) {
+    const auto end_bin = static_cast<std::int64_t>(last_bin + 1);
+    Evidence::Sum sum{.first_bin = end_bin - std::max<std::int64_t>(slice.interval_bins, 1)};
+    sum.amount.add(amount, share);
+    sum.variance.add(variance, share);
+    sum.longest = slice.interval_bins;
+    sum.intervals.add(amount, sum.longest);
+    all_.add(sum, end_bin);
+    fresh_.add(sum, end_bin);
+  };
+  if (slice.interval_bins > 0) {
+    add_share(1, slice.last_bin());
+    return;
+  }
+  for (std::uint64_t bin = slice.first_bin; const float share : record.shares()) {
+    if (share > 0) {
+      add_share(share, bin);
+    }
+    ++bin;
+  }
+}
+
+void Proof::weigh(RatePeak& peak, float unseen, Time now) {
+  if (now > flood_ends_) {
+    all_ = fresh_;
+    flood_ends_ = kNever;
+  }
+  const bool was_proved = flood_ends_ != kNever;
+  const Rate& limit = peak.limit.rate;
+  const Estimate all = all_.estimate(kStrongProof);
+  peak.proven = lowest(peak.rate, all.proven);
+  peak.rate = lowest(peak.rate, all.mean);
+  // Fresh counts may all have passed since the last ones. That proves nothing, but no flood is over while it holds.
+  const Estimate fresh = peak.last_over ? fresh_.estimate(kWeakProof, fresh_from_) : Estimate{};
+  if (was_proved && !exceeds(fresh.proven, limit)) {
+    peak.proven = lowest(peak.proven, fresh.proven);
+    peak.rate = lowest(peak.rate, fresh.mean);
+  }
+  const bool is_proved = exceeds(peak.proven, limit);
+  if (!is_proved && !exceeds(fresh.proven, limit * (was_proved ? 1 - std::min(unseen, kMostUnseen) : 1))) {
+    peak.last_over.reset();
+    return;
+  }
+  peak.last_over = now;
+  fresh_.clear();
+  fresh_from_ = all_.end_bin();
+  if (is_proved || was_proved) {
+    peak.interval = all.interval;
+    flood_ends_ = now + all.interval + peak.limit.window + timers::kRound;
+  }
+}
+
+}  // namespace tallycast::rates
+
+namespace tallycast {
+
+std::optional<Duration> time_to_prove(const RateLimit& limit, double times, std::uint32_t sampling) {
+  const double by_bits = limit.rate.bits_per_s / 8 / rates::kFullPacket;
+  const double by_packets = limit.rate.packets_per_s;
+  const double packets_per_s = by_bits > 0 && by_packets > 0 ? std::min(by_bits, by_packets) : by_bits + by_packets;
+  double samples = 2;
+  while (times * rates::proven_share(samples, rates::kStrongProof) <= 1 && times > 1) {
+    samples *= 1.02;
+  }
+  const std::chrono::duration<double> needed(samples * sampling / (times * packets_per_s));
+  if (times <= 1 || packets_per_s <= 0 || needed > limit.window * rates::Evidence::kWindowsKept) {
+    return std::nullopt;
+  }
+  return std::chrono::duration_cast<Duration>(needed);
+}
+
+}  // namespace tallycast

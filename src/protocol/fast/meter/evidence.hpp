@@ -1,0 +1,93 @@
+// What a key's samples, and its counts that no window holds, prove about its true rate.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/fast/rates/amount.hpp"
+#include "protocol/machine/machine.hpp"
+
+namespace tallycast::rates {
+
+/// Sampling noise passes a bound of this strength with a chance below e to the minus strength, at each look.
+/// A strong one starts an alert, and a weak one is enough to keep it.
+inline constexpr float kStrongProof = 18;
+inline constexpr float kWeakProof = 5;
+
+/// A mean rate over some recent span, and the least that its samples prove.
+struct Estimate {
+  Rate mean;
+  Rate proven;
+  /// The longest interval of its counts, or less if only a small part of them have such.
+  Duration interval{};
+};
+
+/// Sums of traffic by the earliest time at which it may have passed. A span runs from one of those times to the latest
+/// of all, so it holds the whole interval of each count in it. It is rounded up to whole windows, and a mean above the
+/// limit then implies a window above it. A large flood is proved by a short span, and a small one by a long span.
+class Evidence {
+ public:
+  /// Traffic is kept for the longer of these.
+  static constexpr int kWindowsKept = 4096;
+  static constexpr int kIntervalsKept = 64;
+
+  struct Sum {
+    std::int64_t first_bin = 0;
+    Amount amount;
+    /// Each amount times the size of the samples in it.
+    Amount variance;
+    /// Each amount times the bins of its interval, and the most bins.
+    Amount intervals;
+    float longest = 0;
+
+    void add(const Sum& other);
+  };
+
+  explicit Evidence(Duration window) : window_bins_(in_whole_bins(window) / kBin) {}
+
+  /// Its traffic had all passed when `end_bin` began.
+  void add(const Sum& sum, std::int64_t end_bin);
+  /// For each counter, the span that proves the most. No span begins before `first_bin`, even if its traffic may have.
+  [[nodiscard]] Estimate estimate(float strength, std::int64_t first_bin = INT64_MIN) const;
+  [[nodiscard]] std::int64_t end_bin() const { return end_bin_; }
+  void clear() { sums_.clear(); }
+
+ private:
+  /// Sums are merged while their times differ by under this part of their age, so an hour takes under 200 of them.
+  static constexpr std::uint64_t kMergedPart = 8;
+  static constexpr std::size_t kMergedEvery = 16;
+
+  void merge();
+
+  std::int64_t window_bins_;
+  std::int64_t kept_bins_ = kWindowsKept * window_bins_;
+  std::int64_t end_bin_ = 0;
+  /// Oldest first.
+  std::vector<Sum> sums_;
+  std::size_t made_ = 0;
+};
+
+/// Judges a subject some of whose counts are estimates from samples, or have intervals that lie across bins.
+class Proof {
+ public:
+  explicit Proof(Duration window) : all_(window), fresh_(window) {}
+
+  /// For one of the slice's records. `sampling` is the most packets that one sample stands for.
+  void add(DatedCounts record, const Slice& slice, std::uint32_t sampling);
+  /// Lowers a peak to what the evidence proves. A flood that was proved may go on if it is within `unseen` of its
+  /// limit.
+  void weigh(RatePeak& peak, float unseen, Time now);
+  /// On the common clock.
+  [[nodiscard]] Time end() const { return Time(kBin * all_.end_bin()); }
+
+ private:
+  Evidence all_;
+  /// What has come since the rate last may have been over the limit, and where the evidence then ended.
+  Evidence fresh_;
+  std::int64_t fresh_from_ = INT64_MIN;
+  /// Set once a flood is proved: when it is over, unless fresh counts show that it goes on. It is then forgotten, so
+  /// that an old flood proves nothing of the present.
+  Time flood_ends_ = kNever;
+};
+
+}  // namespace tallycast::rates

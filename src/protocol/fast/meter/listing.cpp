@@ -1,0 +1,81 @@
+#include "protocol/fast/meter/listing.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast::rates {
+
+void Strain::include(const Strain& other) {
+  floor = std::max(floor, other.floor);
+  shortfall = std::max(shortfall, other.shortfall);
+  sampling = std::max(sampling, other.sampling);
+}
+
+Listing::Listing(std::size_t reserved) {
+  listed_.reserve(reserved);
+  for (std::size_t index = 0; index < reserved; ++index) {
+    listed_.try_emplace(Subject{index});
+  }
+  absl::erase_if(listed_, [](const auto&) { return true; });
+}
+
+void Listing::add(Listed& listed, const RatePeak& peak) const {
+  const std::optional<Time> last_over = std::max(listed.peak.last_over, peak.last_over);
+  const auto share = static_cast<float>(share_of(peak.proven, peak.limit.rate));
+  if (peak.limit != listed.peak.limit || peak.subject != listed.peak.subject) {
+    listed.peak = peak;
+    listed.share = listed.level = 0;
+  }
+  if (share >= listed.share && peak.rate != Rate{}) {
+    listed.share = share;
+    listed.peak.at = peak.at;
+  }
+  listed.level = std::max(listed.level, share);
+  listed.peak.rate = highest(listed.peak.rate, peak.rate);
+  listed.peak.proven = highest(listed.peak.proven, peak.proven);
+  listed.peak.samples = std::max(listed.peak.samples, peak.samples);
+  listed.peak.last_over = last_over;
+  listed.last_list = lists_;
+  listed.kept_until = std::max(listed.kept_until, peak.at + peak.limit.window);
+}
+
+void Listing::close(std::span<Listing* const> sectors, Time made, RateReport& report) {
+  RateCoverage coverage{.floor = 0, .since = kLongAgo, .made = made, .peaks_since = kLongAgo};
+  std::vector<std::pair<Subject, Listed*>> all;
+  for (Listing* const sector : sectors) {
+    absl::erase_if(sector->listed_, [sector, made](const auto& entry) {
+      return sector->lists_ - entry.second.last_list >= kListsKept && made > entry.second.kept_until;
+    });
+    for (auto& [subject, listed] : sector->listed_) {
+      all.emplace_back(subject, &listed);
+    }
+    sector->end_span(coverage);
+  }
+  std::ranges::sort(all, {}, &std::pair<Subject, Listed*>::first);
+  report.peaks.reserve(all.size());
+  for (const auto& [subject, listed] : all) {
+    RatePeak& peak = report.peaks.emplace_back(std::move(listed->peak));
+    peak.passed = peak.last_over ? peak.passed : DatedSum{};
+    listed->peak = {.subject = subject, .limit = peak.limit, .at = peak.at, .last_over = peak.last_over};
+    listed->share = 0;
+  }
+  report.coverage = std::move(coverage);
+}
+
+void Listing::end_span(RateCoverage& coverage) {
+  Strain worst{static_cast<float>(coverage.floor), static_cast<float>(coverage.shortfall), coverage.sampling};
+  for (const Span& span : spans_) {
+    worst.include(span.strain);
+  }
+  const Time latest_begin = spans_[lists_ % kListsKept].begin;
+  Span& oldest = spans_[++lists_ % kListsKept];
+  coverage = {.floor = worst.floor,
+              .since = std::max({coverage.since, oldest.begin, complete_from_}),
+              .made = coverage.made,
+              .peaks_since = std::max({coverage.peaks_since, latest_begin, complete_from_}),
+              .shortfall = worst.shortfall,
+              .sampling = worst.sampling};
+  oldest = {.begin = coverage.made};
+}
+
+}  // namespace tallycast::rates

@@ -1,0 +1,80 @@
+// The meter's list of busy subjects, and how far back it is complete.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/fast/rates/amount.hpp"
+#include "protocol/machine/machine.hpp"
+#include "tallycast/rates.hpp"
+
+namespace tallycast::rates {
+
+/// What weakened the meter over some time, at its worst.
+struct Strain {
+  /// It is higher than usual while there is no room.
+  float floor = kRateFloor;
+  float shortfall = 0;
+  std::uint32_t sampling = 1;
+
+  void include(const Strain& other);
+};
+
+/// A subject stays on several lists after it was last busy, so that a replica which misses some still gets a proof
+/// with no gap in it.
+class Listing {
+ public:
+  struct Listed {
+    /// It counts as over its limit until a round that began after this has ended. Every look needs it, so it is first.
+    Time over_until = kLongAgo;
+    std::uint64_t last_list = 0;
+    /// Its highest share of the limit since the last list, and since it was first listed.
+    float share = 0;
+    float level = 0;
+    /// A window after it was last busy. Until then that traffic is in the latest window.
+    Time kept_until = kLongAgo;
+    RatePeak peak;
+    /// The ingresses that it was last seen to come through.
+    std::vector<IngressShare> carriers;
+    /// By the number of a page, modulo their count: that number, and how much of its cell is in RatePeak::passed.
+    std::array<std::pair<std::int64_t, Amount>, 4> counted{};
+  };
+
+  /// Touches the memory for this many subjects now.
+  explicit Listing(std::size_t reserved);
+
+  [[nodiscard]] absl::flat_hash_map<Subject, Listed>& subjects() { return listed_; }
+  [[nodiscard]] const absl::flat_hash_map<Subject, Listed>& subjects() const { return listed_; }
+  Listed& at(Subject subject) { return listed_[subject]; }
+  void add(Listed& listed, const RatePeak& peak) const;
+  void note(const Strain& strain) { spans_[lists_ % kListsKept].strain.include(strain); }
+  /// Signals may have gone unseen, so no list is complete before this.
+  void restart(Time complete_from) { complete_from_ = std::max(complete_from_, complete_from); }
+
+  /// Fills in the report's peaks and coverage from all sectors, and starts the next list. All warm cells were reviewed
+  /// at `made` or later.
+  static void close(std::span<Listing* const> sectors, Time made, RateReport& report);
+
+ private:
+  static constexpr std::size_t kListsKept = 5;
+
+  /// The time between two lists.
+  struct Span {
+    Time begin = kLongAgo;
+    Strain strain;
+  };
+
+  /// Narrows the coverage to what holds for this one too, and starts the next span.
+  void end_span(RateCoverage& coverage);
+
+  absl::flat_hash_map<Subject, Listed> listed_;
+  std::array<Span, kListsKept> spans_{};
+  std::uint64_t lists_ = 0;
+  Time complete_from_ = kLongAgo;
+};
+
+}  // namespace tallycast::rates

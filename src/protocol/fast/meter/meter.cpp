@@ -1,0 +1,330 @@
+// Gives each signal's records to the sectors, and reports what those find.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "protocol/base/fast_timers.hpp"
+#include "protocol/base/handover.hpp"
+#include "protocol/fast/meter/reporter.hpp"
+#include "protocol/fast/meter/sector.hpp"
+#include "protocol/fast/meter/survey.hpp"
+#include "protocol/fast/meter/target_meter.hpp"
+#include "protocol/fast/signal/signal_sink.hpp"
+#include "tallycast/rates.hpp"
+
+namespace tallycast {
+namespace rates {
+namespace {
+
+/// Bounds the time that one turn spends on reviews.
+constexpr std::size_t kReviewsInTurn = 1024;
+/// What signals of one frame fill in 300 ms. The index has as many keys.
+constexpr std::size_t kCellsOfIngress = 8192;
+constexpr std::size_t kMostReserved = std::size_t{1} << 21U;
+/// Lateness is remembered for this many times its length.
+constexpr int kLatenessKept = 1000;
+/// A common clock that steps back by more than this has started anew.
+constexpr Duration kNewClock = std::chrono::milliseconds(50);
+/// The cells of sums have keys past those of any variable. They move on with each change of the groups, so that no sum
+/// inherits another's counts.
+constexpr std::uint32_t kFirstSumKey = (1U << 26U) + kMostSums;
+constexpr std::uint32_t kSumKeyRanges = 512;
+/// In records: the work of a turn that is worth waking other threads for, and what a review and a listed subject cost.
+constexpr std::size_t kWorkForCrew = 16'384;
+constexpr std::size_t kWorkOfReview = 8;
+constexpr std::size_t kWorkOfListed = 4;
+/// Past this many, records do not wait for the end of the turn.
+constexpr std::size_t kMostWaiting = std::size_t{1} << 17U;
+
+}  // namespace
+}  // namespace rates
+
+using namespace rates;  // NOLINT(google-build-using-namespace): the public class is built from these parts.
+
+class RateMeter::State final : public SignalSink {
+ public:
+  explicit State(RateMeterOptions options) : options_(std::move(options)) {}
+
+  void join(const Cluster& cluster) override {
+    const bool has_lent_keys = options_.variable == kTargetStream;
+    if ((options_.variable >= cluster.variables.size() && !has_lent_keys) || reception_) {
+      throw Error(reception_ ? "a meter can run at only one node"
+                             : fmt::format("the cluster has no variable {}", options_.variable));
+    }
+    targets_.join(cluster);
+    keys_ = has_lent_keys ? kMaxKeys : cluster.variables[options_.variable].keys;
+    const auto wanted = static_cast<std::uint32_t>(std::min(cluster.replicas.size() * kCellsOfIngress, kMostReserved));
+    Cells::Room room;
+    room.keys = std::min(keys_, std::max(wanted, room.cheap));
+    // With no aggregators every replica has a meter, and those take their memory as they need it.
+    room.reserved =
+        options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys_) * 32 : 0;
+    // A lent key must be judged before it can pass to another target.
+    const Division division{cluster.aggregators.empty() || has_lent_keys ? 0 : Division::kMostBits};
+    for (std::uint32_t nth = 0; nth < division.sectors(); ++nth) {
+      Sector& sector = *sectors_.emplace_back(std::make_unique<Sector>(division, nth, keys_, options_, room));
+      reporter_.add_listing(sector.judge().listing());
+    }
+    reception_.emplace(cluster, options_.variable);
+    if (options_.survey) {
+      survey_.emplace(keys_);
+    }
+    reporter_.set_freshness_bound(cluster.tuning.freshness_bound);
+    take_table(kLongAgo);
+  }
+
+  RateMeterOptions& options() override { return options_; }
+  TargetMeter& targets() override { return targets_; }
+  void set_table(std::shared_ptr<const Table> table) override { tables.offer(std::move(table)); }
+  [[nodiscard]] bool remembers(Key key) const override {
+    return std::ranges::any_of(sectors_, [key](const auto& one) { return one->judge().remembers(subject_of(key)); });
+  }
+  void set_crew(Crew crew) override { crew_ = std::move(crew); }
+
+  void receive(const Signal& signal, const SignalArrival& arrival) override {
+    if (signal.variable == kTargetStream && options_.variable != kTargetStream) {
+      targets_.receive(signal, arrival);
+      return;
+    }
+    take_table(arrival.now);
+    if (arrival.common.basis == ClockBasis::kNone) {
+      return;
+    }
+    const bool is_new_era = std::exchange(era_, arrival.common.era) != arrival.common.era;
+    if (offset_ - arrival.common.offset > kNewClock || is_new_era) [[unlikely]] {
+      work(0, arrival.now, std::mem_fn(&Sector::forget_traffic));
+      reception_->forget_times();
+    }
+    offset_ = arrival.common.offset;
+    const std::span<const Piece> pieces = reception_->receive(signal, arrival, table_->general().limit.rate);
+    const bool has_sums = signal.sums_digest == table_->members().digest();
+    for (Piece piece : pieces) {
+      if (const Bytes agreed = table_->names().agreed(piece.slice, agreed_);
+          agreed.size() < piece.slice.records.size()) {
+        reception_->note_misnamed(arrival);
+        piece.slice.records = agreed;
+      }
+      reporter_.note(piece);
+      entries_ += piece.slice.size();
+      if (survey_) {
+        survey_->add(piece.slice, arrival.now);
+      }
+      if (piece.slice.interval_bins > 0) {
+        coarse_until_ = std::max(coarse_until_, coarse_until(piece.slice, arrival.now));
+      }
+      if (!table_->sums().empty()) {
+        piece.slice.records = with_sums(piece.slice, has_sums);
+      }
+      intake_.add(piece, arrival.publisher);
+    }
+    if (survey_ && !pieces.empty()) {
+      survey_->add_totals(signal, arrival.now);
+    }
+    if (sectors_.size() == 1 || intake_.size() >= kMostWaiting) {
+      drain(arrival.now);
+    }
+  }
+
+  Time poll(Time now) override {
+    take_table(now);
+    const auto round = !in_round_ && now >= next_round_ ? std::optional(begin_round(now)) : std::nullopt;
+    const std::size_t reviews = sum_of_sectors(&Sector::unreviewed);
+    work((kWorkOfReview * reviews) + (round ? kWorkOfListed * reporter_.listed() : 0), now, [&](Sector& sector) {
+      if (round) {
+        sector.begin_round(*round, now);
+      }
+      sector.review(kReviewsInTurn / sectors_.size(), now);
+    });
+    if (in_round_ && sum_of_sectors(&Sector::unreviewed) == 0) {
+      in_round_ = false;
+      std::ranges::for_each(sectors_, [](const auto& sector) { sector->judge().end_round(); });
+      reporter_.end_round(now);
+    }
+    if (std::optional<RateSurvey> finished = survey_ ? survey_->turn(now) : std::nullopt) {
+      keep_busiest(finished->busiest);
+      reporter_.report_survey(*std::move(finished), now);
+    }
+    stats.draft() = {entries_, reporter_.listed(), sum_of_sectors([](Sector& one) { return one.judge().dropped(); })};
+    stats.publish();
+    return std::min(in_round_ ? now : next_round_, targets_.poll(now));
+  }
+
+  Replacement<std::shared_ptr<const Table>> tables;
+  Latest<RateMeterStats> stats;
+
+ private:
+  /// A key keeps its sums for as long as its window stays.
+  void take_table(Time now) {
+    std::shared_ptr<const Table>* const offered = tables.take();
+    if (offered == nullptr) [[likely]] {
+      return;
+    }
+    work(0, now, [now](Sector& sector) { sector.review_all(now); });
+    table_.swap(*offered);
+    if (*offered && (*offered)->members().digest() != table_->members().digest()) {
+      ++sum_changes_;
+    }
+    if (*offered && table_->names().renames_any((*offered)->names())) {
+      for (const std::unique_ptr<Sector>& sector : sectors_) {
+        sector->forget_traffic();
+        sector->judge().listing().subjects().clear();
+        sector->judge().listing().restart(now);
+      }
+      busiest_.clear();
+      if (survey_) {
+        survey_.emplace(keys_);
+      }
+    }
+    reporter_.set_table(*table_);
+    for (const std::unique_ptr<Sector>& sector : sectors_) {
+      sector->set_table(*table_, offered->get(), first_sum());
+    }
+  }
+
+  [[nodiscard]] std::uint32_t first_sum() const { return kFirstSumKey + (sum_changes_ % kSumKeyRanges * kMostSums); }
+
+  /// Gives the records of sums the keys of their cells. An ingress with other groups has not added up these sums, so
+  /// they get what it says of their members.
+  Bytes with_sums(const Slice& slice, bool has_sums) {
+    summed_.clear();
+    for (std::size_t index = 0; index < slice.size(); ++index) {
+      const DatedCounts record = slice[index];
+      const auto put = [&](std::uint32_t key) { Writer{summed_}(record.word() - raw(record.key()) + key); };
+      if (raw(record.key()) < keys_) {
+        put(raw(record.key()));
+        for (const std::uint32_t sum :
+             has_sums ? std::span<const std::uint32_t>{} : table_->members().of(record.key())) {
+          put(first_sum() + sum);
+        }
+      } else if (const std::uint32_t sum = raw(record.key()) - keys_; has_sums && sum < table_->sums().size()) {
+        put(first_sum() + sum);
+      }
+    }
+    return summed_;
+  }
+
+  /// Has each sector add its records and then do `more`, which is as much work in all as `extra` records.
+  void work(std::size_t extra, Time now, const auto& more) {
+    const auto job = [&](std::size_t nth) {
+      Sector& sector = *sectors_[nth];
+      sector.set_offset(offset_);
+      sector.take(intake_, now);
+      more(sector);
+    };
+    if (intake_.size() + extra >= kWorkForCrew && crew_ && sectors_.size() > 1) {
+      crew_(std::cref(job));
+    } else {
+      for (std::size_t nth = 0; nth < sectors_.size(); ++nth) {
+        job(nth);
+      }
+    }
+    intake_.clear();
+    flush(now);
+  }
+  void drain(Time now) {
+    work(0, now, [](const Sector&) {});
+  }
+
+  void flush(Time now) {
+    for (const std::unique_ptr<Sector>& sector : sectors_) {
+      std::ranges::move(sector->judge().risen(), std::back_inserter(risen_));
+      sector->judge().risen().clear();
+    }
+    if (!risen_.empty()) [[unlikely]] {
+      reporter_.report_risen(risen_, now);
+    }
+  }
+
+  Sector::Round begin_round(Time now) {
+    in_round_ = true;
+    next_round_ = now + timers::kRound;
+    Reception::Review review = reception_->review(now);
+    lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), review.health.delay);
+    // A meter that falls behind finds all signals late alike, and needs the rest most.
+    Sector::Round round{.lossy = std::exchange(review.lossy, {}),
+                        .prompt = review.skew <= timers::kLateSignal,
+                        .lateness = lateness_,
+                        .busiest = busiest_,
+                        .is_coarse = now <= coarse_until_};
+    round.unseen = reporter_.begin_round(std::move(review), now);
+    if (survey_ && lists_busiest()) {
+      std::ranges::copy(survey_->take_bursts(busiest_), std::back_inserter(round.busiest));
+    }
+    for (std::uint32_t sum = 0; !busiest_.empty() && sum < table_->sums().size(); ++sum) {
+      round.busiest.push_back(Key{first_sum() + sum});
+    }
+    return round;
+  }
+
+  [[nodiscard]] std::size_t sum_of_sectors(const auto& figure) const {
+    std::size_t sum = 0;
+    for (const std::unique_ptr<Sector>& sector : sectors_) {
+      sum += std::invoke(figure, *sector);
+    }
+    return sum;
+  }
+
+  [[nodiscard]] bool lists_busiest() const { return options_.list_busiest || table_->general().limit.rate == Rate{}; }
+
+  void keep_busiest(std::vector<KeyRate> busy) {
+    if (!lists_busiest()) {
+      busy.clear();
+    }
+    busiest_.clear();
+    for (const auto figure : {&Rate::bits_per_s, &Rate::packets_per_s}) {
+      std::ranges::stable_sort(busy, std::greater<>(), [figure](const KeyRate& key) { return key.rate.*figure; });
+      std::ranges::transform(busy | std::views::take(kLeaders), std::back_inserter(busiest_), &KeyRate::key);
+    }
+  }
+
+  RateMeterOptions options_;
+  std::shared_ptr<const Table> table_;
+  std::uint32_t sum_changes_ = 0;
+  Crew crew_;
+  /// These four are set when it joins a node.
+  std::uint32_t keys_ = 0;
+  std::vector<std::unique_ptr<Sector>> sectors_;
+  std::optional<Reception> reception_;
+  std::optional<Survey> survey_;
+  std::vector<Key> busiest_;
+  /// The common time less this node's, as of the last signal.
+  Duration offset_{};
+  std::uint32_t era_ = 0;
+  /// About the most by which signals have been late.
+  Duration lateness_{};
+  /// Until then, cells may lack counts whose intervals lie across bins.
+  Time coarse_until_ = kLongAgo;
+  /// Scratch space.
+  Buffer agreed_;
+  Buffer summed_;
+  std::vector<RatePeak> risen_;
+  Intake intake_;
+  std::uint64_t entries_ = 0;
+  bool in_round_ = false;
+  Time next_round_ = Time::min();
+  Reporter reporter_{options_};
+  TargetMeter targets_{options_};
+};
+
+RateMeter::RateMeter(const RatePlan& plan, RateMeterOptions options)
+    : state_(std::make_unique<State>(std::move(options))) {
+  set_plan(plan);
+}
+
+RateMeter::RateMeter(Watch& watch, const std::function<Freshness()>& /*unused*/, const RatePlan& plan,
+                     RateMeterOptions options)
+    : RateMeter(plan, std::move(options)) {
+  watch.set_step(kNoEntries);
+}
+
+RateMeter::~RateMeter() { state_.abandon_if_inherited(); }
+
+SignalSink& RateMeter::sink() { return *state_; }
+void RateMeter::set_plan(const RatePlan& plan) { state_->tables.offer(plan.table_); }
+RateMeterStats RateMeter::stats() const { return state_->stats.read(std::identity{}); }
+
+}  // namespace tallycast

@@ -1,0 +1,110 @@
+#include "protocol/fast/meter/reporter.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/base/fast_timers.hpp"
+
+namespace tallycast::rates {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// More loss than this is taken for a fault of some links, which must not keep every alert alive.
+constexpr float kMostLossAllowedFor = 0.3F;
+/// Rare samples must not pass for none, so their rate stands for this many of the gaps between them, up to a limit.
+constexpr int kGapsOfSamples = 20;
+constexpr Duration kLongestGapOfSamples = 10s;
+/// Keeps long lists to about 6 Mbit/s.
+constexpr Duration kListTimeOfSubject = 50us;
+constexpr Duration kRarestList = 750ms;
+
+}  // namespace
+
+void Reporter::set_table(const Table& table) {
+  names_ = &table.names();
+  blank_.variable = options_->variable;
+  blank_.limit = table.general().limit;
+  blank_.digest = table.digest();
+}
+
+std::size_t Reporter::listed() const {
+  std::size_t count = 0;
+  for (const Listing* const listing : listings_) {
+    count += listing->subjects().size();
+  }
+  return count;
+}
+
+void Reporter::note_samples(const Piece& piece) {
+  // All of its records are judged as samples of this size, whatever they really are.
+  const std::uint32_t size = piece.sampling;
+  listings_.front()->note({.sampling = size});
+  if (size >= sampling_ || piece.end > sampled_at_ + kLongestGapOfSamples) {
+    const Duration gap = piece.end - std::exchange(sampled_at_, piece.end);
+    const bool goes_on = std::exchange(sampling_, size) == size && gap < kLongestGapOfSamples;
+    sampling_stands_ = std::max(
+        sampling_stands_, piece.end + (goes_on ? std::min(kGapsOfSamples * gap, kLongestGapOfSamples) : Duration{}));
+  }
+}
+
+RateReport Reporter::blank_report(Time now) const {
+  RateReport report = blank_;
+  if (newest_ != kLongAgo) {
+    report.age = std::max(now - newest_, Duration{});
+    report.fresh = report.age <= freshness_bound_;
+  }
+  return report;
+}
+
+void Reporter::send(RateReport& report, Time now) const {
+  for (RatePeak& peak : names_->empty() ? std::span<RatePeak>{} : report.peaks) {
+    const std::optional<Key> key = key_of(peak.subject);
+    peak.name = key ? names_->of(*key) : 0;
+  }
+  for (KeyRate& busy : report.survey ? report.survey->busiest : std::span<KeyRate>{}) {
+    busy.name = names_->of(busy.key);
+  }
+  options_->on_report(report, now);
+}
+
+void Reporter::report_risen(std::vector<RatePeak>& risen, Time now) {
+  RateReport report = blank_report(now);
+  report.peaks.swap(risen);
+  send(report, now);
+  report.peaks.swap(risen);
+  risen.clear();
+}
+
+float Reporter::begin_round(Reception::Review review, Time now) {
+  // The meter has stood still, or heard nobody.
+  if (now - std::exchange(round_began_, now) > timers::kFastSilence || !review_.current_to) {
+    listings_.front()->restart(now);
+  }
+  review_ = std::move(review);
+  listings_.front()->note({.shortfall = review_.shortfall, .sampling = now < sampling_stands_ ? sampling_ : 1});
+  return review_.shortfall + std::min(review_.mean_loss, kMostLossAllowedFor);
+}
+
+void Reporter::end_round(Time now) {
+  const Duration for_size = std::min(kListTimeOfSubject * static_cast<std::int64_t>(listed()), kRarestList);
+  if (round_began_ - last_list_ < std::max(options_->list_every, for_size)) {
+    return;
+  }
+  last_list_ = round_began_;
+  RateReport report = blank_report(now);
+  Listing::close(listings_, round_began_, report);
+  if (report.coverage) {
+    report.coverage->current_to = review_.current_to;
+    report.coverage->health = review_.health;
+  }
+  send(report, now);
+}
+
+void Reporter::report_survey(RateSurvey survey, Time now) {
+  RateReport report = blank_report(now);
+  report.survey = std::move(survey);
+  send(report, now);
+}
+
+}  // namespace tallycast::rates

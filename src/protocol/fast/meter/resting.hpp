@@ -1,0 +1,68 @@
+// The keys whose records are left out for now.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "protocol/base/pages.hpp"
+#include "protocol/fast/signal/signal.hpp"
+
+namespace tallycast::rates {
+
+/// A bit for each key fits a cache that the cells of thousands of floods do not.
+class Resting {
+ public:
+  /// No two of its keys differ only in the low `skipped_bits`.
+  explicit Resting(unsigned skipped_bits) : skipped_bits_(skipped_bits) {}
+
+  void add(Key key) {
+    if (!has(key)) {
+      flip(key);
+      keys_.push_back(key);
+    }
+  }
+  void wake_if(const auto& wakes) {
+    std::erase_if(keys_, [&](Key key) { return wakes(key) && flip(key); });
+  }
+
+  /// Moves the records of the other keys to the front, and returns them.
+  [[nodiscard]] std::span<std::uint8_t> keep_awake(std::span<std::uint8_t> records) const {
+    if (keys_.empty()) {
+      return records;
+    }
+    const Slice all{.records = records};
+    std::size_t size = 0;
+    for (std::size_t first = 0; first < all.size(); first += 64) {
+      // No store comes between these loads, so they overlap.
+      std::uint64_t awake = 0;
+      for (std::size_t index = std::min(first + 64, all.size()); index-- > first;) {
+        awake = (2 * awake) + static_cast<std::uint64_t>(!has(all[index].key()));
+      }
+      for (; awake != 0; awake &= awake - 1, size += DatedCounts::kBytes) {
+        store<DatedCounts::kBytes>(&records[size], all[first + std::countr_zero(awake)].word());
+      }
+    }
+    return records.first(size);
+  }
+
+ private:
+  /// As many as a record can name.
+  static constexpr std::size_t kKeys = std::size_t{1} << 27U;
+
+  [[nodiscard]] bool has(Key key) const {
+    const std::uint32_t place = raw(key) >> skipped_bits_;
+    return ((bits_[place / 64] >> (place % 64)) & 1U) != 0;
+  }
+  bool flip(Key key) {
+    const std::uint32_t place = raw(key) >> skipped_bits_;
+    bits_[place / 64] ^= std::uint64_t{1} << (place % 64);
+    return true;
+  }
+
+  unsigned skipped_bits_;
+  Pages<std::uint64_t> bits_{kKeys / 64, Touch::kLater};
+  std::vector<Key> keys_;
+};
+
+}  // namespace tallycast::rates

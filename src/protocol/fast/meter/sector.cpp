@@ -1,0 +1,272 @@
+#include "protocol/fast/meter/sector.hpp"
+
+#include <algorithm>
+#include <bitset>
+#include <ranges>
+#include <utility>
+
+namespace tallycast::rates {
+namespace {
+
+constexpr std::size_t kReviewsAhead = 8;
+/// Cells are kept for this long past the lateness of signals, whatever the memory costs.
+constexpr Duration kNeeded = std::chrono::milliseconds(60);
+constexpr int kWindowOverHarmlessError = 20;
+/// It leaves room in Cells::kBatch for a sector's share of one more frame.
+constexpr std::size_t kLeastBatch = 192;
+
+auto dating_of(const Piece& piece) {
+  return std::tie(piece.slice.first_bin, piece.slice.interval_bins, piece.sampling, piece.misdated);
+}
+
+/// What a record counts for, unless it is over the limit by itself. One that may be misdated could fall on traffic that
+/// has moved to another ingress, so it is thinned until that adds no more to a window than a harmless error would.
+float weight_of(const Piece& piece, Duration window) {
+  const Duration harmless = std::max(kMostClockError, window / kWindowOverHarmlessError);
+  const std::chrono::duration<float> error = std::max(piece.misdated, harmless);
+  // Up to twice that, only a second clock that errs the other way does harm, and then that one is thinned too.
+  return error > 2 * harmless ? harmless / error : (window + (2 * harmless)) / (window + (2 * error));
+}
+
+}  // namespace
+
+Sector::Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options,
+               Cells::Room room)
+    : division_(division),
+      nth_(nth),
+      keys_(keys),
+      room_{.keys = ((room.keys - 1) >> division.bits) + 1,
+            .reserved = room.reserved >> division.bits,
+            .cheap = room.cheap >> division.bits,
+            .most = room.most >> division.bits,
+            .skipped_bits = division.bits},
+      gate_(keys, division.bits),
+      judge_(options, division.bits) {}
+
+void Sector::set_table(const Table& table, const Table* old, std::uint32_t first_sum) {
+  table_ = &table;
+  first_sum_ = first_sum;
+  judge_.set_table(table, old);
+  std::vector<std::unique_ptr<Lane>> lanes = std::exchange(lanes_, {});
+  for (const Duration window : table.windows()) {
+    const auto kept = std::ranges::find_if(lanes, [&](auto& lane) { return lane && lane->cells.window() == window; });
+    lanes_.push_back(kept != lanes.end() ? std::move(*kept) : std::make_unique<Lane>(window, room_));
+    room_.reserved = 0;
+  }
+}
+
+void Sector::set_offset(Duration offset) {
+  offset_ = offset;
+  judge_.set_offset(offset);
+}
+
+void Sector::forget_traffic() {
+  std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
+  judge_.forget_evidence();
+}
+
+/// Pieces that are dated alike go together, since a share of one frame is too short to hide its cache misses.
+void Sector::take(const Intake& intake, Time now) {
+  const std::span<const Intake::Run> runs = intake.runs();
+  for (std::size_t nth = 0; nth < runs.size(); ++nth) {
+    const Intake::Run& run = runs[nth];
+    batch_.resize(
+        std::max(batch_.size(), (ingresses_.size() + run.end - run.begin + Intake::kSlack) * DatedCounts::kBytes));
+    std::span own = std::span(batch_).subspan(ingresses_.size() * DatedCounts::kBytes);
+    own = own.first(intake.pick(run, division_, nth_, own.data()) * DatedCounts::kBytes);
+    own = run.piece.slice.interval_bins > 0 ? own : judge_.resting().keep_awake(own);
+    ingresses_.resize(ingresses_.size() + (own.size() / DatedCounts::kBytes), run.ingress);
+    if (ingresses_.size() >= kLeastBatch || nth + 1 == runs.size() ||
+        dating_of(runs[nth + 1].piece) != dating_of(run.piece)) {
+      add_batch(run.piece, now);
+    }
+  }
+}
+
+void Sector::add_batch(Piece piece, Time now) {
+  piece.slice.records = Bytes(batch_).first(ingresses_.size() * DatedCounts::kBytes);
+  if (table_->is_plain() && piece.misdated == Duration{}) {
+    add(*lanes_.front(), piece, {&table_->general().scale, 1}, ingresses_, now);
+  } else {
+    route(piece, ingresses_, now);
+  }
+  ingresses_.clear();
+}
+
+/// Gives each record to the lane of its window, with its own limit.
+void Sector::route(Piece piece, Ingresses ingresses, Time now) {
+  for (std::size_t index = 0; index < piece.slice.size(); ++index) {
+    table_->prefetch(piece.slice[index].key());
+  }
+  for (std::size_t index = 0; index < piece.slice.size(); ++index) {
+    DatedCounts record = piece.slice[index];
+    const Profile* const profile = identify(record.key()).second;
+    if (profile == nullptr) {
+      continue;
+    }
+    Lane& lane = *lanes_[profile->window];
+    const Duration window = lane.cells.window();
+    if (const float weight = weight_of(piece, window);
+        weight < 1 && profile->scale.share(Amount::of(record)) * std::ranges::max(record.shares()) * window <= kBin) {
+      if (weight == 0) {
+        continue;
+      }
+      record = {record.key(), record.bytes() * weight, record.packets() * weight, record.first(), record.first_two()};
+    }
+    Writer(lane.records)(record.word());
+    lane.scales.push_back(profile->scale);
+    lane.ingresses.push_back(ingresses[index]);
+  }
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    piece.slice.records = lane->records;
+    add(*lane, piece, lane->scales, lane->ingresses, now);
+    lane->records.clear();
+    lane->scales.clear();
+    lane->ingresses.clear();
+  }
+}
+
+void Sector::begin_round(const Round& round, Time now) {
+  judge_.begin_round(round.unseen, round.lossy, round.prompt, now);
+  unreviewed_.swap(warm_);
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    lane->bins_before = std::exchange(lane->bins, {UINT64_MAX, 0});
+    lane->cells.forget_before(now + offset_ - timers::kTooOld - timers::kRound,
+                              now + offset_ - kNeeded - round.lateness);
+    if (lane->cells.take_overflow()) {
+      judge_.listing().note({.floor = kNoFloor});
+    }
+  }
+  for (const Key key : round.busiest) {
+    if (division_.sector_of(key) == nth_) {
+      list_at_any_rate(key, round.is_coarse, now);
+    }
+  }
+}
+
+void Sector::review_all(Time now) {
+  std::ranges::copy(std::exchange(warm_, {}), std::back_inserter(unreviewed_));
+  review(SIZE_MAX, now);
+}
+
+std::pair<Subject, const Profile*> Sector::identify(Key key) const {
+  if (raw(key) < keys_) {
+    return {subject_of(key), &table_->profile(key)};
+  }
+  const std::uint32_t sum = raw(key) - first_sum_;
+  return sum < table_->sums().size() ? std::pair(table_->sums()[sum].subject, &table_->sums()[sum])
+                                     : std::pair(Subject{}, nullptr);
+}
+
+/// `scales` has one for each record, or one for all.
+void Sector::add(Lane& lane, Piece piece, std::span<const Scale> scales, Ingresses ingresses, Time now) {
+  const Slice whole = piece.slice;
+  for (std::size_t first = 0; first < whole.size(); first += Cells::kBatch) {
+    const std::size_t count = std::min(whole.size() - first, Cells::kBatch);
+    piece.slice.records = whole.records.subspan(first * DatedCounts::kBytes, count * DatedCounts::kBytes);
+    lane.bins = {std::min(lane.bins.first, whole.first_bin), std::max(lane.bins.second, whole.first_bin)};
+    lane.cells.set_bars(judge_.warm(), judge_.limit());
+    const std::span<const Cells::Alarm> alarms =
+        lane.cells.add(piece.slice, scales.size() == 1 ? scales : scales.subspan(first, count), piece.sampling > 1);
+    add_evidence(lane.cells, piece, alarms, ingresses.subspan(first), now);
+    look(lane.cells, piece.slice, alarms, ingresses.subspan(first), now);
+  }
+}
+
+void Sector::add_evidence(const Cells& cells, const Piece& piece, std::span<const Cells::Alarm> alarms,
+                          Ingresses ingresses, Time now) {
+  for (const Cells::Alarm& alarm : alarms | std::views::filter([](auto& one) { return one.cell->is_sampled(); })) {
+    if (const auto [subject, profile] = identify(piece.slice[alarm.record].key()); profile != nullptr) {
+      judge_.expect_evidence(subject, *profile);
+    }
+  }
+  const Duration interval = piece.slice.interval();
+  if (interval == Duration{} && !judge_.takes_evidence()) [[likely]] {
+    return;
+  }
+  for (std::size_t index = 0; interval > Duration{} && index < piece.slice.size(); ++index) {
+    gate_.prefetch(piece.slice[index].key());
+  }
+  const bool in_cells = cells.can_hold(piece.slice);
+  for (std::size_t index = 0; index < piece.slice.size(); ++index) {
+    const DatedCounts record = piece.slice[index];
+    const auto [subject, profile] = identify(record.key());
+    if (profile == nullptr) {
+      continue;
+    }
+    if (interval > Duration{} &&
+        gate_.passes(record.key(), profile->scale.share(Amount::of(record)), cells.window(), interval, now)) {
+      judge_.expect_evidence(subject, *profile);
+    }
+    if (judge_.add_evidence(subject, *profile, record, piece, in_cells, {.publisher = ingresses[index], .now = now})) {
+      warm_.push_back({record.key(), false, Warm::kEvidence});
+    }
+  }
+}
+
+void Sector::look(const Cells& cells, const Slice& slice, std::span<const Cells::Alarm> alarms, Ingresses ingresses,
+                  Time now) {
+  // A record that lies in two pages is one entry all the same.
+  std::bitset<Cells::kBatch> seen;
+  const std::int64_t first = alarms.empty() ? 0 : cells.first_window(slice.first_bin);
+  for (const Cells::Alarm& alarm : alarms) {
+    judge_.listing().subjects().prefetch(subject_of(slice[alarm.record].key()));
+  }
+  for (const auto& [cell, page, index] : alarms) {
+    const DatedCounts record = slice[index];
+    const auto [subject, profile] = identify(record.key());
+    if (profile == nullptr) {
+      cell->set_bar(Bar::kNone);
+      continue;
+    }
+    if (cell->bar() == Bar::kWarm) {
+      warm_.push_back({record.key(), false, page});
+    }
+    const float share = seen[index] ? 0 : profile->scale.share(Amount::of(record));
+    seen[index] = true;
+    cell->set_bar(judge_.look(sight_of(subject, *profile, *cell, page, first), ingresses[index], share, now));
+  }
+}
+
+Judge::Sight Sector::sight_of(Subject subject, const Profile& profile, const Cell& cell, std::int64_t page,
+                              std::int64_t first) const {
+  Cells::Peak fullest = lanes_[profile.window]->cells.fullest(cell, page, first, profile.scale);
+  fullest.end -= offset_;
+  return {subject, &profile, fullest, cell.is_sampled()};
+}
+
+void Sector::list_at_any_rate(Key key, bool is_coarse, Time now) {
+  const auto [subject, profile] = identify(key);
+  if (is_coarse) {
+    judge_.expect_evidence(subject, *profile).busiest_until = now + timers::kLatenessShown;
+  }
+  const Lane& lane = *lanes_[profile->window];
+  if (const auto [first, last] = lane.bins_before; first <= last) {
+    for (std::int64_t page = lane.cells.first_window(first) / Cell::kWindows;
+         page <= lane.cells.last_window(last) / Cell::kWindows; ++page) {
+      unreviewed_.push_back({key, true, page});
+    }
+  }
+}
+
+/// Windows that no record has reached since the round before are old news.
+void Sector::review(std::size_t most, Time now) {
+  for (; most > 0 && !unreviewed_.empty(); --most, unreviewed_.pop_back()) {
+    const auto [key, is_busiest, page] = unreviewed_.back();
+    const Key soon = unreviewed_[unreviewed_.size() - std::min(unreviewed_.size(), kReviewsAhead)].key;
+    judge_.listing().subjects().prefetch(subject_of(soon));
+    lanes_.front()->cells.prefetch(soon);
+    const auto [subject, profile] = identify(key);
+    const Lane& lane = *lanes_[profile->window];
+    if (page == Warm::kEvidence) {
+      judge_.review_evidence(subject, *profile, now);
+    } else if (Cell* const cell = lane.cells.find(key, page)) {
+      cell->set_bar(Bar::kWarm);
+      const std::int64_t first = lane.cells.first_window(std::min(lane.bins.first, lane.bins_before.first));
+      judge_.review(sight_of(subject, *profile, *cell, page, first), is_busiest, now);
+      judge_.count(subject, lane.cells, *cell, page, now);
+    }
+  }
+}
+
+}  // namespace tallycast::rates

@@ -1,0 +1,109 @@
+// The cells and the judging of a share of a meter's keys.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/fast/meter/gate.hpp"
+#include "protocol/fast/meter/intake.hpp"
+#include "protocol/fast/meter/judge.hpp"
+
+namespace tallycast::rates {
+
+/// Sectors share nothing that changes, so several threads can work on them at once.
+class alignas(64) Sector {
+ public:
+  /// What the meter has found out at the start of a round.
+  struct Round {
+    /// These three are for Judge::begin_round.
+    float unseen = 0;
+    std::vector<LossyIngress> lossy;
+    bool prompt = false;
+    /// About the most by which signals have been late.
+    Duration lateness{};
+    /// Keys of cells, of any sector, that are listed at any rate.
+    std::vector<Key> busiest;
+    /// Cells may lack counts whose intervals lie across bins.
+    bool is_coarse = false;
+  };
+
+  /// It is the `nth` of the division. The options and the room are the whole meter's.
+  Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options, Cells::Room room);
+
+  /// Call review_all() before. A key keeps its sums for as long as its window stays. The table must outlive its use.
+  /// The cells of its sums have keys from `first_sum` on.
+  void set_table(const Table& table, const Table* old, std::uint32_t first_sum);
+  /// The common time less this node's.
+  void set_offset(Duration offset);
+  void forget_traffic();
+
+  /// Adds its own records to their cells, and judges those that pass a bar.
+  void take(const Intake& intake, Time now);
+  void begin_round(const Round& round, Time now);
+  /// Of the cells that were warm in the last round, it reviews up to `most`.
+  void review(std::size_t most, Time now);
+  void review_all(Time now);
+  [[nodiscard]] std::size_t unreviewed() const { return unreviewed_.size(); }
+
+  [[nodiscard]] Judge& judge() { return judge_; }
+
+ private:
+  /// What the subjects with one length of window share.
+  struct Lane {
+    Lane(Duration window, Cells::Room room) : cells(window, room) {}
+
+    Cells cells;
+    /// The bins that have had records since this round began, and in the round before.
+    std::pair<std::uint64_t, std::uint64_t> bins{UINT64_MAX, 0};
+    std::pair<std::uint64_t, std::uint64_t> bins_before = bins;
+    /// Of the slice in hand, where keys differ in their limits.
+    Buffer records;
+    std::vector<Scale> scales;
+    std::vector<std::uint16_t> ingresses;
+  };
+  /// A cell that awaits the next review.
+  struct Warm {
+    /// In place of a page: the key's evidence.
+    static constexpr std::int64_t kEvidence = -1;
+
+    Key key{};
+    bool is_busiest = false;
+    std::int64_t page = 0;
+  };
+  /// One for each record of a piece.
+  using Ingresses = std::span<const std::uint16_t>;
+
+  /// Of the key of a cell. The profile is null for a key that is nobody's.
+  [[nodiscard]] std::pair<Subject, const Profile*> identify(Key key) const;
+  void add_batch(Piece piece, Time now);
+  void route(Piece piece, Ingresses ingresses, Time now);
+  void add(Lane& lane, Piece piece, std::span<const Scale> scales, Ingresses ingresses, Time now);
+  void add_evidence(const Cells& cells, const Piece& piece, std::span<const Cells::Alarm> alarms, Ingresses ingresses,
+                    Time now);
+  void look(const Cells& cells, const Slice& slice, std::span<const Cells::Alarm> alarms, Ingresses ingresses,
+            Time now);
+  [[nodiscard]] Judge::Sight sight_of(Subject subject, const Profile& profile, const Cell& cell, std::int64_t page,
+                                      std::int64_t first) const;
+  void list_at_any_rate(Key key, bool is_coarse, Time now);
+
+  Division division_;
+  std::uint32_t nth_;
+  std::uint32_t keys_;
+  Cells::Room room_;
+  const Table* table_ = nullptr;
+  std::uint32_t first_sum_ = 0;
+  Duration offset_{};
+  /// Records that are dated alike and have yet to be added, and the ingress of each. The first only grows.
+  Buffer batch_;
+  std::vector<std::uint16_t> ingresses_;
+  /// In the order of Table::windows.
+  std::vector<std::unique_ptr<Lane>> lanes_;
+  Gate gate_;
+  /// Of this round and of the last.
+  std::vector<Warm> warm_;
+  std::vector<Warm> unreviewed_;
+  Judge judge_;
+};
+
+}  // namespace tallycast::rates

@@ -1,0 +1,52 @@
+// A switch's clock, as a node measures it.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/fast/signal/messages.hpp"
+#include "protocol/machine/machine.hpp"
+
+namespace tallycast {
+
+/// A switch reads its clock halfway between a Hello and its Welcome, unless the path is lopsided. No round trip can
+/// show that, so the two hosts' clocks decide where they are synchronised and the round trip allows it.
+class PeerClock {
+ public:
+  /// `own` is this host's clock at about `now`.
+  void sample(const FastWelcome& welcome, const HostClock& own, Time now);
+
+  /// Of the switch's run. Zero until it has answered.
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  /// From this node's clock to the switch's.
+  [[nodiscard]] ClockLine line(Time now) const;
+
+ private:
+  struct Sample {
+    Time at;
+    Duration offset{};
+    /// Half of the round trip.
+    Duration half{};
+  };
+
+  /// What a round trip takes longer than the quickest is a queue, which may be all in one direction.
+  [[nodiscard]] ClockLine line_of(const Sample& sample, Time now) const;
+  [[nodiscard]] Duration least_half(const Sample& sample) const;
+  void measure_rate(const Sample& sample);
+
+  Epoch epoch_{};
+  /// The sample with the least error by now.
+  Sample best_;
+  /// In the last period and in this one.
+  std::array<Sample, 2> quickest_{};
+  Time period_began_;
+  /// The path outlives a run of the switch, so for one period its least half from before still counts.
+  Duration least_before_ = Duration::max();
+  double rate_ = 0;
+  double doubt_ = kMostDrift;
+  /// By the hosts' clocks, at the last sample.
+  std::optional<ClockLine> by_hosts_;
+  Duration hosts_worst_error_{};
+};
+
+}  // namespace tallycast

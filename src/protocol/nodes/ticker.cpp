@@ -1,0 +1,155 @@
+#include "protocol/nodes/ticker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/exact/shards/sharded_replica.hpp"
+#include "protocol/fast/ingress/target_signaller.hpp"
+#include "protocol/wire/subscription.hpp"
+
+namespace tallycast {
+
+namespace {
+
+constexpr int kLeastPartOfTick = 10;
+/// A signal waits for the coding of this many entries, about 0.1 ms, to share one send with them.
+constexpr std::size_t kMostBeforeSignal = 8192;
+/// A tick that begins later than this shows that its host is full. If it has more entries than this, it gives way.
+constexpr Duration kLongestWaitForCore = std::chrono::microseconds(2500);
+constexpr std::size_t kMostOfLightTick = 4096;
+
+}  // namespace
+
+Ticker::Ticker(Context& context, Host& host, Time now)
+    : context_(&context),
+      host_(&host),
+      lane_(context, now),
+      signaller_(context, now),
+      length_(context.cluster.tuning.tick),
+      phase_(length_ * (context.cluster.tuning.aligned_ticks ? 0 : tick_phase(index_of(context.self))) / 65'536),
+      due_(due_after(now)) {}
+
+Time Ticker::due_after(Time now) const {
+  const Duration common = now.time_since_epoch() + lane_.ways(now).common.offset;
+  return now + length_ - ((common + length_ - phase_) % length_);
+}
+
+Time Ticker::end_of_bin(Time within, Time now) const {
+  return within + kBin - ((within.time_since_epoch() + lane_.ways(now).common.offset) % kBin);
+}
+
+TargetSignaller& Ticker::targets(Time now) {
+  if (!owned_targets_) {
+    // A tick that is ending now may have read the clock already.
+    owned_targets_ = std::make_shared<TargetSignaller>(*context_, signaller_.run(), now - length_);
+    targets_.store(owned_targets_.get(), std::memory_order_release);
+  }
+  return *owned_targets_;
+}
+
+void Ticker::end_tick(Time now) {
+  Ways ways = lane_.ways(now);
+  ways.count = is_silent_ ? 0 : ways.count;
+  signaller_.end_tick(ways, now);
+  if (TargetSignaller* const targets = targets_.load(std::memory_order_acquire)) {
+    if (targets->adder().waiting() > kMostBeforeSignal) {
+      host_->flush();
+    }
+    targets->end_tick(ways, now);
+  }
+  // A small step of the common time must not end the same tick again.
+  due_ = due_after(now + (length_ / kLeastPartOfTick));
+  if (replica_ != nullptr) {
+    publish(now);
+  }
+}
+
+void Ticker::publish(Time now) {
+  const auto variables = static_cast<std::uint32_t>(replica_->map().whole().variables().size());
+  std::size_t entries = 0;
+  for (std::uint32_t variable = 0; variable < variables; ++variable) {
+    entries += signaller_.ended(variable).size();
+  }
+  if (entries > kMostBeforeSignal || !replica_->holds_nothing()) {
+    host_->flush();
+  }
+  const Time due = std::min(std::exchange(ending_due_, kNever), now);
+  replica_->note_added_until(host_->added_until(), now);
+  if (host_->may_publish() && !replica_->superseded()) {
+    replica_->begin_tick(due, now, has_queued_ && entries > kMostOfLightTick);
+    for (std::uint32_t variable = 0; variable < variables; ++variable) {
+      replica_->lend(variable, signaller_.ended(variable));
+    }
+    replica_->end_tick(now);
+  } else {
+    for (std::uint32_t variable = 0; variable < variables; ++variable) {
+      replica_->hold(variable, signaller_.ended(variable));
+    }
+  }
+  ended_at_ = now;
+  replica_due_ = kLongAgo;
+}
+
+void Ticker::receive(NodeId from, Bytes datagram, Time now) {
+  if (replica_ == nullptr || Frame::is_for_fast_lane(datagram)) {
+    lane_.receive(from, datagram, now);
+  } else {
+    replica_->receive(from, datagram, std::max(now, ended_at_));
+    replica_due_ = kLongAgo;
+  }
+}
+
+void Ticker::set_lag(PageLag lag) {
+  for (std::uint8_t shard = 0; shard < replica_->map().shards(); ++shard) {
+    replica_->board(shard)->lag = lag;
+  }
+  replica_due_ = kLongAgo;
+}
+
+void Ticker::poll_replica(Time now) {
+  const bool is_stirred = is_stirred_.load(std::memory_order_relaxed) && is_stirred_.exchange(false);
+  if (is_stirred || now >= replica_due_) {
+    // The host reads the clock again for end_tick.
+    replica_due_ = replica_->poll(std::max(now, ended_at_));
+    replica_dozes_ = replica_->dozes();
+    lane_.set_open(replica_->may_flag());
+  }
+}
+
+bool Ticker::dozes() const {
+  return lane_.dozes() && (replica_ == nullptr || (replica_dozes_ && !host_->awaits_acknowledgment()));
+}
+
+Time Ticker::poll(Time now) {
+  // Hellos leave just before a tick, so that they cost no wake-up, and no queue behind the tick skews their round trip.
+  if (now >= due_ && lane_.greet_early(now)) {
+    host_->flush();
+  }
+  if (now >= due_) {
+    host_->anticipate();
+    signaller_.anticipate();
+    has_queued_ = now - due_ > kLongestWaitForCore && context_->metrics.real_time_refused == 0;
+    ending_due_ = std::exchange(due_, kNever);
+    host_->on_due(ending_due_, now);
+  } else if (now >= bin_ends_) {
+    host_->collect_undated(now);
+  }
+  bin_ends_ = host_->has_undated() ? end_of_bin(now, now) : kNever;
+  if (replica_ != nullptr) {
+    poll_replica(now);
+  }
+  return std::min({lane_.poll(now), due_, bin_ends_, replica_ != nullptr ? replica_due_ : kNever});
+}
+
+NodeStatus Ticker::status(Time now) const {
+  NodeStatus fast = lane_.status(now);
+  signaller_.add_status(fast, now);
+  if (replica_ == nullptr) {
+    return fast;
+  }
+  NodeStatus status = replica_->status(now);
+  add_fast_status(status, fast);
+  return status;
+}
+
+}  // namespace tallycast

@@ -1,0 +1,179 @@
+#include "runtime/api/holding.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "protocol/exact/witness/witness_machine.hpp"
+#include "runtime/threads/replica_driver.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t kKeysAtOnce = 16'384;
+constexpr Duration kImagePatience = 60s;
+
+/// Where one shard's totals are, which is in one of the three. Valid under the driver's lock.
+struct Holder {
+  const Context* context = nullptr;
+  std::optional<Duration> age;
+  const Ledger* ledger = nullptr;
+  SumsTaker* sums = nullptr;
+  WitnessMachine* witness = nullptr;
+
+  /// Not at a witness.
+  void read(std::uint32_t variable, std::span<Counts> totals) const {
+    std::vector<Key> keys;
+    for (std::uint32_t key = 0; key < totals.size(); ++key) {
+      if (ledger != nullptr) {
+        totals[key] = ledger->totals[variable].get(Key{key});
+      } else if (keys.push_back(Key{key}); keys.size() == kKeysAtOnce || key + 1 == totals.size()) {
+        std::ranges::copy(sums->read_own(variable, keys).totals, totals.subspan(raw(keys.front())).begin());
+        keys.clear();
+      }
+    }
+  }
+};
+
+std::optional<Holder> holder_in(ShardedTotals& totals, const Context& context, Time now) {
+  OwnTotals& own = totals.shard(context.shard());
+  for (std::uint32_t topic = 0; topic < context.layout.topics(); ++topic) {
+    if (!own.subscribed(Topic{topic}) || !own.caught_up()) {
+      return std::nullopt;
+    }
+  }
+  Holder holder{&context, own.freshness(now).age};
+  if (KeeperMachine* const keeper = totals.keeper(context.shard())) {
+    holder.sums = keeper->sums();
+    return keeper->publisher_state().is_outlived ? std::nullopt : std::optional(holder);
+  }
+  holder.ledger = &dynamic_cast<ReplicaMachine&>(own).subscriber()->follower().ledger;
+  return holder;
+}
+
+std::optional<Holder> holder_in(Driver& driver, std::uint8_t shard) {
+  Loop::Work& work = driver.exact_lane();
+  const Time now = Clock::now();
+  const auto context = std::ranges::find(work.contexts(), shard, &Context::shard);
+  if (context == work.contexts().end() || context->is_outlived()) {
+    return std::nullopt;
+  }
+  if (auto* const witness = dynamic_cast<WitnessMachine*>(&work.machine());
+      witness != nullptr && witness->status(now).ready) {
+    // The other witness's vector may have been on its way for a round trip.
+    const Duration age = now - witness->covered_at() + timers::kLongestRoundTrip;
+    return Holder{.context = &*context,
+                  .age = witness->covered_at() == kLongAgo ? std::nullopt : std::optional(age),
+                  .witness = witness};
+  }
+  auto* const replica = dynamic_cast<ReplicaDriver*>(&driver);
+  return replica != nullptr ? holder_in(replica->totals(), *context, now) : std::nullopt;
+}
+
+/// A witness's totals may be on its second thread, so they are taken as a snapshot is. Returns false until they are.
+bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::vector<std::vector<Counts>>& totals) {
+  auto held = driver.lock();
+  const std::optional<Holder> holder = holder_in(driver, shard);
+  if (!holder) {
+    throw Error("it does not have all totals");
+  }
+  if (holder->witness == nullptr) {
+    for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+      holder->read(variable, totals[variable]);
+    }
+    return true;
+  }
+  SnapshotServer& images = holder->witness->snapshots();
+  if (images.image(image) == nullptr) {
+    image = images.building() ? image : images.build(Clock::now());
+    return false;
+  }
+  const Buffer bytes = *images.image(image);
+  held.unlock();
+  const Layout& layout = holder->context->layout;
+  saved_part(layout, bytes).value().for_each(layout, [&totals](std::uint32_t variable, Key key, Counts counts) {
+    totals.at(variable).at(raw(key)) += counts;
+  });
+  return true;
+}
+
+}  // namespace
+
+std::optional<Holding> holding_of(const Node& node, std::uint8_t shard) {
+  const auto held = driver_of(node).lock();
+  const std::optional<Holder> holder = holder_in(driver_of(node), shard);
+  return holder ? std::optional(Holding{holder->context->cluster_id, holder->age}) : std::nullopt;
+}
+
+Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const VariableSpec&, Key)>& check) {
+  Driver& driver = driver_of(node);
+  const Cluster& cluster = std::as_const(driver).context().cluster;
+  // Touching fresh memory takes longer than the copy, so it is done before the node is held.
+  std::vector<std::vector<Counts>> totals;
+  for (const VariableSpec& variable : cluster.variables) {
+    const KeyRange keys = part_of(variable, shard, cluster.shards).keys;
+    totals.emplace_back(keys.end - keys.begin);
+  }
+  const Time limit = Clock::now() + kImagePatience;
+  for (std::uint64_t image = 0; !try_to_copy(driver, shard, image, totals); std::this_thread::sleep_for(5ms)) {
+    if (Clock::now() > limit) {
+      throw Error("it has made no copy of its totals in a minute");
+    }
+  }
+  Cut cut = Cut::of(cluster, shard);
+  for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+    std::vector<Entry> entries;
+    for (std::uint32_t key = 0; key < totals[variable].size(); ++key) {
+      if (totals[variable][key] != Counts{}) {
+        entries.push_back({Key{key}, totals[variable][key]});
+      }
+    }
+    const VariableSpec& spec = cluster.variables[variable];
+    const std::uint32_t first = part_of(spec, shard, cluster.shards).keys.begin;
+    for (const Entry& entry : check ? entries : std::span<Entry>()) {
+      check(spec, Key{first + raw(entry.key)});
+    }
+    append_totals(cut.totals, variable, entries);
+  }
+  return cut;
+}
+
+bool add_register(Cut& cut, const Node& node, std::uint8_t shard, Duration limit) {
+  RegisterClient& client = driver_of(node).register_client(shard);
+  std::set<std::string> added;
+  // A cell may name others that were written before it, so the list is taken again until it has nothing new.
+  for (std::size_t known = SIZE_MAX; std::exchange(known, added.size()) != added.size();) {
+    const auto names = client.names(limit);
+    if (!names) {
+      return false;
+    }
+    for (const std::string& name : *names) {
+      const std::optional<Cell> cell = added.contains(name) ? Cell{} : client.read(name, {}, limit);
+      if (!cell) {
+        return false;
+      }
+      if (cell->version > 0) {
+        cut.add_cell(name, cell->version, cell->value);
+        added.insert(name);
+      }
+    }
+  }
+  return true;
+}
+
+std::vector<ClusterId> histories_of(const Node& node) {
+  const auto held = driver_of(node).lock();
+  std::vector<ClusterId> histories;
+  std::ranges::transform(driver_of(node).exact_lane().contexts(), std::back_inserter(histories), &Context::cluster_id);
+  return histories;
+}
+
+bool may_follow_loss(const Node& node) {
+  const auto held = driver_of(node).lock();
+  return std::ranges::any_of(driver_of(node).exact_lane().contexts(), [](const Context& shard) {
+    return shard.history.origin == History::Origin::kLossAccepted || shard.history.origin == History::Origin::kRestored;
+  });
+}
+
+}  // namespace tallycast

@@ -1,0 +1,189 @@
+#include "tallycast/replica.hpp"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "runtime/threads/replica_driver.hpp"
+
+namespace tallycast {
+namespace {
+
+const Layout& layout_of(ReplicaDriver& driver) { return driver.map().whole(); }
+
+void require_in_range(const Variable& variable, Key key) {
+  if (raw(key) >= variable.keys()) {
+    throw Error(fmt::format("key {} is out of range: the variable has {} keys", raw(key), variable.keys()));
+  }
+}
+
+std::span<const Entry> in_range(const Variable& variable, std::span<const Entry> entries) {
+  for (const Entry& entry : entries) {
+    require_in_range(variable, entry.key);
+  }
+  return entries;
+}
+
+void require_subscribed(const Variable& variable, std::span<const Key> keys) {
+  for (const Key key : keys) {
+    require_in_range(variable, key);
+    if (!variable.subscribed(key)) {
+      throw Error(fmt::format("this replica does not subscribe to the topic of key {}", raw(key)));
+    }
+  }
+}
+
+}  // namespace
+
+std::uint32_t Variable::keys() const { return layout_of(*driver_).variables()[index_].keys; }
+
+Topic Variable::topic_of(Key key) const {
+  require_in_range(*this, key);
+  return layout_of(*driver_).topic_of(index_, key);
+}
+
+// A subscription never changes, so this takes no lock.
+bool Variable::subscribed(Key key) const { return raw(key) < keys() && driver_->totals().subscribed(index_, key); }
+
+Adder& Variable::make_adder(std::size_t queue) const { return driver_->ticks().make_adder(index_, queue); }
+
+void Variable::free_adder(Adder& adder) const { driver_->ticks().free_adder(index_, adder); }
+
+void Variable::set_limits(const Limits& limits) const {
+  driver_->ticks().set_limits(index_, KeyLimits(limits, keys()));
+}
+
+void Variable::move_held(const std::function<std::optional<Key>(Key)>& move) const {
+  driver_->revise_held(index_, [&](const Entry& held) {
+    const std::optional<Key> key = move(held.key);
+    return key ? Entry{*key, held.counts} : Entry{};
+  });
+}
+
+void Variable::withdraw_held(std::span<const Entry> entries) const {
+  if (entries.empty()) {
+    return;
+  }
+  absl::flat_hash_map<Key, Counts> withdrawn;
+  for (const auto& [key, counts] : entries) {
+    withdrawn[key] += counts;
+  }
+  driver_->revise_held(index_, [&](Entry held) {
+    if (const auto found = withdrawn.find(held.key); found != withdrawn.end()) {
+      held.counts.bytes -= std::min(held.counts.bytes, found->second.bytes);
+      held.counts.packets -= std::min(held.counts.packets, found->second.packets);
+    }
+    return held;
+  });
+}
+
+void Variable::note_sampled(std::uint32_t packets) const { driver_->ticks().note_sampled(index_, packets); }
+
+void Variable::note_omitted() const { driver_->ticks().note_omitted(index_); }
+
+Shortfall Variable::shortfall() const { return driver_->fast().shortfall(index_); }
+
+std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
+  return driver_->publish(index_, in_range(*this, entries), std::nullopt);
+}
+
+std::future<PublishResult> Variable::publish(std::span<const Entry> entries, Time from, Time to) const {
+  return driver_->publish(index_, in_range(*this, entries), Period{from, to});
+}
+
+OptionalReading Variable::read(std::span<const Key> keys) const {
+  if (!driver_->totals().takes_sums()) {
+    return read_local(keys);
+  }
+  require_subscribed(*this, keys);
+  if (keys.size() > kMaxReadKeys) {
+    throw Error(fmt::format("a read from a witness has at most {} keys, not {}; read_local takes any number",
+                            kMaxReadKeys, keys.size()));
+  }
+  return OptionalReading(driver_->read_sums(index_, keys));
+}
+
+OptionalReading Variable::read_local(std::span<const Key> keys) const {
+  require_subscribed(*this, keys);
+  return OptionalReading(driver_->read_own(index_, keys));
+}
+
+Watch& Variable::watch() const {
+  if (driver_->totals().takes_sums()) {
+    throw Error(R"(a Watch needs every update, and this replica takes sums; give it takes = "updates")");
+  }
+  Watch* const watch = driver_->watch(index_);
+  if (watch == nullptr) {
+    throw Error("a replica that only publishes has nothing to watch");
+  }
+  return *watch;
+}
+
+Replica::Replica(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
+    : Node(std::make_unique<ReplicaDriver>(cluster, id, options)), self_(&dynamic_cast<ReplicaDriver&>(driver())) {}
+
+Replica::~Replica() {
+  // Whoever has called stop() knows the outcome.
+  if (!self_.is_inherited() && !self_->is_stopping() && !stop(std::chrono::seconds(2))) {
+    std::fputs("tallycast: a replica was destroyed before all of its counts were saved\n", stderr);
+  }
+}
+
+Variable Replica::variable(std::string_view name) const& { return {*self_, layout_of(*self_).variable_named(name)}; }
+
+void Replica::add_observer(Observer& observer, Overrides overrides) { self_->observe(observer, overrides); }
+
+void Replica::observe(RateMeter& meter) { self_->add_meter(meter); }
+
+void Replica::listen(RateCallback on_rates) {
+  if (!on_rates) {
+    throw Error("listen needs a function to call");
+  }
+  self_->fast().add_listener(std::move(on_rates));
+}
+
+void Replica::before_tick(std::function<void(Time due, Time now)> hook) {
+  if (!hook) {
+    throw Error("before_tick needs a function to call");
+  }
+  self_->ticks().add_hook(std::move(hook));
+}
+
+void Replica::start() { self_->begin(); }
+
+void Replica::release(std::uint8_t shard) {
+  if (shard >= self_->map().shards()) {
+    throw Error(fmt::format("there is no shard {}", shard));
+  }
+  self_->release(shard);
+}
+
+void Replica::note_added_until(Time time) { self_->ticks().note_added_until(time); }
+
+bool Replica::stop(Duration limit) { return self_->stop(limit); }
+
+bool Replica::caught_up() const {
+  const auto held = self_->lock();
+  return self_->totals().caught_up();
+}
+
+bool Replica::caught_up_in_any_shard() const {
+  const auto held = self_->lock();
+  return self_->totals().caught_up_in_part();
+}
+
+Freshness Replica::freshness() const {
+  const auto held = self_->lock();
+  return self_->totals().freshness(Clock::now());
+}
+
+std::vector<Position> Replica::positions() const {
+  const auto held = self_->lock();
+  return self_->totals().positions();
+}
+
+void Replica::exclusively(const std::function<void()>& work) const { self_->exclusively(work); }
+
+}  // namespace tallycast

@@ -1,0 +1,76 @@
+#include "runtime/threads/control_register_client.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tallycast {
+namespace {
+
+void require_within(std::string_view what, std::size_t bytes, std::size_t most) {
+  if (bytes > most) {
+    throw Error(fmt::format("the {} of a cell has {} bytes, and the register takes at most {}", what, bytes, most));
+  }
+}
+
+Cell cell_of(const Proposer::Result& result) { return {result.history, result.version, result.value.text()}; }
+
+}  // namespace
+
+std::optional<Proposer::Result> RegisterClient::run(const std::function<Proposer::CallId()>& begin, Duration limit) {
+  const Time deadline = Clock::now() + std::min<Duration>(limit, std::chrono::years(1));
+  auto held = loop_->lock();
+  const Proposer::CallId call = begin();
+  for (Time now = Clock::now(); held.owns_lock() && !is_closed_ && now < deadline; now = Clock::now()) {
+    const Time due = proposer_.poll(now);
+    loop_->flush();
+    if (proposer_.is_done(call)) {
+      break;
+    }
+    changed_.wait_until(held, std::min(due, deadline));
+  }
+  return proposer_.end(call);
+}
+
+std::optional<Cell> RegisterClient::read(std::string_view name, const Cell& cached, Duration limit) {
+  require_within("name", name.size(), kMaxCellNameBytes);
+  const CellValue known(cached.value);
+  const auto result = run([&] { return proposer_.call(name, known); }, limit);
+  return result ? std::optional(cell_of(*result)) : std::nullopt;
+}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): it takes this for the exchange of two objects.
+Swap RegisterClient::swap(std::string_view name, const Cell& expected, std::string value, Duration limit) {
+  using enum Proposer::Result::Outcome;
+  require_within("name", name.size(), kMaxCellNameBytes);
+  require_within("value", value.size(), kMaxCellBytes);
+  const CellValue known(expected.value);
+  const Proposer::Change change{expected.history, expected.version, CellValue(value)};
+  const auto result = run([&] { return proposer_.call(name, known, change); }, limit);
+  if (!result) {
+    return {};
+  }
+  if (result->outcome == kFull) {
+    throw Error(fmt::format("the witnesses' register is full: it holds at most {} cells and {} MiB", kMaxCells,
+                            kMaxRegisterBytes >> 20U));
+  }
+  return {result->outcome == kChanged ? Swap::Outcome::kDone : Swap::Outcome::kConflict, cell_of(*result)};
+}
+
+std::optional<std::set<std::string>> RegisterClient::names(Duration limit) {
+  auto result = run([this] { return proposer_.list(); }, limit);
+  return result ? std::optional(std::move(result->names)) : std::nullopt;
+}
+
+void RegisterClient::receive(NodeId from, Bytes datagram) {
+  proposer_.receive(from, datagram, Clock::now());
+  changed_.notify_all();
+}
+
+void RegisterClient::close() {
+  const auto held = loop_->lock();
+  is_closed_ = true;
+  changed_.notify_all();
+}
+
+}  // namespace tallycast

@@ -1,0 +1,288 @@
+#include "runtime/threads/loop.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/base/prefetch.hpp"
+#include "protocol/control/proposer.hpp"
+#include "runtime/os/thread.hpp"
+#include "runtime/threads/fast_thread.hpp"
+
+namespace tallycast {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Input that never lets up must not starve the timers, or a reader who waits for the lock.
+constexpr Duration kMostReceiving = 6ms;
+/// Callers who keep coming must not starve the timers either.
+constexpr Duration kMostGivingWay = 20ms;
+constexpr Duration kStaleLook = 1ms;
+constexpr Duration kFreshLook = 100us;
+
+}  // namespace
+
+void tell_route(const Socket& socket, Context& context) {
+  // An unknown MTU is taken for the usual one.
+  if (const std::size_t mtu = socket.route_mtu(); mtu != SIZE_MAX) {
+    context.route_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(mtu - kNetworkOverhead, UINT16_MAX));
+  }
+}
+
+Loop::Loop(Socket& socket, Work& work)
+    : socket_(&socket), work_(&work), outbox_(socket), receiver_(socket, Touch::kNow) {}
+
+void Loop::start(Urgency urgency) {
+  if (!thread_.joinable()) {
+    std::ranges::for_each(work_->contexts(), [this](Context& context) { tell_route(*socket_, context); });
+    machine_ = &work_->machine();
+    counts_ = &metrics();
+    const auto work = [this, urgency](const std::stop_token& stop) {
+      if (!prefer_this_thread(urgency)) {
+        const auto held = lock();
+        metrics().real_time_refused = 1;
+      }
+      if (fast_ != nullptr && fast_->publishes()) {
+        let_short_work_pass();
+      }
+      run(stop);
+    };
+    thread_ = start_thread(work, "tc-first");
+  }
+}
+
+void Loop::halt() {
+  if (thread_.joinable()) {
+    thread_.request_stop();
+    wake();
+    thread_.join();
+  }
+}
+
+std::unique_lock<std::mutex> Loop::lock() const {
+  if (inside_.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
+    return {};
+  }
+  std::unique_lock held(mutex_, std::defer_lock);
+  acquire(held);
+  return held;
+}
+
+void Loop::acquire(std::unique_lock<std::mutex>& held) const {
+  if (!held.try_lock()) {
+    ++queued_;
+    held.lock();
+    ++admitted_;
+    admitted_.notify_one();
+  }
+}
+
+void Loop::call_out(const std::function<void()>& work) {
+  const auto held = lock();
+  const absl::Cleanup restore = [this, before = inside_.exchange(std::this_thread::get_id())] { inside_ = before; };
+  work();
+}
+
+Time Loop::take_turn() {
+  if (work_->is_frozen()) {
+    work_->before_poll();
+    return kNever;
+  }
+  receive();
+  work_->before_poll();
+  ++metrics().turns;
+  return machine_->poll(latest_ = Clock::now());
+}
+
+void Loop::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    auto held = lock();
+    if (fast_ != nullptr && fast_->publishes()) {
+      take_pages(held);
+    }
+    inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+    const Time due = take_turn();
+    inside_.store({}, std::memory_order_relaxed);
+    flush();
+    is_dozing_.store(machine_->dozes(), std::memory_order_relaxed);
+    Wakers wakers;
+    if (!work_->is_frozen()) {
+      wakers.set(raw(Queue::kUrgent));
+      wakers.set(raw(Queue::kReplies), !listened_until_ && (!is_dozing() || awaited_reads_ > 0));
+    }
+    const bool unfinished = unfinished_;
+    const bool is_at_leisure = due <= latest_ + kAtLeisure;
+    held.unlock();
+    if (unfinished) {
+      // The kernel looks for an idle core when a thread wakes. One that never sleeps can stay on a busy core for
+      // seconds.
+      std::this_thread::sleep_for(1us);
+    } else if (is_at_leisure) {
+      // A batch of merging would otherwise hold up every node that waits for this core.
+      std::this_thread::yield();
+    }
+    wait_until(due, wakers);
+  }
+}
+
+void Loop::listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time until) {
+  // A network card may join other kinds to a reply, and those could call an observer.
+  const auto take = [this](const Delivery& delivery, Time now) {
+    delivery.for_each([&](Bytes datagram) {
+      if (!delivery.from) {
+        ++metrics().dropped_foreign;
+      } else if (datagram.size() >= kHeaderBytes && Frame(datagram).kind() == Kind::kReply) {
+        deliver({delivery.from, datagram, datagram.size(), delivery.waited}, now);
+      } else {
+        strays_.emplace_back(*delivery.from, Buffer(datagram.begin(), datagram.end()));
+      }
+    });
+  };
+  listened_until_ = until;
+  for (bool goes_on = true; goes_on; goes_on = !read.is_finished_ && Clock::now() < until) {
+    held.unlock();
+    receiver_.wait_for(Queue::kReplies, until);
+    acquire(held);
+    receiver_.receive(Queue::kReplies, take);
+    flush();
+  }
+  listened_until_.reset();
+  if (awaited_reads_ > 0 || !strays_.empty() || !machine_->dozes()) {
+    wake();
+  }
+}
+
+void Loop::await(std::unique_lock<std::mutex>& held, Awaited& read, Time overdue) {
+  const auto is_finished = [&read] { return read.is_finished_; };
+  flush();
+  if (!listened_until_ && !is_finished()) {
+    listen(held, read, overdue);
+  }
+  ++awaited_reads_;
+  if (!read.finished_.wait_until(held, overdue, is_finished)) {
+    wake();
+    read.finished_.wait(held, is_finished);
+  }
+  --awaited_reads_;
+}
+
+/// On a full host, this thread loses its core many times in the millisecond that a nap's pages take.
+void Loop::take_pages(std::unique_lock<std::mutex>& held) {
+  for (const Time end = Clock::now() + kMostGivingWay;
+       fast_->passed().size() > 0 && !work_->is_frozen() && Clock::now() < end;) {
+    inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+    take_passed(1);
+    inside_.store({}, std::memory_order_relaxed);
+    if (const unsigned admitted = admitted_; admitted != queued_) {
+      held.unlock();
+      admitted_.wait(admitted);
+      held.lock();
+    }
+  }
+}
+
+void Loop::take_passed(std::size_t trains) {
+  const Time now = Clock::now();
+  fast_->passed().take(trains, now, [&](const Delivery& delivery) {
+    // The wait is measured on the wall clock, which may step. No proof rests on when a page came.
+    latest_ = std::max(latest_, now - delivery.waited);
+    Bytes ahead = delivery.bytes;
+    delivery.for_each([&](Bytes datagram) {
+      // The train has left the caches since it came.
+      ahead = ahead.subspan(datagram.size());
+      prefetch_all(ahead.first(std::min(ahead.size(), delivery.segment)));
+      if (!fast_->handles(datagram)) {
+        deliver(delivery.from.value_or(NodeId{}), datagram, latest_);
+      }
+    });
+  });
+}
+
+bool Loop::receive() {
+  // What has waited comes first, so that the machine's time never runs backwards.
+  if (const std::size_t passed = fast_ != nullptr ? fast_->passed().size() : 0; passed > 0) {
+    take_passed(passed);
+  }
+  // A reader that gets no core must not have its read given up while the reply lies in the socket.
+  const bool leaves_replies = listened_until_ && Clock::now() < *listened_until_;
+  Time limit = kNever;
+  bool unfinished = false;
+  for (const Queue queue : {Queue::kReplies, Queue::kUrgent}) {
+    const bool is_empty = wakening_.empty.test(raw(queue)) && Clock::now() - wakening_.at < kFreshLook;
+    if (!is_empty && socket_->fd(queue) >= 0 && (queue != Queue::kReplies || !leaves_replies)) {
+      unfinished = receive(queue, limit) || unfinished;
+    }
+  }
+  for (const auto& [from, datagram] : std::exchange(strays_, {})) {
+    deliver({from, datagram, datagram.size()}, Clock::now());
+  }
+  end_receiving(unfinished);
+  return unfinished;
+}
+
+void Loop::end_receiving(bool unfinished) {
+  // Once can be a single large batch.
+  const bool backlogged = std::exchange(unfinished_, unfinished) && unfinished;
+  for (Context& context : work_->contexts()) {
+    context.backlogged = backlogged;
+  }
+  metrics().dropped_receive = receiver_.overflows();
+}
+
+bool Loop::receive(Queue queue, Time& limit) {
+  while (true) {
+    Time began = kNever;
+    const bool is_full =
+        receiver_.receive(queue, [&](const Delivery& delivery, Time now) { deliver(delivery, began = now); });
+    if (began == kNever && !is_full) {
+      return false;
+    }
+    const Time done = Clock::now();
+    began = std::min(began, done);
+    limit = std::min(limit, began + kMostReceiving);
+    // An answer that came in the meantime must be seen before its timer is, or a busy node would only add to its load.
+    const bool more = is_full || done - began > kStaleLook;
+    if (!more || done >= limit) {
+      return more;
+    }
+  }
+}
+
+void Loop::deliver(const Delivery& delivery, Time now) {
+  Context& context = work_->contexts().front();
+  if (!delivery.from) {
+    context.refuse_stranger(delivery.bytes, now);
+    return;
+  }
+  if (delivery.bytes.empty()) {
+    ++context.metrics.dropped_malformed;
+    return;
+  }
+  for (Context& shard : work_->contexts()) {
+    shard.waited = delivery.waited;
+  }
+  machine_->anticipate(delivery.bytes, delivery.segment);
+  delivery.for_each([&, from = *delivery.from](Bytes datagram) { deliver(from, datagram, now); });
+}
+
+void Loop::deliver(NodeId from, Bytes datagram, Time now) {
+  const bool is_proposers = is_for_proposer(datagram);
+  if (is_proposers || Proposer::overhears(datagram)) [[unlikely]] {
+    work_->tell_proposer(from, datagram);
+  }
+  if (fast_ != nullptr && fast_->handles(datagram)) {
+    metrics().dropped_egress += fast_->take(from, datagram, now) ? 0 : 1;
+    return;
+  }
+  Metrics& counts = *counts_;
+  ++counts.datagrams_received;
+  counts.received_rollups += datagram.size() >= kHeaderBytes && Frame(datagram).kind() == Kind::kRollup ? 1 : 0;
+  counts.bytes_received += datagram.size() + kNetworkOverhead;
+  if (!is_proposers) {
+    machine_->receive(from, datagram, now);
+  }
+}
+
+}  // namespace tallycast

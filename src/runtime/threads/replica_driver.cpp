@@ -1,0 +1,345 @@
+#include "runtime/threads/replica_driver.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "protocol/base/silence.hpp"
+
+namespace tallycast {
+namespace {
+
+/// A longer read lets ticks pass between its parts.
+constexpr std::size_t kKeysReadAtOnce = 16'384;
+constexpr Duration kRestOfLongRead = std::chrono::microseconds(50);
+/// A reader that loses its core every time gets a stale answer in the end.
+constexpr int kMostTriesOfRead = 3;
+/// Moving so many counts that are held back takes about 0.1 ms.
+constexpr std::size_t kKeysMovedAtOnce = 4096;
+/// A rollup of so many can fill much of the queue of pages.
+constexpr std::uint32_t kKeysOfLongRollups = 1'000'000;
+/// A longer wait would overflow the clock.
+constexpr Duration kLongestStop = std::chrono::years(100);
+constexpr Duration kBetweenLooksAtDrain = std::chrono::microseconds(500);
+
+std::future<PublishResult> settled(Outcome outcome) {
+  std::promise<PublishResult> promise;
+  promise.set_value({outcome});
+  return promise.get_future();
+}
+
+std::vector<Context*> pointers_to(std::deque<Context>& contexts) {
+  std::vector<Context*> pointers;
+  std::ranges::transform(contexts, std::back_inserter(pointers), [](Context& context) { return &context; });
+  return pointers;
+}
+
+}  // namespace
+
+ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options)
+    : Driver(cluster, Role::kReplica, id,
+             id < cluster.replicas.size() && !takes_updates(cluster.replicas[id], options.topics)),
+      Audience(cluster.shards, [this] { wake(); }),
+      ticks_(cluster.variables, fast(), loop(), *this),
+      replica_(resume(cluster), fast().publishes() ? static_cast<Observer&>(relay_) : *this, options.topics,
+               Clock::now()),
+      totals_(replica_, pointers_to(contexts()), *this, options.topics) {
+  replica_.tell_publishers([&](Publisher& publisher) { publisher.set_paused(options.holds_counts); });
+  if (fast().publishes()) {
+    ticks_.publish_to(replica_);
+    replica_.connect([this] { wake(); }, [this] { fast().wake(); });
+  }
+  if (totals_.takes_sums() && !options.topics && Segments(map().whole()).keys() >= kKeysOfLongRollups) {
+    fast().passed().touch();
+  }
+}
+
+std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
+  std::deque<Context>& shards = fast().publishes() ? fast().shards() : contexts();
+  if (!spec().data_dir.empty()) {
+    MarkFile& file = mark_file_.emplace(cluster, index_of(context().self), context().layout.digest());
+    for (Context& context : shards) {
+      context.marks.resume(file.mark(context.shard()), [this, &file, shard = context.shard()](const ReplicaMark& mark) {
+        // Storing takes a lock.
+        const auto store = [&file, shard, mark] { file.store(shard, mark); };
+        fast().publishes() ? void(fast().leave_for_first(store)) : store();
+      });
+    }
+  }
+  return pointers_to(shards);
+}
+
+void ReplicaDriver::with_replica(const std::function<void()>& work) { fast().publishes() ? fast().run(work) : work(); }
+
+void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
+  if (totals_.takes_sums() && !observer.works_with_sums()) {
+    throw Error(
+        R"(this replica takes sums, so on_applied would never be called; give it takes = "updates", or override Observer::works_with_sums)");
+  }
+  const auto held = lock();
+  with_replica([&] { add(observer); });
+  if (overrides.on_tick) {
+    ticks_.wait_for_first_thread();
+  }
+  if (totals_.takes_sums() && overrides.on_rates && !std::exchange(observes_rates_, true)) {
+    fast().add_listener(fast().on_first_thread([this](const RateReport& report, Time now) { on_rates(report, now); }));
+  }
+}
+
+std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::span<const Entry> entries,
+                                                  std::optional<Period> passed) {
+  const auto held = lock();
+  const Time now = Clock::now();
+  expect_call();
+  const absl::Cleanup recount = [this] { recount_calls(); };
+  const auto shares = stopping_ ? std::nullopt : replica_.publish(variable, entries);
+  if (!shares) {
+    ticks_.note_omitted(variable);
+  }
+  if (!shares || shares->empty()) {
+    return settled(shares ? Outcome::kSaved : Outcome::kRefused);
+  }
+  const auto call = std::make_shared<PublishCall>(shares->size(), ticks_.signal(variable, entries, passed, now));
+  for (const ShardedReplica::Share& share : *shares) {
+    waiters(share.shard).add(variable, share.entries, share.call, call);
+  }
+  return call->result();
+}
+
+std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
+  const Cluster& cluster = context().cluster;
+  std::optional<WholeAnswer> answer;
+  auto held = lock();
+  for (int tries = 1;; ++tries) {
+    Loop::Awaited read;
+    Time came = kNever;
+    const auto take = [&](std::optional<WholeAnswer> given) {
+      if (given) {
+        answer = std::move(given);
+        came = Clock::now() - context().waited;
+      }
+      read.finish();
+    };
+    const Time overdue = totals_.read_sums(variable, keys, may_wait(held), std::cref(take), Clock::now());
+    if (overdue != kNever) {
+      loop().await(held, read, overdue);
+    }
+    if (!answer) {
+      return std::nullopt;
+    }
+    const Time now = Clock::now();
+    Freshness freshness = answer->freshness(cluster, now);
+    // An answer that came fresh has aged while this thread waited for a core, and a new one takes only a round trip.
+    if (freshness.fresh || overdue == kNever || came == kNever || tries == kMostTriesOfRead ||
+        !answer->freshness(cluster, came).fresh) {
+      return Reading(std::move(freshness), std::move(answer->totals), now);
+    }
+  }
+}
+
+std::optional<Reading> ReplicaDriver::read_own(std::uint32_t variable, std::span<const Key> keys) {
+  std::vector<Counts> totals(keys.size());
+  std::unique_lock alone(reading_long_, std::defer_lock);
+  auto held = lock();
+  const bool is_long = keys.size() > kKeysReadAtOnce && may_wait(held);
+  if (is_long) {
+    held.unlock();
+    alone.lock();
+    held.lock();
+    turned_.wait(held, [this] { return has_thawed_ || stopping_; });
+    is_frozen_ = true;
+  }
+  const absl::Cleanup thaw = [&] {
+    if (is_long) {
+      is_frozen_ = has_thawed_ = false;
+      wake();
+    }
+  };
+  ShardSet shards;
+  Time rested = is_long ? Clock::now() : Time{};
+  for (std::size_t at = 0; at == 0 || at < keys.size(); at += kKeysReadAtOnce) {
+    const std::size_t count = std::min(kKeysReadAtOnce, keys.size() - at);
+    if (!totals_.read_own(variable, keys.subspan(at, count), std::span(totals).subspan(at, count), shards)) {
+      return std::nullopt;
+    }
+    if (is_long) {
+      turned_.wait(held, [this] { return !ticks_.is_due() || stopping_; });
+    }
+    // The ticks need no lock there, but other callers do.
+    if (is_long && fast().publishes() && Clock::now() - rested > context().cluster.tuning.tick) {
+      turned_.wait_for(held, kRestOfLongRead, [this] { return stopping_; });
+      rested = Clock::now();
+    }
+  }
+  const Time now = Clock::now();
+  return Reading(totals_.freshness(shards, now), std::move(totals), now);
+}
+
+/// The thread that publishes moves the counts in parts, and signals between them. It makes no update meanwhile, which
+/// would say that nothing is held back.
+void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise) {
+  loop().call_out([&] {
+    ticks_.set_suspended(true);
+    ticks_.end_tick();
+    collect();
+    std::vector<Entry> revised;
+    for (std::uint8_t shard = 0; shard < map().shards();) {
+      std::vector<Entry> part;
+      with_replica([&] { part = replica_.shard(shard).publisher().take_back(variable, kKeysMovedAtOnce); });
+      for (const Entry& entry : part) {
+        const Entry next = revise({map().whole_key(shard, variable, entry.key), entry.counts});
+        if (next.counts != Counts{} && raw(next.key) < map().whole().variables()[variable].keys) {
+          revised.push_back(next);
+        }
+      }
+      if (part.size() < kKeysMovedAtOnce) {
+        ++shard;
+      }
+    }
+    for (std::span<const Entry> rest = revised; !rest.empty();) {
+      const std::size_t count = std::min(rest.size(), kKeysMovedAtOnce);
+      with_replica([&] { replica_.hold(variable, rest.first(count)); });
+      rest = rest.subspan(count);
+    }
+    ticks_.set_suspended(false);
+  });
+}
+
+void ReplicaDriver::release(std::uint8_t shard) {
+  const auto held = lock();
+  with_replica([&] { replica_.shard(shard).publisher().set_paused(false); });
+}
+
+void ReplicaDriver::begin() {
+  const std::scoped_lock alone(starting_or_stopping_);
+  if (!stopping_) {
+    start();
+  }
+}
+
+void ReplicaDriver::drain(std::unique_lock<std::mutex>& held, Duration limit) {
+  bool has_ended = !loop().started();
+  std::size_t backlog = 0;
+  // Returns the largest backlog that it has seen. The last counts join that only when they are published.
+  const auto wait = [&] {
+    std::size_t most = 0;
+    for (const Time end = Clock::now() + limit;;) {
+      with_replica([&] {
+        has_ended = has_ended || replica_.drained() || replica_.superseded();
+        backlog = replica_.backlog();
+      });
+      most = std::max(most, backlog);
+      if (has_ended || Clock::now() >= end) {
+        return most;
+      }
+      held.unlock();
+      std::this_thread::sleep_for(kBetweenLooksAtDrain);
+      held.lock();
+    }
+  };
+  for (std::size_t least = wait(); !has_ended && backlog < least; wait()) {
+    least = backlog;
+  }
+}
+
+bool ReplicaDriver::stop(Duration limit) {
+  const std::scoped_lock alone(starting_or_stopping_);
+  if (auto held = lock(); !std::exchange(stopping_, true)) {
+    // A long read may be waiting for a turn, and there may be no more.
+    turned_.notify_all();
+    ticks_.end_tick(true);
+    collect();
+    drain(held, std::min(limit, kLongestStop));
+  }
+  halt();
+  loop().call_out([this] {
+    abandon_calls();
+    totals_.refuse_reads();
+    for (std::uint8_t shard = 0; shard < map().shards(); ++shard) {
+      with_replica([&] { replica_.shard(shard).marks().store(); });
+    }
+    fast().run_tasks();
+  });
+  if (mark_file_) {
+    mark_file_->close();
+  }
+  // Packet threads may have gone on to the end.
+  const auto held = lock();
+  ticks_.set_suspended(true);
+  ticks_.end_tick(true);
+  collect();
+  bool has_saved_all = false;
+  with_replica([&] { has_saved_all = replica_.drained() && !replica_.superseded(); });
+  return has_saved_all;
+}
+
+bool ReplicaDriver::is_stopping() {
+  const auto held = lock();
+  return stopping_;
+}
+
+NodeStatus ReplicaDriver::status() {
+  NodeStatus status = Driver::status();
+  const auto held = lock();
+  if (stopping_) {
+    status.ready = false;
+    status.problems.emplace_back(
+        "This replica is stopping. It saves what it has counted, and what enters here is in no rate.");
+  }
+  if (std::string problem = mark_file_ ? mark_file_->problem() : ""; !problem.empty()) {
+    status.problems.push_back(std::move(problem));
+  }
+  // A replica that does not hear itself is the one that is cut off.
+  const std::vector<std::uint16_t> silent = totals_.freshness(Clock::now()).silent_publishers;
+  if (status.ready && std::ranges::count(silent, index_of(context().self)) == 0) {
+    if (std::string text = describe_silence(context().cluster, silent); !text.empty()) {
+      status.problems.push_back(std::move(text));
+    }
+  }
+  return status;
+}
+
+void ReplicaDriver::collect() {
+  if (!fast().publishes()) {
+    const Time until = ticks_.take_counts(
+        [this](std::uint32_t variable, std::span<const Entry> entries) { replica_.add(variable, entries); });
+    replica_.note_added_until(until, Clock::now());
+  }
+}
+
+void ReplicaDriver::before_poll() {
+  take_events();
+  if (const std::optional<TickSource::Due> tick = ticks_.take_due()) {
+    if (!stopping_) {
+      tell(&Observer::on_tick, tick->due, Clock::now());
+    }
+    if (tick->waits) {
+      ticks_.end_tick();
+    }
+    if (!fast().publishes()) {
+      replica_.expect_tick(tick->due);
+    }
+  }
+  if (is_frozen_) {
+    fast().publishes() ? on_turn(Clock::now()) : replica_.poll_ticks(Clock::now());
+    turned_.notify_all();
+  } else if (fast().has_tasks()) {
+    alone([this] { fast().run_tasks(); });
+  }
+}
+
+void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) { collect(); }
+
+void ReplicaDriver::on_turn(Time now) {
+  if (!fast().publishes()) {
+    fast().lane().set_open(replica_.may_flag());
+    end_publishing();
+  }
+  if (fast().publishes() ? totals_.keeper(0)->publisher_state().is_superseded : replica_.superseded()) {
+    abandon_calls();
+  }
+  Audience::on_turn(now);
+  if (!is_frozen_ && !std::exchange(has_thawed_, true)) {
+    turned_.notify_all();
+  }
+}
+
+}  // namespace tallycast

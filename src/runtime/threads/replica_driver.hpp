@@ -1,0 +1,83 @@
+// Joins a replica's machines to the application's threads.
+#pragma once
+
+#include <condition_variable>
+#include <optional>
+
+#include "protocol/exact/shards/sharded_totals.hpp"
+#include "runtime/disk/mark_file.hpp"
+#include "runtime/threads/audience.hpp"
+#include "runtime/threads/driver.hpp"
+#include "runtime/threads/tick_source.hpp"
+#include "tallycast/replica.hpp"
+
+namespace tallycast {
+
+/// Public methods take the lock themselves.
+class ReplicaDriver final : public Driver, private Audience {
+ public:
+  ReplicaDriver(const Cluster& cluster, std::uint16_t id, const ReplicaOptions& options);
+
+  void observe(Observer& observer, Overrides overrides);
+  [[nodiscard]] TickSource& ticks() { return ticks_; }
+  /// These two never change.
+  [[nodiscard]] const ShardMap& map() const { return replica_.map(); }
+  [[nodiscard]] Watch* watch(std::uint32_t variable) const { return replica_.watch(variable); }
+
+  std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries,
+                                     std::optional<Period> passed);
+  /// Only at a replica that takes sums. It waits for a witness, unless that would hold up the replica's thread.
+  std::optional<Reading> read_sums(std::uint32_t variable, std::span<const Key> keys);
+  std::optional<Reading> read_own(std::uint32_t variable, std::span<const Key> keys);
+  /// Replaces each key's unpublished counts. Empty entries and keys out of range are dropped.
+  void revise_held(std::uint32_t variable, const std::function<Entry(const Entry&)>& revise);
+  /// That of Replica.
+  void release(std::uint8_t shard);
+  /// Starts the threads, unless the replica has been stopped.
+  void begin();
+  bool stop(Duration limit);
+  [[nodiscard]] bool is_stopping();
+  [[nodiscard]] NodeStatus status() override;
+
+  /// Only under the lock, but for what never changes.
+  [[nodiscard]] ShardedTotals& totals() { return totals_; }
+
+ private:
+  Machine& machine() override { return fast().publishes() ? static_cast<Machine&>(totals_) : replica_; }
+  bool is_frozen() override { return is_frozen_; }
+  void before_poll() override;
+  void on_tick(Time due, Time now) override;
+  void on_turn(Time now) override;
+
+  /// The contexts of the thread that publishes, with their marks.
+  std::vector<Context*> resume(const Cluster& cluster);
+  /// Under the lock: has `work` done where `replica_` may be used. It must be short.
+  void with_replica(const std::function<void()>& work);
+  /// Waits until all is saved, or for as long as that comes nearer.
+  void drain(std::unique_lock<std::mutex>& held, Duration limit);
+  [[nodiscard]] bool may_wait(const std::unique_lock<std::mutex>& held) {
+    return held.owns_lock() && !stopping_ && loop().started();
+  }
+  void collect();
+
+  Relay relay_{*this};
+  bool observes_rates_ = false;
+  /// Taken before the driver's lock. `stopping_` is written under both.
+  std::mutex starting_or_stopping_;
+  bool stopping_ = false;
+  std::condition_variable turned_;
+  /// Held throughout a long read, and taken before the driver's lock.
+  std::mutex reading_long_;
+  /// A long read is under way, so the totals must stand still.
+  bool is_frozen_ = false;
+  /// The first thread has taken in its input since the last long read.
+  bool has_thawed_ = true;
+  /// Only if the replica has a folder.
+  std::optional<MarkFile> mark_file_;
+  TickSource ticks_;
+  /// The fast thread's if that publishes(), and otherwise under the lock.
+  ShardedReplica replica_;
+  ShardedTotals totals_;
+};
+
+}  // namespace tallycast

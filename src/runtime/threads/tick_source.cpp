@@ -1,0 +1,245 @@
+#include "runtime/threads/tick_source.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/base/fast_timers.hpp"
+#include "protocol/base/prefetch.hpp"
+#include "tallycast/rates.hpp"
+
+namespace tallycast {
+namespace {
+
+/// Past this, counts wait in an adder's slower table.
+constexpr std::size_t kMostEnded = std::size_t{1} << 16U;
+/// Past these, calls with times wait for the fast thread no longer, and are in no rate.
+constexpr std::size_t kMostDatedCalls = std::size_t{1} << 13U;
+constexpr std::size_t kMostDatedEntries = std::size_t{1} << 20U;
+constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
+/// Ten million packets a second, at 80 bytes of memory each.
+constexpr std::size_t kAddsOfSpray = 100'000;
+constexpr std::size_t kTicksQueued = 8;
+
+Period until(Time now, Period period) {
+  return {std::min({period.from, period.to, now}), std::min(std::max(period.from, period.to), now)};
+}
+
+}  // namespace
+
+TickSource::Variable::Variable(std::uint32_t of_keys, bool is_handed_over) : keys(of_keys) {
+  if (is_handed_over) {
+    // It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
+    ended = std::make_unique<Adder>(keys, std::min(kTicksQueued * keys, kMostEnded), nullptr,
+                                    keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched);
+  }
+}
+
+TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, Loop& first, const Audience& audience)
+    : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(&first), audience_(&audience), dated_(kMostDatedCalls) {
+  for (const VariableSpec& variable : variables) {
+    ticker_->signaller().make_room(static_cast<std::uint32_t>(variables_.size()),
+                                   std::min<std::size_t>(variable.keys, kAddsOfSpray));
+    variables_.emplace_back(variable.keys, !fast.publishes());
+  }
+}
+
+Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue) {
+  // A late tick brings more than the queue holds. The slower table would make the next tick later still.
+  const auto collect_if_hooked = [this] {
+    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
+      std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
+    }
+  };
+  auto made = std::make_unique<Adder>(variables_[variable].keys, queue, collect_if_hooked);
+  Adder& adder = *made;
+  fast_->run([&] { sources_.push_back({variable, std::move(made), Clock::now()}); });
+  return adder;
+}
+
+void TickSource::free_adder(std::uint32_t variable, Adder& adder) {
+  // Its memory is given back on the caller's thread.
+  std::unique_ptr<Adder> freed;
+  fast_->run([&] {
+    const auto found = std::ranges::find(sources_, &adder, [](const Source& source) { return source.adder.get(); });
+    if (found == sources_.end() || found->variable != variable) {
+      throw Error("the adder is not one of this variable's");
+    }
+    collect(*found);
+    freed = std::move(found->adder);
+    sources_.erase(found);
+  });
+}
+
+void TickSource::add_hook(Hook hook) {
+  fast_->run([&] {
+    hooks_.push_back(std::move(hook));
+    hooked_at_ = {};
+  });
+}
+
+void TickSource::set_limits(std::uint32_t variable, KeyLimits limits) {
+  fast_->run([&] { ticker_->signaller().swap_limits(variable, limits); });
+}
+
+void TickSource::note_sampled(std::uint32_t variable, std::uint32_t packets) {
+  std::atomic<std::uint32_t>& sampling = variables_[variable].sampling;
+  for (std::uint32_t noted = sampling; noted < packets && !sampling.compare_exchange_weak(noted, packets);) {
+  }
+}
+
+bool TickSource::signal(std::uint32_t variable, std::span<const Entry> entries, std::optional<Period> passed,
+                        Time now) {
+  if (!passed || passed->from == Time{} || passed->to == Time{}) {
+    variables_[variable].has_untimed = true;
+    return false;
+  }
+  const auto [from, to] = until(now, *passed);
+  const bool enters =
+      to >= now - timers::kTooOld && from >= to - kMaxInterval && leave_dated(variable, entries, {from, to});
+  if (!enters) {
+    note_omitted(variable);
+  }
+  return enters;
+}
+
+/// In an adder's slower table, the counts would take on the times of the calls beside them.
+bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entries, Period passed) {
+  if (dated_left_ - dated_taken_ > kMostDatedEntries ||
+      !dated_.leave([this, variable, passed, copy = std::vector(entries.begin(), entries.end())] {
+        ticker_->signaller().add(variable, copy, passed, Lanes::kFastOnly);
+        dated_taken_ += copy.size();
+      })) {
+    return false;
+  }
+  dated_left_ += entries.size();
+  return true;
+}
+
+void TickSource::anticipate() const {
+  prefetch_all(std::span(hooks_));
+  for (const Variable& variable : variables_) {
+    __builtin_prefetch(&variable.sampling);
+  }
+  for (const Source& source : sources_) {
+    prefetch_all(std::span(source.adder.get(), 1));
+  }
+}
+
+bool TickSource::has_undated() const {
+  return !waits_ && !stopped_ &&
+         !std::ranges::all_of(sources_, [](const Source& source) { return source.adder->is_marked(); });
+}
+
+void TickSource::collect_undated(Time now) {
+  call_hooks(now, now);
+  for (Source& source : sources_) {
+    if (!source.adder->is_marked()) {
+      collect(source);
+    }
+  }
+}
+
+/// The interval of unmarked counts runs from before the last look at the queue to after this one, so that a stall here
+/// cannot squeeze them into too short a time.
+void TickSource::collect(Source& source) {
+  const Time last = std::exchange(source.collected, Clock::now());
+  Time now = source.collected;
+  const auto take = [&](PackedAdds adds, std::optional<Period> passed) {
+    now = passed && passed->to <= now ? now : Clock::now();
+    ticker_->signaller().add_packed(source.variable, adds, until(now, passed.value_or(Period{last, now})));
+  };
+  // A copy of it would be allocated.
+  source.adder->collect_packed(std::cref(take));
+}
+
+void TickSource::call_hooks(Time due, Time now) {
+  if (stopped_ || hooks_.empty()) {
+    return;
+  }
+  // What a hook adds with no mark has gathered since its last call began.
+  for (Source& source : sources_) {
+    source.collected = std::min(source.collected, hooked_at_);
+  }
+  hooked_at_ = now;
+  hooked_on_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  for (const Hook& hook : hooks_) {
+    hook(due, now);
+  }
+  hooked_on_.store({}, std::memory_order_relaxed);
+}
+
+void TickSource::on_due(Time due, Time now) {
+  const bool waits = waits_ && !stopped_;
+  call_hooks(due, now);
+  if (waits) {
+    due_waits_ = true;
+  } else {
+    signal_tick();
+    if (fast_->publishes()) {
+      return;
+    }
+  }
+  Time none = kNever;
+  due_.compare_exchange_strong(none, due);
+  first_->wake();
+}
+
+void TickSource::end_tick(bool is_last) {
+  fast_->run([&] {
+    signal_tick();
+    if (is_last) {
+      stopped_ = true;
+      ticker_->fall_silent();
+    }
+  });
+}
+
+void TickSource::signal_tick() {
+  Signaller& signaller = ticker_->signaller();
+  collected_until_ = added_until_;
+  const bool is_stalled = collected_until_ != kNever && collected_until_ < Clock::now() - timers::kTooOld;
+  for (Source& source : sources_) {
+    collect(source);
+  }
+  dated_.run();
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    Variable& variable = variables_[index];
+    if (variable.has_untimed.load(std::memory_order_relaxed) && variable.has_untimed.exchange(false)) {
+      signaller.note_untimed(index);
+    }
+    if ((variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) || is_stalled) {
+      signaller.note_omitted(index);
+    }
+    const std::uint32_t sampling =
+        variable.sampling.load(std::memory_order_relaxed) > 0 ? variable.sampling.exchange(0) : 0;
+    signaller.note_sampled(index, std::max(sampling, std::exchange(variable.sampling_before, sampling)));
+  }
+  ticker_->end_tick(Clock::now());
+  if (fast_->publishes()) {
+    return;
+  }
+  fast_->flush();
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    variables_[index].ended->add(ticker_->signaller().ended(index));
+  }
+  ended_until_ = collected_until_;
+}
+
+std::optional<TickSource::Due> TickSource::take_due() {
+  if (!is_due()) {
+    return std::nullopt;
+  }
+  const Time due = due_.exchange(kNever);
+  return Due{due, due_waits_.exchange(false)};
+}
+
+Time TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
+  const Time until = ended_until_;
+  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+    variables_[index].ended->collect(
+        [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
+  }
+  return until;
+}
+
+}  // namespace tallycast

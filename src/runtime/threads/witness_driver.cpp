@@ -1,0 +1,61 @@
+#include "runtime/threads/witness_driver.hpp"
+
+#include "runtime/disk/founding.hpp"
+#include "runtime/os/test_hooks.hpp"
+
+namespace tallycast {
+
+WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
+    : Driver(cluster, Role::kWitness, id),
+      disk_(spec().data_dir, [this] { wake(); }),
+      sums_(WitnessMachine::serves_sums(cluster) ? std::make_unique<SumsThread>(context(), socket()) : nullptr),
+      machine_(context(), disk_, take_founding(cluster, id), Clock::now(), sums_.get()) {}
+
+/// A host answers only about one probe a second.
+void WitnessDriver::before_poll() {
+  Driver::before_poll();
+  const std::optional<std::size_t> silent = machine_.silent_witness();
+  if (std::exchange(probed_, silent) != silent) {
+    probe_.reset();
+  }
+  if (!silent || Clock::now() < probe_due_) {
+    return;
+  }
+  if (probe_ && probe_->outcome({}) == ECONNREFUSED) {
+    machine_.on_port_closed(*silent);
+  }
+  probe_.emplace(socket().address_of(node_id(Role::kWitness, *silent), context().shard()), SOCK_DGRAM);
+  probe_due_ = Clock::now() + timers::kLongestRoundTrip;
+}
+
+NodeStatus WitnessDriver::status() {
+  NodeStatus status = Driver::status();
+  if (sums_) {
+    sums_->add_metrics(status.metrics);
+  }
+  return status;
+}
+
+bool WitnessDriver::accept_loss() {
+  const auto held = lock();
+  const auto unix_s = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  return machine_.accept_loss(static_cast<std::uint64_t>(unix_s), Clock::now());
+}
+
+void TestHooks::watch_sums(Node& node, std::function<void(const UpdateId&, bool is_summed)> sees) {
+  auto& driver = dynamic_cast<WitnessDriver&>(node.driver());
+  const auto held = driver.lock();
+  const std::uint8_t shard = std::as_const(driver).context().shard();
+  const auto watcher = [shard, sees = std::move(sees)](bool is_summed, const Update& update) {
+    if (UpdateId id = update.header.id; !update.block.empty()) {
+      id.shard = shard;
+      sees(id, is_summed);
+    }
+  };
+  driver.machine().watch(std::bind_front(watcher, false));
+  if (SumsThread* const sums = driver.sums()) {
+    sums->watch(std::bind_front(watcher, true));
+  }
+}
+
+}  // namespace tallycast

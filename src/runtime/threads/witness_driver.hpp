@@ -1,0 +1,38 @@
+// Drives a witness: its machine, its folder, and the thread that serves sums.
+#pragma once
+
+#include <memory>
+
+#include "protocol/exact/witness/witness_machine.hpp"
+#include "runtime/disk/file_disk.hpp"
+#include "runtime/net/port_probe.hpp"
+#include "runtime/threads/driver.hpp"
+#include "runtime/threads/sums_thread.hpp"
+
+namespace tallycast {
+
+class WitnessDriver final : public Driver {
+ public:
+  WitnessDriver(const Cluster& cluster, std::uint16_t id);
+
+  /// Only under the lock.
+  WitnessMachine& machine() override { return machine_; }
+  /// Null unless the witness serves sums.
+  [[nodiscard]] SumsThread* sums() { return sums_.get(); }
+  NodeStatus status() override;
+  /// See Node::accept_loss().
+  bool accept_loss();
+
+ private:
+  void before_poll() override;
+
+  FileDisk disk_;
+  std::unique_ptr<SumsThread> sums_;
+  WitnessMachine machine_;
+  /// Of the witness that is silent.
+  std::optional<PortProbe> probe_;
+  std::optional<std::size_t> probed_;
+  Time probe_due_ = kLongAgo;
+};
+
+}  // namespace tallycast
