@@ -101,6 +101,11 @@ Power was cut at the first witness, at the second, and then at all three, which 
 All 8,174 saved publishes counted once, and none of the 519 refused. None of 3,371 fresh reads was false, and 20,000 sampled totals of the capture were exact at each replica.
 That is a thirteenth of Kestrel's load, since the benchmark cannot outlive one of its hosts.
 
+## Sizing in `init`
+
+It is told the prefixes in a tick, since it cannot guess them, and works from the counts above. A switch is planned at 45% of a host's datagrams with another dead, and a witness or leaf at 60%.
+For Kestrel on these machines, that gives the two shards, 14 switches and first tier of four of the last runs. Its other shapes, with lone replicas behind remote leaves or with faster hosts, are extrapolated and have not been run.
+
 ## What is left
 
 - **A crowded host stays overloaded.** With real-time priority, a host that has once fallen behind goes from 2 busy cores to nearly 5, and stays there after the traffic has stopped. Its replicas' requests for whole rollups then overload the first tier.

@@ -5,10 +5,10 @@
 
 #include <set>
 
+#include "cli/placement.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/prefixes/prefix_file.hpp"
-#include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
 #include "runtime/config/sizing.hpp"
@@ -18,53 +18,6 @@ namespace tallycast::cli {
 namespace {
 
 constexpr std::size_t kLongestName = 63;
-
-using Hosts = std::vector<std::string>;
-
-Hosts named_hosts(const InitOptions& options, Role role) {
-  const auto named = options.hosts_by_role.find(role);
-  return named == options.hosts_by_role.end() ? Hosts() : named->second;
-}
-
-Hosts dealt(const Hosts& from, std::size_t count) {
-  Hosts hosts;
-  hosts.reserve(count);
-  for (std::size_t i = 0; i < count; ++i) {
-    hosts.push_back(from[i % from.size()]);
-  }
-  return hosts;
-}
-
-/// For any role but the aggregator's.
-Hosts hosts_of(const InitOptions& options, Role role) {
-  if (Hosts named = named_hosts(options, role); !named.empty() || role == Role::kLeaf) {
-    // Three hosts serve every shard.
-    return role == Role::kWitness && named.size() == kWitnesses
-               ? dealt(named, kWitnesses * options.deployment.shards.value_or(1))
-               : named;
-  }
-  if (options.hosts.empty()) {
-    throw Error(fmt::format("no host is given for a {}: use --hosts, or name the hosts of every role", name_of(role)));
-  }
-  const std::map<Role, std::size_t> counts{{Role::kSwitch, kDefaultSwitches},
-                                           {Role::kWitness, kWitnesses * options.deployment.shards.value_or(1)},
-                                           {Role::kReplica, options.hosts.size()}};
-  return dealt(options.hosts, counts.at(role));
-}
-
-/// The option may give a number in place of hosts.
-Hosts aggregator_hosts(const InitOptions& options) {
-  Hosts named = named_hosts(options, Role::kAggregator);
-  const std::optional<unsigned> count = named.size() == 1 ? ingest::parse_number(named.front()) : std::nullopt;
-  if (!named.empty() && !count) {
-    return named;
-  }
-  if (count > kMaxAggregators) {
-    throw Error(fmt::format("--aggregators takes hosts, or a number up to {}", kMaxAggregators));
-  }
-  return dealt(hosts_of(options, Role::kWitness),
-               count.value_or(default_aggregators(hosts_of(options, Role::kReplica).size())));
-}
 
 /// From "NAME=HOST". A replica is otherwise named after its host, unless that is an address or has another replica.
 std::string name_for(const std::string& text, const std::vector<NodeSpec>& earlier) {
@@ -106,11 +59,14 @@ int init(const InitOptions& options) {
                             (dir / kClusterFileName).string()));
   }
   const ingest::PrefixList prefixes = ingest::read_prefix_file(options.deployment.prefixes);
-  Cluster cluster = new_cluster(prefixes, options.deployment);
+  const Placement placement = place_nodes(options, prefixes.size());
+  DeploymentOptions deployment = options.deployment;
+  deployment.shards = placement.shards;
+  Cluster cluster = new_cluster(prefixes, deployment);
   std::map<std::string, unsigned> ports_used;
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(cluster, role);
-    for (const std::string& text : role == Role::kAggregator ? aggregator_hosts(options) : hosts_of(options, role)) {
+    for (const std::string& text : placement.hosts.at(role)) {
       // Nodes accept datagrams by source address, so a name is resolved once, here.
       const std::string host = HostPort{text.substr(text.find('=') + 1)}.resolved().host;
       NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
@@ -124,9 +80,9 @@ int init(const InitOptions& options) {
   for (NodeSpec& replica : cluster.replicas) {
     replica.takes = usual_intake(cluster);
   }
+  placement.connect(cluster);
   size_retention(cluster);
   // The folder is copied to other hosts, so it must hold the rules too.
-  DeploymentOptions deployment = options.deployment;
   if (!deployment.rules.empty()) {
     require_new_rules(cluster, prefixes, deployment);
     std::filesystem::create_directories(dir);

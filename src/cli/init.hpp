@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/deployment.hpp"
+#include "cli/load.hpp"
 
 namespace tallycast::cli {
 
@@ -16,6 +17,8 @@ struct InitOptions {
   /// Stands in for each role that has no list: the first two are switches, the first three witnesses, all replicas.
   std::vector<std::string> hosts;
   std::map<Role, std::vector<std::string>> hosts_by_role;
+  /// With no prefixes in a tick, no load was given.
+  Load load;
   std::uint16_t first_port = kFirstPort;
   std::filesystem::path data_dir = "/var/lib/tallycast";
 };

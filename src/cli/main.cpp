@@ -174,6 +174,16 @@ class CommandLine {
     add_hosts("--aggregators", init_.hosts_by_role[Role::kAggregator],
               "The aggregators' hosts, or 0 for none [the witnesses' hosts, in a large cluster]");
     add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts, each as HOST or NAME=HOST");
+    CLI::Option* const load =
+        command
+            .add_option("--prefixes-per-tick", init_.load.prefixes_per_tick,
+                        "Size the cluster for ingresses that each see this many prefixes in 10 ms")
+            ->check(between(1, kMaxKeys));
+    command
+        .add_option("--host-datagrams", init_.load.host_datagrams,
+                    "How many datagrams a host can send in a second, and receive [130000]")
+        ->check(between(1000, 100'000'000))
+        ->needs(load);
     command.add_option("--port", init_.first_port, "The first port on each host, for UDP and TCP [7400]")
         ->check(between(1, 65'535));
     command.add_option("--data-dir", init_.data_dir, "Holds each node's folder [/var/lib/tallycast]")->type_name("DIR");
