@@ -305,6 +305,25 @@ TEST_P(SignalRules, AStandingQueueFromANodeRaisesNoLateFlag) { flood_behind_queu
 TEST_P(SignalRules, AStandingQueueToANewNodeRaisesNoLateFlag) { flood_behind_queue(to({kR0}), true); }
 TEST_P(SignalRules, AStandingQueueFromANewNodeRaisesNoLateFlag) { flood_behind_queue(from({kR0}), true); }
 
+/// To round trips alone, these two nodes would look like sites that are far from the switches.
+TEST_P(SignalRules, SynchronisedClocksSeeThroughOppositeQueues) {
+  Watched sim(plan_for(2));
+  sim.service.trust_all(kNever);
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.world.host_clocks.of(node) = {.synchronised = true, .error = 100us};
+  }
+  sim.fabric.queueing = [is_queued = from({kR0}) | to({kR1})](const Packet& packet) {
+    return is_queued(packet) ? 600ms : 0ms;
+  };
+  for (const NodeId node : {kR0, kR1}) {
+    sim.hosts.kill(node);
+    sim.hosts.start(node);
+  }
+  sim.run_for(10s);
+  sim.flood_through(kR0, Key{1}, 200, 30ms);
+  sim.run_for(2s);
+}
+
 TEST_P(SignalRules, AlertsEndThoughSignalsAreLost) {
   Watched sim(busy(plan_for(12), 5));
   sim.fabric.weather = {.loss = 0.15, .loss_burst = 4};
