@@ -222,6 +222,11 @@ class Clients:
                 await asyncio.sleep(0.02)
         return status["run"]
 
+    async def wait_until_sealed(self, witness: Node) -> None:
+        async with asyncio.timeout(PATIENCE_S):
+            while "either may restart" not in str((await self.call(witness, "/v1/status"))[1]):
+                await asyncio.sleep(0.1)
+
     async def wait_until_ready(self, nodes: list[Node]) -> None:
         deadline = time.monotonic() + PATIENCE_S
         for node in nodes:

@@ -20,6 +20,7 @@ from record import ALLOWED_KEY, CONFIRM_S, HOLD_S, LINGER_S, TOPICS, Recorder, p
 
 CLONE_NEWNET = 0x40000000
 FIRST_SFLOW_PORT = 2000
+FIRST_IPFIX_PORT = 3000
 # A Register that names its cluster. The life is encrypted, but the same answers give a starting replica both.
 # The offsets are those of docs/wire.md, in bits from the UDP header.
 ASKS_FOR_LIFE = "@th,232,8 20 @th,320,32 != 0"
@@ -284,9 +285,9 @@ class Cluster:
     async def firewall(self, command: str) -> None:
         await asyncio.to_thread(subprocess.run, ["nft", command], check=True)
 
-    def sflow_drops(self, replicas: list[Node]) -> int:
-        """The datagrams for which these replicas' sFlow sockets had no room, by the kernel's count."""
-        ports = {FIRST_SFLOW_PORT + node.id for node in replicas}
+    def input_drops(self, replicas: list[Node]) -> int:
+        """The datagrams for which these replicas' inputs had no room, by the kernel's count."""
+        ports = {first + node.id for node in replicas for first in (FIRST_SFLOW_PORT, FIRST_IPFIX_PORT)}
         sockets = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
         return sum(int(fields[-1]) for fields in sockets if int(fields[1].split(":")[1], 16) in ports)
 

@@ -5,7 +5,6 @@ import signal
 import time
 from collections.abc import Awaitable, Callable
 
-from clients import PATIENCE_S
 from cluster import ASKS_FOR_LIFE, Node
 from deadlines import SAY_SO_S
 from probes import Probes
@@ -237,20 +236,9 @@ class Faults(Strikes):
             await self.restore()
 
     async def site_lost(self) -> None:
-        """Two witnesses outlive the third. Each then restarts with any disk, and then both do at once."""
         lost, *others = self.shuffled(self.cluster.witnesses)
         await self.take_down([lost], self.random.choice(DISKS))
-        for restarted in (others[:1], others[1:], others):
-            for witness in others:
-                await asyncio.wait_for(self.wait_until_sealed(witness), PATIENCE_S)
-            await self.hold(1)
-            await self.kill(restarted, "kept" if restarted == others else self.random.choice(DISKS))
-            await self.cluster.start(restarted)
-            await self.clients.wait_until_ready(others)
-
-    async def wait_until_sealed(self, witness: Node) -> None:
-        while "either may restart" not in str((await self.clients.call(witness, "/v1/status"))[1]):
-            await asyncio.sleep(0.1)
+        await self.outlive(others, self.clients)
 
     async def replicas_restarted(self) -> None:
         """A clean stop, then kills that come so soon that some land during registration."""

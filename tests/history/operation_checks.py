@@ -153,8 +153,7 @@ def find(history: History) -> list[Finding]:
     return [each for check in (check_reads, check_surveys, check_orders, check_progress) for each in check(history)]
 
 
-def report(history: History) -> int:
-    """Gives the exit status."""
+def print_coverage(history: History) -> None:
     print("faults:", tally(Counter(fault["name"] for fault in history("fault"))))
     for kind in ("publish", "read", "change", "order", "command"):
         print(f"{kind}:", tally(Counter(f"{call.get('verb', 'with')} {call['status']}" for call in history(kind))))
@@ -164,4 +163,9 @@ def report(history: History) -> int:
     )
     print("lost folders:", tally(Counter(f"{loss['what']} ({loss['end']})" for loss in history("loss"))))
     print("surveys:", sum(1 for _ in history("survey")))
+
+
+def report(history: History) -> int:
+    """Gives the exit status."""
+    print_coverage(history)
     return print_findings(history, find(history), no_deadlines=True)

@@ -13,8 +13,8 @@ from pathlib import Path
 from clients import PATIENCE_S, Clients
 from cluster import Cluster, Node, create, found, replace_folder
 from operation_checks import report
-from operators import LIMIT_PPS, LISTED, TARGETS, Operators
-from record import ALLOWED_KEY, VERSION, Event, Recorder, prefix_of
+from operators import LIMIT_PPS, Operators
+from record import VERSION, Event, Recorder
 from run import record_and_check
 from strikes import DISKS, Strikes
 
@@ -215,8 +215,8 @@ class Operations(Strikes):
         return way
 
 
-async def exercise(options: argparse.Namespace, operators: Operators) -> None:
-    faults = Operations(operators, options.seed)
+async def exercise(options: argparse.Namespace, faults: Operations) -> None:
+    operators = faults.operators
     await faults.cluster.start(faults.cluster.nodes)
     await found(options.tallycast, options.dir / "cluster/cluster.toml")
     await faults.heal()
@@ -230,15 +230,16 @@ async def exercise(options: argparse.Namespace, operators: Operators) -> None:
                 task.cancel()
 
 
-async def record(options: argparse.Namespace) -> None:
+async def record(
+    options: argparse.Namespace, clients_kind: type[Operators] = Operators, faults_kind: type[Operations] = Operations
+) -> None:
     recorder = Recorder(options.dir / "history")
     recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:])
-    cluster = Cluster(
-        create(options, [*LISTED, *TARGETS, prefix_of(ALLOWED_KEY)], LIMIT_PPS, spare_keys=8192), recorder
-    )
+    cluster = Cluster(create(options, clients_kind.tracked, LIMIT_PPS, spare_keys=8192), recorder)
     token = (options.dir / "cluster/api-token").read_text().strip()
     try:
-        await exercise(options, Operators(options, Clients(cluster, token, range(0), options.rate, options.seed)))
+        operators = clients_kind(options, Clients(cluster, token, range(0), options.rate, options.seed))
+        await exercise(options, faults_kind(operators, options.seed))
         recorder.add("end", t=time.monotonic())
     except* TimeoutError:
         print("The run ended early, because a node did not become ready or a kind of call kept failing.")
@@ -248,8 +249,8 @@ async def record(options: argparse.Namespace) -> None:
         recorder.flush()
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def parse_options(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--tallycast", type=Path, default=Path("build/release/tallycast"), help="the program")
     add("--dir", type=Path, help="a new folder to keep the run in; otherwise a temporary one, kept after a breach")
@@ -265,4 +266,4 @@ def parse_options() -> argparse.Namespace:
 
 
 if __name__ == "__main__":
-    sys.exit(record_and_check(parse_options(), record, report))
+    sys.exit(record_and_check(parse_options(__doc__), record, report))

@@ -17,7 +17,7 @@ from typing import Any
 from clients import NO_ANSWER, NOT_SENT, PATIENCE_S, Clients, Connection
 from cluster import Node
 from probes import some
-from record import Event
+from record import ALLOWED_KEY, Event, prefix_of
 
 LIMIT_PPS = 1000
 PUBLISHES_PER_PREFIX = 60
@@ -44,8 +44,11 @@ def counts(prefixes: list[str], size: int, packets: int) -> str:
 
 
 class Operators:
+    tracked = [*LISTED, *TARGETS, prefix_of(ALLOWED_KEY)]
+
     def __init__(self, options: Namespace, clients: Clients) -> None:
         self.options = options
+        self.file = options.dir / "cluster/cluster.toml"
         self.clients = clients
         self.replicas = clients.cluster.replicas
         self.recorder = clients.recorder
@@ -92,7 +95,10 @@ class Operators:
         return contextlib.closing(Connection(node or self.random.choice(self.replicas), self.clients.token))
 
     async def command(self, *words: object, kill_after_s: float = 3 * PATIENCE_S) -> Event:
-        argv = [self.options.tallycast, *words, "--cluster", self.options.dir / "cluster/cluster.toml"]
+        return await self.run(*words, "--cluster", self.file, kill_after_s=kill_after_s)
+
+    async def run(self, *words: object, kill_after_s: float = 3 * PATIENCE_S) -> Event:
+        argv = [self.options.tallycast, *words]
         began = time.monotonic()
         try:
             done = await asyncio.to_thread(subprocess.run, argv, capture_output=True, text=True, timeout=kill_after_s)

@@ -74,7 +74,7 @@ class Probes:
         self.next_flood_key += FLOOD_STEP
         self.flooded.append(key)
         await self.scheduling.ask("watch", self.cluster.pids())
-        drops = self.cluster.sflow_drops(ingresses)
+        drops = self.cluster.input_drops(ingresses)
         if period_s:
             await asyncio.sleep(period_s - time.monotonic() % period_s + 0.005)
 
@@ -83,7 +83,7 @@ class Probes:
                 self.traffic.ask("flood", key, shares, slots, [node.id for node in ingresses], sampling),
                 self.scheduling.ask("waits_at", time.monotonic() + slots * SLOT_S + DETECT_S),
             )
-            dropped = max(0, self.cluster.sflow_drops(ingresses) - drops)
+            dropped = max(0, self.cluster.input_drops(ingresses) - drops)
             event = {"key": key, "sampling": sampling, "waits": waits, "dropped": dropped, **sent}
             self.cluster.recorder.add("traffic", **event, hosts=list(shares.items()))
             return event
@@ -223,7 +223,7 @@ class Probes:
     async def end_spray(self, spray: Spray) -> None:
         if spray.sent is None:
             spray.sent = await self.sprayer.ask("end_spray")
-            spray.dropped = self.cluster.sflow_drops(self.cluster.replicas) - spray.drops_before
+            spray.dropped = self.cluster.input_drops(self.cluster.replicas) - spray.drops_before
 
     @contextlib.asynccontextmanager
     async def spray(self, during: str) -> AsyncIterator[Spray]:
@@ -236,7 +236,7 @@ class Probes:
             while True:
                 await self.count_spray(polls)
 
-        spray = Spray(self.cluster.sflow_drops(self.cluster.replicas))
+        spray = Spray(self.cluster.input_drops(self.cluster.replicas))
         await self.sprayer.ask("begin_spray", self.spray_rate)
         counting = asyncio.create_task(count_forever())
         try:

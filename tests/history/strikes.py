@@ -4,6 +4,7 @@ import asyncio
 import random
 import signal
 
+from clients import Clients
 from cluster import Cluster, Node, replace_folder
 
 DISKS = ("kept", "old", "empty")
@@ -60,6 +61,16 @@ class Strikes:
             await self.kill(nodes, disk)
         else:
             await (self.cluster.pause if how == "paused" else self.isolate)(nodes)
+
+    async def outlive(self, pair: list[Node], clients: Clients) -> None:
+        """Two witnesses outlive the third. Each then restarts with any disk, and then both do at once."""
+        for restarted in (pair[:1], pair[1:], pair):
+            for witness in pair:
+                await clients.wait_until_sealed(witness)
+            await self.hold(1)
+            await self.kill(restarted, "kept" if restarted == pair else self.random.choice(DISKS))
+            await self.cluster.start(restarted)
+            await clients.wait_until_ready(pair)
 
     async def two_disks_lost(self) -> None:
         """More than the promises cover. The replicas run on, so the witnesses can fetch it all back."""
