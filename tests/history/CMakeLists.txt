@@ -3,6 +3,7 @@ set(python python3 -B)
 add_test(NAME history.checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_checks.py)
 add_test(NAME history.library_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_library_checks.py)
 add_test(NAME history.operation_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_operation_checks.py)
+add_test(NAME history.feature_checks COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/test_feature_checks.py)
 
 # Small enough for two cores. The counters pass 2^32 at once.
 set(timed_run ${python} ${CMAKE_CURRENT_SOURCE_DIR}/run.py --tallycast $<TARGET_FILE:tallycast>

@@ -1,4 +1,4 @@
-"""The checks of a record of features.py. A wave lists the flags and bans that its traffic deserves, and no other may show."""
+"""The checks of a record of features.py. A wave lists the flags and bans that its traffic deserves."""
 
 import math
 from collections import Counter

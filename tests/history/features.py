@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Adds limits for hosts and kinds, flow records, responses, `apply` and `join` to operations.py. See docs/testing.md."""
+"""Adds limits for hosts, flow records, responses, `apply` and `join` to operations.py. See docs/testing.md."""
 
 import argparse
 import asyncio
@@ -187,4 +187,4 @@ class Features(operations.Operations):
 
 if __name__ == "__main__":
     run = partial(operations.record, clients_kind=Administrators, faults_kind=Features)
-    sys.exit(record_and_check(operations.parse_options(__doc__), run, report))
+    sys.exit(record_and_check(operations.make_parser(__doc__).parse_args(), run, report))

@@ -56,9 +56,6 @@ def create(options: argparse.Namespace) -> list[Node]:
             text += f'data_dir = "{data}"\n' * (role in ("witness", "replica"))
             text += 'takes = "sums"\n' * (role == "replica" and options.aggregators > 0)
             argv = [options.tallycast, role, "--cluster", folder / "cluster.toml", "--id", number]
-            if role in ("aggregator", "replica"):
-                language = "c" if number == count - 1 else "c++"
-                argv = [options.client, role if role == "aggregator" else language, folder, number, 0]
             nodes.append(Node(role, number, port, list(map(str, argv)), data, data.with_suffix(".log")))
     (folder / "cluster.toml").write_text(text)
     return nodes
@@ -79,7 +76,7 @@ class Embedded(Cluster):
 
 
 class LibraryFaults(Strikes):
-    def __init__(self, cluster: Embedded, folder: Path, seed: int) -> None:
+    def __init__(self, cluster: Cluster, folder: Path, seed: int) -> None:
         super().__init__(cluster, seed)
         self.folder = folder
         self.sprayed: dict[str, int] = {}  # By each run.
@@ -279,6 +276,9 @@ async def record(options: argparse.Namespace) -> None:
     shape = {"sums": options.aggregators > 0, "replicas": options.replicas, "shards": options.shards}
     recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:], **shape)
     cluster = Embedded(create(options), recorder)
+    for node in cluster.aggregators + cluster.replicas:
+        kind = "aggregator" if node in cluster.aggregators else "c" if node is cluster.replicas[-1] else "c++"
+        node.argv = list(map(str, [options.client, kind, options.dir, node.id, 0]))
     try:
         await exercise(options, cluster)
     except TimeoutError:

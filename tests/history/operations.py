@@ -249,7 +249,7 @@ async def record(
         recorder.flush()
 
 
-def parse_options(description: str) -> argparse.Namespace:
+def make_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--tallycast", type=Path, default=Path("build/release/tallycast"), help="the program")
@@ -262,8 +262,8 @@ def parse_options(description: str) -> argparse.Namespace:
         add(f"--{name}", type=int, default=default, help="as for `tallycast up`")
     parser.set_defaults(switches=2, registers=6, loss=0, takes=None)
     parser.set_defaults(counters_start=0, tune=[], leaf_hosts=False, upgrade_from=None)
-    return parser.parse_args()
+    return parser
 
 
 if __name__ == "__main__":
-    sys.exit(record_and_check(parse_options(__doc__), record, report))
+    sys.exit(record_and_check(make_parser(__doc__).parse_args(), record, report))

@@ -2,9 +2,11 @@
 
 import unittest
 from collections import defaultdict
+from collections.abc import Callable
 
+from exactness import Finding
 from operation_checks import find
-from record import Event
+from record import Event, History
 
 LISTED, ADDED, TARGET = "10.0.0.1/32", "10.2.0.1/32", "10.1.0.1/32"
 
@@ -107,11 +109,11 @@ CASES: dict[str, tuple[str, list[Entry]]] = {
 }
 
 
-def findings(entries: list[Entry]) -> set[str]:
+def findings(entries: list[Entry], check: Callable[[History], list[Finding]] = find) -> set[str]:
     history = defaultdict(list)
     for kind, event in entries:
         history[kind].append(event)
-    return {f"{finding.kind} {finding.check}" for finding in find(history.__getitem__)}
+    return {f"{finding.kind} {finding.check}" for finding in check(history.__getitem__)}
 
 
 class DoctoredRecords(unittest.TestCase):
