@@ -21,6 +21,10 @@ std::string describe_kind(const Json& kind) {
   return text + (kind.at("tcp_flags").is_null() ? "" : " [" + kind.at("tcp_flags").get<std::string>() + "]");
 }
 
+std::string describe_author(const Json& order) {
+  return order.value("by", "an operator") + (order.contains("reason") ? ": " + order.value("reason", "") : "");
+}
+
 std::string time_or(const Json& ban, const char* field, const char* otherwise) {
   return ban.value(field, Json()).is_null() ? otherwise : ban.at(field).get<std::string>();
 }
@@ -87,7 +91,7 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
     for (const Json& filter : ban.at("filters")) {
       routes.push_back("discard " + describe_kind(filter));
     }
-    rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? "an operator" : "an alert",
+    rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? describe_author(ban) : "an alert",
                     routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", ")),
                     time_or(ban, "started", "unknown"), time_or(ban, "ends", "when unbanned")});
   }

@@ -106,6 +106,7 @@ bool runs_here(const NodeSpec& node) {
 
 int check(const std::filesystem::path& cluster) {
   const Settings settings = Settings::load(cluster);
+  std::ignore = settings.own_token();
   refuse_clashes(settings);
   require_own_folders(settings.cluster);
   if (!settings.detects()) {

@@ -81,7 +81,8 @@ struct ServiceFiles {
   std::filesystem::path rules;
 
   [[nodiscard]] std::string section() const {
-    return fmt::format("[service]\ntoken_file = {}\nprefix_file = {}\n{}rules_file = {}\n", toml_string(token.string()),
+    return fmt::format("[service]\n{}prefix_file = {}\n{}rules_file = {}\n",
+                       token.empty() ? "" : fmt::format("token_file = {}\n", toml_string(token.string())),
                        toml_string(prefixes.string()),
                        changes.empty() ? "" : fmt::format("changes_file = {}\n", toml_string(changes.string())),
                        toml_string(rules.string()));
@@ -148,8 +149,10 @@ void write_deployment(const Cluster& cluster, const ingest::PrefixList& prefixes
   if (!exists(options.dir / kTokenFileName)) {
     replace_file(options.dir / kTokenFileName, to_hex(make_cluster_key()) + "\n", Readers::kOwnerOnly);
   }
-  const ServiceFiles files{kTokenFileName, prefix_file_name(numbering), {}, rules};
-  save_cluster(cluster, options.dir / kClusterFileName, files.section().append(inputs));
+  const auto first = service::TokenSpec::of({"admin", service::TokenRole::kOperate},
+                                            service::load_token(options.dir / kTokenFileName));
+  const ServiceFiles files{{}, prefix_file_name(numbering), {}, rules};
+  save_cluster(cluster, options.dir / kClusterFileName, files.section().append(first.text()).append(inputs));
   warn_of_meters(cluster);
 }
 
@@ -166,9 +169,11 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
   if (options.sets_rules() || !options.rules.empty()) {
     files.rules = options.sets_rules() ? std::filesystem::path(kRulesFileName) : absolute(options.rules);
   }
+  std::string tokens;
+  std::ranges::for_each(old.tokens, [&](const service::TokenSpec& token) { tokens += token.text(); });
   const std::string text =
-      fmt::format("{}\n{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
-                  files.section(), inputs);
+      fmt::format("{}\n{}{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
+                  files.section(), tokens, inputs);
   replace_cluster_file(old.file, text, [&](const service::Settings& next) {
     const std::string cache = service::local_prefixes(old.cluster);
     // With no cache, only the witnesses know whether a prefix that the rules name has been added.

@@ -19,7 +19,8 @@ inline constexpr std::size_t kDefaultSwitches = 2;
 inline constexpr std::uint16_t kFirstPort = 7400;
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
-inline constexpr std::string_view kTokenFileName = "api-token";
+using service::kTokenFileName;
+inline constexpr std::string_view kAuthorityFileName = "ca.pem";
 inline constexpr std::string_view kRulesFileName = "rules.toml";
 
 /// Each numbering of the prefixes has files of its own, so that renumbering replaces only the cluster file.

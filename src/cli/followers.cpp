@@ -22,7 +22,7 @@ constexpr int kOutcomeUnknown = 3;
 std::vector<service::NodeName> running_followers(const Settings& settings) {
   const std::string variables = service::ClusterDigests::of(settings.cluster).variables;
   const std::vector<service::NodeName> nodes = service::followers_of(settings.cluster);
-  const auto answers = service::operator_client(settings).ask_all(nodes, {.path = "/v1/status"});
+  const auto answers = service::Client(settings.cluster).ask_all(nodes, {.path = "/v1/status"});
   std::uint64_t latest = 0;
   for (const service::Answer& answer : answers) {
     latest = std::max(latest, service::generation_of(answer));
@@ -67,7 +67,7 @@ std::vector<service::NodeName> await_followers(const Settings& settings, std::ve
                                                std::size_t changes) {
   for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    const auto answers = service::operator_client(settings).ask_all(behind, {.path = "/v1/status"});
+    const auto answers = service::Client(settings.cluster).ask_all(behind, {.path = "/v1/status"});
     const std::vector<service::NodeName> asked = std::exchange(behind, {});
     for (std::size_t i = 0; i < asked.size(); ++i) {
       if (answers[i].body.value("prefix_changes", std::size_t{0}) < changes) {

@@ -7,12 +7,11 @@
 
 #include <algorithm>
 
-#include "cli/deployment.hpp"
+#include "cli/cluster_edit.hpp"
 #include "detector/config/rules_file.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
-#include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -20,37 +19,13 @@ namespace {
 using service::NodeName;
 using service::Settings;
 
-/// Edits the file as text, so that its comments stay.
-class ClusterEdit {
- public:
-  explicit ClusterEdit(const std::filesystem::path& file)
-      : settings_(Settings::load(file)), lock_(settings_.file.parent_path()), text_(read_text_file(file)) {
-    // Another edit may have ended just before the lock was taken.
-    settings_ = Settings::load(file);
-  }
-
-  [[nodiscard]] const Settings& settings() const { return settings_; }
-  [[nodiscard]] const std::string& text() const { return text_; }
-
-  /// Replaces the file, if `text` reads back with exactly these replicas.
-  void commit(const std::string& text, std::vector<NodeSpec> replicas) const {
-    Cluster meant = settings_.cluster;
-    meant.replicas = std::move(replicas);
-    meant.validate();
-    replace_cluster_file(settings_.file, text, [&](const Settings& next) {
-      if (next.cluster.replicas != meant.replicas) {
-        throw Error(fmt::format("{} is laid out in a way that this command cannot change. Edit it by hand, and reload",
-                                settings_.file.string()));
-      }
-    });
-    lock_.sync();
-  }
-
- private:
-  Settings settings_;
-  Folder lock_;
-  std::string text_;
-};
+/// `text` must have exactly these replicas.
+void commit(const ClusterEdit& edit, const std::string& text, std::vector<NodeSpec> replicas) {
+  Cluster meant = edit.settings().cluster;
+  meant.replicas = std::move(replicas);
+  meant.validate();
+  edit.commit(text, [&](const Settings& next) { return next.cluster.replicas == meant.replicas; });
+}
 
 std::string address_for(const Cluster& cluster, const std::string& host) {
   const std::optional<HostPort> asked = HostPort::split(host, kFirstPort);
@@ -102,7 +77,7 @@ NodeName add_ingress(const std::filesystem::path& file, const std::string& name,
                       node.takes == Takes::kSums ? "takes = \"sums\"\n" : "");
   std::vector<NodeSpec> replicas = cluster.replicas;
   replicas.push_back(node);
-  edit.commit(text, replicas);
+  commit(edit, text, replicas);
   fmt::print("{} is replica {}, at {}. {}\n", name, added.id, node.address,
              edit.settings().detects() ? fmt::format("Start it there with:\n  tallycast replica --cluster {} --id {}",
                                                      file.string(), added.id)
@@ -124,7 +99,7 @@ NodeName retire_ingress(const std::filesystem::path& file, const std::string& re
   if (!node.in(cluster).retired) {
     std::vector<NodeSpec> replicas = cluster.replicas;
     replicas[node.id].retired = true;
-    edit.commit(with_line(edit.text(), node.id, "retired = true"), replicas);
+    commit(edit, with_line(edit.text(), node.id, "retired = true"), replicas);
   }
   fmt::print("{} is retired. {}, and its counts stay in the totals.\n", node.in_full(cluster),
              edit.settings().detects() ? "It stops when it reloads" : "Stop its program");

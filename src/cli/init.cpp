@@ -7,6 +7,7 @@
 
 #include "cli/placement.hpp"
 #include "detector/config/rules_file.hpp"
+#include "detector/http/certificates.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -31,7 +32,7 @@ std::string name_for(const std::string& text, const std::vector<NodeSpec>& earli
 }
 
 void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) {
-  fmt::print("Wrote {}. Copy the folder to each host, keeping cluster.key and api-token private, then run:\n",
+  fmt::print("Wrote {}. Copy the folder to each host, without api-token and keeping cluster.key private, then run:\n",
              (dir / kClusterFileName).string());
   std::set<std::pair<std::size_t, std::string>> witness_hosts;
   for (const service::NodeName name : service::names_of(cluster)) {
@@ -92,6 +93,7 @@ int init(const InitOptions& options) {
     deployment.rules.clear();
   }
   write_deployment(cluster, prefixes, deployment);
+  replace_file(dir / kAuthorityFileName, service::authority_of(cluster.key));
   const auto settings = service::Settings::load(dir / kClusterFileName);
   // Nodes on loopback can only run here. The usual data folder is left to the service manager, which makes it.
   if (Cluster local = settings.cluster; cluster.witnesses.front().address.starts_with("127.") &&

@@ -76,15 +76,17 @@ int join(const JoinOptions& options) {
     throw Error("the applied cluster file names a second key. Run `tallycast apply` with one that does not");
   }
   const Section service = top.table("service");
-  const fs::path token_file = file_beside(service, "token_file");
+  const fs::path token_file = service.has("token_file") ? file_beside(service, "token_file") : "";
   const fs::path prefix_file = file_beside(service, "prefix_file");
   const fs::path rules_file = file_beside(service, "rules_file");
   const service::HostFiles files = service::HostFiles::fetch(client, witness);
   if (KeyFiles unused; read_cluster(top, unused).name != files.cluster_name) {
     throw Error("the cluster has been resharded or renumbered since the last change. Run `tallycast apply` first");
   }
-  replace_file(token_file, files.token + "\n", Readers::kOwnerOnly);
-  copy_access(key_file, token_file);
+  if (!token_file.empty()) {
+    replace_file(token_file, files.token + "\n", Readers::kOwnerOnly);
+    copy_access(key_file, token_file);
+  }
   replace_file(prefix_file, files.prefixes.pack());
   replace_file(rules_file, revision.rules());
   service::FolderNote{.base = revision.digest()}.write(file);

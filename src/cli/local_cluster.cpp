@@ -44,7 +44,7 @@ LocalCluster::LocalCluster(const LocalPlan& plan)
     : logs_(std::filesystem::absolute(plan.deployment.dir) / "logs"),
       loss_(plan.loss),
       settings_(lay_out(plan, ports_)),
-      client_(settings_.cluster, settings_.token) {
+      client_(settings_.cluster) {
   for (const NodeName name : service::names_of(settings_.cluster)) {
     start(name);
   }

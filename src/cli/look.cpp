@@ -334,6 +334,7 @@ int order(const LookOptions& options, const std::string& verb, const OrderOption
   if (given.response) {
     body["response"] = *given.response;
   }
+  body["reason"] = given.reason;
   body["request"] = service::new_request_id();
   const Call call{
       .path = "/v1/" + verb, .method = service::Method::kPost, .body = service::to_text(body), .timeout = kActorsLimit};

@@ -25,6 +25,7 @@ struct OrderOptions {
   std::optional<std::string> prefix;
   std::optional<double> for_s;
   std::optional<std::string> response;
+  std::string reason;
 };
 
 /// Fails unless every node is ready, and none is blind. With a replica named, shows only that one.

@@ -22,6 +22,7 @@
 #include "cli/renumber.hpp"
 #include "cli/reshard.hpp"
 #include "cli/restore.hpp"
+#include "cli/tokens.hpp"
 #include "detector/bans/command.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/node_service.hpp"
@@ -63,6 +64,7 @@ class CommandLine {
     add_variable_changes();
     add_ingress_changes();
     add_exporters();
+    add_tokens();
     app_.add_subcommand("bench", "Run a scenario and report its figures");
   }
 
@@ -281,6 +283,9 @@ class CommandLine {
     banned.require_option(1);
     CLI::App& unban = add_look("unban", "Lift a ban at once", [this] { return order(look_, "unban", order_); });
     add_time_option(unban, "How long no flood gets it banned, such as 0, 30s or 2h [10m]");
+    for (CLI::App* const command : {&ban, &unban}) {
+      command->add_option("--reason", order_.reason, "Why, for the list of bans and the JSON lines");
+    }
     CLI::App& lifted = *unban.add_option_group("What to lift");
     lifted.add_option("address", order_.prefix, "An address or a prefix");
     lifted.add_flag("--all")->description("Every ban");
@@ -389,6 +394,27 @@ class CommandLine {
     }
   }
 
+  void add_tokens() {
+    CLI::App& group = *app_.add_subcommand("tokens", "Choose who may call the nodes")->require_subcommand(1);
+    CLI::App& add =
+        add_cluster_command(group, "add", "Print a new token, and add its hash to the cluster file", [this] {
+          const auto& roles = service::kTokenRoleNames;
+          return add_token(look_.cluster,
+                           {id_, static_cast<service::TokenRole>(std::ranges::find(roles, role_) - roles.begin())});
+        });
+    add.add_option("name", id_, "What its orders are recorded under")->required();
+    add.add_option("--role", role_, "Each may do what those before it may")
+        ->required()
+        ->check(
+            CLI::IsMember(std::vector<std::string>(service::kTokenRoleNames.begin(), service::kTokenRoleNames.end())));
+    add_cluster_command(group, "remove", "Take a token out of the cluster file",
+                        [this] { return remove_token(look_.cluster, id_); })
+        .add_option("name", id_, "Its name")
+        ->required();
+    add_cluster_command(app_, "certificate", "Print the certificate that HTTPS clients must trust",
+                        [this] { return print_authority(look_.cluster); });
+  }
+
   void add_exporters() {
     CLI::App& group =
         *app_.add_subcommand("exporters", "Choose which replica counts an exporter")->require_subcommand(1);
@@ -417,6 +443,7 @@ class CommandLine {
   VariableOptions variable_;
   std::string id_;
   std::string host_;
+  std::string role_;
   std::vector<std::uint32_t> topics_;
   std::vector<std::string> prefixes_;
   std::filesystem::path prefix_list_;

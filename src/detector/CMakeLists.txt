@@ -2,7 +2,6 @@ find_package(nlohmann_json REQUIRED)
 find_package(ZLIB REQUIRED)
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET GLOBAL libpcap)
 pkg_check_modules(MICROHTTPD REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd)
-pkg_check_modules(HTTP_CLIENT REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 
 tallycast_module(tallycast_ingest tallycast_library fmt::fmt absl::flat_hash_map absl::strings ZLIB::ZLIB
                  PkgConfig::PCAP OpenSSL::Crypto
@@ -16,9 +15,9 @@ tallycast_module(tallycast_act tallycast_detect tallycast_ingest fmt::fmt absl::
                  FOLDERS policy proof bans routes actor)
 
 tallycast_module(tallycast_service tallycast_testing tallycast_ingest tallycast_detect tallycast_act fmt::fmt
-                 nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::Crypto
+                 nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::SSL
                  FOLDERS config http node)
-target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD PkgConfig::HTTP_CLIENT)
+target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD)
 target_compile_definitions(tallycast_service PUBLIC TALLYCAST_VERSION="${PROJECT_VERSION}")
 
 # The page is compiled in, so that the program is one file.

@@ -10,6 +10,7 @@ import select
 import shutil
 import signal
 import socket
+import ssl
 import struct
 import subprocess
 import time
@@ -106,7 +107,16 @@ class Node:
         self.process = None
 
     def connect(self):
-        return http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=PATIENCE_S)
+        url = urlsplit(self.url)
+        if url.scheme == "https":
+            trust = ssl.create_default_context(cafile=self.file("ca.pem"))
+            trust.verify_flags |= ssl.VERIFY_X509_STRICT
+            return http.client.HTTPSConnection(url.netloc, timeout=PATIENCE_S, context=trust)
+        return http.client.HTTPConnection(url.netloc, timeout=PATIENCE_S)
+
+    def file(self, name):
+        """One that is beside its cluster file."""
+        return Path(self.argv[self.argv.index("--cluster") + 1]).with_name(name)
 
     def headers(self, path, body=None, run=None):
         """The token, or for a call between nodes a signature with the cluster key, which serves once."""
@@ -114,7 +124,7 @@ class Node:
             return {"Authorization": f"Bearer {self.token}"}
         if run is None:
             run = self.call("/v1/peer/", headers=self.headers("/v1/peer/", run=0))[1]["run"]
-        key = bytes.fromhex(Path(self.argv[self.argv.index("--cluster") + 1]).with_name("cluster.key").read_text())
+        key = bytes.fromhex(self.file("cluster.key").read_text())
         url, method = urlsplit(path), "GET" if body is None else "POST"
         digest = hashlib.sha256(body if isinstance(body, bytes) else (body or "").encode()).hexdigest()
         start = f"{run}.{time.monotonic_ns()}.1 {digest}"

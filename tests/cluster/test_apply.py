@@ -193,7 +193,7 @@ def test_a_new_host_joins_by_the_key_alone_and_takes_over_nodes_with_no_other_re
     cluster.replicas.append(new)
     assert "restart" not in desk.run("apply").stdout
     run(*join)
-    assert (host / "api-token").stat().st_mode & 0o077 == 0
+    assert not (host / "api-token").exists()
     joined = (host / "rules.toml").read_text()
     (host / "rules.toml").write_text(rules(pps=1))
     run("apply", "--dry-run", "--cluster", host / "cluster.toml")

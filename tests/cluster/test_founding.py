@@ -21,7 +21,8 @@ def running_nodes(site):
         for role in ("switch", "witness", "replica"):
             for number, spec in enumerate(tomllib.loads(file.read_text())[role]):
                 argv = [PROGRAM, role, "--cluster", str(file), "--id", str(number)]
-                entry = dict(role=role, id=number, pid=0, http=f"http://{spec['http']}", argv=argv)
+                scheme = "http" if spec["http"].startswith("127.") else "https"
+                entry = dict(role=role, id=number, pid=0, http=f"{scheme}://{spec['http']}", argv=argv)
                 nodes.append(Node({**entry, "data_dir": "", "log": site / "log"}, token))
                 nodes[-1].start()
         yield nodes

@@ -80,20 +80,18 @@ def test_the_page_names_the_victim_and_bans_and_unbans(browser, up, tmp_path):
     browser.submit("#ban-prefix", MARKUP)
     eventually(lambda: "is not a prefix" in browser.text("#outcome"))
     browser.submit("#ban-prefix", "198.51.100.9")
-    eventually(lambda: "198.51.100.9/32 an operator" in browser.text("#bans"))
-    assert re.search(
-        r"an alert none( 20\S+ \S+){2}.*an operator none 20\S+ \S+ when unbanned", browser.text("#bans"), re.S
-    )
+    eventually(lambda: "198.51.100.9/32 admin" in browser.text("#bans"))
+    assert re.search(r"an alert none( 20\S+ \S+){2}.*admin none 20\S+ \S+ when unbanned", browser.text("#bans"), re.S)
     browser.submit("#ban-prefix", "198.51.100.0/24")
     eventually(lambda: "every address in 198.51.100.0/24" in browser.text("#confirm"))
     assert "/24" not in cluster.run("bans").stdout
     browser.evaluate("document.querySelector('#proceed').click()")
-    eventually(lambda: "198.51.100.0/24 an operator" in browser.text("#bans"))
+    eventually(lambda: "198.51.100.0/24 admin" in browser.text("#bans"))
     # A browser's window cannot be made as narrow as a phone.
     browser.evaluate("document.body.style.width = '390px'")
     assert browser.evaluate(HIDDEN_BUTTONS) == []
     browser.evaluate("document.querySelector('#bans button').click()")
     browser.evaluate("document.querySelector('#proceed').click()")
-    eventually(lambda: "192.0.2.7/32 an operator exempt, and over its limit" in browser.text("#bans"))
+    eventually(lambda: "192.0.2.7/32 admin exempt, and over its limit" in browser.text("#bans"))
     assert "an alert" not in browser.text("#bans")
     assert browser.evaluate("document.images.length") == 0

@@ -80,11 +80,11 @@ def test_each_of_many_bans_can_be_found_and_lifted_and_its_exemption_ended(brows
     assert browser.evaluate("(box => 0 <= box.top && box.bottom <= innerHeight)(outcome.getBoundingClientRect())")
 
     click(browser, "#ban-next")
-    eventually(lambda: "192.0.2.1/32 an operator exempt" in browser.text("#bans"))
+    eventually(lambda: "192.0.2.1/32 admin exempt" in browser.text("#bans"))
     assert "192.0.2.120/32" in browser.text("#bans")
     browser.submit("#ban-search", "2.119")
     click(browser, "#bans button", "#proceed")
-    eventually(lambda: "192.0.2.119/32 an operator exempt" in browser.text("#bans"))
+    eventually(lambda: "192.0.2.119/32 admin exempt" in browser.text("#bans"))
     click(browser, "#bans button", "#proceed")
     eventually(lambda: browser.text("#bans") == "None matches")
     assert [exemption["prefix"] for exemption in replica.get("/v1/bans")["exemptions"]] == ["192.0.2.1/32"]

@@ -7,6 +7,7 @@ that is applied twice leaves more packets than bits.
 import http.client
 import itertools
 import json
+import ssl
 import threading
 import time
 import tomllib
@@ -32,7 +33,8 @@ class Api:
         """Returns the status and the answer. With no answer, the status is 504, or 503 if nothing was sent."""
         address = tomllib.loads((self.folder / "cluster.toml").read_text())["replica"][replica]["http"]
         headers = {"Authorization": f"Bearer {(self.folder / 'api-token').read_text().strip()}"}
-        connection = http.client.HTTPConnection(address, timeout=10)
+        trust = ssl.create_default_context(cafile=self.folder / "ca.pem")
+        connection = http.client.HTTPSConnection(address, timeout=10, context=trust)
         status = 503
         try:
             connection.connect()

@@ -49,6 +49,16 @@ Json findings_json(const Findings& findings) {
   return json;
 }
 
+Json author_json(const Author& author) {
+  Json json = Json::object();
+  for (const auto& [field, text] : {std::pair("by", author.name), {"reason", author.reason}}) {
+    if (!text.empty()) {
+      json[field] = text;
+    }
+  }
+  return json;
+}
+
 Json bans_json(const BanList& list) {
   const auto time_json = [](std::optional<Time> time) { return time ? Json(wall_time(*time)) : Json(); };
   Json json{
@@ -62,15 +72,17 @@ Json bans_json(const BanList& list) {
                             {"filters", std::move(filters)},
                             {"started", time_json(ban.started)},
                             {"ends", time_json(ban.ends)}});
+    json["bans"].back().update(author_json(ban.author));
     if (!ban.response.empty()) {
       json["bans"].back().update({{"response", ban.response}, {"diverted", ban.diverted}});
     }
   }
-  for (const auto& [prefix, started, ends, is_over_limit] : list.exemptions) {
+  for (const auto& [prefix, started, ends, is_over_limit, author] : list.exemptions) {
     json["exemptions"].push_back({{"prefix", prefix.to_string()},
                                   {"started", wall_time(started)},
                                   {"ends", wall_time(ends)},
                                   {"over_limit", is_over_limit}});
+    json["exemptions"].back().update(author_json(author));
   }
   for (const auto& [prefix, started, is_restored] : list.suspended) {
     json["suspended"].push_back({{"prefix", prefix.to_string()},

@@ -21,6 +21,8 @@ nlohmann::ordered_json alert_json(const detect::Alert& alert, const ingest::Pref
 nlohmann::ordered_json findings_json(const Findings& findings);
 nlohmann::ordered_json kind_json(const TrafficKind& kind);
 nlohmann::ordered_json bans_json(const BanList& list);
+/// An object with "by" and "reason", where those are known.
+nlohmann::ordered_json author_json(const Author& author);
 
 /// In UTC, as "2027-01-05T00:07:05.123Z".
 std::string wall_time(Time time);

@@ -57,6 +57,9 @@ std::string Notifier::line_for(const Coordinator::Notification& notification) co
   } else if (Json alert = parse_json_or_null<Json>(notification.alert); !is_route && alert.is_object()) {
     json["alert"] = std::move(alert);
   }
+  if (!is_route) {
+    json.update(author_json(notification.author));
+  }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/bans/author.hpp"
 #include "detector/policy/response.hpp"
 #include "detector/policy/traffic_kind.hpp"
 #include "detector/prefixes/prefix.hpp"
@@ -40,6 +41,7 @@ struct Ban {
   /// Empty unless it has a response of its own.
   std::string response;
   bool diverted = false;
+  Author author;
 };
 
 /// A prefix that no flood gets banned for a while.
@@ -48,6 +50,7 @@ struct Exemption {
   Time started;
   Time ends;
   bool is_over_limit = false;
+  Author author;
 };
 
 /// A ban by hand that is out of force.

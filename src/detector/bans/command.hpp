@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/bans/author.hpp"
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
 
@@ -26,6 +27,7 @@ struct Command {
   std::optional<Duration> lasts;
   /// For a ban, in place of what drops the prefix's traffic under the rules.
   std::string response;
+  Author author;
 };
 
 struct CommandResult {

@@ -360,6 +360,7 @@ std::vector<Ban> Coordinator::bans(Time now) {
     ban.ends = item.by_hand && !item.ordered_until
                    ? std::nullopt
                    : std::optional(std::max(item.until - kGrace, item.ordered_until.value_or(now)));
+    ban.author = item.by_hand ? board_.orders().author_of(ban.prefix) : Author{};
     ban.response = item.handling.response;
     for (auto next = plan_.routes.lower_bound({ban.prefix});
          next != plan_.routes.end() && next->first.prefix == ban.prefix; ++next) {

@@ -61,6 +61,8 @@ class Coordinator {
     Duration timeout{};
     /// The rules no longer name the output.
     bool is_former = false;
+    /// Of the order that has caused it, if one has.
+    Author author;
   };
   /// What the outputs have yet to confirm.
   struct Arrears {
@@ -191,6 +193,7 @@ class Coordinator {
   [[nodiscard]] std::uint64_t unbanned_at(const Record& told) const;
   void log_scripts(Time now);
   void note_cut_short(const std::set<Subject>& running);
+  [[nodiscard]] Author author_of(const Notification& notification) const;
   /// Completes a notification that is about to be done.
   void seal(Notification& notification, Time now);
   /// For an open record of a ban or route that the plan lacks.

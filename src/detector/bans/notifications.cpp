@@ -223,8 +223,17 @@ std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kin
   return notifications;
 }
 
+Author Coordinator::author_of(const Notification& notification) const {
+  const Record& record = notification.record;
+  const Record* const told = board_.find(record.subject);
+  const bool is_ordered =
+      record.on ? notification.by_hand : told != nullptr && unbanned_at(*told) > (told->on ? told->stamp : 0);
+  return is_ordered ? board_.orders().author_of(*record.subject.target.prefix) : Author{};
+}
+
 void Coordinator::seal(Notification& notification, Time now) {
   Record& record = notification.record;
+  notification.author = author_of(notification);
   record.stamp = stamp(now);
   record.at = now;
   record.since = record.since == 0 ? record.stamp : record.since;

@@ -187,6 +187,11 @@ void OrderSet::shift(Duration offset, Order::Dating dating, Time now) {
   }
 }
 
+Author OrderSet::author_of(const Prefix& prefix) const {
+  const Order* const order = find(prefix);
+  return order != nullptr ? Author::decode(order->extensions) : Author{};
+}
+
 const Order* OrderSet::find(const Prefix& prefix) const {
   const auto found = live_.find(prefix);
   return found == live_.end() ? nullptr : &found->second;

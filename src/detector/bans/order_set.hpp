@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "detector/bans/author.hpp"
 #include "detector/policy/response.hpp"
 #include "detector/prefixes/prefix.hpp"
 #include "tallycast/types.hpp"
@@ -59,7 +60,7 @@ struct Order {
   /// A ban with none lasts until it is lifted.
   Duration lasts{};
   Handling handling;
-  /// Room for fields of later releases. They are passed on unread.
+  /// Its Author, and then room for fields of later releases, which are passed on unread.
   std::vector<std::uint8_t> extensions;
 
   [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }
@@ -106,6 +107,8 @@ class OrderSet {
 
   [[nodiscard]] const std::map<ingest::Prefix, Order>& live() const { return live_; }
   [[nodiscard]] const Order* find(const ingest::Prefix& prefix) const;
+  /// Of the prefix's order, if it has one.
+  [[nodiscard]] Author author_of(const ingest::Prefix& prefix) const;
   [[nodiscard]] const Order* last_unban_of_all() const { return unban_of_all_ ? &*unban_of_all_ : nullptr; }
   [[nodiscard]] const Request* request(std::uint64_t digest) const;
   [[nodiscard]] bool has_seen(const OrderId& id) const;

@@ -98,7 +98,15 @@ bool Coordinator::stands(const Command& command) const {
 
 void Coordinator::give(const std::vector<std::optional<Prefix>>& prefixes, Order order) {
   board_.change_orders([&](OrderSet& orders) {
+    std::size_t bytes = 0;
+    for (const Order& one : std::views::values(orders.live())) {
+      bytes += one.extensions.size();
+    }
     for (const std::optional<Prefix>& prefix : prefixes) {
+      // No order is refused for lack of room for its author.
+      if (bytes += order.extensions.size(); bytes > kMostBytesOfAuthors) {
+        order.extensions.clear();
+      }
       order.id = {life_, ++orders_given_};
       orders.add(prefix, order);
     }
@@ -145,7 +153,8 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
                     .stamp = stamp(now),
                     .given = now,
                     .lasts = command.lasts.value_or(Duration::zero()),
-                    .handling = handling};
+                    .handling = handling,
+                    .extensions = command.author.encode()};
   for (const Prefix& prefix : prefixes) {
     give({prefix}, ban_order(prefix, order));
   }
@@ -217,11 +226,13 @@ CommandResult Coordinator::exempt(const std::vector<std::optional<Prefix>>& pref
   if (is_timed && std::ranges::count_if(board_.orders().live(), runs) >= std::ptrdiff_t{kMostExemptions}) {
     return {kRefused, fmt::format("{} prefixes are exempt already, so unban with a time of 0", kMostExemptions)};
   }
-  give(prefixes, {.kind = Order::Kind::kExemption,
-                  .request = digest_of(command),
-                  .stamp = stamp(now),
-                  .given = now,
-                  .lasts = lasts});
+  Order order{.kind = Order::Kind::kExemption,
+              .request = digest_of(command),
+              .stamp = stamp(now),
+              .given = now,
+              .lasts = lasts};
+  order.extensions = command.author.encode();
+  give(prefixes, order);
   return {.exempt_until = is_timed ? std::optional(now + lasts) : std::nullopt};
 }
 
@@ -337,7 +348,7 @@ std::vector<Exemption> Coordinator::exemptions(Time now) {
   for (const auto& [prefix, order] : board_.orders().live()) {
     if (is_exempt(&order, now)) {
       const bool is_over = longest_around(flooded, prefix) != nullptr || first_within(flooded, prefix) != nullptr;
-      exemptions.push_back({prefix, order.given, order.end(), is_over});
+      exemptions.push_back({prefix, order.given, order.end(), is_over, Author::decode(order.extensions)});
     }
   }
   return exemptions;

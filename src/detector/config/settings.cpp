@@ -22,10 +22,9 @@ namespace {
 
 constexpr std::size_t kMinTokenLength = 16;
 
-std::string load_token(const std::filesystem::path& file) {
-  std::string token = read_secret_file(file);
+std::string checked_token(std::string token, const std::string& source) {
   if (token.size() < kMinTokenLength || !std::ranges::all_of(token, [](char c) { return c > ' ' && c <= '~'; })) {
-    throw Error(fmt::format("{} must hold one word of at least {} ASCII characters", file.string(), kMinTokenLength));
+    throw Error(fmt::format("{} must hold one word of at least {} ASCII characters", source, kMinTokenLength));
   }
   return token;
 }
@@ -158,13 +157,9 @@ void default_http(Cluster& cluster) {
   }
 }
 
-/// Whoever has the key may do anything, and the token tells nothing about the key.
-std::string token_from(const ClusterKey& key) {
-  constexpr std::string_view kPurpose = "tallycast api token";
-  return ingest::sha256_hex({std::as_bytes(std::span(kPurpose)), std::as_bytes(std::span(key))});
-}
-
 }  // namespace
+
+std::string load_token(const std::filesystem::path& file) { return checked_token(read_secret_file(file), file); }
 
 Settings Settings::load(const std::filesystem::path& file) {
   Section top = Section::parse(file);
@@ -177,7 +172,6 @@ Settings Settings::load(const std::filesystem::path& file) {
   std::filesystem::path token_file;
   service.read("token_file", token_file);
   if (detects) {
-    service.require("token_file", token_file);
     service.require("prefix_file", settings.prefix_file);
     service.read("changes_file", settings.changes_file);
     service.require("rules_file", settings.rules_file);
@@ -187,8 +181,29 @@ Settings Settings::load(const std::filesystem::path& file) {
     top.fail("limit", "is for a cluster whose replicas embed the library; this one's limits go in its rules file");
   }
   settings.inputs = read_inputs(top, settings.cluster);
-  settings.token = token_file.empty() ? token_from(settings.cluster.key) : load_token(token_file);
+  settings.tokens = read_tokens(top);
+  if (!token_file.empty()) {
+    settings.token = load_token(token_file);
+  }
   return settings;
+}
+
+std::vector<TokenSpec> Settings::accepted_tokens() const {
+  std::vector<TokenSpec> all = tokens;
+  if (!token.empty()) {
+    all.push_back(TokenSpec::of({"token_file", TokenRole::kOperate}, token));
+  }
+  return all;
+}
+
+std::string Settings::own_token() const {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  if (const char* const given = std::getenv("TALLYCAST_TOKEN"); given != nullptr) {
+    return checked_token(given, "TALLYCAST_TOKEN");
+  }
+  std::error_code absent;
+  const std::filesystem::path beside = file.parent_path() / kTokenFileName;
+  return token.empty() && exists(beside, absent) ? load_token(beside) : token;
 }
 
 Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
@@ -222,6 +237,10 @@ Settings Settings::with_text(Section top) const {
   }
   naming_file(file, [&] { next.cluster.validate(); });
   check_addresses(top, true);
+  next.tokens = read_tokens(top);
+  if (!top.table("service").has("token_file")) {
+    next.token.clear();
+  }
   next.inputs = read_inputs(top, next.cluster);
   const auto is_capture = [](const InputSpec& input) { return !input.pcap.empty(); };
   std::erase_if(next.inputs, is_capture);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "detector/config/revision.hpp"
+#include "detector/config/tokens.hpp"
 #include "detector/inputs/source.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "runtime/config/cluster_file_section.hpp"
@@ -18,6 +19,11 @@
 namespace tallycast::service {
 
 using ingest::kTrafficVariable;
+
+inline constexpr std::string_view kTokenFileName = "api-token";
+
+/// Throws Error unless the file holds one word that is long enough.
+std::string load_token(const std::filesystem::path& file);
 
 /// One source of traffic: an interface, a listener for sFlow or IPFIX, or a capture file.
 struct InputSpec {
@@ -36,7 +42,9 @@ struct InputSpec {
 struct Settings {
   std::filesystem::path file;
   Cluster cluster;
+  /// That of `token_file`, which hosts keep in clear. Empty if there is none.
   std::string token;
+  std::vector<TokenSpec> tokens;
   std::filesystem::path prefix_file;
   /// Only in a cluster that a release before 0.7.0 made.
   std::filesystem::path changes_file;
@@ -66,6 +74,10 @@ struct Settings {
     copy.cluster = running;
     return copy;
   }
+  /// All that a node takes.
+  [[nodiscard]] std::vector<TokenSpec> accepted_tokens() const;
+  /// What a command sends: the token in the environment, or else that of this folder. Empty if there is none.
+  [[nodiscard]] std::string own_token() const;
   /// False for a cluster whose replicas are other programs, which embed the library. It has no prefixes or rules.
   [[nodiscard]] bool detects() const { return !prefix_file.empty(); }
   /// The interfaces that are read on the host of this replica.

@@ -1,6 +1,7 @@
-// Requests, answers and routes, apart from the libraries that carry them.
+// Requests, answers and routes, apart from the code that carries them.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <initializer_list>
@@ -21,6 +22,7 @@ namespace http_status {
 inline constexpr unsigned kOk = 200;
 inline constexpr unsigned kMalformed = 400;
 inline constexpr unsigned kUnauthorized = 401;
+inline constexpr unsigned kForbidden = 403;
 inline constexpr unsigned kNotFound = 404;
 inline constexpr unsigned kWrongMethod = 405;
 inline constexpr unsigned kConflict = 409;
@@ -35,6 +37,8 @@ using Query = std::vector<std::pair<std::string, std::string>>;
 struct Request {
   Query query;
   std::string body;
+  /// The name of its token, or kKeyHolder. Empty for a call that needs neither, and has neither.
+  std::string caller;
 
   /// Every value of a parameter, in order.
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;
@@ -64,6 +68,17 @@ class HttpError : public std::runtime_error {
 };
 
 enum class Method : std::uint8_t { kGet, kPost };
+constexpr std::string_view verb_of(Method method) { return method == Method::kPost ? "POST" : "GET"; }
+
+/// A request, as a client makes it.
+struct Call {
+  std::string path;
+  Query query;
+  Method method = Method::kGet;
+  std::string body;
+  /// The longest silence. The whole call may take twice as long, and more only while its bytes keep coming.
+  Duration timeout = std::chrono::seconds(1);
+};
 
 struct Route {
   Method method = Method::kGet;

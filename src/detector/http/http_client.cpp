@@ -6,8 +6,10 @@
 #include <future>
 
 #include "detector/bans/json_input.hpp"
-#include "detector/http/bounded_client.hpp"
 #include "detector/http/call_signature.hpp"
+#include "detector/http/certificates.hpp"
+#include "detector/http/channel.hpp"
+#include "detector/http/http_exchange.hpp"
 #include "detector/http/unparsed_answer.hpp"
 #include "runtime/config/host_port.hpp"
 
@@ -24,6 +26,25 @@ Answer failure(std::string_view cause) { return {0, {{"error", cause}}}; }
 /// Whatever answers in the node's place, such as a proxy, may have passed the call on.
 Answer lost(std::string_view cause, unsigned status = 0) {
   return {.status = status, .body = {{"error", cause}}, .is_lost = true};
+}
+
+Answer failure(Reply::Outcome outcome, const std::string& address) {
+  switch (outcome) {
+    using enum Reply::Outcome;
+    case kUnreachable:
+      return failure("cannot connect to " + address);
+    case kNoTls:
+      return failure(
+          fmt::format("no answer from {} to a TLS handshake; it is stuck, or runs a release before 0.9.0", address));
+    case kStranger:
+      return {
+          .body = {{"error", fmt::format("what answers at {} has another cluster key, or is another node", address)}},
+          .is_stranger = true};
+    case kTooLong:
+      return lost(fmt::format("the answer from {} is too long", address));
+    default:
+      return lost("no answer from " + address);
+  }
 }
 
 }  // namespace
@@ -51,48 +72,30 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
   }
   std::optional<CallSignature> signature;
   if (nonce) {
-    signature = CallSignature::make(
-        cluster_->key, {node, call.method == Method::kPost ? "POST" : "GET", call.path, call.query}, *nonce, call.body);
+    signature =
+        CallSignature::make(cluster_->key, {node, verb_of(call.method), call.path, call.query}, *nonce, call.body);
   }
-  httplib::Request request;
-  request.set_header("Authorization", signature ? signature->text() : "Bearer " + token_);
-  if (call.method == Method::kPost) {
-    request.method = "POST";
-    request.path = call.path;
-    request.body = call.body;
-    request.set_header("Content-Type", "application/json");
-  } else {
-    request.method = "GET";
-    request.path = call.query.empty() ? call.path
-                                      : httplib::append_query_params(call.path, {call.query.begin(), call.query.end()});
+  const Callee callee{.address = address,
+                      .trust = uses_tls(address) ? trust_in(*cluster_) : nullptr,
+                      .authorization = signature ? signature->text() : "Bearer " + token_,
+                      .most_bytes = signature ? kLongestForNode : kLongestForOperator};
+  const Reply reply = make_call(callee, call);
+  if (reply.outcome != Reply::Outcome::kAnswered) {
+    return failure(reply.outcome, address);
   }
-  BoundedClient client(HostPort::parse(address), call.timeout, token_.empty() ? kLongestForNode : kLongestForOperator);
-  const Time sent = Clock::now();
-  const httplib::Result result = client.call(std::move(request));
-  if (client.was_too_long()) {
-    return lost(fmt::format("the answer from {} is too long", address));
-  }
-  if (!result) {
-    const bool connected = result.error() == httplib::Error::Read || result.error() == httplib::Error::Write;
-    Answer answer = failure(fmt::format("{} {}", connected ? "no answer from" : "cannot connect to", address));
-    answer.is_lost =
-        result.error() != httplib::Error::Connection && result.error() != httplib::Error::ConnectionTimeout;
+  const Time midway = reply.asked + (Clock::now() - reply.asked) / 2;
+  const unsigned status = reply.status;
+  if (signature && !same_secret(reply.header(kAnswerSignatureHeader), signature->of_answer(status, reply.body))) {
+    Answer answer = failure(Reply::Outcome::kStranger, address);
+    answer.is_lost = true;
     return answer;
   }
-  const auto status = static_cast<unsigned>(result->status);
-  if (signature &&
-      !same_secret(result->get_header_value(kAnswerSignatureHeader), signature->of_answer(status, result->body))) {
-    Answer answer = lost(fmt::format("what answers at {} has another cluster key, or is another node", address));
-    answer.is_stranger = true;
-    return answer;
+  if (signature && reply.header("Content-Type") == kUnparsedType) {
+    return {status, {{kUnparsedField, reply.body}}, midway};
   }
-  const Time midway = sent + (Clock::now() - sent) / 2;
-  if (signature && result->get_header_value("Content-Type") == kUnparsedType) {
-    return {status, {{kUnparsedField, result->body}}, midway};
-  }
-  Json body = act::parse_json_or_null<Json>(result->body);
+  Json body = act::parse_json_or_null<Json>(reply.body);
   if (!body.is_object()) {
-    return lost(fmt::format("{} answered {} without JSON", address, result->status), http_status::kInternal);
+    return lost(fmt::format("{} answered {} without JSON", address, status), http_status::kInternal);
   }
   if (nonce && status == http_status::kUnauthorized && body.value("run", Json()) == nonce->receiver_run) {
     return lost(fmt::format("{} has had this call before", address));
@@ -120,7 +123,7 @@ std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call&
 }
 
 Client operator_client(const Settings& settings) {
-  return settings.detects() ? Client(settings.cluster, settings.token) : Client(settings.cluster);
+  return settings.detects() ? Client(settings.cluster, settings.own_token()) : Client(settings.cluster);
 }
 
 }  // namespace tallycast::service

@@ -1,7 +1,6 @@
 // Calls to a cluster's nodes.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -14,15 +13,6 @@
 #include "detector/http/replay_guard.hpp"
 
 namespace tallycast::service {
-
-struct Call {
-  std::string path;
-  Query query;
-  Method method = Method::kGet;
-  std::string body;
-  /// The longest silence. The whole call may take twice as long, and more only while its bytes keep coming.
-  Duration timeout = std::chrono::seconds(1);
-};
 
 /// How the error begins when an order was sent to a node that did not answer.
 inline constexpr std::string_view kOutcomeUnknown = "it is not known whether the order takes effect";
@@ -53,7 +43,7 @@ class Client {
  public:
   /// Signs its calls with the cluster key, and takes only answers that are signed.
   explicit Client(const Cluster& cluster) : cluster_(&cluster) {}
-  /// For an operator's commands, which send the API token.
+  /// For an operator's commands, which send a token. With an empty one it signs.
   Client(const Cluster& cluster, std::string token) : cluster_(&cluster), token_(std::move(token)) {}
 
   [[nodiscard]] const Cluster& cluster() const { return *cluster_; }

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <microhttpd.h>
 #include <netinet/tcp.h>
@@ -12,8 +13,8 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
-#include <fcntl.h>
 #include "detector/http/call_signature.hpp"
+#include "detector/http/certificates.hpp"
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/host_port.hpp"
 #include "tallycast/types.hpp"
@@ -137,24 +138,78 @@ MHD_Result send(MHD_Connection* connection, const Exchange& call, Response respo
   return MHD_queue_response(connection, response.status, out.get());
 }
 
+/// A new call needs the highest role unless it only reads.
+TokenRole role_for(std::string_view path, Method method) {
+  if (method == Method::kGet) {
+    return TokenRole::kRead;
+  }
+  return path == "/v1/publish" ? TokenRole::kPublish : TokenRole::kOperate;
+}
+
+/// For a caller that may use this node at all. `route` is null if there is none.
+std::optional<Response> refusal_of(const Route* route, std::string_view path, std::string_view method,
+                                   const Caller& caller) {
+  if (route == nullptr) {
+    return Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
+  }
+  if (const bool post = route->method == Method::kPost; post ? method != "POST" : method != "GET" && method != "HEAD") {
+    return Response::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
+  }
+  if (const TokenRole needed = role_for(path, route->method); caller.role < needed) {
+    return Response::error(http_status::kForbidden, fmt::format("{} needs the role {}, and the token '{}' has {}", path,
+                                                                kTokenRoleNames.at(raw(needed)), caller.name,
+                                                                kTokenRoleNames.at(raw(caller.role))));
+  }
+  return std::nullopt;
+}
+
+/// What the daemon is started with. On loopback that is nothing.
+class ServerTls {
+ public:
+  ServerTls(const NodeSpec& node, const ClusterKey& key) {
+    if (uses_tls(node.http)) {
+      certificate_ = Certificate::issue(key, {HostPort::parse(node.http).host, HostPort::parse(node.address).host});
+    }
+  }
+
+  [[nodiscard]] unsigned flags() const { return certificate_ ? MHD_USE_TLS : MHD_NO_FLAG; }
+
+  std::vector<MHD_OptionItem> options() {
+    if (!certificate_) {
+      return {{MHD_OPTION_END}};
+    }
+    return {{MHD_OPTION_HTTPS_MEM_CERT, 0, certificate_->text.data()},
+            {MHD_OPTION_HTTPS_MEM_KEY, 0, certificate_->private_key.data()},
+            {MHD_OPTION_HTTPS_PRIORITIES, 0, versions_.data()},
+            {MHD_OPTION_END}};
+  }
+
+ private:
+  std::optional<Certificate> certificate_;
+  std::string versions_ = "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2";
+};
+
 }  // namespace
 
 class HttpServer::Daemon {
  public:
-  Daemon(int socket, const Settings& settings, NodeName self, Routes routes)
-      : token_(settings.token),
+  Daemon(int socket, const Settings& settings, NodeName self, const Tokens& tokens, Routes routes)
+      : tokens_(&tokens),
         keys_{.key = settings.cluster.key, .other_key = settings.cluster.other_key},
         self_(self),
         routes_(std::move(routes)),
-        daemon_(MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, 0, nullptr,
-                                 nullptr, &on_data, this,                                                  //
-                                 MHD_OPTION_LISTEN_SOCKET, socket,                                         //
-                                 MHD_OPTION_CONNECTION_LIMIT, kSocketsPerConnection * connection_limit(),  //
-                                 MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,                              //
-                                 MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,                    //
-                                 MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,                       //
-                                 MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
-                &MHD_stop_daemon) {
+        tls_(self.in(settings.cluster), settings.cluster.key),
+        daemon_(
+            MHD_start_daemon(MHD_USE_THREAD_PER_CONNECTION | MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC | tls_.flags(),
+                             0, nullptr, nullptr, &on_data, this,                                      //
+                             MHD_OPTION_LISTEN_SOCKET, socket,                                         //
+                             MHD_OPTION_CONNECTION_LIMIT, kSocketsPerConnection * connection_limit(),  //
+                             MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,                              //
+                             MHD_OPTION_CONNECTION_MEMORY_LIMIT, kConnectionMemory,                    //
+                             MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,                       //
+                             MHD_OPTION_ARRAY, tls_.options().data(),                                  //
+                             MHD_OPTION_NOTIFY_COMPLETED, &on_end, this, MHD_OPTION_END),
+            &MHD_stop_daemon) {
     if (!daemon_) {
       throw Error("cannot start the HTTP server");
     }
@@ -218,12 +273,16 @@ class HttpServer::Daemon {
     call->signature =
         CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
     call->route = route == routes_.end() ? nullptr : &route->second;
+    const std::optional<Caller> caller =
+        call->signature ? Caller{std::string(kKeyHolder), TokenRole::kOperate} : bearer_of(credentials);
+    call->request.caller = caller.value_or(Caller{}).name;
     if (call->signature && !replays_.admit(call->signature->nonce())) {
       call->refusal = Response::json(
           {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},
           http_status::kUnauthorized);
-    } else if (needs_token && !call->signature && !has_token(credentials)) {
-      call->refusal = Response::error(http_status::kUnauthorized, "send the API token as Authorization: Bearer TOKEN");
+    } else if (!caller && (needs_token || (path == "/metrics" && !credentials.empty()))) {
+      call->refusal =
+          Response::error(http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN");
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
       call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
     } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
@@ -232,24 +291,18 @@ class HttpServer::Daemon {
       if (route != routes_.end() && route->second.on_turned_away) {
         route->second.on_turned_away();
       }
-    } else if (route == routes_.end()) {
-      call->refusal = Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
-    } else if (const bool post = route->second.method == Method::kPost;
-               post ? method != "POST" : method != "GET" && method != "HEAD") {
-      call->refusal =
-          Response::error(http_status::kWrongMethod, fmt::format("{} takes {}", path, post ? "POST" : "GET"));
-    } else {
+    } else if (call->refusal = refusal_of(call->route, path, method, caller.value_or(Caller{})); !call->refusal) {
       call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
     }
     return call;
   }
 
-  [[nodiscard]] bool has_token(absl::string_view credentials) const {
+  [[nodiscard]] std::optional<Caller> bearer_of(absl::string_view credentials) const {
     const absl::string_view scheme = "Bearer ";
     if (!absl::StartsWithIgnoreCase(credentials, scheme)) {
-      return false;
+      return std::nullopt;
     }
-    return same_secret(std::string(absl::StripAsciiWhitespace(credentials.substr(scheme.size()))), token_);
+    return tokens_->find(std::string(absl::StripAsciiWhitespace(credentials.substr(scheme.size()))));
   }
 
   void count(int change) {
@@ -258,10 +311,11 @@ class HttpServer::Daemon {
     idle_.notify_all();
   }
 
-  std::string token_;
+  const Tokens* tokens_;
   Cluster keys_;
   NodeName self_;
   Routes routes_;
+  ServerTls tls_;
   ReplayGuard replays_;
   Connections connections_{connection_limit()};
   std::mutex mutex_;
@@ -273,10 +327,10 @@ class HttpServer::Daemon {
 
 HttpServer::HttpServer(std::string_view address) : socket_(listen_on(address)) {}
 
-void HttpServer::serve(const Settings& settings, NodeName self, Routes routes) {
+void HttpServer::serve(const Settings& settings, NodeName self, const Tokens& tokens, Routes routes) {
   // The daemon closes its own copy of the socket.
   daemon_ = std::make_unique<Daemon>(checked(::fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0), "cannot start the HTTP server"),
-                                     settings, self, std::move(routes));
+                                     settings, self, tokens, std::move(routes));
 }
 
 HttpServer::~HttpServer() {

@@ -1,4 +1,4 @@
-// Serves routes over HTTP/1.1, with a thread for each connection.
+// Serves routes over HTTP/1.1, inside TLS unless on loopback, with a thread for each connection.
 #pragma once
 
 #include <cstddef>
@@ -29,9 +29,9 @@ class HttpServer {
   /// Lets calls in progress answer, then closes every connection.
   ~HttpServer();
 
-  /// Paths under /v1/ need the bearer token, or a signature for the node `self`. Those under /v1/peer/ need the latter.
-  /// A signed call is taken once.
-  void serve(const Settings& settings, NodeName self, Routes routes);
+  /// Paths under /v1/ need one of the `tokens`, which must outlive the server, or a signature for the node `self`.
+  /// Those under /v1/peer/ need the latter. A signed call is taken once.
+  void serve(const Settings& settings, NodeName self, const Tokens& tokens, Routes routes);
 
  private:
   class Daemon;

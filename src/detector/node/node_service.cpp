@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "detector/http/certificates.hpp"
 #include "detector/http/http_server.hpp"
 #include "detector/node/apply/apply_api.hpp"
 #include "detector/node/apply/join_api.hpp"
@@ -84,9 +85,10 @@ class RunningNode {
     if (settings.detects()) {
       following_ = revisions.start(roster_, std::bind_front(&Reloader::take, &reloader_));
     }
-    log(name, fmt::format("started on {}, with HTTP on {}", spec_->address, spec_->http));
+    log(name, fmt::format("started on {}, with {} on {}", spec_->address, uses_tls(spec_->http) ? "HTTPS" : "HTTP",
+                          spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
-    server_.serve(settings, name, routes(settings));
+    server_.serve(settings, name, reloader_.tokens(), routes(settings));
   }
 
   /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
@@ -194,8 +196,9 @@ class RunningNode {
     HostFiles::add_to(routes, settings);
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };
-    routes["/metrics"].handle = [this](const Request&) {
-      return Response{http_status::kOk, to_prometheus(*latest()), "text/plain; version=0.0.4; charset=utf-8"};
+    routes["/metrics"].handle = [this](const Request& request) {
+      return Response{http_status::kOk, to_prometheus(*latest(), !request.caller.empty()),
+                      "text/plain; version=0.0.4; charset=utf-8"};
     };
     routes["/v1/status"].handle = [this](const Request& request) {
       request.allow_only({});

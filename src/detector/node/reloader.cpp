@@ -14,6 +14,7 @@ Reloader::Reloader(const Settings& settings, Shared revision, NodeName name, Ros
       name_(name),
       roster_(&roster),
       node_(&node),
+      tokens_(settings.accepted_tokens()),
       revision_(std::move(revision)),
       settings_(settings) {}
 
@@ -47,6 +48,7 @@ void Reloader::bring_in_line(Fit fit) {
     Settings next = files.at(revision_);
     std::ignore = name_.in(next.cluster);
     settings_ = std::move(next);
+    tokens_.set(settings_.accepted_tokens());
   };
   // New rules may be urgent, so each step is taken whatever is wrong with the ones before.
   if (!attempt("The node could not restart from its files as they are now",

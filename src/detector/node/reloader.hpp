@@ -23,6 +23,7 @@ class Reloader {
   void take(const Shared& revision);
   /// Throws Error if the node could not run by a revision. Returns the names of the parts that would need a restart.
   [[nodiscard]] std::vector<std::string> try_out(const Shared& revision) const;
+  [[nodiscard]] const Tokens& tokens() const { return tokens_; }
   /// What the last reload left undone.
   [[nodiscard]] std::vector<std::string> problems() const;
 
@@ -34,6 +35,7 @@ class Reloader {
   NodeName name_;
   Roster* roster_;
   NodeService* node_;
+  Tokens tokens_;
 
   /// Each guards the members after it.
   std::mutex reloading_;

@@ -330,7 +330,7 @@ Routes TrafficReplica::routes() {
     if (!active_ || !is_actor_) {
       throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");
     }
-    return Actor{actions_.get(), tracker_.get()};
+    return Actor{{Role::kReplica, id_}, actions_.get(), tracker_.get()};
   });
   return routes;
 }

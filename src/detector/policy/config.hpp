@@ -19,6 +19,7 @@ inline constexpr unsigned kMostAnnouncements = 1000;
 /// With these, the orders fit into one cell of the register.
 inline constexpr unsigned kMostBansByHand = 8192;
 inline constexpr unsigned kMostExemptions = 16'384;
+inline constexpr std::size_t kMostBytesOfAuthors = std::size_t{768} << 10U;
 
 struct ScriptConfig {
   /// An absolute path. Empty: no script.

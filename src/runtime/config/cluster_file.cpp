@@ -11,7 +11,7 @@ namespace tallycast {
 namespace {
 
 /// These belong to the `tallycast` program, or to another host of the library.
-constexpr std::array kProgramSections{"service", "input", "limit", "application"};
+constexpr std::array kProgramSections{"service", "token", "input", "limit", "application"};
 
 // Each field is listed once, for reading and for writing.
 

@@ -5,6 +5,7 @@
 #include "detector/bans/message.hpp"
 #include "detector/bans/old_orders.hpp"
 #include "detector/policy/config.hpp"
+#include "protocol/control/register.hpp"
 #include "unit/act/support.hpp"
 
 namespace tallycast::act {
@@ -218,6 +219,16 @@ TEST(OrderSet, ItPassesOnTheFieldsOfLaterReleasesAndRefusesDamage) {
   // Version 1 lacks each order's last five bytes.
   bytes[0] = 1;
   EXPECT_EQ(OrderSet::decode(bytes.substr(0, bytes.size() - 5)), orders);
+}
+
+TEST(OrderSet, TheLargestFitsIntoACellWithRoomForThousandsOfRuns) {
+  OrderSet orders;
+  for (std::uint64_t number = 1; number <= kMostBansByHand + kMostExemptions; ++number) {
+    const std::string response(number <= kMostBansByHand ? kLongestResponseName : 0, 'r');
+    orders.add(ingest::Prefix(ingest::Address::ipv6(1, number), 128), {.id = {1, number}, .handling = {response}});
+  }
+  const std::size_t requests = OrderSet::kMostRequests * sizeof(OrderSet::Request);
+  EXPECT_LT(orders.encode().size() + kMostBytesOfAuthors + requests + (10'000 * sizeof(OrderId)), kMaxCellBytes);
 }
 
 TEST(Message, ItCarriesRoutesAndOrdersAndIsRefusedWhenCutShort) {

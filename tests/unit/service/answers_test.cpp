@@ -41,7 +41,7 @@ TEST(SureRateTest, AddsUpCausesAndTakesTheWorstReportOfEach) {
 
 TEST(PrometheusTest, CountersKeepAllTheirDigits) {
   const NodeReport report{{.role = Role::kWitness, .id = 2, .metrics = {{"drops", "Drops.", true, ~0ULL}}}};
-  EXPECT_THAT(to_prometheus(report),
+  EXPECT_THAT(to_prometheus(report, true),
               HasSubstr("# TYPE tallycast_drops_total counter\n"
                         "tallycast_drops_total{role=\"witness\",id=\"2\"} 18446744073709551615\n"));
 }

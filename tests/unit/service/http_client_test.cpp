@@ -58,7 +58,16 @@ TEST(HttpClient, ACallThatAProxyAnswersMayHaveArrived) {
   }
 }
 
+TEST(HttpClient, AnAnswerThatIsCutShortOrIsNotHttpIsLost) {
+  EXPECT_TRUE(ask("HTTP/1.1 200 OK\r\ncontent-length:  3\r\n\r\n{}", " ", 1, 0s, "token").ok());
+  for (const char* text :
+       {"HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\n{}", "\r\n\r\n{}", "ICY 200 OK\r\n\r\n{}", ""}) {
+    EXPECT_TRUE(ask(text, "", 0, 0s, "token").is_lost) << text;
+  }
+}
+
 TEST(HttpClient, AnAnswerHasALargestSize) {
+  EXPECT_THAT(ask("HTTP/1.1 200 OK\r\nContent-Length: 9999999999\r\n\r\n", "", 0, 0s).error(), HasSubstr("too long"));
   EXPECT_THAT(ask("HTTP/1.1 200 OK\r\n", "a: b\r\n", 20'000, 0s).error(), HasSubstr("too long"));
   EXPECT_THAT(ask("HTTP/1.1 200 OK\r\n\r\n", std::string(1U << 20U, ' '), 129, 0s).error(), HasSubstr("too long"));
 }

@@ -14,7 +14,7 @@ struct HostFiles {
 
   /// Throws Error if the node does not give them.
   static HostFiles fetch(const Client& client, NodeName node);
-  /// The call behind fetch(). It needs the cluster key, with which the token is encrypted. `settings` must outlive it.
+  /// The call behind fetch(). It needs the cluster key. `settings` must outlive it.
   static void add_to(Routes& routes, const Settings& settings);
 };
 

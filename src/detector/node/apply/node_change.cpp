@@ -48,7 +48,6 @@ NodeChange NodeChange::of(NodeName node, const Settings& started, Cluster runnin
   compare("variables or shards", before.variables, after.variables);
   compare("tuning", before.settings.at("tuning"), after.settings.at("tuning"));
   compare("the cluster key", before.settings.at("keys"), after.settings.at("keys"));
-  compare("the API token", started.token, next.token);
   compare("service", std::tie(started.prefix_file, started.changes_file, started.rules_file),
           std::tie(next.prefix_file, next.changes_file, next.rules_file));
   compare("captures", captures_of(node, started), captures_of(node, next));

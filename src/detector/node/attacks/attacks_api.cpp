@@ -1,5 +1,6 @@
 #include "detector/node/attacks/attacks_api.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
@@ -9,6 +10,7 @@
 
 #include "detector/actor/alert_json.hpp"
 #include "detector/bans/json_input.hpp"
+#include "detector/config/log.hpp"
 #include "detector/http/unparsed_answer.hpp"
 #include "detector/prefixes/text.hpp"
 
@@ -40,8 +42,25 @@ ingest::Prefix parse_prefix(std::string_view text) {
 /// The field that stands in place of a prefix.
 const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
 
-/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request" and "for_ms", and a ban of
-/// a prefix "response".
+/// Takes its fields out of `body`. Only a node, which passes an order on, may say who gave that.
+void read_author(const Request& request, Json& body, act::Author& author) {
+  author.name = request.caller;
+  if (request.caller == kKeyHolder && body.contains("by") && body["by"].is_string()) {
+    author.name = body["by"];
+    body.erase("by");
+  }
+  if (body.contains("reason") && body["reason"].is_string()) {
+    author.reason = body["reason"];
+    body.erase("reason");
+  }
+  if (author.reason.size() > act::kLongestReason || std::ranges::any_of(author.reason, absl::ascii_iscntrl)) {
+    throw HttpError(http_status::kMalformed,
+                    fmt::format("a reason is one line of up to {} bytes", act::kLongestReason));
+  }
+}
+
+/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request", "reason" and "for_ms", and
+/// a ban of a prefix "response".
 act::Command command_in(const Request& request, bool ban) {
   request.allow_only({});
   Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
@@ -53,6 +72,7 @@ act::Command command_in(const Request& request, bool ban) {
   if (command.request.empty() || command.request.size() > kLongestRequest) {
     throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
   }
+  read_author(request, body, command.author);
   const bool bans_prefix = ban && body.contains("prefix");
   if (bans_prefix && body.contains("response") && body["response"].is_string()) {
     command.response = body["response"];
@@ -81,11 +101,14 @@ Json subject_of(const act::Command& command) {
   return command.prefix ? Json{{"prefix", command.prefix->to_string()}} : Json{{all_of(command.ban), true}};
 }
 
-Response carry_out(act::Actions& actions, const act::Command& command) {
+Response carry_out(const Actor& at, const act::Command& command) {
   // In the order of CommandResult::Outcome.
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
-  const auto [outcome, cause, exempt_until, announced] = actions.carry_out(command);
+  const auto [outcome, cause, exempt_until, announced] = at.actions->carry_out(command);
+  log(at.name, fmt::format("{} of {} by {}, reason {:?}: {}", command.ban ? "ban" : "unban",
+                           command.prefix ? command.prefix->to_string() : all_of(command.ban), command.author.name,
+                           command.author.reason, outcome == act::CommandResult::Outcome::kDone ? "done" : cause));
   Json answer = subject_of(command);
   answer["banned"] = command.ban;
   if (!command.ban) {
@@ -271,7 +294,7 @@ void AttacksApi::add_to(Routes& routes) const {
         Method::kPost, [this, verb](const Request& request) {
           const act::Command command = command_in(request, verb == "ban");
           Json body = subject_of(command);
-          body["request"] = command.request;
+          body.update({{"request", command.request}, {"by", command.author.name}, {"reason", command.author.reason}});
           if (command.lasts) {
             body["for_ms"] = *command.lasts / milliseconds(1);
           }
@@ -289,9 +312,9 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
     routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
   };
   add("ban", Method::kPost,
-      [](const Actor& at, const Request& request) { return carry_out(*at.actions, command_in(request, true)); });
+      [](const Actor& at, const Request& request) { return carry_out(at, command_in(request, true)); });
   add("unban", Method::kPost,
-      [](const Actor& at, const Request& request) { return carry_out(*at.actions, command_in(request, false)); });
+      [](const Actor& at, const Request& request) { return carry_out(at, command_in(request, false)); });
   add("board", Method::kPost, exchange);
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
   add("findings", Method::kPost,

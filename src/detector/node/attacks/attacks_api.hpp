@@ -42,6 +42,7 @@ class AttacksApi {
 
 /// An actor's side of those calls.
 struct Actor {
+  NodeName name;
   act::Actions* actions = nullptr;
   const AttackTracker* tracker = nullptr;
 };

@@ -209,11 +209,13 @@ const asks = (label, question, work) => button(label, () => confirm(question, la
 const unbanButton = ({ prefix }) =>
   asks("Unban", `Lift the ban of ${prefix}? No alert then bans it for ten minutes.`, () => order("unban", prefix));
 
+const authorOf = ({ by = "an operator", reason }) => (reason ? `${by}: ${reason}` : by);
+
 function banRow(ban) {
   const whole = ban.diverted ? `divert by ${ban.response}` : ban.blackholed && (ban.response ?? "blackhole");
   const routes = [...(whole ? [whole] : []), ...ban.filters.map((kind) => `discard ${describeKind(kind)}`)];
   const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
-  const cells = [unbanButton(ban), ban.prefix, ban.by_hand ? "an operator" : "an alert", routes.join(", ") || "none"];
+  const cells = [unbanButton(ban), ban.prefix, ban.by_hand ? authorOf(ban) : "an alert", routes.join(", ") || "none"];
   return keyed(ban.prefix, row("", ...cells, ...times));
 }
 
@@ -225,9 +227,9 @@ function suspendedRow(ban) {
   return keyed(`suspended ${ban.prefix}`, row("warn", ...cells, utc(ban.started) ?? "unknown", "when unbanned"));
 }
 
-function exemptionRow({ prefix, started, ends, over_limit: isOver }) {
+function exemptionRow({ prefix, started, ends, over_limit: isOver, ...rest }) {
   const end = asks("End", `Let alerts ban ${prefix} again?`, () => order("unban", prefix, { for_ms: 0 }));
-  const cells = [end, prefix, "an operator", isOver ? "exempt, and over its limit" : "exempt", utc(started), utc(ends)];
+  const cells = [end, prefix, authorOf(rest), isOver ? "exempt, and over its limit" : "exempt", utc(started), utc(ends)];
   return keyed(`exempt ${prefix}`, row(isOver ? "bad" : "", ...cells));
 }
 

@@ -82,9 +82,10 @@ class Findings {
       note(node,
            "What answers at its address has another cluster key, or is another node. Give every host the same files.");
     } else if (state == "refusing") {
-      note(node,
-           fmt::format("The call was refused ({}).{}", answer.error(),
-                       answer.status == http_status::kUnauthorized ? " Give every host the same API token." : ""));
+      note(node, fmt::format("The call was refused ({}).{}", answer.error(),
+                             answer.status == http_status::kUnauthorized
+                                 ? " Check your API token, and run `tallycast apply` if it is new."
+                                 : ""));
     } else if (status.contains("problems") && !status["problems"].empty()) {
       for (const Json& problem : status["problems"]) {
         note(node, problem.get<std::string>());

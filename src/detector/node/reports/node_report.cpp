@@ -80,14 +80,22 @@ void add_detection(Exposition& out, const NodeReport& report) {
               std::chrono::duration<double>(lapse.age).count(),
               label("cause", lapse.cause) + label("state", state_of(lapse)));
   }
+}
+
+void add_floods(Exposition& out, const NodeReport& report, bool names_floods) {
+  constexpr std::string_view kAlertHelp = "1 while this alert is active, and 0 for five minutes after.";
+  if (!names_floods && !report.floods.empty()) {
+    out.gauge("alert", kAlertHelp, std::ranges::any_of(report.floods, &FloodSeries::active) ? 1 : 0,
+              label("prefix", "unnamed") + label("rule", "unnamed"));
+    return;
+  }
   const auto for_floods = [&](std::string_view name, std::string_view help, auto value_of) {
     for (const FloodSeries& flood : report.floods) {
       out.gauge(name, help, value_of(flood),
                 label("prefix", flood.prefix ? flood.prefix->to_string() : "sum") + label("rule", flood.rule));
     }
   };
-  for_floods("alert", "1 while this alert is active, and 0 for five minutes after.",
-             [](const FloodSeries& flood) { return flood.active ? 1 : 0; });
+  for_floods("alert", kAlertHelp, [](const FloodSeries& flood) { return flood.active ? 1 : 0; });
   for_floods("alert_peak_bytes_per_second", "The alert's highest rate.",
              [](const FloodSeries& flood) { return flood.peak.bits_per_s / 8; });
   for_floods("alert_peak_packets_per_second", "The alert's highest rate.",
@@ -186,7 +194,7 @@ Json to_json(const NodeReport& report) {
   return json;
 }
 
-std::string to_prometheus(const NodeReport& report) {
+std::string to_prometheus(const NodeReport& report, bool names_floods) {
   const NodeStatus& status = report.status;
   Exposition out(report);
   out.gauge("ready", "1 once the node has caught up.", status.ready ? 1 : 0);
@@ -197,6 +205,7 @@ std::string to_prometheus(const NodeReport& report) {
   if (report.freshness) {
     add_freshness(out, *report.freshness);
     add_detection(out, report);
+    add_floods(out, report, names_floods);
   }
   for (const Metric& metric : status.metrics) {
     if (metric.is_counter) {

@@ -69,7 +69,7 @@ Json detection_json(const NodeReport& report);
 /// The answer of /v1/status.
 Json to_json(const NodeReport& report);
 
-/// The answer of /metrics, in version 0.0.4 of the text format.
-std::string to_prometheus(const NodeReport& report);
+/// The answer of /metrics, in version 0.0.4 of the text format. Unless it `names_floods`, one series stands for all.
+std::string to_prometheus(const NodeReport& report, bool names_floods);
 
 }  // namespace tallycast::service

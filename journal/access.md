@@ -1,0 +1,17 @@
+# TLS, tokens and authors
+
+There was no TLS. One token, in clear on every host, could also ban, and nothing said who gave an order.
+
+| question | chosen | set aside, on paper |
+| --- | --- | --- |
+| Where do certificates come from? | The authority's key is derived from the cluster key, and each node signs its own at its start. | Files from `init`. A new host or a new address would need one more step, and they would expire. They would guard nothing more, since any host can already forge any datagram. |
+| What may the authority sign? | IP addresses, and no host name | Anything. An operator's browser would then believe any of 400 hosts about any site. |
+| How long are they valid? | For ever | A year. No other call between nodes depends on a wall clock. |
+| Do nodes still sign their calls? | Yes | Client certificates. Loopback has no TLS, and the signature also names the node that is meant. |
+| Where are tokens kept? | As hashes in the cluster file, which `apply` carries to every node | In the rules, which switches and witnesses do not read |
+| What does `/metrics` show with no token? | One series for all floods, with no prefix | No series. A Prometheus that nobody had given a token would stop paging, in silence. |
+| Where is an order's author? | In the room that orders had for later fields, within 768 KiB for all | With the last 10,000 requests, which a standing ban can outlive |
+
+Each call used to open a connection, and an actor asks every ingress ten times a second. So a TLS connection is kept for 3 s after an answer. The price is that a call to a host which has just been cut off has an unknown outcome, where a failed connection was a refusal.
+
+The token no longer needs a cipher of its own on its way to a host that joins.
