@@ -15,3 +15,10 @@ There was no TLS. One token, in clear on every host, could also ban, and nothing
 Each call used to open a connection, and an actor asks every ingress ten times a second. So a TLS connection is kept for 3 s after an answer. The price is that a call to a host which has just been cut off has an unknown outcome, where a failed connection was a refusal.
 
 The token no longer needs a cipher of its own on its way to a host that joins.
+
+A first trial of an upgraded cluster found that `apply` sent the operator's token to learn which replicas run. So it could not apply the very token that it had just been given. It now signs every call.
+
+## One library
+
+libmicrohttpd stays, [for its limits](http-server.md). Of cpp-httplib, the client had already replaced the socket, the deadlines and the limits on size, through a subclass of an internal class. What was left was writing a request and parsing a head, which now takes 60 lines.
+Debian's libmicrohttpd does TLS with GnuTLS, and the client uses OpenSSL, which the program has anyway. A connection that stalls before, within or after its handshake costs its thread no processor time.

@@ -29,7 +29,7 @@ a `std::future`, which a loop can only poll, and one large read would delay ever
 
 libmicrohttpd with a thread for each connection. A handler is a plain blocking function, and a slow one delays nobody
 else. The price is a cap of 1,024 connections. Waiting publishes may take half of them; past that a publish gets 503
-before it touches the replica, so it is safe to retry. httplib stays as the client, which has neither limit.
+before it touches the replica, so it is safe to retry. httplib stayed as the client until [TLS came](access.md#one-library).
 
 Two details:
 
