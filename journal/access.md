@@ -22,3 +22,15 @@ A first trial of an upgraded cluster found that `apply` sent the operator's toke
 
 libmicrohttpd stays, [for its limits](http-server.md). Of cpp-httplib, the client had already replaced the socket, the deadlines and the limits on size, through a subclass of an internal class. What was left was writing a request and parsing a head, which now takes 60 lines.
 Debian's libmicrohttpd does TLS with GnuTLS, and the client uses OpenSSL, which the program has anyway. A connection that stalls before, within or after its handshake costs its thread no processor time.
+
+## What it costs
+
+`tests/cluster/measure_tls.py` ran each kind three times, in turns, on one host. These are the lowest and highest medians of 300 calls, from Python.
+
+| | plain | TLS |
+| --- | --- | --- |
+| A read on an open connection | 0.14 to 0.16 ms | 0.11 to 0.18 ms |
+| A read on a new connection | 0.35 to 0.42 ms | 3.2 to 3.3 ms |
+| A replica asks all six nodes | 1.9 to 2.6 ms | 1.9 to 2.2 ms |
+
+So an actor's first look at an attack pays about 3 ms for each ingress that it asks, shared between the two hosts, and one more round trip. That was not measured with 400 hosts.
