@@ -6,6 +6,7 @@ import copy
 import json
 import math
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -28,6 +29,8 @@ SETUPS = {
     "nats": ("nats", "--servers 4"),
     "jetstream": ("nats", "--servers 3 --threads 4 --streams 3"),
     "jetstream-batched": ("nats", "--servers 3 --threads 4 --streams 12 --store-every 25"),
+    "valkey-fsync": ("valkey", "--servers 6 --ways 2 --fsync"),
+    "jetstream-fsync": ("nats", "--servers 3 --threads 4 --streams 12 --store-every 25 --fsync"),
 }
 # Past this many entries a second, a summer needs two processes, and independent servers one more.
 MOST_FOR_ONE_PART = 80e6
@@ -174,14 +177,18 @@ def ladder(text: str) -> list[int]:
     return rungs
 
 
+def version_of(program: str) -> str:
+    return subprocess.check_output([program, "--version"], text=True).strip()
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add = parser.add_argument
     add("--build", type=Path, default=ROOT / "build/release", help="the folder with the programs")
     add("--page", type=Path, default=ROOT / "build/peers.md", help="its tables are rewritten, and files go beside it")
     add("--valkey", default="valkey-server", help="the server; redis-server works too")
-    add("--nats", default="nats-server", help="the server")
-    add("--dir", type=Path, default=tempfile.gettempdir(), help="where witnesses and JetStream keep their files")
+    add("--nats", default="nats-server", help="the server; jetstream-fsync needs 2.10 or later")
+    add("--dir", type=Path, default=tempfile.gettempdir(), help="where witnesses and servers keep their files")
     add("--scenario", type=Path, default=ROOT / "scenarios/kestrel.toml", help="its faults and limits are left out")
     add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="those to measure")
     add("--conditions", nargs="+", choices=CONDITIONS, default=CONDITIONS, help="the last seeks the greatest load")
@@ -196,6 +203,8 @@ def parse_options() -> argparse.Namespace:
     for program in (options.valkey, options.nats, options.build / "tallycast", options.build / "tallycast-peers"):
         if not shutil.which(program):
             parser.error(f"cannot find the program {program}")
+    if "jetstream-fsync" in options.systems and re.search(r"v(1|2\.\d)\.", version_of(options.nats)):
+        parser.error("jetstream-fsync needs NATS 2.10 or later: name one with --nats, or leave it out with --systems")
     return options
 
 
@@ -206,7 +215,7 @@ def main() -> None:
     setting["search_seconds"] = options.search_seconds
     setting["replicas"] = scenario["cluster"]["replicas"]
     for broker in BROKERS:
-        setting[broker] = subprocess.check_output([getattr(options, broker), "--version"], text=True).strip()
+        setting[broker] = version_of(getattr(options, broker))
     resumes = options.resume and present.results_file(options.page).exists()
     results = present.load(options.page) if resumes else setting | {"runs": []}
     if any(results.get(name) != value for name, value in setting.items()):

@@ -10,6 +10,7 @@
 #include <array>
 #include <charconv>
 #include <cstring>
+#include <utility>
 
 namespace tallycast::peers {
 namespace {
@@ -23,13 +24,17 @@ constexpr int kSocketBytes = 4 << 20;
 constexpr std::size_t kMostOutgoing = std::size_t{8} << 20U;
 constexpr Duration kRetry = 50ms;
 
+std::string valkey_prefix(std::string_view subject) {
+  return subject.empty() ? "$" : fmt::format("*3\r\n$7\r\nmessage\r\n${}\r\n{}\r\n$", subject.size(), subject);
+}
+
 }  // namespace
 
 Link::Link(Broker broker, std::vector<std::uint16_t> ports, std::string subject, std::size_t read_bytes)
     : nats_(broker == Broker::kNats),
       ports_(std::move(ports)),
       subject_(std::move(subject)),
-      prefix_(nats_ ? "MSG " : fmt::format("*3\r\n$7\r\nmessage\r\n${}\r\n{}\r\n$", subject_.size(), subject_)),
+      prefix_(nats_ ? "MSG " : valkey_prefix(subject_)),
       incoming_(read_bytes, '\0') {}
 
 bool Link::connected() {
@@ -65,12 +70,15 @@ void Link::connect(std::uint16_t port) {
 void Link::drop() {
   socket_.reset();
   ++losses_;
+  gets_replies_ = false;
   outgoing_.clear();
   unread_ = 0;
 }
 
+bool Link::has_room() { return connected() && outgoing_.size() <= kMostOutgoing; }
+
 bool Link::queue(std::string_view subject, Bytes payload, std::string_view reply) {
-  if (!connected() || outgoing_.size() > kMostOutgoing) {
+  if (!has_room()) {
     return false;
   }
   const auto to = std::back_inserter(outgoing_);
@@ -80,6 +88,21 @@ bool Link::queue(std::string_view subject, Bytes payload, std::string_view reply
     fmt::format_to(to, "*3\r\n$7\r\nPUBLISH\r\n${}\r\n{}\r\n${}\r\n", subject.size(), subject, payload.size());
   }
   outgoing_.append(text_of(payload)).append(kLineEnd);
+  return true;
+}
+
+bool Link::append(std::string_view stream, Bytes payload) {
+  if (!has_room()) {
+    return false;
+  }
+  // Replies to PUBLISH then come too, in the same write, and are passed over.
+  outgoing_ += std::exchange(gets_replies_, true) ? "" : "CLIENT REPLY ON\r\n";
+  const std::array<std::string_view, 8> words{"XADD", stream, "MAXLEN", "~", "1000", "*", "tick", text_of(payload)};
+  fmt::format_to(std::back_inserter(outgoing_), "*{}\r\n", words.size());
+  for (const std::string_view word : words) {
+    fmt::format_to(std::back_inserter(outgoing_), "${}\r\n", word.size());
+    outgoing_.append(word).append(kLineEnd);
+  }
   return true;
 }
 

@@ -32,6 +32,8 @@ class Link {
 
   /// False if the message was dropped, for lack of a server or of room. `reply` is for NATS.
   bool queue(std::string_view subject, Bytes payload, std::string_view reply = {});
+  /// The same for a Valkey stream, which keeps only its latest entries in memory. The entry's id comes as a message.
+  bool append(std::string_view stream, Bytes payload);
   /// Sends as much as the socket takes.
   void flush();
   [[nodiscard]] bool blocked() const { return !outgoing_.empty(); }
@@ -44,6 +46,7 @@ class Link {
  private:
   void connect(std::uint16_t port);
   void drop();
+  bool has_room();
   /// Takes one message or line off the front of `rest`. False if none is whole.
   bool parse(std::string_view& rest, const std::function<void(Bytes)>& take);
 
@@ -55,6 +58,7 @@ class Link {
   std::string prefix_;
   std::optional<Descriptor> socket_;
   std::uint64_t losses_ = 0;
+  bool gets_replies_ = false;
   Time retry_;
   std::string outgoing_;
   std::string incoming_;

@@ -31,6 +31,9 @@ void check_setup(const Setup& setup) {
   if (setup.clustered() && (setup.broker != Broker::kNats || setup.servers < kStreamCopies || setup.ways > 1)) {
     throw Error(fmt::format("--streams needs nats, at least {} servers, and one way", kStreamCopies));
   }
+  if (setup.fsync && setup.broker == Broker::kNats && !setup.clustered()) {
+    throw Error("with nats, --fsync needs --streams");
+  }
 }
 
 int run_node(const std::string& board_path) {
@@ -76,6 +79,7 @@ int run_command(int argc, char** argv) {
   app.add_option("--store-every", setup.store_every, "The ticks in one stored message")
       ->check(CLI::Range(1, 100))
       ->needs(streams);
+  app.add_flag("--fsync", setup.fsync, "The servers sync what they store. It needs NATS 2.10, and makes Valkey store");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -21,9 +21,12 @@ NAMES = {
     "nats": "NATS",
     "jetstream": "JetStream",
     "jetstream-batched": "JetStream, 25 ticks a message",
+    "valkey-fsync": "Valkey, each tick twice, with fsync",
+    "jetstream-fsync": "JetStream, 25 ticks a message, with fsync",
 }
 SYSTEMS = tuple(NAMES)
-STYLES = dict(zip(SYSTEMS, zip(["#0b62a4", "#d1640f", "#e8a060", "#3d8f47", "#7a4fa3", "#b69ad1"], "osD^vP")))
+COLORS = ("#0b62a4", "#d1640f", "#e8a060", "#3d8f47", "#7a4fa3", "#b69ad1", "#8c3b00", "#43206b")
+STYLES = dict(zip(SYSTEMS, zip(COLORS, "osD^vPX*"), strict=True))
 TITLES = {"steady": "steady", "death": "a server dies", "spray": "a spray"}
 CONDITIONS = (*TITLES, "greatest")
 # A load is held if nothing is wrong, the flag p99 is under the first, and this share of the entries is carried in time.

@@ -65,30 +65,37 @@ class Listener {
   std::jthread thread_;
 };
 
-/// Has JetStream store a replica's ticks. What a server does not acknowledge is not sent again.
+/// Has the servers store a replica's ticks. One is saved once every way has acknowledged it, and is never sent again.
 class Store {
  public:
-  explicit Store(Board& board)
-      : board_(board),
-        inbox_(fmt::format("a.{}", board.index)),
-        link_(Broker::kNats, board.ports_from(board.leader, true), inbox_) {}
+  explicit Store(Board& board) : board_(board), setup_(board.setup) {
+    if (setup_.clustered()) {
+      inbox_ = fmt::format("a.{}", board.index);
+      ways_.emplace_back(setup_.broker, board.ports_from(board.leader, true), inbox_);
+    }
+    for (unsigned way = 0; !setup_.clustered() && way < setup_.ways; ++way) {
+      ways_.emplace_back(setup_.broker, board.ports_from(board.index + way, setup_.ways == 1), "");
+    }
+  }
 
-  [[nodiscard]] Link& link() { return link_; }
+  void list_links(std::vector<Link*>& links) {
+    std::ranges::transform(ways_, std::back_inserter(links), [](Way& way) { return &way.link; });
+  }
 
-  /// The stream takes the ticks' own subjects, unless it takes batches.
+  /// JetStream takes the ticks' own subjects, unless it takes batches.
   void publish(std::string_view subject, Bytes message, Duration due, std::size_t entries) {
     open_ = {open_.entries > 0 ? open_.due : due, open_.entries + entries};
-    if (board_.setup.store_every == 1) {
+    if (setup_.store_every == 1) {
       store(subject, message);
       return;
     }
-    link_.queue(subject, message);
+    ways_.front().link.queue(subject, message);
     Writer{batch_}(message);
   }
 
   void store_batch() {
     if (!batch_.empty()) {
-      store(fmt::format("b.{}", board_.index % board_.setup.streams), batch_);
+      store(fmt::format("b.{}", board_.index % setup_.streams), batch_);
       batch_.clear();
     }
   }
@@ -96,15 +103,9 @@ class Store {
   /// Once a tick, so that an acknowledgment costs no wake-up. They come in order, which spares the servers a subject
   /// for each.
   void read_acks() {
-    const auto take = [this](Bytes ack) {
-      if (!waiting_.empty() && text_of(ack).find("error") == std::string_view::npos) {
-        --board_.unsaved;
-        board_.times.push(board_.now() - waiting_.front().due);
-        board_.timely_entries += board_.in_time() ? waiting_.front().entries : 0;
+    for (Way& way : ways_) {
+      while (!way.waiting.empty() && way.link.read([&](Bytes ack) { on_ack(way, ack); })) {
       }
-      waiting_.erase(waiting_.begin(), waiting_.begin() + (waiting_.empty() ? 0 : 1));
-    };
-    while (!waiting_.empty() && link_.read(take)) {
     }
   }
 
@@ -112,34 +113,59 @@ class Store {
   struct Stored {
     Duration due{};
     std::size_t entries = 0;
+    std::size_t acks = 0;
+  };
+  struct Way {
+    Way(Broker broker, std::vector<std::uint16_t> ports, std::string inbox)
+        : link(broker, std::move(ports), std::move(inbox)) {}
+
+    Link link;
+    std::uint64_t losses = 0;
+    /// Positions in `stored_`.
+    std::deque<std::size_t> waiting;
   };
 
   void store(std::string_view subject, Bytes message) {
-    if (std::exchange(losses_, link_.losses()) != link_.losses()) {
-      waiting_.clear();
+    for (Way& way : ways_) {
+      if (std::exchange(way.losses, way.link.losses()) != way.link.losses()) {
+        way.waiting.clear();
+      }
+      if (way.link.queue(subject, message, inbox_) && (setup_.clustered() || way.link.append("ticks", message))) {
+        way.waiting.push_back(stored_.size());
+      }
     }
     ++board_.unsaved;
-    if (link_.queue(subject, message, inbox_)) {
-      waiting_.push_back(open_);
+    stored_.push_back(std::exchange(open_, {}));
+  }
+
+  void on_ack(Way& way, Bytes ack) {
+    if (way.waiting.empty()) {
+      return;
     }
-    open_ = {};
+    Stored& stored = stored_[way.waiting.front()];
+    way.waiting.pop_front();
+    if (text_of(ack).find("error") == std::string_view::npos && ++stored.acks == ways_.size()) {
+      --board_.unsaved;
+      board_.times.push(board_.now() - stored.due);
+      board_.timely_entries += board_.in_time() ? stored.entries : 0;
+    }
   }
 
   Board& board_;
+  Setup setup_;
   std::string inbox_;
-  Link link_;
-  std::uint64_t losses_ = 0;
+  std::deque<Way> ways_;
   Buffer batch_;
   Stored open_;
-  std::deque<Stored> waiting_;
+  std::deque<Stored> stored_;
 };
 
 class Publisher {
  public:
   Publisher(const bench::Scenario& scenario, Board& board)
       : scenario_(scenario), board_(board), setup_(board.setup), tape_(board.tape_path.str(), scenario.ticks()) {
-    if (setup_.clustered()) {
-      all_.push_back(&store_.emplace(board).link());
+    if (setup_.saves()) {
+      store_.emplace(board).list_links(all_);
     }
     for (unsigned way = 0; !store_ && way < setup_.ways; ++way) {
       all_.push_back(&links_.emplace_back(setup_.broker, board.ports_from(board.index + way, setup_.ways == 1)));

@@ -225,7 +225,7 @@ class Run {
     if (lost() == 0) {
       report_.set("converge_ms", bench::to_ms(last_change - length_));
     }
-    if (setup_.clustered()) {
+    if (setup_.saves()) {
       report_.set("saved_entries_per_s", static_cast<double>(sum(replicas_, &Board::timely_entries)) / seconds);
       report_.count("unsaved_messages", sum(replicas_, &Board::unsaved));
       report_.hold_to({{"unsaved_messages", true, 0}});

@@ -95,14 +95,16 @@ std::string Servers::valkey_config(std::size_t index) const {
 port {}
 dir {:?}
 save ""
-appendonly no
+appendonly {}
+appendfsync always
+auto-aof-rewrite-percentage 0
 tcp-backlog 4096
 io-threads {}
 latency-tracking no
 slowlog-log-slower-than -1
 client-output-buffer-limit pubsub 256mb 0 0
 )",
-                     port(index), folder_.string(), setup_.threads);
+                     port(index), folder_.string(), setup_.fsync ? "yes" : "no", setup_.threads);
 }
 
 // A server's name is its index, by which a stream names its leader.
@@ -130,9 +132,10 @@ routes: [
 }}
 jetstream {{
 store_dir: {:?}
-}}
+{}}}
 )",
-                              servers_[index].route_port, routes, file(index, "store").string());
+                              servers_[index].route_port, routes, file(index, "store").string(),
+                              setup_.fsync ? "sync_interval: always\n" : "");
 }
 
 std::filesystem::path Servers::file(std::size_t index, std::string_view extension) const {

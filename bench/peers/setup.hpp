@@ -35,10 +35,14 @@ struct Setup {
   unsigned streams = 0;
   /// This many ticks are stored as one message. The summers get each tick at once all the same.
   unsigned store_every = 1;
+  /// The servers sync what they store before they answer. Valkey then also appends each tick to a stream, at every
+  /// server that gets it.
+  bool fsync = false;
   /// The servers run in real time, as the fast lane of Tallycast's switches does. Otherwise they have a nice value.
   bool real_time = true;
 
   [[nodiscard]] bool clustered() const { return streams > 0; }
+  [[nodiscard]] bool saves() const { return clustered() || fsync; }
   /// The first of a part's keys, out of `keys`.
   [[nodiscard]] Key first_key(unsigned part, std::uint32_t keys) const {
     return Key{static_cast<std::uint32_t>(std::uint64_t{keys} * part / parts)};

@@ -14,6 +14,9 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TALLYCAST", ROOT / "build/release/tallycast")).parent
 SERVERS = {"valkey": "redis-server", "nats": "nats-server"}
+# Valkey stands still while it syncs, so a disk that other tests keep busy would make it miss the flood.
+IN_MEMORY = ("--dir", "/dev/shm")
+SYNCED = ("--fsync", *IN_MEMORY)
 SCENARIO = """
 name = "small"
 seed = 3
@@ -86,6 +89,18 @@ def test_jetstream_acknowledges_every_entry(tmp_path, store_every):
     assert 0 < report["saved_entries_per_s"] <= 41_000 and report["ack_p99_ms"] > 0
 
 
+def test_valkey_acknowledges_every_tick_that_it_syncs(tmp_path):
+    report = report_of(run("valkey", write_scenario(tmp_path), "--servers", "2", "--ways", "2", *SYNCED))
+    assert (report["wrong_totals"], report["unsaved_messages"], report["missed_floods"]) == (0, 0, 0)
+    assert 0 < report["saved_entries_per_s"] <= 41_000 and report["ack_p99_ms"] > 0
+
+
+def test_a_tick_that_only_one_of_its_two_servers_has_synced_is_unsaved(tmp_path):
+    scenario = write_scenario(tmp_path, more=fault("kill"))
+    report = report_of(run("valkey", scenario, "--servers", "2", "--ways", "2", *SYNCED), status=1)
+    assert report["wrong_totals"] == 0 and report["unsaved_messages"] > 0
+
+
 @pytest.mark.parametrize("do", ["kill", "pause"])
 def test_ticks_that_are_sent_twice_outlive_a_server(tmp_path, do):
     report = report_of(run("valkey", write_scenario(tmp_path, more=fault(do)), "--servers", "3", "--ways", "2"))
@@ -107,6 +122,7 @@ def test_a_missing_server_is_named(tmp_path):
     [
         ("nats", fault("kill", "replica"), (), "faults other than a kill or a pause of a switch"),
         ("nats", "", ("--ways", "2"), "no more than --servers"),
+        ("nats", "", ("--fsync",), "--fsync needs --streams"),
         ("valkey", "", ("--servers", "3", "--streams", "1"), "--streams needs nats"),
     ],
 )
@@ -120,8 +136,19 @@ def test_the_comparison_rewrites_only_its_part_of_the_page(tmp_path):
     page = tmp_path / "page.md"
     page.write_text("Before.\n<!-- compare.py writes from here -->\nStale.\n<!-- to here -->\nAfter.\n")
     options = ["--build", BUILD, "--page", page, "--valkey", "redis-server", "--scenario", write_scenario(tmp_path)]
-    options += ["--prefixes", "50", "--seconds", "1", "--search-seconds", "1", "--repeats", "1"]
-    for more in (["--systems", "tallycast", "valkey-twice"], ["--resume", "--conditions", "steady"]):
+    options += ["--prefixes", "50", "--seconds", "1", "--search-seconds", "1", "--repeats", "1", *IN_MEMORY]
+    # Debian 12's NATS cannot sync.
+    rest = [
+        "--systems",
+        "tallycast",
+        "valkey",
+        "valkey-twice",
+        "valkey-fsync",
+        "nats",
+        "jetstream",
+        "jetstream-batched",
+    ]
+    for more in (["--systems", "tallycast", "valkey-twice"], ["--resume", "--conditions", "steady", *rest]):
         subprocess.run(
             [sys.executable, "-B", ROOT / "bench/peers/compare.py", *options, *more], check=True, timeout=600
         )
@@ -131,7 +158,7 @@ def test_the_comparison_rewrites_only_its_part_of_the_page(tmp_path):
     assert all(f"| {title} |" in text for title in ("steady", "a server dies", "a spray", "the greatest load held"))
     runs = [json.loads(line) for line in (tmp_path / "page/results.jsonl").read_text().splitlines()[1:]]
     steady = [run["system"] for run in runs if run["condition"] == "steady"]
-    assert len(steady) == len(set(steady)) == 6
+    assert len(steady) == len(set(steady)) == 7
     assert all(run["wrong_totals"] == 0 and run["total_cores"] > 0 and run["carried"] > 0 for run in runs)
     assert "--rates-only 4 --no-reads" in runs[0]["options"]
     labels = set(ElementTree.parse(tmp_path / "page/load.svg").getroot().itertext())
