@@ -377,6 +377,16 @@ TEST_P(WindowRules, NothingThatComesBehindAHoleIsThrownAway) {
   }
 }
 
+TEST_P(WindowRules, ABusyPublisherAmongManyIsNotHeldToAnEqualPartOfTheRoom) {
+  Plan plan = plan_for(400, steady(30'000, 1));
+  plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{48} << 20U;
+  plan.longest_sync = 30ms;
+  Script sim(std::move(plan));
+  sim.run_for(600ms);
+  require(rise(sim, &Metrics::ticks_held, 300ms) == 0, "it holds counts back while the others leave the room unused");
+  sim.finish();
+}
+
 TEST_P(WindowRules, OneThatFallsBehindHoldsNobodyUpAndCatchesUpWhileTheLoadLasts) {
   for (const NodeId slow : {kW0, kW2}) {
     SumsScript sim(with_sums(plan_for(8, steady(900)), 2));

@@ -10,6 +10,8 @@ mutant(credit_ignored PublishersThatReturnTogetherFitTheSockets P10 exact/replic
 mutant(earnings_kept ATimeoutShutsAndShrinksTheWindow P10 exact/replica/credit.cpp "std::max(1 - (ticks / memory), 0.0)" "1")
 mutant(windows_unbounded NothingThatComesBehindAHoleIsThrownAway P10 exact/replica/send_window.cpp
        "bytes > share" "bytes > SIZE_MAX")
+mutant(equal_parts ABusyPublisherAmongManyIsNotHeldToAnEqualPartOfTheRoom P10 exact/replica/send_window.cpp
+       "kByteOfFastestStream * room" "kByteOfFastestStream")
 
 # Queues that drop.
 mutant(lag_ignored AQueueShrinksTheWindowsUntilItStopsDropping P10 exact/replica/publisher.cpp "digest.is_crowded" "false")

@@ -81,12 +81,15 @@ std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usua
     limit_ = std::min(limit_ + (growth * stretch / std::max(in_ticks(kSampleTime, *context_), 1.0)), kNoLimit);
   }
   frames_ = std::min(idle_ + (kHeadroom * earned_ / memory), limit_);
+  saved_in_tick_ = earned_ / memory;
   left_ = std::clamp(left_, -std::max(frames_, 1.0) * kMostStretch, 0.0) + (frames_ * stretch);
   const double free = floor_ + earned_ - static_cast<double>(unsaved);
   earned_ *= std::max(1 - (ticks / memory), 0.0);
   context_->metrics.window_frames = static_cast<std::uint64_t>(std::ceil(frames_));
   return static_cast<std::size_t>(std::ceil(std::max(std::min(left_, free), 0.0)));
 }
+
+double Credit::saved_in(Duration span) const { return saved_in_tick_ * in_ticks(span, *context_); }
 
 /// Calls may exceed the tick's frames, and their resends must not then wait for it.
 void Credit::spend() {

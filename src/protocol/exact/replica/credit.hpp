@@ -26,6 +26,8 @@ class Credit {
   /// `usual_saving` in good times.
   std::size_t begin_tick(Duration span, std::size_t unsaved, Duration usual_saving);
   void on_saved() { ++earned_; }
+  /// How many updates have lately been saved in such a time.
+  [[nodiscard]] double saved_in(Duration span) const;
   /// A resend does not wait for a tick, and so may borrow from the next.
   [[nodiscard]] bool may_resend() const { return left_ > -std::max(frames_, 1.0); }
   void spend();
@@ -69,6 +71,7 @@ class Credit {
   double idle_;
   /// The updates that were saved, each counting less as it ages.
   double earned_ = 0;
+  double saved_in_tick_ = 0;
   /// The frames for each tick, which may be less than one, and what is left of this tick's, or owed.
   double frames_;
   double left_ = 0;

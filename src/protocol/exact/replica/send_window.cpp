@@ -10,6 +10,8 @@ namespace {
 
 /// Sent or not.
 constexpr std::size_t kMostUnsavedBytes = std::size_t{2} << 20U;
+/// No shard's witnesses take more than a gigabyte a second.
+constexpr Duration kByteOfFastestStream = std::chrono::nanoseconds(1);
 constexpr std::size_t kMostSpareFrames = 64;
 /// So few updates are no load, however long they wait.
 constexpr std::size_t kFewUpdates = 16;
@@ -250,13 +252,16 @@ Time SendWindow::watch_saving(Time now) {
 }
 
 std::size_t SendWindow::sendable() const {
-  // Whatever is lost, the witnesses can keep all that comes behind it.
+  // Whatever is lost, the witnesses should be able to keep all that comes behind it. Demand differs twentyfold, so a
+  // busy publisher may pass its equal part of their room, up to the part that it would have of the fastest stream.
   const Cluster& cluster = context_->cluster;
-  const std::size_t share = early_room(cluster.tuning.witness_retain_bytes) / cluster.replicas.size();
+  const std::size_t room = early_room(cluster.tuning.witness_retain_bytes);
+  const std::size_t share = room / cluster.replicas.size();
+  const double earned = credit_.saved_in(kByteOfFastestStream * room);
   std::size_t end = sent_;
   for (std::size_t bytes = sent_bytes_; end < updates_.size(); ++end) {
     bytes += updates_[end].frame.size() + kEarlyOverhead;
-    if (end > 0 && bytes > share) {
+    if (static_cast<double>(end) > earned && bytes > share) {
       break;
     }
   }
