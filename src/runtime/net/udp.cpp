@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/base/early_room.hpp"
 #include "protocol/exact/shards/shard_map.hpp"
 #include "runtime/config/host_port.hpp"
 #include "runtime/net/interposer.hpp"
@@ -60,10 +61,10 @@ void expedite(const Descriptor& socket) {
   set_option(socket, SOL_SOCKET, SO_PRIORITY, kInteractivePriority);
 }
 
-void prepare_for_receiving(const Descriptor& socket) {
-  set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+void prepare_for_receiving(const Descriptor& socket, int bytes = kSocketBufferBytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, bytes);
   // With CAP_NET_ADMIN the cap does not apply. Without, this does nothing.
-  setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUFFORCE, &kSocketBufferBytes, sizeof kSocketBufferBytes);
+  setsockopt(socket.fd(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes);
   set_option(socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
   set_option(socket, SOL_UDP, UDP_GRO, 1);
 }
@@ -94,7 +95,10 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard, bool fas
   own_ = address_of(self, shard);
   const std::vector<NodeSpec>& nodes = cluster.nodes(role_of(self));
   const std::size_t id = index_of(self) + (is_sharded(role_of(self)) ? nodes.size() / cluster.shards * shard : 0);
-  prepare_for_receiving(queues_.emplace_back(open_for_sending()));
+  // The other two go on saving while one witness pauses, and repair is far slower than reading a backlog.
+  const std::size_t backlog = role_of(self) == Role::kWitness ? early_room(cluster.tuning.witness_retain_bytes) : 0;
+  prepare_for_receiving(queues_.emplace_back(open_for_sending()),
+                        std::max(kSocketBufferBytes, static_cast<int>(backlog)));
   expedite(queues_.front());
   checked(bind(fd(), reinterpret_cast<const sockaddr*>(&own_), sizeof(sockaddr_in)),
           fmt::format("{} {} cannot listen on {}", name_of(role_of(self)), id, nodes[id].address));
