@@ -164,7 +164,16 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
   if (earlier != nullptr && behind != nullptr) {
     behind->push_back(earlier);
   }
+  const auto is_needed = [&](std::size_t publisher) { return leads[publisher] + current_unsummed_[publisher] > 0; };
+  std::size_t needs = 0;
+  for (std::size_t publisher = 0; publisher < publishers; ++publisher) {
+    if (is_needed(publisher)) {
+      prefetch(publisher);
+      ++needs;
+    }
+  }
   Target target;
+  target.reserve(needs);
   for (Stream* const stream : past_) {
     const std::uint64_t number = stream->through - (stream == earlier ? excess * inverse(stream->weight) : 0);
     if (is_overtaken(*stream) && number > stream->summed) {
@@ -173,7 +182,7 @@ std::optional<Target> Streams::read(const Progress& receipt, std::vector<Stream*
   }
   for (std::size_t publisher = 0; publisher < publishers; ++publisher) {
     Stream* const stream = current_[publisher];
-    if (stream != nullptr && leads[publisher] + current_unsummed_[publisher] > 0) {
+    if (stream != nullptr && is_needed(publisher)) {
       target.need(*stream, stream->through + static_cast<std::uint64_t>(leads[publisher]));
     }
     if (stream != nullptr && leads[publisher] < 0 && behind != nullptr) {

@@ -92,6 +92,7 @@ struct alignas(64) Stream {
 /// The part of another node's vector that this one has yet to reach.
 class Target {
  public:
+  void reserve(std::size_t needs) { needs_.reserve(needs); }
   void need(Stream& stream, std::uint64_t number) { needs_.emplace_back(&stream, number); }
   /// Whether every need has been applied by now, or is in the totals. Ask a target only one of the two.
   bool covered() { return is_reached(&Stream::through); }
