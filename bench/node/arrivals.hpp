@@ -23,7 +23,8 @@ class Arrivals final : public Observer {
 
  private:
   /// Takes one update in `gap`, on average. A witness has one for each of two threads.
-  struct Draw {
+  /// At a witness, two threads each change one for every update.
+  struct alignas(64) Draw {
     Random random;
     std::uint32_t gap = 1;
     std::uint32_t countdown = 0;
