@@ -62,6 +62,18 @@ class Udp : public testing::Test {
   Socket receiver{cluster, replica(0)};
 };
 
+TEST_F(Udp, AWitnessWithALongRingAsksForALargerBuffer) {
+  cluster.tuning.witness_retain_bytes = std::size_t{512} << 20U;
+  const Socket witness(cluster, node_id(Role::kWitness, 0));
+  // The kernel may grant less, but no less than it does on being asked here.
+  const int wanted = 96 << 20;
+  const std::size_t granted = witness.buffer_bytes(SO_RCVBUF);
+  for (const int option : {SO_RCVBUF, SO_RCVBUFFORCE}) {
+    setsockopt(witness.fd(), SOL_SOCKET, option, &wanted, sizeof wanted);
+  }
+  EXPECT_EQ(granted, witness.buffer_bytes(SO_RCVBUF));
+}
+
 TEST_F(Udp, DatagramsKeepTheirBoundariesAndOrder) { expect_datagrams_arrive_whole(sender, receiver); }
 
 /// What a replica sends to the switch.
