@@ -91,3 +91,39 @@ def test_a_moved_interface_is_not_read_until_its_last_reader_has_let_go(up, next
         eventually(lambda: "is not read" not in problems(new))
         wire.sendto(frame(), ("far", 0))
     cluster.await_totals({A: (2 * 68, 2)})
+
+
+@pytest.mark.usefixtures("own_network")
+def test_each_frame_of_a_moved_interface_counts_once(up):
+    link("add near type veth peer name far")
+    for name in ("near", "far"):
+        link(f"set {name} addrgenmode none")
+        link(f"set {name} up")
+    cluster = up(replicas=2)
+    desk = Desk(cluster)
+    text, sent = desk.file.read_text(), 0
+
+    def move_to(reader, late=None):
+        number = revision(cluster.replicas[0]) + 1
+        desk.file.write_text(f'{text}[[input]]\nreplicas = [{reader}]\ninterface = "near"')
+        if late:
+            late.pause()
+        desk.run("apply")
+        if late:
+            late.send(signal.SIGCONT)
+        eventually(lambda: all(revision(replica) == number for replica in cluster.replicas))
+        eventually(lambda: "is not read" not in problems(cluster.replicas[reader]))
+
+    move_to(1)
+    with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as wire, ThreadPoolExecutor() as pool:
+        for move in ((0,), (1, cluster.replicas[1])):
+            command = pool.submit(move_to, *move)
+            while not command.done():
+                wire.sendto(frame(), ("far", 0))
+                sent += 1
+                time.sleep(0.0005)
+            command.result()
+            cluster.await_totals({A: (68 * sent, sent)})
+        cluster.replicas[0].stop()
+        wire.sendto(frame(), ("far", 0))
+    cluster.await_totals({A: (68 * (sent + 1), sent + 1)}, [cluster.replicas[1]])

@@ -24,6 +24,8 @@ constexpr unsigned kMaxFramesPerPull = 200'000;
 constexpr Duration kDropsInterval = std::chrono::milliseconds(100);
 /// Long enough for the node's monitor to record it.
 constexpr Duration kLapseShown = std::chrono::seconds(3);
+/// From a frame's timestamp to the ring. After that, an early stamp shows only that the wall clock has been set back.
+constexpr Duration kLongestInKernel = std::chrono::milliseconds(100);
 /// Network cards take frames that are a little over the MTU.
 constexpr int kMtuSlackBytes = 512;
 
@@ -46,6 +48,12 @@ class InterfaceSource final : public Source {
 
   [[nodiscard]] bool lost() const override { return renamed_ || !capture_.error().empty(); }
   [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
+  void end_at(Duration stamp) override { end_ = stamp; }
+  void begin_at(Duration stamp) override {
+    begin_ = stamp;
+    begin_holds_until_ = Clock::now() + kLongestInKernel;
+    started_ = true;
+  }
   void tend() override {
     renamed_ = renamed_ || if_nametoindex(interface_.c_str()) != index_;
     std::vector<std::string> merge = devices();
@@ -127,12 +135,13 @@ class InterfaceSource final : public Source {
       }
       if (is_backlog) {
         ++tally.counters().skipped;
-      } else {
+      } else if (frame->timestamp >= begin_ && frame->timestamp < end_) {
         tally.date(Dating::at(stamps.time_of(frame->timestamp).value_or(Time{})));
         tally.count(unwrapper().unwrap(frame->packet, tally));
         largest = std::max(largest, frame->packet.ip_bytes);
       }
     }
+    begin_ = now > begin_holds_until_ ? Duration::min() : begin_;
     if (counts_drops) {
       next_drops_ = now + kDropsInterval;
       (is_backlog ? tally.counters().skipped : tally.counters().dropped) += capture_.new_drops();
@@ -194,6 +203,10 @@ class InterfaceSource final : public Source {
   PortDrops port_drops_;
   Lately port_dropped_;
   bool started_ = false;
+  /// Frames with other timestamps are another source's.
+  Duration begin_ = Duration::min();
+  Duration end_ = Duration::max();
+  Time begin_holds_until_;
   Time next_drops_;
   std::atomic<bool> renamed_ = false;
   /// For what tend() has found.

@@ -65,6 +65,10 @@ class Source {
   }
   /// For a listener, whose protocol and address must stay the same.
   virtual void set_options(const ExporterOptions& /*options*/) {}
+  /// For an interface that passes between two sources: one counts the frames that the kernel stamped before this time
+  /// of the wall clock, and the other all the rest, even those before its first pull.
+  virtual void end_at(Duration /*stamp*/) {}
+  virtual void begin_at(Duration /*stamp*/) {}
   /// As of the last pull. Empty while all is well.
   [[nodiscard]] std::vector<Trouble> troubles() const;
   /// A pull is worth making when this can be read, or at the time that is due.

@@ -108,23 +108,35 @@ void Inputs::set(const Settings& settings) {
   if (is_stopped_) {
     return;
   }
+  std::ranges::for_each(std::views::values(offers_), &ingest::InterfaceOffer::withdraw);
+  settle_offers();
+  offers_.clear();
+  const std::vector<std::string> read_before = std::exchange(host_interfaces_, settings.interfaces_beside(id_));
   std::vector<InputSpec> added = live_inputs(settings, id_);
   for (const auto& [place, old] : std::exchange(live_, {})) {
     if (const auto heir = std::ranges::find(added, socket_of(old), socket_of); heir != added.end()) {
       adjust(place, *heir);
       live_.emplace(place, std::move(*heir));
       added.erase(heir);
+    } else if (std::ranges::count(host_interfaces_, old.interface) != 0 && offer(place, old.interface)) {
+      live_.emplace(place, old);
     } else {
-      replace(place, nullptr);
-      claims_.erase(place);
+      close(place);
     }
   }
   for (InputSpec& input : added) {
     has_listened_ = has_listened_ || input.listener;
-    live_.emplace(sources_.size(), std::move(input));
-    replace(sources_.size(), nullptr);
+    const std::size_t place = sources_.size();
+    replace(place, nullptr);
+    // Unless it is handed over, some of its traffic passes between two readers.
+    if (!input.interface.empty() && std::ranges::any_of(read_before, [&](const std::string& before) {
+          return !ingest::overlap_among(std::array{before, input.interface}).empty();
+        })) {
+      const std::scoped_lock lock(mutex_);
+      failures_[place] = fmt::format("{} is changing its reader", input.interface);
+    }
+    live_.emplace(place, std::move(input));
   }
-  host_interfaces_ = settings.interfaces_beside(id_);
   tend();
   if (adder_ == nullptr && !(live_.empty() && waiting_.empty())) {
     adder_ = &traffic_.make_adder();
@@ -283,6 +295,7 @@ void Inputs::note_added_until(Time time) {
 void Inputs::stop() {
   const std::scoped_lock alone(tending_);
   is_stopped_ = true;
+  offers_.clear();
   if (thread_.request_stop()) {
     ::eventfd_write(waker_.fd(), 1);
     thread_.join();
@@ -324,8 +337,51 @@ void Inputs::adjust(std::size_t place, const InputSpec& input) {
   }
 }
 
+void Inputs::close(std::size_t place) {
+  replace(place, nullptr);
+  claims_.erase(place);
+  live_.erase(place);
+}
+
+bool Inputs::offer(std::size_t place, const std::string& interface) try {
+  const auto let_go = [this, place](const ingest::InterfaceOffer::Tell& tell) {
+    const std::scoped_lock lock(mutex_);
+    const Duration stamp = std::chrono::system_clock::now().time_since_epoch();
+    const bool has_told = sources_[place] && tell(stamp);
+    if (has_told) {
+      sources_[place]->end_at(stamp);
+    }
+    return has_told;
+  };
+  const std::scoped_lock lock(mutex_);
+  return sources_[place] &&
+         offers_.try_emplace(place, cluster_name_, interface, claims_.at(place), sources_[place]->descriptor(), let_go)
+             .second;
+} catch (const Error&) {
+  return false;
+}
+
+void Inputs::settle_offers() {
+  for (auto next = offers_.begin(); next != offers_.end();) {
+    const auto one = next++;
+    const std::size_t place = one->first;
+    if (std::unique_lock lock(mutex_); one->second.is_taken() || !sources_[place] || sources_[place]->lost()) {
+      lock.unlock();
+      offers_.erase(one);
+      close(place);
+    }
+  }
+}
+
 void Inputs::reopen(std::size_t place, const InputSpec& input, bool has_lapsed) {
   if (!input.interface.empty() && !claims_.contains(place)) {
+    std::unique_ptr<ingest::Source> source;
+    if (auto taken = ingest::take_offer(cluster_name_, input.interface, [&] { source = open(input, false); })) {
+      source->begin_at(taken->stamp);
+      claims_.emplace(place, std::move(taken->claim));
+      replace(place, std::move(source));
+      return;
+    }
     try {
       claims_.emplace(place, ingest::claim_interface(cluster_name_, input.interface));
     } catch (const Error&) {
@@ -367,6 +423,7 @@ void Inputs::tend() {
 
 void Inputs::poll() {
   const std::scoped_lock alone(tending_);
+  settle_offers();
   if (!live_.empty() && Clock::now() >= next_tending_) {
     tend();
   }

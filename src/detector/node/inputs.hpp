@@ -18,6 +18,7 @@
 
 #include "detector/config/rules_file.hpp"
 #include "detector/config/settings.hpp"
+#include "detector/inputs/interface_claim.hpp"
 #include "detector/inputs/source.hpp"
 #include "detector/inputs/tally.hpp"
 #include "runtime/api/targets.hpp"
@@ -94,6 +95,11 @@ class Inputs {
   void adjust(std::size_t place, const InputSpec& input);
   void reopen(std::size_t place, const InputSpec& input, bool has_lapsed);
   void tend();
+  void close(std::size_t place);
+  /// Reads on until another input of this host takes the interface. False if it cannot.
+  bool offer(std::size_t place, const std::string& interface);
+  /// Closes the interfaces on offer that have been taken or lost.
+  void settle_offers();
 
   std::uint16_t id_;
   std::string cluster_name_;
@@ -142,6 +148,8 @@ class Inputs {
   std::optional<ingest::Tally> tally_;
   Time next_note_;
   std::jthread thread_;
+  /// Under `tending_`: the interfaces in `live_` that wait for their next reader.
+  std::map<std::size_t, ingest::InterfaceOffer> offers_;
 };
 
 }  // namespace tallycast::service
