@@ -43,7 +43,8 @@ Three things would have gone wrong with the obvious code, and were caught on pap
 
 | fault | rejected | chosen |
 | --- | --- | --- |
-| An interface that moved between two replicas of a host was read by both, for as long as the first was paused. | Sending the revision to the first reader first fails for one that is away. A lock file needs a folder that all share. | A reader holds an abstract Unix socket with the names of the cluster and the interface, and looks for those of overlapping interfaces. The kernel frees it with the process. The price is a gap, until the next reader tries again. |
+| An interface that moved between two replicas of a host was read by both, for as long as the first was paused. | Sending the revision to the first reader first fails for one that is away. A lock file needs a folder that all share. | A reader holds an abstract Unix socket with the names of the cluster and the interface, and looks for those of overlapping interfaces. The kernel frees it with the process. |
+| That left a gap until the next reader tried again, which was not reported if the first had let go before the second had the revision. | Reporting the gap would still lose counts. Passing the capture itself would need the place in libpcap's ring. | The first reads on until the second has its own capture open. It then passes the claim, with a time of the wall clock that divides the frames by the kernel's timestamps. A move between two interfaces that overlap still has a gap, which is always reported. |
 | Operators with different folders undid each other's changes. | Comparing revisions' numbers would let a job that applies only prefixes outdate every other folder. A plain `--force` would also overwrite a change that came after the refusal. | The folder's note has a digest of the texts that it began from, and `--overwrite` names the revision. |
 | Any changed key reopened a listener, which lost its queue and its templates. So did another replica's first listener. | Handing the socket to a new source keeps the queue, but not the templates or sequences. | The source takes its new options between two pulls. |
 | A listener's new address was not tried if its port stayed, so a mistyped host closed a listener that worked. | Refusing every such change would forbid going from `0.0.0.0` to one address. | It is always tried, and "in use" is forgiven only if the replica's own listener is in the way. |
@@ -66,37 +67,6 @@ Those replicas had no inputs, so none built a matcher. A change includes the wor
 
 Two trials of 25 s, one under the thread sanitizer, applied rules, prefixes and a second listener 86 times in all, while other nodes were killed, some with their folders. Every command succeeded, all nodes ended with the same revision,
 and the listener that did not change counted each of its 19,111 samples.
-
-## Variables still need a stop
-
-`tallycast variables` adds and grows them by the machinery of `reshard`. Doing it in a running cluster was not built, because four things depend on the layout:
-
-| what | why it is in the way |
-| --- | --- |
-| The frames' key is derived from its digest. | A node that was away could not hear that it has changed, except over HTTP, which a library's replica lacks. |
-| A key's topic, and so its shard, is `key * topics / keys`. | Growth moves old keys to other witnesses. |
-| Catch-all topics are numbered after all others. | Even a new variable changes the meaning of updates that are logged or on their way. |
-| Every machine, and each packet thread's adder, takes its memory at start. | |
-
-A design that would do: a variable is a list of extents, each with its own topics and shard, which are numbered after all earlier ones. The digest covers only the first layout. Witnesses take an extent before it is announced,
-and a node that meets an unknown topic treats the update as lost and reads the register. Until then, `apply` refuses a table that needs more spare keys than are left.
-
-A second reading, still with nothing built, found that this design is incomplete. It would also have to deal with these:
-
-| what | why |
-| --- | --- |
-| A topic's multicast group is its number divided by a function of the count of topics. | Past 8,192 topics, one more regroups the old ones, and switches and subscribers would disagree. |
-| A rollup's segments are numbered variable after variable, and their lanes depend on how many there are. | Growing any but the last variable renumbers them. Past 64 segments, any growth changes lanes. |
-| An image with an unknown variable or key is refused as malformed, and so is a block of entries. | A witness that was away cannot recover, and so cannot serve the register, until it has the extents. So they must be in its log and in every snapshot, and the register alone will not do. |
-| Backups and a replica's marks name the layout by its digest. | A backup must carry the extents, and a restore must be able to take some away. |
-| `ShardMap` and the prefixes' logs give each shard one range of a variable's keys. | An extent in any but the last shard breaks that. |
-
-That suggests two steps, of which `apply` needs only the first:
-
-1. **Growth without new topics.** Keys past the first size belong to the variable's last topic. Switches, groups, subscriptions and the shards' ranges then stay as they are, and new segments are numbered after all earlier ones.
-   The size only rises, so nodes merge it by taking the larger, with no agreement. A witness logs it before it admits such a key, and a publisher uses it once two have. The price is that the last shard gets all new keys, much as it has the spare ones now.
-   The work is to enlarge the totals, layers, meters and pending ticks while they run, without touching fresh memory on a real-time thread.
-2. **New variables.** Each takes its topics and its catch-all after all earlier numbers, and the divisor of the groups is fixed at the founding. Names need agreement, so this step uses the register.
 
 ## What is left
 

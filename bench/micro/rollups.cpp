@@ -63,7 +63,7 @@ std::vector<Coded> make_rollups(const bench::Scenario& scenario, const Segments&
 
 void run(const bench::Scenario& scenario) {
   const Layout layout({{.name = "traffic", .keys = scenario.cluster.prefixes}});
-  const Segments segments(layout);
+  Segments segments(layout);
   std::vector<Coded> rollups = make_rollups(scenario, segments);
   std::deque<RolledTotals> replicas;
   while (replicas.size() < kReplicas) {

@@ -69,7 +69,7 @@ class Adder {
 
   /// False, and nothing is added, if the key is out of range, or in the child of a fork().
   bool add(Key key, Counts counts) noexcept {
-    if (raw(key) >= keys_) [[unlikely]] {
+    if (raw(key) >= keys_.load(std::memory_order_acquire)) [[unlikely]] {
       return false;
     }
     if (!push(key, counts)) [[unlikely]] {
@@ -97,6 +97,8 @@ class Adder {
   void collect_packed(const TakePacked& take);
   void collect(const Take& take);
   [[nodiscard]] bool is_marked() const { return is_marked_.load(std::memory_order_relaxed); }
+  /// For one thread at a time, while others add and collect.
+  void grow(std::uint32_t keys);
 
  private:
   class Overflow;
@@ -122,7 +124,7 @@ class Adder {
   bool push_slowly(Key key, Counts counts) noexcept;
   void overflow(Key key, Counts counts) noexcept;
 
-  std::uint32_t keys_;
+  std::atomic<std::uint32_t> keys_;
   std::size_t mask_;
   /// A mark is an add whose key no variable has.
   std::vector<PackedAdds::Word> queue_;

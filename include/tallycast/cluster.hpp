@@ -24,6 +24,7 @@ inline constexpr std::size_t kMaxAggregators = 128;
 inline constexpr std::size_t kMaxReplicas = 1300;
 /// Over all variables.
 inline constexpr std::uint32_t kMaxKeys = 1U << 26U;
+inline constexpr std::uint32_t kMaxVariables = 256;
 inline constexpr std::uint32_t kMaxRegisters = 65'536;
 /// The least that Tuning::datagram_bytes may be.
 inline constexpr std::size_t kMinDatagramBytes = 1200;
@@ -72,10 +73,13 @@ struct NodeSpec {
 struct VariableSpec {
   std::string name;
   std::uint32_t keys = 0;
-  /// From 1 to `keys`. Key k lies in the variable's topic number floor(k * topics / keys).
+  /// From 1 to `keys`. Key k lies in the variable's topic number floor(k * topics / keys). Keys that it gains
+  /// while the cluster runs lie in its last topic.
   std::uint32_t topics = 1;
   /// Says what the keys mean, such as a digest of a prefix list. Nodes that differ in it refuse each other.
   std::string schema;
+
+  friend bool operator==(const VariableSpec&, const VariableSpec&) = default;
 };
 
 struct Tuning {
@@ -108,6 +112,8 @@ struct Tuning {
   std::uint64_t counters_start = 0;
   /// The largest datagram that a node sends: the path's MTU less 28, and at most 1,472.
   std::size_t datagram_bytes = 1472;
+  /// No variable grows past this. For fuzzing in little memory.
+  std::uint32_t most_keys = kMaxKeys;
 };
 
 struct Cluster {
@@ -119,6 +125,7 @@ struct Cluster {
   std::vector<NodeSpec> leaves;
   std::vector<NodeSpec> witnesses;
   std::vector<NodeSpec> replicas;
+  /// Those with which the cluster was founded. Node::declare adds and grows them, and leaves this list as it is.
   std::vector<VariableSpec> variables;
   Tuning tuning;
   /// They meter for the replicas, and any one of them is enough.

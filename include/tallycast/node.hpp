@@ -105,6 +105,17 @@ class Node {
   /// if the cluster has other shards, or moves this node.
   void set_addresses(const Cluster& cluster);
 
+  /// Makes sure that the cluster has this variable, with at least so many keys, and then does as refresh_variables().
+  /// A new one has one topic. Returns false if two witnesses did not answer within `limit`, and is safe to repeat.
+  /// Throws Error, and changes nothing, if the variable has another schema or the cluster would pass a limit.
+  [[nodiscard]] bool declare(const VariableSpec& variable, Duration limit);
+  /// Learns from the witnesses what others have declared. Until then, this node's callers cannot use the new variables
+  /// and keys, though it keeps their totals. Returns false as declare() does. Call neither before a replica has
+  /// started, nor from its observers and hooks.
+  [[nodiscard]] bool refresh_variables(Duration limit);
+  /// As far as this node has learned of them, in the order of Variable::index().
+  [[nodiscard]] std::vector<VariableSpec> variables() const;
+
  protected:
   explicit Node(std::unique_ptr<Driver> driver);
   [[nodiscard]] Driver& driver() const { return *driver_; }

@@ -98,6 +98,7 @@ class ReplicaDriver;
 class Variable {
  public:
   [[nodiscard]] std::uint32_t index() const { return index_; }
+  /// It rises with Node::declare and Node::refresh_variables, for the variable's adders too.
   [[nodiscard]] std::uint32_t keys() const;
   [[nodiscard]] Topic topic_of(Key key) const;
   [[nodiscard]] bool subscribed(Key key) const;
@@ -160,7 +161,8 @@ class Variable {
 };
 
 struct ReplicaOptions {
-  /// The topics to subscribe to. Absent: all. Empty: the replica only publishes, and keeps no totals.
+  /// The topics to subscribe to, among those of Cluster::variables. Absent: all, and those of variables that are added
+  /// later. Empty: the replica only publishes, and keeps no totals.
   std::optional<std::vector<Topic>> topics;
   /// For an application that has yet to learn what its keys mean. What adders bring for a shard is held back, as in an
   /// outage, until Replica::release. Signals leave as usual.

@@ -9,6 +9,7 @@
 #include "detector/bans/order_store.hpp"
 #include "detector/node/prefix_map.hpp"
 #include "process/ports.hpp"
+#include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/holding.hpp"
 
@@ -23,7 +24,7 @@ constexpr Duration kPause = 2ms;
 /// Runs the real protocol on loopback over some witnesses' folders, so that they are judged and merged as at any start.
 class Workshop {
  public:
-  explicit Workshop(const Cluster& of) : variables_(of.variables) {
+  explicit Workshop(const Cluster& of) {
     Cluster cluster{.key = make_cluster_key(),
                     .switches = {{.address = ports_.take_address()}},
                     .replicas = {{.address = ports_.take_address()}},
@@ -47,6 +48,7 @@ class Workshop {
     replica_->start();
     await([this] { return std::ranges::all_of(nodes_, [](const auto& node) { return node->status().ready; }); });
     await([this] { return replica_->status().ready; });
+    await([this] { return replica_->refresh_variables(kCopyPatience); });
   }
 
   [[nodiscard]] const Replica& replica() const { return *replica_; }
@@ -59,7 +61,7 @@ class Workshop {
 
   /// Calls `visit(variable, entries)` with the totals that are not zero, a few thousand at a time.
   void for_each_run(const auto& visit) const {
-    for (const VariableSpec& variable : variables_) {
+    for (const VariableSpec& variable : replica_->variables()) {
       for (std::uint32_t first = 0; first < variable.keys; first += kKeysAtOnce) {
         std::vector<Entry> entries;
         for (std::uint32_t key = first; key < std::min(variable.keys, first + kKeysAtOnce); ++key) {
@@ -124,7 +126,6 @@ class Workshop {
     }
   }
 
-  std::vector<VariableSpec> variables_;
   process::Ports ports_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::unique_ptr<Replica> replica_;
@@ -135,6 +136,7 @@ class Workshop {
 std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::function<Cluster()>& make_target,
                           const Fill& fill) {
   const Workshop source(from);
+  grow_to_held(source.replica());
   const Move move = plan(source.replica());
   const Cluster to = make_target();
   const auto for_each_moved_run = [&](const auto& visit) {
@@ -152,9 +154,11 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::
   };
   {
     const Workshop target(to);
-    // The prefixes' cells describe keys, so `fill` writes those anew. All others are in shard 0.
+    // The prefixes' cells describe keys, so `fill` writes those anew, and the new cluster file has all the variables.
+    // The other cells are in shard 0.
     for (const Cut::NamedCell& cell : source.cut(0).cells) {
-      if (const std::string name(cell.name.begin(), cell.name.end()); !name.starts_with(service::kPrefixesName)) {
+      if (const std::string name(cell.name.begin(), cell.name.end());
+          !name.starts_with(service::kPrefixesName) && name != kCatalogName) {
         target.copy_cell(name, source);
       }
     }

@@ -136,6 +136,12 @@ void Rebuild::write_draft() {
   }
 }
 
+void Rebuild::keep_variables_of(const Replica& source) {
+  for (const VariableSpec& variable : source.variables()) {
+    document_.set_variable(variable);
+  }
+}
+
 std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
   // A command that was killed may have left a draft half written.
   for (const fs::directory_entry& entry : fs::directory_iterator(home_.path())) {

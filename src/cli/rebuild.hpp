@@ -39,6 +39,10 @@ class Rebuild {
   /// The new cluster, once the plan of build() has returned.
   [[nodiscard]] const Cluster& next() const { return next_; }
 
+  /// Call it in the plan, before any other change of a variable. The new file then has all that the cluster has gained
+  /// while it ran.
+  void keep_variables_of(const Replica& source);
+
   /// Fills the new folders, and returns how many keys had a total.
   std::uint64_t build(const MovePlan& plan, const Fill& fill);
   /// Replaces the cluster file, and keeps the old one under its name, `kept_suffix` and a number if that is taken.

@@ -107,6 +107,7 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
     }
     // A rule may name only prefixes that are about to be forgotten.
     std::ignore = service::RulesFile::load(settings).compile(next);
+    rebuild.keep_variables_of(source);
     ClusterDocument& document = rebuild.document();
     document.set_variable(
         {settings.traffic().name, next.keys(), std::min(settings.traffic().topics, next.keys()), next.schema()});

@@ -11,13 +11,18 @@
 namespace tallycast::cli {
 namespace {
 
-/// As Rebuild::build, for a layout in which every key keeps its number.
-std::uint64_t build_with_same_keys(Rebuild& rebuild, const service::Settings& settings) {
+/// As Rebuild::build, for a layout in which every key keeps its number. `change` gets the variables as they are now.
+std::uint64_t build_with_same_keys(Rebuild& rebuild, const service::Settings& settings,
+                                   const std::function<void(std::vector<VariableSpec>)>& change) {
   const auto prefixes = settings.detects() ? std::make_unique<service::PrefixMap>(settings, "") : nullptr;
   const auto plan = [&](const Replica& source) -> Move {
     if (prefixes) {
       // That takes the claims of an old cluster into its registers.
       prefixes->read_from(source, kCopyPatience);
+    }
+    rebuild.keep_variables_of(source);
+    change(source.variables());
+    if (prefixes) {
       rebuild.document().set_variable({std::string(ingest::kClaimsVariable), 0});
     }
     // The total of a prefix whose record was lost would pass to the next one that gets its key.
@@ -46,15 +51,16 @@ int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& opt
   }
   const auto settings = service::Settings::load(cluster_file);
   rebuild.document().set_shards(shards);
-  for (VariableSpec variable : old.variables) {
-    // Topics that were there only to give each shard one follow the number of shards.
-    if (settings.detects() && variable.name == ingest::kTrafficVariable &&
-        variable.topics <= std::max(old.shards, shards)) {
-      variable.topics = shards;
-      rebuild.document().set_variable(variable);
+  const std::uint64_t keys = build_with_same_keys(rebuild, settings, [&](std::vector<VariableSpec> variables) {
+    for (VariableSpec& variable : variables) {
+      // Topics that were there only to give each shard one follow the number of shards.
+      if (settings.detects() && variable.name == ingest::kTrafficVariable &&
+          variable.topics <= std::max(old.shards, shards)) {
+        variable.topics = shards;
+        rebuild.document().set_variable(variable);
+      }
     }
-  }
-  const std::uint64_t keys = build_with_same_keys(rebuild, settings);
+  });
   rebuild.commit(fmt::format("Moved the totals of {} keys into {} shards.", keys, shards), ".before-reshard");
   return 0;
 }
@@ -65,23 +71,25 @@ int change_variable(const std::filesystem::path& cluster_file, VariableChange ch
   const std::string& name = options.name;
   if (settings.detects() &&
       (name == ingest::kTrafficVariable || name == ingest::kClaimsVariable || name == act::kOldVariable)) {
-    throw Error(fmt::format("{:?} is the detector's. For more spare keys, use `tallycast prefixes renumber`", name));
+    throw Error(fmt::format("{:?} is the detector's, and grows as prefixes are added", name));
   }
-  Cluster next = settings.cluster;
-  const auto old = std::ranges::find(next.variables, name, &VariableSpec::name);
-  const bool is_new = old == next.variables.end();
-  if (is_new != (change == VariableChange::kAdd)) {
-    throw Error(fmt::format("the cluster {} variable named {:?}", is_new ? "has no" : "already has a", name));
-  }
-  VariableSpec& variable = is_new ? next.variables.emplace_back(VariableSpec{name, 0, 1, options.schema}) : *old;
-  if (options.keys <= variable.keys) {
-    throw Error(fmt::format("{:?} has {} keys already, and can only grow", name, variable.keys));
-  }
-  variable.keys = options.keys;
-  variable.topics = options.topics.value_or(variable.topics);
-  next.validate();
-  rebuild.document().set_variable(variable);
-  const std::uint64_t keys = build_with_same_keys(rebuild, settings);
+  const std::uint64_t keys = build_with_same_keys(rebuild, settings, [&](std::vector<VariableSpec> variables) {
+    Cluster next = settings.cluster;
+    next.variables = std::move(variables);
+    const auto old = std::ranges::find(next.variables, name, &VariableSpec::name);
+    const bool is_new = old == next.variables.end();
+    if (is_new != (change == VariableChange::kAdd)) {
+      throw Error(fmt::format("the cluster {} variable named {:?}", is_new ? "has no" : "already has a", name));
+    }
+    VariableSpec& variable = is_new ? next.variables.emplace_back(VariableSpec{name, 0, 1, options.schema}) : *old;
+    if (options.keys <= variable.keys) {
+      throw Error(fmt::format("{:?} has {} keys already, and can only grow", name, variable.keys));
+    }
+    variable.keys = options.keys;
+    variable.topics = options.topics.value_or(variable.topics);
+    next.validate();
+    rebuild.document().set_variable(variable);
+  });
   rebuild.commit(fmt::format("{:?} has {} keys, and the totals of {} keys are kept.", name, options.keys, keys),
                  ".before-variables");
   return 0;

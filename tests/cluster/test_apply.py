@@ -92,21 +92,20 @@ def test_a_bad_change_is_refused_whole(up):
     text, taken = desk.file.read_text(), cluster.replicas[1].url.removeprefix("http://")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as holder:
         holder.bind(("127.0.0.2", 0))
-        for cause, new_text, new_rules, more in (
-            ("detect.ppps is not a known key", text, rules("ppps = 1"), []),
-            ("holds no tracked prefix", text, rules('[[group]]\nname = "g"\nprefixes = ["10.0.0.0/8"]\npps = 1'), []),
-            ("room for 1 more", text, rules(), ["10.0.0.0/8"]),
-            ("paths only from its own", text, rules('[actions.script]\npath = "/bin/true"'), []),
-            ("no interface absent0", f'{text}[[input]]\nreplicas = [1]\ninterface = "absent0"', rules(), []),
-            ("cannot listen", f'{text}[[input]]\nreplicas = [1]\nsflow = "%s:%d"' % holder.getsockname(), rules(), []),
-            ("these variables", f'{text}[[variable]]\nname = "more"\nkeys = 1', rules(), []),
-            ("`found` added", re.sub(r"(?m)^identity = .*", "", text), rules(), []),
-            ("Stop it first", text.replace(taken, taken.replace(".1:", ".3:")), rules(), []),
-            ("lacks replica 1", text[: text.rindex("[[replica]]")] + text[text.index("[service]") :], rules(), []),
+        for cause, new_text, new_rules in (
+            ("detect.ppps is not a known key", text, rules("ppps = 1")),
+            ("holds no tracked prefix", text, rules('[[group]]\nname = "g"\nprefixes = ["10.0.0.0/8"]\npps = 1')),
+            ("paths only from its own", text, rules('[actions.script]\npath = "/bin/true"')),
+            ("no interface absent0", f'{text}[[input]]\nreplicas = [1]\ninterface = "absent0"', rules()),
+            ("cannot listen", f'{text}[[input]]\nreplicas = [1]\nsflow = "%s:%d"' % holder.getsockname(), rules()),
+            ("these variables", f'{text}[[variable]]\nname = "more"\nkeys = 1', rules()),
+            ("`found` added", re.sub(r"(?m)^identity = .*", "", text), rules()),
+            ("Stop it first", text.replace(taken, taken.replace(".1:", ".3:")), rules()),
+            ("lacks replica 1", text[: text.rindex("[[replica]]")] + text[text.index("[service]") :], rules()),
         ):
             desk.file.write_text(new_text)
             desk.rules.write_text(new_rules)
-            said = desk.run("apply", *desk.table(A, NEW, *more), status=1).stderr
+            said = desk.run("apply", *desk.table(A, NEW), status=1).stderr
             assert "nothing was changed" in said and cause in said
     assert {revision(node) for node in cluster.nodes} == {0}
     assert cluster.replicas[0].get("/v1/status")["prefix_changes"] == 0

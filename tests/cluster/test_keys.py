@@ -68,9 +68,9 @@ def test_counts_that_were_held_back_never_go_to_another_prefix(up, resume):
         switch.stop()
     assert cluster.replicas[2].publish({NEW[0]: (700, 7)})[0] == 504
     cluster.run("prefixes", "retire", NEW[0])
-    assert "prefixes renumber" in cluster.run("prefixes", "add", NEW[1], status=1).stderr
+    cluster.run("prefixes", "add", NEW[1])
     cluster.switches[0].start()
-    cluster.await_totals({NEW[0]: (700, 7)})
+    cluster.await_totals({NEW[0]: (700, 7), NEW[1]: (0, 0)})
     assert "another process is using" in renumber(cluster.dir, status=1).stderr
     cluster.stop()
     renumber(cluster.dir, NEW[1])
@@ -99,6 +99,27 @@ def test_churn_never_uses_a_cluster_up_and_a_new_prefix_has_no_past(up, resume, 
         cluster = resume(cluster.dir)
         cluster.await_totals({V6: ((turn + 1) * 2**62, 0), live[0]: (7, 1), live[1]: (0, 0)})
     assert cluster.replicas[0].read([A])[0] == 404
+
+
+@pytest.mark.parametrize("shape", [(), ("--aggregators", 1, "--shards", 2)])
+def test_the_keys_grow_with_the_prefixes_while_nodes_are_away(up, resume, shape):
+    cluster = up("--spare-keys", 0, *shape, replicas=2, rules=rules())
+    replica, away = cluster.replicas[0], [cluster.replicas[1], cluster.witnesses[-1]]
+    many = [f"10.{nth // 256}.{nth % 256}.0/24" for nth in range(300)]
+    replica.save({A: (1, 1)})
+    for node in away:
+        node.stop()
+    (cluster.dir / "table.txt").write_text("\n".join([A, *many]))
+    cluster.run("apply", "--prefixes", cluster.dir / "table.txt")
+    expected = {A: (1, 1), many[-1]: (10**7, 10**5)}
+    replica.save({many[-1]: expected[many[-1]]})
+    eventually(lambda: many[-1] in flagged(replica))
+    for node in away:
+        node.start()
+    cluster.await_totals(expected)
+    cluster.stop()
+    cluster.run("reshard", "--shards", 3)
+    resume(cluster.dir).await_totals(expected)
 
 
 def test_counting_resumes_after_a_loss_in_a_renumbered_cluster(up, resume):

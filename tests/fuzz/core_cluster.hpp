@@ -12,6 +12,8 @@
 
 namespace tallycast::rig {
 
+inline constexpr std::uint32_t kMostFuzzedKeys = 4000;
+
 inline void require(bool holds) {
   if (!holds) {
     std::abort();
@@ -73,6 +75,7 @@ class Machines {
     cluster.identity = "1-fuzzed";
     cluster.leaves.resize(1);
     cluster.tuning.registers = 6;
+    cluster.tuning.most_keys = kMostFuzzedKeys;
     cluster.tuning.replica_retain_bytes = cluster.tuning.witness_retain_bytes = 4096;
     for (const NodeId id : {kSwitch, node_id(Role::kLeaf, 0)}) {
       Member& member = members.emplace_back(cluster, id);

@@ -3,7 +3,8 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tallycast;
-  const Cluster cluster = rig::small_cluster();
+  Cluster cluster = rig::small_cluster();
+  cluster.tuning.most_keys = rig::kMostFuzzedKeys;
   rig::Holder holder(cluster);
   for (const std::uint64_t number : {1, 2, 4}) {
     holder.accept(holder.peer.update({{{1, Life{1}, number}}}, {}, std::array{Entry{Key{7}, {number, 1}}}));

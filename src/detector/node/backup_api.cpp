@@ -6,6 +6,7 @@
 
 #include "detector/bans/json_input.hpp"
 #include "detector/node/prefix_map.hpp"
+#include "runtime/api/catalog.hpp"
 #include "runtime/api/holding.hpp"
 
 namespace tallycast::service {
@@ -62,9 +63,10 @@ Json BackupApi::holdings(const Json& /*call*/) {
 
 /// A total with no prefix shows that the copy of the prefixes is old, unless the prefix was given up with a loss.
 Cut BackupApi::cut_with_cache(std::uint8_t shard, bool takes_nameless) const {
-  const std::vector<Key> free = takes_nameless ? std::vector<Key>() : service_->prefixes()->free_keys(shard);
-  Cut cut = cut_of(service_->node(), shard, [&free](const VariableSpec& variable, Key key) {
-    if (std::ranges::binary_search(free, key) && variable.name == kTrafficVariable) {
+  const PrefixMap::Table table = service_->prefixes()->table();
+  Cut cut = cut_of(service_->node(), shard, [&](const VariableSpec& variable, Key key) {
+    if (!takes_nameless && raw(key) >= table->base_keys() && variable.name == kTrafficVariable &&
+        !table->record_of(key)) {
       throw Error("it has the total of a prefix that it has not heard of");
     }
   });
@@ -84,6 +86,10 @@ Json BackupApi::cut(const Json& call) {
                                                              : cut_with_cache(shard, call.at("takes_nameless"));
   if (from_register && !add_register(cut, service_->node(), shard, kRegisterLimit)) {
     throw Error("two witnesses do not answer it");
+  }
+  if (const std::vector<VariableSpec> known = service_->node().variables();
+      !from_register && known != cluster_->variables && shard == 0) {
+    cut.add_cell(kCatalogName, 1, catalog_of(known));
   }
   // A witness can pass into another history while it runs.
   if (holding_of(service_->node(), shard).value_or(Holding{}).history != call.at("history").get<ClusterId>()) {

@@ -9,6 +9,7 @@
 
 #include "protocol/exact/shards/shard_map.hpp"
 #include "protocol/wire/sha256.hpp"
+#include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/holding.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -77,6 +78,12 @@ std::uint8_t shard_in(std::span<const KeyRange> ranges, Key key) {
   return static_cast<std::uint8_t>(std::ranges::upper_bound(ranges, raw(key), {}, &KeyRange::end) - ranges.begin());
 }
 
+bool has_free_key(const PrefixTable& table, KeyRange range) {
+  const auto spare = std::views::iota(std::clamp(table.base_keys(), range.begin, range.end), range.end);
+  return std::ranges::any_of(spare | std::views::reverse,
+                             [&](std::uint32_t key) { return !table.record_of(Key{key}); });
+}
+
 std::string silence_of(std::uint8_t shard, std::size_t shards) {
   return fmt::format("two witnesses{} must answer; see `tallycast status`",
                      shards > 1 ? fmt::format(" of shard {}", shard) : "");
@@ -118,8 +125,12 @@ PrefixMap::Host PrefixMap::Host::of(const Replica& replica) {
   return {.register_of = [&replica](std::uint8_t shard) -> ControlRegister& {
             return tallycast::register_of(replica, shard);
           },
-          .read = [&replica](std::string_view variable,
-                             std::span<const Key> keys) { return read_current(replica.variable(variable), keys); },
+          .read =
+              [&replica](std::string_view variable, std::span<const Key> keys) {
+                grow_here(replica, variable, keys.empty() ? 0 : raw(std::ranges::max(keys)) + 1);
+                return read_current(replica.variable(variable), keys);
+              },
+          .use = [&replica](const Table& table) { grow_here(replica, kTrafficVariable, table->keys()); },
           .may_follow_loss = [&replica] { return tallycast::may_follow_loss(replica); }};
 }
 
@@ -298,7 +309,7 @@ std::vector<Counts> PrefixMap::read_claims(std::uint8_t shard) const {
   if (claims == variables.end()) {
     return {};
   }
-  const std::size_t through_shard = std::max(ranges_[shard].end, base_.base_keys()) - base_.base_keys();
+  const std::size_t through_shard = std::clamp(ranges_[shard].end, base_.base_keys(), base_.keys()) - base_.base_keys();
   std::vector<Key> slots(claims->topics > 1 ? std::max(through_shard, file_.spare_keys_used()) : base_.spare_keys());
   for (std::uint32_t nth = 0; nth < slots.size(); ++nth) {
     const std::uint8_t topic = claims->topics > 1 ? shard_in(ranges_, Key{base_.base_keys() + nth}) : 0;
@@ -368,7 +379,7 @@ void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& aft
 std::optional<std::uint8_t> PrefixMap::follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit) {
   for (std::uint8_t shard = 0; shard < settings_->cluster.shards; ++shard) {
     const Table now = table();
-    const bool may_have_more = !is_confirmed(shard, *now) || !free_keys(shard).empty();
+    const bool may_have_more = !is_confirmed(shard, *now) || has_free_key(*now, ranges_[shard]);
     const auto concerns_it = [&](const ingest::PrefixChange& change) {
       const std::optional<Key> key = now->find(change.prefix);
       return key ? ingest::holds(ranges_[shard], *key) : may_have_more;
@@ -512,17 +523,6 @@ CellLog::Cells PrefixMap::cells(std::uint8_t shard) const {
     throw Error("this node has not read the prefix changes from the witnesses");
   }
   return log.head().version == 0 ? CellLog::Cells() : log.cells();
-}
-
-std::vector<Key> PrefixMap::free_keys(std::uint8_t shard) const {
-  const Table now = table();
-  std::vector<Key> keys;
-  for (std::uint32_t key = std::max(ranges_.at(shard).begin, now->base_keys()); key < ranges_[shard].end; ++key) {
-    if (!now->record_of(Key{key})) {
-      keys.push_back(Key{key});
-    }
-  }
-  return keys;
 }
 
 std::vector<std::string> PrefixMap::problems() const {

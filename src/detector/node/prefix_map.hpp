@@ -91,8 +91,7 @@ class PrefixMap {
   [[nodiscard]] std::string cache() const;
   /// For a backup. Throws Error unless the shard is confirmed.
   [[nodiscard]] CellLog::Cells cells(std::uint8_t shard) const;
-  /// If one of these has a total, this copy is older than the totals.
-  [[nodiscard]] std::vector<Key> free_keys(std::uint8_t shard) const;
+
   [[nodiscard]] std::vector<std::string> problems() const;
 
  private:

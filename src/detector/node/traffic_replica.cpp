@@ -7,6 +7,7 @@
 #include "detector/config/log.hpp"
 #include "detector/node/apply/apply_api.hpp"
 #include "detector/node/page.hpp"
+#include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
 
 namespace tallycast::service {
@@ -76,6 +77,7 @@ TrafficReplica::~TrafficReplica() {
 }
 
 std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::DetectorOptions options) {
+  grow_here(replica_, kTrafficVariable, prefixes_.table()->keys());
   traffic_.set_limits(options.rules.limits());
   options.variable = traffic_.index();
   options.on_proof = options.on_alert = [this](const detect::Alert& alert) { on_alert(alert); };
@@ -127,6 +129,7 @@ void TrafficReplica::poll() {
 void TrafficReplica::use(Configuration next) {
   const auto before = detection_.configuration()->table;
   const auto table = next.table;
+  grow_here(replica_, kTrafficVariable, table->keys());
   if (active_) {
     actions_->reconfigure(action_settings(next));
   }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "detector/prefixes/text.hpp"
+#include "protocol/wire/growth.hpp"
 #include "tallycast/cluster.hpp"
 
 namespace tallycast::ingest {
@@ -86,11 +87,11 @@ std::vector<KeyRecord> PrefixTable::plan(std::span<const PrefixChange> changes) 
     }
     records[place->second].state = kind == PrefixChange::Kind::kAdd ? kTracked : kRetired;
   }
-  if (keys_needed > room()) {
+  if (const std::uint32_t most = room() + kMaxKeys - keys(); keys_needed > most) {
     throw Error(
         fmt::format("there is room for {} more prefixes, not {}. To make room, stop the cluster and run `tallycast "
                     "prefixes renumber`, which can add them too",
-                    room(), keys_needed));
+                    most, keys_needed));
   }
   std::erase_if(records, [this](const KeyRecord& record) { return record == record_of(record.key); });
   return records;
@@ -98,9 +99,13 @@ std::vector<KeyRecord> PrefixTable::plan(std::span<const PrefixChange> changes) 
 
 PrefixTable PrefixTable::with(std::span<const KeyRecord> records) const {
   Changes next{.records = changes_->records, .applied = changes_->applied + records.size()};
+  PrefixTable table = *this;
   for (const KeyRecord& record : records) {
-    if (raw(record.key) >= keys()) {
-      throw Error(fmt::format("a prefix change names key {}, and there are {} keys", raw(record.key), keys()));
+    if (raw(record.key) >= kMaxKeys) {
+      throw Error(fmt::format("a prefix change names key {}, and there can be {} keys", raw(record.key), kMaxKeys));
+    }
+    if (raw(record.key) >= table.keys()) {
+      table.spare_keys_ = room_for(raw(record.key) + 1) - base_keys();
     }
     next.records.insert_or_assign(next.records.end(), record.key, record);
   }
@@ -116,7 +121,6 @@ PrefixTable PrefixTable::with(std::span<const KeyRecord> records) const {
     next.spare_keys_used += raw(key) >= base_keys() ? 1 : 0;
     next.hash += is_added(record) || record.state != kTracked ? hash_of(record) : 0;
   }
-  PrefixTable table = *this;
   table.changes_ = std::make_shared<const Changes>(std::move(next));
   return table;
 }

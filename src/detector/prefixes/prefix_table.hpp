@@ -70,7 +70,7 @@ class PrefixTable {
   /// The records that make these changes. The last change of a prefix decides, and one that does nothing needs none.
   /// Throws Error if they retire an unknown prefix, or need too many keys.
   [[nodiscard]] std::vector<KeyRecord> plan(std::span<const PrefixChange> changes) const;
-  /// Throws Error for a key that is out of range.
+  /// It gains spare keys if the records need them. Throws Error for a key that no variable can have.
   [[nodiscard]] PrefixTable with(std::span<const KeyRecord> records) const;
   [[nodiscard]] PrefixTable with_changes(std::span<const PrefixChange> changes) const { return with(plan(changes)); }
   /// The same table, with these keys as the ones whose meaning the witnesses have yet to confirm.
@@ -82,7 +82,7 @@ class PrefixTable {
   [[nodiscard]] const std::string& schema() const { return schema_; }
   [[nodiscard]] std::uint32_t base_keys() const { return static_cast<std::uint32_t>(base_->size()); }
   [[nodiscard]] std::uint32_t spare_keys() const { return spare_keys_; }
-  /// How many new prefixes can be added.
+  /// How many new prefixes can be added before it has to grow.
   [[nodiscard]] std::uint32_t room() const;
   [[nodiscard]] std::size_t tracked_keys() const;
   [[nodiscard]] std::size_t retired_keys() const;

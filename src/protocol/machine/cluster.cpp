@@ -31,21 +31,6 @@ void require_range(std::string_view what, Duration value, Duration least, Durati
   }
 }
 
-void validate_variables(const std::vector<VariableSpec>& variables) {
-  require_range("the number of variables", variables.size(), 1, 256);
-  std::set<std::string> names;
-  std::uint64_t keys = 0;
-  for (const VariableSpec& variable : variables) {
-    if (variable.name.empty() || !names.insert(variable.name).second) {
-      throw Error(fmt::format("the variable name \"{}\" is empty or used twice", variable.name));
-    }
-    require_range("the keys of " + variable.name, variable.keys, 1, kMaxKeys);
-    require_range("the topics of " + variable.name, variable.topics, 1, variable.keys);
-    keys += variable.keys;
-  }
-  require_range("the keys of all variables together", keys, 1, kMaxKeys);
-}
-
 void validate_name(std::string_view text) {
   constexpr std::size_t kLongest = 63;
   const auto is_letter = [](char c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z'); };
@@ -122,6 +107,21 @@ void validate_shards(const Cluster& cluster) {
 }
 
 }  // namespace
+
+void validate_variables(const std::vector<VariableSpec>& variables) {
+  require_range("the number of variables", variables.size(), 1, kMaxVariables);
+  std::set<std::string> names;
+  std::uint64_t keys = 0;
+  for (const VariableSpec& variable : variables) {
+    if (variable.name.empty() || !names.insert(variable.name).second) {
+      throw Error(fmt::format("the variable name \"{}\" is empty or used twice", variable.name));
+    }
+    require_range("the keys of " + variable.name, variable.keys, 1, kMaxKeys);
+    require_range("the topics of " + variable.name, variable.topics, 1, variable.keys);
+    keys += variable.keys;
+  }
+  require_range("the keys of all variables together", keys, 1, kMaxKeys);
+}
 
 const std::vector<NodeSpec>& Cluster::nodes(Role role) const& {
   const std::array lists{&switches, &leaves, &witnesses, &replicas, &aggregators};

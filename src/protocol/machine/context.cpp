@@ -52,7 +52,7 @@ std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(n
 Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
     : cluster_(std::move(of_cluster)),
       encrypting_(to_network, cipher_),
-      layout(cluster.variables, shard(), cluster.shards),
+      layout(cluster.variables, shard(), cluster.shards, cluster.tuning.most_keys),
       self(node),
       network(encrypting_, metrics),
       random_(make_generator(seed)),

@@ -65,7 +65,7 @@ void Ticker::end_tick(Time now) {
 }
 
 void Ticker::publish(Time now) {
-  const auto variables = static_cast<std::uint32_t>(replica_->map().whole().variables().size());
+  const std::uint32_t variables = replica_->variables();
   std::size_t entries = 0;
   for (std::uint32_t variable = 0; variable < variables; ++variable) {
     entries += signaller_.ended(variable).size();

@@ -24,14 +24,17 @@ VariablePart part_of(const VariableSpec& variable, std::size_t shard, std::size_
           end - first};
 }
 
-Layout::Layout(std::vector<VariableSpec> variables, std::uint8_t shard, std::uint8_t shards)
-    : variables_(std::move(variables)) {
+Layout::Layout(std::vector<VariableSpec> variables, std::uint8_t shard, std::uint8_t shards, std::uint32_t most_keys)
+    : variables_(std::move(variables)), range_of_added_{shard == 0 ? 0 : most_keys, most_keys} {
   Buffer description;
   for (VariableSpec& variable : variables_) {
     Writer{description}(Buffer(variable.name.begin(), variable.name.end()), variable.keys, variable.topics,
                         Buffer(variable.schema.begin(), variable.schema.end()));
     const VariablePart part = tallycast::part_of(variable, shard, shards);
-    parts_.push_back({part, variable.keys, variable.topics});
+    const auto opened = [&](std::uint32_t bound) {
+      return bound == variable.keys ? std::max(bound, most_keys) : bound;
+    };
+    parts_.push_back({part, variable.keys, variable.topics, {opened(part.keys.begin), opened(part.keys.end)}});
     variable.keys = std::max(part.keys.end - part.keys.begin, 1U);
     variable.topics = std::max(part.topics, 1U);
     first_topic_.push_back(first_topic_.back() + variable.topics);
@@ -64,14 +67,25 @@ std::uint32_t Layout::variable_of(Topic topic) const {
 
 KeyRange Layout::keys_of(Topic topic) const {
   const std::uint32_t variable = variable_of(topic);
+  if (is_added(variable)) {
+    return {};
+  }
   const VariableSpec& spec = variables_[variable];
   if (spec.topics == 1 || is_catch_all(topic)) {
     return {0, spec.keys};
   }
-  const auto& [part, whole_keys, whole_topics] = parts_[variable];
+  const auto& [part, whole_keys, whole_topics, range] = parts_[variable];
   const std::uint32_t nth = raw(topic) - first_topic_[variable] + part.first_topic;
   return {first_of(nth, whole_keys, whole_topics) - part.keys.begin,
           first_of(nth + 1, whole_keys, whole_topics) - part.keys.begin};
+}
+
+KeyRange Layout::reach_of(Topic topic) const {
+  const std::uint32_t variable = variable_of(topic);
+  const KeyRange keys = keys_of(topic);
+  const KeyRange range = range_of(variable);
+  const bool is_last = is_catch_all(topic) || raw(topic) + 1 == first_topic_[variable + 1];
+  return {keys.begin, is_last ? std::max(keys.end, range.end - range.begin) : keys.end};
 }
 
 }  // namespace tallycast

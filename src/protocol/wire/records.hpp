@@ -13,7 +13,7 @@
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 6;
+inline constexpr std::uint32_t kDiskVersion = 7;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.

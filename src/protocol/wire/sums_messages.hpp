@@ -64,6 +64,9 @@ struct RollupHead {
   std::uint64_t digest = 0;
   /// How many pages each segment has.
   std::vector<std::uint16_t> pages;
+  /// By variable: the keys that those segments hold. It follows the fields, and is left out while they are those of the
+  /// layout.
+  std::vector<std::uint32_t> keys;
 
   static void fields(auto& io, auto& m) { io(m.standing, m.sum, m.whole, m.streams, m.from_digest, m.digest, m.pages); }
 };

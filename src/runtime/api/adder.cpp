@@ -9,6 +9,7 @@
 #include "protocol/base/prefetch.hpp"
 #include "protocol/wire/small_counts.hpp"
 #include "runtime/os/fork.hpp"
+#include "runtime/threads/extents.hpp"
 
 namespace tallycast {
 namespace {
@@ -28,8 +29,9 @@ std::size_t before_mark(std::span<const PackedAdds::Word> words) {
 /// go to a wide cell, so that none is collected before an earlier one.
 class Adder::Overflow {
  public:
-  Overflow(std::uint32_t keys, Touch touch)
-      : small_(keys, touch), wide_(keys, Touch::kLater), dirty_((keys / 64) + 1, touch) {}
+  Overflow(std::uint32_t keys, Touch touch) : tables_(keys, touch) {}
+
+  void grow(std::uint32_t keys) { tables_.grow(keys, Touch::kLater); }
 
   [[nodiscard]] bool empty() const { return waiting_.load(std::memory_order_acquire) == nullptr; }
 
@@ -39,7 +41,8 @@ class Adder::Overflow {
     const bool is_first = interval == nullptr;
     is_first ? begin_interval(passed) : interval->widen(passed);
     for (std::size_t index = 0; index < entries.size(); ++index) {
-      __builtin_prefetch(&small_[raw(entries[std::min(index + kLookAhead, entries.size() - 1)].key)], 1);
+      const auto [table, place] = tables_.find(raw(entries[std::min(index + kLookAhead, entries.size() - 1)].key));
+      __builtin_prefetch(&table->small[place], 1);
       add(entries[index]);
     }
     if (!is_first) {
@@ -54,18 +57,21 @@ class Adder::Overflow {
 
   void collect(const TakePacked& take) {
     Interval* const taken = waiting_.exchange(nullptr);
-    for (std::uint32_t word = 0; word < dirty_.size(); ++word) {
-      std::uint64_t bits =
-          dirty_[word].load(std::memory_order_relaxed) == 0 ? 0 : dirty_[word].exchange(0, std::memory_order_acquire);
-      for (; bits != 0; bits &= bits - 1) {
-        collect(Key{(word * 64) + static_cast<std::uint32_t>(std::countr_zero(bits))});
+    tables_.for_each([&](Table& table, std::uint32_t first) {
+      for (std::uint32_t word = 0; word < table.dirty.size(); ++word) {
+        std::atomic<std::uint64_t>& dirty = table.dirty[word];
+        std::uint64_t bits =
+            dirty.load(std::memory_order_relaxed) == 0 ? 0 : dirty.exchange(0, std::memory_order_acquire);
+        for (; bits != 0; bits &= bits - 1) {
+          collect(table, first, (word * 64) + static_cast<std::uint32_t>(std::countr_zero(bits)));
+        }
+        if (taken_.size() >= kTakenAtOnce || word + 1 == table.dirty.size()) {
+          take({taken_, taken_wide_}, passed());
+          taken_wide_.clear();
+          taken_.clear();
+        }
       }
-      if (taken_.size() >= kTakenAtOnce || word + 1 == dirty_.size()) {
-        take({taken_, taken_wide_}, passed());
-        taken_wide_.clear();
-        taken_.clear();
-      }
-    }
+    });
     taken->set(Interval::kNone);
   }
 
@@ -124,6 +130,16 @@ class Adder::Overflow {
     Counts taken;
   };
 
+  struct Table {
+    Table(std::uint32_t keys, Touch touch)
+        : small(keys, touch), wide(keys, Touch::kLater), dirty((keys / 64) + 1, touch) {}
+
+    /// Packed counts, with small::kTooLarge once the wide cell is in use.
+    Pages<std::atomic<std::uint32_t>> small;
+    Pages<Wide> wide;
+    Pages<std::atomic<std::uint64_t>> dirty;
+  };
+
   void begin_interval(const Period& passed) { intervals_.at(++begun_ % 2).set(passed); }
 
   /// Of the counts that are being collected, some of which may have been added since that began.
@@ -134,33 +150,30 @@ class Adder::Overflow {
   }
 
   void add(const Entry& entry) {
-    const std::uint32_t key = raw(entry.key);
+    const auto [table, key] = tables_.find(raw(entry.key));
     const std::uint32_t packed = small::pack(entry.counts.bytes, entry.counts.packets);
     // Only the collector changes it meanwhile, and only to take the counts out.
-    const std::uint32_t before = small_[key].load(std::memory_order_relaxed);
+    const std::uint32_t before = table->small[key].load(std::memory_order_relaxed);
     if (((before | packed | (before + packed)) & small::kCarries) == 0) {
-      small_[key].fetch_add(packed, std::memory_order_release);
+      table->small[key].fetch_add(packed, std::memory_order_release);
     } else {
-      wide_[key].add(entry.counts);
-      small_[key].fetch_or(small::kTooLarge, std::memory_order_release);
+      table->wide[key].add(entry.counts);
+      table->small[key].fetch_or(small::kTooLarge, std::memory_order_release);
     }
-    dirty_[key / 64].fetch_or(std::uint64_t{1} << (key % 64), std::memory_order_release);
+    table->dirty[key / 64].fetch_or(std::uint64_t{1} << (key % 64), std::memory_order_release);
   }
 
-  void collect(Key key) {
-    const std::uint32_t packed = small_[raw(key)].fetch_and(small::kTooLarge, std::memory_order_acquire);
+  void collect(Table& table, std::uint32_t first, std::uint32_t place) {
+    const std::uint32_t packed = table.small[place].fetch_and(small::kTooLarge, std::memory_order_acquire);
     Counts counts = small::unpack(packed & ~small::kTooLarge);
     if (packed >= small::kTooLarge) {
-      counts += wide_[raw(key)].take();
+      counts += table.wide[place].take();
     }
-    taken_.push_back(PackedAdds::pack(key, counts, taken_wide_.size()));
+    taken_.push_back(PackedAdds::pack(Key{first + place}, counts, taken_wide_.size()));
     taken_wide_.push_back(counts);
   }
 
-  /// Packed counts, with small::kTooLarge once the wide cell is in use.
-  Pages<std::atomic<std::uint32_t>> small_;
-  Pages<Wide> wide_;
-  Pages<std::atomic<std::uint64_t>> dirty_;
+  Extents<Table> tables_;
   /// They take turns. While the collector has one, new counts begin the other.
   std::array<Interval, 2> intervals_;
   /// That of the counts that wait, or null if none do.
@@ -182,6 +195,11 @@ Adder::Adder(std::uint32_t keys, std::size_t queue, std::function<void()> when_f
       on_fork_(std::make_unique<OnFork>([this] { keys_ = 0; })) {}
 
 Adder::~Adder() = default;
+
+void Adder::grow(std::uint32_t keys) {
+  overflow_->grow(keys);
+  keys_.store(keys, std::memory_order_release);
+}
 
 void Adder::mark(Time from, Time to) noexcept {
   if (!marked_) {

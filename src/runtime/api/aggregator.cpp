@@ -44,9 +44,7 @@ Aggregator::~Aggregator() {
   }
 }
 
-std::uint32_t Aggregator::index_of(std::string_view variable) const {
-  return std::as_const(*self_).context().layout.variable_named(variable);
-}
+std::uint32_t Aggregator::index_of(std::string_view variable) const { return self_->variable_named(variable); }
 
 void Aggregator::observe(RateMeter& meter) { self_->observe(meter); }
 

@@ -22,7 +22,15 @@ struct Holder {
   SumsTaker* sums = nullptr;
   WitnessMachine* witness = nullptr;
 
-  /// Not at a witness.
+  /// These two are not for a witness.
+  [[nodiscard]] std::vector<std::uint32_t> sizes() const {
+    std::vector<std::uint32_t> sizes;
+    if (ledger == nullptr) {
+      return sums->segments().sizes();
+    }
+    std::ranges::transform(ledger->totals, std::back_inserter(sizes), &Totals::keys);
+    return sizes;
+  }
   void read(std::uint32_t variable, std::span<Counts> totals) const {
     std::vector<Key> keys;
     for (std::uint32_t key = 0; key < totals.size(); ++key) {
@@ -42,6 +50,10 @@ std::optional<Holder> holder_in(ShardedTotals& totals, const Context& context, T
     if (!own.subscribed(Topic{topic}) || !own.caught_up()) {
       return std::nullopt;
     }
+  }
+  // One that lists its topics lacks any variable that has been added.
+  if (context.shard() == 0 && !own.subscribed(context.layout.topic_of(kMaxVariables - 1, Key{}))) {
+    return std::nullopt;
   }
   Holder holder{&context, own.freshness(now).age};
   if (KeeperMachine* const keeper = totals.keeper(context.shard())) {
@@ -79,7 +91,10 @@ bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::
     throw Error("it does not have all totals");
   }
   if (holder->witness == nullptr) {
+    const std::vector<std::uint32_t> sizes = holder->sizes();
+    totals.resize(sizes.size());
     for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
+      totals[variable].resize(sizes[variable]);
       holder->read(variable, totals[variable]);
     }
     return true;
@@ -93,21 +108,14 @@ bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::
   held.unlock();
   const Layout& layout = holder->context->layout;
   saved_part(layout, bytes).value().for_each(layout, [&totals](std::uint32_t variable, Key key, Counts counts) {
-    totals.at(variable).at(raw(key)) += counts;
+    totals.resize(std::max<std::size_t>(totals.size(), variable + 1));
+    totals[variable].resize(std::max<std::size_t>(totals[variable].size(), raw(key) + 1));
+    totals[variable][raw(key)] += counts;
   });
   return true;
 }
 
-}  // namespace
-
-std::optional<Holding> holding_of(const Node& node, std::uint8_t shard) {
-  const auto held = driver_of(node).lock();
-  const std::optional<Holder> holder = holder_in(driver_of(node), shard);
-  return holder ? std::optional(Holding{holder->context->cluster_id, holder->age}) : std::nullopt;
-}
-
-Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const VariableSpec&, Key)>& check) {
-  Driver& driver = driver_of(node);
+std::vector<std::vector<Counts>> totals_of(Driver& driver, std::uint8_t shard) {
   const Cluster& cluster = std::as_const(driver).context().cluster;
   // Touching fresh memory takes longer than the copy, so it is done before the node is held.
   std::vector<std::vector<Counts>> totals;
@@ -121,6 +129,29 @@ Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const 
       throw Error("it has made no copy of its totals in a minute");
     }
   }
+  return totals;
+}
+
+}  // namespace
+
+std::optional<Holding> holding_of(const Node& node, std::uint8_t shard) {
+  const auto held = driver_of(node).lock();
+  const std::optional<Holder> holder = holder_in(driver_of(node), shard);
+  return holder ? std::optional(Holding{holder->context->cluster_id, holder->age}) : std::nullopt;
+}
+
+std::vector<std::uint32_t> keys_held(const Node& node, std::uint8_t shard) {
+  std::vector<std::uint32_t> sizes;
+  for (const std::vector<Counts>& totals : totals_of(driver_of(node), shard)) {
+    const auto last = std::ranges::find_if(totals.rbegin(), totals.rend(), [](Counts one) { return one != Counts{}; });
+    sizes.push_back(static_cast<std::uint32_t>(totals.rend() - last));
+  }
+  return sizes;
+}
+
+Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const VariableSpec&, Key)>& check) {
+  const Cluster& cluster = std::as_const(driver_of(node)).context().cluster;
+  const std::vector<std::vector<Counts>> totals = totals_of(driver_of(node), shard);
   Cut cut = Cut::of(cluster, shard);
   for (std::uint32_t variable = 0; variable < totals.size(); ++variable) {
     std::vector<Entry> entries;
@@ -129,10 +160,9 @@ Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const 
         entries.push_back({Key{key}, totals[variable][key]});
       }
     }
-    const VariableSpec& spec = cluster.variables[variable];
-    const std::uint32_t first = part_of(spec, shard, cluster.shards).keys.begin;
-    for (const Entry& entry : check ? entries : std::span<Entry>()) {
-      check(spec, Key{first + raw(entry.key)});
+    for (const Entry& entry : check&& variable < cluster.variables.size() ? entries : std::span<Entry>()) {
+      const VariableSpec& spec = cluster.variables[variable];
+      check(spec, Key{part_of(spec, shard, cluster.shards).keys.begin + raw(entry.key)});
     }
     append_totals(cut.totals, variable, entries);
   }

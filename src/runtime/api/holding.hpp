@@ -17,8 +17,10 @@ struct Holding {
 
 /// Nothing unless the node has all of the shard's totals, in a history that it does not know to have ended.
 std::optional<Holding> holding_of(const Node& node, std::uint8_t shard);
+/// By variable: how many of the shard's keys there are up to the last that has a total. Throws as cut_of().
+std::vector<std::uint32_t> keys_held(const Node& node, std::uint8_t shard);
 /// Those totals, with no cells. The node's exact lane stands still while they are copied. Throws Error if it has none.
-/// `check` is shown each key that has a total, as the whole cluster numbers it.
+/// `check` is shown each key of a first variable that has a total, as the whole cluster numbers it.
 Cut cut_of(const Node& node, std::uint8_t shard, const std::function<void(const VariableSpec&, Key)>& check = {});
 /// Adds every cell of the shard's register. False if two witnesses leave any one call unanswered for `limit`.
 bool add_register(Cut& cut, const Node& node, std::uint8_t shard, Duration limit);

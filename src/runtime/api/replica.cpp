@@ -37,7 +37,7 @@ void require_subscribed(const Variable& variable, std::span<const Key> keys) {
 
 }  // namespace
 
-std::uint32_t Variable::keys() const { return layout_of(*driver_).variables()[index_].keys; }
+std::uint32_t Variable::keys() const { return driver_->ticks().keys(index_); }
 
 Topic Variable::topic_of(Key key) const {
   require_in_range(*this, key);
@@ -131,7 +131,7 @@ Replica::~Replica() {
   }
 }
 
-Variable Replica::variable(std::string_view name) const& { return {*self_, layout_of(*self_).variable_named(name)}; }
+Variable Replica::variable(std::string_view name) const& { return {*self_, self_->variable_named(name)}; }
 
 void Replica::add_observer(Observer& observer, Overrides overrides) { self_->observe(observer, overrides); }
 

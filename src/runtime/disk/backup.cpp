@@ -16,7 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMagic = "tallycast backup";
-constexpr std::uint32_t kBackupVersion = 1;
+/// Version 2 differs only in that it may have keys and variables that the cluster was not founded with.
+constexpr std::uint32_t kBackupVersion = 2;
 
 void write_private(const fs::path& file, Bytes bytes) { replace_file(file, name_text(bytes), Readers::kOwnerOnly); }
 

@@ -74,7 +74,8 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_pu
 
 Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes, const Place& place)
     : socket_(cluster, place.node, place.shards.front(), fast_publishes),
-      loop_(make_loop(cluster, place.node, socket_, *this)) {
+      loop_(make_loop(cluster, place.node, socket_, *this)),
+      variables_(cluster.variables) {
   for (const std::uint8_t shard : place.shards) {
     contexts_.emplace_back(view_of_shard(cluster, shard), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key()));
     registers_.try_emplace(shard, contexts_.back(), *loop_);
@@ -121,7 +122,43 @@ void Driver::exclusively(const std::function<void()>& work) {
   loop_->call_out([&] { fast_ ? fast_->exclusively(work) : work(); });
 }
 
+std::vector<VariableSpec> Driver::variables() const {
+  const auto held = lock();
+  return variables_;
+}
+
+std::uint32_t Driver::variable_named(std::string_view name) const {
+  if (std::ranges::count(context().layout.variables(), name, &VariableSpec::name) != 0) {
+    return context().layout.variable_named(name);
+  }
+  const auto held = lock();
+  const auto found = std::ranges::find(variables_, name, &VariableSpec::name);
+  if (found == variables_.end()) {
+    throw Error(fmt::format("the cluster has no variable named {:?}, as far as this node has learned", name));
+  }
+  return static_cast<std::uint32_t>(found - variables_.begin());
+}
+
+void Driver::take_variables(std::span<const VariableSpec> variables) {
+  loop_->call_out([&] {
+    // Only a witness can pass into another history, which may have less.
+    if (role_of(context().self) == Role::kWitness) {
+      variables_.clear();
+    }
+    variables_.resize(std::max(variables_.size(), variables.size()));
+    for (std::uint32_t index = 0; index < variables.size(); ++index) {
+      if (variables[index].keys > variables_[index].keys) {
+        variables_[index] = variables[index];
+        grow(index, variables[index].keys);
+      }
+    }
+  });
+}
+
 void Driver::add_meter(RateMeter& meter) {
+  if (const std::uint32_t variable = meter.sink().options().variable; variable >= variables().size()) {
+    throw Error(fmt::format("the cluster has no variable {}", variable));
+  }
   const std::function<void()> remove = fast().add_meter(meter);
   meter.attachment_ = {
       nullptr, [remove, self = ProcessBound(std::weak_ptr(self_))](void* /*nothing*/) {

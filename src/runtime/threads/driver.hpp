@@ -43,6 +43,11 @@ class Driver : protected Loop::Work {
   /// See Node::set_replicas. A subclass with a further context must pass it on.
   virtual void set_replicas(const std::vector<NodeSpec>& replicas);
   void set_addresses(Cluster cluster);
+  [[nodiscard]] std::vector<VariableSpec> variables() const;
+  /// Throws Error if the node knows of none. It takes the lock only for one that was added.
+  [[nodiscard]] std::uint32_t variable_named(std::string_view name) const;
+  /// Takes up whatever these have more than its own.
+  void take_variables(std::span<const VariableSpec> variables);
 
   /// That of the node's first shard, which also has the counts that belong to no shard.
   [[nodiscard]] const Context& context() const { return contexts_.front(); }
@@ -54,6 +59,8 @@ class Driver : protected Loop::Work {
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] Loop& loop() { return *loop_; }
   void before_poll() override;
+  /// Under the lock: the variable, which is one that the node has or the next, now has so many keys.
+  virtual void grow(std::uint32_t /*variable*/, std::uint32_t /*keys*/) {}
 
  private:
   Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_publishes, const Place& place);
@@ -68,6 +75,8 @@ class Driver : protected Loop::Work {
   /// By shard.
   std::map<std::uint8_t, RegisterClient> registers_;
   std::optional<FastThread> fast_;
+  /// Under the lock.
+  std::vector<VariableSpec> variables_;
   /// Tells meters whether the driver still exists.
   std::shared_ptr<Driver*> self_ = std::make_shared<Driver*>(this);
 };

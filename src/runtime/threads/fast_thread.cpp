@@ -34,7 +34,7 @@ FastThread::FastThread(const Cluster& cluster, NodeId self, bool publishes, Sock
       first_(&first),
       publishes_(publishes),
       for_first_(kMostTasks),
-      shortfalls_(cluster.variables.size()),
+      shortfalls_(kMaxVariables),
       outbox_(socket, Queue::kFast),
       receiver_(socket, Touch::kLater),
       context_(fast_view(cluster), self, *this, make_seed()) {

@@ -69,6 +69,14 @@ std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
 
 void ReplicaDriver::with_replica(const std::function<void()>& work) { fast().publishes() ? fast().run(work) : work(); }
 
+void ReplicaDriver::grow(std::uint32_t variable, std::uint32_t keys) {
+  ticks_.grow(variable, keys, [&] { replica_.grow(variable, keys); });
+  // To an observer, all that the new keys have had so far is one jump.
+  if (totals_.caught_up_in_part()) {
+    totals_.takes_sums() ? on_rollup({.changed = true}, Clock::now()) : on_snapshot(Clock::now());
+  }
+}
+
 void ReplicaDriver::observe(Observer& observer, Overrides overrides) {
   if (totals_.takes_sums() && !observer.works_with_sums()) {
     throw Error(
@@ -186,7 +194,7 @@ void ReplicaDriver::revise_held(std::uint32_t variable, const std::function<Entr
       with_replica([&] { part = replica_.shard(shard).publisher().take_back(variable, kKeysMovedAtOnce); });
       for (const Entry& entry : part) {
         const Entry next = revise({map().whole_key(shard, variable, entry.key), entry.counts});
-        if (next.counts != Counts{} && raw(next.key) < map().whole().variables()[variable].keys) {
+        if (next.counts != Counts{} && raw(next.key) < ticks_.keys(variable)) {
           revised.push_back(next);
         }
       }

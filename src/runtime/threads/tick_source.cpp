@@ -24,23 +24,41 @@ Period until(Time now, Period period) {
   return {std::min({period.from, period.to, now}), std::min(std::max(period.from, period.to), now)};
 }
 
-}  // namespace
-
-TickSource::Variable::Variable(std::uint32_t of_keys, bool is_handed_over) : keys(of_keys) {
-  if (is_handed_over) {
-    // It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
-    ended = std::make_unique<Adder>(keys, std::min(kTicksQueued * keys, kMostEnded), nullptr,
-                                    keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched);
-  }
+/// It overflows when the host is overloaded, and page faults in real time would then take what is left of it.
+std::unique_ptr<Adder> make_ended(std::uint32_t keys) {
+  return std::make_unique<Adder>(keys, std::min(kTicksQueued * keys, kMostEnded), nullptr,
+                                 keys > kMostEnded / kTicksQueued && keys <= kMostKeysTouched);
 }
+
+}  // namespace
 
 TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, Loop& first, const Audience& audience)
     : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(&first), audience_(&audience), dated_(kMostDatedCalls) {
   for (const VariableSpec& variable : variables) {
-    ticker_->signaller().make_room(static_cast<std::uint32_t>(variables_.size()),
-                                   std::min<std::size_t>(variable.keys, kAddsOfSpray));
-    variables_.emplace_back(variable.keys, !fast.publishes());
+    ticker_->signaller().make_room(variable_count_, std::min<std::size_t>(variable.keys, kAddsOfSpray));
+    grow(variable_count_, variable.keys);
   }
+}
+
+void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::function<void()>& also) {
+  // Memory is taken and given back on the caller's thread.
+  std::unique_ptr<Adder> ended = fast_->publishes() ? nullptr : make_ended(keys);
+  fast_->run([&] {
+    also();
+    Variable& grown = variables_[variable];
+    if (grown.ended) {
+      grown.ended->collect([&](std::span<const Entry> entries, std::optional<Period>) { ended->add(entries); });
+    }
+    grown.ended.swap(ended);
+    ticker_->signaller().grow(variable, keys);
+    for (const Source& source : sources_) {
+      if (source.variable == variable) {
+        source.adder->grow(keys);
+      }
+    }
+    variable_count_ = std::max(variable_count_, variable + 1);
+    grown.keys = keys;
+  });
 }
 
 Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue) {
@@ -52,7 +70,10 @@ Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue) {
   };
   auto made = std::make_unique<Adder>(variables_[variable].keys, queue, collect_if_hooked);
   Adder& adder = *made;
-  fast_->run([&] { sources_.push_back({variable, std::move(made), Clock::now()}); });
+  fast_->run([&] {
+    adder.grow(keys(variable));
+    sources_.push_back({variable, std::move(made), Clock::now()});
+  });
   return adder;
 }
 
@@ -117,7 +138,7 @@ bool TickSource::leave_dated(std::uint32_t variable, std::span<const Entry> entr
 
 void TickSource::anticipate() const {
   prefetch_all(std::span(hooks_));
-  for (const Variable& variable : variables_) {
+  for (const Variable& variable : std::span(variables_).first(variable_count_)) {
     __builtin_prefetch(&variable.sampling);
   }
   for (const Source& source : sources_) {
@@ -202,7 +223,7 @@ void TickSource::signal_tick() {
     collect(source);
   }
   dated_.run();
-  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+  for (std::uint32_t index = 0; index < variable_count_; ++index) {
     Variable& variable = variables_[index];
     if (variable.has_untimed.load(std::memory_order_relaxed) && variable.has_untimed.exchange(false)) {
       signaller.note_untimed(index);
@@ -219,7 +240,7 @@ void TickSource::signal_tick() {
     return;
   }
   fast_->flush();
-  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+  for (std::uint32_t index = 0; index < variable_count_; ++index) {
     variables_[index].ended->add(ticker_->signaller().ended(index));
   }
   ended_until_ = collected_until_;
@@ -235,7 +256,7 @@ std::optional<TickSource::Due> TickSource::take_due() {
 
 Time TickSource::take_counts(const std::function<void(std::uint32_t, std::span<const Entry>)>& take) {
   const Time until = ended_until_;
-  for (std::uint32_t index = 0; index < variables_.size(); ++index) {
+  for (std::uint32_t index = 0; index < variable_count_; ++index) {
     variables_[index].ended->collect(
         [&](std::span<const Entry> entries, std::optional<Period>) { take(index, entries); });
   }

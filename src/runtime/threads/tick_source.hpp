@@ -3,7 +3,7 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -29,6 +29,7 @@ class TickSource final : private Ticker::Host {
   void publish_to(ShardedReplica& replica) { ticker_->own(replica); }
 
   /// These may be called from any thread.
+  [[nodiscard]] std::uint32_t keys(std::uint32_t variable) const { return variables_[variable].keys; }
   Adder& make_adder(std::uint32_t variable, std::size_t queue);
   void free_adder(std::uint32_t variable, Adder& adder);
   void add_hook(Hook hook);
@@ -45,6 +46,8 @@ class TickSource final : private Ticker::Host {
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   /// The rest are for the holder of the first thread's lock.
+  /// As in ShardedReplica. It calls `also` on the fast thread, before any count of the new keys can come.
+  void grow(std::uint32_t variable, std::uint32_t keys, const std::function<void()>& also = [] {});
   /// When the oldest tick that it has not yet taken up was due, and whether that tick waits for end_tick.
   struct Due {
     Time due;
@@ -65,9 +68,7 @@ class TickSource final : private Ticker::Host {
     Time collected;
   };
   struct Variable {
-    Variable(std::uint32_t of_keys, bool is_handed_over);
-
-    std::uint32_t keys;
+    std::atomic<std::uint32_t> keys{0};
     /// Null where the fast thread publishes.
     std::unique_ptr<Adder> ended;
     /// Of the present tick and the one before, since counts may be collected after their note.
@@ -95,7 +96,9 @@ class TickSource final : private Ticker::Host {
   Ticker* ticker_;
   Loop* first_;
   const Audience* audience_;
-  std::deque<Variable> variables_;
+  /// It has room for all that there can be, since any thread may use those that there are.
+  std::vector<Variable> variables_{kMaxVariables};
+  std::uint32_t variable_count_ = 0;
   /// The calls that give times, and how many of their entries have been left there and taken.
   Handoff dated_;
   std::size_t dated_left_ = 0;

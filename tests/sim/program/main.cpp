@@ -56,6 +56,7 @@ int main(int argc, char** argv) try {
   auto* const count = app.add_option("--count", options.count, "How many seeds to run");
   auto* const replicas = app.add_option("--replicas", options.choices.replicas, "Instead of a few that the seed picks")
                              ->check(CLI::Range(std::size_t{1}, tallycast::kMaxReplicas));
+  app.add_flag("--grow", options.choices.grows, "Add and grow variables all the while");
   using tallycast::sim::Trial;
   const std::map<std::string, Trial> trials{{"faults", Trial::kFaults},     {"sums", Trial::kSums},
                                             {"overload", Trial::kOverload}, {"overload-sums", Trial::kOverloadWithSums},

@@ -29,8 +29,9 @@ void Audit::compare(std::uint32_t variable, Key key) const {
 
 void Audit::check_recent() {
   // Most clients in a large cluster never read a total, and so never need these.
-  for (const VariableSpec& variable : std::span(context_->layout.variables()).subspan(expected_.size())) {
-    expected_.emplace_back(variable.keys);
+  while (expected_.size() < context_->layout.variables().size()) {
+    const KeyRange keys = context_->layout.part_of(expected_.size()).keys;
+    expected_.emplace_back(keys.end - keys.begin);
   }
   std::vector<const History::Published*> added;
   for (const UpdateId& id : holdings_->positions()) {
@@ -54,7 +55,10 @@ void Audit::check_recent() {
   }
   for (const History::Published* const update : added) {
     for (const Entry& entry : update->entries) {
-      expected_[update->variable][raw(entry.key)] += entry.counts;
+      expected_.resize(std::max<std::size_t>(expected_.size(), update->variable + 1));
+      std::vector<Counts>& totals = expected_[update->variable];
+      totals.resize(std::max<std::size_t>(totals.size(), raw(entry.key) + 1));
+      totals[raw(entry.key)] += entry.counts;
     }
   }
   for (const History::Published* const update : added) {
@@ -65,9 +69,11 @@ void Audit::check_recent() {
 }
 
 bool Audit::every_key(const std::function<bool(std::uint32_t variable, Key key)>& holds) const {
-  for (std::uint32_t variable = 0; variable < context_->layout.variables().size(); ++variable) {
-    const KeyRange keys = context_->layout.part_of(variable).keys;
-    for (std::uint32_t key = 0; key < keys.end - keys.begin; ++key) {
+  const Layout& layout = context_->layout;
+  for (std::uint32_t variable = 0; variable < std::max(layout.variables().size(), expected_.size()); ++variable) {
+    const KeyRange first = layout.is_added(variable) ? KeyRange{} : layout.part_of(variable).keys;
+    const std::size_t keys = variable < expected_.size() ? expected_[variable].size() : first.end - first.begin;
+    for (std::uint32_t key = 0; key < keys; ++key) {
       if (subscribed(variable, Key{key}) && !holds(variable, Key{key})) {
         return false;
       }

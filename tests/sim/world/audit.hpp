@@ -35,7 +35,10 @@ class Audit {
   /// Whether the two have equal totals for every key that this one subscribes to.
   [[nodiscard]] bool agrees_with(const Audit& full) const;
   /// As of the last check.
-  [[nodiscard]] Counts expected(std::uint32_t variable, Key key) const { return expected_[variable][raw(key)]; }
+  [[nodiscard]] Counts expected(std::uint32_t variable, Key key) const {
+    return variable < expected_.size() && raw(key) < expected_[variable].size() ? expected_[variable][raw(key)]
+                                                                                : Counts{};
+  }
   [[nodiscard]] bool subscribed(std::uint32_t variable, Key key) const { return holdings_->shows(variable, key); }
 
  private:

@@ -53,7 +53,7 @@ class LedgerHoldings final : public Holdings {
     return ledger_->subscribed(layout_->topic_of(variable, key));
   }
   [[nodiscard]] Counts total(std::uint32_t variable, Key key) const override {
-    return ledger_->totals[variable].get(key);
+    return variable < ledger_->totals.size() ? ledger_->totals[variable].get(key) : Counts{};
   }
   [[nodiscard]] std::string lacks(const UpdateId& life) const override;
 

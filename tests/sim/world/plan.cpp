@@ -1,5 +1,6 @@
 #include "sim/world/plan.hpp"
 
+#include <cmath>
 #include "protocol/wire/layout.hpp"
 
 namespace tallycast::sim {
@@ -106,6 +107,30 @@ Background random_background(const Plan& plan, std::size_t most) {
       add(variable, Entry{key, {1 + (dice.bits() >> shift), 1 + (dice.bits() >> (shift + 4))}});
     }
   };
+}
+
+Plan with_growth(Plan plan) {
+  Dice dice(plan.seed + 3);
+  std::vector<std::uint32_t> first(plan.cluster.variables.size() + 2);
+  std::ranges::transform(plan.cluster.variables, first.begin(), &VariableSpec::keys);
+  for (const std::uint32_t keys : first) {
+    plan.last_keys.push_back(keys + dice.pick({1U, 300U, 300U, 3000U, 40'000U}));
+  }
+  plan.background = [usual = plan.background, first, last = plan.last_keys, dice](std::uint16_t replica, Time now,
+                                                                                  const auto& add) mutable {
+    if (usual) {
+      usual(replica, now, add);
+    }
+    const auto variable = static_cast<std::uint32_t>(dice.below(last.size()));
+    const double grown = (bench::to_seconds(now.time_since_epoch()) - (0.2 * variable)) * 1.5 / (1 + (replica % 3));
+    if (grown > 0 && dice.chance(0.5)) {
+      const auto keys = static_cast<std::uint32_t>(std::pow(last[variable] - first[variable], std::min(grown, 1.0)));
+      const std::uint64_t shift = variable == 0 ? 58 : dice.pick({0, 44, 56});
+      add(variable, Entry{static_cast<Key>(first[variable] + dice.below(keys)),
+                          {1 + (dice.bits() >> shift), 1 + (dice.bits() >> (shift + 4))}});
+    }
+  };
+  return plan;
 }
 
 Plan with_sums(Plan plan, std::size_t aggregators) {

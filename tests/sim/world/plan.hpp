@@ -39,6 +39,8 @@ struct Plan {
   /// For each replica, as in ReplicaOptions.
   std::vector<std::optional<std::vector<Topic>>> topics;
   Background background;
+  /// By variable: how many keys it comes to have, if the variables grow or more are added.
+  std::vector<std::uint32_t> last_keys;
   /// Replicas also call publish(), several times in some ticks.
   bool makes_calls = false;
   /// The detector's, on the first variable.
@@ -81,6 +83,9 @@ Plan draw_plan(std::uint64_t seed, std::size_t replicas);
 /// Divides the first variable among up to five shards, each with as many witnesses and registers as the plan had. Give
 /// the plan its subscriptions, traffic and aggregators afterwards.
 Plan with_shards(Plan plan, std::uint8_t shards);
+
+/// Adds traffic that reaches ever higher keys, and two more variables. Each replica comes to them at its own pace.
+Plan with_growth(Plan plan);
 
 /// Adds aggregators, and makes every replica take sums.
 Plan with_sums(Plan plan, std::size_t aggregators);

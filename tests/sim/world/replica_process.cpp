@@ -152,7 +152,20 @@ void ReplicaProcess::add(std::uint32_t variable, const Entry& entry) {
   add(variable, entry, {world_->now(), world_->now()});
 }
 
+void ReplicaProcess::grow_to(std::uint32_t variable, Key key) {
+  known_.resize(std::max<std::size_t>(known_.size(), variable + 1));
+  ended_.resize(known_.size());
+  for (std::uint32_t index = 0; index <= variable; ++index) {
+    if (const std::uint32_t keys = index == variable ? raw(key) + 1 : 1; keys > known_[index].keys) {
+      known_[index].keys = keys;
+      replica_->grow(index, keys);
+      ticker_->signaller().grow(index, keys);
+    }
+  }
+}
+
 void ReplicaProcess::add(std::uint32_t variable, const Entry& entry, Period passed) {
+  grow_to(variable, entry.key);
   note_unpublished(variable, entry);
   has_unended_ = has_untaken_ = true;
   ticker_->signaller().add(variable, {&entry, 1}, {clock_.local(passed.from), clock_.local(passed.to)});

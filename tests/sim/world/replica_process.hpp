@@ -80,6 +80,8 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   /// The shard's part of ask().
   Freshness ask(std::uint8_t in_shard);
   [[nodiscard]] Topic local_topic(std::uint8_t in_shard, Topic topic) const;
+  /// As an application does that has learned of the key.
+  void grow_to(std::uint32_t variable, Key key);
   void note_unpublished(std::uint32_t variable, const Entry& entry);
   void take_unpublished(const PublishedUpdate& update, const Entry& entry);
   void add(std::uint32_t variable, const Entry& entry, Period passed);
@@ -105,6 +107,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   Ticker* ticker_ = nullptr;
   /// By variable: the counts of the ticks that have ended and that the first thread has not yet taken.
   std::vector<std::vector<Entry>> ended_;
+  std::vector<VariableSpec> known_ = world_->plan.cluster.variables;
   /// Counts have been added whose tick has not ended, and that the first thread has not taken.
   bool has_unended_ = false;
   bool has_untaken_ = false;

@@ -307,19 +307,20 @@ Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
     Simulation simulation(plan_for(setback, seed), telling);
     return report_on(simulation, [&] { DistanceRun(simulation, setback).run(); });
   }
+  const auto chosen = [&choices](Plan plan) { return choices.grows ? with_growth(std::move(plan)) : plan; };
   if (trial == Trial::kOldFolders) {
-    Simulation simulation(draw_old_folders_plan(seed, choices.replicas), telling);
+    Simulation simulation(chosen(draw_old_folders_plan(seed, choices.replicas)), telling);
     return report_on(simulation, [&] { run_with_old_folders(simulation); });
   }
   if (trial == Trial::kLostSite) {
-    Simulation simulation(draw_old_folders_plan(seed, choices.replicas), telling);
+    Simulation simulation(chosen(draw_old_folders_plan(seed, choices.replicas)), telling);
     return report_on(simulation, [&] { run_with_lost_sites(simulation); });
   }
   const bool overloads = trial == Trial::kOverload || trial == Trial::kOverloadWithSums;
   if (trial == Trial::kFaults && choices.replicas == 0 && Dice(seed + 2).chance(0.003)) {
     choices.replicas = kPooledReplicas;
   }
-  Plan drawn = (overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas);
+  Plan drawn = chosen((overloads ? draw_overload_plan : draw_plan)(seed, choices.replicas));
   const bool sums = trial == Trial::kSums || trial == Trial::kOverloadWithSums;
   Simulation simulation(sums ? draw_sums(std::move(drawn)) : std::move(drawn), telling);
   const Plan& plan = simulation.world.plan;

@@ -46,6 +46,8 @@ struct Choices {
   Trial trial = Trial::kAny;
   /// With zero, the seed picks a few.
   std::size_t replicas = 0;
+  /// Variables are added and grown all the while, as in with_growth(). Not with Trial::kDistance.
+  bool grows = false;
 };
 
 Report run_seed(std::uint64_t seed, Choices choices = {}, Telling telling = {});

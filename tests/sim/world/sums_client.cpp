@@ -23,7 +23,8 @@ SumsClient::SumsClient(World& world, const Context& context, const LocalClock& c
                std::make_unique<SumHoldings>(shown_, [](std::uint32_t, Key) { return false; }, nullptr)) {}
 
 bool SumsClient::takes(std::uint32_t variable, Key key) const {
-  return context_->layout.part_of(variable).topics > 0 && taker_->subscribed(context_->layout.topic_of(variable, key));
+  const KeyRange range = context_->layout.range_of(variable);
+  return raw(key) < range.end - range.begin && taker_->subscribed(context_->layout.topic_of(variable, key));
 }
 
 std::unique_ptr<Audit> SumsClient::audit_own() const {
@@ -75,14 +76,15 @@ void SumsClient::read_without_waiting(std::uint32_t variable, const std::vector<
 
 void SumsClient::read_at_random() {
   const std::vector<VariableSpec>& variables = context_->layout.variables();
-  const auto variable = static_cast<std::uint32_t>(dice_.below(variables.size()));
+  const std::vector<std::uint32_t>& grown = world_->plan.last_keys;
+  const auto variable = static_cast<std::uint32_t>(dice_.below(std::max(variables.size(), grown.size())));
+  const std::uint32_t size = grown.empty() ? variables[variable].keys : grown[variable];
   std::vector<Key> keys;
   // The longest take several datagrams each way.
   const std::size_t count = dice_.chance(0.01) && !world_->plan.capacity ? 400 : dice_.pick({0, 1, 3, 8});
   for (std::size_t left = count; left > 0; --left) {
     // Key 0 grows in every tick.
-    if (const auto key = static_cast<Key>(left == 1 ? 0 : dice_.below(variables[variable].keys));
-        takes(variable, key)) {
+    if (const auto key = static_cast<Key>(left == 1 ? 0 : dice_.below(size)); takes(variable, key)) {
       keys.push_back(key);
     }
   }

@@ -138,10 +138,10 @@ TEST(Hostile, ASumInheritsNothingFromTheGroupThatHadItsPlace) {
   Rules rules = rules_with({kLimit});
   rules.sums = {group("large", {100 * kLimit}, keys_from(0, 10))};
   Rig rig({.rules = rules});
-  rig.apply(tick_of_sum(rules, 100'000, 0ms, 50));
+  rig.apply(tick_of_sum(rules, kMaxKeys, 0ms, 50));
   rules.sums = {group("small", {kLimit}, keys_from(10, 10))};
   rig.detector.set_rules(rules);
-  rig.apply(tick_of_sum(rules, 100'000, 10ms, 0.5));
+  rig.apply(tick_of_sum(rules, kMaxKeys, 10ms, 0.5));
   EXPECT_THAT(rig.started, IsEmpty());
 }
 

@@ -163,7 +163,7 @@ TEST_F(Signals, ASumIsOneMoreEntryHoweverLightItsMembersAre) {
   set_limits(limits);
   const Heard heard = tick(entries);
   EXPECT_EQ(heard.frames.size(), 1U);
-  EXPECT_TRUE(is_near(heard.bytes.at(Key{kKeys}), 160'000));
+  EXPECT_TRUE(is_near(heard.bytes.at(Key{kMaxKeys}), 160'000));
   EXPECT_EQ(signaller.ended(0).size(), 5000U);
   EXPECT_EQ(heard.frames[0].totals.packets, 5000U);
 }

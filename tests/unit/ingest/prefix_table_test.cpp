@@ -49,9 +49,17 @@ TEST(PrefixTable, RefusesImpossibleChanges) {
   const PrefixTable table = table_of(kBase, 1);
   const auto applying = [&table](const Changes& changes) { return [=] { return table.plan(changes); }; };
   EXPECT_THAT(applying({retiring("11.0.0.0/8")}), refuses("not tracked"));
-  EXPECT_THAT(applying({adding("1.0.0.0/8"), adding("2.0.0.0/8")}), refuses("room for 1 more prefixes, not 2"));
-  EXPECT_THAT([&] { return table.with(std::array{KeyRecord{Key{4}}}); }, refuses("there are 4 keys"));
+  EXPECT_THAT([&] { return table.with(std::array{KeyRecord{Key{kMaxKeys}}}); }, refuses("there can be"));
   EXPECT_THAT([] { table_of(kBase, kMaxKeys); }, refuses("more than the limit"));
+}
+
+TEST(PrefixTable, GrowsWhenItsSpareKeysRunOut) {
+  const PrefixTable first = table_of(kBase, 1);
+  const PrefixTable table = first.with_changes(Changes{adding("1.0.0.0/8"), adding("2.0.0.0/8")});
+  EXPECT_EQ(table.find(Prefix::parse("2.0.0.0/8")), Key{first.keys()});
+  EXPECT_GT(table.keys(), first.keys());
+  EXPECT_EQ(table.tracked_keys(), first.tracked_keys() + 2);
+  EXPECT_EQ(table.schema(), first.schema());
 }
 
 TEST(PrefixTable, RecordsOnlyChangesThatDoSomething) {

@@ -67,7 +67,11 @@ TEST_F(Library, AnOutageRefusesPublishesAndCarriesAddsForward) {
   const auto writer = join(0);
   Adder& adder = writer->variable("traffic").make_adder();
   TestHooks::cut(*writer, true, true);
-  ASSERT_TRUE(eventually([&] { return adder.add(Key{3}, {1, 1}) && writer->status().metric("held_keys") > 0; }));
+  // A tick may hold counts back for want of credit before the outage is known, and a call would then wait for ever.
+  ASSERT_TRUE(eventually([&] {
+    return adder.add(Key{3}, {1, 1}) && writer->status().metric("held_keys") > 0 &&
+           writer->variable("traffic").publish({}).get().outcome == Outcome::kRefused;
+  }));
   EXPECT_EQ(publish(*writer, 2, {1000, 1}).get().outcome, Outcome::kRefused);
   EXPECT_TRUE(adder.add(Key{2}, {30, 3}));
   EXPECT_FALSE(adder.add(Key{kKeys}, {30, 3}));

@@ -259,7 +259,7 @@ TEST(Images, AreOfOneInstantThoughMergingGoesOn) {
   EXPECT_EQ(taker.ledger.streams.all().at(0).through, 50U);
 }
 
-TEST(Images, OneThatIsCutShortOrOfMoreKeysIsRefusedAndChangesNothing) {
+TEST(Images, OneThatIsCutShortOrOfTooManyKeysIsRefusedAndChangesNothing) {
   History history(2);
   Holder giver(history.cluster);
   history.feed_some(giver);
@@ -271,7 +271,12 @@ TEST(Images, OneThatIsCutShortOrOfMoreKeysIsRefusedAndChangesNothing) {
     EXPECT_FALSE(taker.install(Bytes(image).first(size))) << size;
   }
   EXPECT_EQ(taker.sums(), before);
-  EXPECT_FALSE(Holder(rig::small_cluster(10)).install(image));
+  Cluster smaller = rig::small_cluster(10);
+  Holder grown(smaller);
+  EXPECT_TRUE(grown.install(image));
+  EXPECT_EQ(grown.sums(), giver.sums());
+  smaller.tuning.most_keys = 10;
+  EXPECT_FALSE(Holder(smaller).install(image));
 }
 
 }  // namespace

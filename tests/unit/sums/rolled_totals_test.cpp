@@ -27,7 +27,7 @@ class Folding : public testing::Test {
   }
 
   const Layout layout{{{.name = "traffic", .keys = 500'000}}};
-  const Segments segments{layout};
+  Segments segments{layout};
   RolledTotals totals{segments, std::vector(segments.all().size(), true)};
   std::uint64_t adopted = 0;
   Time now;

@@ -21,7 +21,7 @@ TEST(RollupIntake, ASenderThatDoesNotAnswerHoldsUpNoOthersRollup) {
   Cluster cluster = rig::small_cluster();
   cluster.aggregators.resize(2);
   rig::Peer replica(cluster, rig::replica(0));
-  const Segments segments(replica.context.layout);
+  Segments segments(replica.context.layout);
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
   RollupIntake intake(replica.context, segments, totals, {replica.context, kNoLeaf}, {});
   for (const std::size_t index : {0, 1}) {
@@ -54,7 +54,7 @@ bool needs_whole_after(NodeId through, std::uint64_t reached) {
   rig::Peer replica(cluster, rig::replica(0));
   rig::Peer ahead(cluster, node_id(Role::kWitness, 0));
   rig::Peer stuck(cluster, node_id(Role::kWitness, 1));
-  const Segments segments(replica.context.layout);
+  Segments segments(replica.context.layout);
   RolledTotals totals(segments, std::vector(segments.all().size(), true));
   RollupIntake intake(replica.context, segments, totals, {replica.context, kNoLeaf},
                       [](NodeId, const RollupHead&, Time) {});

@@ -15,8 +15,8 @@ TEST(RollupMaker, ACutThatASnapshotVoidsIsMadeAgainAtOnce) {
   Cluster cluster = rig::small_cluster();
   cluster.aggregators.resize(1);
   rig::Peer witness(cluster, node_id(Role::kWitness, 0));
-  const Segments segments(witness.context.layout);
-  SavedTotals totals(witness.context.layout, segments);
+  Segments segments(witness.context.layout);
+  SavedTotals totals(witness.context.layout, segments, {});
   PagePool pool(0);
   RollupMaker maker(witness.context, segments, totals, pool, 1, kStart);
   Time now = kStart + 1s;

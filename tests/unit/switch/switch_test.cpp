@@ -65,7 +65,7 @@ TEST(Trains, SmallFramesAreNotPaddedIfTheyNeedATrainOfTheirOwnAnyway) {
 
 class Switch : public testing::Test {
  protected:
-  static constexpr std::uint32_t kTopics = 8000;
+  static constexpr std::uint32_t kTopics = 7900;
 
   void subscribe(std::size_t index, Interest interest, const Buffer& groups = {}, const OwnTopicSet& own = {}) {
     rig::Peer node(cluster, replica(index));

@@ -22,8 +22,8 @@ bool for_each_block(const Layout& layout, Bytes blocks, const auto& take) {
   for (Reader reader(blocks); !reader.rest().empty();) {
     Block block;
     reader(block);
-    if (!reader.ok() || block.variable >= layout.variables().size() ||
-        !decode_block(block.entries, {0, layout.variables()[block.variable].keys}, entries)) {
+    if (!reader.ok() || block.variable >= kMaxVariables ||
+        !decode_block(block.entries, layout.reach_of(layout.catch_all(block.variable)), entries)) {
       return false;
     }
     take(block.variable, entries);
@@ -39,7 +39,7 @@ class BlockCopier {
   void append(Buffer& blocks, Bytes body) {
     const Update update = Update::open(body).value();
     const Topic topic = update.frame.topic();
-    if (decode_block(update.block, layout_->keys_of(topic), entries_) && entries_.size > 0) {
+    if (decode_block(update.block, layout_->reach_of(topic), entries_) && entries_.size > 0) {
       Writer{blocks}(Block{layout_->variable_of(topic), update.block});
     }
   }
@@ -119,7 +119,7 @@ void replace_totals(Ledger& ledger, Recount totals) {
   if (ledger.outlet == nullptr) {
     std::ranges::for_each(ledger.totals, &Totals::clear);
     totals.for_each(ledger.layout(), [&ledger](std::uint32_t variable, Key key, Counts counts) {
-      ledger.totals[variable].restore(key, counts);
+      ledger.totals_of(variable).restore(key, counts);
     });
     return;
   }

@@ -44,6 +44,13 @@ Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, s
   }
 }
 
+Totals& Ledger::totals_of(std::uint32_t variable) {
+  while (totals.size() <= variable) [[unlikely]] {
+    totals.emplace_back(0);
+  }
+  return totals[variable];
+}
+
 void Ledger::anticipate(Bytes train, std::size_t segment) const {
   if (train.size() > segment) {
     std::ranges::for_each(totals, &Totals::anticipate);
@@ -179,7 +186,8 @@ void Ledger::merge(Stream& stream, Bytes body, Time now) {
   if (partial() && layout().is_catch_all(topic)) {
     wanted = [this, variable](Key key) { return subscribed(layout().topic_of(variable, key)); };
   }
-  const std::optional<std::uint32_t> entries = totals[variable].merge(update.block, layout().keys_of(topic), wanted);
+  const std::optional<std::uint32_t> entries =
+      totals_of(variable).merge(update.block, layout().reach_of(topic), wanted);
   // Every node takes a signed but malformed block as empty, so they still agree.
   context_->metrics.dropped_malformed += entries ? 0 : 1;
   ++context_->metrics.updates_applied;

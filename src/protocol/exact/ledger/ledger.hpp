@@ -85,9 +85,12 @@ class Ledger {
   /// The publishers whose last update said that they hold counts back, unless they have been silent since.
   [[nodiscard]] std::vector<std::uint16_t> holding(Time now) const;
 
+  /// Makes them if the variable is new to this node. Not with an outlet.
+  Totals& totals_of(std::uint32_t variable);
+
   Streams streams;
   Retained retained;
-  /// By variable.
+  /// By variable, up to the last that it has met.
   std::deque<Totals> totals;
   Outlet* const outlet;
   /// Streams that have had wanted > through. Whoever repairs them takes them off.

@@ -22,6 +22,7 @@ class Sampler {
  public:
   explicit Sampler(std::uint32_t keys) : is_special_((keys / 64) + 1, Touch::kLater) {}
 
+  void grow(std::uint32_t keys) { is_special_.grow((keys / 64) + 1, Touch::kLater); }
   void take(const Columns& entries);
   /// What the Watch lets through of the entries last taken.
   [[nodiscard]] std::span<const Entry> passed(const Columns& entries);

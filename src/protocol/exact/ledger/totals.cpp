@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <iterator>
+#include "protocol/wire/growth.hpp"
 #include "protocol/wire/small_counts.hpp"
 
 namespace tallycast {
@@ -16,6 +18,9 @@ static_assert(kLookAhead <= EntryQueue::kSlack);
 constexpr std::size_t kMostFollowed = 512;
 /// A push must not overwrite what has yet to be added.
 constexpr std::size_t kPushRoom = 2 * Columns::kRoom;
+
+std::size_t batch_for(std::uint32_t keys) { return std::clamp<std::size_t>(keys / 2, 1, kMostBatch); }
+EntryQueue queue_for(std::size_t batch) { return EntryQueue(batch + (batch / 4) + (2 * kPushRoom)); }
 
 void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
   const std::size_t size = std::exchange(entries.size, 0);
@@ -33,19 +38,63 @@ void keep_only(Columns& entries, const std::function<bool(Key)>& wanted) {
 }  // namespace
 
 Totals::Totals(std::uint32_t keys, std::uint64_t random)
-    : residuals_(keys, Touch::kNow),
-      bases_(keys, Touch::kNow),
-      batch_(std::clamp<std::size_t>(keys / 2, 1, kMostBatch)),
-      queue_(batch_ + (batch_ / 4) + (2 * kPushRoom)),
+    : residuals_(std::max(keys, 1U), Touch::kNow),
+      bases_(residuals_.size(), Touch::kNow),
+      batch_(batch_for(keys)),
+      queue_(queue_for(batch_)),
       batch_due_(random % batch_),
+      shown_(keys),
       sampler_(keys) {}
+
+void Totals::grow(std::uint32_t keys) {
+  if (keys <= this->keys()) {
+    return;
+  }
+  const std::uint32_t room = room_for(keys);
+  residuals_.grow(room, Touch::kNow);
+  bases_.grow(room, Touch::kNow);
+  if (frozen_residuals_) {
+    frozen_residuals_->grow(room, Touch::kNow);
+  }
+  sampler_.grow(room);
+  if (batch_for(room) >= 2 * batch_) {
+    add_queued(queue_.capacity());
+    batch_ = batch_for(room);
+    queue_ = queue_for(batch_);
+    added_ = decoded_.size = 0;
+    batch_due_ %= batch_;
+  }
+}
+
+void Totals::show(std::uint32_t keys) {
+  shown_ = std::max(shown_, keys);
+  sampler_.grow(keys);
+}
+
+std::span<const Entry> Totals::passed() {
+  const std::span<const Entry> all = sampler_.passed(decoded_);
+  if (keys() <= shown_) [[likely]] {
+    return all;
+  }
+  shown_entries_.clear();
+  std::ranges::copy_if(all, std::back_inserter(shown_entries_),
+                       [this](const Entry& entry) { return raw(entry.key) < shown_; });
+  return shown_entries_;
+}
 
 std::optional<std::uint32_t> Totals::merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted) {
   if (queue_.end() - added_ + kPushRoom > queue_.capacity()) {
     add_queued(queue_.capacity());
   }
-  queue_.make_room(decoded_);
-  const bool valid = decode_block(block, keys, decoded_);
+  const auto decode = [&] {
+    queue_.make_room(decoded_);
+    return decode_block(block, {keys.begin, std::min(keys.end, this->keys())}, decoded_);
+  };
+  bool valid = decode();
+  if (!valid) [[unlikely]] {
+    grow(keys_needed(block, keys));
+    valid = decode();
+  }
   if (!valid) {
     decode_block({}, keys, decoded_);
   }
@@ -123,7 +172,7 @@ Counts Totals::get(Key key) const {
   if (added_ != queue_.end()) {
     add_queued(queue_.capacity());
   }
-  return small::unpack(residuals_[raw(key)]) += bases_[raw(key)];
+  return raw(key) < keys() ? small::unpack(residuals_[raw(key)]) += bases_[raw(key)] : Counts{};
 }
 
 void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
@@ -133,7 +182,7 @@ void Totals::read(std::span<const Key> keys, std::span<Counts> totals) {
       continue;
     }
     totals[index] = get(keys[index]);
-    if (keys.size() <= kMostFollowed / 2) {
+    if (keys.size() <= kMostFollowed / 2 && raw(keys[index]) < this->keys()) {
       if (sampler_.following() == kMostFollowed) {
         sampler_.follow_none();
       }

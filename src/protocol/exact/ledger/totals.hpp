@@ -22,13 +22,18 @@ class Totals final : public Watch {
   /// `random` staggers the batches of nodes that share a machine.
   explicit Totals(std::uint32_t keys, std::uint64_t random = 0);
 
-  /// Merges a block, all of it or none. Returns how many entries it had, or nothing if it is malformed.
+  /// From now on passed() gives the keys below this too. It hides those that the application has not learned of.
+  void show(std::uint32_t keys);
+  [[nodiscard]] bool is_shown() const { return shown_ > 0; }
+
+  /// Merges a block, all of it or none, and makes room for its keys if they are in the range. Returns how many entries
+  /// it had, or nothing if it is malformed.
   /// With `wanted`, the entries of other keys are left out, and not counted.
   std::optional<std::uint32_t> merge(Bytes block, KeyRange keys, const std::function<bool(Key)>& wanted = {});
   /// Starts fetching what the next merges will write.
   void anticipate() const { queue_.prefetch_room(); }
   /// The entries of the last merge that the Watch lets through.
-  [[nodiscard]] std::span<const Entry> passed() { return sampler_.passed(decoded_); }
+  [[nodiscard]] std::span<const Entry> passed();
   /// All entries of the last merge, added up.
   [[nodiscard]] Counts sum() const { return decoded_.sum; }
   /// Does a short part of a batch, if one is due. Returns true if there is more. Without it, merge() does whole
@@ -39,6 +44,7 @@ class Totals final : public Watch {
   [[nodiscard]] Counts get(Key key) const;
   /// Like get(), but the same few keys can be read again and again without emptying the queue.
   void read(std::span<const Key> keys, std::span<Counts> totals);
+  /// Those that it has room for. Any other's total is zero.
   [[nodiscard]] std::uint32_t keys() const { return static_cast<std::uint32_t>(bases_.size()); }
 
   void set_step(Counts step) override { sampler_.set_step(step); }
@@ -49,6 +55,9 @@ class Totals final : public Watch {
   void clear();
   void restore(Key key, Counts counts) {
     pristine_ = false;
+    if (raw(key) >= keys()) {
+      grow(raw(key) + 1);
+    }
     bases_[raw(key)] += counts;
   }
 
@@ -64,6 +73,7 @@ class Totals final : public Watch {
     std::uint32_t next_key;
   };
 
+  void grow(std::uint32_t keys);
   /// Counts that are too large to pack skip the queue, which has only a marker for them.
   void add_large();
   // These change where counts are kept, and no total.
@@ -81,6 +91,8 @@ class Totals final : public Watch {
   /// Kept from one freeze to the next, because touching fresh memory would stall the node.
   std::optional<Pages<std::uint32_t>> frozen_residuals_;
   bool pristine_ = true;
+  std::uint32_t shown_;
+  std::vector<Entry> shown_entries_;
   Columns decoded_;
   Sampler sampler_;
 };

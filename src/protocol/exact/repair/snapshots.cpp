@@ -33,11 +33,8 @@ std::uint32_t pages_in(std::size_t bytes) {
 
 /// Well above what the totals and the bodies that may not be dropped can take.
 std::size_t most_image_bytes(const Cluster& cluster) {
-  std::size_t bytes = (4 * cluster.tuning.witness_retain_bytes) + ((cluster.replicas.size() + 16) << 22U);
-  for (const VariableSpec& variable : cluster.variables) {
-    bytes += std::size_t{32} * variable.keys;
-  }
-  return bytes;
+  return (4 * cluster.tuning.witness_retain_bytes) + ((cluster.replicas.size() + 16) << 22U) +
+         (std::size_t{32} * cluster.tuning.most_keys);
 }
 
 template <typename Byte>

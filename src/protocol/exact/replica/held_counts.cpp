@@ -15,10 +15,13 @@ constexpr std::size_t kLookAhead = 24;
 
 }  // namespace
 
-HeldCounts::HeldCounts(std::uint32_t keys)
-    : cells_(((std::size_t{keys} + kKeysPerLine - 1) / kKeysPerLine) * kKeysPerLine,
-             keys <= kMostKeysTouched ? Touch::kNow : Touch::kLater),
-      lines_((cells_.size() / kKeysPerLine / 64) + 1) {}
+HeldCounts::HeldCounts(std::uint32_t keys) : cells_(kKeysPerLine, Touch::kNow) { grow(keys); }
+
+void HeldCounts::grow(std::uint32_t keys) {
+  cells_.grow(((std::size_t{keys} + kKeysPerLine - 1) / kKeysPerLine) * kKeysPerLine,
+              keys <= kMostKeysTouched ? Touch::kNow : Touch::kLater);
+  lines_.resize((cells_.size() / kKeysPerLine / 64) + 1);
+}
 
 void HeldCounts::add(std::span<const Entry> entries) {
   std::size_t size = size_;

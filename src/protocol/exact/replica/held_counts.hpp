@@ -16,6 +16,7 @@ class HeldCounts {
  public:
   explicit HeldCounts(std::uint32_t keys);
 
+  void grow(std::uint32_t keys);
   void add(std::span<const Entry> entries);
   /// How many keys have counts here.
   [[nodiscard]] std::size_t size() const { return size_; }

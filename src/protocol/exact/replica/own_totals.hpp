@@ -15,7 +15,7 @@ using Topics = std::optional<std::vector<Topic>>;
 
 /// One for each of the layout's topics, or none for all.
 inline std::vector<bool> flags_of(const Topics& topics, const Layout& layout) {
-  std::vector<bool> flags(topics ? layout.topics() : 0);
+  std::vector<bool> flags(topics ? layout.all_topics() : 0);
   for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
     flags[raw(topic)] = true;
   }

@@ -26,9 +26,13 @@ Budget topic_frames(const Cluster& cluster) {
   return {per_second, std::max(per_second * kTopicBurstSeconds, kLeastTopicBurst)};
 }
 
+bool has_one_topic(const Layout& layout, std::uint32_t variable) {
+  return layout.is_added(variable) || layout.variables()[variable].topics == 1;
+}
+
 /// How many of the first entries share the first one's topic.
 std::size_t first_topics(const Layout& layout, std::uint32_t variable, std::span<const Entry> entries) {
-  const Key end{layout.keys_of(layout.topic_of(variable, entries.front().key)).end};
+  const Key end{layout.reach_of(layout.topic_of(variable, entries.front().key)).end};
   return static_cast<std::size_t>(std::ranges::lower_bound(entries, end, {}, &Entry::key) - entries.begin());
 }
 
@@ -38,6 +42,13 @@ PendingTick::PendingTick(Context& context) : context_(&context), topic_frames_(t
   for (const VariableSpec& variable : context.layout.variables()) {
     variables_.emplace_back(variable.keys);
   }
+}
+
+void PendingTick::grow(std::uint32_t variable, std::uint32_t keys) {
+  while (variables_.size() <= variable) {
+    variables_.emplace_back(0);
+  }
+  variables_[variable].held.grow(keys);
 }
 
 void PendingTick::prepare(std::size_t room) {
@@ -236,17 +247,17 @@ PendingTick::Piece PendingTick::heartbeat(Time begin) const {
 
 Topic PendingTick::shared_topic(std::uint32_t variable) const {
   const Layout& layout = context_->layout;
-  return layout.variables()[variable].topics == 1 ? layout.topic_of(variable, Key{}) : layout.catch_all(variable);
+  return has_one_topic(layout, variable) ? layout.topic_of(variable, Key{}) : layout.catch_all(variable);
 }
 
 bool PendingTick::affords_topics(std::uint32_t variable, std::span<const Entry> entries, std::size_t room,
                                  Pieces& pieces, Time now) {
   const Layout& layout = context_->layout;
-  if (layout.variables()[variable].topics == 1) {
+  if (has_one_topic(layout, variable)) {
     return false;
   }
   // The frames that the entries would fill anyway are free, unless each may also need a register.
-  const bool all_mapped = layout.all_topics() + kMinRegisters <=
+  const bool all_mapped = layout.topics() + variables_.size() + kMinRegisters <=
                           std::min<std::size_t>(context_->cluster.tuning.registers, kTopicsMappedAtStart);
   const std::size_t full_frames = entries.size() / kUsualEntriesInFrame;
   const double free = all_mapped ? static_cast<double>(full_frames + 1) : 0;

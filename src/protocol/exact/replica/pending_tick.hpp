@@ -41,6 +41,8 @@ class PendingTick {
 
   explicit PendingTick(Context& context);
 
+  /// Call it before giving it a key or a variable that the cluster was not founded with.
+  void grow(std::uint32_t variable, std::uint32_t keys);
   /// The tick whose counts are about to be added has room for this many frames.
   void prepare(std::size_t room);
   void add(std::uint32_t variable, std::span<const Entry> entries);

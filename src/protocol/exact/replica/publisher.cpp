@@ -222,8 +222,10 @@ void Publisher::make_manifests(Mark first, const std::vector<PendingTick::Piece>
   }
   // Every subscriber of a lone variable gets its catch-all topic, and so has nothing to pass over.
   const Layout& layout = context_->layout;
-  const auto is_shared = [&layout](const PendingTick::Piece& piece) { return layout.is_catch_all(piece.topic); };
-  if (layout.topics() == 1 || (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared))) {
+  const auto is_shared = [&layout](const PendingTick::Piece& piece) {
+    return piece.variable == 0 && (layout.topics() == 1 || layout.is_catch_all(piece.topic));
+  };
+  if (layout.variables().size() == 1 && std::ranges::all_of(pieces, is_shared)) {
     return;
   }
   Manifest manifest{

@@ -32,6 +32,8 @@ class Publisher {
   std::vector<Entry> take_back(std::uint32_t variable, std::size_t most) { return pending_.take_back(variable, most); }
   /// Adds counts to those that are held back, so that no one tick has to sort them all.
   void hold(std::uint32_t variable, std::span<const Entry> entries) { pending_.hold(variable, entries); }
+  /// As in PendingTick.
+  void grow(std::uint32_t variable, std::uint32_t keys) { pending_.grow(variable, keys); }
   /// A later run has taken over. Safe to repeat.
   void stop();
 

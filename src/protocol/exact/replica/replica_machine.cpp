@@ -307,7 +307,7 @@ bool ReplicaMachine::subscribed(Topic topic) const {
 
 std::optional<std::vector<Counts>> ReplicaMachine::read_own(std::uint32_t variable, std::span<const Key> keys) {
   std::vector<Counts> totals(keys.size());
-  subscriber_.value().follower().ledger.totals[variable].read(keys, totals);
+  subscriber_.value().follower().ledger.totals_of(variable).read(keys, totals);
   return totals;
 }
 

@@ -34,6 +34,10 @@ void Subscriber::on_summed(Stream& stream, const Update& update, std::uint32_t e
   const PublisherClock::Placement placed = stream.clock.place(publisher_end);
   const Time begin = placed.end - std::chrono::microseconds(std::max<std::uint64_t>(header.span_us, 1));
   const std::uint32_t variable = context_->layout.variable_of(update.frame.topic());
+  Totals& totals = follower_.ledger.totals[variable];
+  if (!totals.is_shown()) [[unlikely]] {
+    return;
+  }
   observer_->on_applied({.id = header.id,
                          .variable = variable,
                          .topic = update.frame.topic(),
@@ -42,8 +46,8 @@ void Subscriber::on_summed(Stream& stream, const Update& update, std::uint32_t e
                          .unseen_from = std::max(header.drained() ? placed.end : begin, placed.taken_until),
                          .publisher_end = publisher_end,
                          .size = entries,
-                         .sum = follower_.ledger.totals[variable].sum(),
-                         .entries = follower_.ledger.totals[variable].passed(),
+                         .sum = totals.sum(),
+                         .entries = totals.passed(),
                          .drained = header.drained()},
                         now);
 }

@@ -37,6 +37,7 @@ class SumsTaker {
   [[nodiscard]] const OwnTopicSet& wanted_topics() const { return wanted_topics_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }
   [[nodiscard]] bool takes_all() const { return totals_ && totals_->takes_all(); }
+  [[nodiscard]] const Segments& segments() const { return segments_; }
   /// These two describe its own totals.
   [[nodiscard]] Freshness freshness(Time now) const {
     return freshness_of(context_->cluster, own_.standing, own_.current, now);
@@ -112,7 +113,7 @@ class SumsTaker {
   std::optional<PeerTotals> peers_;
   Conversation<Query, Reply> talk_;
   Reads reads_;
-  GivenTotals given_{segments_};
+  GivenTotals given_;
   std::vector<Witness> witnesses_;
 
   /// All of an answer from its own totals but the totals themselves.

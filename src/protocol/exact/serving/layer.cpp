@@ -122,19 +122,35 @@ TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restr
   }
 }
 
+/// An odd size keeps the buckets' ends out of each other's way in the cache.
+std::size_t bucket_size_for(const Segments& segments) {
+  return std::min(
+             {kMostWaiting / segments.all().size(), std::size_t{segments.keys()}, std::size_t{Segment::kMostKeys}}) |
+         31U;
+}
+
 }  // namespace
 
 Layer::Layer(const Segments& segments)
     : segments_(&segments),
-      // An odd size keeps the buckets' ends out of each other's way in the cache.
-      bucket_size_(std::min({kMostWaiting / segments.all().size(), std::size_t{segments.keys()},
-                             std::size_t{Segment::kMostKeys}}) |
-                   31U),
+      bucket_size_(bucket_size_for(segments)),
       waiting_keys_((bucket_size_ * segments.all().size()) + kSlack, Touch::kNow),
       waiting_counts_(waiting_keys_.size(), Touch::kNow),
       ends_(segments.all().size()),
       residuals_(segments.keys(), Touch::kNow),
       counts_(segments.keys(), Touch::kNow) {}
+
+void Layer::grow(const Segments::Gap& gap) {
+  bucket_size_ = bucket_size_for(*segments_);
+  ends_.resize(segments_->all().size());
+  waiting_keys_.grow((bucket_size_ * ends_.size()) + kSlack, Touch::kNow);
+  waiting_counts_.grow(waiting_keys_.size(), Touch::kNow);
+  residuals_.insert(gap.offset, gap.keys, Touch::kNow);
+  counts_.insert(gap.offset, gap.keys, Touch::kNow);
+  for (const std::uint32_t place : std::exchange(wrapped_, {})) {
+    wrapped_.insert(place < gap.offset ? place : place + gap.keys);
+  }
+}
 
 void Layer::add(std::uint32_t variable, const Columns& entries, [[maybe_unused]] Instructions instructions) {
   for (std::size_t index = 0; entries.any_large && index < entries.size; ++index) {

@@ -28,6 +28,8 @@ class Layer {
   /// Makes the reading of many of a segment's keys cheaper.
   void empty_bucket(std::size_t segment);
   void clear();
+  /// Follows a growth of the segments, before which every bucket must have been emptied.
+  void grow(const Segments::Gap& gap);
 
  private:
   /// A block's keys mostly rise, so several in a row go to one bucket. `starts` ends with the number of entries.

@@ -26,8 +26,7 @@ RollupMaker::RollupMaker(Context& context, const Segments& segments, SavedTotals
       rota_(context, run, now),
       pool_(&pool),
       lanes_{Lane{RollupSender(context)}, Lane{RollupSender(context)}},
-      served_(kPagesServedPerSecond, kPagesServedAtOnce),
-      segment_(segments.all().size()) {}
+      served_(kPagesServedPerSecond, kPagesServedAtOnce) {}
 
 void RollupMaker::want_whole(Duration waited, Time now) {
   // It asks until it hears of one, which takes a round trip. By its clock the last one may look a little older.
@@ -57,7 +56,7 @@ void RollupMaker::on_reply(std::size_t witness, const Reply& reply, Time now) {
 void RollupMaker::abandon_sending() { cut_was_sent_ = !lanes_[0].sender.abandon() && cut_was_sent_; }
 
 void RollupMaker::abandon_cut() {
-  if (std::exchange(segment_, segments_->all().size()) < segments_->all().size()) {
+  if (std::exchange(segment_, SIZE_MAX) < segments_->all().size()) {
     // A rollup that never leaves has not had its turn.
     if (std::exchange(lanes_[0].draft, std::nullopt)) {
       sent_cut_at_ = sent_proven_ = kLongAgo;
@@ -117,7 +116,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
   cut_at_ = now;
   cut_was_sent_ = sends;
   if (sends) {
-    RollupHead head{standing, {totals_->sum()}};
+    RollupHead head{.standing = standing, .sum = {totals_->sum()}, .keys = segments_->stated_sizes()};
     totals_->vector().describe(totals_->base(), head);
     lanes_[0].draft.emplace(std::move(head));
     rota_.on_sending();
@@ -127,7 +126,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
     sent_version_ = totals_->version();
   }
   if (sends_whole) {
-    RollupHead head{standing, {totals_->sum()}};
+    RollupHead head{.standing = standing, .sum = {totals_->sum()}, .keys = segments_->stated_sizes()};
     totals_->vector().describe({}, head);
     lanes_[1].draft.emplace(std::move(head));
     whole_wanted_.reset();
@@ -140,6 +139,7 @@ Time RollupMaker::consider_cut(const Standing& standing, Time now) {
 void RollupMaker::sweep_segment() {
   const Segment& segment = segments_->all()[segment_];
   const auto [totals, growth] = totals_->sweep(segment_++);
+  segment_ = is_cutting() ? segment_ : SIZE_MAX;
   if (lanes_[0].draft) {
     lanes_[0].draft->add(segment.lane, encode_segment(totals, growth, RollupDraft::room(*context_)));
   }

@@ -71,8 +71,8 @@ class RollupMaker {
   PagePool* pool_;
   std::array<Lane, 2> lanes_;
   Budget served_;
-  /// The next segment of the last cut to sweep.
-  std::size_t segment_;
+  /// The next segment of the last cut to sweep. After the last, it is past any that there can be.
+  std::size_t segment_ = SIZE_MAX;
   Time worked_at_ = kLongAgo;
   /// As of the last poll.
   Time proven_ = kLongAgo;

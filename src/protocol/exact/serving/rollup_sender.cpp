@@ -36,7 +36,10 @@ void RollupDraft::add(std::uint32_t lane, std::vector<Buffer> pages) {
 
 std::optional<Rollup> RollupDraft::sign(Context& context, PagePool& pool, bool for_catching_up) {
   if (!rollup_) {
-    const Buffer head = serialize(head_);
+    Buffer head = serialize(head_);
+    if (!head_.keys.empty()) {
+      Writer{head}(head_.keys);
+    }
     const std::size_t head_pages = (head.size() + room(context) - 1) / room(context);
     for (std::size_t page = head_pages; page-- > 0;) {
       const Bytes part =

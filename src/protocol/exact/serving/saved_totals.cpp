@@ -2,16 +2,32 @@
 
 #include <algorithm>
 
+#include <ranges>
 #include "protocol/exact/ledger/image.hpp"
+#include "protocol/wire/growth.hpp"
 
 namespace tallycast {
 
-SavedTotals::SavedTotals(const Layout& layout, const Segments& segments)
+SavedTotals::SavedTotals(const Layout& layout, Segments& segments, std::function<void()> finish_cut)
     : layout_(&layout),
       segments_(&segments),
+      finish_cut_(std::move(finish_cut)),
       totals_(segments.keys(), Touch::kNow),
       growth_(segments.keys(), Touch::kNow),
       layers_{Layer(segments), Layer(segments)} {}
+
+void SavedTotals::make_room(std::uint32_t variable, Key key) {
+  while (!segments_->holds(variable, key)) [[unlikely]] {
+    for (std::size_t segment = 0; segment < segments_->all().size(); ++segment) {
+      std::ranges::for_each(layers_, [segment](Layer& layer) { layer.empty_bucket(segment); });
+    }
+    const Segments::Gap gap = segments_->grow_toward(variable, key);
+    totals_.insert(gap.offset, gap.keys, Touch::kNow);
+    growth_.insert(gap.offset, gap.keys, Touch::kNow);
+    std::ranges::for_each(layers_, [&gap](Layer& layer) { layer.grow(gap); });
+    thawed_ += thawed_ != SIZE_MAX && thawed_ >= gap.segment ? gap.segments : 0;
+  }
+}
 
 void SavedTotals::add(const Update& update) {
   const UpdateId& id = update.header.id;
@@ -21,18 +37,29 @@ void SavedTotals::add(const Update& update) {
   }
   empty_ticks_ += update.block.empty() && !update.header.holding() ? 1 : 0;
   const Topic topic = update.frame.topic();
-  // A ledger takes a malformed block as empty too.
-  if (decode_block(update.block, layout_->keys_of(topic), entries_)) {
-    layers_.at(live_).add(layout_->variable_of(topic), entries_);
-    sum_ += entries_.sum;
-    added_ += entries_.size;
+  const std::uint32_t variable = layout_->variable_of(topic);
+  const KeyRange reach = layout_->reach_of(topic);
+  while (!segments_->holds(variable, Key{}) ||
+         !decode_block(update.block, {reach.begin, std::min(reach.end, segments_->sizes()[variable])}, entries_))
+      [[unlikely]] {
+    const std::uint32_t needed = keys_needed(update.block, reach);
+    // A ledger takes a malformed block as empty too.
+    if (needed == 0 || segments_->holds(variable, Key{needed - 1})) {
+      return;
+    }
+    finish_cut_();
+    make_room(variable, Key{needed - 1});
   }
+  layers_.at(live_).add(variable, entries_);
+  sum_ += entries_.sum;
+  added_ += entries_.size;
 }
 
 void SavedTotals::restart(const Recount& totals) {
   std::ranges::fill(totals_.all(), Counts{});
   sum_ = {};
   totals.for_each(*layout_, [this](std::uint32_t variable, Key key, Counts counts) {
+    make_room(variable, key);
     totals_[segments_->offset_of(variable) + raw(key)] += counts;
     sum_ += counts;
   });
@@ -46,6 +73,9 @@ void SavedTotals::restart(const Recount& totals) {
 }
 
 Counts SavedTotals::get(std::uint32_t variable, Key key) const {
+  if (!segments_->holds(variable, key)) {
+    return {};
+  }
   Counts total = totals_[segments_->offset_of(variable) + raw(key)];
   for (const Layer& layer : layers_) {
     total += layer.get(variable, key);
@@ -57,7 +87,7 @@ void SavedTotals::prepare_read(std::uint32_t variable, std::span<const Key> keys
   // Emptying a bucket costs about as much as searching it this many times.
   constexpr std::size_t kSearches = 8;
   if (keys.size() > kSearches * segments_->all().size()) {
-    for (const Key key : keys) {
+    for (const Key key : keys | std::views::filter(std::bind_front(&Segments::holds, segments_, variable))) {
       for (Layer& layer : layers_) {
         layer.empty_bucket(segments_->index_of(variable, key));
       }

@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include <functional>
 #include "protocol/base/pages.hpp"
 #include "protocol/exact/serving/feed.hpp"
 #include "protocol/exact/serving/layer.hpp"
@@ -17,7 +18,8 @@ namespace tallycast {
 /// into the totals a segment at a time, while adding and reading go on.
 class SavedTotals {
  public:
-  SavedTotals(const Layout& layout, const Segments& segments);
+  /// It grows the segments when it meets a key that they lack. `finish_cut` must then sweep what is left of the last.
+  SavedTotals(const Layout& layout, Segments& segments, std::function<void()> finish_cut);
 
   void add(const Update& update);
   /// Voids the last cut. The next rollup starts from the empty vector.
@@ -57,8 +59,11 @@ class SavedTotals {
   void thaw(Buffer& image);
 
  private:
+  void make_room(std::uint32_t variable, Key key);
+
   const Layout* layout_;
-  const Segments* segments_;
+  Segments* segments_;
+  std::function<void()> finish_cut_;
   Pages<Counts> totals_;
   Pages<Counts> growth_;
   std::array<Layer, 2> layers_;

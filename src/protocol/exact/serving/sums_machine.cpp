@@ -28,7 +28,16 @@ constexpr std::size_t kKeysAtOnce = 8;
 }  // namespace
 
 SumsMachine::SumsMachine(Context& context)
-    : context_(&context), run_(context.random() | 1U), segments_(context.layout), totals_(context.layout, segments_) {}
+    : context_(&context),
+      run_(context.random() | 1U),
+      segments_(context.layout),
+      totals_(context.layout, segments_, [this] { finish_cut(); }) {}
+
+void SumsMachine::finish_cut() {
+  if (rollups_) {
+    rollups_->finish_cut();
+  }
+}
 
 void SumsMachine::take(Feed feed) {
   for (auto& datagram : std::exchange(feed.datagrams, {})) {
@@ -85,9 +94,7 @@ void SumsMachine::add_updates(Time now) {
 
 void SumsMachine::begin_image(Feed::Image start) {
   TALLYCAST_ASSERT(!totals_.is_frozen());
-  if (rollups_) {
-    rollups_->finish_cut();
-  }
+  finish_cut();
   totals_.freeze();
   image_ = std::move(start);
 }
@@ -139,9 +146,7 @@ Standing SumsMachine::standing(Time at) const {
 
 void SumsMachine::answer(const Waiting& waiting, Time now) {
   const Query& query = waiting.query;
-  const std::vector<VariableSpec>& variables = context_->layout.variables();
-  if (query.variable >= variables.size() || query.keys.size() > kMaxReadKeys ||
-      std::ranges::any_of(query.keys, [&](Key key) { return raw(key) >= variables[query.variable].keys; })) {
+  if (query.variable >= kMaxVariables || query.keys.size() > kMaxReadKeys) {
     ++context_->metrics.dropped_malformed;
     return;
   }

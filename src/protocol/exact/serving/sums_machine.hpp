@@ -46,6 +46,7 @@ class SumsMachine final : public FeedSink {
   void receive(NodeId from, Bytes datagram, Time now);
   void queue(NodeId from, Query query, Time now);
   void add_updates(Time now);
+  void finish_cut();
   void begin_image(Feed::Image start);
   void advance_image(Feed::Image& image, Time now);
   [[nodiscard]] Standing standing(Time at) const;

@@ -32,9 +32,9 @@ class ShardMap {
   [[nodiscard]] const Layout& whole() const { return whole_; }
   [[nodiscard]] const Layout& part(std::uint8_t shard) const { return parts_[shard]; }
 
-  /// The variable's keys that the shard has, which may be none.
+  /// The variable's keys that the shard has or can come to have, which may be none.
   [[nodiscard]] KeyRange keys_of(std::uint8_t shard, std::uint32_t variable) const {
-    return parts_[shard].part_of(variable).keys;
+    return parts_[shard].range_of(variable);
   }
   /// For a key in range.
   [[nodiscard]] std::uint8_t shard_of(std::uint32_t variable, Key key) const {

@@ -34,12 +34,31 @@ ShardedReplica::ShardedReplica(std::span<Context* const> contexts, Observer& hos
     : host_(&host),
       takes_updates_(takes_updates(spec_of(*contexts.front()), topics)),
       keeps_totals_(takes_updates_ || spec_of(*contexts.front()).takes == Takes::kSums),
+      variables_(static_cast<std::uint32_t>(contexts.front()->cluster.variables.size())),
       view_(contexts.front()->cluster, host) {
   for (Context* const context : contexts) {
     ReplicaMachine& machine = shards_.emplace_back(*this, *context, topics, now).machine;
     Multiplexer::add(machine);
-    if (machine.subscriber() != nullptr) {
-      view_.attach(context->shard(), machine.subscriber()->follower().ledger);
+    for (std::uint32_t variable = 0; variable < variables_ && machine.subscriber() != nullptr; ++variable) {
+      view_.attach(context->shard(), variable, machine.subscriber()->follower().ledger.totals[variable]);
+    }
+  }
+}
+
+void ShardedReplica::grow(std::uint32_t variable, std::uint32_t keys) {
+  const bool is_new = variable == variables_;
+  variables_ += is_new ? 1 : 0;
+
+  for (std::uint8_t index = 0; index < map().shards(); ++index) {
+    const KeyRange range = map().keys_of(index, variable);
+    const std::uint32_t own = std::clamp(keys, range.begin, range.end) - range.begin;
+    shard(index).publisher().grow(variable, own);
+    if (Subscriber* const subscriber = shard(index).subscriber()) {
+      Totals& totals = subscriber->follower().ledger.totals_of(variable);
+      totals.show(own);
+      if (is_new) {
+        view_.attach(index, variable, totals);
+      }
     }
   }
 }

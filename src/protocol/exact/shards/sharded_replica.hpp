@@ -47,6 +47,10 @@ class ShardedReplica final : public Multiplexer {
   /// Only publishes the tick that is expected. It runs no timer, and changes no total.
   void poll_ticks(Time now);
 
+  /// Lets the application use so many keys of the variable, which is one that it has or the next.
+  void grow(std::uint32_t variable, std::uint32_t keys);
+  [[nodiscard]] std::uint32_t variables() const { return variables_; }
+
   [[nodiscard]] const ShardMap& map() const { return view_.map(); }
   [[nodiscard]] ReplicaMachine& shard(std::uint8_t shard) { return shards_[shard].machine; }
   /// Null if the replica takes updates.
@@ -112,6 +116,7 @@ class ShardedReplica final : public Multiplexer {
   Observer* host_;
   bool takes_updates_;
   bool keeps_totals_;
+  std::uint32_t variables_;
   WholeView view_;
   std::deque<Shard> shards_;
   Handoff calls_;

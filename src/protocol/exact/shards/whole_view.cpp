@@ -16,19 +16,16 @@ void unite(std::vector<std::uint16_t>& sorted, const std::vector<std::uint16_t>&
 }  // namespace
 
 WholeView::WholeView(const Cluster& cluster, Observer& observer)
-    : map_(cluster), observer_(&observer), watches_(cluster.variables.size()) {
-  for (std::uint32_t variable = 0; variable < watches_.size() && map_.shards() > 1; ++variable) {
-    joined_.emplace_back(map_, variable);
-  }
-}
+    : map_(cluster), observer_(&observer), watches_(kMaxVariables) {}
 
-void WholeView::attach(std::uint8_t shard, Ledger& ledger) {
-  for (std::uint32_t variable = 0; variable < watches_.size(); ++variable) {
-    watches_[variable] = &ledger.totals[variable];
-    if (!joined_.empty()) {
-      joined_[variable].attach(shard, ledger.totals[variable]);
-      watches_[variable] = &joined_[variable];
+void WholeView::attach(std::uint8_t shard, std::uint32_t variable, Totals& totals) {
+  watches_[variable] = &totals;
+  if (map_.shards() > 1) {
+    while (joined_.size() <= variable) {
+      joined_.emplace_back(map_, joined_.size());
     }
+    joined_[variable].attach(shard, totals);
+    watches_[variable] = &joined_[variable];
   }
 }
 
@@ -46,7 +43,7 @@ Update WholeView::Part::translate(Update update) {
 }
 
 void WholeView::Part::on_published(const PublishedUpdate& update) {
-  view_->observer_->on_published(view_->joined_.empty() ? update : translate(update));
+  view_->observer_->on_published(view_->map_.shards() == 1 ? update : translate(update));
 }
 
 void WholeView::Part::on_saved(const Ack& ack, Time now) {
@@ -57,7 +54,7 @@ void WholeView::Part::on_saved(const Ack& ack, Time now) {
 }
 
 void WholeView::Part::on_applied(const AppliedUpdate& update, Time now) {
-  if (view_->joined_.empty()) {
+  if (view_->map_.shards() == 1) {
     view_->observer_->on_applied(update, now);
   } else {
     view_->observer_->on_applied(translate(update), now);

@@ -39,8 +39,8 @@ class WholeView {
   };
 
   [[nodiscard]] const ShardMap& map() const { return map_; }
-  /// Call for each shard whose updates the node takes. The ledger must outlive the view's last use.
-  void attach(std::uint8_t shard, Ledger& ledger);
+  /// Call for each variable, in each shard whose updates the node takes. The totals must outlive the view's last use.
+  void attach(std::uint8_t shard, std::uint32_t variable, Totals& totals);
   /// Null if nothing is attached.
   [[nodiscard]] Watch* watch(std::uint32_t variable) const { return watches_[variable]; }
 

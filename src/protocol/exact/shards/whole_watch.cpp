@@ -11,7 +11,7 @@ void WholeWatch::set_step(Counts step) {
 }
 
 void WholeWatch::tell_owner(Key key, void (Watch::*tell)(Key)) {
-  if (raw(key) < map_->whole().variables()[variable_].keys) {
+  if (raw(key) < kMaxKeys) {
     const std::uint8_t shard = map_->shard_of(variable_, key);
     if (Watch* const part = parts_[shard]) {
       (part->*tell)(map_->local_key(shard, variable_, key));

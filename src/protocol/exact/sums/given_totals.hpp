@@ -15,13 +15,10 @@ namespace tallycast {
 /// It has at most one entry for each key. Each segment has a table of its own, so that none takes long to grow.
 class GivenTotals {
  public:
-  /// The segments must outlive it.
-  explicit GivenTotals(const Segments& segments) : segments_(&segments), tables_(segments.all().size()) {}
-
   /// Call in the order in which the answers are given.
   void note(std::uint32_t variable, std::span<const Key> keys, const Answer& answer);
   /// Whether `own`, which has the totals of these keys, may be behind an answer for any of them.
-  [[nodiscard]] bool is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own) const;
+  [[nodiscard]] bool is_ahead_of(std::uint32_t variable, std::span<const Key> keys, const Answer& own);
   /// Frees the tables of whose answers the replica's own totals now hold all.
   void forget_covered(const Answer& own);
 
@@ -35,8 +32,10 @@ class GivenTotals {
     Origin latest;
   };
 
-  const Segments* segments_;
-  std::vector<Table> tables_;
+  Table& table_of(std::uint32_t variable, Key key);
+
+  /// By variable, and then by segment.
+  std::vector<std::vector<Table>> tables_;
 };
 
 }  // namespace tallycast

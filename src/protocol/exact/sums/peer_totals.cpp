@@ -14,7 +14,8 @@ class RolledImage final : public ImageWork {
   RolledImage(const Segments& segments, RolledTotals& totals) : segments_(&segments), totals_(&totals) {}
 
   bool step() override {
-    if (std::exchange(height_, totals_->vector().height()) != totals_->vector().height()) {
+    // A growth renumbers the segments.
+    if (const std::pair state{totals_->vector().height(), segments_->keys()}; std::exchange(state_, state) != state) {
       std::vector<StreamRow> rows;
       for (const UpdateId& position : totals_->vector().positions()) {
         rows.push_back({{position}, position.number});
@@ -30,7 +31,7 @@ class RolledImage final : public ImageWork {
  private:
   const Segments* segments_;
   RolledTotals* totals_;
-  std::optional<std::uint64_t> height_;
+  std::optional<std::pair<std::uint64_t, std::uint32_t>> state_;
   std::size_t next_ = 0;
 };
 

@@ -27,21 +27,42 @@ std::size_t pool_bytes(const Segments& segments, const std::vector<bool>& taken)
 
 }  // namespace
 
-RolledTotals::RolledTotals(const Segments& segments, std::vector<bool> taken)
+RolledTotals::RolledTotals(Segments& segments, std::vector<bool> taken)
     : segments_(&segments),
       taken_(std::move(taken)),
       totals_(segments.keys(), takes_all() ? Touch::kNow : Touch::kLater),
       pool_(pool_bytes(segments, taken_)),
       unfolded_(taken_.size()) {}
 
+void RolledTotals::make_room(std::uint32_t variable, Key key) {
+  while (!segments_->holds(variable, key)) [[unlikely]] {
+    const bool is_new = variable >= segments_->sizes().size();
+    const Segments::Gap gap = segments_->grow_toward(variable, key);
+    totals_.insert(gap.offset, gap.keys, takes_all() ? Touch::kNow : Touch::kLater);
+    gap.open(taken_, is_new ? takes_all() : takes(gap.segment - 1));
+    gap.open(unfolded_, end());
+    for (Adopted& adopted : adopted_) {
+      gap.open(adopted.first_page, adopted.first_page[gap.segment]);
+    }
+  }
+}
+
+std::vector<std::uint16_t> RolledTotals::make_room(const RollupHead& head) {
+  TALLYCAST_ASSERT(segments_->is_possible(head.pages.size(), head.keys));
+  for (std::uint32_t variable = 0; variable < head.keys.size(); ++variable) {
+    make_room(variable, Key{head.keys[variable] - 1});
+  }
+  return segments_->renumber(head.pages, head.keys);
+}
+
 void RolledTotals::adopt(Rollup rollup, const RollupHead& head) {
-  TALLYCAST_ASSERT(head.pages.size() == taken_.size());
+  const std::vector<std::uint16_t> pages = make_room(head);
   for (const StreamSpan& span : head.streams) {
     vector_.advance(span.to);
   }
   std::vector<std::uint32_t> first_page{rollup.head_pages()};
   for (std::size_t segment = 0; segment < taken_.size(); ++segment) {
-    first_page.push_back(first_page.back() + head.pages[segment]);
+    first_page.push_back(first_page.back() + pages[segment]);
   }
   if (head.whole) {
     drop_adopted();
@@ -70,6 +91,7 @@ void RolledTotals::replace(const Layout& layout, const Recount& totals) {
     }
   }
   totals.for_each(layout, [this](std::uint32_t variable, Key key, Counts counts) {
+    make_room(variable, key);
     if (taken_[segments_->index_of(variable, key)]) {
       totals_[segments_->offset_of(variable) + raw(key)] += counts;
     }
@@ -110,10 +132,12 @@ void RolledTotals::fold(std::size_t segment, std::uint64_t end) {
 }
 
 void RolledTotals::read(std::uint32_t variable, std::span<const Key> keys, std::span<Counts> totals) {
-  const std::uint32_t offset = segments_->offset_of(variable);
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    fold(segments_->index_of(variable, keys[index]), end());
-    totals[index] = totals_[offset + raw(keys[index])];
+    totals[index] = {};
+    if (segments_->holds(variable, keys[index])) [[likely]] {
+      fold(segments_->index_of(variable, keys[index]), end());
+      totals[index] = totals_[segments_->offset_of(variable) + raw(keys[index])];
+    }
   }
 }
 

@@ -22,7 +22,10 @@ namespace tallycast {
 class RolledTotals {
  public:
   /// `taken` has a flag for each segment.
-  RolledTotals(const Segments& segments, std::vector<bool> taken);
+  RolledTotals(Segments& segments, std::vector<bool> taken);
+
+  /// Makes room for a rollup's keys, and returns its number of pages for each of the segments here.
+  std::vector<std::uint16_t> make_room(const RollupHead& head);
 
   [[nodiscard]] bool takes(std::size_t segment) const { return taken_[segment]; }
   [[nodiscard]] bool takes_all() const { return std::ranges::count(taken_, false) == 0; }
@@ -53,12 +56,13 @@ class RolledTotals {
 
   /// Between two segments, while there is a rollup to fold.
   [[nodiscard]] Duration pause() const;
+  void make_room(std::uint32_t variable, Key key);
   void drop_adopted();
   /// Up to the rollup with this number.
   void fold(std::size_t segment, std::uint64_t end);
   [[nodiscard]] std::uint64_t end() const { return dropped_ + adopted_.size(); }
 
-  const Segments* segments_;
+  Segments* segments_;
   std::vector<bool> taken_;
   Pages<Counts> totals_;
   PagePool pool_;

@@ -39,7 +39,13 @@ std::optional<RollupHead> Rollup::read_head() const {
     }
     Writer(bytes).append(data(page));
   }
-  return parse<RollupHead>(bytes);
+  RollupHead head;
+  Reader read(bytes);
+  read(head);
+  if (!read.rest().empty()) {
+    read(head.keys);
+  }
+  return read.ok() && read.rest().empty() ? std::optional(std::move(head)) : std::nullopt;
 }
 
 }  // namespace tallycast

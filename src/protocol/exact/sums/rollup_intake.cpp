@@ -30,7 +30,7 @@ constexpr double kPagesServedPerSecond = 50'000;
 constexpr Duration kNextRollup = sums::kRollupInterval + sums::kStalled;
 
 /// A key takes at most 21 bytes, and a head has at most 65,535 pages.
-std::size_t most_pages(const Segments& segments) { return (segments.keys() / 16) + segments.all().size() + UINT16_MAX; }
+constexpr std::size_t kMostPages = (kMaxKeys / 16) + UINT16_MAX;
 
 /// Where a whole rollup on its way will lead, if that is known.
 const SavedVector* target_of(const auto* whole) { return whole != nullptr && whole->head ? &whole->target : nullptr; }
@@ -77,7 +77,7 @@ RollupIntake::Assembly* RollupIntake::open(NodeId sender, const SentRollup& shap
     return &*found;
   }
   if (std::ranges::find(closed_, shape.id) != closed_.end() || (only_whole && !needs_whole_) || shape.head_pages == 0 ||
-      shape.head_pages > shape.pages || shape.pages > most_pages(*segments_)) {
+      shape.head_pages > shape.pages || shape.pages > kMostPages) {
     return nullptr;
   }
   std::size_t held = 0;
@@ -162,12 +162,13 @@ void RollupIntake::on_announced(NodeId sender, const SentRollup& sent, bool only
 
 bool RollupIntake::read_head(Assembly& assembly) {
   assembly.head = assembly.rollup.read_head();
-  if (!assembly.head || assembly.head->pages.size() != segments_->all().size()) {
+  if (!assembly.head || !segments_->is_possible(assembly.head->pages.size(), assembly.head->keys)) {
     return false;
   }
+  const std::vector<std::uint16_t> pages = totals_->make_room(*assembly.head);
   std::uint32_t page = assembly.rollup.head_pages();
-  for (std::size_t segment = 0; segment < assembly.head->pages.size(); ++segment) {
-    for (const std::uint32_t end = page + assembly.head->pages[segment]; page < end; ++page) {
+  for (std::size_t segment = 0; segment < pages.size(); ++segment) {
+    for (const std::uint32_t end = page + pages[segment]; page < end; ++page) {
       if (totals_->takes(segment) && !assembly.rollup.has(page)) {
         assembly.missing.push_back(page);
       }

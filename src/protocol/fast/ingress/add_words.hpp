@@ -39,6 +39,13 @@ class AddWords {
   /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small.
   void add(std::span<const Entry> entries, std::uint32_t tag = 0);
   void add(PackedAdds adds, std::uint32_t tag);
+  /// Adds `step` to each key from `first` on.
+  void raise_keys(Key first, std::uint32_t step) {
+    for (Word& word : std::span(words_).first(size_)) {
+      word += key_of(word) >= first ? Word{step} << kKeyAt : 0;
+      any_ |= word;
+    }
+  }
   [[nodiscard]] bool empty() const { return size_ == 0; }
   void clear() {
     size_ = 0;

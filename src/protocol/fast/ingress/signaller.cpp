@@ -88,6 +88,15 @@ Signaller::Signaller(Context& context, const TickTargets& targets, std::uint32_t
   variables_.push_back({TickCounts(kMaxKeys)});
 }
 
+void Signaller::grow(std::uint32_t variable, std::uint32_t keys) {
+  while (variables_.size() <= variable) {
+    variables_.push_back({TickCounts(0)});
+  }
+  variables_[variable].counts.grow(keys);
+  variables_[variable].limits.grow(keys);
+  variables_[variable].next_limits.grow(variables_[variable].has_next_limits ? keys : 0);
+}
+
 void Signaller::set_budget() {
   const float seconds = in_seconds(context_->cluster.tuning.tick);
   const std::size_t replicas = context_->cluster.replicas.size();
@@ -140,6 +149,7 @@ void Signaller::add_packed(std::uint32_t variable, PackedAdds adds, Period passe
 }
 
 void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {
+  limits.grow(variables_[variable].counts.keys());
   std::swap(variables_[variable].next_limits, limits);
   variables_[variable].has_next_limits = true;
 }
@@ -341,6 +351,7 @@ void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amo
   const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
   const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
   const KeyLimits::Scale& scale = limits.scale_of(key);
+  key = limits.in_signal(key);
   const float of_bytes = all.bytes * scale.per_byte;
   const float of_packets = all.packets * scale.per_packet;
   const float weight = std::max(of_bytes, of_packets);

@@ -26,6 +26,8 @@ class Signaller {
   Signaller(Context& context, const TickTargets& targets, std::uint32_t run, Time now);
   [[nodiscard]] std::uint32_t run() const { return run_; }
 
+  /// Call it before adding a key or a variable that the cluster was not founded with. A variable never shrinks.
+  void grow(std::uint32_t variable, std::uint32_t keys);
   /// Page faults make a tick late, and a late tick is larger and has more. So call this before the first, with as many
   /// adds as a spray brings.
   void make_room(std::uint32_t variable, std::size_t adds) {

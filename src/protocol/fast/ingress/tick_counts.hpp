@@ -59,6 +59,12 @@ class TickCounts {
 
   explicit TickCounts(std::uint32_t keys) : keys_(keys) {}
 
+  [[nodiscard]] std::uint32_t keys() const { return keys_; }
+  /// Not between finish() and take().
+  void grow(std::uint32_t keys) {
+    adds_.raise_keys(Key{keys_}, keys - keys_);
+    keys_ = keys;
+  }
   void make_room(std::size_t adds) { adds_.make_room(adds); }
   void anticipate() const {
     adds_.anticipate();

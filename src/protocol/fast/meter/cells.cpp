@@ -111,10 +111,11 @@ Cells::Cells(Duration window, Room room, Instructions instructions)
     : bins_(in_whole_bins(window) / kBin),
       stride_(std::max<std::int64_t>((bins_ + 1) / 4, 1)),
       room_(room),
-      index_bits_(std::bit_width(room.keys - 1)),
+      index_bits_(std::bit_width(std::max(room.keys, room.later_keys) - 1)),
       instructions_(instructions),
-      index_(std::size_t{2} << index_bits_, room.reserved > 0 ? Touch::kNow : Touch::kLater),
+      index_(std::size_t{2} * std::bit_ceil(room.keys), room.reserved > 0 ? Touch::kNow : Touch::kLater),
       memory_(room.most, Touch::kInBulk) {
+  index_.grow(std::size_t{2} << index_bits_, Touch::kLater);
   free_.reserve(room.most / kChunk);
   for (; used_ < std::min(room.reserved, room.most); used_ += kChunk) {
     free_.push_back(std::fill_n(&memory_[used_], kChunk, Cell{}) - kChunk);

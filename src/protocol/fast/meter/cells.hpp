@@ -74,6 +74,8 @@ class Cells {
     std::uint32_t most = kMostCells;
     /// No two of its keys differ only in so many low bits.
     unsigned skipped_bits = 0;
+    /// If this is more than `keys`, the index has slots for these too, in memory that it leaves untouched.
+    std::uint32_t later_keys = 0;
   };
 
   Cells(Duration window, Room room, Instructions instructions = best_instructions());

@@ -51,27 +51,31 @@ class RateMeter::State final : public SignalSink {
 
   void join(const Cluster& cluster) override {
     const bool has_lent_keys = options_.variable == kTargetStream;
-    if ((options_.variable >= cluster.variables.size() && !has_lent_keys) || reception_) {
+    if ((options_.variable >= kMaxVariables && !has_lent_keys) || reception_) {
       throw Error(reception_ ? "a meter can run at only one node"
                              : fmt::format("the cluster has no variable {}", options_.variable));
     }
     targets_.join(cluster);
-    keys_ = has_lent_keys ? kMaxKeys : cluster.variables[options_.variable].keys;
+    // It meters any key, and only takes its first memory by this number.
+    std::uint32_t keys = has_lent_keys ? kMaxKeys : 1;
+    if (options_.variable < cluster.variables.size()) {
+      keys = cluster.variables[options_.variable].keys;
+    }
     const auto wanted = static_cast<std::uint32_t>(std::min(cluster.replicas.size() * kCellsOfIngress, kMostReserved));
     Cells::Room room;
-    room.keys = std::min(keys_, std::max(wanted, room.cheap));
+    room.later_keys = std::max(wanted, room.cheap);
+    room.keys = std::min(keys, room.later_keys);
     // With no aggregators every replica has a meter, and those take their memory as they need it.
-    room.reserved =
-        options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys_) * 32 : 0;
+    room.reserved = options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys) * 32 : 0;
     // A lent key must be judged before it can pass to another target.
     const Division division{cluster.aggregators.empty() || has_lent_keys ? 0 : Division::kMostBits};
     for (std::uint32_t nth = 0; nth < division.sectors(); ++nth) {
-      Sector& sector = *sectors_.emplace_back(std::make_unique<Sector>(division, nth, keys_, options_, room));
+      Sector& sector = *sectors_.emplace_back(std::make_unique<Sector>(division, nth, keys, options_, room));
       reporter_.add_listing(sector.judge().listing());
     }
     reception_.emplace(cluster, options_.variable);
     if (options_.survey) {
-      survey_.emplace(keys_);
+      survey_.emplace();
     }
     reporter_.set_freshness_bound(cluster.tuning.freshness_bound);
     take_table(kLongAgo);
@@ -176,7 +180,7 @@ class RateMeter::State final : public SignalSink {
       }
       busiest_.clear();
       if (survey_) {
-        survey_.emplace(keys_);
+        survey_.emplace();
       }
     }
     reporter_.set_table(*table_);
@@ -194,13 +198,13 @@ class RateMeter::State final : public SignalSink {
     for (std::size_t index = 0; index < slice.size(); ++index) {
       const DatedCounts record = slice[index];
       const auto put = [&](std::uint32_t key) { Writer{summed_}(record.word() - raw(record.key()) + key); };
-      if (raw(record.key()) < keys_) {
+      if (raw(record.key()) < kMaxKeys) {
         put(raw(record.key()));
         for (const std::uint32_t sum :
              has_sums ? std::span<const std::uint32_t>{} : table_->members().of(record.key())) {
           put(first_sum() + sum);
         }
-      } else if (const std::uint32_t sum = raw(record.key()) - keys_; has_sums && sum < table_->sums().size()) {
+      } else if (const std::uint32_t sum = raw(record.key()) - kMaxKeys; has_sums && sum < table_->sums().size()) {
         put(first_sum() + sum);
       }
     }
@@ -285,8 +289,7 @@ class RateMeter::State final : public SignalSink {
   std::shared_ptr<const Table> table_;
   std::uint32_t sum_changes_ = 0;
   Crew crew_;
-  /// These four are set when it joins a node.
-  std::uint32_t keys_ = 0;
+  /// These three are set when it joins a node.
   std::vector<std::unique_ptr<Sector>> sectors_;
   std::optional<Reception> reception_;
   std::optional<Survey> survey_;

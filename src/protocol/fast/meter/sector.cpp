@@ -34,12 +34,12 @@ Sector::Sector(Division division, std::uint32_t nth, std::uint32_t keys, const R
                Cells::Room room)
     : division_(division),
       nth_(nth),
-      keys_(keys),
       room_{.keys = ((room.keys - 1) >> division.bits) + 1,
             .reserved = room.reserved >> division.bits,
             .cheap = room.cheap >> division.bits,
             .most = room.most >> division.bits,
-            .skipped_bits = division.bits},
+            .skipped_bits = division.bits,
+            .later_keys = room.later_keys >> division.bits},
       gate_(keys, division.bits),
       judge_(options, division.bits) {}
 
@@ -150,7 +150,7 @@ void Sector::review_all(Time now) {
 }
 
 std::pair<Subject, const Profile*> Sector::identify(Key key) const {
-  if (raw(key) < keys_) {
+  if (raw(key) < kMaxKeys) {
     return {subject_of(key), &table_->profile(key)};
   }
   const std::uint32_t sum = raw(key) - first_sum_;

@@ -89,7 +89,6 @@ class alignas(64) Sector {
 
   Division division_;
   std::uint32_t nth_;
-  std::uint32_t keys_;
   Cells::Room room_;
   const Table* table_ = nullptr;
   std::uint32_t first_sum_ = 0;

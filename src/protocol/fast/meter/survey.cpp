@@ -73,7 +73,7 @@ Amount Survey::take_lasting(Period period) {
 void Survey::add(const Slice& slice, Time now) {
   if (slice.interval() >= kLastingInterval) [[unlikely]] {
     for (std::size_t index = 0; index < slice.size(); ++index) {
-      if (raw(slice[index].key()) < keys_) {
+      if (raw(slice[index].key()) < kMaxKeys) {
         keep({slice[index].key(), Amount::of(slice[index]), {now, now + slice.interval()}});
       }
     }
@@ -84,7 +84,7 @@ void Survey::add(const Slice& slice, Time now) {
   for (std::size_t index = 0; (index = index % kRun == 0 ? skip_small(slice, index, least) : index) < slice.size();
        ++index) {
     const DatedCounts record = slice[index];
-    if ((record.bytes() > least.bytes || record.packets() > least.packets) && raw(record.key()) < keys_) {
+    if ((record.bytes() > least.bytes || record.packets() > least.packets) && raw(record.key()) < kMaxKeys) {
       ++taken_;
       const float chance = std::max(record.bytes() / step_.bytes, record.packets() / step_.packets);
       // When there is no room, a key that is busy enough to be shown still gets in.

@@ -20,7 +20,6 @@ inline constexpr std::size_t kLeaders = 16;
 class Survey {
  public:
   /// Keys from `keys` on are left out.
-  explicit Survey(std::uint32_t keys) : keys_(keys) {}
 
   void add_totals(const Signal& signal, Time now);
   void add(const Slice& slice, Time now);
@@ -42,7 +41,6 @@ class Survey {
   /// Adds their part of the period to `amounts_`, and returns that of the totals.
   Amount take_lasting(Period period);
 
-  std::uint32_t keys_;
   std::optional<Time> began_;
   Counts total_;
   /// A record of this size is always taken, and a smaller one in proportion.

@@ -31,7 +31,7 @@ void KeyLimits::Scale::lower_to(const Rate& limit) {
   per_packet = std::max(per_packet, inverse(limit.packets_per_s, 1));
 }
 
-KeyLimits::KeyLimits(const Limits& limits, std::uint32_t keys) {
+KeyLimits::KeyLimits(const Limits& limits, std::uint32_t keys) : keys_(keys) {
   scales_.front().lower_to(limits.general);
   const std::size_t all_keys = keys + limits.sums.size();
   for (const Limits::Group& group : limits.groups) {
@@ -60,6 +60,13 @@ KeyLimits::KeyLimits(std::span<const Rate> blocks, unsigned block_bits)
     scales_[scale_of_.size()].lower_to(limit);
     scale_of_.push_back(static_cast<std::uint8_t>(scale_of_.size()));
   }
+}
+
+void KeyLimits::grow(std::uint32_t keys) {
+  if (keys > keys_ && !scale_of_.empty()) {
+    scale_of_.insert(scale_of_.begin() + keys_, keys - keys_, 0);
+  }
+  keys_ = std::max(keys_, keys);
 }
 
 std::uint8_t KeyLimits::lowered(Scale scale, const Rate& limit) {

@@ -8,6 +8,7 @@
 
 #include "protocol/fast/signal/key_names.hpp"
 #include "protocol/fast/signal/sum_groups.hpp"
+#include "tallycast/cluster.hpp"
 #include "tallycast/limits.hpp"
 
 namespace tallycast {
@@ -34,6 +35,13 @@ class KeyLimits {
   KeyLimits(const Limits& limits, std::uint32_t keys);
   /// For up to 256 blocks of 2^`block_bits` keys, with one limit for each.
   KeyLimits(std::span<const Rate> blocks, unsigned block_bits);
+
+  /// For a variable that now has so many keys. The new ones have the general limit.
+  void grow(std::uint32_t keys);
+  /// Nodes may differ in how many keys they know of, so in a signal the sums follow all that there can be.
+  [[nodiscard]] Key in_signal(Key key) const {
+    return raw(key) - keys_ < sums_.size() ? Key{kMaxKeys + raw(key) - keys_} : key;
+  }
 
   void anticipate() const { __builtin_prefetch(scales_.data()); }
   [[nodiscard]] const Scale& scale_of(Key key) const {
@@ -67,6 +75,7 @@ class KeyLimits {
   /// By key, or by block. Empty if all have the general one.
   std::vector<std::uint8_t> scale_of_;
   unsigned block_bits_ = 0;
+  std::uint32_t keys_ = kMaxKeys;
   SumGroups sums_;
   KeyNames names_;
 };

@@ -42,7 +42,7 @@ class DatedCounts {
               (std::uint64_t{first} << kFirstAt) | (std::uint64_t{first_two} << kFirstTwoAt)) {}
 
   [[nodiscard]] std::uint64_t word() const { return word_; }
-  /// The sum of a group has the variable's number of keys, plus the group's position.
+  /// The sum of a group has kMaxKeys, plus the group's position.
   [[nodiscard]] Key key() const { return Key{field(0, kBytesAt)}; }
   [[nodiscard]] float bytes() const { return expand<kBytesBits>(field(kBytesAt, kBytesBits)); }
   [[nodiscard]] float packets() const { return expand<kPacketsBits>(field(kPacketsAt, kPacketsBits)); }
