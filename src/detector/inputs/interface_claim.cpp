@@ -75,11 +75,13 @@ InterfaceOffer::InterfaceOffer(std::string_view cluster, const std::string& inte
   const int on = 1;
   ::setsockopt(capture, SOL_SOCKET, SO_TIMESTAMP, &on, sizeof on);
   thread_ = start_thread([this, held = claim.fd(), let_go = std::move(let_go)](const std::stop_token& stop) {
-    const std::stop_callback wake(stop, [this] { ::shutdown(listener_.fd(), SHUT_RDWR); });
     while (!stop.stop_requested() && !is_taken_) {
+      const std::stop_callback wake(stop, [this] { ::shutdown(listener_.fd(), SHUT_RDWR); });
       const Descriptor taker(::accept4(listener_.fd(), nullptr, nullptr, SOCK_CLOEXEC));
       is_taken_ = await_message(taker) && let_go([&](Duration stamp) { return Grant{stamp}.send(taker, held); });
     }
+    // The next reader needs the name for an offer of its own.
+    listener_ = {};
   });
 }
 
