@@ -1,5 +1,6 @@
 """Routers that send IPFIX or NetFlow, from the cluster file to a ban."""
 
+import itertools
 import os
 import re
 import signal
@@ -13,6 +14,16 @@ import pytest
 from harness import eventually, need
 
 NET, LIMIT = "127.9.9.0/24", 20_000
+TEMPLATE = struct.pack("!12H", 2, 24, 256, 4, 12, 4, 1, 4, 2, 4, 152, 8)
+OPTIONS = struct.pack("!11H2I", 3, 18, 257, 2, 1, 149, 4, 34, 4, 257, 12, 0, 10)
+
+
+def flow():
+    return struct.pack("!2H4B2IQ", 256, 24, 127, 9, 9, 1, 300, 3, int(time.time() * 1000) - 5000)
+
+
+def datagram_of(sets, number):
+    return struct.pack("!2H3I", 10, 16 + len(sets), int(time.time()), number, 0) + sets
 
 
 @pytest.fixture
@@ -24,7 +35,7 @@ def collecting(up, tmp_path):
         out.bind(("127.0.0.1", 0))
         collectors = [(f"127.0.0.{2 + id}", out.getsockname()[1]) for id in range(2)]
         for id, (host, port) in enumerate(collectors):
-            source = f'[[input]]\nreplicas = [{id}]\nipfix = "{host}:{port}"\nexporters = ["127.0.0.1"]\n'
+            source = f'[[input]]\nreplicas = [{id}]\nipfix = "{host}:{port}"\nexporters = ["127.0.0.0/29"]\n'
             cluster.file.write_text(cluster.file.read_text() + source)
         for replica in cluster.replicas:
             replica.restart()
@@ -71,13 +82,11 @@ def test_pmacct_gets_a_victim_banned_in_each_version_and_not_its_neighbour(colle
 
 def test_a_router_that_sends_to_two_replicas_counts_once_from_before_its_template(collecting):
     cluster, out, collectors = collecting
-    template = struct.pack("!12H", 2, 24, 256, 4, 12, 4, 1, 4, 2, 4, 152, 8)
-    options = struct.pack("!11H2I", 3, 18, 257, 2, 1, 149, 4, 34, 4, 257, 12, 0, 10)
     flows = number = 0
 
     def send(sets, records):
         nonlocal number
-        datagram = struct.pack("!2H3I", 10, 16 + len(sets), int(time.time()), number, 0) + sets
+        datagram = datagram_of(sets, number)
         number += records
         for collector in collectors:
             out.sendto(datagram, collector)
@@ -85,7 +94,7 @@ def test_a_router_that_sends_to_two_replicas_counts_once_from_before_its_templat
     def statuses_after_a_flow():
         nonlocal flows
         flows += 1
-        send(struct.pack("!2H4B2IQ", 256, 24, 127, 9, 9, 1, 300, 3, int(time.time() * 1000) - 5000), 1)
+        send(flow(), 1)
         return [replica.get("/v1/status") for replica in cluster.replicas]
 
     def owners():
@@ -94,12 +103,28 @@ def test_a_router_that_sends_to_two_replicas_counts_once_from_before_its_templat
     eventually(lambda: owners() in ([0, 0], [1, 1]))
     first = owners()[0]
     eventually(lambda: "ipfix_no_template" in statuses_after_a_flow()[first]["detection"]["causes"])
-    send(template, 0)
+    send(TEMPLATE, 0)
     eventually(lambda: "ipfix_no_rate" in statuses_after_a_flow()[first]["detection"]["causes"])
     assert cluster.replicas[first].metric("traffic_matched") == 0
-    send(options, 1)
+    send(OPTIONS, 1)
     for heir in (1 - first, first):
         owners()
         cluster.run("exporters", "move", "127.0.0.1", heir)
         eventually(lambda: owners() == [heir, heir])
     cluster.await_totals({NET: (3000 * flows, 30 * flows)})
+
+
+def test_status_names_a_router_that_sends_to_each_replica_from_another_address(collecting):
+    cluster, out, collectors = collecting
+    numbers = itertools.count(step=2)
+
+    def problems_after_a_flow(second):
+        sets, number = TEMPLATE + OPTIONS + flow(), next(numbers)
+        datagram = datagram_of(sets, number)
+        out.sendto(datagram, collectors[0])
+        second.sendto(datagram[:8] + datagram_of(sets, number + 5000)[8:], collectors[1])
+        return " ".join(cluster.replicas[0].get("/v1/cluster")["problems"])
+
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as second:
+        second.bind(("127.0.0.5", 0))
+        eventually(lambda: "127.0.0.1 and 127.0.0.5 send the same records" in problems_after_a_flow(second))

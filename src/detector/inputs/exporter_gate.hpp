@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "detector/inputs/exporter_trail.hpp"
+#include "detector/inputs/record_prints.hpp"
 #include "detector/inputs/sflow.hpp"
 #include "tallycast/types.hpp"
 
@@ -88,6 +89,8 @@ class ExporterGate {
     std::optional<Time> left_out;
     /// For each data source, its latest spell of samples.
     absl::flat_hash_map<std::uint64_t, Period> ports;
+    /// Of the flow records that were counted here.
+    RecordPrints prints;
   };
 
   ExporterGate(State state, Time now) : heard_{.state = state, .waited = {now, now}} {}
@@ -96,6 +99,7 @@ class ExporterGate {
   bool hear(DatagramMark mark, Time arrival, const Run& run);
   /// For each data source that it names.
   void note_port(std::uint64_t port, Time arrival);
+  [[nodiscard]] RecordPrints& prints() { return heard_.prints; }
   /// An earlier owner has counted that datagram.
   [[nodiscard]] bool lags() const { return counted_ == ExporterTrail::Counted::kYes; }
   /// It counts here at once.

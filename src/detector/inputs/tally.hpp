@@ -9,7 +9,6 @@
 #include <functional>
 #include <optional>
 #include <utility>
-#include <variant>
 #include <vector>
 
 #include "detector/inputs/both_ways.hpp"
@@ -155,8 +154,9 @@ class Tally {
 
   /// What all sources have seen lately, so that none counts it again.
   [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
-  /// Whole datagrams are fewer than their samples, and so are remembered for longer.
-  [[nodiscard]] RecentHashes<std::monostate>& recent_datagrams() { return recent_datagrams_; }
+  /// Whole datagrams are fewer than their samples, and so are remembered for longer. One of flows has a hash of its
+  /// sender.
+  [[nodiscard]] RecentHashes<std::uint64_t>& recent_datagrams() { return recent_datagrams_; }
   [[nodiscard]] ExporterGates& gates() { return gates_; }
   [[nodiscard]] BothWays& both_ways() { return both_ways_; }
   /// Other threads may use its const methods.
@@ -191,7 +191,7 @@ class Tally {
   std::function<void(std::uint32_t)> note_sampled_;
   std::optional<Dating> dating_;
   RecentHashes<SampleStamp> recent_samples_;
-  RecentHashes<std::monostate> recent_datagrams_;
+  RecentHashes<std::uint64_t> recent_datagrams_;
   ExporterGates gates_;
   /// Empty once the whole table is confirmed.
   std::optional<EarlyTraffic> early_;

@@ -315,6 +315,9 @@ void ExporterOwners::report(NodeReport& report) const {
       const OwnerRecord record = found == records.end() ? OwnerRecord{} : *found;
       const std::optional<std::uint16_t> other = gate.state() == State::kShut ? record.owner : std::nullopt;
       report.exporters.push_back(json_of(name, gate.state() == State::kOpen ? id_ : other));
+      for (const std::uint64_t print : gate.heard().prints.latest()) {
+        report.exporters.back()["prints"].push_back(fmt::format("{:x}", print));
+      }
       if (const std::string what = trouble_of(name, gate.heard(), record, silent);
           !what.empty() && ++troubles <= kMostTroubles) {
         report.status.weaken("sflow_shared", fmt::format("The exporter {}, which sends from {}, {}",

@@ -54,6 +54,7 @@ struct FlowRouter {
     std::uint16_t element = 0;
     std::uint16_t size = 0;
     std::uint64_t value = 0;
+    std::uint32_t enterprise = 0;
   };
   using Fields = std::vector<Field>;
 
@@ -69,7 +70,8 @@ struct FlowRouter {
                                 : packed({{id, 2}, {4, 2}, {4 * (fields.size() - 1), 2}})};
     }
     for (const Field& field : fields) {
-      body += {packed({{field.element, 2}, {field.size, 2}})};
+      body += {field.enterprise == 0 ? packed({{field.element, 2}, {field.size, 2}})
+                                     : packed({{field.element | 0x8000U, 2}, {field.size, 2}, {field.enterprise, 4}})};
     }
     return set((version == kIpfix ? 2 : 0) + (is_options ? 1 : 0), body);
   }

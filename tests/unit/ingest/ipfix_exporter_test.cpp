@@ -28,6 +28,14 @@ struct Collector {
     meter.tally().add_untimed(gate.open(now, now.time_since_epoch() / 1ms, handover));
   }
   std::uint64_t packets() { return meter.total("192.0.2.0/24").packets; }
+  /// The packets that a ban could rest on.
+  std::uint64_t evidence(Time now) {
+    meter.tally().flush();
+    meter.tally().sampler().end_tick(now, now);
+    std::uint64_t sum = 0;
+    meter.tally().sampler().visit({}, [&sum](const Sample& sample) { sum += sample.packets; });
+    return sum;
+  }
   Period last_interval() {
     packets();
     return meter.passed().back().first;
@@ -175,6 +183,109 @@ TEST_F(Flows, TheInputsRateHoldsUntilTheRouterStatesOne) {
   send({router.templates(), flow(3)});
   send({router.options(10), flow(4)});
   EXPECT_EQ(packets(), 3040U);
+}
+
+TEST_F(Flows, TheInputsRateProvesNothingUntilTheRouterHasHadItsTurnToContradictIt) {
+  options.sampling = 1000;
+  send({router.templates()});
+  send({flow(1)});
+  send({flow(2)});
+  EXPECT_EQ(evidence(now), 0U);
+  EXPECT_THAT(causes(now), ElementsAre(""));
+  send({router.templates(), flow(4)});
+  EXPECT_EQ(evidence(now), 4000U);
+  EXPECT_EQ(packets(), 7000U);
+  EXPECT_THAT(causes(now), IsEmpty());
+}
+
+TEST_F(Flows, ARateThatTheRouterHasContradictedProvesNothingInAnyOfItsDomains) {
+  options.sampling = 1000;
+  send({router.templates(), router.options(10), flow(1)});
+  router.domain = 1;
+  send({router.templates()});
+  now += 5min;
+  send({router.templates(), flow(2)});
+  EXPECT_EQ(evidence(now), 10U);
+  EXPECT_THAT(causes(now), ElementsAre(""));
+  options.sampling = 10;
+  send({flow(4)});
+  EXPECT_EQ(evidence(now), 50U);
+}
+
+TEST_F(Flows, ADatagramThatComesFromTwoAddressesCountsOnce) {
+  FlowExporter second(options, memory, unwrapper);
+  ExporterGate second_gate(State::kOpen, kStart);
+  for (const bool is_second_first : {false, true, false}) {
+    const Buffer bytes = next({router.templates(), router.options(1), flow(5)});
+    if (!is_second_first) {
+      take(bytes, now);
+    }
+    second.count(
+        {parse_ipfix(bytes).value(), 1, hash_of(bytes), now, 2}, now, [&] { return &second_gate; }, meter.tally());
+    take(bytes, now);
+  }
+  EXPECT_EQ(packets(), 15U);
+  EXPECT_EQ(meter.counters().flow_duplicates, 5U);
+  EXPECT_EQ(second_gate.heard().last, now);
+}
+
+TEST_F(Flows, TheSameRecordsHaveTheSamePrintsHoweverTheyAreNumberedAndPacked) {
+  Collector second;
+  Collector of_other_router;
+  FlowRouter apart{.domain = 7, .sequence = 500};
+  begin();
+  second.take(apart.datagram(now, {apart.templates(), apart.options(1)}), now);
+  for (int nth = 0; nth < 12; ++nth) {
+    const std::vector flows{flow(1), flow(2), flow(3)};
+    send(flows);
+    second.take(apart.datagram(now, {flows[2]}), now);
+    second.take(apart.datagram(now, {flows[0], flows[1]}), now);
+    of_other_router.take(FlowRouter().datagram(now, {apart.templates(), apart.options(1), flows[0], flow(9)}), now);
+  }
+  const std::vector<std::uint64_t>& prints = gate.heard().prints.latest();
+  EXPECT_EQ(prints.size(), 4U);
+  EXPECT_EQ(second.gate.heard().prints.latest(), prints);
+  EXPECT_THAT(of_other_router.gate.heard().prints.latest(),
+              testing::AllOf(testing::SizeIs(4), testing::Each(testing::Not(testing::AnyOfArray(prints)))));
+}
+
+TEST_F(Flows, EachHalfOfABiflowCountsOnceForItsOwnDestination) {
+  constexpr std::uint32_t kInside = 0xC000'0201;
+  constexpr std::uint32_t kOutside = 0xC633'6401;
+  const auto biflow = [&](std::uint32_t from, std::uint64_t forward, std::uint64_t reverse, bool departs) {
+    const std::uint32_t input = from == kOutside ? 1 : 2;
+    send({router.whole(300, {{8, 4, from},
+                             {12, 4, kInside + kOutside - from},
+                             {10, 2, input},
+                             {14, 2, 3 - input},
+                             {61, 1, departs ? 1U : 0U},
+                             {1, 4, 100 * forward},
+                             {2, 4, forward},
+                             {1, 4, 50 * reverse, 29'305},
+                             {2, 4, reverse, 29'305},
+                             {152, 8, router.unix_ms(now)},
+                             {152, 8, router.unix_ms(now - 20s), 29'305}})});
+  };
+  begin();
+  biflow(kOutside, 1, 10, false);
+  biflow(kOutside, 2, 0, false);
+  biflow(kInside, 100, 1000, true);
+  EXPECT_LT(last_interval().from, now - 20s);
+  // The router measures the same at its other port too.
+  biflow(kInside, 100, 1000, false);
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{50'300, 1003}));
+  EXPECT_EQ(meter.counters().malformed, 0U);
+  EXPECT_THAT(causes(now), IsEmpty());
+}
+
+TEST_F(Flows, AReverseInThePlaceOfTheDeparturesIsReported) {
+  begin();
+  for (int nth = 0; nth < 200; ++nth) {
+    send({router.whole(
+        300, {{12, 4, 0xC000'0201}, {1, 4, 100}, {2, 4, 1}, {23, 4, 900}, {24, 4, 9}, {152, 8, router.unix_ms(now)}})});
+  }
+  EXPECT_EQ(packets(), 200U);
+  EXPECT_THAT(causes(now), ElementsAre("ipfix_unreadable"));
 }
 
 TEST_F(Flows, WhatWaitsIsBoundedAndCountedWhenItIsGivenUp) {

@@ -14,6 +14,8 @@ using enum Element;
 
 constexpr std::uint16_t kFirstTemplateId = 256;
 constexpr std::uint16_t kEnterpriseBit = 0x8000;
+/// Under this enterprise, each of IANA's numbers means its reverse.
+constexpr std::uint32_t kReverseEnterprise = 29'305;
 static_assert(raw(kCount) <= 64);
 
 /// By IANA's numbers, which NetFlow 9 shares.
@@ -60,7 +62,7 @@ FlowTemplate netflow5_template() {
       {kIgnored, 9},
   });
   FlowTemplate fixed;
-  std::ranges::for_each(kFields, [&](const FlowTemplate::Field& field) { fixed.add(field.element, field.size); });
+  std::ranges::for_each(kFields, [&](const FlowTemplate::Field& field) { fixed.add(field); });
   return fixed;
 }
 
@@ -90,9 +92,11 @@ FlowTemplate read_template(Reader& reader, std::uint16_t version, bool is_option
   }
   for (unsigned nth = 0; nth < count && reader.ok(); ++nth) {
     const std::uint16_t number = reader.half();
-    read.add(nth < scopes ? scope_of(number) : element_of(number), reader.half());
-    if (version == kIpfix && number >= kEnterpriseBit) {
-      reader.word();
+    const std::uint16_t size = reader.half();
+    if (version == kIpfix && number >= kEnterpriseBit && reader.word() == kReverseEnterprise) {
+      read.add({element_of(number - kEnterpriseBit), size, true});
+    } else {
+      read.add({nth < scopes ? scope_of(number) : element_of(number), size});
     }
   }
   return read;
@@ -146,18 +150,19 @@ bool read_templated(Reader reader, std::size_t size, FlowMessage& message) {
 
 }  // namespace
 
-void FlowTemplate::add(Element element, std::uint16_t size) {
-  if (size == 0) {
+void FlowTemplate::add(Field field) {
+  if (field.size == 0) {
     return;
   }
-  least_bytes += size == kVariable ? 1 : size;
-  const std::uint64_t bit = std::uint64_t{1} << raw(element);
-  element = (std::exchange(elements, elements | bit) & bit) != 0 ? kIgnored : element;
-  if (element == kIgnored && !fields.empty() && fields.back().element == kIgnored &&
-      fields.back().size + size < kVariable) {
-    fields.back().size += size;
+  least_bytes += field.size == kVariable ? 1 : field.size;
+  std::uint64_t& present = field.is_reverse ? reverse_elements : elements;
+  const std::uint64_t bit = std::uint64_t{1} << raw(field.element);
+  field.element = (std::exchange(present, present | bit) & bit) != 0 ? kIgnored : field.element;
+  if (field.element == kIgnored && !fields.empty() && fields.back().element == kIgnored &&
+      fields.back().size + field.size < kVariable) {
+    fields.back().size += field.size;
   } else {
-    fields.push_back({element, size});
+    fields.push_back(field);
   }
 }
 

@@ -66,11 +66,13 @@ struct FlowTemplate {
   struct Field {
     Element element = Element::kIgnored;
     std::uint16_t size = 0;
+    /// It is about the packets that went the other way, in a biflow (RFC 5103).
+    bool is_reverse = false;
     friend bool operator==(const Field&, const Field&) = default;
   };
 
   /// Of an element that comes twice only the first is kept, which is that of the outermost header.
-  void add(Element element, std::uint16_t size);
+  void add(Field field);
   friend bool operator==(const FlowTemplate&, const FlowTemplate&) = default;
 
   /// Its records describe the exporter, and no traffic.
@@ -78,8 +80,9 @@ struct FlowTemplate {
   std::vector<Field> fields;
   /// Of a record. It is not zero in a template that has been parsed.
   std::size_t least_bytes = 0;
-  /// A bit for each element among the fields.
+  /// A bit for each element among the forward fields, and among the reverse ones.
   std::uint64_t elements = 0;
+  std::uint64_t reverse_elements = 0;
 };
 
 struct FlowHeader {

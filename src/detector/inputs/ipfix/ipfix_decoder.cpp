@@ -61,10 +61,18 @@ bool FlowDecoder::read(const FlowSet& set, const FlowHeader& header, const Sessi
     return trial.is_whole();
   }
   const Definition* const boot = find({Subject::kBoot, 0, session});
+  const std::uint64_t boot_ms = boot != nullptr ? boot->number : 0;
+  const auto add = [&](const FlowRecord& record) {
+    decoded.records.emplace_back(record).template_id = set.template_id;
+    decoded.records.back().has_old_template = found->is_repeated;
+  };
   RecordCursor cursor(found->layout, set.records);
   while (cursor.next()) {
-    decoded.records.push_back(cursor.flow(header, boot != nullptr ? boot->number : 0));
-    decoded.records.back().template_id = set.template_id;
+    add(cursor.flow(header, boot_ms));
+    if (const std::optional<FlowRecord> reverse = cursor.reverse_flow(header, boot_ms)) {
+      add(*reverse);
+      ++decoded.reverses;
+    }
   }
   return cursor.is_whole();
 }
@@ -106,6 +114,7 @@ void FlowDecoder::define(const Name& name, const FlowTemplate& layout, std::uint
   if (const auto old = definitions_.find(name); old != definitions_.end()) {
     if (old->second.layout == layout && old->second.number == number) {
       old->second.last_use = ++uses_;
+      revision_ += std::exchange(old->second.is_repeated, true) ? 0 : 1;
       return;
     }
     drop(old);

@@ -20,6 +20,8 @@ struct DecodedFlows {
   /// The sets whose templates have not come.
   std::vector<FlowSet> unread;
   std::uint32_t options = 0;
+  /// So many of the records are only the reverse halves of others.
+  std::uint32_t reverses = 0;
 };
 
 class FlowDecoder {
@@ -35,7 +37,7 @@ class FlowDecoder {
   std::optional<DecodedFlows> decode(const FlowMessage& message, std::uint16_t port);
   /// By the options so far, for a record that came under this header. Zero if they state none.
   std::uint32_t rate_of(const FlowRecord& record, const FlowHeader& header, std::uint16_t port);
-  /// It grows whenever a template or an option is new or has changed.
+  /// It grows whenever a template or an option is new, has changed or is first repeated.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
 
  private:
@@ -58,6 +60,7 @@ class FlowDecoder {
     FlowTemplate layout;
     std::uint64_t number = 0;
     std::uint64_t last_use = 0;
+    bool is_repeated = false;
   };
   using Definitions = std::map<Name, Definition>;
 

@@ -67,7 +67,7 @@ void FlowExporter::count(const FlowArrival& arrival, Time now, const std::functi
     return;
   }
   const bool has_traffic = !flows->records.empty() || !flows->unread.empty();
-  const auto size = static_cast<std::uint32_t>(flows->records.size() + flows->options);
+  const auto size = static_cast<std::uint32_t>(flows->records.size() - flows->reverses + flows->options);
   Domain& domain = domain_of(header, now);
   const FlowSequence::Place place = domain.sequence.add(
       header, arrival.port, flows->unread.empty() ? std::optional(size) : std::nullopt, has_traffic, now);
@@ -79,20 +79,32 @@ void FlowExporter::count(const FlowArrival& arrival, Time now, const std::functi
     return;
   }
   traffic_.beat(now);
-  if (tally.recent_datagrams().exchange(arrival.hash, {})) {
-    ++tally.counters().flow_duplicates;
+  const std::optional<std::uint64_t> earlier_sender =
+      tally.recent_datagrams().exchange(arrival.hash, arrival.sender_hash);
+  tally.counters().flow_duplicates += earlier_sender ? 1 : 0;
+  if (earlier_sender == arrival.sender_hash) {
     return;
   }
   if (sent.is_late) {
     late_.note(now);
   }
-  own_gate->hear({header.domain, header.sequence, clock_ms, place.is_numbered ? arrival.hash : 0}, arrival.time,
+  own_gate->hear({header.domain, header.sequence, clock_ms, place.is_numbered ? arrival.hash ^ arrival.sender_hash : 0},
+                 arrival.time,
                  {place.run, place.is_first, domain.clock.is_unusable(), domain.clock.settled_boot(), place.unused});
   own_gate->note_port(header.domain, arrival.time);
+  // It came from another address too. Both gates have heard it, so that neither's next owner counts it.
+  if (earlier_sender) {
+    domain.previous_ms = clock_ms;
+    return;
+  }
 
   sift(flows->records, arrival.time, now, tally);
   for (const FlowRecord& record : flows->records | std::views::filter(std::not_fn(lacks_rate))) {
-    tally.count_at(*own_gate, date(record, sent, domain, now), record.packet, record.rate);
+    tally.count_at(*own_gate, date(record, sent, domain, now), record.packet, record.rate,
+                   {.proves = !record.has_doubtful_rate});
+    if (own_gate->passes() && record.packet.kind == Packet::Kind::kIp) {
+      own_gate->prints().add(header.unix_ms, record.hash);
+    }
   }
   domain.previous_ms = clock_ms;
   if (own_gate->passes() || own_gate->may_pass_later()) {
@@ -104,13 +116,28 @@ void FlowExporter::count(const FlowArrival& arrival, Time now, const std::functi
   }
 }
 
+bool FlowExporter::contradicts_input(Time now) const {
+  return lower_rate_ && lower_rate_->first < options_->sampling && now - lower_rate_->second < kLongestWait;
+}
+
+// Routers repeat their options as often as their templates. So until a template has come twice, its router may yet
+// state a lower rate than the input does.
+void FlowExporter::settle_rate(FlowRecord& record, Time now) {
+  const std::uint32_t stated = options_->sampling;
+  if (record.rate != 0 && record.rate < stated) {
+    lower_rate_ = {record.rate, now};
+  }
+  if (lacks_rate(record) && stated > 1 && (!record.has_old_template || contradicts_input(now))) {
+    record.has_doubtful_rate = true;
+    doubted_.note(now);
+  }
+  set_rate(record, record.rate != 0 ? record.rate : stated);
+}
+
 void FlowExporter::sift(std::vector<FlowRecord>& records, Time came, Time now, const Tally& tally) {
   Legibility::Frames kinds;
   for (FlowRecord& record : records) {
-    if (record.rate != 0 && record.rate < options_->sampling) {
-      samples_more_.note(now);
-    }
-    set_rate(record, record.rate != 0 ? record.rate : options_->sampling);
+    settle_rate(record, now);
     record.packet = record.is_header ? unwrapper_->unwrap(record.packet, tally) : record.packet;
     kinds.add(record.packet.kind);
   }
@@ -227,7 +254,7 @@ void FlowExporter::sweep(Time now, const ExporterGate* gate, Tally& tally) {
   if (!std::exchange(awaits_gate_, false) && !has_news) {
     return;
   }
-  lacks_template_ = lacks_rate_ = {};
+  lacks_template_ = lacks_rate_ = doubted_ = {};
   for (Waiting& waiting : std::exchange(waiting_, {})) {
     waiting_quota_.give(waiting.bytes());
     if (waiting.tenure.value_or(gate->tenure()) == gate->tenure()) {
@@ -244,7 +271,7 @@ void FlowExporter::add_losses(Time now, const std::function<void(std::string_vie
   } else if (legibility_.poor(now) && !traffic_.overdue(now)) {
     add("ipfix_unreadable",
         "sends records that cannot be read, and are not counted. Have it send each flow's destination address and its "
-        "new bytes and packets, or sampled headers.");
+        "new bytes and packets, or sampled headers. Biflows must follow RFC 5103.");
   }
   if (lacks_template_.at(now)) {
     add("ipfix_no_template",
@@ -280,10 +307,14 @@ void FlowExporter::add_troubles(const std::string& name, Time now, std::vector<T
         "reports flows that began over 5 minutes ago, which enter only the totals, and raise no alert. Lower its "
         "active timeout.");
   }
-  if (samples_more_.at(now)) {
+  if (contradicts_input(now)) {
     add("",
-        "samples more often than sampling in its [[input]] says. After each start of this replica its traffic reads "
-        "too high until its options come, which can flag harmless traffic. Give it an [[input]] with no sampling.");
+        "samples more often than sampling in its [[input]] says. Its records with no rate of their own may read too "
+        "high, so they ban nobody, but can flag harmless traffic. Give it an [[input]] with no sampling.");
+  } else if (doubted_.at(now)) {
+    add("",
+        "may yet contradict sampling in its [[input]], so its records ban nobody until it repeats their template. Have "
+        "it do that every few seconds.");
   }
   if (counted_half_.at(now)) {
     add("ipfix_both_ways",

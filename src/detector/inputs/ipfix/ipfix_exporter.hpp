@@ -25,9 +25,10 @@ namespace tallycast::ingest {
 struct FlowArrival {
   FlowMessage message;
   std::uint16_t port = 0;
-  /// Of its bytes and its sender's address.
+  /// Of its bytes.
   std::uint64_t hash = 0;
   Time time;
+  std::uint64_t sender_hash = 0;
 };
 
 /// The bytes that are left to all exporters of one input.
@@ -83,6 +84,10 @@ class FlowExporter {
   Domain& domain_of(const FlowHeader& header, Time now);
   /// Readies new records to be counted, and drops those that repeat others.
   void sift(std::vector<FlowRecord>& records, Time came, Time now, const Tally& tally);
+  /// Gives the input's rate to a record that has none.
+  void settle_rate(FlowRecord& record, Time now);
+  /// The exporter has lately stated a lower rate than its input does.
+  [[nodiscard]] bool contradicts_input(Time now) const;
   Dating date(const FlowRecord& record, const ExporterClock::Verdict& sent, const Domain& domain, Time now);
   /// Adds to `waiting` what of `flows` cannot be counted yet, and keeps it if there is room.
   void keep(Waiting waiting, const DecodedFlows& flows, Tally& tally);
@@ -111,7 +116,9 @@ class FlowExporter {
   /// When the newest records came that lack one.
   Lately lacks_template_;
   Lately lacks_rate_;
-  Lately samples_more_;
+  /// The last rate that it stated below the input's, and when.
+  std::optional<std::pair<std::uint32_t, Time>> lower_rate_;
+  Lately doubted_;
   Lately skipped_;
   Lately late_;
   Lately untimed_;

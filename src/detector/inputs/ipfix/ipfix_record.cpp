@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <limits>
+#include <utility>
+
+#include "detector/inputs/sflow.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -19,6 +22,13 @@ constexpr std::int64_t kMostAheadMs = 2000;
 /// Keeps a wild time from overflowing.
 constexpr std::int64_t kLongestAgeMs = 86'400'000;
 constexpr std::uint32_t kNtpSecondsAtUnixZero = 2'208'988'800;
+
+/// The reverse of a biflow has these ends exchanged. It shares the others with its forward half, unless it has its own.
+constexpr auto kEnds = std::to_array<std::pair<Element, Element>>(
+    {{kSourceV4, kDestinationV4}, {kSourceV6, kDestinationV6}, {kSourcePort, kDestinationPort}});
+constexpr std::array kOfBothWays{kProtocol, kStartUptime, kEndUptime, kStartSeconds, kEndSeconds, kStartMs,
+                                 kEndMs,    kStartNtp,    kEndNtp,    kStartAgeUs,   kBootMs,     kSampler,
+                                 kOneIn,    kTaken,       kSkipped,   kPopulation};
 
 template <typename Word>
 Word saturated(std::uint64_t value) {
@@ -50,14 +60,15 @@ bool RecordCursor::next() {
   if (rest.size() < layout_->least_bytes || (rest.size() <= kLongestPadding && is_padding(rest))) {
     return false;
   }
-  for (const auto& [element, stated] : layout_->fields) {
+  for (const auto& [element, stated, is_reverse] : layout_->fields) {
     std::size_t size = stated;
     if (stated == FlowTemplate::kVariable) {
       size = reader_.byte();
       size = size == UINT8_MAX ? reader_.half() : size;
     }
-    values_.at(raw(element)) = reader_.take(size);
+    (is_reverse ? reverse_values_ : values_).at(raw(element)) = reader_.take(size);
   }
+  record_ = rest.first(rest.size() - reader_.rest().size());
   return reader_.ok();
 }
 
@@ -88,7 +99,8 @@ FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) c
                     .rate = header.rate != 0 ? header.rate : rate(),
                     .input = saturated<std::uint32_t>(number(kInput)),
                     .output = saturated<std::uint32_t>(number(kOutput)),
-                    .sampler = has(kSampler) ? std::optional(number(kSampler)) : std::nullopt};
+                    .sampler = has(kSampler) ? std::optional(number(kSampler)) : std::nullopt,
+                    .hash = hash_of(record_)};
   if (counted && record.packet.kind == Packet::Kind::kIp) {
     spread(*counted, record.packet);
   } else if (!has_section) {
@@ -105,6 +117,36 @@ FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) c
     record.age = std::max<Duration>(bounded(std::max(known->first, known->last)), record.length);
   }
   return record;
+}
+
+std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, std::uint64_t boot_ms) const {
+  if (reverse_values_[raw(kBytes)].empty() && reverse_values_[raw(kPackets)].empty()) {
+    // Some probes put the reverse where the standard has the same packets as they leave. Only a surplus shows that.
+    const bool hides = has(kPackets) && number(kPacketsOut) > number(kPackets);
+    return hides ? std::optional(FlowRecord{.packet = {.kind = Packet::Kind::kMalformed}}) : std::nullopt;
+  }
+  RecordCursor other = *this;
+  other.values_ = reverse_values_;
+  const auto share = [&](Element reverse, Element forward) {
+    other.values_.at(raw(reverse)) = other.has(reverse) ? other.bytes(reverse) : bytes(forward);
+  };
+  for (const auto& [source, destination] : kEnds) {
+    share(source, destination);
+    share(destination, source);
+  }
+  for (const Element element : kOfBothWays) {
+    share(element, element);
+  }
+  for (const Element element : {kInput, kOutput, kDirection}) {
+    other.values_.at(raw(element)) = bytes(element);
+  }
+  FlowRecord record = other.flow(header, boot_ms);
+  // Where the ports show the way, the answers to arrivals are departures.
+  if (has(kDirection) && record.input != 0 && record.output != 0 && record.input != record.output) {
+    record.departs = !record.departs;
+    std::swap(record.input, record.output);
+  }
+  return record.packet.kind == Packet::Kind::kNotIp ? std::nullopt : std::optional(record);
 }
 
 Packet RecordCursor::from_section() const {

@@ -18,6 +18,10 @@ struct FlowRecord {
   bool is_header = false;
   /// It was measured as it left the router.
   bool departs = false;
+  /// Its exporter has repeated its template.
+  bool has_old_template = false;
+  /// Its rate is the input's, and may be too high.
+  bool has_doubtful_rate = false;
   std::uint16_t template_id = 0;
   /// How many packets each of its own stands for. Zero if that is not known.
   std::uint32_t rate = 0;
@@ -29,6 +33,8 @@ struct FlowRecord {
   std::optional<Duration> age;
   /// From its first packet to its last. A record may show this and no age.
   Duration length{};
+  /// Of its bytes.
+  std::uint64_t hash = 0;
 };
 
 /// Steps through the records of a set. The template and the bytes must outlive it.
@@ -48,6 +54,8 @@ class RecordCursor {
   [[nodiscard]] std::uint32_t rate() const;
   /// `boot_ms` is when the exporter's uptime began, by its options, or zero.
   [[nodiscard]] FlowRecord flow(const FlowHeader& header, std::uint64_t boot_ms) const;
+  /// The traffic that went the other way, if the record has any.
+  [[nodiscard]] std::optional<FlowRecord> reverse_flow(const FlowHeader& header, std::uint64_t boot_ms) const;
 
  private:
   /// Of the first and the last packet, in milliseconds before the header's time.
@@ -65,7 +73,9 @@ class RecordCursor {
 
   const FlowTemplate* layout_;
   Reader reader_;
+  Bytes record_;
   std::array<Bytes, raw(Element::kCount)> values_;
+  std::array<Bytes, raw(Element::kCount)> reverse_values_;
 };
 
 }  // namespace tallycast::ingest

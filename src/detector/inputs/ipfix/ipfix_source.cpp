@@ -58,7 +58,7 @@ class IpfixSource final : public ExporterSource {
       return found;
     };
     FlowExporter& exporter = exporters_.try_emplace(address, options(), memory_, unwrapper()).first->second;
-    exporter.count({std::move(*message), sender.port, hash_of(bytes) ^ address.hash(), arrival}, now, gate, tally);
+    exporter.count({std::move(*message), sender.port, hash_of(bytes), arrival, address.hash()}, now, gate, tally);
     return true;
   }
 

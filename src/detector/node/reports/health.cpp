@@ -96,6 +96,7 @@ class Findings {
       note(node, "Totals are stale. If this lasts, check the switches, the witnesses and the round trips to them.");
     }
     compare_files(node, status);
+    compare_exporters(node, status);
     if (status.contains("revision")) {
       revisions_[status["revision"].get<std::uint64_t>()].push_back(node);
     }
@@ -163,6 +164,22 @@ class Findings {
     }
   }
 
+  void compare_exporters(NodeName node, const Json& status) {
+    for (const Json& exporter : status.value("exporters", Json::array())) {
+      const std::string from = exporter.value("from", "");
+      std::set<std::string> twins;
+      for (const std::string& print : exporter.value("prints", std::vector<std::string>())) {
+        twins.insert(senders_.try_emplace(print, from).first->second);
+      }
+      twins.erase(from);
+      for (const std::string& twin : twins) {
+        note(node, fmt::format("The flow exporters {} and {} send the same records, so that traffic counts twice. Have "
+                               "each router send from one address.",
+                               twin, from));
+      }
+    }
+  }
+
   void add_prefix_problems(Problems& problems) const {
     for (const auto& [count, by_digest] : prefix_changes_) {
       const std::size_t most = prefix_changes_.rbegin()->first;
@@ -211,6 +228,8 @@ class Findings {
   std::map<std::string, Group> notes_;
   std::map<std::string, Group> releases_;
   std::set<unsigned> wires_;
+  /// The first exporter that had each print of flow records.
+  std::map<std::string, std::string> senders_;
   std::map<std::uint64_t, Group> revisions_;
   /// By their number and their digest.
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
