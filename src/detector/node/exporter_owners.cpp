@@ -68,7 +68,7 @@ ExporterOwners::ExporterOwners(const Settings& settings, std::uint16_t id, const
       file_(settings.cluster.replicas[id].data_dir / "owned-exporters") {}
 
 void ExporterOwners::start() {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_, report_mutex_);
   try {
     if (std::error_code absent; file_.has_parent_path() && exists(file_, absent)) {
       owned_ = decode_owners(read_text_file(file_));
@@ -112,7 +112,7 @@ bool ExporterOwners::settle(std::size_t cell) {
   } catch (const Error& error) {
     cause = error.what();
   }
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_, report_mutex_);
   records_.at(cell) = ownership_->records(cell);
   releases_from_ = ownership_->releases_from();
   cell_errors_.at(cell) = std::move(cause);
@@ -242,7 +242,7 @@ void ExporterOwners::keep(const OwnerRecords& owned) {
     remove(file_, ignored);
     cause = error.what();
   }
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_, report_mutex_);
   owned_ = owned;
   file_error_ = std::move(cause);
 }
@@ -257,8 +257,7 @@ std::int64_t ExporterOwners::unix_ms(Time time) const {
 }
 
 std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterGate::Heard& heard,
-                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent) const {
-  const Time now = Clock::now();
+                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent, Time now) const {
   const std::string command = fmt::format("tallycast exporters move {} {}", name.agent.to_string(), id_);
   if (heard.state == State::kWaiting) {
     return now - heard.waited.from < kHarmlessWait
@@ -300,31 +299,29 @@ std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterG
                            command);
 }
 
-void ExporterOwners::report(NodeReport& report) const {
+void ExporterOwners::report(const InputSnapshot& inputs, NodeReport& report) const {
   const std::vector<std::uint16_t> silent =
       inputs_->has_listened() ? replica_->freshness().silent_publishers : std::vector<std::uint16_t>();
   std::size_t troubles = 0;
-  const std::scoped_lock lock(mutex_);
-  inputs_->with_tally([&](ingest::Tally& tally) {
-    for (const auto& [name, gate] : tally.gates()) {
-      if (!gate.heard().last) {
+  const std::scoped_lock lock(report_mutex_);
+    for (const auto& [name, heard] : inputs.exporters) {
+      if (!heard.last) {
         continue;
       }
       const OwnerRecords& records = records_.at(owner_cell_of(name.agent));
       const auto found = std::ranges::find_if(records, [&wanted = name](const auto& one) { return one.has(wanted); });
       const OwnerRecord record = found == records.end() ? OwnerRecord{} : *found;
-      const std::optional<std::uint16_t> other = gate.state() == State::kShut ? record.owner : std::nullopt;
-      report.exporters.push_back(json_of(name, gate.state() == State::kOpen ? id_ : other));
-      for (const std::uint64_t print : gate.heard().prints.latest()) {
+      const std::optional<std::uint16_t> other = heard.state == State::kShut ? record.owner : std::nullopt;
+      report.exporters.push_back(json_of(name, heard.state == State::kOpen ? id_ : other));
+      for (const std::uint64_t print : heard.prints.latest()) {
         report.exporters.back()["prints"].push_back(fmt::format("{:x}", print));
       }
-      if (const std::string what = trouble_of(name, gate.heard(), record, silent);
+      if (const std::string what = trouble_of(name, heard, record, silent, inputs.taken);
           !what.empty() && ++troubles <= kMostTroubles) {
         report.status.weaken("sflow_shared", fmt::format("The exporter {}, which sends from {}, {}",
                                                          name.agent.to_string(), name.sender.to_string(), what));
       }
     }
-  });
   for (const std::string& cause : std::set(cell_errors_.begin(), cell_errors_.end())) {
     if (!cause.empty()) {
       report.status.problems.push_back(fmt::format("Some exporters cannot be given an owner, because {}.", cause));
@@ -341,14 +338,12 @@ Response ExporterOwners::move(const Request& request) {
   const MoveOrder order = parse_move(request.body);
   const auto named = [&](bool only_unopened) {
     std::vector<ExporterName> found;
-    inputs_->with_tally([&](ingest::Tally& tally) {
-      for (const auto& [name, gate] : tally.gates()) {
-        if ((name.agent == order.exporter || name.sender == order.exporter) && gate.heard().last &&
-            (!only_unopened || gate.state() != State::kOpen)) {
+      for (const auto inputs = inputs_->snapshot(); const auto& [name, heard] : inputs->exporters) {
+        if ((name.agent == order.exporter || name.sender == order.exporter) && heard.last &&
+            (!only_unopened || heard.state != State::kOpen)) {
           found.push_back(name);
         }
       }
-    });
     return found;
   };
   Json moved = Json::array();

@@ -34,7 +34,7 @@ class ExporterOwners final : private Ownership::Host {
   /// As Ownership's. The inputs should run until then.
   [[nodiscard]] Time releases_from() const;
 
-  void report(NodeReport& report) const;
+  void report(const InputSnapshot& inputs, NodeReport& report) const;
   /// Moves exporters to this replica, and answers once it counts them.
   Response move(const Request& request);
 
@@ -57,7 +57,7 @@ class ExporterOwners final : private Ownership::Host {
   Time asking_since(const ingest::ExporterGate::Heard& heard);
   /// Why some of what came to a gate may be in no rate. Empty if all is.
   [[nodiscard]] std::string trouble_of(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard,
-                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent) const;
+                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent, Time now) const;
 
   std::uint16_t id_;
   const Roster* roster_;
@@ -75,6 +75,9 @@ class ExporterOwners final : private Ownership::Host {
   /// As the folder should have them.
   OwnerRecords owned_;
   Time releases_from_;
+
+  /// For what is reported. Nobody waits for the inputs while holding it.
+  mutable std::mutex report_mutex_;
   std::array<OwnerRecords, kOwnerCells> records_;
   std::array<std::string, kOwnerCells> cell_errors_;
   std::string file_error_;

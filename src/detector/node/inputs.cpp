@@ -10,7 +10,6 @@
 #include <iterator>
 #include <ranges>
 
-#include "detector/alerts/outlook.hpp"
 #include "detector/inputs/exporter_source.hpp"
 #include "detector/inputs/interface_claim.hpp"
 #include "detector/node/capture_start.hpp"
@@ -25,8 +24,8 @@ namespace {
 
 /// While traffic flows, the thread wakes this often and no more.
 constexpr Duration kPullInterval = std::chrono::milliseconds(1);
-/// Under overload it still leaves the lock to others for this long.
-constexpr Duration kShortestRest = std::chrono::microseconds(50);
+/// It spends at most one part in so many on snapshots. Under overload it leaves the lock to others for as long.
+constexpr int kSmallPart = 32;
 /// With no traffic, sources are pulled so that they notice their silence.
 constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
 constexpr Duration kNoteInterval = std::chrono::milliseconds(20);
@@ -151,6 +150,7 @@ void Inputs::set(const Settings& settings) {
   std::string digest = settings.input_digests().at(id_);
   const std::scoped_lock lock(mutex_);
   digest_.swap(digest);
+  publish();
 }
 
 void Inputs::try_out(const Settings& settings) const {
@@ -181,11 +181,6 @@ void Inputs::try_out(const Settings& settings) const {
 
 bool Inputs::may_have_input(std::uint16_t replica) const {
   return replica >= lacks_input_.size() || !lacks_input_.at(replica);
-}
-
-std::string Inputs::digest() const {
-  const std::scoped_lock lock(mutex_);
-  return digest_;
 }
 
 void Inputs::use_targets(const ingest::PrefixTable& table, const RulesFile& rules) {
@@ -240,6 +235,8 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   }
   // This pull skips the backlog, so whatever comes after the call is counted.
   pull();
+  is_reading_ = true;
+  publish();
   thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -256,12 +253,18 @@ void Inputs::run(const std::stop_token& stop) {
       is_closing_ = false;
       turned_.notify_one();
       pull();
+      if (Clock::now() >= next_snapshot_) {
+        publish();
+      } else {
+        due = std::min(due, next_snapshot_);
+      }
       for (const auto& source : sources_ | std::views::filter(is_open)) {
         waits.push_back({source->descriptor(), POLLIN});
         due = std::min(due, source->due());
       }
     }
-    std::this_thread::sleep_for(std::max(began + kPullInterval - Clock::now(), kShortestRest));
+    const Duration took = std::min(Clock::now() - began, kIdleInterval);
+    std::this_thread::sleep_for(std::max(kPullInterval - took, took / kSmallPart));
     const timespec patience{.tv_nsec = std::max(due - Clock::now(), Duration::zero()).count()};
     if (eventfd_t wakes = 0;
         !is_last && ::ppoll(waits.data(), waits.size(), &patience, nullptr) > 0 && waits[0].revents != 0) {
@@ -301,6 +304,8 @@ void Inputs::stop() {
     thread_.join();
     const std::scoped_lock lock(mutex_);
     note_added_until(Time::max());
+    is_reading_ = false;
+    publish();
   }
 }
 
@@ -459,41 +464,33 @@ void Inputs::await_question(const std::stop_token& stop, Time deadline) {
                     [this] { return tally_ && std::exchange(tally_->gates().has_question, false); });
 }
 
-void Inputs::report(NodeStatus& status, const RateLimit& limit, Duration within) const {
-  std::uint64_t finished = 0;
-  std::uint32_t sampling = 1;
-  Duration interval{};
-  const std::scoped_lock lock(mutex_);
-  const ingest::TrafficCounters counters = tally_ ? tally_->counters() : ingest::TrafficCounters{};
+void Inputs::publish() {
+  const Time began = Clock::now();
+  InputSnapshot next{.taken = began, .is_reading = is_reading_, .digest = digest_};
   for (const auto& source : sources_ | std::views::filter(is_open)) {
-    finished += source->finished() ? 1 : 0;
-    sampling = std::max(sampling, source->sampling());
-    interval = std::max(interval, source->interval(Clock::now()));
-    for (const auto& [cause, sentence] : source->troubles()) {
-      const auto unseen = cause == ingest::kLongerHold ? std::optional(Counts{}) : std::nullopt;
-      cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
-    }
+    next.add(*source);
   }
   if (!overlap_.empty()) {
-    status.weaken("input_twice", fmt::format("No interface is read, because {}.", overlap_));
+    next.troubles.push_back({"input_twice", fmt::format("No interface is read, because {}.", overlap_)});
   }
   for (const auto& [place, cause] : failures_) {
-    status.weaken("input_down", fmt::format("An input is not read: {}.", cause));
+    next.troubles.push_back({"input_down", fmt::format("An input is not read: {}.", cause)});
   }
-  // The meters learn of an interval only from tracked samples, and there may be none until a flood comes.
-  if (interval > Duration{} && limit.rate != Rate{}) {
-    detect::add_if_long(status, limit, interval, within, sampling, "an exporter");
+  if (tally_) {
+    next.counters = tally_->counters();
+    for (const auto& [name, gate] : tally_->gates()) {
+      next.exporters.emplace_hint(next.exporters.end(), name, gate.heard());
+    }
   }
-  if (sampling > 1 && limit.rate != Rate{} && time_to_prove(limit, 2, sampling).value_or(Duration::max()) > within) {
-    status.weaken(
-        "sparse_samples",
-        fmt::format("Samples of 1 in {} are too rare to prove a flood of twice the limit within {} ms. To flag "
-                    "floods sooner, sample more often.",
-                    sampling, within / std::chrono::milliseconds(1)),
-        Counts{});
-  }
-  std::ranges::copy(counters.metrics(), std::back_inserter(status.metrics));
-  status.metrics.push_back({"captures_finished", "Capture files that have been read to their end.", false, finished});
+  auto shared = std::make_shared<const InputSnapshot>(std::move(next));
+  next_snapshot_ = began + std::min(kSmallPart * (Clock::now() - began), kTendingInterval);
+  const std::scoped_lock lock(snapshot_mutex_);
+  snapshot_.swap(shared);
+}
+
+std::shared_ptr<const InputSnapshot> Inputs::snapshot() const {
+  const std::scoped_lock lock(snapshot_mutex_);
+  return snapshot_;
 }
 
 }  // namespace tallycast::service

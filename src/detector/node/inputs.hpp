@@ -21,6 +21,7 @@
 #include "detector/inputs/interface_claim.hpp"
 #include "detector/inputs/source.hpp"
 #include "detector/inputs/tally.hpp"
+#include "detector/node/input_snapshot.hpp"
 #include "runtime/api/targets.hpp"
 #include "runtime/os/descriptor.hpp"
 #include "tallycast/rates.hpp"
@@ -72,11 +73,8 @@ class Inputs {
   [[nodiscard]] bool has_listened() const { return has_listened_; }
   /// False if the settings give that replica no input.
   [[nodiscard]] bool may_have_input(std::uint16_t replica) const;
-  /// As in Settings::input_digests().
-  [[nodiscard]] std::string digest() const;
-  /// Adds the counters and problems of the sources. `limit` is the default one, which their samples must be able to
-  /// prove `within` that time.
-  void report(NodeStatus& status, const RateLimit& limit, Duration within) const;
+  /// The latest. It never waits for a pull.
+  [[nodiscard]] std::shared_ptr<const InputSnapshot> snapshot() const;
 
  private:
   struct WaitingReplay {
@@ -90,6 +88,7 @@ class Inputs {
 
   void run(const std::stop_token& stop);
   void pull();
+  void publish();
   void note_added_until(Time time);
   void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
   void adjust(std::size_t place, const InputSpec& input);
@@ -147,6 +146,13 @@ class Inputs {
   std::string digest_;
   std::optional<ingest::Tally> tally_;
   Time next_note_;
+  bool is_reading_ = false;
+  Time next_snapshot_;
+
+  /// Held only to copy or replace the pointer.
+  mutable std::mutex snapshot_mutex_;
+  std::shared_ptr<const InputSnapshot> snapshot_;
+
   std::jthread thread_;
   /// Under `tending_`: the interfaces in `live_` that wait for their next reader.
   std::map<std::size_t, ingest::InterfaceOffer> offers_;

@@ -292,9 +292,10 @@ NodeReport TrafficReplica::report() const {
   NodeReport report{.status = replica_.status()};
   NodeStatus& status = report.status;
   const auto files = detection_.configuration();
-  inputs_.report(status, {.rate = files->rules.policy.limit, .window = files->rules.window},
-                 files->rules.policy.detect_within);
-  owners_.report(report);
+  const std::shared_ptr<const InputSnapshot> inputs = inputs_.snapshot();
+  inputs->report(status, {.rate = files->rules.policy.limit, .window = files->rules.window},
+                 files->rules.policy.detect_within, Clock::now());
+  owners_.report(*inputs, report);
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));
     std::ranges::copy(actions_->problems(), std::back_inserter(status.problems));
@@ -308,7 +309,7 @@ NodeReport TrafficReplica::report() const {
   detection_.add_to(report);
   // The detector has a change before the inputs do, and commands wait for this number.
   report.loaded->prefix_changes = prefixes_.table()->changes();
-  report.loaded->inputs = inputs_.digest();
+  report.loaded->inputs = inputs->digest;
   return report;
 }
 

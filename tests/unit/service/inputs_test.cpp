@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "process/ports.hpp"
 
 namespace tallycast::service {
@@ -44,6 +46,29 @@ TEST_F(ListenerTrial, RefusesAnAddressInUseUnlessItsOwnListenerHasIt) {
   EXPECT_NO_THROW(inputs.try_out(listening_on("0.0.0.0")));
   const auto stranger = ingest::open_listener(listener("127.0.0.3"));
   EXPECT_THAT([&] { inputs.try_out(listening_on("127.0.0.3")); }, ThrowsMessage<Error>(HasSubstr("cannot listen")));
+}
+
+using BusyInputs = ListenerTrial;
+
+TEST_F(BusyInputs, HoldUpNoReportAndAreReportedAsLate) {
+  const ingest::PrefixTable table{ingest::PrefixList(std::vector{ingest::Prefix::parse("192.0.2.0/24")})};
+  Inputs inputs(listening_on("127.0.0.2"), 0, replica);
+  inputs.use(table, {});
+  const auto is_late_after = [&inputs](Duration wait) {
+    NodeStatus status;
+    const auto snapshot = inputs.snapshot();
+    snapshot->report(status, {}, {}, snapshot->taken + wait);
+    return testing::Value(status.problems, testing::Contains(HasSubstr("read over a second late")));
+  };
+  std::future<bool> is_late;
+  inputs.with_tally([&](ingest::Tally&) {
+    is_late = std::async(std::launch::async, is_late_after, std::chrono::seconds(2));
+    EXPECT_EQ(is_late.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  });
+  EXPECT_TRUE(is_late.get());
+  EXPECT_FALSE(is_late_after(std::chrono::seconds(1)));
+  inputs.stop();
+  EXPECT_FALSE(is_late_after(std::chrono::seconds(2)));
 }
 
 }  // namespace
