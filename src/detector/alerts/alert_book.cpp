@@ -63,12 +63,13 @@ Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time
     anticipate(*report.coverage);
   }
   Judgment judgment;
+  const bool takes_proofs = on_proof_ && takes_proofs_;
   for (const RatePeak& peak : report.peaks) {
     const TargetRule* const of_target = peak.target ? rules.target_rule(peak.target.limit) : nullptr;
-    if (of_target != nullptr && of_target->proof_id == peak.target.limit) {
-      take_proof(peak, *of_target, rules);
-    } else {
+    if (of_target == nullptr || of_target->proof_id != peak.target.limit) {
       take_peak(peak, report, rules, now, judgment);
+    } else if (takes_proofs) {
+      take_proof(peak, *of_target, rules);
     }
   }
   if (!report.coverage) {
@@ -152,7 +153,7 @@ bool AlertBook::take_shares(Active& active, const RatePeak& peak) {
 
 void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const RuleTable& rules) {
   const RateLimit needed{rule.rule.limit, std::max(rules.window(rule.rule), rules.rules().confirm)};
-  if (!on_proof_ || peak.limit.window < needed.window || !exceeds(peak.proven, needed.rate)) {
+  if (peak.limit.window < needed.window || !exceeds(peak.proven, needed.rate)) {
     return;
   }
   RateTarget host = peak.target;

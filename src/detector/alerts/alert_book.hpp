@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -40,6 +41,8 @@ class AlertBook {
   Judgment judge(const RateReport& report, const RuleTable& rules, Time now);
   /// Active alerts go on under these rules, unless their keys now have other names, or their targets no limit.
   void follow(const RuleTable& rules, Time now);
+  /// For any thread.
+  void set_takes_proofs(bool takes) { takes_proofs_ = takes; }
 
   /// Each alert as it was when it started, changed or ended. The caller empties it.
   [[nodiscard]] std::vector<Alert>& changes() { return changes_; }
@@ -104,6 +107,7 @@ class AlertBook {
   std::size_t max_alerts_;
   std::function<void(const Alert&)> on_alert_;
   std::function<void(const Alert&)> on_proof_;
+  std::atomic<bool> takes_proofs_ = true;
   Book active_;
   /// For each alert that has just ended, the time up to which it was proved calm.
   absl::flat_hash_map<Subject, Time> just_ended_;

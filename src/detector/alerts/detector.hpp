@@ -93,6 +93,8 @@ class Detector final {
   void on_rates(const RateReport& report, Time now);
   /// Makes the view agree with the calls of `on_alert` so far. No report may be given meanwhile.
   void catch_up();
+  /// Whether `on_proof` is called. Proofs are half of the reports on hosts, and only an actor needs them.
+  void set_takes_proofs(bool takes) { book_.set_takes_proofs(takes); }
 
   /// Active alerts go on under the new limits, and end after their hold time if they are now under them.
   /// The rules count from the next report. Throws Error for a bad rule, and then changes nothing.

@@ -257,7 +257,8 @@ std::int64_t ExporterOwners::unix_ms(Time time) const {
 }
 
 std::string ExporterOwners::trouble_of(const ExporterName& name, const ExporterGate::Heard& heard,
-                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent, Time now) const {
+                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent,
+                                       Time now) const {
   const std::string command = fmt::format("tallycast exporters move {} {}", name.agent.to_string(), id_);
   if (heard.state == State::kWaiting) {
     return now - heard.waited.from < kHarmlessWait
@@ -304,24 +305,24 @@ void ExporterOwners::report(const InputSnapshot& inputs, NodeReport& report) con
       inputs_->has_listened() ? replica_->freshness().silent_publishers : std::vector<std::uint16_t>();
   std::size_t troubles = 0;
   const std::scoped_lock lock(report_mutex_);
-    for (const auto& [name, heard] : inputs.exporters) {
-      if (!heard.last) {
-        continue;
-      }
-      const OwnerRecords& records = records_.at(owner_cell_of(name.agent));
-      const auto found = std::ranges::find_if(records, [&wanted = name](const auto& one) { return one.has(wanted); });
-      const OwnerRecord record = found == records.end() ? OwnerRecord{} : *found;
-      const std::optional<std::uint16_t> other = heard.state == State::kShut ? record.owner : std::nullopt;
-      report.exporters.push_back(json_of(name, heard.state == State::kOpen ? id_ : other));
-      for (const std::uint64_t print : heard.prints.latest()) {
-        report.exporters.back()["prints"].push_back(fmt::format("{:x}", print));
-      }
-      if (const std::string what = trouble_of(name, heard, record, silent, inputs.taken);
-          !what.empty() && ++troubles <= kMostTroubles) {
-        report.status.weaken("sflow_shared", fmt::format("The exporter {}, which sends from {}, {}",
-                                                         name.agent.to_string(), name.sender.to_string(), what));
-      }
+  for (const auto& [name, heard] : inputs.exporters) {
+    if (!heard.last) {
+      continue;
     }
+    const OwnerRecords& records = records_.at(owner_cell_of(name.agent));
+    const auto found = std::ranges::find_if(records, [&wanted = name](const auto& one) { return one.has(wanted); });
+    const OwnerRecord record = found == records.end() ? OwnerRecord{} : *found;
+    const std::optional<std::uint16_t> other = heard.state == State::kShut ? record.owner : std::nullopt;
+    report.exporters.push_back(json_of(name, heard.state == State::kOpen ? id_ : other));
+    for (const std::uint64_t print : heard.prints.latest()) {
+      report.exporters.back()["prints"].push_back(fmt::format("{:x}", print));
+    }
+    if (const std::string what = trouble_of(name, heard, record, silent, inputs.taken);
+        !what.empty() && ++troubles <= kMostTroubles) {
+      report.status.weaken("sflow_shared", fmt::format("The exporter {}, which sends from {}, {}",
+                                                       name.agent.to_string(), name.sender.to_string(), what));
+    }
+  }
   for (const std::string& cause : std::set(cell_errors_.begin(), cell_errors_.end())) {
     if (!cause.empty()) {
       report.status.problems.push_back(fmt::format("Some exporters cannot be given an owner, because {}.", cause));
@@ -338,12 +339,12 @@ Response ExporterOwners::move(const Request& request) {
   const MoveOrder order = parse_move(request.body);
   const auto named = [&](bool only_unopened) {
     std::vector<ExporterName> found;
-      for (const auto inputs = inputs_->snapshot(); const auto& [name, heard] : inputs->exporters) {
-        if ((name.agent == order.exporter || name.sender == order.exporter) && heard.last &&
-            (!only_unopened || heard.state != State::kOpen)) {
-          found.push_back(name);
-        }
+    for (const auto inputs = inputs_->snapshot(); const auto& [name, heard] : inputs->exporters) {
+      if ((name.agent == order.exporter || name.sender == order.exporter) && heard.last &&
+          (!only_unopened || heard.state != State::kOpen)) {
+        found.push_back(name);
       }
+    }
     return found;
   };
   Json moved = Json::array();

@@ -57,7 +57,8 @@ class ExporterOwners final : private Ownership::Host {
   Time asking_since(const ingest::ExporterGate::Heard& heard);
   /// Why some of what came to a gate may be in no rate. Empty if all is.
   [[nodiscard]] std::string trouble_of(const ingest::ExporterName& name, const ingest::ExporterGate::Heard& heard,
-                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent, Time now) const;
+                                       const OwnerRecord& record, const std::vector<std::uint16_t>& silent,
+                                       Time now) const;
 
   std::uint16_t id_;
   const Roster* roster_;

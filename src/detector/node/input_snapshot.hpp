@@ -13,7 +13,8 @@ namespace tallycast::service {
 
 struct InputSnapshot {
   void add(const ingest::Source& source);
-  /// Adds the counters and problems. `limit` is the default one, which samples must be able to prove `within` that time.
+  /// Adds the counters and problems. `limit` is the default one, which samples must be able to prove `within` that
+  /// time.
   void report(NodeStatus& status, const RateLimit& limit, Duration within, Time now) const;
 
   Time taken;

@@ -203,6 +203,7 @@ void TrafficReplica::activate() {
 void TrafficReplica::follow_actors() {
   const bool is_actor =
       std::ranges::count(detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster), id_) != 0;
+  detection_.detector().set_takes_proofs(is_actor);
   if (is_actor && !tracker_) {
     std::unique_ptr<AttackTracker> tracker = make_tracker(*actions_);
     replica_.exclusively([&] { tracker_.swap(tracker); });

@@ -18,6 +18,9 @@ using std::chrono::seconds;
 
 /// Two more ticks of a flood tell its victim from a busy neighbour.
 constexpr Duration kFirstLook = milliseconds(20);
+/// An ingress keeps its samples for little over a second.
+constexpr Duration kLateFirstLook = milliseconds(750);
+constexpr std::size_t kCrowd = 32;
 /// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
 constexpr Duration kSteadyInterval = milliseconds(100);
 constexpr Duration kLongestInterval = seconds(1);
@@ -279,7 +282,10 @@ void AttackTracker::apply_terms(Case& attack) {
     attack.inquiry->set_terms(*terms);
   } else if (terms) {
     attack.inquiry.emplace(tracked, *terms, alert);
-    schedule(attack, alert.started + kFirstLook);
+    // Its packets only describe it, so in a crowd they wait for the bans, and are then fetched for many at once.
+    const bool can_wait = alert.is_host() && !terms->may_ban && cases_.size() > kCrowd;
+    attack.interval = can_wait ? kLongestInterval : attack.interval;
+    schedule(attack, alert.started + (can_wait ? kLateFirstLook : kFirstLook));
   }
 }
 

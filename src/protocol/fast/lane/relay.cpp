@@ -11,6 +11,14 @@ namespace {
 
 /// The meters see floods together, and rises that have no name then share one send and one wake-up for each replica.
 constexpr Duration kRisesGather = std::chrono::microseconds(100);
+/// Each send wakes every replica in real time. When hundreds of floods begin in a second, that would starve the threads
+/// that count and ban on a host which many replicas share. So after a burst, sends are a pause apart. That is in
+/// proportion to the replicas, up to this many.
+constexpr Duration kStormPause = std::chrono::milliseconds(5);
+constexpr std::int64_t kPortsOfLongestPause = 400;
+constexpr int kSendsInBurst = 32;
+/// A batch of this size is worth its wake-ups, and if it grew on it could overflow a socket.
+constexpr std::size_t kFullBatchBytes = 8192;
 
 /// It has a new keeper, or has become sure.
 bool is_other_time(const Reckoning& before, const Reckoning& after) {
@@ -55,6 +63,9 @@ FastRelay::FastRelay(Context& context, Time now)
   batch_of(Kind::kRatesLater).wait = std::min(patience, timers::kRepeatInterval / 3);
   if (role_of(context.self) == Role::kLeaf) {
     upstream_.emplace(context, now);
+  } else {
+    batch_of(Kind::kRates).longest_pause = kStormPause;
+    batch_of(Kind::kRatesLater).longest_pause = 2 * kStormPause;
   }
 }
 
@@ -149,6 +160,17 @@ void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now, bool gree
 Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now) {
   if (now < batch.due) {
     return batch.due;
+  }
+  if (batch.longest_pause > Duration{} && batch.frames.size() < kFullBatchBytes) {
+    std::int64_t woken = 0;
+    for (const auto& [trunk_bytes, nodes] : ports) {
+      woken += std::ssize(*nodes);
+    }
+    const Duration pause = batch.longest_pause * std::min(woken, kPortsOfLongestPause) / kPortsOfLongestPause;
+    if (const Time allowed = batch.paced_until - (kSendsInBurst * batch.longest_pause); now < allowed) {
+      return allowed;
+    }
+    batch.paced_until = std::max(batch.paced_until, now) + pause;
   }
   for (Bytes rest = batch.frames; const std::optional<Frame> frame = Frame::open(rest);) {
     leaving_.push_back(frame->bytes());

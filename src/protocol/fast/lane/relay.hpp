@@ -50,8 +50,12 @@ class FastRelay final : public Machine {
   /// Frames of one kind that wait to leave, end to end.
   struct Batch {
     Duration wait{};
+    /// In a storm, the most time between its sends.
+    Duration longest_pause{};
     Buffer frames;
     Time due = kNever;
+    /// When its sends so far would have ended, had each been followed by a pause.
+    Time paced_until = kLongAgo;
   };
   /// A node's latest Hello.
   struct Greeting {
