@@ -10,7 +10,7 @@
 
 #include "detector/actor/alert_json.hpp"
 #include "detector/bans/old_orders.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -28,7 +28,7 @@ std::uint64_t new_life() {
 Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
   std::vector<std::string> names;
   std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
-  const Statutes statutes{&settings->policy, &settings->config, settings->table.get(), settings->window};
+  const BanRules ban_rules{&settings->policy, &settings->config, settings->table.get(), settings->window};
   return {settings->config,
           settings->config.actors_in(settings->cluster),
           [settings](const ingest::Prefix& prefix, const Handling& handling) {
@@ -39,20 +39,20 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
             json.update(findings_json(*verdict.findings));
             return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
           },
-          [settings, statutes](const Record& wish) {
+          [settings, ban_rules](const Record& wish) {
             const ingest::Prefix& prefix = *wish.subject.target.prefix;
             return wish.handling.diverts ? settings->policy.groups.choose(wish.handling.response, prefix)
-                                         : statutes.upholds(prefix, wish.passed, wish.proved);
+                                         : ban_rules.upholds(prefix, wish.passed, wish.proved);
           },
           settings->digest + settings->table->changes_digest(),
-          [settings, statutes](const Record& wish) {
+          [settings, ban_rules](const Record& wish) {
             const ingest::Prefix& prefix = *wish.subject.target.prefix;
-            if (const std::optional<bool> has_filters = statutes.target_has_filters(prefix, wish.passed)) {
+            if (const std::optional<bool> has_filters = ban_rules.target_has_filters(prefix, wish.passed)) {
               return *has_filters;
             }
             const std::optional<Key> own = settings->table->find(prefix);
             const bool may_be_tracked = !settings->table->is_confirmed() || (own && !settings->table->retired(*own));
-            return statutes
+            return ban_rules
                 .terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
                 .flowspec;
           },
@@ -64,8 +64,8 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
           [settings](const ingest::Prefix& prefix, const Handling& handling) {
             return why_forbidden(prefix, settings->policy, settings->config.exabgp, handling).has_value();
           },
-          [settings, statutes](const ingest::Prefix& prefix) {
-            const Handling handling = statutes.handling_of(prefix);
+          [settings, ban_rules](const ingest::Prefix& prefix) {
+            const Handling handling = ban_rules.handling_of(prefix);
             return handling.diverts ? "" : handling.response;
           }};
 }

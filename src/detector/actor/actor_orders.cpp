@@ -118,7 +118,7 @@ std::string Actions::Actor::shortfall(Lock& lock, const ingest::Prefix& prefix, 
   std::optional<std::string> cause;
   changed_.wait_for(lock, kRoutePatience, [&] {
     cause = coordinator_.shortfall(prefix, ban, Clock::now());
-    return cause || std::ranges::none_of(crew().standings(Clock::now()), &Standing::speaks);
+    return cause || std::ranges::none_of(crew().standings(Clock::now()), &ActorState::speaks);
   });
   if (!cause) {
     return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" : "it has no route: " + route_trouble_;

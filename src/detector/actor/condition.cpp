@@ -91,7 +91,7 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
   std::vector<std::string>& problems = condition.problems;
   if (!speaker.trouble.empty()) {
     problems.push_back(fmt::format("Actions: {}.", speaker.trouble));
-    if (std::ranges::none_of(crew.standings(now), &Standing::speaks)) {
+    if (std::ranges::none_of(crew.standings(now), &ActorState::speaks)) {
       problems.emplace_back("Actions: every actor's ExaBGP is down, so no new ban or unban reaches a router.");
     }
   }

@@ -341,7 +341,7 @@ std::set<Prefix> Coordinator::unbanned(Time now) {
 
 bool Coordinator::is_accepted(std::uint64_t route, Time now) const {
   return std::ranges::any_of(crew_.standings(now),
-                             [&](const Standing* standing) { return standing->accepted.contains(route); });
+                             [&](const ActorState* standing) { return standing->accepted.contains(route); });
 }
 
 std::size_t Coordinator::missing_routes(Time now) {

@@ -276,7 +276,7 @@ bool Crew::hears_most(Time now) const {
 
 bool Crew::is_unanimous(Time now) const {
   return all_answer(now) &&
-         std::ranges::all_of(standings(now), [this](const Standing* it) { return it->rules == own_.rules; });
+         std::ranges::all_of(standings(now), [this](const ActorState* it) { return it->rules == own_.rules; });
 }
 
 std::uint64_t Crew::shared_serial(Time now) const {
@@ -291,7 +291,7 @@ std::uint64_t Crew::shared_serial(Time now) const {
 
 bool Crew::has_news(std::uint16_t actor) const { return !is_in_step(actor, board_->serial()); }
 
-std::vector<const Standing*> Crew::standings(Time now) const {
+std::vector<const ActorState*> Crew::standings(Time now) const {
   std::vector standings{&own_};
   for (const auto& [id, peer] : peers_) {
     if (now - peer.heard < takeover_) {

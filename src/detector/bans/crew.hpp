@@ -64,9 +64,9 @@ class Crew {
   /// Whether a message would tell that actor anything, or its answer this one.
   [[nodiscard]] bool has_news(std::uint16_t actor) const;
   /// Of this actor and those that are alive.
-  [[nodiscard]] std::vector<const Standing*> standings(Time now) const;
+  [[nodiscard]] std::vector<const ActorState*> standings(Time now) const;
   /// What an actor that has been heard said last.
-  [[nodiscard]] const Standing& standing_of(std::uint16_t actor) const { return peers_.at(actor).standing; }
+  [[nodiscard]] const ActorState& standing_of(std::uint16_t actor) const { return peers_.at(actor).standing; }
   /// The other actors that are alive and may judge otherwise, each with the bans that it upholds. That is left out
   /// until it has judged all that this board had when it began to dissent, since it upholds no ban that it lacks.
   using Dissent = std::map<std::uint16_t, std::optional<BanSet>>;
@@ -102,7 +102,7 @@ class Crew {
     /// Since this actor woke, a message has shown that the peer knows of it, and left nothing more to fetch.
     bool current = false;
     bool heeds_me = true;
-    Standing standing;
+    ActorState standing;
     /// The routes that were planned when it was last heard, and when that was.
     std::vector<std::uint64_t> planned;
     Time planned_at;
@@ -124,7 +124,7 @@ class Crew {
   std::vector<std::uint16_t> actors_;
   Duration takeover_{};
   std::map<std::uint16_t, Peer> peers_;
-  Standing own_;
+  ActorState own_;
   BanSet upheld_;
   std::uint64_t upheld_revision_ = 0;
   std::optional<Time> last_step_;

@@ -30,7 +30,7 @@ struct BanSet {
 };
 
 /// How an actor stands. Each message has all of it.
-struct Standing {
+struct ActorState {
   /// It could lead: it is an actor, and is not stopping.
   bool willing = false;
   /// It runs the scripts and writes the JSON lines.
@@ -46,10 +46,10 @@ struct Standing {
   /// The bans on its board that its rules uphold. Only an actor that may judge otherwise is told.
   std::optional<BanSet> upheld;
 
-  [[nodiscard]] bool judges_like(const Standing& other) const {
+  [[nodiscard]] bool judges_like(const ActorState& other) const {
     return rules == other.rules && has_read_prefixes == other.has_read_prefixes;
   }
-  friend bool operator==(const Standing&, const Standing&) = default;
+  friend bool operator==(const ActorState&, const ActorState&) = default;
 };
 
 /// The paths of scripts and files of JSON lines, by their names on the board.
@@ -64,7 +64,7 @@ struct Message {
   Time sent;
   /// The time since 1970 that the sender's stamps follow.
   Duration wall{};
-  Standing standing;
+  ActorState standing;
   /// The sender has the board of this life of the receiver, up to this serial.
   std::uint64_t your_life = 0;
   std::uint64_t your_serial = 0;

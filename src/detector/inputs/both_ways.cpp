@@ -79,7 +79,7 @@ bool Balance::has_several_sides(std::uint64_t way) const { return streams_.at(wa
 
 bool Balance::is_long(std::uint64_t way, std::uint32_t rate) const { return streams_.at(way).counted > kChance * rate; }
 
-BothWays::Verdict BothWays::weigh(std::uint64_t router, const FlowSample& sample, Key key, Time now) {
+BothWays::Reading BothWays::weigh(std::uint64_t router, const FlowSample& sample, Key key, Time now) {
   Router& shown = with_room(routers_)[router];
   shown.note(sample, key != kNoKey, now);
   if (!shown.others.at(now)) {

@@ -54,7 +54,7 @@ struct Worth {
 /// show its direction. Totals and rates then take the likeliest reading, and a ban only what holds in every reading.
 class BothWays {
  public:
-  struct Verdict {
+  struct Reading {
     Worth worth;
     /// The counts of this traffic are well over what its samples prove.
     bool may_count_twice = false;
@@ -63,7 +63,7 @@ class BothWays {
   };
 
   /// All sub-agents of one router have the same `router`. `key` is that of the sample's destination.
-  Verdict weigh(std::uint64_t router, const FlowSample& sample, Key key, Time now);
+  Reading weigh(std::uint64_t router, const FlowSample& sample, Key key, Time now);
 
  private:
   /// What a router's samples have shown lately.

@@ -23,8 +23,8 @@ constexpr int kLeeway = 32;
 
 }  // namespace
 
-ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms,
-                                           Time arrival) {
+ExporterClock::Timing ExporterClock::date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms,
+                                          Time arrival) {
   if (!highest_ms_) {
     highest_ms_ = uptime_ms;
     highest_ = milliseconds(uptime_ms);
@@ -53,18 +53,18 @@ ExporterClock::Verdict ExporterClock::date(std::uint32_t uptime_ms, std::optiona
   sure_boot_ = std::clamp(sure_boot_, boot_ - (kLongSpell / kDrift), boot_);
 
   const bool is_usable = uptime_ == Uptime::kUsable;
-  Verdict verdict{.sent = is_usable ? boot_ + uptime : arrival, .is_late = is_late && is_usable};
+  Timing timing{.sent = is_usable ? boot_ + uptime : arrival, .is_late = is_late && is_usable};
   if (previous_ms && uptime_ != Uptime::kUntried && !dates_nothing()) {
     const Duration gap = std::max(uptime_between(*previous_ms, uptime_ms), Duration::zero());
     const Time earliest = is_usable ? sure_boot_ + uptime : arrival;
     const Time previous = std::min(earliest - gap - blur(), previous_arrival);
     const Dating dating = Dating::between(previous - hold(), arrival);
     if (admit(dating, earliest - uptime - rounding(), apparent_boot)) {
-      verdict.dating = dating;
-      verdict.earliest = earliest - rounding();
+      timing.dating = dating;
+      timing.earliest = earliest - rounding();
     }
   }
-  return verdict;
+  return timing;
 }
 
 void ExporterClock::advance(Duration step, Time arrival) {

@@ -28,7 +28,7 @@ class ExporterClock {
     kUnusable,
   };
 
-  struct Verdict {
+  struct Timing {
     Dating dating;
     /// When the datagram left, as far as that is known.
     Time sent;
@@ -44,7 +44,7 @@ class ExporterClock {
 
   /// For each datagram of one run that has flow samples, in the order of arrival. `previous_ms` is the uptime of the
   /// last such datagram that is known to have left before it. With none, its samples have no time.
-  Verdict date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms, Time arrival);
+  Timing date(std::uint32_t uptime_ms, std::optional<std::uint32_t> previous_ms, Time arrival);
 
   [[nodiscard]] Duration hold() const { return declared_hold_.value_or(kStandardHold); }
   [[nodiscard]] bool is_untried() const { return uptime_ == Uptime::kUntried; }

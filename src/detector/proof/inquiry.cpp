@@ -83,10 +83,10 @@ bool Inquiry::is_victim(const Address& address) const {
   return found != addresses_.end() && found->second.flood;
 }
 
-void Inquiry::hear(const Testimony& testimony) {
+void Inquiry::hear(const SampledTraffic& sampled) {
   // An ingress may have had another prefix under this key.
   const auto is_tracked = [this](const Address& address) { return !tracked_ || tracked_->contains(address); };
-  for (const auto& [address, span] : testimony.shares) {
+  for (const auto& [address, span] : sampled.shares) {
     if (!address || is_tracked(*address)) {
       sampled_ += span.load;
       whole_.evidence.add(span, grain());
@@ -95,10 +95,10 @@ void Inquiry::hear(const Testimony& testimony) {
       }
       Suspect& suspect = address ? addresses_[*address] : spread_;
       suspect.evidence.add(span, grain());
-      suspect.carriers.add(testimony.ingress, span.load.seconds_at(terms_.allowance.limit));
+      suspect.carriers.add(sampled.ingress, span.load.seconds_at(terms_.allowance.limit));
     }
   }
-  for (const Sample& sample : testimony.samples) {
+  for (const Sample& sample : sampled.samples) {
     if (const Address address = sample.destination(); is_tracked(address)) {
       samples_.push_back(sample);
       trace_.hear(sample);
@@ -110,12 +110,12 @@ void Inquiry::hear(const Testimony& testimony) {
       }
     }
   }
-  stride_ = std::max(stride_, testimony.stride);
-  if (testimony.has_claims) {
+  stride_ = std::max(stride_, sampled.stride);
+  if (sampled.has_claims) {
     has_claims_ = true;
     counted_.bits = {};
   }
-  if (testimony.has_gap) {
+  if (sampled.has_gap) {
     counts_.evidence = {};
     counted_ = {};
     has_gap_ = true;

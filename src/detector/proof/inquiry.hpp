@@ -19,13 +19,13 @@
 namespace tallycast::act {
 
 /// What one ingress has seen of a tracked prefix since it was last asked.
-struct Testimony {
+struct SampledTraffic {
   struct Share {
     /// Empty for the sum of the addresses that were too light to list.
     std::optional<ingest::Address> address;
     Span span;
   };
-  /// Together they are all the traffic that it sampled, and none of it is in another testimony.
+  /// Together they are all the traffic that it sampled, and none of it is in another answer.
   std::vector<Share> shares;
   /// Some packets, which stand for that same traffic.
   std::vector<ingest::Sample> samples;
@@ -86,7 +86,7 @@ class Inquiry {
   /// Whether counts that came with no packets could lead to a ban.
   [[nodiscard]] bool wants_counts() const;
 
-  void hear(const Testimony& testimony);
+  void hear(const SampledTraffic& sampled);
   /// What the meters have counted for the prefix. The spans may overlap, but not their traffic.
   void count(const Span& sum);
   /// The detector saw the prefix over its limit at this time.
@@ -179,7 +179,7 @@ class Inquiry {
   std::vector<Span> sums_;
   /// A flood that is reported seldom is not over before its next report is due.
   Time next_sum_due_;
-  /// A testimony has had a gap since the last judge(), and sums that began before this time may hold its traffic.
+  /// A sampled has had a gap since the last judge(), and sums that began before this time may hold its traffic.
   bool has_gap_ = false;
   Time gap_until_;
   /// The same for claimed bytes. Of such sums, only the packets count.

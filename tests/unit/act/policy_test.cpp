@@ -9,7 +9,7 @@
 #include "detector/alerts/rule_table.hpp"
 #include "detector/policy/config.hpp"
 #include "detector/policy/prefix_search.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 #include "unit/act/support.hpp"
 #include "unit/detect/rig.hpp"
 
@@ -143,7 +143,7 @@ TEST_F(Policies, TheLongestMatchDecidesAlertOnly) {
     }
     for (const auto& [tracked, may_ban] :
          {std::pair{"10.0.1.0/24", true}, {"10.9.0.0/24", true}, {"10.0.1.7", false}}) {
-      EXPECT_EQ((Statutes{&policy, &config, table.get()}.terms_for(ingest::Prefix::parse(tracked)).may_ban), may_ban);
+      EXPECT_EQ((BanRules{&policy, &config, table.get()}.terms_for(ingest::Prefix::parse(tracked)).may_ban), may_ban);
     }
     policy.groups = {policy.groups[1], policy.groups[0]};
   }
@@ -231,7 +231,7 @@ TEST_F(Policies, CheckingEveryBanAgainstLongListsTakesLessThanMakingThemSeveralT
   const ActionConfig config{.json_lines = "/dev/null"};
   for (std::uint32_t i = 0; i < 4096; ++i) {
     const ingest::Prefix victim(ingest::Address::ipv4(0x0A00'0000 + (i % 1024)), 32);
-    ASSERT_TRUE((Statutes{&policy, &config, table.get()}.upholds(victim, {}, {})));
+    ASSERT_TRUE((BanRules{&policy, &config, table.get()}.upholds(victim, {}, {})));
   }
   EXPECT_LT(std::clock() - made, 5 * (made - start));
 }

@@ -64,16 +64,16 @@ Outcome run(const Path& path, const Uptime& uptime, std::optional<Duration> hold
   std::ranges::sort(arrivals);
   Outcome outcome{.clock = ExporterClock(hold)};
   for (const auto& [arrival, taken] : arrivals) {
-    const ExporterClock::Verdict verdict =
+    const ExporterClock::Timing timing =
         outcome.clock.date(uptime(taken), taken == 0 ? std::nullopt : std::optional(uptime(taken - 1)), at(arrival));
-    outcome.was_late = outcome.was_late || verdict.is_late;
-    if (verdict.dating == Dating{}) {
+    outcome.was_late = outcome.was_late || timing.is_late;
+    if (timing.dating == Dating{}) {
       continue;
     }
-    outcome.intervals.push_back(verdict.dating);
+    outcome.intervals.push_back(timing.dating);
     if (taken >= kMs - 2000) {
       outcome.dated += 1.0 / 2000;
-      outcome.longest = std::max(outcome.longest, verdict.dating.to - verdict.dating.from);
+      outcome.longest = std::max(outcome.longest, timing.dating.to - timing.dating.from);
     }
   }
   return outcome;

@@ -13,21 +13,21 @@ namespace tallycast::service {
 namespace {
 
 using namespace std::chrono_literals;
-using enum Agenda::Standing;
+using enum Agenda::Stage;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::IsSupersetOf;
 
 constexpr Time kZero(1h);
 
-TEST(Agenda, NoBacklogKeepsAnotherStandingWaiting) {
-  for (const Agenda::Standing swamped : {kNew, kProved, kUndecided, kCalm}) {
+TEST(Agenda, NoBacklogKeepsAnotherStageWaiting) {
+  for (const Agenda::Stage swamped : {kNew, kProved, kUndecided, kCalm}) {
     Agenda agenda;
     for (std::uint64_t serial = 100; serial < 10'000; ++serial) {
       agenda.put(serial, {swamped, kZero + 1ms, {}, 5});
     }
-    for (const Agenda::Standing standing : {kNew, kProved, kUndecided, kCalm}) {
-      agenda.put(raw(standing), {standing, standing == swamped ? kZero : kZero + 1s, {}, 1});
+    for (const Agenda::Stage stage : {kNew, kProved, kUndecided, kCalm}) {
+      agenda.put(raw(stage), {stage, stage == swamped ? kZero : kZero + 1s, {}, 1});
     }
     agenda.put(4, {kNew, kZero + 1s, {}, 50});
     agenda.put(5, {kNew, kZero + 2s, {}, 500});

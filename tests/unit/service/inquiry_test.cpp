@@ -8,8 +8,8 @@
 #include <random>
 #include <ranges>
 
-#include "detector/node/attacks/canvass.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/node/attacks/sample_poller.hpp"
+#include "detector/proof/wanted_bans.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -55,11 +55,11 @@ class Scene {
   void run(Duration alert_at, Duration end) {
     std::deque<ingest::Sampler> samplers(ingresses);
     std::vector<std::optional<std::int64_t>> cursors(ingresses);
-    const Statutes statutes{&policy, &config, &table, window};
+    const BanRules ban_rules{&policy, &config, &table, window};
     const detect::Alert alert{.id = 1, .key = Key{0}, .rule = "default", .started = kZero + alert_at};
-    Inquiry inquiry(table.prefix_of(Key{0}), statutes.terms_for(*table.prefix_of(Key{0})), alert);
-    service::Canvass::Notes notes;
-    docket.configure(statutes);
+    Inquiry inquiry(table.prefix_of(Key{0}), ban_rules.terms_for(*table.prefix_of(Key{0})), alert);
+    service::SamplePoller::Notes notes;
+    wanted_bans.configure(ban_rules);
     Duration interval = 20ms;
     for (Time now = kZero, due = alert.started + interval; now < kZero + end; now += kTick) {
       for (ingest::Sampler& sampler : samplers) {
@@ -77,8 +77,8 @@ class Scene {
             service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
         const service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
         cursors[i] = reply.cursor;
-        notes.take(reply, reply.testimonies.at(0).second, inquiry);
-        inquiry.hear(reply.testimonies.at(0).second);
+        notes.take(reply, reply.by_ticket.at(0).second, inquiry);
+        inquiry.hear(reply.by_ticket.at(0).second);
       }
       look(inquiry, alert, now + lateness);
       interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
@@ -110,7 +110,7 @@ class Scene {
   Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
   ActionConfig config;
   ingest::PrefixTable table{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
-  Docket docket;
+  WantedBans wanted_bans;
 
   std::map<std::string, Banned> banned;
   Findings findings;
@@ -160,9 +160,9 @@ class Scene {
     inquiry.make_room(look);
     first_calm = !first_calm && inquiry.is_calm() ? now - kZero : first_calm;
     for (const Conviction& conviction : convictions) {
-      docket.enter(conviction, alert, conviction.findings, now);
+      wanted_bans.enter(conviction, alert, conviction.findings, now);
     }
-    if (const std::optional<std::vector<Verdict>> verdicts = docket.review(now)) {
+    if (const std::optional<std::vector<Verdict>> verdicts = wanted_bans.review(now)) {
       for (auto& [name, ban] : banned) {
         if (!ban.lifted && std::ranges::count(*verdicts, ban.verdict.prefix, &Verdict::prefix) == 0) {
           ban.lifted = now - kZero;
@@ -473,7 +473,7 @@ TEST(Inquiry, ASpreadFloodBansItsNarrowestPrefixOnlyWhereARuleAsksAndAllows) {
     scene.flows = {{64, 127, 100'000, 0s, 1s}, {200, 200, 2000, 0s, 1s}};
     set_up(scene);
     scene.run(10ms, 1s);
-    return std::pair(scene.names(), scene.docket.problem());
+    return std::pair(scene.names(), scene.wanted_bans.problem());
   };
   const std::vector whole{Prefix::parse("192.0.2.0/24")};
   EXPECT_THAT(names([](Scene&) {}).first, IsEmpty());
@@ -841,7 +841,7 @@ TEST(Inquiry, SeldomReportsProveOnlyWhatTheirWholeSpansShow) {
   }
 }
 
-TEST(Testimony, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
+TEST(SampledTraffic, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
   for (const std::uint32_t claimed : {0U, 9000U}) {
     ingest::Sampler sampler;
     sampler.offer({.kind = ingest::Packet::Kind::kIp,
@@ -853,35 +853,35 @@ TEST(Testimony, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
     const Time now = kZero + kTick;
     const service::SampleCall call{0, {{0, Key{0}, std::nullopt, kZero - 1s, 100ms, 256, 256}}};
     const service::Json answer = service::answer_queries(service::encode_queries(call.queries, now), &sampler, now);
-    const Testimony testimony = service::decode_reply(call, answer, now, now).value().testimonies.at(0).second;
-    EXPECT_EQ(testimony.shares.at(0).span.load.bits.sum, 800);
-    EXPECT_EQ(testimony.has_claims, claimed != 0);
-    EXPECT_FALSE(testimony.has_gap);
+    const SampledTraffic sampled = service::decode_reply(call, answer, now, now).value().by_ticket.at(0).second;
+    EXPECT_EQ(sampled.shares.at(0).span.load.bits.sum, 800);
+    EXPECT_EQ(sampled.has_claims, claimed != 0);
+    EXPECT_FALSE(sampled.has_gap);
   }
 }
 
-TEST(Testimony, SamplesWithNoTimeProveNothing) {
+TEST(SampledTraffic, SamplesWithNoTimeProveNothing) {
   ingest::Sampler sampler;
   sampler.backdate(Time{});
   sampler.offer({.kind = ingest::Packet::Kind::kIp, .ip_bytes = 100}, 256);
   sampler.end_tick(kZero, kZero);
   const service::SampleCall call{0, {{.since = kZero - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
   const service::Json answer = service::answer_queries(service::encode_queries(call.queries, kZero), &sampler, kZero);
-  const Testimony testimony = service::decode_reply(call, answer, kZero, kZero).value().testimonies.at(0).second;
-  EXPECT_THAT(testimony.shares, IsEmpty());
-  EXPECT_TRUE(testimony.has_gap);
+  const SampledTraffic sampled = service::decode_reply(call, answer, kZero, kZero).value().by_ticket.at(0).second;
+  EXPECT_THAT(sampled.shares, IsEmpty());
+  EXPECT_TRUE(sampled.has_gap);
 }
 
-TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
+TEST(WantedBans, NewRulesLiftTheBansThatTheyForbid) {
   const auto left_after = [](const auto& change) {
     Scene scene;
     scene.policy.ban_prefixes = true;
     scene.flows = {{7, 7, 100'000, 0s, 500ms}, {64, 127, 100'000, 0s, 500ms}};
     scene.run(10ms, 500ms);
     change(scene);
-    scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+    scene.wanted_bans.configure({&scene.policy, &scene.config, &scene.table, scene.window});
     std::vector<std::string> names;
-    const std::vector<Verdict> verdicts = scene.docket.review(kZero + 5s).value();
+    const std::vector<Verdict> verdicts = scene.wanted_bans.review(kZero + 5s).value();
     std::ranges::transform(verdicts, std::back_inserter(names),
                            [](const Verdict& one) { return one.prefix->to_string(); });
     return names;
@@ -892,15 +892,15 @@ TEST(Docket, NewRulesLiftTheBansThatTheyForbid) {
   EXPECT_THAT(left_after([](Scene& it) { it.config.linger = 1s; }), IsEmpty());
 }
 
-TEST(Docket, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
+TEST(WantedBans, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
   for (const bool is_over : {true, false}) {
     Scene scene;
     scene.flows = {{7, 7, 100'000, 0s, 500ms}};
     scene.run(10ms, 500ms);
     const auto bans_with = [&](std::vector<Prefix> allow) {
       scene.policy.allow = {allow.begin(), allow.end()};
-      scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
-      return scene.docket.review(kZero + (is_over ? 5000ms : 500ms)).value().size();
+      scene.wanted_bans.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+      return scene.wanted_bans.review(kZero + (is_over ? 5000ms : 500ms)).value().size();
     };
     EXPECT_EQ(bans_with({}), 1U);
     EXPECT_EQ(bans_with({Prefix::parse(kVictim)}), 0U);
@@ -908,7 +908,7 @@ TEST(Docket, APrefixThatIsNoLongerAllowedIsBannedOnlyWhileItsFloodGoesOn) {
   }
 }
 
-TEST(Docket, AProofRestsOnTheNewestTrafficThatSuffices) {
+TEST(WantedBans, AProofRestsOnTheNewestTrafficThatSuffices) {
   Scene scene;
   scene.flows = {{7, 7, 20'000, 0s, 6s}};
   scene.run(10ms, 6s);
@@ -916,47 +916,47 @@ TEST(Docket, AProofRestsOnTheNewestTrafficThatSuffices) {
               testing::AllOf(testing::Gt(4s), testing::Lt(5500ms)));
 }
 
-TEST(Docket, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
+TEST(WantedBans, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
   for (const std::vector<TrafficKind>& first : {std::vector<TrafficKind>{{17, 53}}, std::vector<TrafficKind>()}) {
     Scene scene;
     scene.config.exabgp.flowspec = true;
-    scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+    scene.wanted_bans.configure({&scene.policy, &scene.config, &scene.table, scene.window});
     const Prefix victim = Prefix::parse(kVictim);
     const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
       // The next flood either follows a lull, or has an alert of its own.
       const bool is_soon = !first.empty() && now > kZero;
       const Conviction conviction{
           .prefix = victim, .filters = filters, .proved_from = is_soon ? kZero : now, .last_over = now};
-      scene.docket.enter(conviction, {.id = is_soon ? 2U : 1U}, nullptr, now);
+      scene.wanted_bans.enter(conviction, {.id = is_soon ? 2U : 1U}, nullptr, now);
     };
     enter(first, kZero);
-    scene.docket.set_unbanned({victim});
+    scene.wanted_bans.set_unbanned({victim});
     enter({{17, 123}}, kZero + 10s);
-    EXPECT_THAT(scene.docket.review(kZero + 10s).value().at(0).filters, ElementsAre(TrafficKind{17, 123}));
+    EXPECT_THAT(scene.wanted_bans.review(kZero + 10s).value().at(0).filters, ElementsAre(TrafficKind{17, 123}));
   }
 }
 
-TEST(Docket, FloodsThatAreOverMakeRoomForTheNext) {
+TEST(WantedBans, FloodsThatAreOverMakeRoomForTheNext) {
   Scene scene;
   scene.table = ingest::PrefixTable(ingest::PrefixList(std::vector{Prefix::parse("10.0.0.0/8")}));
-  scene.docket.configure({&scene.policy, &scene.config, &scene.table, scene.window});
+  scene.wanted_bans.configure({&scene.policy, &scene.config, &scene.table, scene.window});
   const auto enter = [&](std::uint32_t host, Time now) {
     const Prefix victim(ingest::Address::ipv4(0x0A00'0000 + host), 32);
-    scene.docket.enter({.prefix = victim, .last_over = now}, {}, nullptr, now);
+    scene.wanted_bans.enter({.prefix = victim, .last_over = now}, {}, nullptr, now);
     return victim;
   };
   for (std::uint32_t host = 0; host < 70'000; ++host) {
     enter(host, kZero + host * 1us);
   }
-  EXPECT_TRUE(scene.docket.review(kZero + 1s));
-  EXPECT_THAT(scene.docket.problem(), HasSubstr("the rest are not banned"));
-  EXPECT_TRUE(scene.docket.review(kZero + 5s));
+  EXPECT_TRUE(scene.wanted_bans.review(kZero + 1s));
+  EXPECT_THAT(scene.wanted_bans.problem(), HasSubstr("the rest are not banned"));
+  EXPECT_TRUE(scene.wanted_bans.review(kZero + 5s));
   const Prefix next = enter(100'000, kZero + 6s);
-  EXPECT_EQ(scene.docket.review(kZero + 6s).value().back().prefix, next);
-  EXPECT_EQ(scene.docket.problem(), "");
+  EXPECT_EQ(scene.wanted_bans.review(kZero + 6s).value().back().prefix, next);
+  EXPECT_EQ(scene.wanted_bans.problem(), "");
 }
 
-TEST(Docket, OtherRulesJudgeABanByTheTrafficThatWasProved) {
+TEST(WantedBans, OtherRulesJudgeABanByTheTrafficThatWasProved) {
   const auto upheld = [](double per_s, Duration length, detect::Rate limit, Duration confirm = 1s) {
     Scene scene;
     scene.flows = {{7, 7, per_s, 0s, length}};
@@ -964,7 +964,7 @@ TEST(Docket, OtherRulesJudgeABanByTheTrafficThatWasProved) {
     scene.policy.limit = limit;
     scene.config.confirm = confirm;
     const Verdict& verdict = scene.banned.at(kVictim).verdict;
-    return Statutes{&scene.policy, &scene.config, &scene.table}.upholds(*verdict.prefix, verdict.passed,
+    return BanRules{&scene.policy, &scene.config, &scene.table}.upholds(*verdict.prefix, verdict.passed,
                                                                         verdict.proved);
   };
   EXPECT_FALSE(upheld(320'000, 250ms, kHighLimit));

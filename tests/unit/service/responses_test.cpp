@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "detector/config/rules_file.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -81,17 +81,17 @@ class Responses : public testing::Test {
  protected:
   void load(std::string_view text, std::string_view detect = "") {
     rules = parse(text, detect);
-    docket.configure(statutes);
+    wanted_bans.configure(ban_rules);
   }
 
   void convict(const Prefix& prefix, const detect::Alert& alert = {.key = Key{0}}, Time now = kNow) {
-    docket.enter({.prefix = prefix, .passed = {{.packets_per_s = 1000}, 1s}, .proved_from = now, .last_over = now},
-                 alert, std::make_shared<const Findings>(), now);
+    wanted_bans.enter({.prefix = prefix, .passed = {{.packets_per_s = 1000}, 1s}, .proved_from = now, .last_over = now},
+                      alert, std::make_shared<const Findings>(), now);
   }
 
   std::vector<std::string> verdicts(Time now = kNow) {
     std::vector<std::string> texts;
-    const std::vector<Verdict> all = docket.review(now).value();
+    const std::vector<Verdict> all = wanted_bans.review(now).value();
     texts.reserve(all.size());
     for (const Verdict& verdict : all) {
       texts.push_back(verdict.prefix->to_string() + (verdict.handling.diverts ? " " + verdict.handling.response : ""));
@@ -102,8 +102,8 @@ class Responses : public testing::Test {
   service::RulesFile rules;
   ingest::PrefixTable table{
       ingest::PrefixList(std::vector{net("10.0.0.0/23"), net("10.0.2.0/24"), net("10.0.3.0/25"), net("10.9.0.0/16")})};
-  Statutes statutes{&rules.policy, &rules.actions, &table, 20ms};
-  Docket docket;
+  BanRules ban_rules{&rules.policy, &rules.actions, &table, 20ms};
+  WantedBans wanted_bans;
 };
 
 TEST_F(Responses, VictimsShareADiversionUntilTheLastOfThemHasLingered) {
@@ -120,7 +120,7 @@ TEST_F(Responses, ASumDivertsOnlyWhatIsWhollyTrackedAndSaysSo) {
   load(acme("sum_pps = 1000\non_sum = 'scrub'"), "allow = ['10.0.2.0/24']");
   convict({}, {.rule = "acme"});
   EXPECT_THAT(verdicts(), ElementsAre("10.0.0.0/24 scrub", "10.0.1.0/24 scrub"));
-  EXPECT_THAT(docket.problem(), HasSubstr("10.0.3.0/24 cannot be diverted"));
+  EXPECT_THAT(wanted_bans.problem(), HasSubstr("10.0.3.0/24 cannot be diverted"));
   load(acme("sum_pps = 1000"));
   EXPECT_THAT(verdicts(), IsEmpty());
 }
@@ -128,10 +128,10 @@ TEST_F(Responses, ASumDivertsOnlyWhatIsWhollyTrackedAndSaysSo) {
 TEST_F(Responses, NewRulesTurnABlackholeIntoADiversionButNeverTheReverse) {
   load("");
   convict(net("10.0.1.7"));
-  EXPECT_TRUE(statutes.upholds(net("10.0.1.7"), {}, {}));
+  EXPECT_TRUE(ban_rules.upholds(net("10.0.1.7"), {}, {}));
   load(acme("response = 'scrub'"));
   EXPECT_THAT(verdicts(), ElementsAre("10.0.1.0/24 scrub"));
-  EXPECT_FALSE(statutes.upholds(net("10.0.1.7"), {}, {}));
+  EXPECT_FALSE(ban_rules.upholds(net("10.0.1.7"), {}, {}));
   load("[[response]]\nname = 'old'");
   EXPECT_THAT(verdicts(), IsEmpty());
   EXPECT_THAT(why_forbidden(net("10.0.1.0/24"), rules.policy, rules.actions.exabgp, {"old", true}),
@@ -140,9 +140,9 @@ TEST_F(Responses, NewRulesTurnABlackholeIntoADiversionButNeverTheReverse) {
 
 TEST_F(Responses, TheLongestPrefixChoosesWhetherThereAreFilters) {
   load(acme("response = 'flowspec'\n[[group]]\nname = 'in'\nprefixes = ['10.0.2.0/24']\npps = 1\nflowspec = false"));
-  EXPECT_TRUE(statutes.terms_for(net("10.0.0.0/23")).flowspec);
-  EXPECT_FALSE(statutes.terms_for(net("10.0.2.0/24")).flowspec);
-  EXPECT_FALSE(statutes.terms_for(net("10.9.0.0/16")).flowspec);
+  EXPECT_TRUE(ban_rules.terms_for(net("10.0.0.0/23")).flowspec);
+  EXPECT_FALSE(ban_rules.terms_for(net("10.0.2.0/24")).flowspec);
+  EXPECT_FALSE(ban_rules.terms_for(net("10.9.0.0/16")).flowspec);
 }
 
 TEST_F(Responses, NothingOutsideBannableIsBannedOrDiverted) {
@@ -151,7 +151,7 @@ TEST_F(Responses, NothingOutsideBannableIsBannedOrDiverted) {
     convict(net(host));
   }
   EXPECT_THAT(verdicts(), ElementsAre("10.9.1.1/32"));
-  EXPECT_THAT(docket.problem(), HasSubstr("bannable"));
+  EXPECT_THAT(wanted_bans.problem(), HasSubstr("bannable"));
 }
 
 class Diversions : public testing::Test, public World {

@@ -10,7 +10,7 @@
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 #include "detector/inputs/sflow/sflow_exporter.hpp"
 #include "detector/node/attacks/sample_exchange.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 #include "unit/act/actors.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/ingest/flow_router.hpp"
@@ -189,10 +189,10 @@ class Ingress {
 /// What one actor makes of the prefix's alert.
 class Study {
  public:
-  Study(const Statutes& statutes, const detect::Alert& alert)
+  Study(const BanRules& ban_rules, const detect::Alert& alert)
       : alert_(alert),
-        inquiry_(statutes.table->prefix_of(Key{0}), statutes.terms_for(*statutes.table->prefix_of(Key{0})), alert) {
-    docket_.configure(statutes);
+        inquiry_(ban_rules.table->prefix_of(Key{0}), ban_rules.terms_for(*ban_rules.table->prefix_of(Key{0})), alert) {
+    wanted_bans_.configure(ban_rules);
   }
 
   std::optional<std::vector<Verdict>> look(const std::deque<Ingress>& ingresses, Time now) {
@@ -204,20 +204,20 @@ class Study {
           service::answer_queries(service::encode_queries(call.queries, now), &ingresses[i].sampler(), now);
       const service::SampleReply reply = service::decode_reply(call, answer, now - 2ms, now).value();
       cursors_[i] = reply.cursor;
-      inquiry_.hear(reply.testimonies.at(0).second);
+      inquiry_.hear(reply.by_ticket.at(0).second);
     }
     const Inquiry::Look look{now, now, 2048};
     for (const Conviction& conviction : inquiry_.judge(look)) {
-      docket_.enter(conviction, alert_, conviction.findings, now);
+      wanted_bans_.enter(conviction, alert_, conviction.findings, now);
     }
     inquiry_.make_room(look);
-    return docket_.review(now);
+    return wanted_bans_.review(now);
   }
 
  private:
   detect::Alert alert_;
   Inquiry inquiry_;
-  Docket docket_;
+  WantedBans wanted_bans_;
   std::vector<std::optional<std::int64_t>> cursors_;
 };
 
@@ -282,7 +282,7 @@ class Site {
     }
     std::optional<Study>& study = studies_.at(id);
     if (!study) {
-      study.emplace(Statutes{&policy_, &actors_.config, &table_, 20ms}, meter_.started.back());
+      study.emplace(BanRules{&policy_, &actors_.config, &table_, 20ms}, meter_.started.back());
     }
     if (std::optional<std::vector<Verdict>> verdicts = study->look(ingresses_, now_)) {
       for (Verdict& verdict : *verdicts) {

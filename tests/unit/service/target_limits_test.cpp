@@ -6,7 +6,7 @@
 #include "detector/config/rules_file.hpp"
 #include "detector/inputs/tally.hpp"
 #include "detector/node/attacks/sample_exchange.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
 
 namespace tallycast::service {
@@ -66,7 +66,7 @@ class TargetLimits : public testing::Test {
     tally.swap_targets(counter);
     tally.spare_in(spared);
     tally.date(ingest::Dating::at(kNow));
-    docket.configure(statutes);
+    wanted_bans.configure(ban_rules);
   }
 
   /// What the packet counts for. A star marks what no ban of a host may rest on.
@@ -95,10 +95,10 @@ class TargetLimits : public testing::Test {
             .fields = fields};
   }
   [[nodiscard]] act::Allowance allowance(std::size_t position) const {
-    return statutes.terms_for(rules.policy.targets.all().at(position), Prefix::parse("10.0.0.7")).allowance;
+    return ban_rules.terms_for(rules.policy.targets.all().at(position), Prefix::parse("10.0.0.7")).allowance;
   }
   [[nodiscard]] bool upholds(std::string_view prefix, const act::Allowance& passed) const {
-    return statutes.upholds(Prefix::parse(prefix), passed, passed.limit * 1.01);
+    return ban_rules.upholds(Prefix::parse(prefix), passed, passed.limit * 1.01);
   }
 
   RulesFile rules = parse(kRules);
@@ -106,8 +106,8 @@ class TargetLimits : public testing::Test {
       std::vector{Prefix::parse("10.0.0.0/20"), Prefix::parse("10.1.0.0/24"), Prefix::parse("10.1.1.0/24"),
                   Prefix::parse("255.255.255.0/24"), Prefix::parse("2001:db8::/48"), Prefix::parse("2001:db9::/96")})};
   detect::Rules compiled = rules.compile(table);
-  act::Statutes statutes{&rules.policy, &rules.actions, &table, rules.window};
-  act::Docket docket;
+  act::BanRules ban_rules{&rules.policy, &rules.actions, &table, rules.window};
+  act::WantedBans wanted_bans;
   TargetAdder targets;
   Adder traffic{table.keys(), 1024};
   Adder spared{table.keys(), 1024};
@@ -140,9 +140,9 @@ pps = 90000
       ingest::target_of(Prefix::parse("10.0.0.0/20"), configuration.rules.policy.targets.all()[0].id);
   const Time now = kNow + 10ms;
   const Json answer = answer_queries(encode_queries(call.queries, now), &nested.sampler(), now, configuration);
-  const act::Testimony testimony = decode_reply(call, answer, now, now).value().testimonies.at(0).second;
-  ASSERT_EQ(testimony.shares.size(), 1);
-  EXPECT_EQ(testimony.shares[0].address, Prefix::parse("10.0.0.7").address());
+  const act::SampledTraffic sampled = decode_reply(call, answer, now, now).value().by_ticket.at(0).second;
+  ASSERT_EQ(sampled.shares.size(), 1);
+  EXPECT_EQ(sampled.shares[0].address, Prefix::parse("10.0.0.7").address());
 }
 
 TEST_F(TargetLimits, AHostHasTheLimitOfTheLongestPrefixThatSetsOne) {
@@ -203,10 +203,10 @@ TEST_F(TargetLimits, ABanStandsOnlyByALimitThatItsAddressHasForThatKind) {
 
 TEST_F(TargetLimits, AHostIsNotBannedForPassingOnlyItsPrefixsLimit) {
   const Prefix large = Prefix::parse("10.0.1.1");
-  docket.enter(
-      {.prefix = large, .passed = statutes.terms_for(large).allowance, .proved = {1e6, 10'000}, .last_over = kNow},
+  wanted_bans.enter(
+      {.prefix = large, .passed = ban_rules.terms_for(large).allowance, .proved = {1e6, 10'000}, .last_over = kNow},
       {.id = 1, .key = Key{0}}, nullptr, kNow);
-  EXPECT_TRUE(docket.empty());
+  EXPECT_TRUE(wanted_bans.empty());
 }
 
 TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasOneSteadyBanUntilBothFloodsEnd) {
@@ -214,10 +214,10 @@ TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasOneSteadyBanUntilBothFloodsEnd) 
   const auto enter = [&](std::uint32_t position, bool lasts, Time now) {
     const auto target =
         std::make_shared<const detect::Alert::OfTarget>(detect::Alert::OfTarget{{.limit = 1}, Subject{position}, true});
-    docket.enter(
+    wanted_bans.enter(
         {.prefix = Prefix::parse("10.0.0.7"), .passed = allowance(position), .last_over = now, .lasting = lasts},
         {.id = position, .of_target = target}, nullptr, now);
-    return docket.review(now);
+    return wanted_bans.review(now);
   };
   EXPECT_EQ(enter(0, true, kNow).value().size(), 1);
   EXPECT_FALSE(enter(3, true, kNow + 10ms));

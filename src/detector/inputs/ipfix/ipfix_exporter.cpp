@@ -73,7 +73,7 @@ void FlowExporter::count(const FlowArrival& arrival, Time now, const std::functi
       header, arrival.port, flows->unread.empty() ? std::optional(size) : std::nullopt, has_traffic, now);
   // IPFIX has no uptime, and that of NetFlow 9 may differ between a router's templates and its records.
   const auto clock_ms = static_cast<std::uint32_t>(header.unix_ms);
-  const ExporterClock::Verdict sent = domain.clock.date(clock_ms, domain.previous_ms.value_or(clock_ms), arrival.time);
+  const ExporterClock::Timing sent = domain.clock.date(clock_ms, domain.previous_ms.value_or(clock_ms), arrival.time);
   ExporterGate* const own_gate = has_traffic ? gate() : nullptr;
   if (own_gate == nullptr) {
     return;
@@ -155,8 +155,7 @@ void FlowExporter::sift(std::vector<FlowRecord>& records, Time came, Time now, c
   });
 }
 
-Dating FlowExporter::date(const FlowRecord& record, const ExporterClock::Verdict& sent, const Domain& domain,
-                          Time now) {
+Dating FlowExporter::date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now) {
   if (record.packet.kind != Packet::Kind::kIp) {
     return {};
   }

@@ -88,7 +88,7 @@ class FlowExporter {
   void settle_rate(FlowRecord& record, Time now);
   /// The exporter has lately stated a lower rate than its input does.
   [[nodiscard]] bool contradicts_input(Time now) const;
-  Dating date(const FlowRecord& record, const ExporterClock::Verdict& sent, const Domain& domain, Time now);
+  Dating date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now);
   /// Adds to `waiting` what of `flows` cannot be counted yet, and keeps it if there is room.
   void keep(Waiting waiting, const DecodedFlows& flows, Tally& tally);
   void retry(Waiting waiting, Time now, Tally& tally);

@@ -110,7 +110,7 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     legibility_.note({.malformed = datagram.lacking}, now);
     return begins_run;
   }
-  const ExporterClock::Verdict verdict = date(run, arrival, place.previous_ms, now);
+  const ExporterClock::Timing timing = date(run, arrival, place.previous_ms, now);
   const ExporterGate::Run known{&run, run.datagram_count == 1, run.clock.is_unusable(), run.clock.settled_boot()};
   const DatagramMark mark{datagram.agent.sub_agent, datagram.sequence, datagram.uptime_ms, arrival.hash};
   // A router that has restarted may now send to another replica too, from an address that nobody knows as its own.
@@ -137,34 +137,34 @@ bool SflowExporter::count(SflowArrival& arrival, Time now, ExporterGate* gate, U
     }
     const Worth worth = worth_of(agent + (2 * arrival.sender.address.hash()), sample, now, tally);
     repeats = repeats || !worth.counts;
-    tally.count_at(*gate, verdict.dating, sample.packet, sample.rate, worth);
+    tally.count_at(*gate, timing.dating, sample.packet, sample.rate, worth);
   }
   tally.counters().duplicates += repeats ? 1 : 0;
   legibility_.note(kinds, now);
   return begins_run;
 }
 
-ExporterClock::Verdict SflowExporter::date(Run& run, const SflowArrival& arrival,
-                                           std::optional<std::uint32_t> previous_ms, Time now) {
-  const ExporterClock::Verdict verdict = run.clock.date(arrival.datagram.uptime_ms, previous_ms, arrival.time);
+ExporterClock::Timing SflowExporter::date(Run& run, const SflowArrival& arrival,
+                                          std::optional<std::uint32_t> previous_ms, Time now) {
+  const ExporterClock::Timing timing = run.clock.date(arrival.datagram.uptime_ms, previous_ms, arrival.time);
   run.datagrams.beat(now);
   ++run.datagram_count;
-  if (verdict.is_late) {
+  if (timing.is_late) {
     late_.note(now);
   }
   const Duration silence = samples_.quiet_for(now);
-  if (verdict.dating != Dating{} || run.clock.is_untried() || run.clock.dates_nothing()) {
+  if (timing.dating != Dating{} || run.clock.is_untried() || run.clock.dates_nothing()) {
     undated_for_ -= std::min(undated_for_, silence / kUndatedFading);
   } else if (undated_for_ += std::min(silence, kLongestDatagram); undated_for_ > kLongUndated) {
     undated_for_ = kLongUndated;
     undated_.note(now);
   }
   const Duration allowed = run.clock.hold() + run.clock.blur();
-  if (const auto needed = run.hold_check.add(verdict.sent, arrival.datagram.samples.size(), allowed)) {
+  if (const auto needed = run.hold_check.add(timing.sent, arrival.datagram.samples.size(), allowed)) {
     needed_hold_ = std::max(*needed, held_longer_.at(now) ? needed_hold_ : Duration{});
     held_longer_.note(now);
   }
-  return verdict;
+  return timing;
 }
 
 bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally) {
@@ -204,15 +204,15 @@ Worth SflowExporter::worth_of(std::uint64_t router, const FlowSample& sample, Ti
   if (sample.packet.kind != Packet::Kind::kIp) {
     return {};
   }
-  const BothWays::Verdict verdict =
+  const BothWays::Reading reading =
       tally.both_ways().weigh(router, sample, tally.key_of(sample.packet.destination), now);
-  if (verdict.may_count_twice) {
+  if (reading.may_count_twice) {
     counted_twice_.note(now);
   }
-  if (verdict.may_count_half) {
+  if (reading.may_count_half) {
     counted_half_.note(now);
   }
-  return verdict.worth;
+  return reading.worth;
 }
 
 void SflowExporter::sweep(Time now, Tally& tally) {

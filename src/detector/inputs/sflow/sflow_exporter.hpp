@@ -80,8 +80,7 @@ class SflowExporter {
 
   /// Puts the datagram's run first. True if it is a new one.
   bool find_run(const SflowArrival& arrival, Time now);
-  ExporterClock::Verdict date(Run& run, const SflowArrival& arrival, std::optional<std::uint32_t> previous_ms,
-                              Time now);
+  ExporterClock::Timing date(Run& run, const SflowArrival& arrival, std::optional<std::uint32_t> previous_ms, Time now);
   /// True if the sample's bytes are like no other's.
   bool follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally);
   void follow_length(FlowSample& sample, Time now);

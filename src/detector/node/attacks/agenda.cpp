@@ -8,8 +8,8 @@ namespace tallycast::service {
 void Agenda::put(std::uint64_t serial, const Slot& slot) {
   remove(serial);
   slots_.emplace(serial, slot);
-  lines_.at(raw(slot.standing)).emplace(slot.due, serial);
-  if (slot.standing == Standing::kNew) {
+  lines_.at(raw(slot.stage)).emplace(slot.due, serial);
+  if (slot.stage == Stage::kNew) {
     by_size_.emplace(-slot.size, serial);
   }
 }
@@ -17,7 +17,7 @@ void Agenda::put(std::uint64_t serial, const Slot& slot) {
 void Agenda::remove(std::uint64_t serial) {
   if (const auto removed = slots_.extract(serial)) {
     const Slot& slot = removed.mapped();
-    lines_.at(raw(slot.standing)).erase({slot.due, serial});
+    lines_.at(raw(slot.stage)).erase({slot.due, serial});
     by_size_.erase({-slot.size, serial});
   }
 }
@@ -48,9 +48,8 @@ std::vector<std::uint64_t> Agenda::take(Time now, std::size_t most) {
     largest = next != by_size_.end() ? *next : std::pair(std::numeric_limits<double>::infinity(), std::uint64_t{0});
     take_first(by_size_, next);
     // Bans get two turns, since they lapse unless they are renewed.
-    for (const Standing standing :
-         {Standing::kProved, Standing::kNew, Standing::kUndecided, Standing::kProved, Standing::kCalm}) {
-      take_first(lines_.at(raw(standing)), lines_.at(raw(standing)).begin());
+    for (const Stage stage : {Stage::kProved, Stage::kNew, Stage::kUndecided, Stage::kProved, Stage::kCalm}) {
+      take_first(lines_.at(raw(stage)), lines_.at(raw(stage)).begin());
     }
     goes_on = taken.size() > before;
   }

@@ -14,13 +14,13 @@
 
 namespace tallycast::service {
 
-/// Attacks of each standing wait in a line of their own, and the lines take turns. So however many attacks begin, a ban
+/// Attacks of each stage wait in a line of their own, and the lines take turns. So however many attacks begin, a ban
 /// is renewed and a proof that is under way is finished, and however many go on, a new one gets its first look.
 class Agenda {
  public:
-  enum class Standing : std::uint8_t { kNew, kProved, kUndecided, kCalm };
+  enum class Stage : std::uint8_t { kNew, kProved, kUndecided, kCalm };
   struct Slot {
-    Standing standing = Standing::kNew;
+    Stage stage = Stage::kNew;
     Time due;
     /// It may come along with others this much early, so that attacks share their calls.
     Duration slack{};
@@ -38,7 +38,7 @@ class Agenda {
 
  private:
   std::map<std::uint64_t, Slot> slots_;
-  std::array<std::set<std::pair<Time, std::uint64_t>>, raw(Standing::kCalm) + 1> lines_;
+  std::array<std::set<std::pair<Time, std::uint64_t>>, raw(Stage::kCalm) + 1> lines_;
   /// The new ones again, largest first.
   std::set<std::pair<double, std::uint64_t>> by_size_;
 };

@@ -118,7 +118,7 @@ AttackTracker::AttackTracker(Host host, act::Actions& actions, const std::filesy
     : host_(std::move(host)),
       actions_(&actions),
       history_(data_dir),
-      canvass_(host_.sources),
+      poller_(host_.sources),
       wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
       thread_([this] { run(); }) {}
 
@@ -163,12 +163,12 @@ void AttackTracker::run() {
   Time next_refresh;
   Time next_tidy;
   const auto tell_actions = [this] {
-    if (std::optional<std::vector<act::Verdict>> verdicts = docket_.review(Clock::now())) {
+    if (std::optional<std::vector<act::Verdict>> verdicts = wanted_bans_.review(Clock::now())) {
       actions_->want(std::move(*verdicts));
     }
   };
   for (bool stopping = false; !stopping;) {
-    const bool is_idle = cases_.empty() && docket_.empty() && unstudied_ == 0;
+    const bool is_idle = cases_.empty() && wanted_bans_.empty() && unstudied_ == 0;
     const Time wake =
         std::min(Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
     pollfd woken{wake_.fd(), POLLIN};
@@ -195,7 +195,7 @@ void AttackTracker::run() {
     tell_actions();
     const bool tidies = Clock::now() >= next_tidy || stopping;
     if (tidies) {
-      docket_.set_unbanned(actions_->unbanned());
+      wanted_bans_.set_unbanned(actions_->unbanned());
       note_actions();
     }
     for (const std::uint64_t serial : std::exchange(changed_, {})) {
@@ -219,7 +219,7 @@ void AttackTracker::refresh() {
   }
 }
 
-act::Statutes AttackTracker::statutes() const {
+act::BanRules AttackTracker::ban_rules() const {
   const RulesFile& rules = configuration_->rules;
   return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
 }
@@ -227,7 +227,7 @@ act::Statutes AttackTracker::statutes() const {
 void AttackTracker::follow_configuration() {
   if (auto latest = host_.configuration(); latest != configuration_) {
     configuration_ = std::move(latest);
-    docket_.configure(statutes());
+    wanted_bans_.configure(ban_rules());
     for (Case& attack : std::views::values(cases_)) {
       apply_terms(attack);
     }
@@ -246,19 +246,19 @@ void AttackTracker::enter_proof(Case& attack, Time now) {
     return;
   }
   const ingest::Prefix host = ingest::prefix_of(attack.alert.target());
-  const act::Terms terms = statutes().terms_for(*rule, host);
+  const act::Terms terms = ban_rules().terms_for(*rule, host);
   if (!terms.may_ban || terms.flowspec || RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
     return;
   }
   const bool lasts = attack.alert.active() && now < proof->renewed_by;
-  docket_.enter({.prefix = host,
-                 .rate = attack.alert.peak,
-                 .passed = terms.allowance,
-                 .proved = proof->proved,
-                 .proved_from = proof->from,
-                 .last_over = proof->last_over,
-                 .lasting = lasts},
-                attack.alert, attack.findings(), now);
+  wanted_bans_.enter({.prefix = host,
+                      .rate = attack.alert.peak,
+                      .passed = terms.allowance,
+                      .proved = proof->proved,
+                      .proved_from = proof->from,
+                      .last_over = proof->last_over,
+                      .lasting = lasts},
+                     attack.alert, attack.findings(), now);
   attack.convicted.insert(host);
   attack.proof_entered = lasts ? std::optional(now) : std::nullopt;
 }
@@ -269,13 +269,13 @@ void AttackTracker::apply_terms(Case& attack) {
   const std::optional<ingest::Prefix> tracked = act::prefix_of(alert, *configuration_->table);
   std::optional<act::Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
   if (const act::TargetRule* const rule = rule_of_target(alert)) {
-    terms = statutes().terms_for(*rule, ingest::prefix_of(alert.target()));
+    terms = ban_rules().terms_for(*rule, ingest::prefix_of(alert.target()));
     // The meters prove a host's blackhole. Only the choice of filters needs packets.
     terms->may_ban = terms->may_ban && (!rule->is_for_hosts || terms->flowspec);
   } else if (alert.of_target && attack.inquiry) {
     terms.emplace(attack.inquiry->terms()).may_ban = false;
   } else if (tracked && alert.key) {
-    terms = statutes().terms_for(*tracked);
+    terms = ban_rules().terms_for(*tracked);
     terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
   }
   if (terms && attack.inquiry) {
@@ -291,7 +291,7 @@ void AttackTracker::apply_terms(Case& attack) {
 
 void AttackTracker::schedule(Case& attack, Time due) {
   if (!attack.closed) {
-    attack.slot = {attack.slot.standing, due, attack.interval / 2, share_of(attack.alert.peak, attack.alert.limit)};
+    attack.slot = {attack.slot.stage, due, attack.interval / 2, share_of(attack.alert.peak, attack.alert.limit)};
     agenda_.put(attack.serial, attack.slot);
   }
 }
@@ -344,7 +344,7 @@ void AttackTracker::enter_sum(Case& attack, Time now) {
   if (attack.has_sum_to_enter &&
       (attack.closed || !attack.findings()->victims.empty() || now - attack.alert.started > kWaitForVictim)) {
     attack.has_sum_to_enter = false;
-    docket_.enter_sum(attack.alert, attack.findings(), now);
+    wanted_bans_.enter_sum(attack.alert, attack.findings(), now);
   }
 }
 
@@ -380,8 +380,8 @@ void AttackTracker::shed(Time now) {
     }
     Case& attack = found->second;
     if (!attack.closed && attack.alert.ended && attack.looked < *attack.alert.ended &&
-        attack.slot.standing != Agenda::Standing::kProved) {
-      passed_over_ += attack.slot.standing == Agenda::Standing::kNew ? 1 : 0;
+        attack.slot.stage != Agenda::Stage::kProved) {
+      passed_over_ += attack.slot.stage == Agenda::Stage::kNew ? 1 : 0;
       close(attack, now);
     }
   }
@@ -390,9 +390,9 @@ void AttackTracker::shed(Time now) {
 void AttackTracker::study(std::span<const std::uint64_t> serials) {
   const Time now = Clock::now();
   const auto file_of = [](Case& attack) {
-    return Canvass::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
+    return SamplePoller::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
   };
-  std::vector<Canvass::File> files;
+  std::vector<SamplePoller::File> files;
   for (const std::uint64_t serial : serials) {
     Case& attack = cases_.at(serial);
     if (attack.inquiry->wants_counts()) {
@@ -400,7 +400,7 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
     }
     files.push_back(file_of(attack));
   }
-  canvass_.look(
+  poller_.look(
       files,
       [&](std::uint64_t serial) {
         const auto found = cases_.find(serial);
@@ -410,7 +410,7 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
   const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
   for (const std::uint64_t serial : serials) {
     Case& attack = cases_.at(serial);
-    conclude(attack, {now, canvass_.laggard(attack.notes, attack.alert).heard_until, room});
+    conclude(attack, {now, poller_.laggard(attack.notes, attack.alert).heard_until, room});
   }
 }
 
@@ -436,25 +436,26 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
   if ((has_news || is_early || (inquiry.is_calm() && attack.examined < inquiry.last_over()) ||
        look.now - attack.examined >= kLongestInterval) &&
-      (has_news || !canvass_.lacks_most(attack.notes, attack.alert))) {
+      (has_news || !poller_.lacks_most(attack.notes, attack.alert))) {
     keep_findings(attack, look.now);
   }
   inquiry.make_room(look);
   for (const act::Conviction& conviction : convictions) {
     const auto victim = attack.victims.find(conviction.prefix);
     const bool has_own_alert = victim != attack.victims.end() && !attack.has_one_flood();
-    docket_.enter(conviction, has_own_alert ? victim->second.alert : attack.alert, conviction.findings, Clock::now());
+    wanted_bans_.enter(conviction, has_own_alert ? victim->second.alert : attack.alert, conviction.findings,
+                       Clock::now());
   }
   // However many attacks go on, looking at them again takes only a part of the time.
   const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
   const Duration steady = steady_interval(inquiry.terms(), calls);
   attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
   attack.looked = look.now;
-  using enum Agenda::Standing;
+  using enum Agenda::Stage;
   const bool is_proved = std::ranges::any_of(convictions, &act::Conviction::lasting);
-  attack.slot.standing = is_proved ? kProved : kUndecided;
+  attack.slot.stage = is_proved ? kProved : kUndecided;
   if (inquiry.is_calm() || !(is_proved || inquiry.has_suspect())) {
-    attack.slot.standing = kCalm;
+    attack.slot.stage = kCalm;
   }
   // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
   const bool is_allowed = inquiry.tracked()
@@ -546,7 +547,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   }
   const act::Terms& terms = attack.inquiry->terms();
   const std::string prefix = tracked.to_string();
-  const Canvass::Laggard laggard = canvass_.laggard(attack.notes, attack.alert);
+  const SamplePoller::Laggard laggard = poller_.laggard(attack.notes, attack.alert);
   if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
       (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
     return fmt::format("The victim of the attack on {} is not known, as {} does not answer over HTTP.", prefix,
@@ -581,7 +582,7 @@ void AttackTracker::tidy(Time now) {
       ++next;
     }
   }
-  std::vector problems{backlog_problem(now), undecided, docket_.problem()};
+  std::vector problems{backlog_problem(now), undecided, wanted_bans_.problem()};
   const std::scoped_lock lock(mutex_);
   problems_.swap(problems);
 }

@@ -18,9 +18,9 @@
 #include "detector/actor/actions.hpp"
 #include "detector/node/attacks/agenda.hpp"
 #include "detector/node/attacks/attack_history.hpp"
-#include "detector/node/attacks/canvass.hpp"
+#include "detector/node/attacks/sample_poller.hpp"
 #include "detector/node/configuration.hpp"
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 #include "runtime/os/descriptor.hpp"
 
 namespace tallycast::service {
@@ -33,7 +33,7 @@ class AttackTracker {
     std::function<std::shared_ptr<const Configuration>()> configuration;
     /// The oldest so many.
     std::function<std::vector<detect::Alert>(std::size_t)> active_alerts;
-    Canvass::Sources sources;
+    SamplePoller::Sources sources;
     /// As Detector::metered.
     std::function<detect::MeteredSums(std::uint64_t)> metered;
   };
@@ -84,7 +84,7 @@ class AttackTracker {
     std::optional<Time> closed;
     /// Empty until the prefix or the sum is known.
     std::optional<act::Inquiry> inquiry;
-    Canvass::Notes notes;
+    SamplePoller::Notes notes;
     /// When it was last looked at, and how long the wait for the next look is.
     Time looked;
     Duration interval{};
@@ -98,9 +98,9 @@ class AttackTracker {
     /// The floods on single addresses that go on or have ended lately, and how many there have been.
     std::map<ingest::Prefix, Victim> victims;
     std::size_t floods = 0;
-    /// A sum's alert has changed, and the docket has yet to be told.
+    /// A sum's alert has changed, and the wanted bans have yet to be told.
     bool has_sum_to_enter = false;
-    /// When the docket was last told that the meters' proof lasts. Empty if it was told otherwise, or nothing.
+    /// When the meters' proof was last entered as lasting. Empty if it was entered otherwise, or never.
     std::optional<Time> proof_entered;
 
     void take_sums(const detect::MeteredSums& sums);
@@ -117,7 +117,7 @@ class AttackTracker {
   void run();
   void refresh();
   void follow_configuration();
-  [[nodiscard]] act::Statutes statutes() const;
+  [[nodiscard]] act::BanRules ban_rules() const;
   /// Null unless the alert is on a target that still has its limit.
   [[nodiscard]] const act::TargetRule* rule_of_target(const detect::Alert& alert) const;
   void apply_terms(Case& attack);
@@ -135,7 +135,7 @@ class AttackTracker {
   /// Returns whether there is a new victim.
   bool keep_victims(Case& attack, Time now);
   void keep_pcap(std::uint64_t serial, Pcap pcap);
-  /// Tells the docket what the meters have proved of a host.
+  /// Enters among the wanted bans what the meters have proved of a host.
   void enter_proof(Case& attack, Time now);
   void enter_sum(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
@@ -151,8 +151,8 @@ class AttackTracker {
   AttackHistory history_;
   // The thread's own.
   std::shared_ptr<const Configuration> configuration_;
-  Canvass canvass_;
-  act::Docket docket_;
+  SamplePoller poller_;
+  act::WantedBans wanted_bans_;
   /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;

@@ -242,12 +242,12 @@ std::string pack_samples(std::span<const Host> hosts, std::size_t of_all, std::s
 }
 
 // The answer was made between `sent` and `received`. A span must hold its traffic for certain.
-act::Testimony testimony_in(const Json& answer, Time sent, Time received) {
-  act::Testimony testimony{
+act::SampledTraffic traffic_in(const Json& answer, Time sent, Time received) {
+  act::SampledTraffic sampled{
       .stride = answer.at("stride"), .has_gap = answer.at("gap"), .has_claims = answer.value("claims", false)};
   for (const auto& [ages, width, high, low, load] : unpack<PackedShare>(answer.at("shares"))) {
     const Address address{width == 32 ? ingest::Family::kIpv4 : ingest::Family::kIpv6, high, low};
-    testimony.shares.push_back(
+    sampled.shares.push_back(
         {width == 0 ? std::nullopt : std::optional(address),
          {sent - microseconds(std::max(ages.begin, ages.end)), received - microseconds(ages.end), load}});
   }
@@ -262,10 +262,10 @@ act::Testimony testimony_in(const Json& answer, Time sent, Time received) {
                         .bytes = packed.bytes};
     if (sample.size <= sample.bytes.size() &&
         parse_packet(ingest::Link::kRawIp, sample.captured(), sample.ip_bytes).kind == ingest::Packet::Kind::kIp) {
-      testimony.samples.push_back(sample);
+      sampled.samples.push_back(sample);
     }
   }
-  return testimony;
+  return sampled;
 }
 
 std::optional<SampleReply> ask(const Peers& peers, const SampleCall& call) {
@@ -349,8 +349,8 @@ std::optional<SampleReply> decode_reply(const SampleCall& call, const Json& answ
   SampleReply reply{call.ingress, answer.at("cursor"),
                     answer.at("behind") == true ? std::nullopt : std::optional(sent)};
   for (std::size_t i = 0; i < call.queries.size(); ++i) {
-    reply.testimonies.emplace_back(call.queries[i].ticket, testimony_in(answer.at("keys").at(i), sent, received));
-    reply.testimonies.back().second.ingress = call.ingress;
+    reply.by_ticket.emplace_back(call.queries[i].ticket, traffic_in(answer.at("keys").at(i), sent, received));
+    reply.by_ticket.back().second.ingress = call.ingress;
   }
   return reply;
 } catch (const Json::exception&) {

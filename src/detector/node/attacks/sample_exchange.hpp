@@ -56,7 +56,7 @@ struct SampleReply {
   /// It has every tick that ended before this. Empty if the ingress had not stored its latest tick yet.
   std::optional<Time> heard_until;
   /// By ticket. Their times are on this node's clock, and their spans are widened by the length of the call.
-  std::vector<std::pair<std::uint64_t, act::Testimony>> testimonies;
+  std::vector<std::pair<std::uint64_t, act::SampledTraffic>> by_ticket;
 };
 
 /// Calls many ingresses at once, so that one that is slow or blocked holds up no other. For one thread.

@@ -1,4 +1,4 @@
-#include "detector/proof/docket.hpp"
+#include "detector/proof/wanted_bans.hpp"
 
 #include <fmt/format.h>
 
@@ -32,9 +32,9 @@ std::string response_for(const Policy& policy, const Prefix& prefix) {
   return group == nullptr ? "" : *group->response;
 }
 
-bool wants_filters(const Statutes& statutes, const std::string& rule, const Prefix& prefix) {
-  const ExabgpConfig& exabgp = statutes.config->exabgp;
-  if (const std::string response = response_for(*statutes.policy, prefix); !response.empty()) {
+bool wants_filters(const BanRules& rules, const std::string& rule, const Prefix& prefix) {
+  const ExabgpConfig& exabgp = rules.config->exabgp;
+  if (const std::string response = response_for(*rules.policy, prefix); !response.empty()) {
     return !exabgp.pipe.empty() && response == kFlowspec;
   }
   const auto group = exabgp.flowspec_by_group.find(rule);
@@ -42,20 +42,20 @@ bool wants_filters(const Statutes& statutes, const std::string& rule, const Pref
 }
 
 /// Why a prefix whose first address counts for `holder` may not be banned as a whole, or empty.
-std::optional<std::string> why_not_whole(const Prefix& prefix, const Prefix& holder, const Statutes& statutes) {
+std::optional<std::string> why_not_whole(const Prefix& prefix, const Prefix& holder, const BanRules& rules) {
   const auto is_host = [&](const TargetRule* rule) { return rule->takes_for_host(prefix); };
   if (prefix.length() == prefix.address().width() ||
-      std::ranges::any_of(statutes.policy->targets.applying_to(prefix), is_host)) {
+      std::ranges::any_of(rules.policy->targets.applying_to(prefix), is_host)) {
     return std::nullopt;
   }
   std::vector<Prefix> holders;
-  for (const Key key : statutes.table->keys_within(prefix)) {
-    if (!statutes.table->retired(key)) {
-      holders.push_back(*statutes.table->prefix_of(key));
+  for (const Key key : rules.table->keys_within(prefix)) {
+    if (!rules.table->retired(key)) {
+      holders.push_back(*rules.table->prefix_of(key));
     }
   }
   holders.push_back(holder);
-  const auto off = std::ranges::find_if(holders, [&](const Prefix& it) { return !statutes.policy->bans_whole(it); });
+  const auto off = std::ranges::find_if(holders, [&](const Prefix& it) { return !rules.policy->bans_whole(it); });
   return off == holders.end() ? std::nullopt : std::optional("ban_prefixes is off for " + off->to_string());
 }
 
@@ -70,7 +70,7 @@ bool passes(const Allowance& passed, const detect::Rate& proved, const Allowance
 
 }  // namespace
 
-Terms Statutes::terms_for(const TargetRule& rule, const Prefix& target) const {
+Terms BanRules::terms_for(const TargetRule& rule, const Prefix& target) const {
   const Duration own_window = rule.rule.window.value_or(window);
   return {.allowance = {rule.rule.limit, std::max(config->confirm, own_window), rule.kind},
           .window = own_window,
@@ -80,7 +80,7 @@ Terms Statutes::terms_for(const TargetRule& rule, const Prefix& target) const {
           .hold = rule.rule.hold};
 }
 
-Allowance Statutes::left_for(const Prefix& prefix, Allowance wider) const {
+Allowance BanRules::left_for(const Prefix& prefix, Allowance wider) const {
   for (const TargetRule* const own : policy->targets.applying_to(prefix)) {
     for (const auto figure : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
       if (own->takes_for_host(prefix) && own->kind == wider.kind && own->rule.limit.*figure > 0) {
@@ -91,7 +91,7 @@ Allowance Statutes::left_for(const Prefix& prefix, Allowance wider) const {
   return wider;
 }
 
-std::optional<bool> Statutes::target_has_filters(const Prefix& prefix, const Allowance& passed) const {
+std::optional<bool> BanRules::target_has_filters(const Prefix& prefix, const Allowance& passed) const {
   for (const TargetRule* const rule : policy->targets.applying_to(prefix)) {
     if (rule->kind == passed.kind && (passed.kind != 0 || passed.covers(terms_for(*rule, prefix).allowance))) {
       return wants_filters(*this, rule->rule.name, prefix);
@@ -100,7 +100,7 @@ std::optional<bool> Statutes::target_has_filters(const Prefix& prefix, const All
   return std::nullopt;
 }
 
-Terms Statutes::terms_for(const Prefix& tracked) const {
+Terms BanRules::terms_for(const Prefix& tracked) const {
   const detect::Rule rule = policy->rule_for(tracked);
   const Duration own_window = rule.window.value_or(window);
   // A rule lets any burst pass that its window averages away.
@@ -114,37 +114,37 @@ Terms Statutes::terms_for(const Prefix& tracked) const {
           .hold = rule.hold};
 }
 
-void Docket::configure(const Statutes& statutes) {
-  statutes_ = statutes;
+void WantedBans::configure(const BanRules& rules) {
+  rules_ = rules;
   // A ban that the earlier rules lifted or forbade does not come back for a flood that is over.
   std::erase_if(entries_, [this](const auto& named) {
     const Entry& entry = named.second;
-    return statutes_.config->watch_only() ||
+    return rules_.config->watch_only() ||
            (entry.refusal && entry.diverted.empty() && entry.lasts_until < last_reviewed_);
   });
   for (auto next = entries_.begin(); next != entries_.end();) {
     const bool diverted = next->second.handling.diverts;
-    apply_statutes(next->second);
+    apply_rules(next->second);
     // No filters were chosen for it, so only the next look at its flood can say what to drop.
     next = diverted && !next->second.handling.diverts ? entries_.erase(next) : std::next(next);
   }
   has_news_ = true;
 }
 
-void Docket::apply_statutes(Entry& entry) const {
+void WantedBans::apply_rules(Entry& entry) const {
   Verdict& verdict = entry.verdict;
   entry.handling = {};
   entry.diverted.clear();
   if (verdict.prefix && verdict.prefix != kWholeSum) {
-    entry.refusal = statutes_.refusal_of(*verdict.prefix);
-    entry.handling = statutes_.handling_of(*verdict.prefix);
+    entry.refusal = rules_.refusal_of(*verdict.prefix);
+    entry.handling = rules_.handling_of(*verdict.prefix);
     divert({*verdict.prefix}, entry);
-    if (!wants_filters(statutes_, verdict.alert.rule, *verdict.prefix)) {
+    if (!wants_filters(rules_, verdict.alert.rule, *verdict.prefix)) {
       verdict.filters.clear();
     }
     return;
   }
-  const Group* group = statutes_.policy->groups.named(verdict.alert.rule);
+  const Group* group = rules_.policy->groups.named(verdict.alert.rule);
   const bool is_idle = group == nullptr || group->alert_only == true || (verdict.prefix && group->on_sum.empty());
   entry.refusal = is_idle ? std::optional("") : std::nullopt;
   if (verdict.prefix && !is_idle) {
@@ -153,17 +153,17 @@ void Docket::apply_statutes(Entry& entry) const {
   }
 }
 
-void Docket::divert(const std::vector<Prefix>& prefixes, Entry& entry) const {
+void WantedBans::divert(const std::vector<Prefix>& prefixes, Entry& entry) const {
   if (!entry.handling.diverts || entry.refusal) {
     return;
   }
-  const ExabgpConfig& exabgp = statutes_.config->exabgp;
+  const ExabgpConfig& exabgp = rules_.config->exabgp;
   for (const Prefix& prefix : prefixes) {
     const std::vector<Prefix> pieces =
         exabgp.response(entry.handling.response)->announced_for(prefix, kMostAnnouncements);
     entry.refusal = pieces.empty() ? "its response would need too many routes" : entry.refusal;
     for (const Prefix& piece : pieces) {
-      if (const auto cause = why_never_banned(piece, *statutes_.policy, exabgp, *statutes_.table, entry.handling)) {
+      if (const auto cause = why_never_banned(piece, *rules_.policy, exabgp, *rules_.table, entry.handling)) {
         entry.refusal = fmt::format("{} cannot be diverted: {}", piece.to_string(), *cause);
       } else {
         entry.diverted.push_back(piece);
@@ -172,12 +172,12 @@ void Docket::divert(const std::vector<Prefix>& prefixes, Entry& entry) const {
   }
 }
 
-Handling Statutes::handling_of(const Prefix& prefix) const {
+Handling BanRules::handling_of(const Prefix& prefix) const {
   const auto own = config->exabgp.responses.find(response_for(*policy, prefix));
   return own == config->exabgp.responses.end() ? Handling{} : Handling{own->first, own->second.diverts};
 }
 
-bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
+bool BanRules::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
   if (table->is_confirmed() ? refusal_of(prefix).has_value()
                             : why_forbidden(prefix, *policy, config->exabgp) || why_not_whole(prefix, prefix, *this)) {
     return false;
@@ -198,7 +198,7 @@ bool Statutes::upholds(const Prefix& prefix, const Allowance& passed, const dete
   });
 }
 
-std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
+std::optional<std::string> BanRules::refusal_of(const Prefix& prefix) const {
   if (std::optional<std::string> cause = why_never_banned(prefix, *policy, config->exabgp, *table)) {
     return cause;
   }
@@ -206,20 +206,20 @@ std::optional<std::string> Statutes::refusal_of(const Prefix& prefix) const {
   return holder.length() == 0 ? "only the default route holds it" : why_not_whole(prefix, holder, *this);
 }
 
-void Docket::join_other_flood(const Conviction& conviction, Entry& entry, Time now) {
+void WantedBans::join_other_flood(const Conviction& conviction, Entry& entry, Time now) {
   std::vector<TrafficKind>& filters = entry.verdict.filters;
   has_news_ = std::exchange(filters, joined_filters(filters, conviction.filters)) != filters || has_news_;
   entry.last_over = std::max(entry.last_over, conviction.last_over);
   entry.others_last_until = conviction.lasting ? now + kLastsUnrenewed : now;
 }
 
-void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
-                   Time now) {
+void WantedBans::enter(const Conviction& conviction, const detect::Alert& alert,
+                       std::shared_ptr<const Findings> findings, Time now) {
   const Name name(conviction.prefix, conviction.prefix == kWholeSum ? alert.rule : "");
-  if (statutes_.config->watch_only()) {
+  if (rules_.config->watch_only()) {
     return;
   }
-  if (const Allowance left = statutes_.left_for(conviction.prefix, conviction.passed);
+  if (const Allowance left = rules_.left_for(conviction.prefix, conviction.passed);
       left != conviction.passed && !alert.is_host() && !exceeds(conviction.proved, left.limit)) {
     return;
   }
@@ -234,8 +234,7 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   // An address may pass several limits at once. The verdict stays that of the first, for as long as its flood lasts.
   const bool has_other_limit =
       (alert.of_target || verdict.alert.of_target) && verdict.alert.subject() != alert.subject();
-  if (has_other_limit && now < entry.lasts_until &&
-      statutes_.upholds(conviction.prefix, verdict.passed, verdict.proved)) {
+  if (has_other_limit && now < entry.lasts_until && rules_.upholds(conviction.prefix, verdict.passed, verdict.proved)) {
     join_other_flood(conviction, entry, now);
     return;
   }
@@ -257,13 +256,13 @@ void Docket::enter(const Conviction& conviction, const detect::Alert& alert, std
   entry.last_over = std::max(entry.last_over, conviction.last_over);
   entry.lasts_until = conviction.lasting ? now + kLastsUnrenewed : now;
   if (is_new) {
-    apply_statutes(entry);
+    apply_rules(entry);
   }
   has_news_ = has_news_ || verdict.filters != before;
 }
 
-void Docket::enter_sum(const detect::Alert& alert, std::shared_ptr<const Findings> findings, Time now) {
-  if (statutes_.config->watch_only()) {
+void WantedBans::enter_sum(const detect::Alert& alert, std::shared_ptr<const Findings> findings, Time now) {
+  if (rules_.config->watch_only()) {
     return;
   }
   Entry& entry = entries_[{std::nullopt, alert.rule}];
@@ -273,10 +272,10 @@ void Docket::enter_sum(const detect::Alert& alert, std::shared_ptr<const Finding
       .last_over = alert.ended.value_or(now),
       // An alert that is over by the time it is entered still gets its line.
       .lasts_until = alert.active() ? Time::max() : now + kRenewalsTold};
-  apply_statutes(entry);
+  apply_rules(entry);
 }
 
-void Docket::make_room(Time now) {
+void WantedBans::make_room(Time now) {
   std::vector<Time> ends;
   for (const Entry& entry : std::views::values(entries_)) {
     if (entry.lasts_until <= now) {
@@ -292,7 +291,7 @@ void Docket::make_room(Time now) {
   }
 }
 
-std::optional<std::vector<Verdict>> Docket::review(Time now) {
+std::optional<std::vector<Verdict>> WantedBans::review(Time now) {
   if (std::ssize(entries_) > kFewEntries && now - last_reviewed_ < kReviewForEntry * std::ssize(entries_)) {
     return std::nullopt;
   }
@@ -312,11 +311,11 @@ std::optional<std::vector<Verdict>> Docket::review(Time now) {
 }
 
 // Nothing hides the flood of a sum, so its line ends with its alert.
-Time Docket::linger_end(const Entry& entry) const {
-  return entry.last_over + (entry.verdict.prefix ? statutes_.config->linger : Duration::zero());
+Time WantedBans::linger_end(const Entry& entry) const {
+  return entry.last_over + (entry.verdict.prefix ? rules_.config->linger : Duration::zero());
 }
 
-std::vector<Verdict> Docket::verdicts(Time now) const {
+std::vector<Verdict> WantedBans::verdicts(Time now) const {
   const auto dated = [&](const Entry& entry) {
     Verdict verdict = entry.verdict;
     verdict.until = std::max(linger_end(entry), now);
@@ -354,7 +353,7 @@ std::vector<Verdict> Docket::verdicts(Time now) const {
   return all;
 }
 
-std::string Docket::problem() const {
+std::string WantedBans::problem() const {
   if (full_until_ > last_reviewed_) {
     return fmt::format("More than {} addresses are over their limits, and the rest are not banned.", kMostEntries);
   }

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/canvass.hpp"
+#include "detector/node/attacks/sample_poller.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -29,29 +29,29 @@ constexpr std::size_t kFewQueries = 2048;
 
 }  // namespace
 
-void Canvass::Notes::take(const SampleReply& reply, const act::Testimony& testimony, const act::Inquiry& inquiry) {
-  const auto is_victims = [&](const act::Testimony::Share& share) {
+void SamplePoller::Notes::take(const SampleReply& reply, const act::SampledTraffic& sampled,
+                               const act::Inquiry& inquiry) {
+  const auto is_victims = [&](const act::SampledTraffic::Share& share) {
     return share.address && inquiry.is_victim(*share.address);
   };
-  const std::size_t of_victims = std::ranges::count_if(testimony.shares, is_victims);
-  const std::size_t unlisted =
-      std::ranges::count_if(testimony.shares, [](const auto& share) { return !share.address; });
+  const std::size_t of_victims = std::ranges::count_if(sampled.shares, is_victims);
+  const std::size_t unlisted = std::ranges::count_if(sampled.shares, [](const auto& share) { return !share.address; });
   Ingress& known = ingresses_[reply.ingress];
   known = {reply.cursor, reply.heard_until.value_or(known.heard_until), of_victims,
-           unlisted > 0 && of_victims + unlisted == testimony.shares.size() && known.shares_of_victims >= of_victims};
+           unlisted > 0 && of_victims + unlisted == sampled.shares.size() && known.shares_of_victims >= of_victims};
 }
 
-std::size_t Canvass::Notes::more_shares(std::uint16_t ingress) const {
+std::size_t SamplePoller::Notes::more_shares(std::uint16_t ingress) const {
   // The next answer may span more slices.
   const auto known = ingresses_.find(ingress);
   return known == ingresses_.end() ? 0 : 2 * known->second.shares_of_victims;
 }
 
-bool Canvass::Notes::is_crowded() const {
+bool SamplePoller::Notes::is_crowded() const {
   return std::ranges::any_of(ingresses_, [](const auto& it) { return it.second.is_crowded; });
 }
 
-std::vector<SampleCall> Canvass::calls_for(std::span<const File> files) {
+std::vector<SampleCall> SamplePoller::calls_for(std::span<const File> files) {
   // All are asked: a replica may have been given an input since this one read the cluster file, and one whose updates
   // are not heard may have the flood. Those go last, since they are most likely dead.
   const Peers& peers = sources_.peers;
@@ -96,33 +96,33 @@ std::vector<SampleCall> Canvass::calls_for(std::span<const File> files) {
   return calls;
 }
 
-void Canvass::look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries) {
+void SamplePoller::look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries) {
   for (SampleReply& reply :
        fetcher_.fetch(calls_for(files), kPatience + kPatienceForKey * std::ssize(files), hurries)) {
-    for (auto& [ticket, testimony] : reply.testimonies) {
+    for (auto& [ticket, sampled] : reply.by_ticket) {
       if (const std::optional<File> file = find(ticket)) {
-        hand_over(reply, std::move(testimony), *file);
+        hand_over(reply, std::move(sampled), *file);
       }
     }
   }
 }
 
-void Canvass::hand_over(const SampleReply& reply, act::Testimony testimony, const File& file) {
+void SamplePoller::hand_over(const SampleReply& reply, act::SampledTraffic sampled, const File& file) {
   double asked = 0;
   for (const detect::IngressShare& ingress : file.alert->ingresses) {
     asked += ingress.share;
   }
   // The packets then stand for the other ingresses' too. The sums, which a proof would rest on, do not.
   if (file.notes->is_partial_ && !file.inquiry->terms().may_ban && asked > 0) {
-    for (ingest::Sample& sample : testimony.samples) {
+    for (ingest::Sample& sample : sampled.samples) {
       sample.packets = static_cast<std::uint64_t>(std::llround(static_cast<double>(sample.packets) / asked));
     }
   }
-  file.notes->take(reply, testimony, *file.inquiry);
-  file.inquiry->hear(testimony);
+  file.notes->take(reply, sampled, *file.inquiry);
+  file.inquiry->hear(sampled);
 }
 
-Canvass::Laggard Canvass::laggard(const Notes& notes, const detect::Alert& alert) const {
+SamplePoller::Laggard SamplePoller::laggard(const Notes& notes, const detect::Alert& alert) const {
   Laggard furthest{.heard_until = Clock::now()};
   const auto consider = [&](std::uint16_t id) {
     const auto known = notes.ingresses_.find(id);
@@ -138,7 +138,7 @@ Canvass::Laggard Canvass::laggard(const Notes& notes, const detect::Alert& alert
   return furthest;
 }
 
-bool Canvass::lacks_most(const Notes& notes, const detect::Alert& alert) const {
+bool SamplePoller::lacks_most(const Notes& notes, const detect::Alert& alert) const {
   double share = 0;
   for (const detect::IngressShare& ingress : alert.ingresses) {
     share +=

@@ -15,7 +15,7 @@
 namespace tallycast::service {
 
 /// Hands each piece of traffic to its inquiry once. For one thread.
-class Canvass {
+class SamplePoller {
  public:
   struct Sources {
     Peers peers;
@@ -25,7 +25,7 @@ class Canvass {
 
   /// How far the evidence on one attack has got.
   class Notes {
-    friend class Canvass;
+    friend class SamplePoller;
     struct Ingress {
       std::int64_t cursor = 0;
       Time heard_until;
@@ -42,7 +42,7 @@ class Canvass {
     /// Proved victims leave some ingress too little room to name the next ones.
     [[nodiscard]] bool is_crowded() const;
     /// Notes an answer, before the inquiry hears it.
-    void take(const SampleReply& reply, const act::Testimony& testimony, const act::Inquiry& inquiry);
+    void take(const SampleReply& reply, const act::SampledTraffic& sampled, const act::Inquiry& inquiry);
     /// How many sums to ask the ingress for on top of its quota, so that proved victims do not use that up.
     [[nodiscard]] std::size_t more_shares(std::uint16_t ingress) const;
   };
@@ -56,7 +56,7 @@ class Canvass {
   /// Finds the file of a late answer, if it is still open.
   using Finder = std::function<std::optional<File>(std::uint64_t ticket)>;
 
-  explicit Canvass(const Sources& sources) : sources_(sources), fetcher_(sources.peers) {}
+  explicit SamplePoller(const Sources& sources) : sources_(sources), fetcher_(sources.peers) {}
 
   /// For at most kMostKeysInCall files. It waits a few milliseconds for answers, and takes later ones at a later look.
   void look(std::span<const File> files, const Finder& find, const std::atomic<bool>& hurries);
@@ -72,7 +72,7 @@ class Canvass {
 
  private:
   std::vector<SampleCall> calls_for(std::span<const File> files);
-  static void hand_over(const SampleReply& reply, act::Testimony testimony, const File& file);
+  static void hand_over(const SampleReply& reply, act::SampledTraffic sampled, const File& file);
 
   Sources sources_;
   SampleFetcher fetcher_;

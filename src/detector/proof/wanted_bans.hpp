@@ -15,7 +15,7 @@
 namespace tallycast::act {
 
 /// The rules and prefixes in force. They must outlive its use.
-struct Statutes {
+struct BanRules {
   const Policy* policy = nullptr;
   const ActionConfig* config = nullptr;
   const ingest::PrefixTable* table = nullptr;
@@ -37,10 +37,10 @@ struct Statutes {
   [[nodiscard]] Handling handling_of(const ingest::Prefix& prefix) const;
 };
 
-class Docket {
+class WantedBans {
  public:
   /// Call it first, and whenever the rules or the prefixes change. It drops the bans that they no longer allow.
-  void configure(const Statutes& statutes);
+  void configure(const BanRules& rules);
 
   /// The filters that an operator has lifted from these prefixes do not come back with their next floods.
   void set_unbanned(std::set<ingest::Prefix> unbanned) { unbanned_ = std::move(unbanned); }
@@ -74,14 +74,14 @@ class Docket {
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
   void join_other_flood(const Conviction& conviction, Entry& entry, Time now);
-  void apply_statutes(Entry& entry) const;
+  void apply_rules(Entry& entry) const;
   void divert(const std::vector<ingest::Prefix>& prefixes, Entry& entry) const;
   [[nodiscard]] Time linger_end(const Entry& entry) const;
   [[nodiscard]] std::vector<Verdict> verdicts(Time now) const;
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.
   void make_room(Time now);
 
-  Statutes statutes_;
+  BanRules rules_;
   std::map<Name, Entry> entries_;
   std::set<ingest::Prefix> unbanned_;
   bool has_news_ = false;
