@@ -179,7 +179,7 @@ class Inquiry {
   std::vector<Span> sums_;
   /// A flood that is reported seldom is not over before its next report is due.
   Time next_sum_due_;
-  /// A sampled has had a gap since the last judge(), and sums that began before this time may hold its traffic.
+  /// An answer has had a gap since the last judge(), and sums that began before this time may hold its traffic.
   bool has_gap_ = false;
   Time gap_until_;
   /// The same for claimed bytes. Of such sums, only the packets count.

@@ -277,7 +277,7 @@ TEST(Coordinator, RulesThatForbidABanLiftItForGood) {
   }
 }
 
-/// Leaves a ban that lingers, and whose verdict no wanted_bans holds any more.
+/// Leaves a ban that lingers, and whose verdict no actor wants any more.
 void linger(World& world) {
   world.config.linger = 600s;
   world.reload();

@@ -286,7 +286,7 @@ TEST(Notifications, AfterAnUnbanAProofWhoseLingerIsOverBansOnlyIfItsTrafficCameL
     const Time ended = world.clock(1);
     world.run(kLinger + 1s);
     ASSERT_EQ(world.told[victim(1)], "bu");
-    // A wanted_bans gives such a verdict while it cannot yet tell that the flood has ended.
+    // WantedBans gives such a verdict while it cannot yet tell that the flood has ended.
     world.detector = [](std::uint16_t) {};
     world.at(1).want({{.prefix = victim(1),
                        .passed = world.actors[1].allowance,

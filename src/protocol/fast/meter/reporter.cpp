@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/base/fast_timers.hpp"
+#include "protocol/fast/signal/target.hpp"
 
 namespace tallycast::rates {
 namespace {
@@ -17,6 +18,8 @@ constexpr int kGapsOfSamples = 20;
 constexpr Duration kLongestGapOfSamples = 10s;
 /// Keeps long lists to about 6 Mbit/s.
 constexpr Duration kListTimeOfSubject = 50us;
+/// A target takes nearly three times the bytes of a key, and the replicas do more with each.
+constexpr Duration kListTimeOfTarget = 400us;
 constexpr Duration kRarestList = 750ms;
 
 }  // namespace
@@ -87,7 +90,8 @@ float Reporter::begin_round(Reception::Review review, Time now) {
 }
 
 void Reporter::end_round(Time now) {
-  const Duration for_size = std::min(kListTimeOfSubject * static_cast<std::int64_t>(listed()), kRarestList);
+  const Duration for_one = options_->variable == kTargetStream ? kListTimeOfTarget : kListTimeOfSubject;
+  const Duration for_size = std::min(for_one * static_cast<std::int64_t>(listed()), kRarestList);
   if (round_began_ - last_list_ < std::max(options_->list_every, for_size)) {
     return;
   }

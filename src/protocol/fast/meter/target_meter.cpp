@@ -115,13 +115,21 @@ class TargetMeter::Run {
     return others;
   }
 
-  /// Gives the peak its target, unless it was measured by a limit that has since changed.
+  /// Gives the peak its target, unless it says nothing, or was measured by a limit that has since changed.
   void name(RatePeak& peak) {
     const Key key = key_of(peak.subject).value_or(Key{});
     LentKeys::Loan* const loan = keys_.find(key);
     const TargetTable::Row* const row = loan != nullptr ? table_->find(loan->target.limit) : nullptr;
     if (row == nullptr || row->block != block_of(key) || table_->blocks()[row->block] != peak.limit) {
       return;
+    }
+    // Such a limit only proves bans. It has no alert to describe or to end, so nothing but its rate is news.
+    if (row->also != 0) {
+      peak.ingresses.clear();
+      peak.passed = {};
+      if (peak.proven == Rate{}) {
+        return;
+      }
     }
     peak.subject = loan->subject = loan->subject == Subject{} ? subject_of(loan->target) : loan->subject;
     peak.target = loan->target;
