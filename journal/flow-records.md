@@ -67,6 +67,16 @@ I found the first two by reading, and had wrongly thought that `linger_ms` cover
 
 Flows of random ages each change the adder's mark, which also ends the batch of prefix lookups. I did not try sorting a pull's records by age.
 
+## Three wrong answers of 0.8.0
+
+| wrong answer | set aside, on paper | chosen |
+| --- | --- | --- |
+| `sampling` applied until a router's options came, so after each start it could ban the harmless traffic of a router that samples more often. | Holding such records back would overflow their 8 MiB where the setting is right. Storing the contradiction does nothing for a first start. | They count, but prove nothing until their template has been repeated, which gives the options their turn, nor for an hour after a lower rate. A right setting loses bans for one repeat, and `status` says so. |
+| A router with two source addresses counted twice. | Joining addresses by their boot time, as under sFlow: IPFIX has none. Dropping equal records: two routers can make one, and those counts would be lost. | A replica counts equal datagrams once, whatever their source. It also shows a print of the four lowest hashes among each 2 s of an exporter's records, and `tallycast status` names two addresses that share one. |
+| The reverse half of a biflow was ignored. | Always turning its direction round: a probe that names one port or none would lose it again, as a repeat. | It is a record of its own. Its direction and ports are turned round only if the record states a direction and two different ports. |
+
+Some probes put the reverse into elements 23 and 24, where the standard has the same packets as they leave. Nothing tells the two apart, except that more packets cannot leave than came. That surplus is reported as unreadable.
+
 ## What is left
 
-Templates are not stored, so a restarted replica is blind to a router until it repeats them, and says so. `sampling` applies until a router's options come, which is wrong for a router that samples more often. `status` says that too.
+Templates are not stored, so a restarted replica is blind to a router until it repeats them, and says so. A `sampling` that is too high still bans if its router never states a rate, or does so less often than it repeats its templates. Until then its records equal those of a router for which the setting is right.
