@@ -21,3 +21,8 @@ The thread's rest now grows with its pull too, so that a reload or a change of o
 
 A thread that stands still would leave a healthy snapshot in view. So one that is over 1.5 s old is reported as `input_late`.
 `BusyInputs.HoldUpNoReportAndAreReportedAsLate` makes a report while the lock is held.
+
+## A long pull is no pause
+
+A replica that has stood still for a second asks the witnesses again whether it owns its exporters. A listener took any pull of over a second for such a pause, its own or another's. So on starved cores each pull put all exporters in doubt again.
+We found that by reading, after two soaks had ended with every replica waiting for its owners. The time is now noted at each datagram, for all listeners together.

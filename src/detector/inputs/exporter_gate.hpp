@@ -144,6 +144,8 @@ class ExporterGate {
 struct ExporterGates : std::map<ExporterName, ExporterGate> {
   /// A gate is new, or has begun to wait. Whoever finds the owners clears it.
   bool has_question = false;
+  /// When any listener was last seen to be read.
+  std::optional<Time> ran;
 
   [[nodiscard]] bool hold_counts() const;
 };

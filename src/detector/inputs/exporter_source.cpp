@@ -136,10 +136,8 @@ void ExporterSource::read(Time now, Tally& tally) {
 }
 
 void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally) {
-  // A pause may begin within a pull. Its backlog has old times of arrival, so only the clock shows its end.
-  if (const Time ran = arrival > now ? Clock::now() : now; ran - now > kPause) {
-    notice_pause(ran, tally.gates());
-  }
+  // A pause may begin within a pull, and a pull that is only long is none.
+  notice_pause(std::max(now, Clock::now()), tally.gates());
   const Address& sender = socket.address;
   if (!is_listed(sender)) {
     ++tally.counters().refused;
@@ -182,7 +180,7 @@ void ExporterSource::forget(const Address& sender) {
 
 // An operator may have taken exporters from a replica that stood still. `time` is one at which it runs again.
 void ExporterSource::notice_pause(Time time, ExporterGates& gates) {
-  if (time - std::exchange(ran_, std::max(ran_.value_or(time), time)).value_or(time) > kPause &&
+  if (time - std::exchange(gates.ran, std::max(gates.ran.value_or(time), time)).value_or(time) > kPause &&
       options_.is_contested) {
     for (auto& [name, gate] : gates) {
       gate.doubt(time);

@@ -73,7 +73,6 @@ class ExporterSource : public Source {
   ExporterOptions options_;
   std::vector<Prefix> allowed_;
   Lately crowded_;
-  std::optional<Time> ran_;
   /// Those of `allowed_` that are single addresses, and have sent nothing yet, or for a day.
   std::set<Address> unheard_;
   Pulse since_start_;

@@ -6,6 +6,9 @@
 #include <random>
 #include <thread>
 
+#include <thread>
+
+#include "detector/inputs/exporter_source.hpp"
 #include "fixtures.hpp"
 #include "process/child.hpp"
 #include "process/ports.hpp"
@@ -126,6 +129,50 @@ class SflowSocket : public Sflow {
   Descriptor sender{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
   Buffer sample = datagram({flow_sample(10, {header_record(100)})});
 };
+
+/// Takes `pause` over each datagram.
+class SlowListener final : public ExporterSource {
+ public:
+  explicit SlowListener(const ExporterOptions& options) : ExporterSource({.name = "sFlow"}, options) {}
+
+  Duration pause{};
+  /// When it finished each.
+  std::vector<Time> times;
+
+ private:
+  bool take(Bytes /*bytes*/, const ExporterSocket& /*sender*/, Time /*arrival*/, Time /*now*/,
+            Tally& /*tally*/) override {
+    std::this_thread::sleep_for(pause);
+    times.push_back(Clock::now());
+    return true;
+  }
+  void sweep(Time /*now*/, Tally& /*tally*/) override {}
+  std::vector<Address> keep_listed() override { return {}; }
+  void add_troubles(Time /*now*/, std::vector<Trouble>& /*troubles*/) const override {}
+};
+
+TEST_F(SflowSocket, OnlyAPauseAndNoLongPullPutsItsOwnershipInDoubt) {
+  options.is_contested = true;
+  SlowListener source(options);
+  source.times.push_back(Clock::now());
+  source.pull(source.times.back(), meter.tally());
+  const ExporterGate& gate =
+      meter.tally().gates().try_emplace({}, ExporterGate::State::kOpen, Clock::now()).first->second;
+  const auto take = [&](std::size_t count, Duration pause) {
+    source.pause = pause;
+    const std::size_t all = source.times.size() + count;
+    for (; count > 0; --count) {
+      send(sample);
+    }
+    ASSERT_TRUE(meter.pull_until(source, [&] { return source.times.size() == all; }));
+  };
+  take(25, 50ms);
+  const auto is_stall = [](Time first, Time second) { return second - first > 450ms; };
+  const bool host_has_stalled = std::ranges::adjacent_find(source.times, is_stall) != source.times.end();
+  EXPECT_TRUE(gate.state() == ExporterGate::State::kOpen || host_has_stalled);
+  take(2, 1050ms);
+  EXPECT_EQ(gate.state(), ExporterGate::State::kWaiting);
+}
 
 TEST_F(SflowSocket, SkipsTheBacklogThenCounts) {
   const auto source = open_sflow(options);
