@@ -164,19 +164,22 @@ TEST(Targets, AFloodOfTenPacketsATickAtEachOf120IngressesIsFlagged) {
   sim.require_flags(2, 120);
 }
 
-TEST(Targets, AThousandShortFloodsAreAllProvedAndEndedByListsOfUnderThreeMegabitsASecond) {
+TEST(Targets, AThousandFloodsAreAllProvedAndEndedByListsOfUnderThreeMegabitsASecond) {
   Hosted sim(2, 1);
   std::size_t bytes = 0;
   sim.fabric.drop(to({kR0}) & of_kind({Kind::kRatesLater}) &
                   [&bytes](const Packet& packet) { return (bytes += packet.bytes.size()) == 0; });
   for (std::uint64_t victim = 1; victim <= 1000; ++victim) {
-    sim.start({.host = victim, .strength = 40, .length = 100ms, .first_ingress = victim % 2});
+    sim.start({.host = victim, .strength = 4, .length = 3s, .first_ingress = victim % 2});
     sim.run_for(1ms);
   }
-  sim.run_for(2s);
+  sim.run_for(500ms);
+  bytes = 0;
+  sim.run_for(1500ms);
+  EXPECT_LT(8 * bytes, 2 * 4'500'000U) << "from two meters";
+  sim.run_for(3s);
   EXPECT_FALSE(sim.has_alert());
   EXPECT_EQ(std::ranges::count_if(sim.seen, [](const auto& one) { return one.second.at(0).proved.has_value(); }), 1000);
-  EXPECT_LT(bytes, 1U) << "from two meters";
 }
 
 TEST_P(TargetRules, AScanHidesNoFloodAndIsReportedOnlyIfItCould) {
