@@ -161,9 +161,11 @@ TEST_F(SflowSocket, OnlyAPauseAndNoLongPullPutsItsOwnershipInDoubt) {
   const auto take = [&](std::size_t count, Duration pause) {
     source.pause = pause;
     const std::size_t all = source.times.size() + count;
+    const Time began = Clock::now();
     for (; count > 0; --count) {
       send(sample);
     }
+    source.pull(began, meter.tally());
     ASSERT_TRUE(meter.pull_until(source, [&] { return source.times.size() == all; }));
   };
   take(25, 50ms);
