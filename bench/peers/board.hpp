@@ -22,7 +22,7 @@ struct Board {
   /// Of the replica, or of the summer.
   std::uint16_t index;
   std::uint16_t part;
-  std::array<std::uint16_t, kMostServers> ports;
+  std::array<std::uint16_t, std::size_t{2} * kMostServers> ports;
   /// The server that leads a replica's stream.
   unsigned leader;
   Duration length;

@@ -95,7 +95,6 @@ bool Link::append(std::string_view stream, Bytes payload) {
   if (!has_room()) {
     return false;
   }
-  // Replies to PUBLISH then come too, in the same write, and are passed over.
   outgoing_ += std::exchange(gets_replies_, true) ? "" : "CLIENT REPLY ON\r\n";
   const std::array<std::string_view, 8> words{"XADD", stream, "MAXLEN", "~", "1000", "*", "tick", text_of(payload)};
   fmt::format_to(std::back_inserter(outgoing_), "*{}\r\n", words.size());

@@ -74,7 +74,8 @@ class Store {
       ways_.emplace_back(setup_.broker, board.ports_from(board.leader, true), inbox_);
     }
     for (unsigned way = 0; !setup_.clustered() && way < setup_.ways; ++way) {
-      ways_.emplace_back(setup_.broker, board.ports_from(board.index + way, setup_.ways == 1), "");
+      ways_.emplace_back(setup_.broker,
+                         std::vector{board.ports.at(setup_.servers + ((board.index + way) % setup_.servers))}, "");
     }
   }
 
@@ -130,7 +131,7 @@ class Store {
       if (std::exchange(way.losses, way.link.losses()) != way.link.losses()) {
         way.waiting.clear();
       }
-      if (way.link.queue(subject, message, inbox_) && (setup_.clustered() || way.link.append("ticks", message))) {
+      if (setup_.clustered() ? way.link.queue(subject, message, inbox_) : way.link.append("ticks", message)) {
         way.waiting.push_back(stored_.size());
       }
     }
@@ -167,7 +168,7 @@ class Publisher {
     if (setup_.saves()) {
       store_.emplace(board).list_links(all_);
     }
-    for (unsigned way = 0; !store_ && way < setup_.ways; ++way) {
+    for (unsigned way = 0; !setup_.clustered() && way < setup_.ways; ++way) {
       all_.push_back(&links_.emplace_back(setup_.broker, board.ports_from(board.index + way, setup_.ways == 1)));
     }
     for (unsigned part = 0; part < setup_.parts; ++part) {
@@ -260,7 +261,7 @@ class Publisher {
   std::vector<std::string> subjects_;
   std::deque<Link> links_;
   std::optional<Store> store_;
-  /// `links_`, or else the store's.
+  /// `links_` and the store's.
   std::vector<Link*> all_;
 };
 

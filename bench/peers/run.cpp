@@ -131,7 +131,7 @@ class Run {
     board.is_summer = is_summer;
     board.index = static_cast<std::uint16_t>(index);
     board.part = static_cast<std::uint16_t>(part);
-    for (std::size_t server = 0; server < setup_.servers; ++server) {
+    for (std::size_t server = 0; server < setup_.all_servers(); ++server) {
       board.ports.at(server) = servers_.port(server);
     }
     board.leader = servers_.leader_for(board.index);

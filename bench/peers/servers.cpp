@@ -32,7 +32,7 @@ Duration cpu_time(const process::Child& child) {
 }
 
 Servers::Servers(const Setup& setup, std::string program, std::filesystem::path folder)
-    : setup_(setup), program_(std::move(program)), folder_(std::move(folder)), servers_(setup.servers) {
+    : setup_(setup), program_(std::move(program)), folder_(std::move(folder)), servers_(setup.all_servers()) {
   for (Server& server : servers_) {
     server.port = ports_.take();
     server.route_port = ports_.take();
@@ -96,6 +96,7 @@ port {}
 dir {:?}
 save ""
 appendonly {}
+appenddirname log-{}
 appendfsync always
 auto-aof-rewrite-percentage 0
 tcp-backlog 4096
@@ -104,7 +105,7 @@ latency-tracking no
 slowlog-log-slower-than -1
 client-output-buffer-limit pubsub 256mb 0 0
 )",
-                     port(index), folder_.string(), setup_.fsync ? "yes" : "no", setup_.threads);
+                     port(index), folder_.string(), setup_.fsync ? "yes" : "no", index, setup_.threads);
 }
 
 // A server's name is its index, by which a stream names its leader.

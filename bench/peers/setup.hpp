@@ -35,14 +35,16 @@ struct Setup {
   unsigned streams = 0;
   /// This many ticks are stored as one message. The summers get each tick at once all the same.
   unsigned store_every = 1;
-  /// The servers sync what they store before they answer. Valkey then also appends each tick to a stream, at every
-  /// server that gets it.
+  /// The servers sync what they store before they answer. A Valkey server stands still meanwhile, which would delay
+  /// flags. So each then has a twin, where the replicas append the same ticks to a stream.
   bool fsync = false;
   /// The servers run in real time, as the fast lane of Tallycast's switches does. Otherwise they have a nice value.
   bool real_time = true;
 
   [[nodiscard]] bool clustered() const { return streams > 0; }
   [[nodiscard]] bool saves() const { return clustered() || fsync; }
+  /// The twins come last.
+  [[nodiscard]] unsigned all_servers() const { return fsync && !clustered() ? 2 * servers : servers; }
   /// The first of a part's keys, out of `keys`.
   [[nodiscard]] Key first_key(unsigned part, std::uint32_t keys) const {
     return Key{static_cast<std::uint32_t>(std::uint64_t{keys} * part / parts)};

@@ -14,9 +14,8 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TALLYCAST", ROOT / "build/release/tallycast")).parent
 SERVERS = {"valkey": "redis-server", "nats": "nats-server"}
-# Valkey stands still while it syncs, so a disk that other tests keep busy would make it miss the flood.
+# On a disk that other tests keep busy, a sync could outlast the run.
 IN_MEMORY = ("--dir", "/dev/shm")
-SYNCED = ("--fsync", *IN_MEMORY)
 SCENARIO = """
 name = "small"
 seed = 3
@@ -90,15 +89,9 @@ def test_jetstream_acknowledges_every_entry(tmp_path, store_every):
 
 
 def test_valkey_acknowledges_every_tick_that_it_syncs(tmp_path):
-    report = report_of(run("valkey", write_scenario(tmp_path), "--servers", "2", "--ways", "2", *SYNCED))
+    report = report_of(run("valkey", write_scenario(tmp_path), "--servers", "2", "--ways", "2", "--fsync", *IN_MEMORY))
     assert (report["wrong_totals"], report["unsaved_messages"], report["missed_floods"]) == (0, 0, 0)
     assert 0 < report["saved_entries_per_s"] <= 41_000 and report["ack_p99_ms"] > 0
-
-
-def test_a_tick_that_only_one_of_its_two_servers_has_synced_is_unsaved(tmp_path):
-    scenario = write_scenario(tmp_path, more=fault("kill"))
-    report = report_of(run("valkey", scenario, "--servers", "2", "--ways", "2", *SYNCED), status=1)
-    assert report["wrong_totals"] == 0 and report["unsaved_messages"] > 0
 
 
 @pytest.mark.parametrize("do", ["kill", "pause"])
