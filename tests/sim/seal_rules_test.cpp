@@ -59,6 +59,22 @@ class SealRules : public testing::TestWithParam<std::uint64_t> {
 
 INSTANTIATE_TEST_SUITE_P(, SealRules, testing::Range<std::uint64_t>(1, 5));
 
+TEST(SealedWitnesses, KeepShorterLogs) {
+  Plan plan = small_plan(1);
+  plan.cluster.variables[0].keys = 2000;
+  plan.cluster.tuning.witness_log_bytes = std::size_t{1} << 20U;
+  Script sim(busy(std::move(plan), 1000));
+  const auto checkpoints_in = [&sim](Duration span) {
+    const std::uint64_t before = sim.metrics(kW0).checkpoints;
+    sim.run_for(span);
+    return sim.metrics(kW0).checkpoints - before;
+  };
+  const std::uint64_t usual = checkpoints_in(10s);
+  sim.hosts.kill(kW2);
+  ASSERT_TRUE(sim.run_until([&sim] { return is_outlived(sim, kW2); }, 3s));
+  EXPECT_GE(checkpoints_in(10s), usual + 2);
+}
+
 TEST_P(SealRules, EitherSurvivorRestartsWithAnyDisk) {
   sim.hosts.back_up(kW0);
   sim.hosts.back_up(kW1);

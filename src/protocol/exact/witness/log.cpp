@@ -19,6 +19,8 @@ constexpr std::size_t kMostBacklog = std::size_t{256} << 20U;
 /// A checkpoint holds every body that is not trimmed, so a witness that is behind puts it off until its log is this
 /// many times the usual size.
 constexpr std::size_t kLongestLog = 8;
+/// Behind a seal nothing is saved while this witness replays its log, so that is this many times shorter.
+constexpr std::size_t kShorterWhenSealed = 4;
 
 void append_seal(Buffer& file, const std::optional<Fence>& fence) {
   if (fence) {
@@ -253,9 +255,9 @@ void Log::end_checkpoint() {
 
 void Log::advance_checkpoint(Time now) {
   SnapshotServer& images = follower_->snapshots;
+  const std::size_t usual = context_->cluster.tuning.witness_log_bytes / (seal_->held() ? kShorterWhenSealed : 1);
   // The witnesses' limits differ, so that they seldom do this at the same moment.
-  const std::size_t limit =
-      std::max(context_->cluster.tuning.witness_log_bytes, 2 * image_bytes_) * (7 + (2 * index_of(context_->self))) / 9;
+  const std::size_t limit = std::max(usual, 2 * image_bytes_) * (7 + (2 * index_of(context_->self))) / 9;
   if (stage_ == Stage::kIdle && !sync_ &&
       (awaits_checkpoint_ || disk_->segment_bytes() > limit * (now - trimmed_at_ > kTrimInterval ? kLongestLog : 1))) {
     begin_segment();
