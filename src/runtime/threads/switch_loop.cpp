@@ -10,6 +10,8 @@ namespace {
 /// From each socket in a turn, so that no flood of updates holds up a signal or a rise for longer.
 constexpr Duration kMostReceiving = std::chrono::milliseconds(1);
 constexpr std::size_t kPortsPerSender = 50;
+/// A port that meters costs a send in every batch, and signals that fill a sender leave nothing for the updates.
+constexpr std::size_t kMetersPerSender = 14;
 /// For fewer ports than this, the loop sends a rise sooner than it could wake a thread for it.
 constexpr std::size_t kFewPorts = 32;
 
@@ -19,7 +21,8 @@ unsigned port_senders(const Cluster& cluster, NodeId self) {
   }
   const std::size_t ports = role_of(self) == Role::kLeaf ? cluster.replicas.size() / cluster.leaves.size()
                                                          : cluster.replicas.size() + cluster.leaves.size();
-  const auto wanted = static_cast<unsigned>(ports < kFewPorts ? 0 : (ports + kPortsPerSender - 1) / kPortsPerSender);
+  const std::size_t share = cluster.aggregators.empty() ? kMetersPerSender : kPortsPerSender;
+  const auto wanted = static_cast<unsigned>(ports < kFewPorts ? 0 : (ports + share - 1) / share);
   return std::min(wanted, std::thread::hardware_concurrency() / 4);
 }
 
