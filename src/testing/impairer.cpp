@@ -24,6 +24,7 @@ void Impairer::impair(const Impairment& impairment) {
   }
   const std::scoped_lock held(receiving_);
   impairment_ = impairment;
+  least_delay_ = impairment.beside.empty() ? impairment.delay : Duration{};
   random_.seed((impairment.seed * kNodeIds) + raw(self_));
   links_.assign(impairment.loss > 0 ? kNodeIds : 0, {});
   // Runs of loss have the mean length asked for, but are never shorter than chance alone would make them.

@@ -29,6 +29,7 @@ class Impairer final : public Interposer {
   void throttle(double datagrams_per_s);
 
   [[nodiscard]] bool impairs_receiving() const override { return deaf_ || damages_ || throttled_; }
+  [[nodiscard]] Duration least_delay() const override { return throttled_ ? Duration{} : least_delay_.load(); }
   void take(const Delivery& delivery, Time now, std::size_t reader) override;
   Time release(Time now, absl::FunctionRef<void(const Delivery&)> deliver, std::size_t reader) override;
   [[nodiscard]] bool impairs_sending() const override { return mute_ || throttled_; }
@@ -73,6 +74,7 @@ class Impairer final : public Interposer {
   std::atomic<bool> mute_ = false;
   std::atomic<bool> damages_ = false;
   std::atomic<bool> throttled_ = false;
+  std::atomic<Duration> least_delay_{Duration{}};
   std::atomic<std::uint64_t> lost_datagrams_ = 0;
   std::atomic<std::uint64_t> lost_bytes_ = 0;
   /// Of the updates that it should have received.

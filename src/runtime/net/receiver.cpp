@@ -19,6 +19,9 @@ Receiver::Receiver(const Socket& socket, Touch touch)
   for (std::atomic<Time>& until : delayed_until_) {
     until = kNever;
   }
+  for (std::atomic<Time>& until : nothing_due_until_) {
+    until = kLongAgo;
+  }
 }
 
 void Receiver::wake() const { eventfd_write(wake_.fd(), 1); }
@@ -26,8 +29,12 @@ void Receiver::wake() const { eventfd_write(wake_.fd(), 1); }
 Receiver::Wakening Receiver::wait(Time deadline, Queues watched, int wake) const {
   std::array<pollfd, kQueues + 1> polled{};
   for (std::size_t queue = 0; queue < kQueues; ++queue) {
-    polled.at(queue) = {watched[queue] ? socket_->fd(static_cast<Queue>(queue)) : -1, POLLIN, 0};
     deadline = std::min(deadline, watched[queue] ? delayed_until_.at(queue).load() : kNever);
+  }
+  for (std::size_t queue = 0; queue < kQueues; ++queue) {
+    const bool may_wake = watched[queue] && deadline >= nothing_due_until_.at(queue).load();
+    polled.at(queue) = {may_wake ? socket_->fd(static_cast<Queue>(queue)) : -1, POLLIN, 0};
+    watched[queue] = may_wake;
   }
   polled.back() = {wake, POLLIN, 0};
   const Time now = Clock::now();

@@ -29,14 +29,18 @@ class Receiver {
   /// Calls `take(delivery, now)` for a batch of trains, and returns whether more may be waiting. Never blocks.
   /// With `room`, it is as in Inbox::receive, but delayed trains lie elsewhere.
   bool receive(Queue queue, const auto& take, std::span<std::uint8_t> room = {}) {
+    Interposer* between = socket_->interposer();
+    const Time looked = between != nullptr ? Clock::now() : kLongAgo;
     const std::span<const Delivery> deliveries = inbox_.receive(queue, room);
+    if (between != nullptr && !inbox_.was_full()) [[unlikely]] {
+      nothing_due_until_.at(raw(queue)) = looked + between->least_delay();
+    }
     std::atomic<Time>& delayed = delayed_until_.at(raw(queue));
     bool has_delayed = delayed.load(std::memory_order_relaxed) != kNever;
     if (deliveries.empty() && !has_delayed) {
       return false;
     }
     const Time now = Clock::now();
-    Interposer* between = socket_->interposer();
     for (const Delivery& delivery : deliveries) {
       if (between != nullptr && between->impairs_receiving() && delivery.from && !delivery.bytes.empty()) [[unlikely]] {
         between->take(delivery, now, raw(queue));
@@ -66,6 +70,8 @@ class Receiver {
   Descriptor wake_;
   /// By queue: when the Interposer next has something.
   std::array<std::atomic<Time>, kQueues> delayed_until_;
+  /// By queue: what is still in the socket is not due before then, so a shorter wait need not watch that.
+  std::array<std::atomic<Time>, kQueues> nothing_due_until_;
   Inbox inbox_;
 };
 

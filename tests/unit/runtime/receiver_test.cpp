@@ -56,6 +56,15 @@ TEST_F(Delayed, ARiseWakesItsThreadWhenItIsDueAndNeverComesEarly) {
   EXPECT_GE(came, sent + kDelay);
 }
 
+TEST_F(Delayed, ARiseEndsNoWaitThatIsShorterThanItsDelay) {
+  const Time deadline = Clock::now() + (kDelay / 2);
+  EXPECT_FALSE(receive(Queue::kFast));
+  send(Kind::kRates);
+  const Receiver::Wakening wakening = receiver.wait_until(deadline, rises);
+  EXPECT_GE(wakening.at, deadline);
+  EXPECT_FALSE(wakening.empty.test(raw(Queue::kFast)));
+}
+
 TEST_F(Delayed, AListWakesNobodyAndIsDatedByTheEndOfItsDelay) {
   const Time sent = send(Kind::kRatesLater);
   receiver.wait_for(Queue::kCanWait, kNever);
