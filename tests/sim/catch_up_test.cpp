@@ -130,6 +130,27 @@ TEST(CatchingUp, AWitnessWhoseEchoesAreLostResendsFewPages) {
   sim.finish();
 }
 
+// The new path is longer too, so the first requests time out, and their answers meet later ones.
+TEST(CatchingUp, AReplicaCatchesUpWithinASecondOnAPathThatReorders) {
+  Plan plan = small_plan(3);
+  plan.cluster.variables[0].keys = 250'000;
+  plan.cluster.tuning.replica_retain_bytes = std::size_t{8} << 20U;
+  plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{32} << 20U;
+  plan.inspections_per_read = 1000;
+  Script sim(busy(std::move(plan), 12'000));
+  const Fabric::RuleId cut = sim.fabric.drop(to({kR2}));
+  sim.run_for(1500ms);
+  sim.fabric.queueing = [&sim](const Packet& packet) {
+    return std::optional(packet.from == kR2 || packet.to == kR2 ? sim.world.dice.between(15ms, 17ms) : 0ms);
+  };
+  sim.fabric.lift(cut);
+  sim.world.publishing = false;
+  ASSERT_TRUE(sim.run_until([&] { return sim.saved(kR0) && sim.saved(kR1); }, 5s));
+  const Time drained = sim.world.now();
+  sim.run_for(kRecoveryBound);
+  EXPECT_TRUE(sim.hosts.process(kR2).audit()->has_all_saved(drained));
+}
+
 // It is slow, so tests/open runs it: journal/bugs/151-witness-snapshot-under-load.md.
 TEST(KnownIssues, DISABLED_AFarWitnessCatchesUpThoughRingsHoldASecond) {
   const Setback setback{

@@ -38,28 +38,6 @@ TEST(KnownIssues, RollupsShrinkWhenASprayHasEnded) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(after, 1.25 * healthy), "after");
 }
 
-// journal/bugs/2235-full-room-drops-the-next-update.md.
-TEST(KnownIssues, AReplicaCatchesUpWithinASecondOnAPathThatReorders) {
-  Plan plan = small_plan(3);
-  plan.cluster.variables[0].keys = 250'000;
-  plan.cluster.tuning.replica_retain_bytes = std::size_t{8} << 20U;
-  plan.cluster.tuning.witness_retain_bytes = plan.cluster.tuning.witness_log_bytes = std::size_t{32} << 20U;
-  plan.inspections_per_read = 1000;
-  Script sim(busy(std::move(plan), 12'000));
-  const Fabric::RuleId cut = sim.fabric.drop(to({kR2}));
-  sim.run_for(1500ms);
-  sim.fabric.queueing = [&sim](const Packet& packet) {
-    return std::optional(packet.from == kR2 || packet.to == kR2 ? sim.world.dice.between(15ms, 17ms) : 0ms);
-  };
-  sim.fabric.lift(cut);
-  sim.world.publishing = false;
-  ASSERT_TRUE(sim.run_until([&] { return sim.saved(kR0) && sim.saved(kR1); }, 5s));
-  const Time drained = sim.world.now();
-  sim.run_for(kRecoveryBound);
-  const bool has_all = sim.hosts.process(kR2).audit()->has_all_saved(drained);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_all), "has_all");
-}
-
 // The link carries twice the rollups, but their pages leave faster than that, and replies wait behind them.
 TEST(KnownIssues, ALargeRollupKeepsNoReplicaOnANarrowLinkStale) {
   Plan plan = small_plan(2);

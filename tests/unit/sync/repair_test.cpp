@@ -89,5 +89,32 @@ TEST_F(MissingUpdate, NorDoesOneWhoseUpdatesAreGone) {
   EXPECT_EQ(window.room(), room);
 }
 
+TEST_F(MissingUpdate, TheAnswerToAnEarlierRequestMakesNoLaterOneLookQueued) {
+  RepairWindow window(holder.peer.context, link);
+  const std::uint64_t size = window.size();
+  window.add({.tag = 1, .to = rig::witness(0), .sent = now, .updates = 1});
+  EXPECT_TRUE(window.on_update(rig::witness(0), now + 10us));
+  for (std::uint64_t tag = 2; tag < 6; ++tag) {
+    window.add({.tag = tag, .to = rig::witness(0), .sent = now, .updates = 1});
+    window.on_update(rig::witness(0), now += 30ms);
+    window.on_answered({.tag = tag, .sent = 1}, now);
+  }
+  EXPECT_EQ(window.size(), size);
+}
+
+TEST_F(MissingUpdate, UpdatesThatComeJustAfterTheEndOfTheirAnswerAreNoLoss) {
+  for (const bool they_come : {true, false}) {
+    RepairWindow window(holder.peer.context, link);
+    const std::uint64_t size = window.size();
+    window.add({.tag = 1, .to = rig::witness(0), .sent = now, .updates = 4});
+    window.on_answered({.tag = 1, .sent = 4}, now + 30ms);
+    for (int update = 0; they_come && update < 4; ++update) {
+      window.on_update(rig::witness(0), now + 32ms);
+    }
+    window.expire(now + 40ms);
+    EXPECT_EQ(window.size(), they_come ? size : size / 2);
+  }
+}
+
 }  // namespace
 }  // namespace tallycast

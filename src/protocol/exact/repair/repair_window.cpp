@@ -15,13 +15,15 @@ constexpr std::uint64_t kMostWindow = 1024;
 /// queue, and not at all for loss: at 15%, a smaller window repairs more slowly than the holes come.
 constexpr std::uint64_t kLeastAtService = 256;
 constexpr std::size_t kSamples = 8;
-constexpr std::size_t kMostExpired = 256;
+constexpr std::size_t kMostUntimed = 256;
 constexpr Duration kLeastMargin = 1ms;
+
+bool lacks_much(const RepairWindow::Request& request) { return 4 * request.arrived < 3 * request.updates; }
 
 }  // namespace
 
 RepairWindow::RepairWindow(const Context& context, const SwitchLink& link)
-    : context_(&context), link_(&link), size_(kUsualWindow) {}
+    : context_(&context), link_(&link), size_(kUsualWindow), carried_(kUsualWindow) {}
 
 /// One slow peer says little about the next, so the slowest quarter of the answers is left out. Answers are too rare to
 /// show that a slow spell has ended, but the switch's are not.
@@ -43,7 +45,7 @@ void RepairWindow::add(const Request& request) {
   if (!recent_.empty() && request.sent - sampled_at_ > timers::kRepairPathRemembered) {
     recent_.clear();
     sorted_.clear();
-    size_ = kUsualWindow;
+    size_ = carried_ = kUsualWindow;
   }
   open_.push_back(request);
   awaited_ += request.updates;
@@ -51,6 +53,17 @@ void RepairWindow::add(const Request& request) {
 
 std::optional<RepairWindow::Request> RepairWindow::on_update(NodeId from, Time now) {
   const auto request = std::ranges::find(open_, from, &Request::to);
+  const auto lacks_it = [&](const Short& one) {
+    return one.request.to == from && (request == open_.end() || request->sent >= one.ended);
+  };
+  if (const auto ended = std::ranges::find_if(short_, lacks_it); ended != short_.end()) {
+    ++ended->request.arrived;
+    if (!lacks_much(ended->request)) {
+      grow(ended->request.updates);
+      short_.erase(ended);
+    }
+    return std::nullopt;
+  }
   if (request == open_.end()) {
     return std::nullopt;
   }
@@ -58,39 +71,55 @@ std::optional<RepairWindow::Request> RepairWindow::on_update(NodeId from, Time n
   if (++request->arrived < request->updates) {
     return std::nullopt;
   }
+  await_end(*request);
   return close(request, request->updates, now);
 }
 
 std::optional<RepairWindow::Request> RepairWindow::on_gone(NodeId from, Time now) {
   const auto request = std::ranges::find(open_, from, &Request::to);
-  return request == open_.end() ? std::nullopt : std::optional(close(request, request->arrived, now));
+  if (request == open_.end()) {
+    return std::nullopt;
+  }
+  await_end(*request);
+  return close(request, request->arrived, now);
 }
 
 std::optional<RepairWindow::Request> RepairWindow::on_answered(const Answered& answer, Time now) {
-  if (const auto late = std::ranges::find(expired_, answer.tag, &Request::tag); late != expired_.end()) {
+  if (const auto late = std::ranges::find(untimed_, answer.tag, &Request::tag); late != untimed_.end()) {
     sample(now - late->sent, now);
-    expired_.erase(late);
+    untimed_.erase(late);
     return std::nullopt;
   }
   const auto found = std::ranges::find(open_, answer.tag, &Request::tag);
   if (found == open_.end()) {
     return std::nullopt;
   }
+  sample(now - found->sent, now);
   return close(found, answer.sent, now);
+}
+
+void RepairWindow::await_end(const Request& request) {
+  if (untimed_.size() == kMostUntimed) {
+    untimed_.pop_front();
+  }
+  untimed_.push_back(request);
 }
 
 RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now) {
   const Request request = *found;
   open_.erase(found);
   strikes_ = 0;
-  sample(now - request.sent, now);
   // Answers that wait in this node's own socket say nothing about the path.
-  const bool queued =
-      !context_->backlogged && sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
-  if (queued || 4 * request.arrived < 3 * sent) {
-    shrink(request, queued, now);
-  } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
-    size_ = std::min(size_ + ((request.arrived + 3) / 4), kMostWindow);
+  const bool queued = !context_->backlogged && !sorted_.empty() &&
+                      sorted_[(sorted_.size() - 1) / 2] > (2 * quickest_.least()) + timers::kMostQueueing;
+  Request served = request;
+  served.updates = sent;
+  if (queued) {
+    shrink(request, true, now);
+  } else if (lacks_much(served)) {
+    short_.push_back({served, now, now + std::min((now - request.sent) / 2, timers::kMostQueueing)});
+  } else {
+    grow(request.arrived);
   }
   awaited_ -= request.updates;
   return request;
@@ -107,9 +136,20 @@ void RepairWindow::sample(Duration round_trip, Time now) {
   sampled_at_ = now;
 }
 
+void RepairWindow::grow(std::uint64_t arrived) {
+  if (size_ < carried_) {
+    size_ = std::min(size_ + arrived, carried_);
+  } else if (size_ < kUsualWindow || 2 * awaited_ > size_) {
+    size_ = std::min(size_ + ((arrived + 3) / 4), kMostWindow);
+  }
+}
+
 /// Once for all requests that were on their way together.
 void RepairWindow::shrink(const Request& request, bool queued, Time now) {
   if (request.sent >= shrunk_at_) {
+    if (size_ > kLeastWindow && (queued || request.arrived > 0)) {
+      carried_ = std::min(carried_, size_ / 2);
+    }
     const std::uint64_t at_service = queued ? kLeastAtService : size_;
     size_ = std::max(size_ / 2, role_of(context_->self) == Role::kReplica ? kLeastWindow : at_service);
     shrunk_at_ = now;
@@ -117,6 +157,12 @@ void RepairWindow::shrink(const Request& request, bool queued, Time now) {
 }
 
 std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue) {
+  std::erase_if(short_, [&](const Short& one) {
+    if (now >= one.until && lacks_much(one.request)) {
+      shrink(one.request, false, now);
+    }
+    return now >= one.until;
+  });
   std::vector<Request> ended;
   if (open_.empty()) {
     return ended;
@@ -128,10 +174,7 @@ std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue
     strikes_ += request.sent >= shrunk_at_ ? 1 : 0;
     shrink(request, false, now);
     awaited_ -= request.updates;
-    if (expired_.size() == kMostExpired) {
-      expired_.pop_front();
-    }
-    expired_.push_back(request);
+    await_end(request);
   }
   return ended;
 }

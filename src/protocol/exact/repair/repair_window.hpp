@@ -45,18 +45,33 @@ class RepairWindow {
   [[nodiscard]] Time due(Duration queue = {}) const;
 
  private:
+  /// An answer that lacked much when its end came. On a path that reorders, the rest may follow until then.
+  struct Short {
+    Request request;
+    Time ended;
+    Time until;
+  };
+
   Request close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now);
+  void await_end(const Request& request);
   void sample(Duration round_trip, Time now);
+  void grow(std::uint64_t arrived);
   void shrink(const Request& request, bool queued, Time now);
 
   const Context* context_;
   const SwitchLink* link_;
   std::uint64_t size_;
+  /// Below this the size doubles in each round trip. Silence does not lower it, since a dead peer or a longer route
+  /// says nothing of what the link carries.
+  std::uint64_t carried_;
   std::uint64_t awaited_ = 0;
   Time shrunk_at_ = kLongAgo;
-  /// Oldest first. An answer to an expired request still says how long answers take.
+  /// Oldest first.
   std::deque<Request> open_;
-  std::deque<Request> expired_;
+  /// They have ended before their answers did. Only an answer's end names its request, so nothing else is timed: an
+  /// update may answer an earlier one, and one sample that is too short makes all others look like a queue.
+  std::deque<Request> untimed_;
+  std::vector<Short> short_;
   /// Timeouts since the last answer that came in time.
   unsigned strikes_ = 0;
   /// The latest round trips, oldest first, and the same sorted.
