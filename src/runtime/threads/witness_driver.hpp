@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <thread>
 
 #include "protocol/exact/witness/witness_machine.hpp"
 #include "runtime/disk/file_disk.hpp"
@@ -29,6 +30,8 @@ class WitnessDriver final : public Driver {
   FileDisk disk_;
   std::unique_ptr<SumsThread> sums_;
   WitnessMachine machine_;
+  /// Gets the memory for the machine's ring, which can take seconds.
+  std::jthread grower_;
   /// Of the witness that is silent.
   std::optional<PortProbe> probe_;
   std::optional<std::size_t> probed_;

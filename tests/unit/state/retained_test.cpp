@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
@@ -44,6 +46,35 @@ TEST(Retained, NeverLosesAnUnreleasedBodyAndFreesTheRest) {
       retained.release(stream, UINT64_MAX);
     }
     EXPECT_EQ(metrics.pinned_bytes, 0U);
+  }
+}
+
+TEST(Retained, ALargeRingWrapsEarlyUntilAnotherThreadHasGrownIt) {
+  constexpr std::size_t kBytes = std::size_t{96} << 20U;
+  constexpr std::size_t kFrameBytes = 32'768;
+  for (const bool leaves_growth : {false, true}) {
+    Metrics metrics;
+    Retained retained(kBytes, metrics);
+    const std::function<bool()> grow = leaves_growth ? retained.leave_growth() : [] { return false; };
+    Stream stream;
+    std::vector<Buffer> given;
+    const auto nearly_fill = [&] {
+      retained.release(stream, stream.summed = given.size());
+      for (std::size_t frame = 0; frame < kBytes / kFrameBytes * 7 / 8; ++frame) {
+        given.emplace_back(kFrameBytes, given.size() % 251);
+        retained.keep(stream, given.size(), Frame(given.back()));
+      }
+      expect_all_after_dropped(retained, stream, given);
+      return retained.pinned_bytes();
+    };
+    EXPECT_EQ(nearly_fill() > 0, leaves_growth);
+    std::jthread grower([&grow] {
+      while (grow()) {
+      }
+    });
+    nearly_fill();
+    grower.join();
+    EXPECT_EQ(nearly_fill(), 0);
   }
 }
 

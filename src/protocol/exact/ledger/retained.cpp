@@ -11,6 +11,8 @@ namespace tallycast {
 namespace {
 
 constexpr std::size_t kBytesPerSlot = 256;
+/// A virtual machine that must ask its host for fresh memory takes 0.3 s for this much.
+constexpr std::size_t kFirstBytes = std::size_t{64} << 20U;
 /// One part of the ring in this many.
 constexpr std::size_t kDroppedAtOnce = 64;
 /// A gap is reported within a round trip, so its frames are among the latest.
@@ -21,10 +23,29 @@ std::uint64_t droppable(const Stream& stream) { return std::min(stream.released,
 }  // namespace
 
 Retained::Retained(std::size_t bytes, Metrics& metrics)
-    : metrics_(&metrics), bytes_(whole_lines(bytes)), slots_(std::bit_floor(bytes / kBytesPerSlot), Touch::kNow) {
-  for (std::size_t at = 0; at < bytes_; at += kPartBytes) {
-    parts_.push_back(std::make_shared<Part>(std::min(bytes_ - at, kPartBytes + kOverhang), Touch::kNow));
+    : metrics_(&metrics),
+      bytes_(whole_lines(bytes)),
+      parts_((bytes_ + kPartBytes - 1) / kPartBytes),
+      slots_(std::bit_floor(bytes / kBytesPerSlot), bytes > kFirstBytes ? Touch::kInBulk : Touch::kNow) {
+  while (grow() && parts_made_ * kPartBytes < kFirstBytes) {
   }
+}
+
+bool Retained::grow() {
+  const std::size_t part = parts_made_;
+  if (part < parts_.size()) {
+    parts_[part] = std::make_shared<Part>(std::min(bytes_ - (part * kPartBytes), kPartBytes + kOverhang), Touch::kNow);
+    // Slots may be in use meanwhile, and this leaves their contents alone.
+    const std::size_t slots = slots_.size() * (part + 1) / parts_.size();
+    madvise(slots_.all().data(), slots * sizeof(Slot), MADV_POPULATE_WRITE);
+    ++parts_made_;
+  }
+  return parts_made_ < parts_.size();
+}
+
+std::function<bool()> Retained::leave_growth() {
+  grows_itself_ = false;
+  return [this] { return grow(); };
 }
 
 /// A borrower that has stalled for a whole lap keeps its part, and the ring goes on in a copy.
@@ -38,8 +59,8 @@ void Retained::enter(std::size_t part) {
 }
 
 void Retained::lend(Bytes frame, Frames& to) const {
-  for (std::size_t back = 0; back < parts_.size(); ++back) {
-    const std::shared_ptr<Part>& part = parts_[back <= part_ ? part_ - back : part_ + parts_.size() - back];
+  for (std::size_t back = 0, made = parts_made_; back < made; ++back) {
+    const std::shared_ptr<Part>& part = parts_[back <= part_ ? part_ - back : part_ + made - back];
     const Bytes safe = part->all().first(back == 0 ? filled_ : part->size());
     if (!std::less()(frame.data(), safe.data()) && std::less()(frame.data(), std::to_address(safe.end()))) {
       to.share(frame, part);
@@ -53,7 +74,10 @@ void Retained::keep(Stream& stream, std::uint64_t number, Frame frame) {
   const Bytes bytes = frame.bytes();
   const std::size_t room = whole_lines(bytes.size());
   std::size_t at = position_ % bytes_;
-  if (at + room > bytes_) {
+  if (at / kPartBytes == parts_made_ && grows_itself_) {
+    grow();
+  }
+  if (at + room > bytes_ || at / kPartBytes == parts_made_) {
     position_ += bytes_ - at;
     at = 0;
   }

@@ -1,7 +1,9 @@
 // The bodies of applied updates, kept for other nodes' repairs.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -21,6 +23,10 @@ class Retained {
   using Found = std::vector<std::pair<std::uint64_t, Bytes>>;
 
   Retained(std::size_t bytes, Metrics& metrics);
+
+  /// A large ring begins with a part of its memory, and gets the rest as it fills. After this call it wraps early
+  /// instead, and grows whenever one other thread calls the result, which returns whether more is left.
+  [[nodiscard]] std::function<bool()> leave_growth();
 
   void keep(Stream& stream, std::uint64_t number, Frame frame);
   void pin(Stream& stream, std::uint64_t number, Bytes frame);
@@ -73,6 +79,7 @@ class Retained {
     return parts_[at / kPartBytes]->all().subspan(at % kPartBytes, kept.size);
   }
   [[nodiscard]] bool has_room(std::size_t bytes, std::size_t slots) const;
+  bool grow();
   void enter(std::size_t part);
   void drop_oldest();
   void unpin(Stream& stream);
@@ -80,6 +87,9 @@ class Retained {
   Metrics* metrics_;
   std::size_t bytes_;
   std::vector<std::shared_ptr<Part>> parts_;
+  /// The others are null.
+  std::atomic<std::size_t> parts_made_ = 0;
+  bool grows_itself_ = true;
   /// The part that is being filled, and how much of it is.
   std::size_t part_ = 0;
   std::size_t filled_ = 0;

@@ -45,6 +45,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool is_sealed() const;
 
   [[nodiscard]] const Ledger& ledger() const { return follower_.ledger; }
+  /// As in Retained.
+  [[nodiscard]] std::function<bool()> leave_growth() { return follower_.ledger.retained.leave_growth(); }
   [[nodiscard]] SnapshotServer& snapshots() { return follower_.snapshots; }
   /// `sees` gets each update as it is applied.
   void watch(std::function<void(const Update&)> sees) { sees_ = std::move(sees); }
