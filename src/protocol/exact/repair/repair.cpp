@@ -244,6 +244,9 @@ std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, Repa
     const bool has_moved = held == first_held_.end() || first > held->second;
     from = has_moved ? first : std::max(from, held->second - std::min<std::uint64_t>(held->second, kUpdatesInPiece));
   }
+  // Tens of thousands may wait behind one hole, and walking them in every turn would leave no time to catch up.
+  const bool is_one_run = !ledger_->partial() && !stream.early.empty() &&
+                          stream.early.rbegin()->first - stream.early.begin()->first < stream.early.size();
   for (auto held = stream.early.lower_bound(from);
        from <= stream.wanted && asked < room && request.runs.size() < RepairRequest::kMaxRuns; ++held) {
     while (stuck && held != stream.early.end() && held->second.empty()) {
@@ -257,7 +260,8 @@ std::uint64_t Repairer::add_holes(const Stream& stream, std::uint64_t room, Repa
     if (held == stream.early.end()) {
       break;
     }
-    from = end + 1;
+    held = is_one_run ? std::prev(stream.early.end()) : held;
+    from = held->first + 1;
   }
   return asked;
 }
