@@ -41,3 +41,6 @@ The window learned each peer's least round trip from the ends of its answers, wa
 
 It was left out. The case that was found is no better, and a lost answer now costs a whole round trip, even where a near peer has the update. A first version, which also timed requests
 that had ended by their count of updates, took up to 5.6 s.
+
+The cures of [bug 2235](2235-full-room-drops-the-next-update.md) did not end it. In the test, the witness at the replica's site lacks 3,688 updates of two streams, and gets 256 of each in a round trip, while it asks for the same ones eight times.
+P3 leaves it two round trips. So it would have to ask for nearly four times its first window, on a link that it has not measured.

@@ -1,6 +1,6 @@
 # 2235. A replica whose room for early updates is full barely catches up on a path that reorders
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -19,12 +19,21 @@ A full room dropped the update that came, though it was the next but one, and ke
 
 When the room is full, an update displaces the latest ones of its stream. Witnesses and aggregators share that code.
 
-In 11 episodes of the finder's script, the replica then applied 2,000 to 3,800 updates a second, and was exact 4.5 to 9.9 s after the drain. That is still over P3's second. It sends about one request in a round trip,
-as in [bug 1278](1278-repair-from-a-far-site.md). Why it is slower than the finder's control with no jitter, which took up to 1.9 s for half as many updates, was not traced.
+In 11 episodes of the finder's script, the replica then applied 2,000 to 3,800 updates a second, and was exact 4.5 to 9.9 s after the drain. That was still over P3's second.
+
+A trace of the simulator showed the window at its least, 32 updates, throughout. There were three causes. Each row includes those above it, and gives what was still missing after a second, of 3,364 updates.
+
+| cause | cure | missing |
+| --- | --- | --- |
+| An answer's end overtook its updates, which then counted as lost. | Wait up to 5 ms for them. | 1,924 |
+| The answer to an expired request filled the next one at once. Beside that round trip, every true one looked like a queue. | Time only an answer's end, which names its request. | 1,428 |
+| Timeouts on the longer path had halved the window four times, and it grew by a quarter in a round trip. | After mere silence it doubles, back to the size that the link had carried. Late updates count for the answer that has ended. | None |
+
+The finder's script was not run again.
 
 ## Test
 
-`Ledger.AFullRoomTakesTheUpdatesThatAreNextInTurnInAnyOrder`, which failed without the fix. `KnownIssues.AReplicaCatchesUpWithinASecondOnAPathThatReorders` is expected to fail. It takes 3 s, with a room that is not full.
+`Ledger.AFullRoomTakesTheUpdatesThatAreNextInTurnInAnyOrder`, which failed without the fix. So did `CatchingUp.AReplicaCatchesUpWithinASecondOnAPathThatReorders`.
 
 ## Cost
 
