@@ -11,10 +11,12 @@ WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
       disk_(spec().data_dir, [this] { wake(); }),
       sums_(WitnessMachine::serves_sums(cluster) ? std::make_unique<SumsThread>(context(), socket()) : nullptr),
       machine_(context(), disk_, take_founding(cluster, id), Clock::now(), sums_.get()) {
-  grower_ = start_thread([grow = machine_.leave_growth()](const std::stop_token& stop) {
-    while (!stop.stop_requested() && grow()) {
-    }
-  });
+  if (const std::function<bool()> grow = machine_.leave_growth(); grow()) {
+    grower_ = start_thread([grow](const std::stop_token& stop) {
+      while (!stop.stop_requested() && grow()) {
+      }
+    });
+  }
 }
 
 /// A host answers only about one probe a second.
