@@ -121,6 +121,12 @@ size_t tallycast_problems(const tallycast_replica* replica, char* text, size_t s
 tallycast_result tallycast_close(tallycast_replica* replica, uint32_t limit_ms);
 
 tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const char* name);
+/// Makes sure that the running cluster has this variable, with at least so many keys. `schema` may be NULL. It gives
+/// TALLYCAST_UNKNOWN if two witnesses did not answer in time, and is safe to repeat.
+tallycast_result tallycast_declare(tallycast_replica* replica, const char* name, uint32_t keys, const char* schema,
+                                   uint32_t limit_ms);
+/// Learns of the variables and keys that others have declared, as that call also does. Adders take the new keys too.
+tallycast_result tallycast_refresh_variables(tallycast_replica* replica, uint32_t limit_ms);
 uint32_t tallycast_keys(const tallycast_variable* variable);
 /// Says which network-wide rate of a key the program watches for, so that this replica's signals leave out only the
 /// entries that are too light to hide it. Zero means no limit. It raises no flags, and fails for a variable that has a

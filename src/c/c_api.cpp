@@ -228,6 +228,22 @@ tallycast_variable* tallycast_find_variable(tallycast_replica* replica, const ch
   return guarded<tallycast_variable*>(nullptr, [&] { return &opened(replica).variable(given(name, "name")); });
 }
 
+tallycast_result tallycast_declare(tallycast_replica* replica, const char* name, uint32_t keys, const char* schema,
+                                   uint32_t limit_ms) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    const tallycast::VariableSpec spec{given(name, "name"), keys, 1, schema != nullptr ? schema : ""};
+    return opened(replica).follow_variables(
+        opened(replica).replica().declare(spec, std::chrono::milliseconds(limit_ms)));
+  });
+}
+
+tallycast_result tallycast_refresh_variables(tallycast_replica* replica, uint32_t limit_ms) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    return opened(replica).follow_variables(
+        opened(replica).replica().refresh_variables(std::chrono::milliseconds(limit_ms)));
+  });
+}
+
 uint32_t tallycast_keys(const tallycast_variable* variable) {
   return guarded(0U, [&] { return given(variable, "variable")->variable.keys(); });
 }

@@ -8,27 +8,58 @@ namespace tallycast::c {
 
 OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path& file, const Cluster& cluster,
                          std::uint16_t id, const ReplicaOptions& options)
-    : file_(std::filesystem::absolute(file)),
+    : handle_(&handle),
+      file_(std::filesystem::absolute(file)),
       cluster_(cluster),
-      detectors_(cluster.variables.size()),
+      detectors_(kMaxVariables),
       replica_(cluster, id, options) {
-  for (const VariableSpec& spec : cluster.variables) {
-    variables_.emplace_back(handle, replica_.variable(spec.name), bell_);
-  }
-  watch(detect::load_file_rules(file_, cluster_));
+  make_handles();
+  watch(detect::load_file_rules(file_, cluster_, known_));
   replica_.start();
+}
+
+void OpenReplica::make_handles() {
+  known_ = replica_.variables();
+  for (const VariableSpec& spec : known_) {
+    const Variable variable = replica_.variable(spec.name);
+    const std::scoped_lock held(taking_);
+    if (variable.index() == variables_.size()) {
+      variables_.emplace_back(*handle_, variable, bell_);
+    }
+    variables_[variable.index()].news.grow(spec.keys);
+  }
+}
+
+tallycast_variable& OpenReplica::variable(std::string_view name) {
+  const std::uint32_t index = replica_.variable(name).index();
+  const std::scoped_lock held(changing_);
+  if (index >= variables_.size()) {
+    make_handles();
+  }
+  return variables_[index];
+}
+
+tallycast_result OpenReplica::follow_variables(bool answered) {
+  const std::scoped_lock held(changing_);
+  make_handles();
+  if (!limit_problems_.empty()) {
+    watch(detect::load_file_rules(file_, cluster_, known_));
+  }
+  return answered ? TALLYCAST_OK : TALLYCAST_UNKNOWN;
 }
 
 void OpenReplica::reload() {
   const std::scoped_lock held(changing_);
   const Cluster cluster = load_cluster(file_);
-  detect::FileRules rules = detect::load_file_rules(file_, cluster_);
+  detect::KnownRules rules = detect::load_file_rules(file_, cluster_, known_);
   replica_.set_addresses(cluster);
   replica_.set_replicas(cluster.replicas);
   watch(std::move(rules));
 }
 
-void OpenReplica::watch(detect::FileRules all) {
+void OpenReplica::watch(detect::KnownRules known) {
+  detect::FileRules& all = known.rules;
+  limit_problems_ = std::move(known.problems);
   for (std::uint32_t variable = 0; variable < detectors_.size(); ++variable) {
     if (detectors_[variable] && !all.contains(variable)) {
       stop_watching(variable);
@@ -72,7 +103,7 @@ void OpenReplica::stop_watching(std::uint32_t variable) {
   ended.reset();
   tallycast_variable& unwatched = variables_[variable];
   unwatched.variable.set_limits({});
-  for (std::uint32_t key = 0; key < cluster_.variables[variable].keys; ++key) {
+  for (std::uint32_t key = 0; key < known_[variable].keys; ++key) {
     if (unwatched.news.is_over(key)) {
       unwatched.news.note_flag(Key{key}, false);
     }
@@ -91,12 +122,13 @@ std::vector<std::string> OpenReplica::problems() {
   const NodeStatus own = replica_.status();
   std::vector<std::string> problems = own.problems;
   const std::scoped_lock held(changing_);
+  problems.insert(problems.end(), limit_problems_.begin(), limit_problems_.end());
   for (std::size_t variable = 0; variable < detectors_.size(); ++variable) {
     if (detectors_[variable]) {
       NodeStatus flagging{.ready = own.ready, .weaknesses = own.weaknesses};
       detectors_[variable]->add_status(flagging, Clock::now());
       for (const std::string& problem : flagging.problems) {
-        problems.push_back(fmt::format("{}: {}", cluster_.variables[variable].name, problem));
+        problems.push_back(fmt::format("{}: {}", known_[variable].name, problem));
       }
     }
   }

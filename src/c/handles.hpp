@@ -42,9 +42,9 @@ class OpenReplica {
 
   [[nodiscard]] Replica& replica() { return replica_; }
   [[nodiscard]] Duration freshness_bound() const { return cluster_.tuning.freshness_bound; }
-  [[nodiscard]] tallycast_variable& variable(std::string_view name) {
-    return variables_.at(replica_.variable(name).index());
-  }
+  [[nodiscard]] tallycast_variable& variable(std::string_view name);
+  /// Call it when the replica may have learned of more. Gives the result for a call whose witnesses have `answered`.
+  tallycast_result follow_variables(bool answered);
   void reload();
   /// Throws Error if the cluster file sets the variable's limits.
   void set_limit(const Variable& variable, const Rate& limit);
@@ -58,18 +58,24 @@ class OpenReplica {
   std::size_t take_events(std::span<tallycast_event> events);
 
  private:
-  void watch(detect::FileRules all);
+  void make_handles();
+  void watch(detect::KnownRules known);
   [[nodiscard]] std::unique_ptr<detect::Detector> make_detector(std::uint32_t variable, detect::Rules rules);
   void stop_watching(std::uint32_t variable);
 
+  tallycast_replica* handle_;
   std::filesystem::path file_;
   /// As it was at the start.
   Cluster cluster_;
   Bell bell_;
+  /// It grows under both `changing_` and `taking_`.
   std::deque<tallycast_variable> variables_;
   /// By variable, and null for one with no limits. They are replaced under `changing_`, while the replica stands still.
   std::vector<std::unique_ptr<detect::Detector>> detectors_;
   bool listens_ = false;
+  /// These two are under `changing_`. The first has the variables that have handles.
+  std::vector<VariableSpec> known_;
+  std::vector<std::string> limit_problems_;
   std::mutex changing_;
   /// Guards `first_taken_`, which goes round so that no source of events starves another.
   std::mutex taking_;

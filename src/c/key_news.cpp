@@ -3,36 +3,40 @@
 namespace tallycast::c {
 
 void KeyNews::note_flag(Key key, bool is_raised) {
-  if (raw(key) < keys_) {
-    is_raised ? over_.add(raw(key)) : over_.remove(raw(key));
-    (is_raised ? risen_ : fallen_).add(raw(key));
+  if (const auto [part, place] = parts_.find(raw(key)); part != nullptr) {
+    is_raised ? part->over.add(place) : part->over.remove(place);
+    (is_raised ? part->risen : part->fallen).add(place);
     bell_->ring();
   }
 }
 
 void KeyNews::note_change(Key key) {
-  changed_.add(raw(key));
-  bell_->ring();
+  if (const auto [part, place] = parts_.find(raw(key)); part != nullptr) {
+    part->changed.add(place);
+    bell_->ring();
+  }
 }
 
 void KeyNews::take(tallycast_variable* variable, std::span<tallycast_event>& room) {
-  const auto tell = [&](tallycast_event_kind kind, std::uint32_t key) {
-    if (room.empty()) {
-      return false;
-    }
-    room.front() = {.kind = kind, .key = key, .variable = variable};
-    room = room.subspan(1);
-    return true;
-  };
-  risen_.take([&](std::uint32_t key) {
-    // Its fall may have been told first, and must be the last word.
-    if (!over_.has(key)) {
-      fallen_.add(key);
-    }
-    return tell(TALLYCAST_OVER, key);
+  parts_.for_each([&](Part& part, std::uint32_t first) {
+    const auto tell = [&](tallycast_event_kind kind, std::uint32_t place) {
+      if (room.empty()) {
+        return false;
+      }
+      room.front() = {.kind = kind, .key = first + place, .variable = variable};
+      room = room.subspan(1);
+      return true;
+    };
+    part.risen.take([&](std::uint32_t place) {
+      // Its fall may have been told first, and must be the last word.
+      if (!part.over.has(place)) {
+        part.fallen.add(place);
+      }
+      return tell(TALLYCAST_OVER, place);
+    });
+    part.fallen.take([&](std::uint32_t place) { return part.over.has(place) || tell(TALLYCAST_UNDER, place); });
+    part.changed.take([&](std::uint32_t place) { return tell(TALLYCAST_CHANGED, place); });
   });
-  fallen_.take([&](std::uint32_t key) { return over_.has(key) || tell(TALLYCAST_UNDER, key); });
-  changed_.take([&](std::uint32_t key) { return tell(TALLYCAST_CHANGED, key); });
 }
 
 }  // namespace tallycast::c

@@ -5,6 +5,7 @@
 
 #include "c/bell.hpp"
 #include "c/key_bits.hpp"
+#include "runtime/threads/extents.hpp"
 #include "tallycast/tallycast.h"
 
 namespace tallycast::c {
@@ -13,22 +14,31 @@ namespace tallycast::c {
 class KeyNews {
  public:
   /// The bell must outlive it.
-  KeyNews(std::uint32_t keys, Bell& bell)
-      : keys_(keys), over_(keys), bell_(&bell), risen_(keys), fallen_(keys), changed_(keys) {}
+  KeyNews(std::uint32_t keys, Bell& bell) : parts_(keys), bell_(&bell) {}
 
-  [[nodiscard]] bool is_over(std::uint32_t key) const { return key < keys_ && over_.has(key); }
+  /// For one thread at a time.
+  void grow(std::uint32_t keys) { parts_.grow(keys); }
+  [[nodiscard]] bool is_over(std::uint32_t key) const {
+    const auto [part, place] = parts_.find(key);
+    return part != nullptr && part->over.has(place);
+  }
   void note_flag(Key key, bool is_raised);
   void note_change(Key key);
   /// Writes events of `variable` to the front of `room`, and takes those places off it. For one thread at a time.
   void take(tallycast_variable* variable, std::span<tallycast_event>& room);
 
  private:
-  std::uint32_t keys_;
-  KeyBits over_;
+  struct Part {
+    explicit Part(std::uint32_t keys) : over(keys), risen(keys), fallen(keys), changed(keys) {}
+
+    KeyBits over;
+    WaitingKeys risen;
+    WaitingKeys fallen;
+    WaitingKeys changed;
+  };
+
+  Extents<Part> parts_;
   Bell* bell_;
-  WaitingKeys risen_;
-  WaitingKeys fallen_;
-  WaitingKeys changed_;
 };
 
 }  // namespace tallycast::c

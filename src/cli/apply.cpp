@@ -89,7 +89,7 @@ void print_prefixes(const Json& plan) {
     fmt::print("Prefixes {}: {}{}\n", heading, grouped(count),
                count == 0 ? "" : fmt::format(" ({}{})", fmt::join(first, ", "), count > first.size() ? ", ..." : ""));
   }
-  fmt::print("Room for more prefixes: {}\n", grouped(plan.at("room")));
+  fmt::print("Spare keys: {}\n", grouped(plan.at("room")));
 }
 
 /// A change that a replica has judged as a whole, and that every running node could take.

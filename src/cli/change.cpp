@@ -138,7 +138,7 @@ int check(const std::filesystem::path& cluster) {
                                {"inputs", grouped(settings.inputs.size())},
                                {"prefixes", grouped(table.tracked_keys())},
                                {"retired", grouped(table.retired_keys())},
-                               {"room for more", grouped(table.room())},
+                               {"spare keys", grouped(table.room())},
                                {"default limit", limit.empty() ? "none" : limit},
                                {"groups", grouped(rules.policy.groups.size())}}));
   return 0;
@@ -185,7 +185,7 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   if (!answer.ok()) {
     return report_failure(answer);
   }
-  fmt::print("Changes recorded: {}\nRoom for more prefixes: {}\n", grouped(answer.body.value("changed", 0U)),
+  fmt::print("Changes recorded: {}\nSpare keys: {}\n", grouped(answer.body.value("changed", 0U)),
              grouped(answer.body.value("room", 0U)));
   const std::size_t all = service::followers_of(settings.cluster).size();
   const std::size_t done =

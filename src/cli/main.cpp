@@ -23,6 +23,7 @@
 #include "cli/reshard.hpp"
 #include "cli/restore.hpp"
 #include "cli/tokens.hpp"
+#include "cli/variables.hpp"
 #include "detector/bans/command.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/node_service.hpp"
@@ -359,22 +360,49 @@ class CommandLine {
   }
 
   void add_variable_changes() {
-    CLI::App& group = *app_.add_subcommand("variables", "Change a stopped cluster's variables, and keep every total")
-                           ->require_subcommand(1);
+    CLI::App& group =
+        *app_.add_subcommand("variables", "Add, grow, read, follow and publish to variables")->require_subcommand(1);
     const auto add = [&](const std::string& name, const std::string& help, VariableChange change) {
       CLI::App& command = add_cluster_command(
-          group, name, help, [this, change] { return change_variable(look_.cluster, change, variable_); });
+          group, name, help, [this, change] { return declare_variable(look_.cluster, change, variable_); });
       command.add_option("name", variable_.name, "The variable")->required();
       command.add_option("--keys", variable_.keys, "How many keys it is to have")
           ->required()
           ->check(between(1, kMaxKeys));
-      command.add_option("--topics", variable_.topics, "How many topics [as before, or 1]")
+      command.add_option("--topics", variable_.topics, "How many topics, in a stopped cluster [as before, or 1]")
           ->check(between(1, kMaxKeys));
       add_rebuild_options(command, variable_);
       return &command;
     };
     add("add", "Add a variable", VariableChange::kAdd)->add_option("--schema", variable_.schema, "What its keys mean");
     add("grow", "Give a variable more keys", VariableChange::kGrow);
+    add_thin_client(group);
+  }
+
+  void add_thin_client(CLI::App& group) {
+    const auto add = [&](const std::string& name, const std::string& help, int (*action)(const ThinOptions&)) {
+      // As for the cluster file, each has its own place for what the environment may give.
+      const auto options = std::make_shared<ThinOptions>();
+      CLI::App& command = add_command(group, name, help, [options, action] { return action(*options); });
+      command.add_option("--url", options->url, "A replica, as https://192.0.2.20:7400")
+          ->required()
+          ->envname("TALLYCAST_URL");
+      command.add_option("--token", options->token, "An API token")->required()->envname("TALLYCAST_TOKEN");
+      command.add_option("--ca", options->ca_file, "The cluster's ca.pem")->envname("TALLYCAST_CA")->type_name("FILE");
+      if (action != list_variables) {
+        command.add_option("name", options->variable, "The variable")->required();
+      }
+      if (action == publish_to_variable) {
+        command.add_option("counts", options->counts, "What to add")->required()->type_name("KEY:BYTES:PACKETS");
+      } else if (action != list_variables) {
+        command.add_option("keys", options->keys, "Such as 3,7,100-199")->required();
+        command.add_flag("--require-fresh", options->require_fresh, "Print no stale totals");
+      }
+    };
+    add("list", "List the variables and their numbers of keys", list_variables);
+    add("read", "Print each key's bytes and packets", read_variable);
+    add("follow", "The same, and again whenever they change", follow_variable);
+    add("publish", "Add counts, and wait until they are saved", publish_to_variable);
   }
 
   void add_ingress_changes() {

@@ -138,7 +138,9 @@ void Rebuild::write_draft() {
 
 void Rebuild::keep_variables_of(const Replica& source) {
   for (const VariableSpec& variable : source.variables()) {
-    document_.set_variable(variable);
+    if (std::ranges::count(old_.variables, variable) == 0) {
+      document_.set_variable(variable);
+    }
   }
 }
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "detector/bans/old_orders.hpp"
 #include "detector/node/prefix_map.hpp"
+#include "detector/node/variables_api.hpp"
 #include "runtime/api/holding.hpp"
 
 namespace tallycast::cli {
@@ -65,26 +65,31 @@ int reshard(const std::filesystem::path& cluster_file, const ReshardOptions& opt
   return 0;
 }
 
+void require_possible(VariableChange change, const VariableOptions& options, std::uint32_t keys) {
+  if ((keys == 0) != (change == VariableChange::kAdd)) {
+    throw Error(
+        fmt::format("the cluster {} variable named {:?}", keys == 0 ? "has no" : "already has a", options.name));
+  }
+  if (options.keys <= keys) {
+    throw Error(fmt::format("{:?} has {} keys already, and can only grow", options.name, keys));
+  }
+}
+
 int change_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options) {
   Rebuild rebuild(cluster_file, options);
   const auto settings = service::Settings::load(cluster_file);
   const std::string& name = options.name;
-  if (settings.detects() &&
-      (name == ingest::kTrafficVariable || name == ingest::kClaimsVariable || name == act::kOldVariable)) {
-    throw Error(fmt::format("{:?} is the detector's, and grows as prefixes are added", name));
+  if (settings.detects()) {
+    service::refuse_detectors_variable(name);
   }
   const std::uint64_t keys = build_with_same_keys(rebuild, settings, [&](std::vector<VariableSpec> variables) {
     Cluster next = settings.cluster;
     next.variables = std::move(variables);
     const auto old = std::ranges::find(next.variables, name, &VariableSpec::name);
     const bool is_new = old == next.variables.end();
-    if (is_new != (change == VariableChange::kAdd)) {
-      throw Error(fmt::format("the cluster {} variable named {:?}", is_new ? "has no" : "already has a", name));
-    }
+    require_possible(change, options, is_new ? 0 : old->keys);
     VariableSpec& variable = is_new ? next.variables.emplace_back(VariableSpec{name, 0, 1, options.schema}) : *old;
-    if (options.keys <= variable.keys) {
-      throw Error(fmt::format("{:?} has {} keys already, and can only grow", name, variable.keys));
-    }
+
     variable.keys = options.keys;
     variable.topics = options.topics.value_or(variable.topics);
     next.validate();

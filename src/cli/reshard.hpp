@@ -27,6 +27,9 @@ struct VariableOptions : RebuildOptions {
   std::string schema;
 };
 
+/// Throws Error unless the change suits a variable that has so many keys, which are none if it is not there.
+void require_possible(VariableChange change, const VariableOptions& options, std::uint32_t keys);
+
 /// Works as reshard() does.
 int change_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options);
 

@@ -89,7 +89,7 @@ def test_churn_never_uses_a_cluster_up_and_a_new_prefix_has_no_past(up, resume, 
         eventually(lambda: set(live) <= flagged(replica))
         cluster.run("prefixes", "retire", *live)
         live = NEW[2 * turn : 2 * turn + 2]
-        assert "Room for more prefixes: 0" in cluster.run("prefixes", "add", *live).stdout
+        assert "Spare keys: 0" in cluster.run("prefixes", "add", *live).stdout
         for node in cluster.replicas + cluster.aggregators:
             shown = f"{node.get('/v1/peaks')} {node.get('/metrics')} {node.alerts()}"
             assert not any(prefix in shown for prefix in live)

@@ -18,6 +18,7 @@ case $1 in
   demo)
     install_component program
     ls prefix/share/doc/tallycast/{README.md,CHANGELOG.md,docs/deploy.md,examples/cluster.toml}
+    PYTHONPATH=prefix/lib/python3/dist-packages python3 -B -c 'from tallycast import Client'
     prefix/bin/tallycast demo
     ;;
   find_package)

@@ -11,10 +11,9 @@ namespace tallycast {
 namespace detect {
 namespace {
 
-std::optional<std::uint32_t> position_of(const Cluster& cluster, std::string_view variable) {
-  const auto found = std::ranges::find(cluster.variables, variable, &VariableSpec::name);
-  return found == cluster.variables.end() ? std::nullopt
-                                          : std::optional<std::uint32_t>(found - cluster.variables.begin());
+std::optional<std::uint32_t> position_of(std::span<const VariableSpec> variables, std::string_view variable) {
+  const auto found = std::ranges::find(variables, variable, &VariableSpec::name);
+  return found == variables.end() ? std::nullopt : std::optional<std::uint32_t>(found - variables.begin());
 }
 
 Rule read_rule(Section& section) {
@@ -26,11 +25,11 @@ Rule read_rule(Section& section) {
   return rule;
 }
 
-std::vector<Key> read_keys(Section& section, const VariableSpec& variable) {
+std::vector<Key> read_keys(Section& section, std::uint32_t most) {
   std::vector<std::uint32_t> numbers;
   section.read("keys", numbers);
-  if (numbers.empty() || std::ranges::max(numbers) >= variable.keys) {
-    section.fail("keys", fmt::format("must list keys from 0 to {}", variable.keys - 1));
+  if (numbers.empty() || std::ranges::max(numbers) >= most) {
+    section.fail("keys", fmt::format("must list keys from 0 to {}", most - 1));
   }
   std::vector<Key> keys(numbers.size());
   std::ranges::transform(numbers, keys.begin(), [](std::uint32_t number) { return Key{number}; });
@@ -40,22 +39,29 @@ std::vector<Key> read_keys(Section& section, const VariableSpec& variable) {
 }  // namespace
 
 FileRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster) {
-  FileRules all;
+  return load_file_rules(file, cluster, cluster.variables).rules;
+}
+
+KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster,
+                           std::span<const VariableSpec> known) {
+  std::map<std::string, Rules> all;
   Section top = Section::parse(file);
   for (Section& section : top.tables("limit")) {
     std::string name;
     section.require("variable", name);
-    const std::optional<std::uint32_t> variable = position_of(cluster, name);
-    if (!variable) {
-      section.fail("variable", "is not the name of any [[variable]]");
+    bool is_added = false;
+    section.read("added", is_added);
+    const std::optional<std::uint32_t> first = is_added ? std::nullopt : position_of(cluster.variables, name);
+    if (!first && !is_added) {
+      section.fail("variable", "is not the name of any [[variable]]; if it was added later, set added = true");
     }
-    Rules& rules = all[*variable];
+    Rules& rules = all[name];
     Rule rule = read_rule(section);
     section.pass_over("keys");
     section.finish();
     if (section.has("keys")) {
       rule.name = fmt::format("list {} of {}", rules.each.size() + 1, name);
-      rules.each.push_back({std::move(rule), read_keys(section, cluster.variables[*variable])});
+      rules.each.push_back({std::move(rule), read_keys(section, first ? cluster.variables[*first].keys : kMaxKeys)});
     } else if (rules.fallback.limit != Rate{}) {
       section.fail("variable", "has a limit for all keys already; give this one its keys");
     } else if (rule.limit == Rate{}) {
@@ -64,22 +70,37 @@ FileRules load_file_rules(const std::filesystem::path& file, const Cluster& clus
       rules.fallback = std::move(rule);
     }
   }
-  for (const auto& entry : all) {
-    naming_file(file, [&entry] { entry.second.validate(); });
+  KnownRules loaded;
+  for (auto& [name, rules] : all) {
+    naming_file(file, std::bind_front(&Rules::validate, &rules));
+    const std::optional<std::uint32_t> variable = position_of(known, name);
+    const Key end{variable ? known[*variable].keys : 0};
+    std::size_t unknown = 0;
+    for (auto& list : rules.each) {
+      unknown += std::erase_if(list.keys, [end](Key key) { return key >= end; });
+    }
+    if (!variable || unknown > 0) {
+      loaded.problems.push_back(
+          fmt::format("A limit is not in force, because this node has not learned of {}the variable {:?}.",
+                      variable ? "all its keys in " : "", name));
+    }
+    if (variable) {
+      loaded.rules.emplace(*variable, std::move(rules));
+    }
   }
-  return all;
+  return loaded;
 }
 
 }  // namespace detect
 
 std::optional<RateQuery> load_limits(const std::filesystem::path& cluster_file, std::string_view variable) {
   const Cluster cluster = load_cluster(cluster_file);
-  const std::optional<std::uint32_t> position = detect::position_of(cluster, variable);
-  if (!position) {
+  const std::array known{VariableSpec{std::string(variable), kMaxKeys}};
+  const detect::FileRules all = detect::load_file_rules(cluster_file, cluster, known).rules;
+  if (all.empty() && !detect::position_of(cluster.variables, variable)) {
     throw Error(fmt::format("{} has no variable named {}", cluster_file.string(), variable));
   }
-  const detect::FileRules all = detect::load_file_rules(cluster_file, cluster);
-  const auto found = all.find(*position);
+  const auto found = all.begin();
   return found == all.end() ? std::nullopt : std::optional(found->second.query(RateLimit{}.window));
 }
 

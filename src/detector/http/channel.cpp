@@ -45,17 +45,25 @@ Pool& pool() {
 }  // namespace
 
 SSL_CTX* trust_in(const Cluster& cluster) {
+  static std::mutex mutex;
+  static std::map<std::pair<ClusterKey, std::optional<ClusterKey>>, SSL_CTX*> contexts;
+  const std::scoped_lock lock(mutex);
+  SSL_CTX*& known = contexts[{cluster.key, cluster.other_key}];
+  known = known != nullptr ? known : trust_in_authorities(authorities_of(cluster));
+  return known;
+}
+
+SSL_CTX* trust_in_authorities(const std::string& text) {
   // OpenSSL's own clean-up at exit must be set up first, so that it comes last.
   OPENSSL_init_ssl(0, nullptr);
   static std::mutex mutex;
-  static std::map<std::pair<ClusterKey, std::optional<ClusterKey>>, std::shared_ptr<SSL_CTX>> contexts;
+  static std::map<std::string, std::shared_ptr<SSL_CTX>> contexts;
   const std::scoped_lock lock(mutex);
-  std::shared_ptr<SSL_CTX>& known = contexts[{cluster.key, cluster.other_key}];
+  std::shared_ptr<SSL_CTX>& known = contexts[text];
   if (!known) {
     auto context = owned(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
     SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
     require_ssl(SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) == 1);
-    const std::string text = authorities_of(cluster);
     const auto in = owned(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
     while (BIO_ctrl_pending(in.get()) != 0) {
       const auto authority = owned(PEM_read_bio_X509(in.get(), nullptr, nullptr, nullptr), X509_free);

@@ -18,6 +18,8 @@ namespace tallycast::service {
 
 /// Accepts only the cluster's own certificates. It lasts as long as the process. Throws Error.
 SSL_CTX* trust_in(const Cluster& cluster);
+/// The same for those of the authorities in a PEM text.
+SSL_CTX* trust_in_authorities(const std::string& text);
 
 /// For one thread at a time.
 class Channel {

@@ -11,6 +11,8 @@
 #include "detector/http/channel.hpp"
 #include "detector/http/http_exchange.hpp"
 #include "detector/http/unparsed_answer.hpp"
+#include "detector/http/url_client.hpp"
+#include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
 
 namespace tallycast::service {
@@ -47,7 +49,31 @@ Answer failure(Reply::Outcome outcome, const std::string& address) {
   }
 }
 
+Answer answer_of(const Reply& reply, const std::string& address, Time midway) {
+  Json body = act::parse_json_or_null<Json>(reply.body);
+  if (!body.is_object()) {
+    return lost(fmt::format("{} answered {} without JSON", address, reply.status), http_status::kInternal);
+  }
+  return {reply.status, std::move(body), midway};
+}
+
 }  // namespace
+
+Answer ask_url(std::string_view url, const std::filesystem::path& ca_file, const std::string& token, const Call& call) {
+  const bool has_tls = url.starts_with("https://");
+  const std::string_view rest = has_tls || url.starts_with("http://") ? url.substr(url.find("//") + 2) : "";
+  const std::string address(rest.substr(0, rest.find_last_not_of('/') + 1));
+  if (!HostPort::split(address)) {
+    throw Error(fmt::format("{:?} is not a URL such as https://192.0.2.20:7400", url));
+  }
+  if (has_tls && ca_file.empty()) {
+    throw Error("an https URL needs the cluster's ca.pem");
+  }
+  SSL_CTX* const trust = has_tls ? trust_in_authorities(read_text_file(ca_file)) : nullptr;
+  const Reply reply = make_call({address, trust, "Bearer " + token, kLongestForNode}, call);
+  return reply.outcome == Reply::Outcome::kAnswered ? answer_of(reply, address, reply.asked)
+                                                    : failure(reply.outcome, address);
+}
 
 Answer Client::ask(NodeName node, const Call& call) const {
   if (!token_.empty()) {
@@ -93,14 +119,11 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
   if (signature && reply.header("Content-Type") == kUnparsedType) {
     return {status, {{kUnparsedField, reply.body}}, midway};
   }
-  Json body = act::parse_json_or_null<Json>(reply.body);
-  if (!body.is_object()) {
-    return lost(fmt::format("{} answered {} without JSON", address, status), http_status::kInternal);
-  }
-  if (nonce && status == http_status::kUnauthorized && body.value("run", Json()) == nonce->receiver_run) {
+  Answer answer = answer_of(reply, address, midway);
+  if (nonce && status == http_status::kUnauthorized && answer.body.value("run", Json()) == nonce->receiver_run) {
     return lost(fmt::format("{} has had this call before", address));
   }
-  return {status, std::move(body), midway};
+  return answer;
 }
 
 std::vector<Answer> Client::ask_all(std::span<const NodeName> nodes, const Call& call) const {

@@ -5,14 +5,21 @@
 
 #include <thread>
 
+#include <fmt/compile.h>
 #include "detector/http/http_server.hpp"
 #include "detector/node/counts_request.hpp"
 #include "detector/node/reports/node_report.hpp"
+#include "detector/node/variables_api.hpp"
+#include "protocol/wire/sha256.hpp"
 
 namespace tallycast::service {
 namespace {
 
 constexpr auto kSaveLimit = std::chrono::seconds(2);
+
+/// A follower's call reads this often, and answers after so long even if nothing has changed.
+constexpr auto kFollowEvery = std::chrono::milliseconds(20);
+constexpr auto kFollowLimit = kSaveLimit;
 
 /// The two clocks at one moment. A pause between the readings would shift a publish onto its neighbours.
 std::pair<Time, std::chrono::system_clock::time_point> read_clocks() {
@@ -50,6 +57,28 @@ Json totals_json(const std::vector<std::string_view>& prefixes, const std::vecto
   return list;
 }
 
+Reading read(const Variable& variable, std::span<const Key> keys, bool local) {
+  std::optional<Reading> reading = local ? variable.read_local(keys) : variable.read(keys);
+  if (!reading && local && variable.read_local({})) {
+    throw HttpError(http_status::kUnavailable,
+                    "the replica's own totals of these are behind an earlier answer; ask again later, "
+                    "or without source=local");
+  }
+  if (!reading) {
+    throw HttpError(http_status::kUnavailable,
+                    "the replica is catching up, or no witness answers and its own totals may lack counts that "
+                    "it has already given");
+  }
+  return *std::move(reading);
+}
+
+/// It depends on the totals alone, so a follower can take it to another replica.
+std::string version_of(const Reading& reading) {
+  const std::vector<Counts>& totals = reading.even_if_stale();
+  const Digest digest = sha256({reinterpret_cast<const std::uint8_t*>(totals.data()), totals.size() * sizeof(Counts)});
+  return fmt::format("{:016x}", load<8>(digest.data()));
+}
+
 }  // namespace
 
 Freshness aged(Freshness freshness, Duration elapsed, Duration bound) {
@@ -82,9 +111,9 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
                     fmt::format("{} is not tracked{}", prefix.to_string(),
                                 match ? "; its first address counts for " + table.prefix_of(*match)->to_string() : ""));
   }
-  if (!traffic_.subscribed(*key)) {
+  if (!traffic().subscribed(*key)) {
     throw HttpError(http_status::kNotFound, fmt::format("{} is in topic {}, to which this replica does not subscribe",
-                                                        prefix.to_string(), raw(traffic_.topic_of(*key))));
+                                                        prefix.to_string(), raw(traffic().topic_of(*key))));
   }
   if (!table.is_confirmed(*key)) {
     throw not_caught_up();
@@ -92,9 +121,27 @@ Key CountsApi::key_of(const ingest::PrefixTable& table, const ingest::Prefix& pr
   return *key;
 }
 
+std::optional<std::string_view> CountsApi::variable_in(const Request& request) const try {
+  const std::optional<std::string_view> name = single_value(request, "variable");
+  if (!name && !tables_) {
+    throw Error("this cluster counts no prefixes, so name a variable, as variable=requests");
+  }
+  if (name && tables_) {
+    refuse_detectors_variable(*name);
+  }
+  return name;
+} catch (const Error& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
 Response CountsApi::publish(const Request& request) {
   const auto [now, wall_now] = read_clocks();
   const std::optional<Period> passed = parse_passed(request, now, wall_now);
+  if (const std::optional<std::string_view> name = variable_in(request)) {
+    const std::vector<Entry> entries = parse_entries(request.body);
+    const Key highest = std::ranges::max(entries, {}, &Entry::key).key;
+    return save(variable_with(*replica_, *name, {&highest, 1}), entries, passed);
+  }
   const std::vector<PrefixCounts> counts = parse_publish(request.body);
   const auto table = tables_();
   std::vector<Entry> entries;
@@ -104,6 +151,10 @@ Response CountsApi::publish(const Request& request) {
       throw HttpError(http_status::kNotFound, fmt::format("{} has been retired", item.prefix.to_string()));
     }
   }
+  return save(traffic(), entries, passed);
+}
+
+Response CountsApi::save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed) {
   const absl::Cleanup leave = [this] { --waiting_; };
   // Publishes that wait out an outage must leave connections for other calls.
   if (const unsigned most = connection_limit() / 2; ++waiting_ > most) {
@@ -115,14 +166,46 @@ Response CountsApi::publish(const Request& request) {
     std::this_thread::sleep_for(passed->to - Clock::now());
   }
   std::future<PublishResult> result =
-      passed ? traffic_.publish(entries, passed->from, passed->to) : traffic_.publish(entries);
+      passed ? variable.publish(entries, passed->from, passed->to) : variable.publish(entries);
   if (result.wait_for(kSaveLimit) != std::future_status::ready) {
     throw HttpError(http_status::kTimedOut, "not saved within 2 s; it may still be, so a retry could count it twice");
   }
   return acknowledge(result.get());
 }
 
-Response CountsApi::totals(const Request& request) const {
+Response CountsApi::totals_by_key(std::string_view name, const Request& request) {
+  const TotalsRequest asked = parse_totals(request);
+  const Variable variable = variable_with(*replica_, name, asked.keys);
+  for (const Key key : asked.keys) {
+    if (!variable.subscribed(key)) {
+      throw HttpError(http_status::kNotFound, fmt::format("this replica does not subscribe to key {}", raw(key)));
+    }
+  }
+  const std::optional<std::string_view> after = single_value(request, "after");
+  Reading reading = read(variable, asked.keys, asked.local);
+  if (after && after == version_of(reading)) {
+    const absl::Cleanup leave = [this] { --following_; };
+    if (const unsigned most = connection_limit() / 4; ++following_ > most) {
+      throw HttpError(http_status::kUnavailable, fmt::format("{} followers are already waiting", most));
+    }
+    for (const Time end = Clock::now() + kFollowLimit; after == version_of(reading) && Clock::now() < end;) {
+      std::this_thread::sleep_for(kFollowEvery);
+      reading = read(variable, asked.keys, asked.local);
+    }
+  }
+  fmt::memory_buffer totals;
+  for (auto key = asked.keys.begin(); const Counts& total : reading.even_if_stale()) {
+    fmt::format_to(fmt::appender(totals), FMT_COMPILE(R"({}{{"key":{},"bytes":{},"packets":{}}})"),
+                   totals.size() == 0 ? '[' : ',', raw(*key++), total.bytes, total.packets);
+  }
+  totals.push_back(']');
+  return answer(asked, reading, fmt::to_string(totals), version_of(reading));
+}
+
+Response CountsApi::totals(const Request& request) {
+  if (const std::optional<std::string_view> name = variable_in(request)) {
+    return totals_by_key(*name, request);
+  }
   const TotalsRequest asked = parse_totals(request);
   const auto table = tables_();
   std::vector<Key> keys;
@@ -130,31 +213,28 @@ Response CountsApi::totals(const Request& request) const {
   for (const ingest::Prefix& prefix : asked.prefixes) {
     keys.push_back(key_of(*table, prefix));
   }
-  const std::optional<Reading> reading = asked.local ? traffic_.read_local(keys) : traffic_.read(keys);
-  if (!reading && asked.local && traffic_.read_local({})) {
-    throw HttpError(http_status::kUnavailable,
-                    "the replica's own totals of these prefixes are behind an earlier answer; ask again later, "
-                    "or without source=local");
-  }
-  if (!reading) {
-    throw HttpError(http_status::kUnavailable,
-                    "the replica is catching up, or no witness answers and its own totals may lack counts that "
-                    "it has already given");
-  }
+  const Reading reading = read(traffic(), keys, asked.local);
   std::vector<Counts> own(keys.size());
-  std::ranges::transform(keys, reading->even_if_stale(), own.begin(),
+  std::ranges::transform(keys, reading.even_if_stale(), own.begin(),
                          std::bind_front(&ingest::PrefixTable::own_part, table));
-  // The long part of the answer is written first, so that the age includes the time that it takes.
+
   Json list = totals_json(request.values("prefix"), own);
   for (std::size_t i = 0; shards_.shards() > 1 && i < keys.size(); ++i) {
-    list[i]["shard"] = shards_.shard_of(traffic_.index(), keys[i]);
+    list[i]["shard"] = shards_.shard_of(traffic().index(), keys[i]);
   }
-  const std::string totals = to_text(list);
-  const Freshness freshness = aged(reading->freshness(), Clock::now() - reading->at(), freshness_bound_);
+  return answer(asked, reading, to_text(list));
+}
+
+Response CountsApi::answer(const TotalsRequest& asked, const Reading& reading, const std::string& totals,
+                           std::string_view version) const {
+  const Freshness freshness = aged(reading.freshness(), Clock::now() - reading.at(), freshness_bound_);
   Json head = to_json(freshness);
   if (asked.require_fresh && !freshness.fresh) {
     head["error"] = "the totals are stale";
     return Response::json(head, http_status::kUnavailable);
+  }
+  if (!version.empty()) {
+    head["version"] = version;
   }
   return {http_status::kOk, with_field(head, "totals", totals)};
 }

@@ -1,4 +1,4 @@
-// The calls /v1/publish and /v1/totals.
+// The calls /v1/publish and /v1/totals, by prefix or by a variable's keys.
 #pragma once
 
 #include <atomic>
@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "detector/http/http.hpp"
+#include "detector/node/counts_request.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "protocol/exact/shards/shard_map.hpp"
 #include "tallycast/replica.hpp"
@@ -20,23 +21,34 @@ class CountsApi {
   /// Gives the current table, or throws HttpError while there is none.
   using Tables = std::function<std::shared_ptr<const ingest::PrefixTable>()>;
 
-  CountsApi(Variable traffic, const Cluster& cluster, Tables tables)
-      : traffic_(traffic),
+  /// The replica must outlive it. A library's cluster has no `tables`.
+  CountsApi(Replica& replica, const Cluster& cluster, Tables tables)
+      : replica_(&replica),
         freshness_bound_(cluster.tuning.freshness_bound),
         shards_(cluster),
         tables_(std::move(tables)) {}
 
   Response publish(const Request& request);
-  [[nodiscard]] Response totals(const Request& request) const;
+  [[nodiscard]] Response totals(const Request& request);
 
  private:
   [[nodiscard]] Key key_of(const ingest::PrefixTable& table, const ingest::Prefix& prefix) const;
 
-  Variable traffic_;
+  /// Nothing for a call by prefix.
+  [[nodiscard]] std::optional<std::string_view> variable_in(const Request& request) const;
+  [[nodiscard]] Variable traffic() const { return replica_->variable(ingest::kTrafficVariable); }
+  Response save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed);
+  [[nodiscard]] Response totals_by_key(std::string_view name, const Request& request);
+  /// `totals` is JSON text. It is made first, so that the age includes the time that it takes.
+  [[nodiscard]] Response answer(const TotalsRequest& asked, const Reading& reading, const std::string& totals,
+                                std::string_view version = {}) const;
+
+  Replica* replica_;
   Duration freshness_bound_;
   ShardMap shards_;
   Tables tables_;
   std::atomic<unsigned> waiting_ = 0;
+  std::atomic<unsigned> following_ = 0;
 };
 
 /// The answer to a call that needs totals before there are any.

@@ -7,8 +7,10 @@
 #include <charconv>
 #include <semaphore>
 
+#include <ranges>
 #include "detector/bans/json_input.hpp"
 #include "detector/prefixes/text.hpp"
+#include "tallycast/replica.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -19,6 +21,11 @@ using Body = nlohmann::json;
 constexpr std::size_t kMostValues = 8 * kMaxCountsInPublish;
 /// A tree takes several times the memory of its text.
 constexpr std::ptrdiff_t kTreesAtOnce = 4;
+
+std::counting_semaphore<kTreesAtOnce>& places() {
+  static std::counting_semaphore<kTreesAtOnce> all(kTreesAtOnce);
+  return all;
+}
 
 [[noreturn]] void malformed(const std::string& cause) { throw HttpError(http_status::kMalformed, cause); }
 
@@ -62,6 +69,55 @@ PrefixCounts parse_item(const Body& item, std::string_view where) {
           {whole_number(item, "bytes", where), whole_number(item, "packets", where)}};
 }
 
+Entry parse_entry(const Body& item, std::string_view where) {
+  expect_fields(item, {"key", "bytes", "packets"}, where);
+  const std::uint64_t key = whole_number(item, "key", where);
+  if (key >= kMaxKeys) {
+    malformed(fmt::format("{}.key must be below {}", where, kMaxKeys));
+  }
+  return {static_cast<Key>(key), {whole_number(item, "bytes", where), whole_number(item, "packets", where)}};
+}
+
+auto parse_items(std::string_view body, const auto& parse) {
+  places().acquire();
+  const absl::Cleanup leave = [] { places().release(); };
+  const Body top = parse_body(body);
+  expect_fields(top, {"counts"}, "the body");
+  const Body& items = top.at("counts");
+  if (!items.is_array() || items.empty() || items.size() > kMaxCountsInPublish) {
+    malformed(fmt::format("counts must be a list of 1 to {} items", kMaxCountsInPublish));
+  }
+  std::vector<decltype(parse(top, ""))> counts;
+  counts.reserve(items.size());
+  for (const Body& item : items) {
+    counts.push_back(parse(item, fmt::format("counts[{}]", counts.size())));
+  }
+  return counts;
+}
+
+/// As "3,7,100-199".
+std::vector<Key> parse_keys(std::string_view list) {
+  std::vector<Key> keys;
+  for (const auto part : std::views::split(list, ',')) {
+    const std::string_view text(part.begin(), part.end());
+    const std::size_t dash = text.find('-');
+    const std::optional<unsigned> first = ingest::parse_number(text.substr(0, dash));
+    const std::optional<unsigned> last =
+        dash == std::string_view::npos ? first : ingest::parse_number(text.substr(dash + 1));
+    if (!first || !last || *first > *last || *last >= kMaxKeys || keys.size() + *last - *first >= kMaxReadKeys) {
+      keys.clear();
+      break;
+    }
+    for (std::uint32_t key = *first; key <= *last; ++key) {
+      keys.push_back(Key{key});
+    }
+  }
+  if (keys.empty()) {
+    malformed(fmt::format("name 1 to {} keys, as keys=3,7,100-199", kMaxReadKeys));
+  }
+  return keys;
+}
+
 /// For a parameter that has one possible value.
 bool is_set(const Request& request, std::string_view name, std::string_view only) {
   const std::vector<std::string_view> values = request.values(name);
@@ -88,27 +144,21 @@ Duration unix_time_of(const Request& request, std::string_view name) {
 
 }  // namespace
 
-std::vector<PrefixCounts> parse_publish(std::string_view body) {
-  static std::counting_semaphore<kTreesAtOnce> places(kTreesAtOnce);
-  places.acquire();
-  const absl::Cleanup leave = [] { places.release(); };
-  const Body top = parse_body(body);
-  expect_fields(top, {"counts"}, "the body");
-  const Body& items = top.at("counts");
-  if (!items.is_array() || items.empty() || items.size() > kMaxCountsInPublish) {
-    malformed(fmt::format("counts must be a list of 1 to {} items", kMaxCountsInPublish));
+std::vector<PrefixCounts> parse_publish(std::string_view body) { return parse_items(body, parse_item); }
+
+std::vector<Entry> parse_entries(std::string_view body) { return parse_items(body, parse_entry); }
+
+std::optional<std::string_view> single_value(const Request& request, std::string_view name) {
+  const std::vector<std::string_view> values = request.values(name);
+  if (values.size() > 1) {
+    malformed(fmt::format("give {} only once", name));
   }
-  std::vector<PrefixCounts> counts;
-  counts.reserve(items.size());
-  for (const Body& item : items) {
-    counts.push_back(parse_item(item, fmt::format("counts[{}]", counts.size())));
-  }
-  return counts;
+  return values.empty() ? std::nullopt : std::optional(values.front());
 }
 
 std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now) {
-  request.allow_only({"from", "to"});
-  if (request.query.empty()) {
+  request.allow_only({"from", "to", "variable"});
+  if (request.values("from").empty() && request.values("to").empty()) {
     return std::nullopt;
   }
   const Time epoch = now - wall_now.time_since_epoch();
@@ -121,15 +171,30 @@ std::optional<Period> parse_passed(const Request& request, Time now, std::chrono
 }
 
 TotalsRequest parse_totals(const Request& request) {
-  request.allow_only({"prefix", "require", "source"});
   TotalsRequest totals{.require_fresh = is_set(request, "require", "fresh"),
                        .local = is_set(request, "source", "local")};
+  if (single_value(request, "variable")) {
+    request.allow_only({"variable", "keys", "after", "require", "source"});
+    totals.keys = parse_keys(single_value(request, "keys").value_or(""));
+    return totals;
+  }
+  request.allow_only({"prefix", "require", "source"});
   const std::vector<std::string_view> texts = request.values("prefix");
   if (texts.empty() || texts.size() > kMaxPrefixesInRead) {
     malformed(fmt::format("name 1 to {} prefixes, each as prefix=CIDR", kMaxPrefixesInRead));
   }
   std::ranges::transform(texts, std::back_inserter(totals.prefixes), parse_prefix);
   return totals;
+}
+
+VariableSpec parse_declaration(const Request& request) {
+  request.allow_only({"variable", "keys", "schema"});
+  const std::optional<std::string_view> name = single_value(request, "variable");
+  const std::optional<unsigned> keys = ingest::parse_number(single_value(request, "keys").value_or(""));
+  if (!name || !keys) {
+    malformed("give a name and a number, as variable=errors&keys=64");
+  }
+  return {std::string(*name), *keys, 1, std::string(single_value(request, "schema").value_or(""))};
 }
 
 }  // namespace tallycast::service

@@ -1,4 +1,4 @@
-// What clients send to name prefixes and counts. Everything here throws HttpError for a bad request.
+// What clients send to name prefixes, keys and counts. Everything here throws HttpError for a bad request.
 #pragma once
 
 #include <chrono>
@@ -9,6 +9,7 @@
 
 #include "detector/http/http.hpp"
 #include "detector/prefixes/prefix.hpp"
+#include "tallycast/cluster.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::service {
@@ -23,6 +24,11 @@ struct PrefixCounts {
 
 /// The body of /v1/publish.
 std::vector<PrefixCounts> parse_publish(std::string_view body);
+/// The same, where the query names a variable.
+std::vector<Entry> parse_entries(std::string_view body);
+
+/// The value of a parameter that may be given once.
+std::optional<std::string_view> single_value(const Request& request, std::string_view name);
 
 /// The query of /v1/publish, which may give the Unix times between which the counts passed. A client's clock may be a
 /// little ahead, so the period may end up to a second after `now`. Later times count as none.
@@ -33,9 +39,14 @@ struct TotalsRequest {
   bool require_fresh = false;
   /// From the replica's own memory, even if it takes sums.
   bool local = false;
+  /// In place of the prefixes, where it names a variable.
+  std::vector<Key> keys;
 };
 
 /// The query of /v1/totals.
 TotalsRequest parse_totals(const Request& request);
+
+/// The query of /v1/declare.
+VariableSpec parse_declaration(const Request& request);
 
 }  // namespace tallycast::service

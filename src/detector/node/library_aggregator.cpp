@@ -5,12 +5,10 @@
 namespace tallycast::service {
 
 LibraryAggregator::LibraryAggregator(const Settings& settings, std::uint16_t id)
-    : settings_(&settings), aggregator_(settings.cluster, id) {
-  LibraryAggregator::reload(settings, Fit::kWhole);
-}
+    : aggregator_(settings.cluster, id),
+      limits_(settings, aggregator_, std::bind_front(&LibraryAggregator::meter, this)) {}
 
-void LibraryAggregator::reload(const Settings& /*next*/, Fit /*fit*/) {
-  const detect::FileRules all = detect::load_file_rules(settings_->file, settings_->cluster);
+void LibraryAggregator::meter(const detect::FileRules& all) {
   std::erase_if(meters_, [&all](const auto& entry) { return !all.contains(entry.first); });
   for (const auto& [variable, rules] : all) {
     const RatePlan plan(rules.query(RateLimit{}.window));

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "detector/node/file_limits.hpp"
 #include "detector/node/node_service.hpp"
 #include "tallycast/aggregator.hpp"
 
@@ -17,14 +18,16 @@ class LibraryAggregator final : public NodeService {
 
   void start() override { aggregator_.start(); }
   Node& node() override { return aggregator_; }
-  [[nodiscard]] NodeReport report() const override { return {aggregator_.status()}; }
-  void reload(const Settings& next, Fit fit) override;
+  [[nodiscard]] NodeReport report() const override { return {limits_.status()}; }
+  void poll() override { limits_.poll(); }
+  void reload(const Settings& /*next*/, Fit /*fit*/) override { limits_.reload(); }
 
  private:
-  const Settings* settings_;
+  void meter(const detect::FileRules& all);
   Aggregator aggregator_;
   /// By variable.
   std::map<std::uint32_t, std::unique_ptr<RateMeter>> meters_;
+  FileLimits limits_;
 };
 
 }  // namespace tallycast::service

@@ -11,6 +11,7 @@
 #include "detector/node/back_off.hpp"
 #include "detector/node/backup_api.hpp"
 #include "detector/node/library_aggregator.hpp"
+#include "detector/node/library_replica.hpp"
 #include "detector/node/reloader.hpp"
 #include "detector/node/reports/health.hpp"
 #include "detector/node/reports/monitor.hpp"
@@ -18,6 +19,7 @@
 #include "detector/node/signals.hpp"
 #include "detector/node/traffic_aggregator.hpp"
 #include "detector/node/traffic_replica.hpp"
+#include "detector/node/variables_api.hpp"
 #include "runtime/disk/founding.hpp"
 
 namespace tallycast::service {
@@ -55,8 +57,15 @@ class PlainNode final : public NodeService {
 
 std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster& roster, RevisionFollower& revisions,
                                           NodeName name, const ReplicaOptions& options) {
+  if (name.role == Role::kReplica && !settings.detects()) {
+    if (name.in(settings.cluster).http.empty()) {
+      throw Error(
+          "replicas with no http address are programs that embed the library. To serve thin clients, give this one an "
+          "http address");
+    }
+    return std::make_unique<LibraryReplica>(settings, name.id, options);
+  }
   if (name.role == Role::kReplica) {
-    settings.require_detector();
     return std::make_unique<TrafficReplica>(settings, roster, revisions, name.id, options);
   }
   if (name.role == Role::kAggregator && settings.detects()) {
@@ -193,6 +202,9 @@ class RunningNode {
     Routes routes = node_->routes();
     backups_.add_to(routes);
     add_apply_routes(routes);
+    if (name_.role == Role::kReplica || (name_.role == Role::kWitness && name_.id < kWitnesses)) {
+      add_variable_routes(routes, settings, node_->node());
+    }
     HostFiles::add_to(routes, settings);
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };

@@ -54,7 +54,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, R
                   .serving = [this] { return is_serving(); },
                   .peers = peers(),
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
-      counts_(traffic_, settings.cluster, [this] { return table_for_clients(); }),
+      counts_(replica_, settings.cluster, [this] { return table_for_clients(); }),
       other_paths_(std::move(host_rules.other_paths)) {
   PrefixMap::Host host = PrefixMap::Host::of(replica_);
   host.log = std::bind_front(log, NodeName{Role::kReplica, id});

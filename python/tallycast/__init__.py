@@ -1,0 +1,156 @@
+"""Reads, follows and publishes to a Tallycast cluster's variables, through the HTTP calls of one replica."""
+
+import http.client
+import json
+import select
+import ssl
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+from urllib.parse import quote, urlencode, urlsplit
+
+__all__ = ["Client", "Counts", "Error", "Reading", "Unavailable", "UnknownOutcome", "Variable"]
+
+# Half of the time after which a replica closes an idle connection, so that no publish crosses that.
+_LONGEST_IDLE_S = 30
+_RETRY_AFTER_S = 0.2
+
+
+class Error(Exception):
+    """A call failed. Unless this is an UnknownOutcome, it has changed nothing."""
+
+
+class Unavailable(Error):
+    """The replica cannot do it now. It is safe to try again, there or at another replica."""
+
+
+class UnknownOutcome(Error):
+    """The call may yet take effect. Repeating a publish could count it twice."""
+
+
+class Counts(NamedTuple):
+    bytes: int = 0
+    packets: int = 0
+
+
+@dataclass(frozen=True)
+class Reading:
+    """Totals by key. They hold all that was saved more than `age_ms` before the replica sent them."""
+
+    totals: dict[int, Counts]
+    fresh: bool
+    age_ms: float | None
+
+
+class Client:
+    """One connection, for one thread at a time. `ca_file` is the cluster's ca.pem, which an https URL needs."""
+
+    def __init__(self, url: str, token: str, ca_file: str | None = None, timeout_s: float = 10) -> None:
+        parts = urlsplit(url)
+        self._connection: http.client.HTTPConnection
+        if parts.scheme == "https":
+            trust = ssl.create_default_context(cafile=ca_file)
+            self._connection = http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=trust)
+        elif parts.scheme == "http":
+            self._connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
+        else:
+            raise ValueError(f"{url!r} is not a URL such as https://192.0.2.20:7400")
+        self._headers = {"Authorization": f"Bearer {token.strip()}"}
+        self._used_s = time.monotonic()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def variables(self) -> dict[str, int]:
+        """How many keys each has."""
+        return {one["name"]: one["keys"] for one in self._call("variables", {})["variables"]}
+
+    def variable(self, name: str) -> "Variable":
+        return Variable(self, name)
+
+    def declare(self, name: str, keys: int, schema: str = "") -> "Variable":
+        """Makes sure that the variable exists, with at least so many keys. It needs the role `operate`."""
+        self._call("declare", {"variable": name, "keys": keys, "schema": schema}, body="")
+        return self.variable(name)
+
+    def _connect(self) -> None:
+        if self._connection.sock is not None:
+            closed = select.poll()
+            closed.register(self._connection.sock, select.POLLIN)
+            if closed.poll(0) or time.monotonic() > self._used_s + _LONGEST_IDLE_S:
+                self.close()
+        if self._connection.sock is None:
+            self._connection.connect()
+        self._used_s = time.monotonic()
+
+    def _call(self, name: str, query: Mapping[str, object], body: str | None = None) -> Any:
+        path = f"/v1/{name}?{urlencode(query, safe=',', quote_via=quote)}"
+        failure: type[Error] = Unavailable
+        try:
+            self._connect()
+            failure = Unavailable if body is None else UnknownOutcome
+            self._connection.request("GET" if body is None else "POST", path, body, self._headers)
+            response = self._connection.getresponse()
+            answer = json.loads(response.read())
+        except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+            self.close()
+            if isinstance(error, ssl.SSLCertVerificationError):
+                failure = Error
+            raise failure(str(error)) from error
+        if response.status != 200:
+            kind = Unavailable if response.status == 503 else failure if response.status >= 500 else Error
+            raise kind(answer["error"])
+        return answer
+
+
+@dataclass(frozen=True)
+class Variable:
+    client: Client
+    name: str
+
+    def publish(self, counts: Mapping[int, tuple[int, int]], passed: tuple[float, float] | None = None) -> None:
+        """Adds bytes and packets to up to 10,000 keys, and returns once they are saved.
+
+        They enter rates only if `passed` gives the Unix times between which they passed.
+        """
+        times = {} if passed is None else {"from": f"{passed[0]:.6f}", "to": f"{passed[1]:.6f}"}
+        items = [{"key": key, "bytes": size, "packets": packets} for key, (size, packets) in counts.items()]
+        self.client._call("publish", {"variable": self.name, **times}, json.dumps({"counts": items}))
+
+    def read(self, keys: Iterable[int], require_fresh: bool = False) -> Reading:
+        """Reads up to 16,384 keys. With `require_fresh`, stale totals raise Unavailable."""
+        return _reading_of(self.client._call("totals", self._query(keys, require_fresh)))
+
+    def follow(self, keys: Iterable[int], require_fresh: bool = False) -> Iterator[Reading]:
+        """Reads the keys now, and again whenever any has changed. After the first, it waits out any outage."""
+        query = self._query(keys, require_fresh)
+        while True:
+            try:
+                answer = self.client._call("totals", query)
+            except Unavailable:
+                if "after" not in query:
+                    raise
+                time.sleep(_RETRY_AFTER_S)
+                continue
+            if answer["version"] != query.get("after"):
+                query["after"] = answer["version"]
+                yield _reading_of(answer)
+
+    def _query(self, keys: Iterable[int], require_fresh: bool) -> dict[str, str]:
+        if isinstance(keys, range) and keys and keys.step == 1:
+            listed = f"{keys[0]}-{keys[-1]}"
+        else:
+            listed = ",".join(map(str, keys))
+        return {"variable": self.name, "keys": listed} | ({"require": "fresh"} if require_fresh else {})
+
+
+def _reading_of(answer: Any) -> Reading:
+    totals = {one["key"]: Counts(one["bytes"], one["packets"]) for one in answer["totals"]}
+    return Reading(totals, answer["fresh"], answer["age_ms"])

@@ -1,0 +1,146 @@
+#include "cli/variables.hpp"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "detector/http/url_client.hpp"
+#include "detector/node/variables_api.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using service::Answer;
+using service::Call;
+using service::Json;
+namespace http_status = service::http_status;
+
+constexpr int kUnknownOutcome = 3;
+constexpr Duration kPatience = 3 * service::kVariablesLimit;
+
+Answer ask(const ThinOptions& options, Call call) {
+  call.timeout = kPatience;
+  return service::ask_url(options.url, options.ca_file, options.token, call);
+}
+
+Json body_of(Answer answer) { return answer.ok() ? std::move(answer.body) : throw Error(answer.error()); }
+
+/// For a call that changes something.
+int exit_status_of(const Answer& answer) {
+  if (answer.is_lost || answer.status == http_status::kTimedOut) {
+    fmt::print(stderr, "tallycast: the outcome is unknown: {}\n", answer.error());
+    return kUnknownOutcome;
+  }
+  body_of(answer);
+  return 0;
+}
+
+Call totals_call(const ThinOptions& options) {
+  Call call{"/v1/totals", {{"variable", options.variable}, {"keys", options.keys}}};
+  if (options.require_fresh) {
+    call.query.emplace_back("require", "fresh");
+  }
+  return call;
+}
+
+/// Leaves out those that `earlier` has too.
+void print_totals(const Json& answer, const Json& earlier) {
+  for (std::size_t nth = 0; const Json& total : answer.at("totals")) {
+    if (earlier.is_null() || earlier.at("totals").at(nth++) != total) {
+      fmt::print("{} {} {} {}\n", total.at("key").dump(), total.at("bytes").dump(), total.at("packets").dump(),
+                 answer.at("fresh") ? "fresh" : "stale");
+    }
+  }
+  if (std::fflush(stdout) != 0) {
+    throw Error("cannot write the totals");
+  }
+}
+
+}  // namespace
+
+int declare_variable(const std::filesystem::path& cluster_file, VariableChange change, const VariableOptions& options) {
+  const auto settings = service::Settings::load(cluster_file);
+  const service::Client client = service::operator_client(settings);
+  const std::vector<service::NodeName> witnesses = service::names_of(settings.cluster, Role::kWitness);
+  const std::vector<Answer> answers = client.ask_all(std::span(witnesses).first(kWitnesses), {.path = "/readyz"});
+  const auto best =
+      std::ranges::max_element(answers, {}, [](const Answer& one) { return std::pair(one.ok(), one.status); });
+  if (best->status == 0 || !options.folders.empty()) {
+    return change_variable(cluster_file, change, options);
+  }
+  if (options.topics) {
+    throw Error("--topics needs a stopped cluster");
+  }
+  const service::NodeName witness = witnesses[best - answers.begin()];
+  VariableSpec old;
+  const Json list = body_of(client.ask(witness, {.path = service::kVariablesPath, .timeout = kPatience}));
+  for (const Json& one : list.at("variables")) {
+    old = one.at("name") == options.name ? VariableSpec{options.name, one.at("keys"), 1, one.at("schema")} : old;
+  }
+  // A command whose outcome was unknown can be repeated.
+  if (old.keys != options.keys) {
+    require_possible(change, options, old.keys);
+  }
+  const service::Query query{{"variable", options.name},
+                             {"keys", fmt::to_string(options.keys)},
+                             {"schema", change == VariableChange::kAdd ? options.schema : old.schema}};
+  const int status =
+      exit_status_of(client.ask(witness, {service::kDeclarePath, query, service::Method::kPost, "", kPatience}));
+  if (status == 0) {
+    fmt::print("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
+  }
+  return status;
+}
+
+int list_variables(const ThinOptions& options) {
+  const Json list = body_of(ask(options, {service::kVariablesPath}));
+  for (const Json& one : list.at("variables")) {
+    fmt::print("{} {}\n", one.at("name").get<std::string>(), one.at("keys").dump());
+  }
+  return 0;
+}
+
+int read_variable(const ThinOptions& options) {
+  print_totals(body_of(ask(options, totals_call(options))), nullptr);
+  return 0;
+}
+
+int follow_variable(const ThinOptions& options) {
+  Json last = body_of(ask(options, totals_call(options)));
+  print_totals(last, nullptr);
+  for (std::string trouble;;) {
+    Call call = totals_call(options);
+    call.query.emplace_back("after", last.at("version"));
+    const Answer answer = ask(options, call);
+    if (answer.status != 0 && answer.status != http_status::kUnavailable) {
+      print_totals(body_of(answer), last);
+      last = answer.body;
+    } else {
+      fmt::print(stderr, "{}",
+                 trouble == answer.error() ? "" : fmt::format("tallycast: waiting: {}\n", answer.error()));
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+    trouble = answer.error();
+  }
+}
+
+int publish_to_variable(const ThinOptions& options) {
+  Json counts = Json::array();
+  for (const std::string& text : options.counts) {
+    const std::vector<std::string> parts = absl::StrSplit(text, ':');
+    const auto number = [&](std::size_t nth) {
+      std::uint64_t value = 0;
+      return parts.size() == 3 && absl::SimpleAtoi(parts[nth], &value)
+                 ? value
+                 : throw Error(fmt::format("{:?} is not KEY:BYTES:PACKETS, such as 7:1500:1", text));
+    };
+    counts.push_back({{"key", number(0)}, {"bytes", number(1)}, {"packets", number(2)}});
+  }
+  return exit_status_of(
+      ask(options,
+          {"/v1/publish", {{"variable", options.variable}}, service::Method::kPost, Json{{"counts", counts}}.dump()}));
+}
+
+}  // namespace tallycast::cli
