@@ -34,6 +34,11 @@ Only names need agreement. They are one cell of the register, which a node reads
 | After a restore or an accepted loss, a new variable takes a place that has no totals. | The totals can outlive the list of names. |
 | An adder's table for overflow is a chain of extents. | Two threads use it with no lock, so it cannot move. |
 
+## What failed
+
+The first version gave a sum its new key in only one of the three ways in which a record is made. A light or long sum then passed for a grown key: it was never flagged, and a host with no traffic was banned.
+The history checker found that before any release. Every test had used sums that were large and within one bin. The key is now changed in one place, after all records are made.
+
 ## What is left
 
 - All new keys go to the last shard, and new variables to the first. `reshard` divides them anew.

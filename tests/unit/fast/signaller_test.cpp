@@ -168,6 +168,25 @@ TEST_F(Signals, ASumIsOneMoreEntryHoweverLightItsMembersAre) {
   EXPECT_EQ(heard.frames[0].totals.packets, 5000U);
 }
 
+TEST_F(Signals, ASumNeverPassesForAKeyHoweverItIsDatedOrItsVariableGrows) {
+  set_limits({.general = kLimit, .sums = {{kLimit, {Key{1}}}}});
+  std::uint32_t keys = kKeys;
+  for (const Counts counts : {Counts{400'000, 500}, Counts{40'000'000, 40'000}}) {
+    for (const Duration length : {0ms, 300ms}) {
+      signaller.add(0, std::array{Entry{Key{1}, counts}}, {now + 2ms - length, now + 2ms});
+      signaller.grow(0, keys += 100);
+      const Heard heard = tick();
+      std::vector<Key> named;
+      named.reserve(heard.bytes.size());
+      for (const auto& [key, bytes] : heard.bytes) {
+        named.push_back(key);
+      }
+      EXPECT_EQ(named, (std::vector{Key{1}, Key{kMaxKeys}}));
+      EXPECT_EQ(signaller.ended(0).size(), 1U);
+    }
+  }
+}
+
 TEST_F(Signals, TotalsKeepLongIntervalsApartAndLeaveOutWhatIsOld) {
   const Time end = now + 10ms;
   signaller.add(0, std::array{Entry{Key{1}, {4'000'000, 40'000}}}, {end - 4s, end}, Lanes::kFastOnly);

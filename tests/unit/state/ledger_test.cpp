@@ -273,7 +273,8 @@ TEST(Images, OneThatIsCutShortOrOfTooManyKeysIsRefusedAndChangesNothing) {
   EXPECT_EQ(taker.sums(), before);
   Cluster smaller = rig::small_cluster(10);
   Holder grown(smaller);
-  EXPECT_TRUE(grown.install(image));
+  save_all(giver);
+  EXPECT_TRUE(grown.install(giver.image()));
   EXPECT_EQ(grown.sums(), giver.sums());
   smaller.tuning.most_keys = 10;
   EXPECT_FALSE(Holder(smaller).install(image));

@@ -343,6 +343,12 @@ std::size_t Signaller::make_records(Variable& variable, std::span<const Entry> e
       records_.push_back({one.weight, bins, DatedCounts(key, amount.bytes, amount.packets, 0, 0).word()});
     }
   }
+  if (variable.limits.sums().size() > 0) {
+    for (Record& record : records_) {
+      const Key key = DatedCounts(record.word).key();
+      record.word += raw(variable.limits.in_signal(key)) - raw(key);
+    }
+  }
   return (most_bins / kBinsInSlice) + variable.counts.dating().intervals;
 }
 
@@ -351,7 +357,6 @@ void Signaller::add_records(Key key, TickCounts::Bins slice, std::span<const Amo
   const Amount first_two{first.bytes + bins[1].bytes, first.packets + bins[1].packets};
   const Amount all{first_two.bytes + bins[0].bytes, first_two.packets + bins[0].packets};
   const KeyLimits::Scale& scale = limits.scale_of(key);
-  key = limits.in_signal(key);
   const float of_bytes = all.bytes * scale.per_byte;
   const float of_packets = all.packets * scale.per_packet;
   const float weight = std::max(of_bytes, of_packets);
