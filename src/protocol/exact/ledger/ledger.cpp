@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/base/early_room.hpp"
+#include "protocol/base/invariant.hpp"
 #include "protocol/base/prefetch.hpp"
 #include "protocol/base/timers.hpp"
 
@@ -212,17 +213,22 @@ void Ledger::sum(Stream& stream, Time now) {
         sum(*earlier, now);
       }
     }
+    // P1: an update is added once.
+    TALLYCAST_ASSERT(number > stream.summed);
     streams.sum(stream, number);
     merge(stream, body, now);
   }
   bodies_ = std::move(bodies);
   // A partial subscriber has no bodies of what it has passed over.
+  TALLYCAST_ASSERT(partial() || stream.summed == end);
   streams.sum(stream, end);
   retained.release(stream, stream.released);
 }
 
 void Ledger::apply(Stream& stream, const Update& update, Time now) {
   const UpdateHeader& header = update.header;
+  // P2: updates are taken in their order, with none left out.
+  TALLYCAST_ASSERT(header.id.number == stream.through + 1);
   retained.keep(stream, header.id.number, update.frame);
   streams.advance(stream, header.id.number);
   stream.advanced_at = now;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "protocol/base/invariant.hpp"
 #include "protocol/base/prefetch.hpp"
 #include "protocol/wire/instructions.hpp"
 #include "protocol/wire/sha256.hpp"
@@ -100,6 +101,8 @@ void Streams::revive(Stream& stream) {
 }
 
 void Streams::advance(Stream& stream, std::uint64_t through) {
+  // P2: no stream goes back.
+  TALLYCAST_ASSERT(through >= stream.through);
   revive(stream);
   digest_ += stream.weight * (through - stream.through);
   stream.through = through;
@@ -116,6 +119,8 @@ void Streams::advance(Stream& stream, std::uint64_t through) {
 }
 
 void Streams::sum(Stream& stream, std::uint64_t summed) {
+  // P1 and P2: the totals hold a prefix of what has been taken, and it never shrinks.
+  TALLYCAST_ASSERT(stream.summed <= summed && summed <= stream.through);
   stream.summed = summed;
   if (current_[stream.publisher] == &stream) {
     current_unsummed_[stream.publisher] = std::min<std::uint64_t>(stream.through - summed, UINT16_MAX);
@@ -127,6 +132,8 @@ void Streams::describe(Progress& receipt, Buffer& storage, std::size_t room) con
   storage.assign(current_.size() * receipt.width, 0);
   for (std::size_t publisher = 0; publisher < current_.size(); ++publisher) {
     if (const Stream* const stream = current_[publisher]) {
+      // P6: a receipt promises nothing that the witness lacks.
+      TALLYCAST_ASSERT(stream->on_disk <= stream->through);
       std::memcpy(&storage[publisher * receipt.width], &stream->on_disk, receipt.width);
     }
   }
