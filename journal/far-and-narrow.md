@@ -94,3 +94,18 @@ These are the milliseconds from the drain until the last replica had everything,
 
 So two runs with 10 ms of jitter still miss the second by 20 ms, and `LossyRollups` allows 1.4 s there. Without jitter, six seeds took 400 to 1,030 ms before these changes.
 Two 5 s runs of the scenario on a loaded machine then converged in 610 and 597 ms. Own totals were still 1.9 and 2.5 s old at the 99th percentile, with drains of 3.0 and 1.6 s.
+
+## The scenarios at a distance
+
+`regional` had missed only on a busy machine. On 32 cores of its own it met its `[expect]` in two runs of two, with flag p99s of 29.3 and 31.7 ms.
+
+`far-sites` saved 260,000 of its 800,000 entries a second on a machine that was two thirds idle, with a flag p99 of 104 ms. Its 40 replicas all meter, so each takes a send in every batch.
+Those filled each switch's one sender, which serves signals first, and digests were dropped. Without aggregators there is now a sender for every 14 ports.
+One whole run on a shared machine then saved everything and missed no flood, with a flag p99 of **55.1** ms against 55.
+
+`backbone` fills 32 cores and collapses: it missed **81** floods, with a flag p99 of **752** ms, and did not converge. No answer was wrong.
+With 150 replicas, for 6 s and with no fault, it missed none. There the cluster took 12.1 cores under the profiler, against 7.0 with no impairment. Jitter takes every train apart, so each page is queued and copied alone, and replicas wake 4.6 times a tick against 3.0.
+With 300 replicas it missed 3 floods, on a host that kept the cores waiting for 222 s.
+
+A delayed datagram also woke its thread twice: on arrival, and when due. A wait that is shorter than the delay now leaves the socket unwatched.
+That took `regional` from 4.28 to 3.97 wake-ups a tick. It showed no gain in `far-sites`.

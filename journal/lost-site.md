@@ -64,4 +64,32 @@ The whole scenario was then run three times before that change and three times a
 | A witness's peak, MiB | 1,361 to 1,399 | 903 to 1,064 |
 | Catching up, s | 4.5 to 9.9 | 2.3 to 21 |
 
-So `site-loss` has not been seen to meet its `[expect]`. `site-cut` and `site-replaced` have not been run.
+So `site-loss` has not been seen to meet its `[expect]`.
+
+## Where a restart's time went
+
+| cause | how it showed | cure |
+| --- | --- | --- |
+| The log holds three seconds of the stream, and nothing is saved while a survivor replays it. | On 0.8.0, in a copy of `site-loss` cut to 24 s, it served after 3.7 s, and the drain took 4.7 s. | Behind a seal the log is a quarter as long. Doing that always would cost reads four times the checkpoints, though with three witnesses no restart stops saving. |
+| A witness touched its whole ring before it started. | A replacement served after 5.06 s. The profile had 4.9 s before its first turn, nearly all of it clearing pages. The recovery took 0.13 s. | It starts with 64 MiB, and wraps early until another thread has got the rest. Touching pages on use would stall saving for each of them. |
+| Each search for holes walked all early updates. | It took most of a returning witness's first thread. | One run of them is passed at once. |
+
+With only the first cure, each whole scenario ran once on 32 cores. Those are slower than the machine above, and the cluster took 25 to 27 of them.
+No total was wrong, no answer falsely fresh, and no flood missed or falsely flagged. Misses are in bold.
+
+| | target | `site-loss` | `site-cut` | `site-replaced` |
+| --- | --- | --- | --- | --- |
+| Flag p99, ms | 20 | **32.7** | **21.6** | **24.1** |
+| Worst flag, ms | 50 | **82** | **91** | 36 |
+| Fresh share | 0.88 | **0.81** | 0.91 | 0.89 |
+| The survivor serves after, s | 2 | 1.29 | 1.07 | 0.91 |
+| The replacement serves after, s | 2 | | | **5.5** |
+| Drain, s | 2 | **2.04** | 1.83 | 1.60 |
+| A witness's MiB | 1,024 | 976 | 943 | **1,160** |
+| The cores waited for their host, s | | 27 | 2 | 17 |
+
+In the quietest run most late flags came in the half second of the drain, when the replicas' fast threads need twice their usual cores. Pacing the drain was not tried.
+That replacement took three snapshots, and dropped 105,000 early updates.
+
+A later `site-loss` with all three cures had a host that kept the cores waiting for 226 s. It missed 3 floods, and flags were as late before the faults as after. `site-replaced` did not finish there.
+So a host that is short of cores is enough to explain the missed floods of the last section.

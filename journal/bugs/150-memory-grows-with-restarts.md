@@ -40,6 +40,19 @@ So most of the growth is bounded stores that were still filling. Each past life 
 
 None. In [an hour's soak of 0.6.0](../figures-0.6.1.md#soak), the replica's and the aggregator's memory were level in the last third. That is too short to be sure, and a leaf's memory and the replica's folder still grew.
 
+Three soaks of 0.8.0 on a starved machine all ended early, with the replicas blind and their exporters in doubt. A long pull of an input passed for a pause, which 0.9.0 no longer allows.
+The longest had 4 replicas, 126 starts and 261 pauses in 1,221 s, of which the last two thirds were on one core. These are the most MiB in each sixth.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| A replica's memory | 86.5 | 88.3 | 88.7 | 89.5 | 92.5 | 92.7 |
+| An aggregator's memory | 69.0 | 69.9 | 70.4 | 70.0 | 70.0 | 70.0 |
+| A witness's memory | 79.0 | 79.7 | 80.2 | 79.7 | 79.7 | 79.7 |
+| A leaf's memory | 26.3 | 27.5 | 27.5 | 27.2 | 27.5 | 27.5 |
+| A witness's folder | 72 | 179 | 199 | 199 | 199 | 199 |
+
+So a replica has still not been seen to level off.
+
 ## Test
 
 None, since the growth takes half an hour to show.
