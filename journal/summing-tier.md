@@ -23,7 +23,29 @@ allocates nothing for a message. A summer meters only the entries above 0.08 of 
 would not make. Coding each tick twice would have charged the brokers for Tallycast's design. On `margins`, the floods of 1.15 times the limit had a flag p50 of 27.3 ms over Valkey and 26.5 over
 Tallycast, and neither missed one or raised a false flag.
 
-**JetStream with `fsync` is left out.** It needs NATS 2.10, and Debian 12 has 2.9.10. In the trial it took 15.5 to 16.6 cores with 25 ticks a message, and acknowledged in 2 to 3 s.
+## Brokers that save
+
+With `--fsync`, JetStream syncs at three servers, and stores 25 ticks as one message. For Valkey, each replica also appends its tick to a stream at two of six further servers, with `appendfsync always`, and it is saved once both have answered.
+Their logs are never compacted, while witnesses make checkpoints. A first draft let the six servers that publish save too, and gave them all one log folder by mistake. Its runs are void.
+
+These are rounds of 15 s at Kestrel's load, with Valkey 9.1.0 and NATS 2.10.27, on 32 EPYC cores of family 25. The first three are of commit 8c2358e2, and the others of 2913d9e3.
+In the fourth, the cores waited for their host about 30 times as long as in any other. No system missed a flood or raised a false flag.
+
+| | flag p99, ms | cores | million entries saved a second | ack p99, ms |
+| --- | --- | --- | --- | --- |
+| Tallycast | 21, 20, 19; 54, 20, 20 | 16.5, 15.9, 15.8; 23.4, 15.5, 15.0 | 40, 40, 40; 38, 40, 40 | 30, 21, 21; 711, 21, 21 |
+| Valkey, each tick twice | 55, 50, 23; 271, 24, 22 | 13.8, 12.9, 12.1; 16.2, 12.4, 11.9 | None | |
+| The same, with `fsync` | Void; 136, 43, 42 | 24.1, 17.3, 17.5 | 39, 40, 40 | 1,021, 340, 200 |
+| JetStream with `fsync` | 132, 36, 34; 517, 45, 31 | 21.2, 20.5, 19.8; 24.6, 19.9, 19.6 | 24, 26, 31; 3, 35, 30 | 7,481, 7,070, 4,990; 16,722, 3,840, 5,278 |
+
+So Tallycast flags soonest, and takes fewer cores than either broker that saves. Valkey takes a fifth fewer if it saves nothing. Only one arrangement of the saving Valkey was tried at this size.
+
+Debian 12's NATS is too old to sync. The program in Debian 13's package runs there too, once `dpkg-deb -x` has unpacked it.
+
+```sh
+bench/peers/compare.py --valkey ~/valkey/bin/valkey-server --nats ~/nats/usr/sbin/nats-server --conditions steady --seconds 15 \
+  --systems tallycast valkey-twice valkey-fsync jetstream-fsync
+```
 
 ## The servers' priority
 
@@ -46,7 +68,7 @@ Run it as root on a quiet machine with 32 cores and 64 GB. `./dev test -R peers`
 
 ```sh
 micromamba create -y -p ~/valkey -c conda-forge valkey-server
-bench/peers/compare.py --valkey ~/valkey/bin/valkey-server
+bench/peers/compare.py --valkey ~/valkey/bin/valkey-server --nats ~/nats/usr/sbin/nats-server
 ```
 
 The systems take turns, three times for 30 s, when steady, when a server or switch dies, and under a spray. Then each climbs a ladder of loads. A load is held if nothing is wrong, the flag p99 is
