@@ -8,6 +8,7 @@ With datagrams of 1,472 bytes on 45 machines, 0.6.1 saved 4.5 of 40 million entr
 1. How many datagrams of 1,472 bytes does a separate machine send, receive and relay with an MTU of 1,500, and how late are they near that limit? The number of switches and shards follows from it. Five machines answer it.
 2. Does `kestrel-fleet` hold on 45 such machines, with the new steady path? Loopback has no link, and one machine has too few cores for 400 replicas with shards and leaves.
 3. Is every saved count still there when a witness's machine loses power under load?
+4. Once a host that has fallen behind recovers on one machine, does the fleet hold with the program's own priorities? And what errors do the clocks state when a flood is missed? That takes all 45, since half of them never collapsed, and one machine has one clock.
 
 ## The machines
 
@@ -38,7 +39,7 @@ From run 15 on, four hosts that had lost many cores ran witnesses and switches i
 | 7 | 8 | None | The same | 39.6 | 0 of 90 | 58, 285 | 0.81 | Yes |
 | 8 | 21 | All | No false losses, dozing under loss, and no spare signal | 24.3 | 220 of 258 | 481, 639 | 0.13 | No |
 | 10 | 21 | None | The same | 40.0 | 13 of 258 | 35, 115 | 0.97 | Yes |
-| 12 | 10 | All | A draft in which hopeless pulls slow down, kept from here on | 28.5 | 92 of 116 | 212, 636 | 0.37 | No |
+| 12 | 10 | All | Hopeless pulls slow down. | 28.5 | 92 of 116 | 212, 636 | 0.37 | No |
 | 13 | 10 | All | The benchmark no longer vouches for the clocks. | No report | | | | No |
 | 14 | 10 | Services | The same | 39.9 | 0 of 116 | 37, 73 | 0.95 | Yes |
 | 15 | 60 | All | The same | 25.2 | 687 of 762 | 309, 686 | 0.29 | No |
@@ -71,7 +72,7 @@ We expected the steady counts to be the problem. They fitted, and what trouble a
 | A leaf passed each repeat of a rise six times. | Repeats have names, and it passes one of each. | Leaves' rates fell from 709 to 266, with the next row. |
 | A leaf's first answer passed for a loss, so every replica took the repeats for its first 13 s. So did a beat at which a stand-in was not greeted. | Neither does. | |
 | A replica that had lost a frame woke for every datagram. | It dozes, since the repeats wake it. | Wake-ups in a tick fell from 22 to 11, with the last row. |
-| A pull kept its least rate though nothing came. | In the draft, it gives that up past 75% loss. | Requests fell from 70 to 22. |
+| A pull kept its least rate though nothing came. | It gives that up past 75% loss. | Requests fell from 70 to 22. |
 
 Sharing the pages of a rollup that no switch had carried doubled what a replica sent in an outage, and the simulator refused it. Those are fetched as before.
 

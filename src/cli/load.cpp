@@ -13,6 +13,8 @@ namespace {
 constexpr double kTicksPerSecond = 100;
 constexpr double kEntriesInUpdate = 300;
 constexpr double kEntriesInSignal = 170;
+/// A second. A witness sums them on one thread, which more would leave too little room to answer fresh.
+constexpr double kEntriesOfShard = 100e6;
 /// In a tick with no flood.
 constexpr double kMostSignalFrames = 1.3;
 /// The rest are in datagrams a second. A switch sends each replica its rates and Welcomes.
@@ -50,7 +52,7 @@ Needs needs_of(const Ingresses& ingresses, const Load& load) {
 
   const double usable = kUsedPart * static_cast<double>(load.host_datagrams);
   const double of_switch = kUsedPartOfSwitch * static_cast<double>(load.host_datagrams);
-  Needs needs{.shards = std::max<std::size_t>(1, times(updates, usable))};
+  Needs needs{.shards = std::max<std::size_t>(1, times(updates, std::min(usable, kEntriesOfShard / kEntriesInUpdate)))};
   const double fed = takes_sums ? std::min(updates, kMostPages) + (kDigestsOfShard * static_cast<double>(needs.shards))
                                 : updates + (kWays * signals);
   require_room("each replica", fed, kUsedPart / 2, load);

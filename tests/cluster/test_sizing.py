@@ -52,6 +52,10 @@ def test_fast_hosts_need_few_nodes(init):
     assert len(cluster["leaf"]) <= 12
 
 
+def test_no_host_is_fast_enough_to_sum_four_times_that_load_in_one_shard(init):
+    assert init("--hosts", hosts(400), "--prefixes-per-tick", 4000, "--host-datagrams", 5_000_000)["shards"] == 2
+
+
 def test_replicas_that_share_a_host_take_its_leaf(init):
     crowded = hosts(18, 100)
     replicas = ",".join((crowded.split(",") * 23)[:400])

@@ -1,5 +1,6 @@
 // Among many switches and behind leaves, trouble must not multiply the datagrams that caused it.
 #include "protocol/fast/lane/halves.hpp"
+#include "protocol/nodes/ticker.hpp"
 #include "sim/sums_script.hpp"
 
 namespace tallycast::sim {
@@ -149,6 +150,87 @@ TEST_P(FleetRules, ALeafPassesEachRepeatOnceForAllMetersAndSwitches) {
   const std::size_t count = sim.count(of_kind({Kind::kRatesAgain}) & from({kL0}) & to({kR0}), 100ms);
   EXPECT_GE(count, 8U);
   require(count <= 12, fmt::format("{} repeats woke the replica", count));
+}
+
+TEST_P(FleetRules, ALeafGathersPagesThatAQueueHasTakenApart) {
+  Fleet sim(3000);
+  sim.service.overloaded = true;
+  sim.fabric.set_path(kL0, {.bytes_per_s = 4e6, .queue_bytes = 4'000'000});
+  const std::uint64_t before = sim.hosts.process(kL0).metrics().trains_sent;
+  const std::size_t count = sim.count(pages() & from({kL0}), 1s);
+  const std::uint64_t trains = sim.hosts.process(kL0).metrics().trains_sent - before;
+  require(2 * trains < count, fmt::format("{} pages took {} trains", count, trains));
+}
+
+TEST_P(FleetRules, AReplicaThatCannotCatchUpStillSleepsThroughMostOfEachTick) {
+  Fleet sim(3000);
+  sim.service.overloaded = true;
+  sim.service.doubt(kR0);
+  sim.fabric.set_path(kR0, {.bytes_per_s = 3e6, .queue_bytes = 4'000'000});
+  sim.fabric.drop(pages() & to({kR0}) & [offered = 0](const Packet&) mutable { return ++offered % 9 == 0; });
+  sim.fabric.drop(of_kind({Kind::kPageRequest}) & from({kR0}));
+  sim.run_for(1s);
+  const std::uint64_t& turns = sim.hosts.replica(kR0).thread(Thread::Lane::kFast).contexts.front().metrics.turns;
+  const std::uint64_t before = turns;
+  sim.run_for(1s);
+  require(turns - before < 400, fmt::format("its fast thread woke {} times", turns - before));
+}
+
+TEST_P(FleetRules, OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRealTime) {
+  Fleet sim(1);
+  sim.service.trust_all(kNever);
+  const auto& ticker = dynamic_cast<const Ticker&>(sim.hosts.replica(kR0).thread(Thread::Lane::kFast).machine());
+  const auto gives_way_after = [&](const Match& queued, Duration length) {
+    sim.fabric.queueing = [&](const Packet& one) { return std::optional(queued(one) ? 15ms : 0ms); };
+    sim.run_for(length);
+    sim.fabric.queueing = nullptr;
+    sim.run_for(200ms);
+    return ticker.gives_way();
+  };
+  EXPECT_FALSE(gives_way_after(from({kS0}), 500ms));
+  for (int spell = 0; spell < 5; ++spell) {
+    require(!gives_way_after(from({kR0}), 30ms), "one pause was enough");
+  }
+  EXPECT_TRUE(gives_way_after(from({kR0}), 250ms));
+  sim.run_for(timers::kLossKept);
+  EXPECT_FALSE(gives_way_after(from({kR0}), 0ms));
+}
+
+TEST_P(FleetRules, ALongPathIsProbedOnlyWhileItMayBeAQueue) {
+  Plan plan = small_plan(2);
+  plan.seed = GetParam();
+  Counted sim(with_sums(std::move(plan), 1));
+  sim.service.trust_all(kNever);
+  sim.world.host_clocks.of(kR0) = {};
+  sim.fabric.set_path(kR0, {.round_trip = 6ms});
+  sim.hosts.kill(kR0);
+  sim.hosts.start(kR0);
+  const Match hellos = of_kind({Kind::kFastHello}) & from({kR0}) & to({kS0});
+  sim.run_for(18s);
+  EXPECT_GE(sim.count(hellos, 1s), 35U);
+  sim.run_for(2s);
+  require(sim.count(hellos, 1s) <= 12, "it still probes");
+}
+
+TEST_P(FleetRules, ALeafLeavesOneThatKeepsPausingOnceAndThenOnlyIfItDies) {
+  constexpr NodeId kBelow = node_id(Role::kLeaf, 2);
+  Plan plan = small_plan(2);
+  plan.seed = GetParam();
+  plan.cluster.leaves = {{}, {}, {.leaf = 0}};
+  std::ranges::for_each(plan.cluster.replicas, [](NodeSpec& replica) { replica.leaf = index_of(kBelow); });
+  Counted sim(with_sums(busy(std::move(plan), 10), 1));
+  sim.service.doubt(kL0);
+  for (int spell = 0; spell < 8; ++spell) {
+    sim.hosts.process(kL0).pause(true);
+    sim.run_for(30ms);
+    sim.hosts.process(kL0).pause(false);
+    sim.run_for(300ms);
+  }
+  const std::uint64_t moves = sim.hosts.process(kBelow).metrics().leaf_moves;
+  require(moves == 1, fmt::format("it has moved {} times", moves));
+  sim.hosts.kill(kL0);
+  const std::uint64_t published = sim.hosts.process(kR0).metrics().updates_published;
+  EXPECT_TRUE(sim.run_until([&] { return sim.hosts.process(kR0).metrics().updates_saved > published; }, 100ms));
 }
 
 /// Enough replicas for the switches to halve the signals.

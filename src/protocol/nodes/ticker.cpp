@@ -112,6 +112,10 @@ void Ticker::poll_replica(Time now) {
     // The host reads the clock again for end_tick.
     replica_due_ = replica_->poll(std::max(now, ended_at_));
     replica_dozes_ = replica_->dozes();
+    if (!replica_dozes_ && length_ <= timers::kFastDoze && !host_->awaits_acknowledgment() && !wake_ups_.allow(now)) {
+      replica_dozes_ = true;
+      replica_due_ = kNever;
+    }
     lane_.set_open(replica_->may_flag());
   }
 }

@@ -7,6 +7,7 @@
 #include "protocol/fast/ingress/division.hpp"
 #include "protocol/fast/ingress/signaller.hpp"
 #include "protocol/fast/lane/lane.hpp"
+#include "protocol/nodes/wake_ups.hpp"
 
 namespace tallycast {
 
@@ -47,6 +48,8 @@ class Ticker final : public Machine {
   void set_lag(PageLag lag);
 
   [[nodiscard]] FastLane& lane() { return lane_; }
+  /// Whether the thread should do without real time, since it may be starving what carries its traffic.
+  [[nodiscard]] bool gives_way() const { return lane_.is_behind_queue(); }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
@@ -78,6 +81,7 @@ class Ticker final : public Machine {
   /// What its last poll gave. A frame or a tick makes it due at once.
   Time replica_due_ = kLongAgo;
   bool replica_dozes_ = false;
+  WakeUps wake_ups_;
   std::atomic<bool> is_stirred_{false};
   /// When the tick that awaits end_tick was due, and when the last one ended.
   Time ending_due_ = kNever;

@@ -11,6 +11,7 @@
 #include "protocol/fast/signal/view.hpp"
 #include "runtime/os/heap_reserve.hpp"
 #include "runtime/os/host_clock.hpp"
+#include "runtime/os/real_time_pause.hpp"
 #include "runtime/os/thread.hpp"
 
 namespace tallycast {
@@ -90,6 +91,7 @@ void FastThread::halt() {
 
 void FastThread::take_turns(const std::stop_token& stop) {
   Receiver::Wakening wakening{.at = Clock::now()};
+  RealTimePause real_time;
   for (Time due = kLongAgo; !stop.stop_requested();) {
     begin_turn(wakening);
     if (const auto lag = publishes_ ? lag_.review(passed_.size() == 0, wakening.at) : std::nullopt) {
@@ -100,6 +102,7 @@ void FastThread::take_turns(const std::stop_token& stop) {
     due = machine_->poll(latest_ = now);
     ++context_.metrics.turns;
     flush();
+    real_time.pause(ticker_ != nullptr && ticker_->gives_way());
     // An order comes after the turn, so that a tick which is due does not wait for it.
     if (obey_order()) {
       wakening = {.at = Clock::now()};

@@ -14,3 +14,11 @@ mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 f
 mutant(last_switch_halves AnyMeterAndAnySwitchOfALargeClusterMayDieAtOnce P8 fast/lane/halves.cpp "!is_of_both && " "")
 mutant(lone_meter_halved TheLastMeterOfALargeClusterGetsBothCopies P8 fast/lane/halves.cpp "{kEven, kOdd, kBoth}" "{*spared_}")
 mutant(only_copy_halved SignalsThatHaveOnlyOneWayGoToEveryMeter P8 fast/lane/halves.cpp "agrees(replica) && " "")
+
+# A host that is behind does no more work for it.
+mutant(pages_trickle_on ALeafGathersPagesThatAQueueHasTakenApart P10 fabric/switch/multicast.cpp "? role_of(context_->self) == Role::kLeaf" "? false")
+mutant(trouble_keeps_awake AReplicaThatCannotCatchUpStillSleepsThroughMostOfEachTick P10 nodes/ticker.cpp "!wake_ups_.allow(now)" "false")
+mutant(pause_is_a_queue OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRealTime P10 fast/lane/link.cpp "asked > queued_since_"
+       "asked >= queued_since_")
+mutant(long_paths_always_probed ALongPathIsProbedOnlyWhileItMayBeAQueue P10 fast/lane/link.cpp "< kQueueLasts" "< 9 * kQueueLasts")
+mutant(never_wary ALeafLeavesOneThatKeepsPausingOnceAndThenOnlyIfItDies P10 fabric/link/leaf_choice.cpp "now + kWariness" "now - kWariness")

@@ -16,6 +16,12 @@ constexpr double kFirstGrowth = 0.5;
 constexpr double kGrowth = 0.125;
 constexpr double kOverflowCost = 2;
 constexpr double kLossCost = 0.5;
+/// No lossy link loses as much. The servers or this node are overloaded, and more requests would keep them so.
+constexpr double kHopelessShare = 0.75;
+constexpr Duration kHopelessStep = std::chrono::milliseconds(10);
+constexpr double kPagesRemembered = 256;
+/// So a few answers end that, however long there were none.
+constexpr double kMostLostShare = kHopelessShare + (8 / kPagesRemembered);
 /// A far node needs most of the second in which totals converge for round trips. So it exceeds the least rate this many
 /// times, up to a third of the pace of a multicast, unless its link has lately overflowed.
 constexpr double kHaste = 3;
@@ -38,16 +44,19 @@ bool add_to(std::vector<PageRun>& runs, std::uint32_t page) {
 
 std::size_t PullPace::allowance(std::size_t awaited, Duration timeout, Time now) {
   const std::chrono::duration<double> round_trip = std::max(round_trip_.value_or(timeout), timers::kPullStep);
+  const double least_rate = lost_share_ < kHopelessShare ? least_rate_ : 0;
   const double haste = now - overflowed_at_ > kOverflowRemembered ? kHaste : 1;
   window_ = std::max(
-      {window_, least_rate_ * round_trip.count(), std::min(haste * least_rate_, kMostHastyRate) * round_trip.count()});
+      {window_, least_rate * round_trip.count(), std::min(haste * least_rate, kMostHastyRate) * round_trip.count()});
   const double burst = std::max(1.0, window_ * (2 * timers::kPullStep) / round_trip);
   credit_ = std::min(credit_ + (window_ * (now - std::exchange(credited_, now)) / round_trip), burst + 1);
   // Lost pages are awaited until they time out, and a run of losses must not halt the least rate meanwhile.
   const std::chrono::duration<double> patience = 2 * this->timeout(timeout);
-  const double room = std::max(window_, least_rate_ * patience.count()) - static_cast<double>(awaited);
+  const double room = std::max(window_, least_rate * patience.count()) - static_cast<double>(awaited);
   return static_cast<std::size_t>(std::max(0.0, std::min(credit_, room)));
 }
+
+Duration PullPace::step() const { return lost_share_ < kHopelessShare ? timers::kPullStep : kHopelessStep; }
 
 Duration PullPace::timeout(Duration of_link) const {
   return std::max(of_link, round_trip_.value_or(Duration{}) * 5 / 4) + timers::kLeastTimeoutMargin;
@@ -65,6 +74,7 @@ void PullPace::sample(Duration round_trip, Time now) {
 
 void PullPace::on_arrived(Time asked) {
   answered_ = std::max(answered_, asked);
+  lost_share_ -= lost_share_ / kPagesRemembered;
   // On a busy machine every answer waits, however few are asked for.
   if (queue_ <= timers::kMostQueueing || window_ < kFirstWindow / 4) {
     const double distance = round_trip_ ? 1.0 * quickest_.least() / timers::kAssumedRoundTrip : 0;
@@ -74,6 +84,7 @@ void PullPace::on_arrived(Time asked) {
 }
 
 void PullPace::on_lost(Time asked, Time now) {
+  lost_share_ = std::min(lost_share_ + ((1 - lost_share_) / kPagesRemembered), kMostLostShare);
   if (answered_ + round_trip_.value_or(Duration{}) < asked) {
     back_off(now);
     return;
@@ -178,7 +189,7 @@ std::size_t PagePull::add_spares(std::vector<PageRun>& runs, std::size_t allowed
 
 Time PagePull::due(Duration timeout, Time now) const {
   const bool has_more = !wanted_.empty() || std::ranges::any_of(asked_, &Page::may_have_spare);
-  return std::min(asked_.empty() ? kNever : lost_at(timeout), has_more ? now + timers::kPullStep : kNever);
+  return std::min(asked_.empty() ? kNever : lost_at(timeout), has_more ? now + pace_->step() : kNever);
 }
 
 }  // namespace tallycast

@@ -22,8 +22,10 @@ class PullPace {
   void spend(std::size_t pages) { credit_ -= static_cast<double>(pages); }
   /// The link's timeout, or more if the server is farther than the switch.
   [[nodiscard]] Duration timeout(Duration of_link) const;
+  /// How soon to look again whether more may be asked for.
+  [[nodiscard]] Duration step() const;
 
-  /// It never falls below this rate, which the link is known to be meant for.
+  /// It never falls below this rate, which the link is known to be meant for, unless nearly all is lost.
   void set_least_rate(double pages_per_s) { least_rate_ = pages_per_s; }
 
   void sample(Duration round_trip, Time now);
@@ -41,6 +43,8 @@ class PullPace {
   /// The window grows by half in each round trip until an eighth of it has been lost, or a queue has overflowed.
   bool starting_ = true;
   double lost_ = 0;
+  /// Of the last few hundred pages.
+  double lost_share_ = 0;
   /// The pages that were asked for before then can together shrink the window only this far.
   Time round_began_ = kLongAgo;
   double least_in_round_ = 0;

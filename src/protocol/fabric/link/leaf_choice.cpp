@@ -12,6 +12,11 @@ namespace tallycast {
 namespace {
 
 constexpr unsigned kMostFailoversCounted = 4;
+/// A leaf that is home again within the first of these had no need to leave, and is wary for the second.
+constexpr Duration kFalseAlarm = std::chrono::milliseconds(250);
+constexpr Duration kWariness = std::chrono::seconds(10);
+/// It leaves time for acknowledgments to flow again within 100 ms of a real death.
+constexpr Duration kHesitation = std::chrono::milliseconds(30);
 
 bool is_subset(SwitchSet part, SwitchSet whole) { return (part & ~whole) == 0; }
 
@@ -136,6 +141,7 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
       is_no_worse && !is_subset(lacks() & outlook.confirmed, theirs) && !had_better_wait(from, outlook, now);
   const bool is_nearer = from == home_ || (!is_near_ && share_host(context_->cluster, context_->self, from));
   if (is_nearer && is_no_worse && now >= stays_until_) {
+    wary_until_ = now - moved_at_ < kFalseAlarm ? now + kWariness : wary_until_;
     Contact left = move(other, now);
     if (standby_) {
       standby_->leave(now);
@@ -160,10 +166,19 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
 /// host's link is more likely full, and a copy of the stream for each replica from another host would only add to that.
 bool LeafChoice::had_better_wait(NodeId other, const Outlook& outlook, Time now) const {
   const Duration lacked = now - lacks_since_;
+  if (unheard_ == 0 && lacked < hesitation(now)) {
+    return true;
+  }
   const bool may_be_full = (std::popcount(unheard_) > 1 && lacked < timers::kHelloInterval) ||
                            (outlook.is_lossy && lacked < timers::kUnanswered);
   return role_of(context_->self) == Role::kReplica && whole_.takes_data() && may_be_full &&
          !share_host(context_->cluster, context_->self, other);
+}
+
+/// Where hosts often pause, each move loses pages and gains nothing. Freshness by updates cannot wait, though.
+Duration LeafChoice::hesitation(Time now) const {
+  const bool is_wary = role_of(context_->self) == Role::kLeaf && now < wary_until_ && !whole_.takes_data();
+  return is_wary ? kHesitation : Duration{};
 }
 
 Contact LeafChoice::move(std::optional<Contact>& to, Time now) {
@@ -196,7 +211,9 @@ void LeafChoice::replace_standby(Time now) {
 
 Time LeafChoice::poll(const Outlook& outlook, Time now) {
   source_.expect_by(now + patience());
-  const auto poll_source = [&] { return source_.poll(outlook.timeout * (1 + failovers_), now); };
+  const auto poll_source = [&] {
+    return source_.poll((outlook.timeout * (1 + failovers_)) + (hesitation(now) / 2), now);
+  };
   Time next = poll_source();
   if (source_.state() == Contact::State::kLost && has_choice()) {
     failovers_ = std::min(failovers_ + 1, kMostFailoversCounted);

@@ -72,6 +72,8 @@ class LeafChoice {
   void arrange(std::optional<NodeId> avoided);
   [[nodiscard]] std::optional<NodeId> choose_standby(std::optional<NodeId> avoided);
   [[nodiscard]] bool had_better_wait(NodeId other, const Outlook& outlook, Time now) const;
+  /// How much longer trouble must last before it leaves its source.
+  [[nodiscard]] Duration hesitation(Time now) const;
   /// Makes `to`, which is one of the two other contacts, the source. Returns the old source.
   Contact move(std::optional<Contact>& to, Time now);
   void fail_over(Time now);
@@ -96,6 +98,7 @@ class LeafChoice {
   Time moved_at_ = kLongAgo;
   /// The leaf that it has left for lateness may not yet know that it is late.
   Time stays_until_ = kLongAgo;
+  Time wary_until_ = kLongAgo;
   SwitchSet unheard_ = 0;
   SwitchSet late_ = 0;
   Time lacks_since_ = kLongAgo;

@@ -16,7 +16,9 @@ struct Batches {
   static constexpr Duration kLongest = std::chrono::milliseconds(1);
 
   explicit Batches(const Context& context)
-      : round(role_of(context.self) == Role::kLeaf ? timers::kLeafBatch : batch_interval(context.cluster)),
+      : round(role_of(context.self) == Role::kLeaf && context.has_takers_of_updates()
+                  ? timers::kLeafBatch
+                  : batch_interval(context.cluster)),
         in_round(static_cast<unsigned>((round + kLongest - Duration(1)) / kLongest)) {}
 
   [[nodiscard]] Duration length() const { return round / in_round; }

@@ -70,7 +70,9 @@ void Multicast::regroup() {
     ++context_->metrics.subscribers;
     const auto port = static_cast<NodeId>(node);
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
-      const bool gathers = role_of(port) == Role::kReplica && !part.takes_data() && part.takes(kDigestTopic);
+      const bool can_wait = traffic_class == TrafficClass::kBulk ? role_of(context_->self) == Role::kLeaf
+                                                                 : !part.takes_data() && part.takes(kDigestTopic);
+      const bool gathers = role_of(port) == Role::kReplica && can_wait;
       if (!part.empty()) {
         ports[{traffic_class, gathers, ports_[node].trunk_bytes, is_far(*context_, port), part}].push_back(port);
       }
@@ -124,7 +126,8 @@ Time Multicast::send(std::span<const Departure> batch, Time now) {
         chosen_.push_back(departure.frame);
       }
     }
-    pages_leave = pages_leave || (audience.traffic_class == TrafficClass::kBulk && !chosen_.empty());
+    pages_leave =
+        pages_leave || (audience.traffic_class == TrafficClass::kBulk && (!chosen_.empty() || now >= members.due));
     send_chosen(audience, members);
   }
   Time next = kNever;

@@ -50,6 +50,8 @@ class Multicast {
   struct Audience {
     TrafficClass traffic_class{};
     /// Its replicas read digests only at their ticks, so those may wait to share a send with a rollup's pages.
+    /// At a leaf the pages wait too. A queue before it takes their trains apart, and to copy each part to every replica
+    /// would cost a host the more, the further behind it is.
     bool gathers = false;
     std::size_t trunk_bytes = 0;
     bool is_far = false;

@@ -34,6 +34,7 @@ class FastLane final : public Machine {
 
   void receive(NodeId from, Bytes datagram, Time now) override;
   Time poll(Time now) override;
+  [[nodiscard]] bool is_behind_queue() const { return link_.is_behind_queue(); }
   /// Neither loss nor a silent switch keeps it awake, since rises and their repeats wake it.
   [[nodiscard]] bool dozes() const override { return !link_.seeks_time(); }
   [[nodiscard]] NodeStatus status(Time now) const override;

@@ -15,6 +15,10 @@ constexpr Duration kHarmlessStep = std::chrono::microseconds(400);
 /// A node with no keeper strays by about one part in this many.
 constexpr int kCoastingDivisor = 20'000;
 constexpr Duration kSurelyDead = std::chrono::seconds(1);
+/// Behind such a queue, it no longer matters whether a tick begins on time.
+constexpr Duration kLongQueue = std::chrono::milliseconds(10);
+/// The promises assume that a queue empties within this time. So a path that has stayed as long is no queue.
+constexpr Duration kQueueLasts = std::chrono::seconds(20);
 
 std::string_view host_of(const Cluster& cluster, NodeId leaf) {
   const std::string_view address = cluster.leaves[index_of(leaf)].address;
@@ -93,6 +97,7 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     const CommonTime before = common(now);
     const bool was_withheld = !may_tell(held, source->clock.line(now));
     source->clock.sample(welcome, context_->host_clock(), now);
+    note_queue(source->clock.queue(), welcome.asked, now);
     clock_.hear(raw(welcome.epoch), welcome.time.seen_through(source->clock.line(now)), now);
     const Reckoning taken = clock_.reckoning(now);
     note_step(before, held.line.span + taken.line.span, now);
@@ -121,6 +126,13 @@ void FastLink::note_loss(Source& source, const FastWelcome& welcome, bool was_kn
     lossy_until_ = now + timers::kLossKept;
   }
   source.asked = std::max(source.asked, welcome.asked);
+}
+
+/// One pause, or one slow switch, is no such queue.
+void FastLink::note_queue(Duration queue, Time asked, Time now) {
+  queued_since_ = queue > kLongQueue ? std::min(queued_since_, asked) : kNever;
+  queued_at_ = asked > queued_since_ ? now : queued_at_;
+  is_behind_queue_ = now - queued_at_ < timers::kLossKept;
 }
 
 void FastLink::note_keeper(Source& source, const FastWelcome& welcome, Time now) {
@@ -213,6 +225,15 @@ void FastLink::greet_switches(std::uint8_t feeds, Time now) {
   }
 }
 
+bool FastLink::may_be_queue(Duration span, Time now) {
+  if (span > 2 * shortest_span_) {
+    span_grew_at_ = now;
+    shortest_span_ = span;
+  }
+  shortest_span_ = std::min(shortest_span_, span);
+  return span > kMostClockError && now - span_grew_at_ < kQueueLasts;
+}
+
 Time FastLink::poll(Time now) {
   if (now >= starved_at_) {
     starved_at_ = kNever;
@@ -242,7 +263,7 @@ Time FastLink::poll(Time now) {
     beats_.push_back(now);
   }
   const Reckoning time = clock_.reckoning(now);
-  const bool is_doubtful = hears_a_switch(now) && (time.line.span > kMostClockError || is_stranded(time));
+  const bool is_doubtful = hears_a_switch(now) && (may_be_queue(time.line.span, now) || is_stranded(time));
   extra_at_ = is_doubtful ? now + timers::kDoubtfulBeat : kNever;
   has_stepped_ = false;
   context_->metrics.clock_error_us = static_cast<std::uint64_t>(common(now).error / std::chrono::microseconds(1));

@@ -49,6 +49,8 @@ class FastLink {
   [[nodiscard]] bool is_sound() const { return is_sound_; }
   /// As of the last Hellos, it has just started or hears no switch, so a Welcome must not wait.
   [[nodiscard]] bool seeks_time() const { return seeks_time_; }
+  /// Lately, the answers of all its switches have for a while come through a long queue.
+  [[nodiscard]] bool is_behind_queue() const { return is_behind_queue_; }
 
  private:
   struct Source {
@@ -65,6 +67,7 @@ class FastLink {
   };
 
   void note_loss(Source& source, const FastWelcome& welcome, bool was_known, Time now);
+  void note_queue(Duration queue, Time asked, Time now);
   void note_keeper(Source& source, const FastWelcome& welcome, Time now);
   /// The keeper's switch has restarted, and left this node with a time that may cost flags.
   [[nodiscard]] bool is_stranded(const Reckoning& time) const;
@@ -72,6 +75,8 @@ class FastLink {
   /// How many it greets, from the first, unless it takes signals from them.
   [[nodiscard]] std::size_t switches_in_use(Time now) const;
   void greet_switches(std::uint8_t feeds, Time now);
+  /// Whether the paths that the time has come by are long, and have not been so for long.
+  bool may_be_queue(Duration span, Time now);
   /// The others may have the same step still to take, and their errors do not show it. So this node's signals do.
   void note_step(const CommonTime& before, Duration span, Time now);
 
@@ -94,9 +99,16 @@ class FastLink {
   Time lossy_until_;
   /// When its Hellos were last late, which is no loss.
   Time paused_until_ = kLongAgo;
+  /// When the first Hello left of those that have all been answered late, and when a later one last was.
+  Time queued_since_ = kNever;
+  Time queued_at_ = kLongAgo;
+  bool is_behind_queue_ = false;
   bool is_sound_ = false;
   bool seeks_time_ = true;
   CommonClock clock_;
+  /// When the length of those paths last doubled, and the least that it has been since.
+  Time span_grew_at_ = kLongAgo;
+  Duration shortest_span_{};
   /// The last keeper whose switch was seen to restart.
   std::uint32_t ended_keeper_ = 0;
   /// A step of the common time that no error foretold, and when every node will have taken it.

@@ -176,6 +176,13 @@ void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalA
     ingress.misdated.note(worst_clock_error_, arrival.now);
     std::ranges::for_each(pieces_, [this](Piece& piece) { allow_for_error(piece, worst_clock_error_); });
   }
+  for (Piece& piece : pieces_) {
+    if (piece.slice.interval_bins == 0 && general_error_.cover(piece.end, error, worst_clock_error_)) {
+      piece.misdated = GeneralError::kError;
+      piece.is_general = true;
+      ingress.misdated.note(piece.misdated, arrival.now);
+    }
+  }
 }
 
 /// No time of one ingress counts twice, whether its clock steps back or two runs of it go on side by side.
@@ -303,6 +310,7 @@ Reception::Review Reception::review(Time now) {
   SignalHealth& health = review.health;
   Time current_to = kNever;
   worst_clock_error_ = {};
+  clock_errors_.clear();
   std::optional<std::pair<Duration, Duration>> delays;
   const auto replicas = static_cast<std::uint16_t>(cluster_->replicas.size());
   for (std::uint16_t index = 0; index < replicas; ++index) {
@@ -324,12 +332,13 @@ Reception::Review Reception::review(Time now) {
     // While its tick is overdue, nothing says that a flood through it has ended.
     current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
     add_troubles(ingress, index, health, now);
-    worst_clock_error_ = std::max(worst_clock_error_, ingress.clock_error);
+    worst_clock_error_ = std::max(worst_clock_error_, clock_errors_.emplace_back(ingress.clock_error));
     if (const Duration error = std::max(ingress.clock_error, ingress.misdated.worst(now)); error > kMostClockError) {
       health.unsure.add(index);
       health.clock_error = std::max(health.clock_error, error);
     }
   }
+  general_error_.review(clock_errors_, now);
   review.current_to = current_to == kNever ? std::nullopt : std::optional(current_to);
   review_loss(review, now);
   return review;

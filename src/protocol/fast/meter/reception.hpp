@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/fast/meter/general_error.hpp"
 #include "protocol/fast/rates/trouble.hpp"
 #include "protocol/fast/signal/signal.hpp"
 #include "protocol/fast/signal/signal_sink.hpp"
@@ -23,6 +24,8 @@ struct Piece {
   std::uint32_t sampling = 1;
   /// If its dates may be over 1 ms wrong: the most by which those of any ingress may be.
   Duration misdated{};
+  /// That is the GeneralError, by which the traffic of all ingresses is thinned.
+  bool is_general = false;
 };
 
 /// One that loses far more of its signals than the others do.
@@ -156,6 +159,9 @@ class Reception {
   std::optional<Time> reviewed_;
   /// Of any ingress, at the last review or since.
   Duration worst_clock_error_{};
+  /// Of those that were heard at the last review.
+  std::vector<Duration> clock_errors_;
+  GeneralError general_error_;
   /// This node's, at the last signal.
   CommonTime own_time_;
   Duration step_between_keepers_{};

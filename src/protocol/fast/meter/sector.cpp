@@ -16,7 +16,7 @@ constexpr int kWindowOverHarmlessError = 20;
 constexpr std::size_t kLeastBatch = 192;
 
 auto dating_of(const Piece& piece) {
-  return std::tie(piece.slice.first_bin, piece.slice.interval_bins, piece.sampling, piece.misdated);
+  return std::tie(piece.slice.first_bin, piece.slice.interval_bins, piece.sampling, piece.misdated, piece.is_general);
 }
 
 /// What a record counts for, unless it is over the limit by itself. One that may be misdated could fall on traffic that
@@ -25,7 +25,8 @@ float weight_of(const Piece& piece, Duration window) {
   const Duration harmless = std::max(kMostClockError, window / kWindowOverHarmlessError);
   const std::chrono::duration<float> error = std::max(piece.misdated, harmless);
   // Up to twice that, only a second clock that errs the other way does harm, and then that one is thinned too.
-  return error > 2 * harmless ? harmless / error : (window + (2 * harmless)) / (window + (2 * error));
+  return error > 2 * harmless && !piece.is_general ? harmless / error
+                                                   : (window + (2 * harmless)) / (window + (2 * error));
 }
 
 }  // namespace
@@ -98,6 +99,9 @@ void Sector::route(Piece piece, Ingresses ingresses, Time now) {
   for (std::size_t index = 0; index < piece.slice.size(); ++index) {
     table_->prefetch(piece.slice[index].key());
   }
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    lane->weight = weight_of(piece, lane->cells.window());
+  }
   for (std::size_t index = 0; index < piece.slice.size(); ++index) {
     DatedCounts record = piece.slice[index];
     const Profile* const profile = identify(record.key()).second;
@@ -106,7 +110,7 @@ void Sector::route(Piece piece, Ingresses ingresses, Time now) {
     }
     Lane& lane = *lanes_[profile->window];
     const Duration window = lane.cells.window();
-    if (const float weight = weight_of(piece, window);
+    if (const float weight = lane.weight;
         weight < 1 && profile->scale.share(Amount::of(record)) * std::ranges::max(record.shares()) * window <= kBin) {
       if (weight == 0) {
         continue;

@@ -58,6 +58,7 @@ class alignas(64) Sector {
     std::pair<std::uint64_t, std::uint64_t> bins{UINT64_MAX, 0};
     std::pair<std::uint64_t, std::uint64_t> bins_before = bins;
     /// Of the slice in hand, where keys differ in their limits.
+    float weight = 1;
     Buffer records;
     std::vector<Scale> scales;
     std::vector<std::uint16_t> ingresses;

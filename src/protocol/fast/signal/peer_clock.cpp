@@ -42,6 +42,7 @@ void PeerClock::sample(const FastWelcome& welcome, const HostClock& own, Time no
     doubt_ += kWander;
   }
   measure_rate(sample);
+  queue_ = 2 * (half - least_half(sample));
   quickest_[1] = half < quickest_[1].half ? sample : quickest_[1];
   best_ = line_of(sample, now).error <= line_of(best_, now).error ? sample : best_;
 

@@ -20,6 +20,8 @@ class PeerClock {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// From this node's clock to the switch's.
   [[nodiscard]] ClockLine line(Time now) const;
+  /// How much longer the last round trip took than the quickest.
+  [[nodiscard]] Duration queue() const { return queue_; }
 
  private:
   struct Sample {
@@ -42,6 +44,7 @@ class PeerClock {
   Time period_began_;
   /// The path outlives a run of the switch, so for one period its least half from before still counts.
   Duration least_before_ = Duration::max();
+  Duration queue_{};
   double rate_ = 0;
   double doubt_ = kMostDrift;
   /// By the hosts' clocks, at the last sample.
