@@ -167,12 +167,13 @@ TEST(Targets, AFloodOfTenPacketsATickAtEachOf120IngressesIsFlagged) {
 TEST(Targets, AThousandFloodsAreAllProvedAndEndedByListsOfUnderThreeMegabitsASecond) {
   Hosted sim(2, 1);
   std::size_t bytes = 0;
-  sim.fabric.drop(to({kR0}) & of_kind({Kind::kRatesLater}) &
+  sim.fabric.drop(to({kR0}) & of_kind({Kind::kRates, Kind::kRatesLater}) &
                   [&bytes](const Packet& packet) { return (bytes += packet.bytes.size()) == 0; });
   for (std::uint64_t victim = 1; victim <= 1000; ++victim) {
     sim.start({.host = victim, .strength = 4, .length = 3s, .first_ingress = victim % 2});
     sim.run_for(1ms);
   }
+  EXPECT_LT(bytes, 2'500'000U) << "as they rise";
   sim.run_for(500ms);
   bytes = 0;
   sim.run_for(1500ms);

@@ -96,7 +96,7 @@ void RateSender::send(const RateReport& report, Time now) {
 
 void RateSender::queue_rises(Rises& rises, Time now) {
   std::vector<RatePeak>& peaks = rises.waiting.peaks;
-  if (peaks.empty()) {
+  if (peaks.empty() || !rises.reports.spend(1, now)) {
     return;
   }
   put_in_order(peaks, index_of(context_->self), std::ssize(context_->cluster.aggregators));
@@ -116,20 +116,29 @@ void RateSender::repeat(Rises& rises, Time now) {
   }
   std::ranges::stable_sort(rises.recent, std::greater<>(), [](const auto& rise) { return size_of(rise.first); });
   rises.recent.resize(std::min(rises.recent.size(), kMostRepeated));
-  RateReport report = rises.waiting;
-  report.peaks.clear();
-  for (const auto& [peak, until] : rises.recent) {
-    report.peaks.push_back(peak);
-  }
-  std::vector<Part> parts = parts_of(report, {}, now);
-  if (Buffer& gist = parts.front().gist; !gist.empty()) {
-    Writer{gist}((rises.recent.front().second - now + (timers::kRepeatInterval / 2)) / timers::kRepeatInterval);
-  }
-  // The last repeat goes to all, for the sake of a replica that has lost nothing before.
+  // A rise's last repeat goes to all, for the sake of a replica that has lost nothing before.
   const auto ends = [now](const auto& rise) { return rise.second < now + (timers::kRepeatInterval / 2); };
-  const bool is_last = std::erase_if(rises.recent, ends) > 0;
-  transmit(parts, is_last ? Kind::kRates : Kind::kRatesAgain, 0, now);
-  transmit(parts, is_last ? Kind::kRatesLater : Kind::kRatesAgain, 1, now);
+  for (const bool is_last : {true, false}) {
+    RateReport report = rises.waiting;
+    report.peaks.clear();
+    std::optional<Time> until;
+    for (const auto& rise : rises.recent) {
+      if (ends(rise) == is_last) {
+        report.peaks.push_back(rise.first);
+        until = until.value_or(rise.second);
+      }
+    }
+    if (!until) {
+      continue;
+    }
+    std::vector<Part> parts = parts_of(report, {}, now);
+    if (Buffer& gist = parts.front().gist; !gist.empty()) {
+      Writer{gist}((*until - now + (timers::kRepeatInterval / 2)) / timers::kRepeatInterval);
+    }
+    transmit(parts, is_last ? Kind::kRates : Kind::kRatesAgain, 0, now);
+    transmit(parts, is_last ? Kind::kRatesLater : Kind::kRatesAgain, 1, now);
+  }
+  std::erase_if(rises.recent, ends);
   repeat_due_ = now + timers::kRepeatInterval;
 }
 
@@ -169,7 +178,7 @@ Time RateSender::poll(Time now) {
     waits = waits || !rises.waiting.peaks.empty();
   }
   const Time next = std::min({send_burst(news_, now), send_burst(lists_, now), repeat_due_});
-  return waits ? std::min(next, news_.next) : next;
+  return waits ? std::min(next, news_.next > now ? news_.next : now + news_.pause) : next;
 }
 
 void RateSender::transmit(std::span<const Part> parts, Kind kind, std::size_t side, Time now) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/fast/lane/link.hpp"
+#include "protocol/machine/budget.hpp"
 #include "tallycast/rates.hpp"
 
 namespace tallycast {
@@ -46,6 +47,8 @@ class RateSender {
     RateReport waiting;
     /// The largest of those that have, each with the time of its last repeat.
     std::vector<std::pair<RatePeak, Time>> recent;
+    /// Every replica reads several copies of each report. So in a storm, rises wait up to 5 ms to share one.
+    Budget reports{200, 32};
   };
 
   static std::vector<Part> parts_of(const RateReport& report, std::optional<std::size_t> list_number, Time now);
