@@ -58,7 +58,27 @@ So ExaBGP by itself takes longer than the aim, even with commands that the bridg
 In one trace the actor had told of all 1,000 proofs 75 ms after the first, and then spent 390 ms on their entries in the history.
 
 We expected floods that begin one after another to be easier. With 1,000 floods of 1.5 s that began over 3 s, only 135 got a route at 400 replicas, and 226 at 200 on 16 cores, where `status` said that it was blind.
-The likely cause is that each rise wakes every replica, and a host has two. That was not traced.
+
+## Why floods in a row got no ban
+
+We traced that for 0.9.0. Every flood was flagged. But the 400 replicas' fast threads and the switches' senders took nearly all 32 cores in real time, to pass and read the meters' reports.
+The threads that read the inputs waited for a core for 0.8 s of each second, and the actor hardly ran for 5 s. Counts over 650 ms old enter no rate, so we take it that their proofs were never made.
+
+These are single runs with 400 replicas and 1,000 victims. Other tests shared the machine, and some runs were profiled, so only the trend is sure.
+
+| each change, on top of those before | routes, when the floods begin over 3 s | a fast thread's ms in a second |
+| --- | --- | --- |
+| 0.8.0 | 533 | |
+| A switch paces its sends in a storm, only actors take proofs, and a crowd's packets are fetched after its bans. | 755 and 564 | 62 |
+| Lists of hosts are rarer, and a proof's entry has only its rate. | 682 | 55 |
+| A meter sends all replicas only each rise's own last repeat, and in a storm makes 200 reports a second. | 797, 998 and 910 | 47 to 50 |
+
+Our first guess, that wake-ups were the cost, was at best half right: at 400 a second the threads were as busy, with the reports themselves. In the simulator, two meters' lists of 1,000 hosts fell from 17 Mbit/s to under 6, and
+a second of 1,000 rises from 3.7 MB to 1.8. Whenever any rise had its last repeat, up to 47 others had gone to all replicas with it.
+
+When all 1,000 begin together, the first two rows took the bans from about 1,000 ms to 123, and the median and last route to 496 and 894 ms. Three seconds later 827 attacks had their kind. Most of what is left is ExaBGP's.
+
+**So bans can still be missed, and the aim of 200 ms is not met.** A replica needs a twentieth of a core for such a storm, which matters only where hundreds share a host. We did not give the inputs real-time priority, since a flood would then take the host.
 
 ## What is left of the polling
 

@@ -54,6 +54,9 @@ These whole runs of 80293812 were on an older, quiet one, where `kestrel-margins
 | The same for 9 s, with 2,500 prefixes through all 200 ingresses | 36, 34, 35 | **69, 63, 70** |
 | `spray` | 34.9, **35.0, 36.0** | **78, 64, 62** |
 
+For 0.9.0, short single runs on a shared machine had worst flags of 42 ms in `big-carpet` (9 s) and 35 ms in `kestrel-margins` (6 s), and missed nothing. No change was aimed at either, so that is probably the machine.
+Profiles of `big-carpet`, and of `kestrel-200` with a limit for hosts, were flat. Adding records to cells took 9% of the first, and no function of ours took over 1% of the second.
+
 ## Misses under `full`
 
 A reading of the meter for 0.7.0 found two ways to miss a flood with nothing reported. `lost_signals` went by the mean of about a second, in which one lost tick is 1%, and the heads that are repeated were taken to bridge such a gap.
