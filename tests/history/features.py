@@ -20,7 +20,7 @@ import waves
 from clients import PATIENCE_S, Clients, monotonic_of
 from cluster import FIRST_IPFIX_PORT, Node
 from feature_checks import report, shortfall
-from operators import Operators
+from operators import Operators, host
 from probes import some
 from record import Event
 from run import record_and_check
@@ -38,6 +38,7 @@ class Administrators(Operators):
     """They apply one edition of the rules after another from a desk, whose files no node reads."""
 
     tracked = Operators.tracked + waves.TRACKED
+    spare_keys = 2
 
     def __init__(self, options: argparse.Namespace, clients: Clients) -> None:
         super().__init__(options, clients)
@@ -56,7 +57,13 @@ class Administrators(Operators):
     def work(self) -> list[Coroutine[Any, Any, None]]:
         folders = shutil.ignore_patterns("*-[0-9]*", "logs")
         self.file = shutil.copytree(self.file.parent, self.options.dir / "desk", ignore=folders) / self.file.name
-        return [*super().work(), self.apply_forever(), self.join_forever(), self.watch_forever()]
+        return [*super().work(), self.apply_forever(), self.join_forever(), self.watch_forever(), self.grow_forever()]
+
+    async def grow_forever(self) -> None:
+        """Uses up keys, so that the prefixes which the others add keep getting some that no node had room for."""
+        for first in range(0, 60_000, 1500):
+            async with self.turn(2):
+                await self.command("prefixes", "add", *(host("10.3.0.0", first + each) for each in range(1500)))
 
     async def apply(self, flaw: str = "") -> bool:
         async with self.at_desk:
@@ -150,7 +157,7 @@ class Administrators(Operators):
         drops = self.clients.cluster.input_drops(self.replicas)
         async with self.wave() as owed["wave"]:
             await gather("watched", lambda: asyncio.gather(*map(self.watch, nodes)))
-        if drops == self.clients.cluster.input_drops(self.replicas):
+        if drops == self.clients.cluster.input_drops(self.replicas) and not any(shortfall(owed)):
             await gather("totals", lambda: self.count(owed["wave"]))
         self.recorder.add("owed", **owed, t1=time.monotonic())
 

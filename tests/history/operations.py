@@ -235,7 +235,7 @@ async def record(
 ) -> None:
     recorder = Recorder(options.dir / "history")
     recorder.add("setup", version=VERSION, t=time.monotonic(), command=sys.argv[1:])
-    cluster = Cluster(create(options, clients_kind.tracked, LIMIT_PPS, spare_keys=8192), recorder)
+    cluster = Cluster(create(options, clients_kind.tracked, LIMIT_PPS, clients_kind.spare_keys), recorder)
     token = (options.dir / "cluster/api-token").read_text().strip()
     try:
         operators = clients_kind(options, Clients(cluster, token, range(0), options.rate, options.seed))

@@ -45,6 +45,7 @@ def counts(prefixes: list[str], size: int, packets: int) -> str:
 
 class Operators:
     tracked = [*LISTED, *TARGETS, prefix_of(ALLOWED_KEY)]
+    spare_keys = 8192
 
     def __init__(self, options: Namespace, clients: Clients) -> None:
         self.options = options
