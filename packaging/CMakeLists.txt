@@ -44,7 +44,7 @@ install(TARGETS tallycast RUNTIME COMPONENT program)
 install(FILES sysctl.conf scripts.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/tallycast DESTINATION lib/python3/dist-packages COMPONENT program
         PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
+install(DIRECTORY grafana prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/tallycast COMPONENT program)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples TYPE DOC COMPONENT program)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC COMPONENT program)
 

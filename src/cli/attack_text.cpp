@@ -4,6 +4,9 @@
 #include <set>
 #include <vector>
 
+#include <array>
+#include <cmath>
+#include <utility>
 #include "cli/text_output.hpp"
 #include "detector/alerts/rules.hpp"
 
@@ -44,6 +47,63 @@ std::string describe_actions(const Json& attack) {
                      named == banned.size() ? "" : fmt::format(" and {} more", banned.size() - named));
 }
 
+std::string subject_of(const Json& attack) {
+  const std::string prefix = attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>();
+  return attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : with_limit(prefix, attack);
+}
+
+std::string lasted(const Json& attack) {
+  return attack.at("active") == true ? "ACTIVE"
+                                     : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000);
+}
+
+/// A row for each of the parts, with its share if it has one.
+void add_rows(Rows& rows, std::string title, const Json& parts, std::string (*describe)(const Json&)) {
+  for (const Json& part : parts) {
+    const std::string share = part.contains("share") ? fmt::format(" ({:.0f}%)", 100 * part.value("share", 0.0)) : "";
+    rows.push_back({std::exchange(title, ""), describe(part) + share});
+  }
+}
+
+std::string describe_action(const Json& action) {
+  return fmt::format("{} {}{}{}", action.value("action", ""), action.value("prefix", ""),
+                     action.contains("response") ? " by " + action.value("response", "") : "",
+                     action.contains("filter") ? " " + describe_kind(action.at("filter")) : "");
+}
+
+/// A bar for each step.
+std::string plot(const std::vector<double>& rates, const char* unit) {
+  constexpr std::array kBars{" ", "▁", "▂", "▃", "▄", "▅", "▆", "▇", "█"};
+  const double top = std::max(std::ranges::max(rates), 1.0);
+  std::string bars;
+  for (const double rate : rates) {
+    bars += kBars.at(static_cast<std::size_t>(std::ceil(rate / top * (kBars.size() - 1))));
+  }
+  return fmt::format("{}  up to {}", bars, scaled(top, unit));
+}
+
+std::string report_on(const Json& attack) {
+  Rows rows{{"Attack on", subject_of(attack)},
+            {"Started", attack.at("started")},
+            {"Ended", time_or(attack, "ended", "not yet")},
+            {"Lasted", lasted(attack)},
+            {"Peak", describe_rate(attack.at("peak"))},
+            {"Limit", fmt::format("{} ({})", describe_rate(attack.at("limit")), attack.value("rule", ""))}};
+  add_rows(rows, "Victims", attack.at("victims"), [](const Json& it) { return it.value("address", ""); });
+  add_rows(rows, "Traffic", attack.at("kinds"), describe_kind);
+  add_rows(rows, "Ingresses", attack.at("ingresses"), [](const Json& it) {
+    return it.value("name", Json()).is_string() ? it.value("name", "") : "replica " + it.at("replica").dump();
+  });
+  add_rows(rows, "Actions", attack.at("actions"), describe_action);
+  if (const Json& rates = attack.at("rates"); !rates.is_null()) {
+    rows.push_back(
+        {"Rate", fmt::format("in steps of {} s from {}", rates.value("step_ms", 0.0) / 1000, rates.value("from", ""))});
+    rows.push_back({"", plot(rates.at("bits_per_s"), "bit/s")});
+    rows.push_back({"", plot(rates.at("packets_per_s"), "pps")});
+  }
+  return table("<<", rows);
+}
+
 std::string doubt_in(const Json& answer) {
   return answer.value("fresh", true)
              ? ""
@@ -70,15 +130,16 @@ std::string with_limit(const std::string& name, const Json& alert) {
 std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
   Rows rows{{"PREFIX", "STARTED", "LASTED", "PEAK", "ACTIONS", "VICTIM"}};
   for (const Json& attack : answer.at("attacks")) {
-    const std::string prefix = attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>();
-    rows.push_back(
-        {attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : with_limit(prefix, attack),
-         attack.at("started"),
-         attack.at("active") == true ? "ACTIVE"
-                                     : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000),
-         describe_rate(attack.at("peak")), describe_actions(attack), describe_findings(attack)});
+    rows.push_back({subject_of(attack), attack.at("started"), lasted(attack), describe_rate(attack.at("peak")),
+                    describe_actions(attack), describe_findings(attack)});
   }
   return (rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows)) + doubt_in(answer);
+}
+
+std::string render_attack_reports(const Json& answer, const Cluster& /*cluster*/) {
+  std::vector<std::string> reports;
+  std::ranges::transform(answer.at("attacks"), std::back_inserter(reports), report_on);
+  return (reports.empty() ? "No attacks.\n" : fmt::to_string(fmt::join(reports, "\n"))) + doubt_in(answer);
 }
 
 std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {

@@ -16,6 +16,8 @@ std::string with_limit(const std::string& name, const service::Json& alert);
 
 /// From the answers of /v1/attacks, /v1/bans, and /v1/ban or /v1/unban.
 std::string render_attacks(const service::Json& answer, const Cluster& cluster);
+/// All that is known of each.
+std::string render_attack_reports(const service::Json& answer, const Cluster& cluster);
 std::string render_bans(const service::Json& answer, const Cluster& cluster);
 std::string render_order(const service::Json& answer, const Cluster& cluster);
 

@@ -10,6 +10,7 @@
 #include "cli/exporters.hpp"
 #include "cli/text_output.hpp"
 #include "detector/config/settings.hpp"
+#include "detector/http/unparsed_answer.hpp"
 #include "detector/node/attacks/attacks_api.hpp"
 #include "detector/node/reports/health.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -304,11 +305,20 @@ int alerts(const LookOptions& options) {
   return viewer.show(viewer.ask({.path = "/v1/alerts", .timeout = kAlertsLimit}), render_alerts);
 }
 
-int attacks(const LookOptions& options, unsigned count) {
+int attacks(const LookOptions& options, const AttackOptions& asked) {
   const Viewer viewer(options);
-  return viewer.show(
-      viewer.ask({.path = "/v1/attacks", .query = {{"count", std::to_string(count)}}, .timeout = kAlertsLimit}),
-      render_attacks);
+  const Answer answer =
+      viewer.ask({.path = "/v1/attacks", .query = {asked.search.begin(), asked.search.end()}, .timeout = kAlertsLimit});
+  const int status = viewer.show(answer, asked.full ? render_attack_reports : render_attacks);
+  for (const Json& attack : answer.body.at("attacks")) {
+    if (const Json& name = attack.at("sample"); !asked.packets.empty() && name.is_string()) {
+      const Answer sample = viewer.ask({.path = "/v1/sample", .query = {{"name", name}}, .timeout = kAlertsLimit});
+      create_directories(asked.packets);
+      replace_file(asked.packets / std::filesystem::path(name.get<std::string>() + ".pcap").filename(),
+                   sample.ok() ? sample.body.value(service::kUnparsedField, "") : throw Error(sample.error()));
+    }
+  }
+  return status;
 }
 
 int limits(const LookOptions& options, const LimitsOptions& asked) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <map>
 #include "cli/limits.hpp"
 
 namespace tallycast::cli {
@@ -28,11 +29,19 @@ struct OrderOptions {
   std::string reason;
 };
 
+struct AttackOptions {
+  /// The parameters of /v1/attacks.
+  std::map<std::string, std::string> search;
+  bool full = false;
+  /// A folder for the attacks' packets, or empty.
+  std::filesystem::path packets;
+};
+
 /// Fails unless every node is ready, and none is blind. With a replica named, shows only that one.
 int status(const LookOptions& options);
 int get(const LookOptions& options, const std::vector<std::string>& prefixes, bool require_fresh);
 int alerts(const LookOptions& options);
-int attacks(const LookOptions& options, unsigned count);
+int attacks(const LookOptions& options, const AttackOptions& asked);
 int bans(const LookOptions& options);
 /// `verb` is "ban" or "unban". With no prefix, a ban resumes the suspended ones, and an unban lifts every ban.
 int order(const LookOptions& options, const std::string& verb, const OrderOptions& given);

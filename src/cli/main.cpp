@@ -59,6 +59,7 @@ class CommandLine {
       add_node(role);
     }
     add_looks();
+    add_attacks();
     add_bans();
     add_changes();
     add_prefix_changes();
@@ -268,10 +269,23 @@ class CommandLine {
         ->type_name("TIME");
   }
 
+  void add_attacks() {
+    CLI::App& command =
+        add_look("attacks", "Find the cluster's past attacks", [this] { return attacks(look_, attacks_); });
+    const auto add_search = [&](const std::string& name, const std::string& help) {
+      return command.add_option_function<std::string>(
+          "--" + name, [this, name](const std::string& value) { attacks_.search[name] = value; }, help);
+    };
+    add_search("count", "How many of the latest [100]")->check(between(1, service::kAttacksKept));
+    add_search("since", "Only those that had not ended by then, as 2027-01-05 or 2027-01-05T14:30, in UTC");
+    add_search("until", "Only those that began before then");
+    add_search("prefix", "Only those on this address or prefix, or on one inside or around it");
+    add_search("group", "Only those on this group's addresses or its sum");
+    command.add_flag("--full", attacks_.full, "Print a report on each, with a plot of its rate");
+    command.add_option("--packets", attacks_.packets, "Save each one's packets as a pcap file in this folder");
+  }
+
   void add_bans() {
-    add_look("attacks", "List the cluster's past attacks", [this] { return attacks(look_, attack_count_); })
-        .add_option("--count", attack_count_, "How many of the latest [100]")
-        ->check(between(1, service::kAttacksKept));
     add_look("bans", "List the bans that are in force", [this] { return bans(look_); });
     CLI::App& ban =
         add_look("ban", "Ban an address until it is unbanned", [this] { return order(look_, "ban", order_); });
@@ -480,7 +494,7 @@ class CommandLine {
   OrderOptions order_;
   LimitsOptions limits_;
   std::filesystem::path pipe_;
-  unsigned attack_count_ = service::kDefaultAttackCount;
+  AttackOptions attacks_;
   unsigned count_ = service::kDefaultTopCount;
   bool no_totals_ = false;
   bool no_reload_ = false;

@@ -21,9 +21,10 @@ target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD
 target_compile_definitions(tallycast_service PUBLIC TALLYCAST_VERSION="${PROJECT_VERSION}")
 
 # The page is compiled in, so that the program is one file.
-foreach(kind html css js)
-  file(READ node/page/page.${kind} page_${kind})
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS node/page/page.${kind})
+foreach(file page.html page.css page.js parts.js attacks.js)
+  string(MAKE_C_IDENTIFIER ${file} variable)
+  file(READ node/page/${file} ${variable})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS node/page/${file})
 endforeach()
 configure_file(node/page/page_files.hpp.in page_files.hpp @ONLY)
 target_include_directories(tallycast_service SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

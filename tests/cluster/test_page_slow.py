@@ -3,6 +3,8 @@
 import json
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 
 import test_page
 from harness import eventually, steady, write_capture
@@ -108,3 +110,72 @@ def test_suspended_bans_a_doubtful_list_and_a_refused_order_are_called_so(browse
     eventually(lambda: "Unknown" in browser.text("#bans"))
     browser.submit("#ban-prefix", ADDRESSES[1])
     eventually(lambda: f"The ban of {ADDRESSES[1]} was refused" in browser.text("#outcome"))
+
+
+def multiply_attack(replica, attack, victims):
+    """Gives the actor a history with a copy of the attack for each victim, one in every hour from 2020 on."""
+    replica.stop()
+    with open(replica.data_dir / "attacks", "w") as file:
+        for hour, victim in enumerate(victims):
+            when = f"{datetime(2020, 1, 1) + timedelta(hours=hour):%FT%T}.000Z"
+            copy = {**attack, "victim": victim, "started": when, "ended": when, "active": False}
+            del copy["sample"]
+            print(json.dumps({"version": 3, "serial": hour + 1, "attack": copy}), file=file)
+
+
+def test_thousands_of_attacks_and_bans_can_be_searched(browser, up, tmp_path):
+    addresses = [f"198.18.{number // 250}.{number % 250}" for number in range(5000)]
+    rules = f'version = 1\n[detect]\nwindow_ms = 200\npps = 200\n[actions]\njson_lines = "{tmp_path}/lines"\n'
+    rules += '[[group]]\nname = "acme"\nprefixes = ["198.18.1.0/24"]\nalert_only = false\n'
+    capture = write_capture(tmp_path / "in.pcap", steady(addresses[0], 1000, 0, 60))
+    replica = up("--pcap", capture, replicas=1, prefixes=["198.18.0.0/16"], rules=rules).replicas[0]
+    attack, *_ = eventually(
+        lambda: [it for it in replica.get("/v1/attacks")["attacks"] if it["actions"] and it["rates"]]
+    )
+    eventually(lambda: list(replica.data_dir.glob("packets/1-*")))
+    multiply_attack(replica, attack, addresses)
+    write_capture(capture, [])
+    replica.start()
+
+    def ban(address):
+        eventually(lambda: replica.call("/v1/ban", json.dumps({"prefix": address}))[0] == 200)
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(ban, addresses[:2000]))
+    browser.open(replica.url)
+    browser.submit("#token", replica.token)
+    eventually(lambda: browser.text("#ban-range") == "1 to 100 of 2000")
+    browser.submit("#ban-search", addresses[1999])
+    eventually(lambda: browser.text("#ban-range") == "1 to 1 of 1")
+
+    def shows(places, newest):
+        eventually(lambda: browser.text("#attack-range") == places and f" {newest} " in browser.text("#attacks"))
+
+    shows("1 to 20 of 100 or more", addresses[-1])
+    click(browser, *5 * ["#attack-next"])
+    shows("101 to 120 of 1000 or more", addresses[-101])
+    browser.submit("#attack-group", "acme")
+    shows("1 to 20 of 100 or more", "198.18.1.249")
+    for name, day in (("since", 12), ("until", 13)):
+        browser.evaluate(f"document.querySelector('#attack-{name}').value = '2020-01-{day}T00:00'")
+    browser.submit("#attack-group", "acme")
+    shows("1 to 20 of 24", addresses[12 * 24 - 1])
+    browser.evaluate("document.querySelector('#attack-search').reset()")
+    browser.submit("#attack-prefix", addresses[0])
+    shows("1 to 1 of 1", addresses[0])
+
+    downloads = {"behavior": "allow", "downloadPath": str(tmp_path)}
+    browser.call("/goog/cdp/execute", {"cmd": "Browser.setDownloadBehavior", "params": downloads})
+    click(browser, "#attacks button + button", "#attacks button")
+    (saved,) = eventually(lambda: list(tmp_path.glob("1-*.pcap")))
+    eventually(lambda: saved.read_bytes() == (replica.data_dir / "packets" / saved.name).read_bytes())
+    for fact in ("2020-01-01 00:00", f"{addresses[0]}: 100%", "udp", "replica 0: 100%", f"ban {addresses[0]}/32"):
+        assert fact in browser.text("#report")
+    assert (
+        browser.evaluate("[...document.querySelectorAll('#report path')].map(it => it.getBBox().width > 500)")
+        == [True] * 2
+    )
+    assert browser.console() == []
+    click(browser, "#report-close")
+    browser.submit("#attack-group", "nobody")
+    eventually(lambda: "no group" in browser.text("#attacks"))

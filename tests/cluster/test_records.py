@@ -30,6 +30,10 @@ def test_each_victim_has_its_own_record_message_and_packets(up, tmp_path, log):
         assert (attack["victim"], largest(attack)) == (victim, expected[victim])
         assert [action["prefix"] for action in attack["actions"]] == [f"{victim}/32"]
     assert first["peak"]["packets_per_s"] > 4000 > second["peak"]["packets_per_s"] > 1000
+    for attack, sent in ((first, 27_000), (second, 9000)):
+        assert sum(attack["rates"]["packets_per_s"]) * attack["rates"]["step_ms"] / 1000 == pytest.approx(
+            sent, rel=0.25
+        )
     assert [largest(line["alert"]) for line in log.lines()] == list(expected.values())
 
     (alert,) = replica.alerts()

@@ -1,5 +1,6 @@
 """Runs every shell block of docs/deploy.md word for word, under load, and checks that no count was lost.
 
+One ingress is down until the last block, and so misses the founding, the upgrade, the new key and a restore.
 Each host has its own /etc, /usr and /var, laid over this machine's, so apt really installs the package. The programs in
 stand_ins/ take the place of ssh, scp, systemctl and sysctl.
 """
@@ -14,6 +15,13 @@ from load import PREFIXES, Api, Load, write_prefixes
 from network import make_hosts, shell, wait_for
 
 HERE = Path(__file__).resolve().parent
+BACKUP_AND_RESTORE = """touch read
+for step in backup restore; do
+  until [ -e $step ]; do sleep 0.1; done
+  tallycast $step last
+  touch $step.done
+done
+"""
 
 
 def give_own_files(host):
@@ -66,15 +74,14 @@ def check_restore(operator, load):
 def main(program):
     # An overlay cannot keep its changes on another overlay, which is what /tmp is in a container.
     shell("mkdir layers; mount -t tmpfs tmpfs layers")
-    hosts = make_hosts(f"{letter}.example.net" for letter in "abcd")
+    hosts = make_hosts(f"{letter}.example.net" for letter in "abcde")
     for host in hosts:
         give_own_files(host)
     prepare_workstation(program, hosts)
 
     guide = (HERE / "../../docs/deploy.md").read_text()
-    script = "".join(re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL))
-    script += "touch read; for step in backup restore; do\n"
-    script += "until [ -e $step ]; do sleep 0.1; done; tallycast $step last; touch $step.done; done"
+    *steps, return_of_ingress = re.findall(r"^```sh\n(.*?)^```$", guide, re.MULTILINE | re.DOTALL)
+    script = "".join([*steps, BACKUP_AND_RESTORE, return_of_ingress, "touch returned"])
     environment = {**os.environ, "PATH": f"{HERE}/stand_ins:{os.environ['PATH']}", "LAYERS": f"{Path.cwd()}/layers"}
     operator = subprocess.Popen(["bash", "-euo", "pipefail", "-c", script], env=environment, stdin=subprocess.DEVNULL)
 
@@ -87,9 +94,12 @@ def main(program):
     status = [program, "status", "--cluster=cluster/cluster.toml"]
     wait_for(lambda: b"Refusing" not in subprocess.run(status, capture_output=True).stdout, "all to know the new host")
     check_restore(operator, load)
+    await_file(operator, "returned")
+    load.replicas += 1
+    wait_for(load.agreed_totals, "the ingress that was down to agree with the others")
 
     owners = owners_of_nodes()
-    assert len(owners) == 11 and 0 not in owners, owners
+    assert len(owners) == 12 and 0 not in owners, owners
 
 
 if __name__ == "__main__":

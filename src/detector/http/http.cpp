@@ -21,7 +21,7 @@ std::vector<std::string_view> Request::values(std::string_view name) const {
 
 void Request::allow_only(std::initializer_list<std::string_view> names) const {
   for (const auto& [key, value] : query) {
-    if (!key.empty() && std::ranges::find(names, key) == names.end()) {
+    if (std::ranges::find(names, key) == names.end()) {
       throw HttpError(http_status::kMalformed, fmt::format("unknown parameter {}", ingest::quote(key)));
     }
   }

@@ -116,7 +116,8 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
     answer.is_lost = true;
     return answer;
   }
-  if (signature && reply.header("Content-Type") == kUnparsedType) {
+  if (const std::string type = reply.header("Content-Type");
+      type == kPcapType || (signature && type == kUnparsedType)) {
     return {status, {{kUnparsedField, reply.body}}, midway};
   }
   Answer answer = answer_of(reply, address, midway);

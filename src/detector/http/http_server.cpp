@@ -79,6 +79,7 @@ Query query_of(MHD_Connection* connection) {
   };
   Query query;
   MHD_get_connection_values_n(connection, MHD_GET_ARGUMENT_KIND, collect, &query);
+  std::erase_if(query, [](const auto& parameter) { return parameter.first.empty(); });
   return query;
 }
 

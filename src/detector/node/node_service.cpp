@@ -209,7 +209,9 @@ class RunningNode {
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };
     routes["/metrics"].handle = [this](const Request& request) {
-      return Response{http_status::kOk, to_prometheus(*latest(), !request.caller.empty()),
+      const bool has_token = !request.caller.empty();
+      return Response{http_status::kOk,
+                      to_prometheus(*latest(), has_token, has_token ? node_->count_groups() : GroupCounts{}),
                       "text/plain; version=0.0.4; charset=utf-8"};
     };
     routes["/v1/status"].handle = [this](const Request& request) {

@@ -28,6 +28,8 @@ class NodeService {
   virtual Node& node() = 0;
   /// Called from any thread.
   [[nodiscard]] virtual NodeReport report() const = 0;
+  /// The same. It may read millions of totals.
+  virtual GroupCounts count_groups() { return {}; }
   /// Called several times a second from the main thread. An Error ends the node.
   virtual void poll() {}
   /// Takes the rules and inputs of these settings. An Error leaves the node as it was.

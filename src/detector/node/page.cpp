@@ -12,7 +12,9 @@ Routes page_routes() {
   };
   return {{"/", serve(kPageHtml, "text/html")},
           {"/page.css", serve(kPageCss, "text/css")},
-          {"/page.js", serve(kPageScript, "text/javascript")}};
+          {"/page.js", serve(kPageScript, "text/javascript")},
+          {"/parts.js", serve(kPartsScript, "text/javascript")},
+          {"/attacks.js", serve(kAttacksScript, "text/javascript")}};
 }
 
 }  // namespace tallycast::service

@@ -314,6 +314,11 @@ NodeReport TrafficReplica::report() const {
   return report;
 }
 
+// Every replica has the same totals, so series from all of them would only burden Prometheus.
+GroupCounts TrafficReplica::count_groups() {
+  return is_actor_ ? groups_.count(detection_.configuration()) : GroupCounts{};
+}
+
 Routes TrafficReplica::routes() {
   Routes routes = page_routes();
   detection_.add_to(routes);
@@ -335,7 +340,7 @@ Routes TrafficReplica::routes() {
     if (!active_ || !is_actor_) {
       throw HttpError(http_status::kUnavailable, "it is starting, or is not an actor");
     }
-    return Actor{{Role::kReplica, id_}, actions_.get(), tracker_.get()};
+    return Actor{{Role::kReplica, id_}, actions_.get(), tracker_.get(), detection_.configuration()};
   });
   return routes;
 }

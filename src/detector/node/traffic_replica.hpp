@@ -12,6 +12,7 @@
 #include "detector/node/counts_api.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/exporter_owners.hpp"
+#include "detector/node/group_traffic.hpp"
 #include "detector/node/inputs.hpp"
 #include "detector/node/node_service.hpp"
 #include "detector/node/prefix_api.hpp"
@@ -31,6 +32,7 @@ class TrafficReplica final : public NodeService {
 
   [[nodiscard]] NodeReport report() const override;
   Routes routes() override;
+  GroupCounts count_groups() override;
   Node& node() override { return replica_; }
   [[nodiscard]] const PrefixMap* prefixes() const override { return &prefixes_; }
   void start() override;
@@ -74,6 +76,7 @@ class TrafficReplica final : public NodeService {
   PrefixMap prefixes_;
   Detection detection_;
   CountsApi counts_;
+  GroupTraffic groups_{traffic_};
   /// Set before `active_`.
   std::unique_ptr<act::Actions> actions_;
   /// Set before `is_actor_` first is, and then kept.

@@ -88,7 +88,7 @@ TEST(AttackHistory, ARestartLosesNoAttackAndSplitsNone) {
   create_directories(folder);
   AttackHistory(folder).put(1, report(0, std::nullopt));
   std::ofstream(folder / "attacks", std::ios::app) << R"({"version":1,"serial":2,"attack":{"active":false}})" << '\n';
-  const std::vector<std::string> kept = AttackHistory(folder).newest(10);
+  const std::vector<std::string> kept = AttackHistory(folder).newest(AttackSearch(10));
   remove_all(folder);
   ASSERT_EQ(kept.size(), 1U);
   EXPECT_THAT(durations({Json::parse(kept[0]), report(5, 30), report(0, 30)}), ElementsAre(30));
@@ -100,7 +100,7 @@ TEST(AttackHistory, AnAttackThatNoActorSawWholeHasItsWholeLength) {
   AttackHistory(folder).put(1, report(0, std::nullopt));
   AttackHistory(folder).put(2, report(3, 30));
   std::vector<Json> reports;
-  for (const std::string& text : AttackHistory(folder).newest(1)) {
+  for (const std::string& text : AttackHistory(folder).newest(AttackSearch(1))) {
     reports.push_back(Json::parse(text));
   }
   remove_all(folder);
@@ -137,13 +137,22 @@ TEST(AttackHistory, AnActorThatSawOnlyTheTailDoesNotDescribeTheAttack) {
   EXPECT_THAT(merge_attacks({whole, tail}), ElementsAre(whole));
 }
 
+TEST(AttackHistory, AnAttackHasTheFullestRatesAndAnyActorsPackets) {
+  const Json few{{"step_ms", 100}, {"packets_per_s", {9, 9}}};
+  const Json many{{"step_ms", 800}, {"packets_per_s", {5}}};
+  EXPECT_THAT(merge_attacks({with(report(0, 9), {{"rates", few}, {"sample", nullptr}}),
+                             with(report(0, 9), {{"rates", many}, {"sample", "1-a"}}),
+                             with(report(0, 9), {{"rates", nullptr}, {"sample", nullptr}})}),
+              ElementsAre(with(report(0, 9), {{"rates", many}, {"sample", "1-a"}, {"ingresses", Json::array()}})));
+}
+
 TEST(AttackHistory, ThatOfAnEarlierReleaseOpensWholeAndOutlastsNewEntries) {
   const std::filesystem::path folder = testing::TempDir() + fmt::format("earlier-{}", ::getpid());
   create_directories(folder);
   std::filesystem::copy_file(TALLYCAST_SOURCE_DIR "/tests/fixtures/bans-0.3.0/replica-0/attacks", folder / "attacks");
-  const std::vector<std::string> before = AttackHistory(folder).newest(10);
+  const std::vector<std::string> before = AttackHistory(folder).newest(AttackSearch(10));
   AttackHistory(folder).put(3, report(0, 1));
-  const std::vector<std::string> after = AttackHistory(folder).newest(10);
+  const std::vector<std::string> after = AttackHistory(folder).newest(AttackSearch(10));
   remove_all(folder);
   ASSERT_EQ(before.size(), 2U);
   EXPECT_THAT(after, ElementsAre(testing::_, before[0], before[1]));

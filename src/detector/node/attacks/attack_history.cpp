@@ -12,13 +12,14 @@
 
 #include "detector/actor/alert_json.hpp"
 #include "detector/bans/json_input.hpp"
+#include "detector/node/attacks/rate_curve.hpp"
 #include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
 
-/// Version 1 has entries for alerts alone.
-constexpr unsigned kVersion = 2;
+/// Version 1 has entries for alerts alone, and version 2 has no rates.
+constexpr unsigned kVersion = 3;
 constexpr Duration kBetweenWrites = std::chrono::milliseconds(20);
 constexpr Duration kAfterFailure = std::chrono::seconds(1);
 /// A report that is shorter than this share of another describes only a part of the attack.
@@ -68,6 +69,12 @@ void absorb(Json& attack, const Json& other) {
     if (attack[list].empty() || (saw_more ? !theirs.empty() : !saw_less && theirs.size() > attack[list].size())) {
       attack[list] = theirs;
     }
+  }
+  if (packets_in(other.value("rates", Json())) > packets_in(attack.value("rates", Json()))) {
+    attack["rates"] = other["rates"];
+  }
+  if (other.value("sample", Json()).is_string() && (saw_more || !attack["sample"].is_string())) {
+    attack["sample"] = other["sample"];
   }
   attack["actions"] = other["actions"].size() > attack["actions"].size() ? other["actions"] : attack["actions"];
   if (other.contains(kExplained)) {
@@ -133,12 +140,15 @@ Json merged(std::vector<Json> reports) {
 AttackHistory::Entry::Entry(const Json& attack)
     : text(to_text(attack)),
       subject(to_text(subject_of(attack))),
+      place(AttackPlace::of(attack)),
       is_interrupted(attack.contains(kInterrupted)),
       is_explained(attack.value(kExplained, false)) {}
 
 AttackHistory::AttackHistory(const std::filesystem::path& folder)
     : file_(folder.empty() ? folder : folder / "attacks") {
   load();
+  packets_ = std::make_unique<PacketStore>(folder.empty() ? folder : folder / "packets", PacketRoom{kEntriesKept},
+                                           [this](std::uint64_t serial) { return attacks_.contains(serial); });
   if (!file_.empty()) {
     writer_ = std::jthread([this](const std::stop_token& stop) { keep_file(stop); });
   }
@@ -149,12 +159,13 @@ void AttackHistory::load() {
   for (std::string text; std::getline(in, text);) {
     try {
       Json line = act::parse_json<Json>(text);
-      if (line.at("version") != kVersion && line.at("version") != 1) {
+      if (line.at("version") > kVersion || line.at("version") < 1) {
         throw Error(fmt::format("cannot read {}: it has version {}, and this release reads up to {}", file_.string(),
                                 line.at("version").dump(), kVersion));
       }
       Json& attack = line.at("attack");
       attack.emplace("victim", nullptr);
+      attack.emplace("rates", nullptr);
       if (attack.at("active") == true) {
         attack.update({{"active", false}, {"ended", attack.at("updated")}, {kInterrupted, true}});
       }
@@ -220,25 +231,34 @@ void AttackHistory::keep_file(const std::stop_token& stop) {
   }
 }
 
-std::vector<std::string> AttackHistory::newest(std::size_t count) const {
-  const std::scoped_lock lock(mutex_);
-  std::vector<std::string> texts;
+std::vector<std::string> AttackHistory::newest(const AttackSearch& search) const {
+  std::vector<std::pair<std::uint64_t, std::string>> found;
   std::set<std::string_view> subjects;
-  for (const Entry& entry : attacks_ | std::views::reverse | std::views::values) {
+  std::size_t count = search.count();
+  std::unique_lock lock(mutex_);
+  for (const auto& [serial, entry] : std::views::reverse(attacks_)) {
     if (entry.is_interrupted && subjects.contains(entry.subject)) {
-      texts.push_back(entry.text);
-    } else if (count != 0) {
+      found.emplace_back(serial, entry.text);
+    } else if (count != 0 && search.finds(entry.place)) {
       count -= entry.is_explained ? 0 : 1;
       subjects.insert(entry.subject);
-      texts.push_back(entry.text);
+      found.emplace_back(serial, entry.text);
     }
+  }
+  lock.unlock();
+  std::vector<std::string> texts;
+  texts.reserve(found.size());
+  for (auto& [serial, text] : found) {
+    const std::string name = packets_->name_of(serial);
+    texts.push_back(
+        std::move(text.insert(text.size() - 1, ",\"sample\":" + to_text(name.empty() ? Json() : Json(name)))));
   }
   return texts;
 }
 
 std::string AttackHistory::problem() const {
   const std::scoped_lock lock(mutex_);
-  return problem_;
+  return problem_.empty() ? packets_->problem() : problem_;
 }
 
 std::vector<Json> merge_attacks(std::vector<Json> attacks) {

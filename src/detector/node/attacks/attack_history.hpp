@@ -14,10 +14,11 @@
 #include <vector>
 
 #include "detector/config/json.hpp"
+#include "detector/node/attacks/attack_search.hpp"
+#include "detector/node/attacks/packet_store.hpp"
 
 namespace tallycast::service {
 
-inline constexpr std::size_t kAttacksKept = 10'000;
 /// Each alert has an entry, and so has each of its victims.
 inline constexpr std::size_t kEntriesKept = 2 * kAttacksKept;
 /// A field of the entry of an alert that has victims. If it is true, their entries say all, and the alert's is not
@@ -26,7 +27,7 @@ inline constexpr const char* kExplained = "explained";
 
 /// The file has a line for each change of an attack, and is written anew when most of its lines are outdated.
 /// A thread of its own writes it, so that a slow disk delays no ban. The destructor waits for that thread to catch up.
-/// Any thread may call newest() and problem(). The rest is for one.
+/// Any thread may call packets(), newest() and problem(). The rest is for one.
 class AttackHistory {
  public:
   /// With no folder it keeps no file. Attacks that the file leaves active end when they were last written.
@@ -40,9 +41,12 @@ class AttackHistory {
   /// False once later attacks have taken its place.
   [[nodiscard]] bool would_keep(std::uint64_t serial) const { return last_serial_ - serial < kEntriesKept; }
 
+  /// By the same serials.
+  [[nodiscard]] PacketStore& packets() const { return *packets_; }
+
   /// JSON texts, newest first. Beyond the count come their explained alerts, and earlier parts that restarts cut short.
-  [[nodiscard]] std::vector<std::string> newest(std::size_t count) const;
-  /// Why the file is not up to date, or empty.
+  [[nodiscard]] std::vector<std::string> newest(const AttackSearch& search) const;
+  /// Why the files are not up to date, or empty.
   [[nodiscard]] std::string problem() const;
 
  private:
@@ -52,6 +56,7 @@ class AttackHistory {
     std::string text;
     /// Its prefix, or the name of its sum, and its victim.
     std::string subject;
+    AttackPlace place;
     bool is_interrupted = false;
     bool is_explained = false;
   };
@@ -62,6 +67,7 @@ class AttackHistory {
 
   std::filesystem::path file_;
   std::uint64_t last_serial_ = 0;
+  std::unique_ptr<PacketStore> packets_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

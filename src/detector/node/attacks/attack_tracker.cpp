@@ -41,8 +41,6 @@ constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
 constexpr Duration kBacklogShown = seconds(10);
 constexpr std::size_t kMostRefreshed = 1024;
 constexpr std::size_t kMostKnown = 65'536;
-/// For 256 attacks and their victims.
-constexpr std::size_t kPcapsKept = 512;
 /// The most victims whose actions the history lists for one attack.
 constexpr std::size_t kMostNoted = 64;
 
@@ -152,9 +150,11 @@ std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
 void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
   const std::size_t fresh = sums.count - std::min(sums_taken, sums.count);
   sums_taken += fresh;
-  if (inquiry && inquiry->wants_counts() && !alert.of_target) {
-    for (const auto& [from, to, bits, packets] : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
-      inquiry->count({from, to, act::Load::exactly(packets, bits)});
+  const bool is_evidence = inquiry && inquiry->wants_counts() && !alert.of_target;
+  for (const DatedSum& sum : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
+    rates.add(sum);
+    if (is_evidence) {
+      inquiry->count({sum.from, sum.to, act::Load::exactly(sum.packets, sum.bits)});
     }
   }
 }
@@ -395,7 +395,7 @@ void AttackTracker::study(std::span<const std::uint64_t> serials) {
   std::vector<SamplePoller::File> files;
   for (const std::uint64_t serial : serials) {
     Case& attack = cases_.at(serial);
-    if (attack.inquiry->wants_counts()) {
+    if (attack.inquiry->wants_counts() || cases_.size() > kMostRefreshed) {
       attack.take_sums(host_.metered(attack.latest_alert));
     }
     files.push_back(file_of(attack));
@@ -475,10 +475,11 @@ void AttackTracker::keep_findings(Case& attack, Time now) {
     return;
   }
   changed_.insert(attack.serial);
-  if (attack.alert.key) {
-    keep_pcap(attack.serial, {.key = *attack.alert.key, .file = to_pcap(packets)});
-  } else if (const ingest::Prefix prefix = ingest::prefix_of(attack.alert.target()); attack.alert.of_target) {
-    keep_pcap(attack.serial, {.victim = prefix, .file = to_pcap(packets)});
+  if (const std::optional<ingest::Prefix>& prefix = attack.inquiry->tracked()) {
+    history_.packets().put(attack.serial, (attack.alert.key ? packets_to_prefix : packets_to_victim)(*prefix),
+                           to_pcap(packets));
+  } else {
+    history_.packets().put(attack.serial, kPacketsOfSum, to_pcap(packets));
   }
   const std::scoped_lock lock(mutex_);
   if (const auto known = known_.find({attack.alert.subject(), attack.latest_alert}); known != known_.end()) {
@@ -510,20 +511,12 @@ bool AttackTracker::keep_victims(Case& attack, Time now) {
     victim.findings = flood.findings;
     victim.has_changed = true;
     changed_.insert(attack.serial);
-    if (const std::optional<Key> key = configuration_->table->longest_match(address);
-        key && !flood.trace.packets().empty()) {
-      keep_pcap(victim.serial, {*key, prefix, to_pcap(flood.trace.packets())});
+    if (const std::span<const ingest::Sample> packets = flood.trace.packets(); !packets.empty()) {
+      victim.rates = RateCurve::of(packets);
+      history_.packets().put(victim.serial, packets_to_victim(prefix), to_pcap(packets));
     }
   }
   return attack.floods != before;
-}
-
-void AttackTracker::keep_pcap(std::uint64_t serial, Pcap pcap) {
-  const std::scoped_lock lock(mutex_);
-  pcaps_[serial] = std::move(pcap);
-  if (pcaps_.size() > kPcapsKept) {
-    pcaps_.erase(std::prev(pcaps_.end()));
-  }
 }
 
 std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) const {
@@ -631,7 +624,8 @@ void AttackTracker::note_actions() {
   }
 }
 
-Json AttackTracker::entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions) const {
+Json AttackTracker::entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions,
+                              const RateCurve& rates) const {
   const Time now = Clock::now();
   const Time last_over = alert.ended ? alert.last_over.value_or(alert.started) : now;
   Json json = act::alert_json(alert, *configuration_->table, host_.sources.peers.roster->get()->names);
@@ -639,6 +633,7 @@ Json AttackTracker::entry_for(const detect::Alert& alert, const act::Findings& f
   json.update({{"victim", nullptr},
                {"duration_ms", std::max(last_over - alert.started, Duration::zero()) / milliseconds(1)},
                {"actions", actions},
+               {"rates", rates.to_json(alert.active())},
                {"updated", act::wall_time(now)}});
   return json;
 }
@@ -658,7 +653,8 @@ void AttackTracker::record(Case& attack) {
     // The first victim's entry follows the alert's for as long as there is no other flood.
     if ((std::exchange(victim.has_changed, attack.has_one_flood()) || attack.has_one_flood()) &&
         history_.would_keep(victim.serial)) {
-      Json json = entry_for(attack.has_one_flood() ? alert : victim.alert, *victim.findings, victim.actions);
+      Json json = entry_for(attack.has_one_flood() ? alert : victim.alert, *victim.findings, victim.actions,
+                            attack.has_one_flood() ? attack.rates : victim.rates);
       json["victim"] = prefix.address().to_string();
       history_.put(victim.serial, json);
     }
@@ -667,7 +663,7 @@ void AttackTracker::record(Case& attack) {
     return;
   }
   if (attack.floods == 0) {
-    Json json = entry_for(alert, *attack.findings(), attack.actions);
+    Json json = entry_for(alert, *attack.findings(), attack.actions, attack.rates);
     if (const ingest::Prefix host = ingest::prefix_of(alert.target());
         alert.proof() && host.length() == host.address().width()) {
       json["victim"] = host.address().to_string();
@@ -677,7 +673,7 @@ void AttackTracker::record(Case& attack) {
   }
   const std::optional<act::Inquiry::OtherFlood>& other = attack.inquiry->other_flood();
   alert.peak = other && other->rate ? *other->rate : alert.peak;
-  Json json = entry_for(alert, other ? other->findings : act::Findings{}, attack.actions);
+  Json json = entry_for(alert, other ? other->findings : act::Findings{}, attack.actions, attack.rates);
   json[kExplained] = !other;
   history_.put(attack.serial, json);
 }
@@ -695,15 +691,6 @@ std::optional<act::Findings> AttackTracker::findings(Subject subject, Time time)
     }
   }
   return nearest;
-}
-
-std::string AttackTracker::sample(Key key, const ingest::Prefix& prefix) const {
-  const std::scoped_lock lock(mutex_);
-  auto found = std::ranges::find_if(pcaps_, [&](const auto& it) { return it.second.victim == prefix; });
-  if (found == pcaps_.end()) {
-    found = std::ranges::find_if(pcaps_, [&](const auto& it) { return it.second.key == key && !it.second.victim; });
-  }
-  return found == pcaps_.end() ? "" : found->second.file;
 }
 
 std::vector<std::string> AttackTracker::problems() const {

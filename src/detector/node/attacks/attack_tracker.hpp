@@ -18,6 +18,7 @@
 #include "detector/actor/actions.hpp"
 #include "detector/node/attacks/agenda.hpp"
 #include "detector/node/attacks/attack_history.hpp"
+#include "detector/node/attacks/rate_curve.hpp"
 #include "detector/node/attacks/sample_poller.hpp"
 #include "detector/node/configuration.hpp"
 #include "detector/proof/wanted_bans.hpp"
@@ -51,8 +52,6 @@ class AttackTracker {
 
   /// For the subject's attack that was under way at about `time`. Empty if it knows of none.
   [[nodiscard]] std::optional<act::Findings> findings(Subject subject, Time time) const;
-  /// A pcap file of the key's latest attack, or empty. If `prefix` is a victim's address, of the latest flood on it.
-  [[nodiscard]] std::string sample(Key key, const ingest::Prefix& prefix) const;
   [[nodiscard]] const AttackHistory& history() const { return history_; }
   [[nodiscard]] std::vector<std::string> problems() const;
 
@@ -64,13 +63,9 @@ class AttackTracker {
     detect::Alert alert;
     std::shared_ptr<const act::Findings> findings;
     Json actions = Json::array();
+    RateCurve rates;
     /// The history has yet to be told.
     bool has_changed = false;
-  };
-  struct Pcap {
-    Key key{};
-    std::optional<ingest::Prefix> victim;
-    std::string file;
   };
   /// An attack that is under way, or ended so lately that more may be learnt of it.
   struct Case {
@@ -80,6 +75,8 @@ class AttackTracker {
     std::uint64_t latest_alert = 0;
     /// How many of that alert's metered sums the inquiry has been offered.
     std::size_t sums_taken = 0;
+    /// By the meters.
+    RateCurve rates;
     /// When both its alert and its traffic were found to be over.
     std::optional<Time> closed;
     /// Empty until the prefix or the sum is known.
@@ -134,14 +131,14 @@ class AttackTracker {
   void keep_findings(Case& attack, Time now);
   /// Returns whether there is a new victim.
   bool keep_victims(Case& attack, Time now);
-  void keep_pcap(std::uint64_t serial, Pcap pcap);
   /// Enters among the wanted bans what the meters have proved of a host.
   void enter_proof(Case& attack, Time now);
   void enter_sum(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
   void record(Case& attack);
-  [[nodiscard]] Json entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions) const;
+  [[nodiscard]] Json entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions,
+                               const RateCurve& rates) const;
   /// Walks all cases, so it is done less often the more there are.
   void tidy(Time now);
   [[nodiscard]] std::string backlog_problem(Time now);
@@ -181,8 +178,6 @@ class AttackTracker {
   /// By subject and alert id. `known_order_` has the same, oldest first.
   std::map<std::pair<Subject, std::uint64_t>, Known> known_;
   std::set<std::pair<std::uint64_t, Subject>> known_order_;
-  /// Of the latest attacks, by serial and newest first.
-  std::map<std::uint64_t, Pcap, std::greater<>> pcaps_;
   std::vector<std::string> problems_;
   std::thread thread_;
 };

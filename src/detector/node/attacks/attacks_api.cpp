@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <random>
@@ -30,14 +29,6 @@ constexpr Duration kRetryPause = std::chrono::milliseconds(50);
 constexpr std::size_t kLongestRequest = 100;
 constexpr std::size_t kMostValuesInOrder = 16;
 constexpr std::size_t kMostFindings = 4096;
-
-ingest::Prefix parse_prefix(std::string_view text) {
-  std::string cause;
-  if (const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(text, cause)) {
-    return *prefix;
-  }
-  throw HttpError(http_status::kMalformed, cause);
-}
 
 /// The field that stands in place of a prefix.
 const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
@@ -155,6 +146,27 @@ Response list_findings(const AttackTracker& tracker, const Request& request) try
   throw HttpError(http_status::kMalformed, error.what());
 }
 
+Response list_attacks(const Actor& at, const Request& request) {
+  const std::vector<std::string> texts = at.tracker->history().newest({request, at.configuration->rules.policy.groups});
+  return {http_status::kOk,
+          fmt::format("{{\"attacks\":[{}],\"fresh\":{}}}\n", fmt::join(texts, ","), at.actions->is_in_touch())};
+}
+
+/// The packets of one attack by their name, or those of the latest on a victim, or else on its tracked prefix.
+Response give_packets(const Actor& at, const Request& request) {
+  const PacketStore& packets = at.tracker->history().packets();
+  const auto& [parameter, value] = request.query.at(0);
+  std::string name = value;
+  if (parameter == "prefix") {
+    const ingest::PrefixTable& table = *at.configuration->table;
+    const ingest::Prefix prefix = parse_prefix(value);
+    const std::optional<Key> key = table.find(prefix) ? table.find(prefix) : table.longest_match(prefix.address());
+    name = packets.latest_of(packets_to_victim(prefix));
+    name = name.empty() && key ? packets.latest_of(packets_to_prefix(*table.prefix_of(*key))) : name;
+  }
+  return Response::json({{"pcap", absl::Base64Escape(packets.read(name))}});
+}
+
 Response relay(const Answer& answer) { return Response::json(answer.body, answer.status); }
 
 }  // namespace
@@ -240,11 +252,11 @@ std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) co
 }
 
 Response AttacksApi::attacks(const Request& request) const {
-  const unsigned count = request.count(kDefaultAttackCount, kAttacksKept);
+  const AttackSearch search(request, configuration_()->rules.policy.groups);
   std::vector<Json> attacks;
   bool answered = false;
   bool is_fresh = false;
-  const Call call{.path = "/v1/peer/attacks", .query = {{"count", std::to_string(count)}}, .timeout = kListTimeout};
+  const Call call{.path = "/v1/peer/attacks", .query = request.query, .timeout = kListTimeout};
   for (Answer& answer : peers_.ask_all(actors(), call)) {
     if (answer.ok()) {
       answered = true;
@@ -256,30 +268,25 @@ Response AttacksApi::attacks(const Request& request) const {
     throw HttpError(http_status::kUnavailable, "no actor can answer, and only they keep the history");
   }
   attacks = merge_attacks(std::move(attacks));
-  attacks.resize(std::min<std::size_t>(attacks.size(), count));
+  std::erase_if(attacks, [&](const Json& attack) { return !search.finds(AttackPlace::of(attack)); });
+  attacks.resize(std::min(attacks.size(), search.count()));
   return Response::json({{"attacks", std::move(attacks)}, {"fresh", is_fresh}});
 }
 
 Response AttacksApi::sample(const Request& request) const {
-  request.allow_only({"prefix"});
-  const std::vector<std::string_view> texts = request.values("prefix");
-  if (texts.size() != 1) {
-    throw HttpError(http_status::kMalformed, "give one prefix, or a victim's address");
+  request.allow_only({"prefix", "name"});
+  if (request.query.size() != 1) {
+    throw HttpError(http_status::kMalformed, "give one prefix or victim's address, or the name of an attack's sample");
   }
-  const ingest::Prefix prefix = parse_prefix(texts[0]);
-  const auto table = configuration_()->table;
-  std::optional<Key> key = table->find(prefix);
-  key = key ? key : table->longest_match(prefix.address());
-  for (const NodeName actor : key ? actors() : std::vector<NodeName>()) {
-    const Answer answer = peers_.ask(actor, {.path = "/v1/peer/sample",
-
-                                             .method = Method::kPost,
-                                             .body = fmt::format("{} {}", raw(*key), prefix.to_string())});
+  std::ranges::for_each(request.values("prefix"), parse_prefix);
+  for (const NodeName actor : actors()) {
+    const Answer answer = peers_.ask(actor, {.path = "/v1/peer/sample", .query = request.query});
     if (std::string file; absl::Base64Unescape(answer.body.value("pcap", ""), &file) && !file.empty()) {
-      return {http_status::kOk, std::move(file), "application/vnd.tcpdump.pcap"};
+      return {http_status::kOk, std::move(file), kPcapType};
     }
   }
-  throw HttpError(http_status::kNotFound, fmt::format("no actor has packets of an attack on {}", prefix.to_string()));
+  throw HttpError(http_status::kNotFound,
+                  fmt::format("no actor has packets for {}", ingest::quote(request.query[0].second)));
 }
 
 void AttacksApi::add_to(Routes& routes) const {
@@ -319,17 +326,8 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
   add("findings", Method::kPost,
       [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
-  add("sample", Method::kPost, [](const Actor& at, const Request& request) {
-    const std::pair<std::string, std::string> words = absl::StrSplit(request.body, ' ');
-    const Key key{ingest::parse_number(words.first).value_or(raw(ingest::kNoKey))};
-    return Response::json({{"pcap", absl::Base64Escape(at.tracker->sample(key, parse_prefix(words.second)))}});
-  });
-  add("attacks", Method::kGet, [](const Actor& at, const Request& request) {
-    const std::vector<std::string> texts =
-        at.tracker->history().newest(request.count(kDefaultAttackCount, kAttacksKept));
-    return Response{http_status::kOk, fmt::format("{{\"attacks\":[{}],\"fresh\":{}}}\n", fmt::join(texts, ","),
-                                                  at.actions->is_in_touch())};
-  });
+  add("sample", Method::kGet, give_packets);
+  add("attacks", Method::kGet, list_attacks);
 }
 
 }  // namespace tallycast::service

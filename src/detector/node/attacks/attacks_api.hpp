@@ -10,8 +10,6 @@
 
 namespace tallycast::service {
 
-inline constexpr unsigned kDefaultAttackCount = 100;
-
 /// For the field "request" of an order, by which actors know a second attempt at it.
 std::string new_request_id();
 /// How an actor reaches the others.
@@ -45,6 +43,7 @@ struct Actor {
   NodeName name;
   act::Actions* actions = nullptr;
   const AttackTracker* tracker = nullptr;
+  std::shared_ptr<const Configuration> configuration;
 };
 /// `actor` throws HttpError if the replica is not an actor that is at work.
 void add_actor_routes(Routes& routes, const std::function<Actor()>& actor);

@@ -1,3 +1,8 @@
+import { startAttacks } from "./attacks.js";
+import {
+  bits, both, button, byId, describeKind, element, fill, keyed, largest, packets, PLOT, rateAxis, row, shape, utc,
+} from "./parts.js";
+
 const POLL_MS = 1000;
 const SPAN_MS = 60_000;
 const OLDEST_PLOTTED_MS = 250;
@@ -5,9 +10,7 @@ const ALERT_ROWS = 20;
 const LONGEST_PRESS_MS = 3000;
 const BAN_ROWS = 100;
 const COLOURS = ["#d55e00", "#0072b2", "#009e73", "#cc79a7", "#e69f00"];
-const PLOT = { left: 66, right: 630, top: 8, bottom: 245 };
 
-const byId = (id) => document.getElementById(id);
 const samples = [];
 let colours = new Map();
 let names = new Map();
@@ -29,47 +32,7 @@ class CallError extends Error {
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-// Strings among the children become text nodes, so nothing from the cluster is ever read as markup.
-function element(tag, className, ...children) {
-  const node = Object.assign(document.createElement(tag), { className });
-  node.append(...children);
-  return node;
-}
-
-function shape(tag, attributes, text = "") {
-  const node = document.createElementNS(byId("plot").namespaceURI, tag);
-  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
-  node.textContent = text;
-  return node;
-}
-
-const row = (className, ...cells) => element("tr", className, ...cells.map((cell) => element("td", "", cell)));
-
-const keyed = (key, node) => Object.assign(node, { key });
-
-// Keeps the rows and cells that have not changed, and with them the focus and any selection. Rows are matched by `key`.
-function fill(id, rows) {
-  const body = byId(id);
-  const keys = new Set(rows.map((fresh) => fresh.key));
-  [...body.children].filter((old) => old.key === undefined || !keys.has(old.key)).forEach((old) => old.remove());
-  const kept = new Map([...body.children].map((old) => [old.key, old]));
-  rows.forEach((fresh, place) => {
-    const shown = kept.get(fresh.key) ?? fresh;
-    shown.className = fresh.className;
-    [...fresh.cells].forEach((cell, i) => cell.isEqualNode(shown.cells[i]) || shown.cells[i].replaceWith(cell));
-    if (body.children[place] !== shown) body.insertBefore(shown, body.children[place] ?? null);
-  });
-}
-
-function scaled(value, unit) {
-  const step = Math.max(0, Math.min(5, Math.floor(Math.log10(value) / 3)));
-  return `${Number((value / 1000 ** step).toPrecision(3))} ${["", "k", "M", "G", "T", "P"][step]}${unit}`;
-}
-
 const nameOf = (replica) => names.get(replica) ?? `replica ${replica}`;
-const bits = (rate) => scaled(rate.bits_per_s, "bit/s");
-const packets = (rate) => scaled(rate.packets_per_s, "pps");
-const both = (rate) => [rate.bits_per_s && bits(rate), rate.packets_per_s && packets(rate)].filter(Boolean).join("\n");
 
 function age({ age_ms: ms }) {
   if (ms === null) return "age unknown";
@@ -105,12 +68,8 @@ function assignColours() {
 }
 
 function drawPlot(now) {
-  const peak = assignColours();
-  const decade = 10 ** Math.floor(Math.log10(peak));
-  const ceiling = [1, 2, 4, 6, 8, 10].find((step) => step * decade >= peak) * decade;
+  const { y, grid } = rateAxis(assignColours(), "bit/s");
   const x = (time) => PLOT.right - ((now - time) / SPAN_MS) * (PLOT.right - PLOT.left);
-  const y = (rate) => PLOT.bottom - (rate / ceiling) * (PLOT.bottom - PLOT.top);
-  const levels = [0, 1, 2, 3, 4].map((quarter) => (quarter * ceiling) / 4);
   // An outage must show as a gap and not as a fall in traffic. A far site is always a little stale, and still gets a plot.
   const trace = (prefix) =>
     samples.map((sample, i) => {
@@ -118,8 +77,7 @@ function drawPlot(now) {
       return sample.recent ? `${joined ? "L" : "M"}${x(sample.time)} ${y(sample.rates.get(prefix) ?? 0)}h0` : "";
     });
   byId("plot").replaceChildren(
-    ...levels.map((rate) => shape("line", { x1: PLOT.left, x2: PLOT.right, y1: y(rate), y2: y(rate) })),
-    ...levels.map((rate) => shape("text", { x: PLOT.left - 6, y: y(rate) + 3, "text-anchor": "end" }, scaled(rate, "bit/s"))),
+    ...grid,
     ...[60, 45, 30, 15, 0].map((ago) =>
       shape("text", { x: x(now - ago * 1000), y: PLOT.bottom + 15, "text-anchor": "middle" }, ago ? `−${ago} s` : "now"),
     ),
@@ -149,15 +107,6 @@ function loseTop() {
   fill("top", [row("", "Unknown")]);
 }
 
-const utc = (time) => time?.replace("T", " ").replace("Z", "");
-const percent = (share) => `${Math.round(100 * share)}%`;
-const largest = (parts, describe) => parts.slice(0, 3).map((part) => `${describe(part)}: ${percent(part.share)}`).join("\n");
-
-function describeKind({ protocol, source_port: port, tcp_flags: flags, fragment, destination_port: to }) {
-  const words = [protocol ?? "unknown", fragment && "fragments", port !== null && `from port ${port}`];
-  return [...words, to !== undefined && `to port ${to}`, flags && `[${flags}]`].filter(Boolean).join(" ");
-}
-
 // Shows what went wrong in a line of its own, since the rest of the page may be working.
 async function attempt(work) {
   try {
@@ -165,10 +114,6 @@ async function attempt(work) {
   } catch (error) {
     byId("outcome").replaceChildren(element("span", "bad", error.message));
   }
-}
-
-function button(label, onclick) {
-  return Object.assign(element("button", "", label), { type: "button", onclick });
 }
 
 // Rows move under the pointer as bans and alerts come and go. The dialog does not, and it names what will be done.
@@ -184,11 +129,13 @@ function confirm(question, label, work) {
   byId("confirm").showModal();
 }
 
-async function downloadSample(prefix) {
-  const href = URL.createObjectURL(await call(`v1/sample?prefix=${encodeURIComponent(prefix)}`, 5 * POLL_MS));
-  Object.assign(element("a", ""), { href, download: `${prefix.replace(/[:/]/g, "_")}.pcap` }).click();
-  URL.revokeObjectURL(href);
-}
+// `query` has a prefix, or the name of a sample.
+const downloadSample = (query) =>
+  attempt(async () => {
+    const href = URL.createObjectURL(await call(`v1/sample?${new URLSearchParams(query)}`, 5 * POLL_MS));
+    Object.assign(element("a", ""), { href, download: `${query.name ?? query.prefix.replace(/[:/]/g, "_")}.pcap` }).click();
+    URL.revokeObjectURL(href);
+  });
 
 async function order(verb, prefix, more = {}) {
   byId("outcome").replaceChildren(`Waiting for the ${verb} of ${prefix}…`);
@@ -267,7 +214,7 @@ function showBansFrom(place) {
 }
 
 function alertRow(alert, isLatest) {
-  const pcap = isLatest && alert.victims.length ? button("pcap", () => attempt(() => downloadSample(alert.prefix))) : "";
+  const pcap = isLatest && alert.victims.length ? button("pcap", () => downloadSample({ prefix: alert.prefix })) : "";
   return row(
     alert.active ? "bad" : "",
     element("div", "", [alert.prefix ?? `sum of ${alert.rule}`, alert.match].filter(Boolean).join(", "), pcap),
@@ -345,6 +292,11 @@ async function call(path, timeoutMs, posted) {
   return body;
 }
 
+// A button that moves between a press and its release gets no click.
+async function release() {
+  while (performance.now() < pressedUntil) await sleep(50);
+}
+
 // With `isVital`, the badge tells of a failure for as long as it lasts.
 async function follow({ path, show, fail, isVital, intervalMs = POLL_MS, timeoutMs = 5 * POLL_MS }) {
   for (;;) {
@@ -353,8 +305,7 @@ async function follow({ path, show, fail, isVital, intervalMs = POLL_MS, timeout
       continue;
     }
     const outcome = await call(path(), timeoutMs).catch((error) => error);
-    // A button that moves between a press and its release gets no click.
-    while (performance.now() < pressedUntil) await sleep(50);
+    await release();
     try {
       if (outcome instanceof Error) throw outcome;
       show(outcome);
@@ -392,6 +343,7 @@ byId("ban").addEventListener("submit", (event) => {
 });
 
 showView();
+startAttacks(async (path) => (sessionStorage.getItem("token") === null ? null : call(path, 30 * POLL_MS).finally(release)), downloadSample);
 follow({ path: () => "v1/bans", show: showBans, fail: loseBans });
 follow({ path: () => "v1/top?count=10", show: showTop, fail: loseTop, isVital: true, timeoutMs: POLL_MS });
 follow({

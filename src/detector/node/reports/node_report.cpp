@@ -40,8 +40,8 @@ class Exposition {
   void gauge(std::string_view name, std::string_view help, auto value, std::string_view labels = {}) {
     add(fmt::format("tallycast_{}", name), help, "gauge", fmt::to_string(value), labels);
   }
-  void counter(std::string_view name, std::string_view help, std::uint64_t value) {
-    add(fmt::format("tallycast_{}_total", name), help, "counter", fmt::to_string(value), {});
+  void counter(std::string_view name, std::string_view help, std::uint64_t value, std::string_view labels = {}) {
+    add(fmt::format("tallycast_{}_total", name), help, "counter", fmt::to_string(value), labels);
   }
   [[nodiscard]] const std::string& text() const { return text_; }
 
@@ -194,7 +194,7 @@ Json to_json(const NodeReport& report) {
   return json;
 }
 
-std::string to_prometheus(const NodeReport& report, bool names_floods) {
+std::string to_prometheus(const NodeReport& report, bool names_floods, const GroupCounts& groups) {
   const NodeStatus& status = report.status;
   Exposition out(report);
   out.gauge("ready", "1 once the node has caught up.", status.ready ? 1 : 0);
@@ -206,6 +206,14 @@ std::string to_prometheus(const NodeReport& report, bool names_floods) {
     add_freshness(out, *report.freshness);
     add_detection(out, report);
     add_floods(out, report, names_floods);
+  }
+  for (const auto& [name, counts] : groups) {
+    out.counter("group_bytes", "IP bytes to the group's prefixes, through all ingresses.", counts.bytes,
+                label("group", name));
+  }
+  for (const auto& [name, counts] : groups) {
+    out.counter("group_packets", "Packets to the group's prefixes, through all ingresses.", counts.packets,
+                label("group", name));
   }
   for (const Metric& metric : status.metrics) {
     if (metric.is_counter) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include <map>
 #include "detector/alerts/lapses.hpp"
 #include "detector/config/json.hpp"
 #include "detector/config/roster.hpp"
@@ -33,6 +34,9 @@ struct FloodSeries {
   Rate peak;
   bool active = false;
 };
+
+/// The traffic of each group, by its name.
+using GroupCounts = std::map<std::string, Counts>;
 
 struct NodeReport {
   NodeStatus status;
@@ -70,6 +74,6 @@ Json detection_json(const NodeReport& report);
 Json to_json(const NodeReport& report);
 
 /// The answer of /metrics, in version 0.0.4 of the text format. Unless it `names_floods`, one series stands for all.
-std::string to_prometheus(const NodeReport& report, bool names_floods);
+std::string to_prometheus(const NodeReport& report, bool names_floods, const GroupCounts& groups = {});
 
 }  // namespace tallycast::service
