@@ -18,3 +18,5 @@ The first plots had steps of 100 ms. Under a window of 200 ms, a steady 1,000 pa
 With steps of 400 ms the same flood showed as 900 to 1,110, but for the unfinished end. So a step is now at least as long as any sum's span.
 
 No Grafana was at hand, so the dashboard has never been opened in one. Its queries run in Prometheus 2.42, which scrapes a cluster through TLS with the manual's own configuration.
+
+An existing test failed once on a stalled host, and showed an older bug. An only victim's record follows its alert, and a second flood on that address took its place before its own end had been written. It then stayed active until a restart, and so would have matched every search by time.

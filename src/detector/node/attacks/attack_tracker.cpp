@@ -496,6 +496,10 @@ bool AttackTracker::keep_victims(Case& attack, Time now) {
     const ingest::Prefix prefix(address, address.width());
     Victim& victim = attack.victims[prefix];
     if (victim.serial == 0 || victim.alert.started != flood.began) {
+      // The earlier flood's entry may have followed the alert's, and so have no end yet.
+      if (victim.serial != 0) {
+        record_victim(prefix, victim, victim.alert, victim.rates);
+      }
       victim = {history_.next_serial()};
       ++attack.floods;
     }
@@ -638,6 +642,15 @@ Json AttackTracker::entry_for(const detect::Alert& alert, const act::Findings& f
   return json;
 }
 
+void AttackTracker::record_victim(const ingest::Prefix& address, const Victim& victim, const detect::Alert& figures,
+                                  const RateCurve& rates) {
+  if (history_.would_keep(victim.serial)) {
+    Json json = entry_for(figures, *victim.findings, victim.actions, rates);
+    json["victim"] = address.address().to_string();
+    history_.put(victim.serial, json);
+  }
+}
+
 void AttackTracker::record(Case& attack) {
   detect::Alert alert = attack.alert;
   if (!attack.closed) {
@@ -651,12 +664,11 @@ void AttackTracker::record(Case& attack) {
   }
   for (auto& [prefix, victim] : attack.victims) {
     // The first victim's entry follows the alert's for as long as there is no other flood.
-    if ((std::exchange(victim.has_changed, attack.has_one_flood()) || attack.has_one_flood()) &&
-        history_.would_keep(victim.serial)) {
-      Json json = entry_for(attack.has_one_flood() ? alert : victim.alert, *victim.findings, victim.actions,
-                            attack.has_one_flood() ? attack.rates : victim.rates);
-      json["victim"] = prefix.address().to_string();
-      history_.put(victim.serial, json);
+    const bool has_changed = std::exchange(victim.has_changed, attack.has_one_flood());
+    if (attack.has_one_flood()) {
+      record_victim(prefix, victim, alert, attack.rates);
+    } else if (has_changed) {
+      record_victim(prefix, victim, victim.alert, victim.rates);
     }
   }
   if (!history_.would_keep(attack.serial)) {

@@ -137,6 +137,8 @@ class AttackTracker {
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
   void record(Case& attack);
+  void record_victim(const ingest::Prefix& address, const Victim& victim, const detect::Alert& figures,
+                     const RateCurve& rates);
   [[nodiscard]] Json entry_for(const detect::Alert& alert, const act::Findings& findings, const Json& actions,
                                const RateCurve& rates) const;
   /// Walks all cases, so it is done less often the more there are.
