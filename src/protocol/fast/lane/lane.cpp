@@ -24,8 +24,11 @@ void FastLane::receive(NodeId from, Bytes datagram, Time now) {
 }
 
 void FastLane::receive_frame(NodeId from, Bytes datagram, Time now) {
-  if (const std::optional<Frame> copy = Frame::open(datagram);
-      copy && is_relayed(copy->kind()) &&
+  const std::optional<Frame> copy = Frame::open(datagram);
+  if (copy && copy->kind() == Kind::kSignal) {
+    link_.on_any_signal(now);
+  }
+  if (copy && is_relayed(copy->kind()) &&
       (rises_.has(*copy, now) || seen_.has(*copy) || !open_.load(std::memory_order_relaxed))) {
     return;
   }

@@ -35,6 +35,9 @@ class FastLink {
   /// For an admitted frame.
   void on_welcome(const Frame& frame, Time now);
   void on_signal(const Signal& signal, Time now);
+  /// Even a copy, or a signal's later frame, shows that signals still come. A meter that is working through those must
+  /// not take its leaves for dead, and double its load by asking the switches too.
+  void on_any_signal(Time now) { starved_at_ = starved_at_ == kNever ? kNever : now + timers::kStarved; }
   /// For a node that is awake anyway: sends the Hellos if they are nearly due, and says whether it did.
   bool greet_early(Time now);
   Time poll(Time now);
