@@ -406,7 +406,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 2232 | [A step between two keepers is taken for one between the next two](2232-old-step-thins-under-next-keeper.md) | fixed |
 | 2233 | [A replica asks for lost pages late, or only of a sender that it cannot reach](2233-lost-pages-asked-for-late.md) | partly fixed |
 | 2234 | [Rollups stay large for up to three seconds after a spray](2234-rollups-stay-large-after-spray.md) | open |
-| 2235 | [A replica whose room for early updates is full barely catches up on a path that reorders](2235-full-room-drops-the-next-update.md) | partly fixed |
+| 2235 | [A replica whose room for early updates is full barely catches up on a path that reorders](2235-full-room-drops-the-next-update.md) | fixed |
 | 2301 | [With sFlow at two starved replicas, both counted for a moment and raised a false alert](2301-starved-twins-both-count.md) | fixed |
 | 2311 | [After one stall of a sender with no clock, its next backlog got a host under its limit banned](2311-stall-spoils-pace.md) | fixed |
 | 2312 | [The first flood at a router that had sent only seldom entered no rate for up to 250 ms](2312-first-flood-at-quiet-router-undated.md) | fixed |
