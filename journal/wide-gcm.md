@@ -36,3 +36,27 @@ The first version copied each partial block through memory. The kept one loads t
 
 On Zen 3, the replicas' time in user code fell from 8.8 or 8.9 cores to between 6.9 and 8.2, and the witnesses' cores from 3.6 to between 3.3 and 3.5. Those runs were not alternate, and the later ones also had AVX2 for the witnesses' runs of keys.
 The coder of updates still has no AVX2 twin.
+
+## No library of Debian 12 can replace it
+
+These are ns to encrypt a warm frame on a busy EPYC of family 26, as the best of 200 batches, in three runs. Only the last row uses AVX-512. None was timed on Zen 3.
+
+| | 40 bytes | 300 | 1,381 |
+| --- | --- | --- | --- |
+| Ours | 51, 59, 38 | 64, 90, 64 | 187, 183, 256 |
+| intel-ipsec-mb 1.3, held to AVX2 | 63, 56, 35 | 108, 123, 101 | 284, 279, 280 |
+| Libgcrypt 1.10 | 143, 148, 139 | 169, 170, 198 | 437, 370, 371 |
+| OpenSSL 3.0, through EVP | 293, 278, 198 | 357, 224, 226 | 453, 454, 460 |
+| Nettle 3.8 | 93, 88, 94 | 171, 179, 173 | 670, 685, 677 |
+| libsodium 1.0.18 | 156, 142, 155 | 254, 256, 258 | 775, 763, 774 |
+| intel-ipsec-mb with AVX-512 | 43, 43, 30 | 57, 58, 56 | 99, 95, 95 |
+
+So ours stays, for processors that have VAES and lack AVX-512.
+
+## A second reading
+
+A reader who had not written it went through the key schedule, the counter, the partial blocks, use in place, the table of powers and the test for the processor, and found no error. No branch or address depends on a secret. It has three limits:
+
+- The counter is 64 bits wide where GCM's has 32, which would matter only in a message of 64 GiB.
+- `decrypt` writes its output before the tag is compared. `FrameCipher` compares it in one test of all bits, and gives out nothing if that fails.
+- Round keys are not wiped when a cipher ends. Those of intel-ipsec-mb are not either.
