@@ -69,6 +69,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [encryption](encryption.md) | Frames are encrypted past their header where they are signed, and stay plain on disk. |
 | [idle-cost](idle-cost.md) | A draft lets an idle cluster rest, with heartbeats that need no write. |
 | [slow-reads](slow-reads.md) | Why reads were late on a slower machine: folds, the lock, time slices and proofs. |
+| [heavier-loads](heavier-loads.md) | A larger socket and unequal parts let four times the load be saved. Where the other heavy scenarios stand. |
 | [wide-gcm](wide-gcm.md) | A cipher of our own for processors without AVX-512. |
 | [digest](digest.md) | One witness tells each block of publishers their stamps and what all three disks have. It replaces the echo and [one-receipt-a-tick](one-receipt-a-tick.md). |
 
