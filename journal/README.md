@@ -194,6 +194,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [figures-0.6.1](figures-0.6.1.md) | The timed runs, seeds and soak of 0.6.1. |
 | [repro-0.6.0](repro-0.6.0.md) | The finders' first scripts, run again on 0.6.0. |
 | [repro-0.7.0](repro-0.7.0.md) | The scripts for bugs 3001 to 3030, their replacements, and upgrades from four releases. |
+| [independent-check-0.9.0](independent-check-0.9.0.md) | The newer features, upgrades and changed tests are checked from outside, with one command to repeat it. |
 | [figures-0.5.1](figures-0.5.1.md) | The timed runs and seeds of 0.5.1. |
 | [figures-0.5.0](figures-0.5.0.md) | The timed runs of 0.5.0. |
 | [figures-0.4.0](figures-0.4.0.md) | Every timed run of 0.4.0, the worse ones included. |

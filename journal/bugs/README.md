@@ -428,3 +428,4 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 3025 | [An actor repeats a failed fsync, and trusts the second](3025-failed-fsync-repeated.md) | fixed |
 | 3028 | [An absolute HTTP target gets 404](3028-absolute-target-not-found.md) | fixed |
 | 3031 | [An unban can be undone with no disk lost](3031-two-stores-confirm-orders.md) | fixed |
+| 3036 | [A group's sum is missed, and an added prefix is banned for it](3036-sum-taken-for-a-grown-key.md) | fixed |
