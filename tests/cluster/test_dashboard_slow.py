@@ -69,7 +69,10 @@ def test_every_panel_has_data_with_the_labels_of_its_legend(other_address, tmp_p
             shown = {panel["title"]: list(map(value, panel["targets"])) for panel in dashboard["panels"]}
             assert shown["Active alerts"] == shown["Bans in force"] == [1] and shown["Nodes down or starting"] == [0]
             assert shown["Packets by group"][0] > 0 and shown["Peaks of alerts"][0] > 0
-            assert shown["Bits by group"][0] == pytest.approx(800 * shown["Packets by group"][0])
+            # One query, so that both are of the same instant.
+            queries = {panel["title"]: panel["targets"][0]["expr"] for panel in dashboard["panels"]}
+            ratio = f"({queries['Bits by group']}) / ({queries['Packets by group']})"
+            assert value({"expr": ratio}) == pytest.approx(800)
             return True
 
         eventually(check_panels)
