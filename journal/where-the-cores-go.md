@@ -53,6 +53,17 @@ In the six traced runs, which were alternate, 50 replicas had 558, 517 and 9 suc
 
 **The benchmark reads 64 KiB of its tape at a time,** in place of one tick. That read took about 8 µs a tick. The saving is the benchmark's, and no user's.
 
+Together they showed no gain. These are alternate runs of 20 s on the slower machine, with the switch's death. Its host was busy, and the meters, which no draft changes, varied with the rest. None had a wrong answer or missed a flood.
+
+| | without the drafts | with them |
+| --- | --- | --- |
+| Fresh share | 0.987, 0.887, 0.980 | 0.940, 0.988, 0.921 |
+| Read p99, ms | 35, 211, 51 | 139, 39, 156 |
+| Flag p99, ms | 25.5, 36.3, 23.7 | 26.1, 21.9, 26.4 |
+| The cluster's cores | 24.8, 28.8, 26.5 | 27.6, 26.1, 28.4 |
+| The meters' cores | 2.30, 2.58, 2.43 | 2.54, 2.42, 2.64 |
+| Seconds that the cores waited for the host | 17, 32, 6 | 25, 3, 8 |
+
 With all three, 1,387 of the simulator's 1,388 tests passed. In the other, seed 988 broke P8: a replica had not flagged a flood after 50 ms. That is not traced. None of the drafts touches the fast lane's code, but the first changes when its thread wakes, and so the seeds' dice. So they were left out.
 
 ## What failed, and wrong guesses
