@@ -23,6 +23,7 @@ Each part has a test in `misdating_rules_test.cpp`, and a mutant.
 
 With E the largest error of any ingress, a record of an ingress that states over 1 ms counts for 22 / (20 + 2E) up to 2 ms, and for 1 / E beyond.
 A record that is over the limit by itself counts whole, so a flood through one unsure ingress is still flagged. The sure rate of `clock_error` is E times what it was.
+Where many clocks stay unsure, [all are thinned alike](ordinary-datagrams.md#unsure-clocks-hid-the-floods) instead.
 
 ## Options that were weighed on paper
 
