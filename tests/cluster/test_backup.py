@@ -199,7 +199,7 @@ def test_a_bad_backup_changes_nothing(up, backup, tmp_path):
         (whole[:20], "cut short"),
         (whole[:-1], "cut short"),
         (whole[:30] + bytes([whole[30] ^ 1]) + whole[31:], "damaged"),
-        (whole[:16] + b"\2" + whole[17:], "version 2"),
+        (whole[:16] + b"\3" + whole[17:], "version 3"),
     ]:
         backup.write_bytes(contents)
         assert cause in cluster.run("restore", backup, status=1).stderr

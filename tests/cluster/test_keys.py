@@ -272,15 +272,18 @@ def test_keys_that_0_3_0_reused_keep_their_totals_and_are_not_reused_again(tmp_p
     cluster = resume(old_cluster(name, tmp_path))
     cluster.await_totals(REUSED_TOTALS)
     cluster.replicas[0].save({NEW[4]: (1, 1)})
-    assert "prefixes renumber" in cluster.run("prefixes", "add", NEW[5], status=1).stderr
-    totals = {**REUSED_TOTALS, NEW[4]: (9, 2)}
+    # No spare key is left, so this one gets a new key, and nobody's old counts.
+    cluster.run("prefixes", "add", NEW[5])
+    cluster.replicas[0].save({NEW[5]: (7, 1)})
+    totals = {**REUSED_TOTALS, NEW[4]: (9, 2), NEW[5]: (7, 1)}
+    cluster.await_totals(totals)
     for command in (("reshard", "--shards", 3), ("prefixes", "renumber")):
         cluster.stop()
         cluster.run(*command)
         cluster = resume(cluster.dir)
         cluster.await_totals(totals)
-    cluster.run("prefixes", "add", A, NEW[5])
-    cluster.await_totals({**totals, A: (0, 0), NEW[5]: (0, 0)})
+    cluster.run("prefixes", "add", A)
+    cluster.await_totals({**totals, A: (0, 0)})
 
 
 @pytest.mark.parametrize("name", REUSED)

@@ -232,7 +232,7 @@ def test_a_history_of_a_later_release_is_refused_and_kept(up):
     first.data_dir.mkdir(exist_ok=True)
     (first.data_dir / "attacks").write_text('{"version":4,"serial":1,"attack":{"active":false}}\n')
     first.start()
-    eventually(lambda: "has version 3" in (first.log.read_text() if first.gone() else str(first.get("/v1/status"))))
+    eventually(lambda: "has version 4" in (first.log.read_text() if first.gone() else str(first.get("/v1/status"))))
     assert (first.data_dir / "attacks").read_text().startswith('{"version":4')
 
 

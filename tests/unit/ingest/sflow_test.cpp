@@ -6,8 +6,6 @@
 #include <random>
 #include <thread>
 
-#include <thread>
-
 #include "detector/inputs/exporter_source.hpp"
 #include "fixtures.hpp"
 #include "process/child.hpp"

@@ -20,6 +20,9 @@ constexpr Duration kHesitation = std::chrono::milliseconds(30);
 
 bool is_subset(SwitchSet part, SwitchSet whole) { return (part & ~whole) == 0; }
 
+/// Until when a node that comes back now is slow to leave again.
+Time wary_after_return(Time left, Time now) { return now - left < kFalseAlarm ? now + kWariness : kLongAgo; }
+
 }  // namespace
 
 NodeId home_leaf(const Cluster& cluster, NodeId node) {
@@ -141,7 +144,7 @@ void LeafChoice::on_welcome(NodeId from, const Welcome& welcome, const Outlook& 
       is_no_worse && !is_subset(lacks() & outlook.confirmed, theirs) && !had_better_wait(from, outlook, now);
   const bool is_nearer = from == home_ || (!is_near_ && share_host(context_->cluster, context_->self, from));
   if (is_nearer && is_no_worse && now >= stays_until_) {
-    wary_until_ = now - moved_at_ < kFalseAlarm ? now + kWariness : wary_until_;
+    wary_until_ = std::max(wary_until_, wary_after_return(moved_at_, now));
     Contact left = move(other, now);
     if (standby_) {
       standby_->leave(now);
