@@ -36,14 +36,8 @@ std::vector<Key> read_keys(Section& section, std::uint32_t most) {
   return keys;
 }
 
-}  // namespace
-
-FileRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster) {
-  return load_file_rules(file, cluster, cluster.variables).rules;
-}
-
-KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster,
-                           std::span<const VariableSpec> known) {
+/// By the variable's name.
+std::map<std::string, Rules> read_limits(const std::filesystem::path& file, const Cluster& cluster) {
   std::map<std::string, Rules> all;
   Section top = Section::parse(file);
   for (Section& section : top.tables("limit")) {
@@ -70,8 +64,19 @@ KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& clu
       rules.fallback = std::move(rule);
     }
   }
+  return all;
+}
+
+}  // namespace
+
+FileRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster) {
+  return load_file_rules(file, cluster, cluster.variables).rules;
+}
+
+KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster,
+                           std::span<const VariableSpec> known) {
   KnownRules loaded;
-  for (auto& [name, rules] : all) {
+  for (auto& [name, rules] : read_limits(file, cluster)) {
     naming_file(file, std::bind_front(&Rules::validate, &rules));
     const std::optional<std::uint32_t> variable = position_of(known, name);
     const Key end{variable ? known[*variable].keys : 0};

@@ -179,7 +179,7 @@ void ExporterSource::forget(const Address& sender) {
 }
 
 // An operator may have taken exporters from a replica that stood still. `time` is one at which it runs again.
-void ExporterSource::notice_pause(Time time, ExporterGates& gates) {
+void ExporterSource::notice_pause(Time time, ExporterGates& gates) const {
   if (time - std::exchange(gates.ran, std::max(gates.ran.value_or(time), time)).value_or(time) > kPause &&
       options_.is_contested) {
     for (auto& [name, gate] : gates) {

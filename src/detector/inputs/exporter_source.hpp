@@ -65,7 +65,7 @@ class ExporterSource : public Source {
   void list_exporters();
   void read(Time now, Tally& tally) final;
   void admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally);
-  void notice_pause(Time time, ExporterGates& gates);
+  void notice_pause(Time time, ExporterGates& gates) const;
   std::uint32_t new_drops();
 
   Protocol protocol_;
