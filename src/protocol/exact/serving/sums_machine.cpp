@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kBytesAddedInTurn = std::size_t{512} << 10U;
 constexpr std::size_t kKeysReadInTurn = 16'384;
 constexpr std::size_t kDatagramsInTurn = 256;
+/// A query waits for the adding of more than this only if its answer would otherwise be close to stale.
+constexpr std::size_t kBytesAddedQuickly = kBytesAddedInTurn / 8;
 /// Past one part in this many of the most backlog it serves nobody, because more would stop the witness from saving.
 constexpr std::size_t kServingPart = 4;
 /// Past these the oldest are dropped. Their askers have given up on them.
@@ -217,7 +219,25 @@ bool SumsMachine::answer_at_once(Feed& feed, Time now) {
   return feed.empty() && std::ranges::all_of(waiting_, is_short) && answer_queries(now) == kNever;
 }
 
+Time SumsMachine::serve(Time now) {
+  for (std::size_t done = 0; done < kDatagramsInTurn && !datagrams_.empty(); ++done, datagrams_.pop_front()) {
+    receive(datagrams_.front().first, datagrams_.front().second, now);
+  }
+  return answer_queries(now);
+}
+
+bool SumsMachine::should_serve_first(Time now) const {
+  const bool is_young = situation_.current > now - (context_->cluster.tuning.freshness_bound * 3 / 5);
+  return rollups_ && !datagrams_.empty() && backlog_ > kBytesAddedQuickly && is_young;
+}
+
 Time SumsMachine::poll(Time now) {
+  // Replies leave when a turn ends. Every other turn adds, however many queries come.
+  has_served_first_ = !has_served_first_ && should_serve_first(now);
+  if (has_served_first_) {
+    serve(now);
+    return now;
+  }
   add_updates(now);
   if (image_ && totals_.is_frozen()) {
     advance_image(*image_, now);
@@ -227,10 +247,7 @@ Time SumsMachine::poll(Time now) {
     datagrams_.clear();
     return has_work ? now + kAtLeisure : kNever;
   }
-  for (std::size_t done = 0; done < kDatagramsInTurn && !datagrams_.empty(); ++done, datagrams_.pop_front()) {
-    receive(datagrams_.front().first, datagrams_.front().second, now);
-  }
-  const Time queries = answer_queries(now);
+  const Time queries = serve(now);
   const Time rollups = rollups_->poll(standing(now), situation_, !feeds_.empty(), now);
   return std::min({queries, rollups, has_work || !datagrams_.empty() ? now + kAtLeisure : kNever});
 }

@@ -53,6 +53,8 @@ class SumsMachine final : public FeedSink {
   void answer(const Waiting& waiting, Time now);
   void take_turns();
   Time answer_queries(Time now);
+  Time serve(Time now);
+  [[nodiscard]] bool should_serve_first(Time now) const;
 
   Context* context_;
   std::uint64_t run_;
@@ -72,6 +74,8 @@ class SumsMachine final : public FeedSink {
   std::size_t added_ = 0;
   std::deque<std::pair<NodeId, Buffer>> datagrams_;
   std::size_t backlog_ = 0;
+  /// The last turn added nothing, for the sake of queries.
+  bool has_served_first_ = false;
   Conversation<Reply, Query> talk_{*context_};
   Reassembler<Reply> replies_;
   std::deque<Waiting> waiting_;
