@@ -5,11 +5,13 @@
 #include <bit>
 #include <tuple>
 
+#include "protocol/base/prefetch.hpp"
+
 namespace tallycast::bench {
 namespace {
 
-/// Small ticks are read together, to save system calls.
-constexpr std::size_t kLeastWordsRead = 512;
+/// Ticks are read together, since a system call from cold costs more than its copy.
+constexpr std::size_t kLeastWordsRead = 8192;
 
 static_assert(std::bit_width(kMaxKeys - 1) + kTapeByteBits + kTapePacketBits <= 64);
 
@@ -85,7 +87,10 @@ std::span<const std::uint64_t> Tape::read_words(std::uint32_t tick) {
     buffered_to_ = std::clamp(from + (kLeastWordsRead * kTapeEntryBytes), to, offsets_.back());
     file_.read(from, std::span(words_).first((buffered_to_ - from) / kTapeEntryBytes));
   }
-  return std::span(words_).subspan((from - buffered_from_) / kTapeEntryBytes, (to - from) / kTapeEntryBytes);
+  const auto words =
+      std::span(words_).subspan((from - buffered_from_) / kTapeEntryBytes, (to - from) / kTapeEntryBytes);
+  prefetch_all(words);
+  return words;
 }
 
 }  // namespace tallycast::bench
