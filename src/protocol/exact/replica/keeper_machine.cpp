@@ -31,7 +31,7 @@ void KeeperMachine::tell_publisher() {
   const KeeperNews news{sums_ ? sums_->wanted_topics() : OwnTopicSet{},
                         sums_ && sums_->caught_up(),
                         sums_ && sums_->takes_all(),
-                        dozes(),
+                        dozes() || !sums_->awaits_pages(),
                         mark.history,
                         mark.votes};
   if (std::exchange(told_, news) != news) {
