@@ -43,6 +43,17 @@ class Pages : public SumsScript {
   std::uint64_t in_rollup = 0;
 };
 
+TEST(Sums, AnOverdueRollupKeepsOnlyTheFirstThreadAwake) {
+  Pages sim;
+  for (const NodeId witness : {kW0, kW1, kW2}) {
+    sim.service.doubt(witness);
+    sim.hosts.kill(witness);
+  }
+  sim.run_for(2 * sums::kRollupInterval);
+  EXPECT_FALSE(sim.hosts.replica(kR0).thread(Thread::Lane::kExact).machine().dozes());
+  EXPECT_TRUE(sim.hosts.replica(kR0).thread(Thread::Lane::kFast).machine().dozes());
+}
+
 TEST(Sums, OnlyOneWitnessSendsAndNothingIsRepaired) {
   Pages sim;
   const std::uint64_t at_start = sim.rollups_sent_by(kW1) + sim.rollups_sent_by(kW2);

@@ -106,6 +106,22 @@ TEST_F(QuickAnswers, NobodyIsServedWhileManyUpdatesWait) {
   EXPECT_EQ(answers(), std::vector<std::uint64_t>{1500 * updates});
 }
 
+TEST_F(QuickAnswers, QueriesPassALongFeedOnlyWhileTheTotalsAreYoungAndNeverTwiceRunning) {
+  const auto answer_behind = [&](int more_updates, Time now) {
+    for (int update = 0; update < more_updates; ++update) {
+      feed_update();
+    }
+    EXPECT_FALSE(ask({.keys = {kEntry.key}}));
+    machine.poll(now);
+    return answers().at(0) / 1500;
+  };
+  feed_update();
+  machine.poll(kStart);
+  EXPECT_EQ(answer_behind(1000, kStart), 1);
+  EXPECT_EQ(answer_behind(0, kStart), 1001);
+  EXPECT_EQ(answer_behind(1000, kStart + (Tuning{}.freshness_bound * 3 / 4)), 2001);
+}
+
 TEST_F(QuickAnswers, LongQueriesTakeTurnsWithAnotherAskersAndARepeatIsAnsweredOnce) {
   feed_update();
   machine.poll(kStart);
