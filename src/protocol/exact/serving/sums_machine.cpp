@@ -27,6 +27,10 @@ constexpr std::size_t kQueryCost = 64;
 constexpr std::size_t kQueriesAtOnce = 8;
 constexpr std::size_t kKeysAtOnce = 8;
 
+bool is_swamped(const Context& context, std::size_t backlog) {
+  return backlog > most_backlog(context.cluster) / kServingPart;
+}
+
 }  // namespace
 
 SumsMachine::SumsMachine(Context& context)
@@ -228,7 +232,8 @@ Time SumsMachine::serve(Time now) {
 
 bool SumsMachine::should_serve_first(Time now) const {
   const bool is_young = situation_.current > now - (context_->cluster.tuning.freshness_bound * 3 / 5);
-  return rollups_ && !datagrams_.empty() && backlog_ > kBytesAddedQuickly && is_young;
+  return rollups_ && !is_swamped(*context_, backlog_) && !datagrams_.empty() && backlog_ > kBytesAddedQuickly &&
+         is_young;
 }
 
 Time SumsMachine::poll(Time now) {
@@ -243,7 +248,7 @@ Time SumsMachine::poll(Time now) {
     advance_image(*image_, now);
   }
   const bool has_work = !feeds_.empty() || totals_.is_frozen();
-  if (!rollups_ || backlog_ > most_backlog(context_->cluster) / kServingPart) {
+  if (!rollups_ || is_swamped(*context_, backlog_)) {
     datagrams_.clear();
     return has_work ? now + kAtLeisure : kNever;
   }
