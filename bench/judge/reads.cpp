@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "bench/judge/judge.hpp"
+#include "bench/judge/latencies.hpp"
 
 namespace tallycast::bench {
 namespace {
@@ -234,7 +235,8 @@ void Judge::judge_reads(Report& report) const {
   const Examiner examiner(brief_, evidence_, timeline_, coverages_, truth_);
   std::vector<std::string> false_answers;
   std::map<NodeId, Tally> tallies;
-  std::vector<double> waits_ms;
+  Latencies waits;
+  Latencies late_starts;
   std::map<Answer, std::vector<Duration>> not_fresh;
   for (const LifeEvidence& life : evidence_.lives) {
     const auto list = [&](const std::vector<Read>& reads, const FalseAnswers& found, std::string_view how) {
@@ -252,7 +254,8 @@ void Judge::judge_reads(Report& report) const {
         continue;
       }
       ++tallies[life.node].all;
-      waits_ms.push_back(to_ms(read.answered - read.due));
+      waits.add(read.due, read.answered);
+      late_starts.add(read.due, read.asked);
       if (read.answer == Answer::kFresh) {
         ++tallies[life.node].fresh;
       } else {
@@ -270,7 +273,8 @@ void Judge::judge_reads(Report& report) const {
   report.set("reads_judged", total.all);
   report.set("fresh_share", tallies.empty() ? std::nullopt : std::optional(total.fresh / total.all));
   report.set("fresh_share_worst", percentile(shares, 0));
-  report.set("read_p99_ms", percentile(waits_ms, 0.99));
+  waits.report_tail("read", report);
+  late_starts.describe_tail("read_late", report);
   report.set("own_age_p99_ms", own_age_p99_ms(evidence_, timeline_));
   report.explain("false answer", false_answers);
   constexpr std::array<std::string_view, 4> kAnswers{"fresh", "stale", "refused", "skipped"};

@@ -7,43 +7,10 @@
 
 #include "bench/judge/batches.hpp"
 #include "bench/judge/judge.hpp"
+#include "bench/judge/latencies.hpp"
 
 namespace tallycast::bench {
 namespace {
-
-/// Times, each with the moment of the run that it began at.
-class Latencies {
- public:
-  void add(Duration begin, Duration end) {
-    begins_.push_back(begin);
-    ms_.push_back(to_ms(end - begin));
-  }
-
-  /// Sets the figure `name`_p99_ms, and says when the slowest hundredth began.
-  void report_tail(std::string_view name, Report& report) const {
-    const std::optional<double> p99 = at(0.99);
-    report.set(fmt::format("{}_p99_ms", name), p99);
-    std::vector<Duration> slow;
-    for (std::size_t i = 0; i < ms_.size(); ++i) {
-      if (ms_[i] >= *p99) {
-        slow.push_back(begins_[i]);
-      }
-    }
-    if (p99) {
-      report.details.push_back(fmt::format("{} ms: p90 {:.2f}, p99.9 {:.2f}, worst {:.2f}. Slowest 1%: {}", name,
-                                           *at(0.9), *at(0.999), *at(1), when(slow)));
-    }
-  }
-
-  [[nodiscard]] std::optional<double> at(double share) const {
-    std::vector<double> values = ms_;
-    return percentile(values, share);
-  }
-
- private:
-  std::vector<Duration> begins_;
-  std::vector<double> ms_;
-};
 
 /// When each of the ticks in a feed was scheduled. A feed that is late holds several.
 std::vector<Duration> schedule_of(const LifeEvidence& life, std::size_t position) {
