@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast::bench {
 namespace {
 
@@ -69,6 +70,7 @@ void Reader::note_answer(const std::optional<Reading>& reading, Read& read) {
 void Reader::read(Duration due) {
   const auto keys_of = [](const Read& read) { return read.key ? std::span(&*read.key, 1) : std::span<const Key>(); };
   Read read = prepare(due, record_.reads.items().size());
+  dbg(Clock::now() - (read.asked - due), "late", read.asked - due); if (record_.reads.items().empty() && record_.orders.node.id == 0) dbg(record_.orders.start, "zero", {}, 0);
   if (read.asked - due <= kLatestRead) {
     note_answer(variable_.read(keys_of(read)), read);
   }

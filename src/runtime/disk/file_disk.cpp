@@ -16,6 +16,7 @@
 #include "runtime/os/real_time_turns.hpp"
 #include "runtime/os/thread.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -68,8 +69,10 @@ bool set_direct(const Descriptor& file, bool direct) {
 void write_at(const Descriptor& file, Bytes bytes, std::uint64_t offset) {
   while (!bytes.empty()) {
     // On a network or FUSE file system, one of the host program's signals can interrupt these.
+    const Time t = Clock::now();
     const ssize_t written =
         TEMP_FAILURE_RETRY(pwrite(file.fd(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (written > 0) dbg(t,"write",Clock::now()-t);
     // Others refuse only the write, or want larger blocks.
     if (written < 0 && errno == EINVAL && set_direct(file, false)) {
       continue;
@@ -79,7 +82,7 @@ void write_at(const Descriptor& file, Bytes bytes, std::uint64_t offset) {
   }
 }
 
-void sync_data(const Descriptor& file) { checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync"); }
+void sync_data(const Descriptor& file) { const Time t = Clock::now(); checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync"); dbg(t,"sync",Clock::now()-t); }
 
 }  // namespace
 

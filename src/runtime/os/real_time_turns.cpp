@@ -8,6 +8,7 @@
 #include "runtime/os/scheduling.hpp"
 #include "runtime/os/thread.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -82,6 +83,7 @@ void RealTimeTurns::set_real_time(bool is_wanted) {
   if (is_wanted == is_real_time_) {
     return;
   }
+  if (!is_wanted) dbg(Clock::now(),"demoted",{},0);
   const sched_param level{is_wanted ? chosen_priority() : 0};
   if (sched_setscheduler(0, (is_wanted ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &level) == 0) {
     is_real_time_ = is_wanted;

@@ -12,6 +12,7 @@
 #include "runtime/os/heap_reserve.hpp"
 #include "runtime/os/host_clock.hpp"
 #include "runtime/os/thread.hpp"
+#include "protocol/base/dbg.hpp"
 
 namespace tallycast {
 namespace {
@@ -110,6 +111,7 @@ void FastThread::take_turns(const std::stop_token& stop) {
       std::this_thread::sleep_for(1us);
     }
     is_dozing_ = ticker_ != nullptr && !unfinished_ && due - now <= timers::kFastDoze && ticker_->dozes();
+    if (ticker_ && !is_dozing_ && index_of(context_.self) % 8 == 0) dbg(now, "awake", {}, 0);
     end_turn();
     wakening =
         receiver_.wait_until(due, Receiver::Queues().set(raw(Queue::kFast)).set(raw(Queue::kCanWait), !is_dozing_));

@@ -10,6 +10,7 @@
 #include "runtime/os/thread.hpp"
 #include "runtime/threads/fast_thread.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -24,6 +25,7 @@ constexpr Duration kFreshLook = 100us;
 
 }  // namespace
 
+thread_local Time g_woke;
 void tell_route(const Socket& socket, Context& context) {
   // An unknown MTU is taken for the usual one.
   if (const std::size_t mtu = socket.route_mtu(); mtu != SIZE_MAX) {
@@ -144,6 +146,7 @@ void Loop::listen(std::unique_lock<std::mutex>& held, const Awaited& read, Time 
   for (bool goes_on = true; goes_on; goes_on = !read.is_finished_ && Clock::now() < until) {
     held.unlock();
     receiver_.wait_for(Queue::kReplies, until);
+    g_woke = Clock::now();
     acquire(held);
     receiver_.receive(Queue::kReplies, take);
     flush();

@@ -4,6 +4,7 @@
 
 #include "protocol/base/silence.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -107,7 +108,9 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
 std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {
   const Cluster& cluster = context().cluster;
   std::optional<WholeAnswer> answer;
+  const Time t0 = Clock::now();
   auto held = lock();
+ const Time t1 = Clock::now(); dbg(t0,"lock",t1-t0);
   for (int tries = 1;; ++tries) {
     Loop::Awaited read;
     Time came = kNever;
@@ -127,6 +130,8 @@ std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::spa
     }
     const Time now = Clock::now();
     Freshness freshness = answer->freshness(cluster, now);
+ if (came != kNever && tries == 1) { extern thread_local Time g_woke; dbg(t1,"rtt",came-t1); dbg(came,"wake",g_woke-came); if (g_woke > t0) dbg(g_woke,"relock",now-g_woke);}
+ if (!freshness.fresh) dbg(t0, overdue == kNever ? "stale_own" : "stale", now-t0, 0);
     // An answer that came fresh has aged while this thread waited for a core, and a new one takes only a round trip.
     if (freshness.fresh || overdue == kNever || came == kNever || tries == kMostTriesOfRead ||
         !answer->freshness(cluster, came).fresh) {

@@ -5,6 +5,7 @@
 #include "runtime/os/real_time_turns.hpp"
 #include "runtime/os/thread.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 
 SumsThread::SumsThread(const Context& first, const Socket& socket)
@@ -82,6 +83,7 @@ void SumsThread::run(const std::stop_token& stop) {
     working_ = true;
     metrics_ = context_.metrics;
     held.unlock();
+    const Time b0 = Clock::now();
     for (Feed& feed : feeds) {
       machine_.take(std::move(feed));
     }
@@ -89,6 +91,7 @@ void SumsThread::run(const std::stop_token& stop) {
     due = machine_.poll(Clock::now());
     context_.metrics.dropped_send += outbox_.flush();
     turns.end_turn();
+ dbg(b0,"sums_turn",Clock::now()-b0);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/exact/sums/timing.hpp"
 #include "runtime/os/real_time_turns.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -51,6 +52,7 @@ void WitnessLoop::run(const std::stop_token& stop) {
     const bool rests = load.is_heavy(metrics().updates_applied, now) && !is_unfinished && due > now + kAtLeisure;
     held.unlock();
     turns.end_turn();
+ dbg(began,"wit_turn",Clock::now()-began);
     if (rests) {
       std::this_thread::sleep_until(began + kCycle);
     } else if (is_unfinished) {

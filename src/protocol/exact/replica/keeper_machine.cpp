@@ -1,6 +1,7 @@
 #include "protocol/exact/replica/keeper_machine.hpp"
 
 #include "protocol/base/timers.hpp"
+#include "protocol/base/dbg.hpp"
 
 namespace tallycast {
 
@@ -31,7 +32,7 @@ void KeeperMachine::tell_publisher() {
   const KeeperNews news{sums_ ? sums_->wanted_topics() : OwnTopicSet{},
                         sums_ && sums_->caught_up(),
                         sums_ && sums_->takes_all(),
-                        dozes(),
+                        dozes() || (KNOB("NAP") && !sums_->awaits_pages()),
                         mark.history,
                         mark.votes};
   if (std::exchange(told_, news) != news) {

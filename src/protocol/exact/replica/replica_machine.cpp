@@ -5,6 +5,7 @@
 #include "protocol/exact/repair/intake.hpp"
 #include "protocol/exact/sums/timing.hpp"
 #include "protocol/wire/identity.hpp"
+#include "protocol/base/dbg.hpp"
 #include "protocol/wire/sums_messages.hpp"
 
 namespace tallycast {
@@ -298,6 +299,7 @@ Time ReplicaMachine::poll(Time now) {
   const Time link = link_.poll(now);
   const Time publisher = std::min(link, publisher_.poll(now));
   tell_keeper(has_saving_stopped, now);
+  if (!dozes() && index_of(context_->self) % 8 == 0) dbg(now, link_.suspects() ? "a_susp" : !publisher_.can_doze() ? "a_pub" : "a_keeper", {}, 0);
   return std::min({next, watch, dozes() ? kNever : publisher});
 }
 

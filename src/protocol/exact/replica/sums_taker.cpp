@@ -6,6 +6,7 @@
 
 #include "protocol/exact/sums/timing.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -122,6 +123,7 @@ void SumsTaker::on_reply(NodeId from, const Reply& reply, Time now) {
 
 void SumsTaker::on_adopted(NodeId sender, const RollupHead& head, Time now) {
   rollup_standing_ = head.standing;
+  if (index_of(context_->self) % 16 == 0) dbg(now,"head",{},0);
   name_publishers();
   if (Witness& witness = witnesses_[index_of(sender)]; witness.clock.run != head.standing.run) {
     witness.poll_due = now;
@@ -274,6 +276,7 @@ Time SumsTaker::poll_witnesses(Time now) {
   const Duration until_overdue = sums::kRollupInterval + sums::kLull - quiet;
   Time next = until_overdue > Duration{} ? now + until_overdue : kNever;
   is_keen_ = !caught_up_ || wants_whole || is_overdue;
+  if ((is_keen_ || is_fetching_) && index_of(context_->self) % 8 == 0) dbg(now, is_fetching_ ? "k_fetch" : is_overdue ? "k_overdue" : "k_whole", {}, 0);
   // All idle polls leave with the first, so that they share a wake-up.
   const bool polls_all = !is_keen_ && std::ranges::min_element(witnesses_, {}, &Witness::poll_due)->poll_due <= now;
   for (std::size_t index = 0; index < witnesses_.size(); ++index) {
@@ -329,7 +332,7 @@ Time SumsTaker::poll(Time now) {
   if (std::exchange(subscribed_to_whole_, stuck_since_.has_value()) != stuck_since_.has_value()) {
     wanted_topics_ = totals_ ? rollup_topics(segments_, *totals_, stuck_since_.has_value()) : OwnTopicSet{};
   }
-  return std::min({next, poll_witnesses(now), reads_.poll(now), now + sums::kNap});
+  return std::min({next, poll_witnesses(now), reads_.poll(now), !KNOB("NAP") ? now + sums::kNap : [&] { const Duration nap = std::chrono::milliseconds(KNOB("NAP")); return now + nap - (now.time_since_epoch() + nap * tick_phase(index_of(context_->self)) / 65536) % nap; }()});
 }
 
 void SumsTaker::add_problems(NodeStatus& status, Time now) const {

@@ -33,6 +33,9 @@ class SumsTaker {
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   /// Replies and pages can wait for the time that poll() gave, unless they end a rollup or a read.
   [[nodiscard]] bool dozes() const { return !is_keen_ && !is_fetching_ && (!intake_ || intake_->is_settled()); }
+  /// A page may end a wait. None does where a rollup is only overdue, which it is at all replicas when a witness is
+  /// short of processor time.
+  [[nodiscard]] bool awaits_pages() const { return !caught_up_ || stuck_since_ || is_fetching_; }
   /// Of the rollups that the replica should subscribe to, as of the last poll.
   [[nodiscard]] const OwnTopicSet& wanted_topics() const { return wanted_topics_; }
   [[nodiscard]] bool subscribed(Topic topic) const { return topics_.empty() || topics_[raw(topic)]; }

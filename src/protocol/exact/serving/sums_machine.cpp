@@ -7,6 +7,7 @@
 #include "protocol/exact/sums/timing.hpp"
 #include "tallycast/replica.hpp"
 
+#include "protocol/base/dbg.hpp"
 namespace tallycast {
 namespace {
 
@@ -157,6 +158,7 @@ void SumsMachine::answer(const Waiting& waiting, Time now) {
     reply.holds = totals_.vector().holds(query.after) ? query.after.digest : 0;
   }
   talk_.send(waiting.from, reply);
+  if (query.ticket.read != 0) dbg(now, situation_.current < situation_.proven ? "w_lack" : feeds_.empty() ? "w_proof" : "w_feeds", now - situation_.current, 19);
   context_->metrics.reads_served += query.ticket.read != 0 ? 1 : 0;
 }
 
