@@ -3,7 +3,8 @@
 Each file records one decision: the problem, the options and their numbers, the wrong guesses, and the choice. A file describes the
 code of its day, so its figures and names may be out of date. The [manual](../README.md#documentation) describes today's.
 
-[bugs/](bugs/README.md) has a file for each bug that an outside check or a test has found.
+The decisions in this folder still hold, at least in part. `replaced/` has those that [no longer do](#replaced-decisions), and `runs/` the [logs of runs](#logs-of-runs).
+[bugs/](bugs/README.md) has one file for each bug that an outside check or a test has found.
 
 ## The protocol
 
@@ -15,7 +16,6 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [streams-and-topics](streams-and-topics.md) | A life has one stream for all topics, so that a whole vector fits in one receipt. |
 | [calls-in-order](calls-in-order.md) | Calls share an update only if they fit it whole, a long read lets ticks pass, and the spool is gone. |
 | [signatures](signatures.md) | Frames are signed with AES-GMAC under one shared key. |
-| [cluster-identity](cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Replaced** by histories-and-marks. |
 | [retiring-lives](retiring-lives.md) | A life that is saved to its end leaves all routine work, but is not forgotten. |
 | [past-lives](past-lives.md) | Past lives were left out of vectors, images and logs wherever that was safe. **Extended** by retiring-lives. |
 | [two-lost-disks](two-lost-disks.md) | After two lost disks, witnesses wait until every replica has answered and they hold all that it published, or an operator accepts the loss. |
@@ -24,6 +24,7 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [recycled-log](recycled-log.md) | A log is written in whole blocks over an earlier one, past the page cache. The idle cost is traced to Progress and heartbeats, and not solved. |
 | [shards](shards.md) | Shards are a layer above the protocol: one machine for each, behind one socket. |
 | [changing-ingresses](changing-ingresses.md) | The list of replicas grows at its end while nodes run, and an id is never reused. |
+| [growing-variables](growing-variables.md) | Variables are added and grown in a running cluster, by their counts alone. |
 | [register](register.md) | The few things that must be agreed are cells at the witnesses, and the caller proposes. |
 | [histories-and-marks](histories-and-marks.md) | Only a command begins a history, and replicas' marks show when folders are old. |
 | [backup-and-restore](backup-and-restore.md) | A backup is one saved cut from any node that holds it, and a restore is one rename at each witness. |
@@ -33,15 +34,15 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | file | decision |
 | --- | --- |
 | [fast-lane](fast-lane.md) | Flags come from a second small protocol, which shares no frame, socket or thread with saving. |
-| [many-meters](many-meters.md) | Four replicas metered for all. It was **removed**, because it could go blind in silence. |
 | [signal-contents](signal-contents.md) | A signal holds a tick's largest entries, and states how much it leaves out. |
-| [signal-time](signal-time.md) | Ticks were dated on two switches' clocks. **Replaced** by common-clock. |
 | [dated-tick](dated-tick.md) | The tick ends on the fast thread, is sorted once, and says in which 5 ms bins its counts passed. |
 | [cold-tick](cold-tick.md) | Adds wait in 8 bytes, blocks are coded with vectors, and frames are filled across topics. |
 | [lean-tick](lean-tick.md) | A tick is sorted as 8-byte words, and the last cut only speeds the choice of its signal. |
 | [common-clock](common-clock.md) | One switch keeps the time, nodes carry it to the others, and the hosts' clocks measure lopsided paths. |
 | [clocks-that-disagree](clocks-that-disagree.md) | Traffic that may be misdated counts for less, so clocks that disagree cost a flag and raise none. |
+| [opposite-queues](opposite-queues.md) | Round trips cannot tell two standing queues from distance, so a flag behind them can be late. |
 | [few-copies](few-copies.md) | Only replicas that lose frames get every repeat of a rise, and trunks need both ends' consent. |
+| [starved-by-copies](starved-by-copies.md) | Any signal shows a meter that its leaves live, so a backlog no longer doubles its load. |
 | [one-pipeline](one-pipeline.md) | One thread serves both lanes of a switch in shared batches, and only a rise waits for none. |
 | [fewer-sends](fewer-sends.md) | A digest rides with the pages, and a switch passes one copy of each rise. |
 | [address-space-lock](address-space-lock.md) | The fast thread keeps a reserve in its heap, since growing it could wait a second for a starved thread. |
@@ -69,9 +70,10 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [encryption](encryption.md) | Frames are encrypted past their header where they are signed, and stay plain on disk. |
 | [idle-cost](idle-cost.md) | A draft lets an idle cluster rest, with heartbeats that need no write. |
 | [slow-reads](slow-reads.md) | Why reads were late on a slower machine: folds, the lock, time slices and proofs. |
+| [where-the-cores-go](where-the-cores-go.md) | Half of `kestrel`'s time is the kernel's, and three more drafts gained nothing. |
 | [heavier-loads](heavier-loads.md) | A larger socket and unequal parts let four times the load be saved. Where the other heavy scenarios stand. |
 | [wide-gcm](wide-gcm.md) | A cipher of our own for processors without AVX-512. |
-| [digest](digest.md) | One witness tells each block of publishers their stamps and what all three disks have. It replaces the echo and [one-receipt-a-tick](one-receipt-a-tick.md). |
+| [digest](digest.md) | One witness tells each block of publishers their stamps and what all three disks have. It replaces the echo and [one-receipt-a-tick](replaced/one-receipt-a-tick.md). |
 
 ## Failure and overload
 
@@ -82,17 +84,12 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [far-and-narrow](far-and-narrow.md) | Snapshots and rollups are pulled at one measured pace, so that far nodes and narrow links catch up. |
 | [standby-leaf](standby-leaf.md) | A replica keeps a standby leaf, and neighbours suppress each other's requests. |
 | [starved-switch](starved-switch.md) | A switch that is short of processor time slows down, and does not drop what it has stamped. |
-| [one-window](one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. **Replaced** by credit. |
 | [credit](credit.md) | A publisher may have a floor unsaved, and what it had saved lately. It halves a tick when many of its own frames are lost or late. |
 | [marginal-failovers](marginal-failovers.md) | Why three failovers passed only with their own seeds. |
 | [backing-off](backing-off.md) | Hellos, probes, detours and repairs slow down in trouble, and do not add to it. |
 | [late-acknowledgments](late-acknowledgments.md) | A publisher doubts its way sooner, repeats are bounded, and the window no longer misreads resends. |
-| [heavy-first](heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
 | [storms](storms.md) | Five feedback loops in repair were broken. **Partly replaced** by standby-leaf, which removed its promises between neighbours. |
-| [stand-in](stand-in.md) | A replica passed the stream on for its host's dead leaf. **Replaced** by standby-leaf. |
 | [overload](overload.md) | A node that is behind holds its timers, and publishers lengthened their ticks. **Partly replaced** by heavy-first, which removed the longer ticks. |
-| [backlog](backlog.md) | Publishers lengthened their ticks while the network was full. **Replaced** by heavy-first. |
-| [mixed-releases](mixed-releases.md) | A repair request ends as soon as it is filled. The mixed clusters that called for this are **no longer supported**. |
 
 ## Speed
 
@@ -103,7 +100,6 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [coding](coding.md) | Keys are Elias-Fano coded, in groups by the size of their counts. |
 | [cold-caches](cold-caches.md) | A subscriber prefetches all that a batch of updates will touch, because it wakes with cold caches. |
 | [sparse-rollups](sparse-rollups.md) | A replica prefetches the keys of a sparse rollup, because applying it waited for memory. |
-| [aggregator-cost](aggregator-cost.md) | An aggregator fills its buckets by runs, and answers short reads without waking its second thread. |
 | [slowest-flags](slowest-flags.md) | The slowest flags came from the scheduler's groups, so a local cluster runs in one session with a higher weight. |
 | [unseen-loads](unseen-loads.md) | Loads that nothing was tuned for were tried, and three faults that they showed were fixed. |
 | [fleet](fleet.md) | Across machines, leaves have two tiers, and all switches are used at once. |
@@ -114,17 +110,15 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 
 | file | decision |
 | --- | --- |
-| [detector](detector.md) | A leaky bucket chose the keys that got exact rates. **Replaced** by lazy-merge and cell-meter. |
 | [detector-view](detector-view.md) | `status` and `alerts` read the detector without stopping a lane. |
+| [input-snapshot](input-snapshot.md) | Reports read a snapshot, and never wait for a busy input. |
 | [sampling-noise](sampling-noise.md) | Each update states its sampling, and samples must prove a rate before it is flagged. |
 | [saying-when-blind](saying-when-blind.md) | Each weakness is reported by the part that knows it, with a bound on what a rate can lack. |
 | [traffic-sources](traffic-sources.md) | Sources were read at each tick, so that a backlog was not dated as a flood. **Partly replaced** by dating-inputs. |
 | [dating-inputs](dating-inputs.md) | Inputs have their own thread, sFlow is dated by its exporter's uptime, and a replica counts before the witnesses answer. |
-| [moving-traffic](moving-traffic.md) | sFlow is dated by each exporter's own pace, so that traffic may move between routers. Some backlogs cannot be told from floods. **Replaced** by intervals and stating-sflow. |
 | [counting-once](counting-once.md) | A packet that sFlow or two interfaces deliver twice counts once or is refused, and unreadable floods are reported. **Partly replaced** by stating-sflow. |
 | [longest-prefix-match](longest-prefix-match.md) | Addresses are matched against disjoint ranges, 32 at a time. |
 | [prefix-list-loading](prefix-list-loading.md) | The prefix list is stored packed, since text loads too slowly. |
-| [changing-prefixes](changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. The claims were **replaced** by witnesses-assign-keys. |
 | [renumbering](renumbering.md) | A key never changes its prefix while the cluster runs, and a stopped cluster is renumbered to make room. |
 | [guessing-less](guessing-less.md) | An input that can be read in two ways is refused, and a mirror is known by what it has carried. |
 | [targets](targets.md) | Hosts and kinds of traffic have signals of their own, and borrow keys from the meter. A rise over `confirm_ms` proves a host's ban. |
@@ -134,7 +128,6 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [keeping-the-list](keeping-the-list.md) | The bridge keeps ExaBGP's list of routes until the routers are sent an update that is not its own. |
 | [actors-that-disagree](actors-that-disagree.md) | Only bans that all actors' rules allow are in force, and the host that banned also unbans. |
 | [rules-for-parts](rules-for-parts.md) | Part of a tracked prefix can be allowed but not limited, and a backlog in the totals proves nothing. |
-| [acting-once](acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
 | [stating-sflow](stating-sflow.md) | An exporter's hold is stated and not learned, and each exporter has one owner. |
 | [flow-records](flow-records.md) | IPFIX and NetFlow share sFlow's clock and owners, and a flow counts from its first packet until its record arrives. |
@@ -143,12 +136,14 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [apply](apply.md) | The witnesses hold the texts of the cluster file and the rules, and nodes take the latest revision from whoever has it. |
 | [orders-in-the-register](orders-in-the-register.md) | Only the register confirms an order, and an unban is an exemption for a stated time. |
 | [true-records](true-records.md) | Bans rest on whole intervals, and each victim has a record of its whole attack. |
+| [history](history.md) | Past attacks can be searched, and keep their rates and packets on bounded disk. |
 
 ## The program
 
 | file | decision |
 | --- | --- |
 | [http-server](http-server.md) | HTTP is served by libmicrohttpd, with a thread for each connection. |
+| [access](access.md) | HTTP uses TLS off loopback, tokens have names and roles, and one HTTP library stays. |
 | [local-cluster](local-cluster.md) | `up` holds blocks of ports outside the ephemeral range, so that a killed node gets its own back. |
 | [packaging](packaging.md) | The library is static, CPack packs the tested build, and the deployment guide is run as a test. |
 | [shared-library](shared-library.md) | C gets stamps and names, and a shared library that leaves `-ltallycast` as it was. |
@@ -165,40 +160,59 @@ code of its day, so its figures and names may be out of date. The [manual](../RE
 | [stricter-simulator](stricter-simulator.md) | Every simulated datagram has a cost, and the bounds that had been eased are restored. |
 | [simulated-sums](simulated-sums.md) | Each answer from an aggregator is checked through the vector that it claims. |
 | [protocol-bugs](protocol-bugs.md) | Each bug of the protocol is listed, with what found it. |
-| [thirty-seeds](thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
-| [seeds-0.5.0](seeds-0.5.0.md) | Every failing seed of 0.5.0 is listed with its cause, and so are those that are open. |
-| [fresh-seeds](fresh-seeds.md) | New seeds were run on the way to 0.4.0, and the failures that are still open are listed. |
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
-| [independent-check-of-sums](independent-check-of-sums.md) | The same check for sums, shards and overload, with what it found, a soak, and a review of changed fault tests. |
-| [independent-check-of-detection](independent-check-of-detection.md) | The same check for the fast lane, the window and bans, which takes a replica at its word about the sure rate. |
-| [independent-check-of-dated-ticks](independent-check-of-dated-ticks.md) | The same check through HTTP and the library found four kinds of false flag, one silent miss and no wrong total. |
-| [independent-check-of-changed-tests](independent-check-of-changed-tests.md) | The fault tests that 0.5.0 changed are compared with what they replaced. Three mutants had become weaker, and one test hides a repeat. |
-| [changed-tests-0.8.0](changed-tests-0.8.0.md) | The same check for 0.8.0 lists the tests that became weaker. A reading of the new code found a witness that could spin. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
 | [narrower-excuses](narrower-excuses.md) | Dead witnesses and slow totals excuse no flood in the benchmark, which shows how 0.3.0 fails. |
 | [stricter-benchmark](stricter-benchmark.md) | Traffic is dated, clocks differ, and the judge refuses early flags, partial ticks and fresh answers that lack most publishers. |
 | [throttle](throttle.md) | The benchmark can give one node a finite link, which favours none of its threads. |
-| [peers](peers.md) | The brokers shared our generator, merge and detector, and were tuned before they were compared. **Replaced** by summing-tier. |
 | [summing-tier](summing-tier.md) | The brokers get three subscribers that sum, and face the benchmark's own judge. |
 
-## Figures
+## Replaced decisions
+
+| file | decision |
+| --- | --- |
+| [cluster-identity](replaced/cluster-identity.md) | The witnesses draw the cluster's identity, and keep it in their folders. **Replaced** by histories-and-marks. |
+| [many-meters](replaced/many-meters.md) | Four replicas metered for all. It was **removed**, because it could go blind in silence. |
+| [signal-time](replaced/signal-time.md) | Ticks were dated on two switches' clocks. **Replaced** by common-clock. |
+| [one-window](replaced/one-window.md) | Each publisher has one window of frames for each tick, which shrinks on a standing queue and never on loss alone. **Replaced** by credit. |
+| [heavy-first](replaced/heavy-first.md) | Under overload a publisher sent its heavy entries at once, and drained the rest. **Replaced** by fast-lane and one-window. |
+| [stand-in](replaced/stand-in.md) | A replica passed the stream on for its host's dead leaf. **Replaced** by standby-leaf. |
+| [backlog](replaced/backlog.md) | Publishers lengthened their ticks while the network was full. **Replaced** by heavy-first. |
+| [mixed-releases](replaced/mixed-releases.md) | A repair request ends as soon as it is filled. The mixed clusters that called for this are **no longer supported**. |
+| [aggregator-cost](replaced/aggregator-cost.md) | An aggregator fills its buckets by runs, and answers short reads without waking its second thread. **Replaced** by one-history. |
+| [detector](replaced/detector.md) | A leaky bucket chose the keys that got exact rates. **Replaced** by lazy-merge and cell-meter. |
+| [moving-traffic](replaced/moving-traffic.md) | sFlow is dated by each exporter's own pace, so that traffic may move between routers. Some backlogs cannot be told from floods. **Replaced** by intervals and stating-sflow. |
+| [changing-prefixes](replaced/changing-prefixes.md) | A new prefix claims a spare key through the cluster, so that no key has two meanings. Its reuse of keys was **replaced** by renumbering. The claims were **replaced** by witnesses-assign-keys. |
+| [acting-once](replaced/acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
+| [peers](replaced/peers.md) | The brokers shared our generator, merge and detector, and were tuned before they were compared. **Replaced** by summing-tier. |
+| [one-receipt-a-tick](replaced/one-receipt-a-tick.md) | Witnesses sent each block of publishers one receipt a tick. **Replaced** by digest. |
+
+## Logs of runs
 
 | file | holds |
 | --- | --- |
-| [figures-0.8.0](figures-0.8.0.md) | The timed runs of 0.8.0, which saves Kestrel's whole load and misses the targets for reads. |
-| [figures-0.7.0](figures-0.7.0.md) | The timed runs of 0.7.0. |
-| [figures-0.6.0](figures-0.6.0.md) | The timed runs, seeds and soak of 0.6.0. |
-| [figures-0.6.1](figures-0.6.1.md) | The timed runs, seeds and soak of 0.6.1. |
-| [repro-0.6.0](repro-0.6.0.md) | The finders' first scripts, run again on 0.6.0. |
-| [repro-0.7.0](repro-0.7.0.md) | The scripts for bugs 3001 to 3030, their replacements, and upgrades from four releases. |
-| [independent-check-0.9.0](independent-check-0.9.0.md) | The newer features, upgrades and changed tests are checked from outside, with one command to repeat it. |
-| [figures-0.5.1](figures-0.5.1.md) | The timed runs and seeds of 0.5.1. |
-| [figures-0.5.0](figures-0.5.0.md) | The timed runs of 0.5.0. |
-| [figures-0.4.0](figures-0.4.0.md) | Every timed run of 0.4.0, the worse ones included. |
-| [figures-0.2.0](figures-0.2.0.md) | The design in which every replica took every update. |
-| [figures-0.3.0](figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |
-| [fleet-0.3.0](fleet-0.3.0.md) | The same release on up to 100 machines, with the runs that collapsed. |
-| [peers-0.3.0](peers-0.3.0.md) | The same release against Valkey and NATS, with how to run the comparison. |
+| [changed-tests-0.8.0](runs/changed-tests-0.8.0.md) | The outside check for 0.8.0 lists the tests that became weaker. A reading of the new code found a witness that could spin. |
+| [figures-0.2.0](runs/figures-0.2.0.md) | The design in which every replica took every update. |
+| [figures-0.3.0](runs/figures-0.3.0.md) | The design in which flags waited on the stream of updates, on one machine. |
+| [figures-0.4.0](runs/figures-0.4.0.md) | Every timed run of 0.4.0, the worse ones included. |
+| [figures-0.5.0](runs/figures-0.5.0.md) | The timed runs of 0.5.0. |
+| [figures-0.5.1](runs/figures-0.5.1.md) | The timed runs and seeds of 0.5.1. |
+| [figures-0.6.0](runs/figures-0.6.0.md) | The timed runs, seeds and soak of 0.6.0. |
+| [figures-0.6.1](runs/figures-0.6.1.md) | The timed runs, seeds and soak of 0.6.1. |
+| [figures-0.7.0](runs/figures-0.7.0.md) | The timed runs of 0.7.0. |
+| [figures-0.8.0](runs/figures-0.8.0.md) | The timed runs of 0.8.0, which saves Kestrel's whole load and misses the targets for reads. |
+| [fleet-0.3.0](runs/fleet-0.3.0.md) | Release 0.3.0 on up to 100 machines, with the runs that collapsed. |
+| [fresh-seeds](runs/fresh-seeds.md) | New seeds were run on the way to 0.4.0, and the failures that are still open are listed. |
+| [independent-check-0.9.0](runs/independent-check-0.9.0.md) | The newer features, upgrades and changed tests are checked from outside, with one command to repeat it. |
+| [independent-check-of-changed-tests](runs/independent-check-of-changed-tests.md) | The fault tests that 0.5.0 changed are compared with what they replaced. Three mutants had become weaker, and one test hides a repeat. |
+| [independent-check-of-dated-ticks](runs/independent-check-of-dated-ticks.md) | The outside check through HTTP and the library found four kinds of false flag, one silent miss and no wrong total. |
+| [independent-check-of-detection](runs/independent-check-of-detection.md) | The outside check for the fast lane, the window and bans, which takes a replica at its word about the sure rate. |
+| [independent-check-of-sums](runs/independent-check-of-sums.md) | The outside check for sums, shards and overload, with what it found, a soak, and a review of changed fault tests. |
+| [peers-0.3.0](runs/peers-0.3.0.md) | Release 0.3.0 against Valkey and NATS, with how to run the comparison. |
+| [repro-0.6.0](runs/repro-0.6.0.md) | The finders' first scripts, run again on 0.6.0. |
+| [repro-0.7.0](runs/repro-0.7.0.md) | The scripts for bugs 3001 to 3030, their replacements, and upgrades from four releases. |
+| [seeds-0.5.0](runs/seeds-0.5.0.md) | Every failing seed of 0.5.0 is listed with its cause, and so are those that are open. |
+| [thirty-seeds](runs/thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |

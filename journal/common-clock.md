@@ -3,7 +3,7 @@
 ## The problem
 
 A meter that adds whole bins needs every ingress to cut its ticks at the same instants. Until 0.4.0 each signal named its
-end on the clocks of two switches ([signal-time.md](signal-time.md)), and the switches' clocks had nothing to do with each
+end on the clocks of two switches ([signal-time.md](replaced/signal-time.md)), and the switches' clocks had nothing to do with each
 other. That could place a tick, but not cut one.
 
 Round trips were also the only source of time. An ingress whose way out had always been 20 to 40 ms longer than its way

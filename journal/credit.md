@@ -1,6 +1,6 @@
 # A credit in place of the window
 
-This replaces [one-window.md](one-window.md). Timed figures are single runs of 5 s on 16 cores of a machine that other work kept at a load of 90 to 330. They show which way a change went.
+This replaces [one-window.md](replaced/one-window.md). Timed figures are single runs of 5 s on 16 cores of a machine that other work kept at a load of 90 to 330. They show which way a change went.
 
 ## The problem
 

@@ -43,7 +43,7 @@ built, and `exporter_clock_test.cpp` plays each trap through them. The other way
 **A wrong guess.** I exempted the first step of every clock from the first rule. With steps of 100 ms, the second step's samples then fell into the
 millisecond after the first one's arrivals, and read as 5.95 times the rate. The share is now measured from where the last samples were really put.
 
-[moving-traffic.md](moving-traffic.md) replaces the rule for pauses in rates, and narrows what follows.
+[moving-traffic.md](replaced/moving-traffic.md) replaces the rule for pauses in rates, and narrows what follows.
 
 **What was left.** A sender with neither an uptime nor sequence numbers is dated by arrival, as before. With whole seconds, a queue that builds and drains within one
 second does not show in the uptime, and only the rule for pauses covers it. Nor does a backlog that is the first thing heard from such an exporter. Both can raise

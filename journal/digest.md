@@ -1,6 +1,6 @@
 # One digest in place of the echo and three receipts
 
-This replaces [one-receipt-a-tick.md](one-receipt-a-tick.md), and is the second half of [one history](one-history.md).
+This replaces [one-receipt-a-tick.md](replaced/one-receipt-a-tick.md), and is the second half of [one history](one-history.md).
 
 ## The problem
 

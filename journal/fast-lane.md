@@ -22,7 +22,7 @@ What came out simpler than planned:
 
 - **Signals are not stamped.** Nothing is repaired, so nobody would read the number. The relay is plain multicast.
 - **Signals carry no cluster identity.** We had planned that a node with no witness would be unable to signal. But each
-  shard has its own identity, and a signal has no shard. The signed anchor ([signal-time.md](signal-time.md)) already
+  shard has its own identity, and a signal has no shard. The signed anchor ([signal-time.md](replaced/signal-time.md)) already
   ties a signal to a switch that is running now. So an ingress that restarts while the witnesses are dead is still
   seen by everyone else. It gives no flags itself until it has caught up, and says that it is blind.
 - **Every aggregator meters all keys,** whatever its shard. Split sums, `MeterShard` and the per-shard outlook went.

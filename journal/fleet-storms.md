@@ -2,7 +2,7 @@
 
 With aggregators, `fleet-400` passed on 34 machines at once, and `kestrel-fleet` collapsed in every layout that we tried. More switches
 and more shards made it worse, which should have been the clue. We blamed the stream's bandwidth, and it was never what gave.
-[fleet-0.3.0.md](fleet-0.3.0.md) has the results and describes the machines.
+[fleet-0.3.0.md](runs/fleet-0.3.0.md) has the results and describes the machines.
 
 ## How we knew
 

@@ -154,12 +154,12 @@ Another model that wrote none of the program ran the unchanged checker with 100 
 No total, age, stamp or alert was wrong, and all 33 comparisons agreed in time. The late flags came when a leaf was killed
 that had never been paused. The likely cause, from reading: any answer that is over 8 ms late, even from a wait for a core,
 teaches a crowd four times that much patience for half a minute. One replica of the crowd now
-[stands in](stand-in.md) for the leaf, so that leaving early costs little and no patience is needed.
+[stands in](replaced/stand-in.md) for the leaf, so that leaving early costs little and no patience is needed.
 
 It also upgraded eight clusters from 0.1.0 under load, one node at a time. All 100,771 saved publishes were counted once.
 But in a mixed cluster a new replica took 1.8 to 4.2 s to converge after a cut, and one took 8 s to become ready. An old node never
 ends its answer to a repair, which probably shrinks the new one's window. That was so, and
-[mixed-releases.md](mixed-releases.md) has the fix.
+[mixed-releases.md](replaced/mixed-releases.md) has the fix.
 
 ## Repeated with stand-ins
 

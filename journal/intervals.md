@@ -1,6 +1,6 @@
 # Every count has a stated interval
 
-This replaces the spreading in [dated-tick.md](dated-tick.md) and [moving-traffic.md](moving-traffic.md).
+This replaces the spreading in [dated-tick.md](dated-tick.md) and [moving-traffic.md](replaced/moving-traffic.md).
 
 ## The problem
 

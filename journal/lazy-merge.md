@@ -29,7 +29,7 @@ Batches of 400 ms are no use to a detector, which needs its own look at each ent
 | No state: pass an entry if it is above a bar that follows the golden ratio, and test marked keys against a bitmap, 16 at a time | About 1 ns an entry. **Chosen.** |
 
 Sampling alone still had the detector following some 90 keys, because whatever passed before a key was marked was lost,
-so keys had to be marked early. Raising the sieve's leak to cut that misses floods, as [detector.md](detector.md) found.
+so keys had to be marked early. Raising the sieve's leak to cut that misses floods, as [detector.md](replaced/detector.md) found.
 The queue that makes the merge lazy also solves this: it holds the recent entries, so a newly marked key's past is found
 by one search. The leak went from 1/32 to 1/3, and the property tests pass with a purely random sampler.
 

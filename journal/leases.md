@@ -1,6 +1,6 @@
 # Routes as a desired state, under a lease
 
-This replaces the design of [acting-once.md](acting-once.md).
+This replaces the design of [acting-once.md](replaced/acting-once.md).
 
 ## The problem
 

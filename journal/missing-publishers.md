@@ -32,7 +32,7 @@ caps that date. Each step below was forced by a failure under the new check, whi
 | The same holds for a multicast, and a manifest counts only if it is news. | Seed 482, and by its story 2016: frames were held up past their switch's restart, or reached a reader that had never read that clock. |
 | Stamps are dated by the Welcome that came back soonest. | A script failed now and then. A Welcome that had waited through a pause made all that waited with it look new. |
 | A first Welcome that took over 50 ms dates nothing until a later Hello is answered. | Seed 51023414: a restarted reader's only Welcome was held up for 270 ms. |
-| A manifest that cannot be dated never counts. | Seed 61013045: old ones were news to a reader that lagged. See [seeds-0.5.0](seeds-0.5.0.md). |
+| A manifest that cannot be dated never counts. | Seed 61013045: old ones were news to a reader that lagged. See [seeds-0.5.0](runs/seeds-0.5.0.md). |
 
 We considered taking no sign of life from an undated update at all. A reader that restarts while it cannot reach the publishers' switch lives on repairs, and would then be stale for good.
 

@@ -16,7 +16,7 @@ Moving the tick to the fast thread had added one: 5.9 a tick, against 2.8 in 0.4
 
 `Observer::is_prompt` is off by default because an observer of 0.4.0 may block, or count on one thread. The program has no observers, and so always gains.
 
-The design with two wake-ups is commit d477090, where two variables of the environment turn the first and third rows off. [figures-0.5.0.md](figures-0.5.0.md)
+The design with two wake-ups is commit d477090, where two variables of the environment turn the first and third rows off. [figures-0.5.0.md](runs/figures-0.5.0.md)
 has what each gains by itself.
 
 ## What failed

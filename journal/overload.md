@@ -1,6 +1,6 @@
 # Overload
 
-The longer ticks below have been replaced: see [heavy-first.md](heavy-first.md).
+The longer ticks below have been replaced: see [heavy-first.md](replaced/heavy-first.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.3.0 made room for new prefixes by giving them the keys of retired ones while the cluster ran
-([changing-prefixes.md](changing-prefixes.md)). It wrote the key's total into the change file as an origin, and subtracted that in
+([changing-prefixes.md](replaced/changing-prefixes.md)). It wrote the key's total into the change file as an origin, and subtracted that in
 answers. Each of these then gave a wrong result:
 
 | input | result |

@@ -45,7 +45,7 @@ The long slice is the largest gain. A rollup's head wakes all 400 first threads 
 ## What is left
 
 - A switch's death makes 25 to 300 reads stale, and the first 0.1 s of traffic costs 55 to 160. Neither is traced. A minute at 0.999 allows 510.
-- The read p99 is [10 to 12 ms](figures-0.8.0.md) over a minute. The flag p99 was just over 20 ms in three of those six runs of 36 s.
+- The read p99 is [10 to 12 ms](runs/figures-0.8.0.md) over a minute. The flag p99 was just over 20 ms in three of those six runs of 36 s.
 - In one run of 16 s each, with that wait, `double-kestrel` saved all 80 million entries a second on 27.6 cores and was 0.91 fresh. `quad-kestrel` filled the machine, saved 83 of its 160 million, and missed two floods.
 - An ack p99 is 21 or 30 ms and nothing between, since a replica takes its digests at its ticks.
 - The fast thread's profile is flat. It takes 210 µs a tick on the faster machine, of which 81 are the kernel's, and no function has more than 7.

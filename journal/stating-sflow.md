@@ -1,6 +1,6 @@
 # sFlow: stated times, one owner, and runs
 
-This replaces the clock of [dating-inputs](dating-inputs.md), the sFlow rules of [moving-traffic](moving-traffic.md), and the twins of [counting-once](counting-once.md).
+This replaces the clock of [dating-inputs](dating-inputs.md), the sFlow rules of [moving-traffic](replaced/moving-traffic.md), and the twins of [counting-once](counting-once.md).
 It ends bugs 74, 1042, 1372, 2301 and 2311, and the new bugs 3008 to 3010 and 3021 to 3024.
 
 ## Intervals

@@ -34,7 +34,7 @@ We expected one loop, through vectors. Each fix showed the next.
    echoes and resent up to seven times their load, into everyone's stream, and each late echo earned two more resends. Now only
    an echo of the resend itself earns anything. That brought the loss to 474.
 5. **Leaving the leaf.** A silent leaf was taken for dead, and each replica then took a whole stream from another host. Now it is
-   asked first. A stalled leaf still looks dead, so a crowd learned to wait longer. A [stand-in](stand-in.md) has since replaced that.
+   asked first. A stalled leaf still looks dead, so a crowd learned to wait longer. A [stand-in](replaced/stand-in.md) has since replaced that.
 
 ## Other options
 

@@ -1,6 +1,6 @@
 # A fair peer: a broker with three subscribers that sum
 
-The [first comparison](peers-0.3.0.md) had every replica take every tick from Valkey or NATS. Nobody would build that at 400 replicas, and it set Tallycast's aggregators against plain fan-out.
+The [first comparison](runs/peers-0.3.0.md) had every replica take every tick from Valkey or NATS. Nobody would build that at 400 replicas, and it set Tallycast's aggregators against plain fan-out.
 A throwaway trial gave the brokers a summing tier, and they beat release 0.4.0 on time, cores and load. That tier has now replaced the fan-out, whose code and plots are in commit f3bbbbb.
 
 Replicas publish each tick to a server. Three summers each merge every tick, and publish the keys that pass the limit. A replica takes the first copy of a flag, and keeps no totals.

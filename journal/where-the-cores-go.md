@@ -4,7 +4,7 @@ This goes on from [slow-reads](slow-reads.md) and [fixed-cost-of-a-tick](fixed-c
 
 ## The problem
 
-On 32 virtual cores of family 25, `kestrel` [took 3.2 times the skeleton's cores](figures-0.8.0.md), against a target of two, and just missed its targets for reads. **Both misses remain.** This entry says where the time goes, and describes three drafts that are no part of the release.
+On 32 virtual cores of family 25, `kestrel` [took 3.2 times the skeleton's cores](runs/figures-0.8.0.md), against a target of two, and just missed its targets for reads. **Both misses remain.** This entry says where the time goes, and describes three drafts that are no part of the release.
 
 ## Where the cores go
 

@@ -1,6 +1,6 @@
 # The witnesses say which key a prefix has
 
-This replaces the claims of [changing-prefixes.md](changing-prefixes.md) and [renumbering.md](renumbering.md). It ends
+This replaces the claims of [changing-prefixes.md](replaced/changing-prefixes.md) and [renumbering.md](renumbering.md). It ends
 [1445](bugs/1445-ingress-off-during-a-restore.md), [1354](bugs/1354-refused-ingress-still-signals.md) and [148](bugs/148-spoilt-claim.md).
 
 ## The problem

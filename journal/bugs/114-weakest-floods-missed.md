@@ -16,7 +16,7 @@ It was not traced by itself. Counts were then dated by their tick, which comes l
 
 ## Fix
 
-Counts keep their own dates, the meter sums whole bins, and signals count up to 650 ms late. See [figures-0.5.0](../figures-0.5.0.md) and [cell-meter](../cell-meter.md).
+Counts keep their own dates, the meter sums whole bins, and signals count up to 650 ms late. See [figures-0.5.0](../runs/figures-0.5.0.md) and [cell-meter](../cell-meter.md).
 
 ## Test
 

@@ -38,7 +38,7 @@ So most of the growth is bounded stores that were still filling. Each past life 
 
 ## Fix
 
-None. In [an hour's soak of 0.6.0](../figures-0.6.1.md#soak), the replica's and the aggregator's memory were level in the last third. That is too short to be sure, and a leaf's memory and the replica's folder still grew.
+None. In [an hour's soak of 0.6.0](../runs/figures-0.6.1.md#soak), the replica's and the aggregator's memory were level in the last third. That is too short to be sure, and a leaf's memory and the replica's folder still grew.
 
 Three soaks of 0.8.0 on a starved machine all ended early, with the replicas blind and their exporters in doubt. A long pull of an input passed for a pause, which 0.9.0 no longer allows.
 The longest had 4 replicas, 126 starts and 261 pauses in 1,221 s, of which the last two thirds were on one core. These are the most MiB in each sixth.

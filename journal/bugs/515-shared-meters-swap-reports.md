@@ -16,7 +16,7 @@ Shared reports were routed by their variable alone.
 
 ## Fix
 
-Replicas no longer meter for each other, so each meter makes its own reports. This came with the fix for bug 94. See [many-meters](../many-meters.md).
+Replicas no longer meter for each other, so each meter makes its own reports. This came with the fix for bug 94. See [many-meters](../replaced/many-meters.md).
 
 ## Test
 

@@ -16,7 +16,7 @@ Two seeds pinned bodies that could not be trimmed. In three, a replica waited fo
 
 ## Fix
 
-A witness past its limit takes only what its present goal needs, publishers ask for receipts sooner, and resends and repeated reads are rationed. The twelve were traced, but fresh seeds still failed in 0.5.0, 9 of 20,000 on 127f309, and some older findings were never traced. See [witness-memory](../witness-memory.md), [late-acknowledgments](../late-acknowledgments.md), [far-and-narrow](../far-and-narrow.md) and [seeds-0.5.0](../seeds-0.5.0.md). What fresh seeds still find is in [bug 123](123-failing-seeds.md).
+A witness past its limit takes only what its present goal needs, publishers ask for receipts sooner, and resends and repeated reads are rationed. The twelve were traced, but fresh seeds still failed in 0.5.0, 9 of 20,000 on 127f309, and some older findings were never traced. See [witness-memory](../witness-memory.md), [late-acknowledgments](../late-acknowledgments.md), [far-and-narrow](../far-and-narrow.md) and [seeds-0.5.0](../runs/seeds-0.5.0.md). What fresh seeds still find is in [bug 123](123-failing-seeds.md).
 
 ## Test
 

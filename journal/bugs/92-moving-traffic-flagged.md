@@ -16,7 +16,7 @@ Ingresses cut their ticks at different instants, and round trips, which cannot m
 
 ## Fix
 
-All nodes date traffic on a common clock, which uses the hosts' clocks where they are synchronised. The meter sums whole bins of 5 ms. See [common-clock](../common-clock.md) and [moving-traffic](../moving-traffic.md).
+All nodes date traffic on a common clock, which uses the hosts' clocks where they are synchronised. The meter sums whole bins of 5 ms. See [common-clock](../common-clock.md) and [moving-traffic](../replaced/moving-traffic.md).
 
 ## Test
 

@@ -16,7 +16,7 @@ Replicas relied on the reports of a few others, which could still send when they
 
 ## Fix
 
-Replicas no longer meter for each other. Each meters for itself unless there are aggregators. See [many-meters](../many-meters.md).
+Replicas no longer meter for each other. Each meters for itself unless there are aggregators. See [many-meters](../replaced/many-meters.md).
 
 ## Test
 
