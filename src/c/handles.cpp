@@ -5,6 +5,19 @@
 #include <algorithm>
 
 namespace tallycast::c {
+namespace {
+
+/// An alert is told only as it starts, and its key may have had no place then. No report may be given meanwhile.
+void note_earlier_flags(detect::Detector& detector, KeyNews& news) {
+  detector.catch_up();
+  for (const detect::Alert& alert : detector.active_alerts()) {
+    if (alert.key && !news.is_over(raw(*alert.key))) {
+      news.note_flag(*alert.key, true);
+    }
+  }
+}
+
+}  // namespace
 
 OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path& file, const Cluster& cluster,
                          std::uint16_t id, const ReplicaOptions& options)
@@ -19,14 +32,19 @@ OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path&
 }
 
 void OpenReplica::make_handles() {
-  known_ = replica_.variables();
+  const std::vector<VariableSpec> before = std::exchange(known_, replica_.variables());
   for (const VariableSpec& spec : known_) {
     const Variable variable = replica_.variable(spec.name);
+    const std::uint32_t index = variable.index();
     const std::scoped_lock held(taking_);
-    if (variable.index() == variables_.size()) {
+    if (index == variables_.size()) {
       variables_.emplace_back(*handle_, variable, bell_);
     }
-    variables_[variable.index()].news.grow(spec.keys);
+    KeyNews& news = variables_[index].news;
+    news.grow(spec.keys);
+    if (detectors_[index] && spec.keys > before[index].keys) {
+      replica_.exclusively([&] { note_earlier_flags(*detectors_[index], news); });
+    }
   }
 }
 

@@ -161,15 +161,19 @@ def test_c_flags_a_key_that_was_added_after_its_limit(library):
         eventually(lambda: c.tallycast_declare(replica, b"errors", 8, None, 1000) == 0)
         errors = c.tallycast_find_variable(replica, b"errors")
         eventually(lambda: library.run("variables grow errors --keys 5000"))
-        eventually(lambda: c.tallycast_refresh_variables(replica, 1000) == 0)
-        assert c.tallycast_keys(errors) == 5000
         with tallycast.Client(library.url, library.token) as client:
 
-            def is_flagged():
-                insist(client.variable("errors").publish, {4999: (1, 10**6)}, (time.time(), time.time()))
-                return c.tallycast_is_over(errors, 4999)
+            def is_flagged(key, *others):
+                floods = dict.fromkeys((key, *others), (1, 10**6))
+                insist(client.variable("errors").publish, floods, (time.time(), time.time()))
+                return c.tallycast_is_over(errors, key)
 
-            eventually(is_flagged)
+            # One flood begins before the program has learned of its key, and one after.
+            eventually(is_flagged, 7, 4999)
+            eventually(lambda: c.tallycast_refresh_variables(replica, 1000) == 0)
+            assert c.tallycast_keys(errors) == 5000
+            eventually(is_flagged, 4999)
+            eventually(is_flagged, 4000)
             with pytest.raises(tallycast.Error, match="role"):
                 client.declare("more", 1)
         assert not c.tallycast_is_over(errors, 4998)
