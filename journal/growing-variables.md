@@ -39,6 +39,27 @@ Only names need agreement. They are one cell of the register, which a node reads
 The first version gave a sum its new key in only one of the three ways in which a record is made. A light or long sum then passed for a grown key: it was never flagged, and a host with no traffic was banned.
 The history checker found that before any release. Every test had used sums that were large and within one bin. The key is now changed in one place, after all records are made.
 
+## A second reading
+
+It found one wrong answer. A C program dropped the flag of a key that it had not yet learned of, and an alert is told only as it starts. So `tallycast_is_over` stayed false for that whole flood, even after a refresh. Growth now notes the active alerts.
+
+The rest held on real processes, with and without aggregators. The prefixes grew from 3 to 50,003 under a flood on a sum, while a replica and a witness were down. Flags and totals were right, and totals stayed so through restores from before and after the growth, a reshard and a renumbering.
+Hosts in new prefixes were banned like those in old ones. The commands and Python worked over TLS, and refused a replica that they could not verify.
+
+These times are from one replica and three witnesses, on a machine with 32 cores and a load of 53.
+
+| what | ms |
+| --- | --- |
+| The longest publish to another variable, with no growth, in three runs | 14, 11, 13 |
+| The same while a variable grows from 64 to 2 million keys | 16, 234, 18 |
+| The same from 2 to 2.2 million | 37, 21, 51 |
+| The median read of one key by HTTP, plain and over TLS | 0.11, 0.13 |
+| The same by the Python module | 0.08, 0.09 |
+| The median publish, one after another, in all four ways | 10 |
+
+The tests of images, the switch and an outage are as strict as before. The switch's has 7,900 topics since the 256 catch-all ones now count toward 8,192 groups.
+The cases of "no room" went with that refusal, but no test now reaches the one that replaced it in `PrefixTable::plan`, at 2^26 keys.
+
 ## What is left
 
 - All new keys go to the last shard, and new variables to the first. `reshard` divides them anew.
