@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -67,6 +68,8 @@ SSL_CTX* trust_in_authorities(const std::string& text) {
     const auto in = owned(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
     while (BIO_ctrl_pending(in.get()) != 0) {
       const auto authority = owned(PEM_read_bio_X509(in.get(), nullptr, nullptr, nullptr), X509_free);
+      // This fills its caches, which concurrent handshakes would otherwise do.
+      X509_check_purpose(authority.get(), -1, 0);
       require_ssl(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
     }
     known = std::move(context);
