@@ -267,6 +267,7 @@ function refuse(token) {
   if (token === sessionStorage.getItem("token")) {
     sessionStorage.removeItem("token");
     losses.set(refuse, error);
+    showFreshness();
     showView();
   }
   return error;
