@@ -1,0 +1,25 @@
+# 3037. False flags and unproved bans after all three folders were lost
+
+Status: open, and not traced
+
+## Found by
+
+The run `features-sums` of `tests/history/before_release.sh`, on the final code of 0.9.0. It ran once, beside eight other checks.
+
+```sh
+python3 -B tests/history/features.py --replicas 4 --rate 100 --aggregators 1 --shards 2 \
+    --faults site_replaced,mixture,actors_down,saved_then_disks_lost,restored,three_empty
+```
+
+## How it showed
+
+Rules were being applied, and prefixes added and retired, throughout. The counts are of answers, so one wrong alert counts many times.
+
+| the checker's finding | answers | the examples came in or after |
+| --- | --- | --- |
+| A false flag, against P8, on a light carpet's sum and on a host | 343 | `three_empty`, which restored a backup of a running node |
+| A ban with no proof, against P11 | 148 | The same |
+| A ban that ended late | 62 | `restored`, `actors_down`, `three_empty` and `mixture` |
+| `join` gave an earlier revision than the last | 1 | `site_replaced` |
+
+No total was wrong. The same check with updates, one shard and no restore passed. We do not know whether the fault is in the product or in the checker, which is new.
