@@ -429,3 +429,4 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 3028 | [An absolute HTTP target gets 404](3028-absolute-target-not-found.md) | fixed |
 | 3031 | [An unban can be undone with no disk lost](3031-two-stores-confirm-orders.md) | fixed |
 | 3036 | [A group's sum is missed, and an added prefix is banned for it](3036-sum-taken-for-a-grown-key.md) | fixed |
+| 3037 | [False flags and unproved bans after all three folders were lost](3037-false-flags-after-three-empty-folders.md) | open |
