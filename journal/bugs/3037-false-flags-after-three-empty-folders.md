@@ -23,3 +23,6 @@ Rules were being applied, and prefixes added and retired, throughout. The counts
 | `join` gave an earlier revision than the last | 1 | `site_replaced` |
 
 No total was wrong. The same check with updates, one shard and no restore passed. We do not know whether the fault is in the product or in the checker, which is new.
+
+Every listed false flag belongs to one wave of IPFIX records, which the outage made the run's longest, at 21 s. The first came 13 s into it, at 1,013 packets a second against a limit of 1,000, and the sum was flagged at 1,001.
+So the cause may be the wave's length, or records that were replayed or misdated as the nodes restarted, and not the restore itself.
