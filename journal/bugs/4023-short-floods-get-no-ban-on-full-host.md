@@ -1,0 +1,11 @@
+# 4023. Short floods get no ban on a full host
+
+Status: open
+
+## Found by
+
+A review of the records and checks of release 0.9.0, by a model.
+
+## How it showed
+
+Up to a fifth of many short floods get no ban on a full host.

@@ -1,0 +1,18 @@
+# 4111. A node with a hung disk goes on accepting a revoked token
+
+Status: open
+
+## Found by
+
+The outside check of saving, run by a model on release 0.9.0, with the script `saving/hung_disk_keeps_revoked_token.py`.
+Its kind is "security", and it needs one fault.
+
+## How it showed
+
+Hang replica 2's disk. Add a token and apply. Remove it and apply.
+
+401 everywhere. The three replicas answer a publish with 401, 401 and 200. Each `apply` takes 30 s, exits with 0, and says that the node "catches up by itself". It showed in 2 of 2 runs. A switch and a witness did the same.
+
+## Cause
+
+`RevisionFollower::take` in `detector/node/apply/follower.cpp` calls `keep` while it holds `taking_`, so no later revision gets in.

@@ -1,0 +1,18 @@
+# 4201. `reshard`, `prefixes renumber` and `variables add --topics` fail on every cluster that is on several hosts
+
+Status: open
+
+## Found by
+
+The outside check of the operator's commands, run by a model on release 0.9.0, with the script `tools/reshard_refuses_several_hosts.py`.
+Its kind is "promise", and it needs plain use.
+
+## How it showed
+
+Set three hosts up as docs/deploy.md says. Stop the cluster, gather the witnesses' folders, and run one of the commands with `--folders`.
+
+The totals should move. Each command exits with 1: "the witnesses are on several hosts; use `tallycast found`". The operator learns this only after stopping the cluster. A cluster whose room for prefix changes is full has no way out. It showed in 3 of 3 runs.
+
+## Cause
+
+`Rebuild::build` in src/cli/rebuild.cpp calls `found(to)` with the real addresses, and `found` in src/runtime/disk/founding.cpp refuses several hosts. Only loopback addresses pass.

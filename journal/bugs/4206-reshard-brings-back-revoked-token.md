@@ -1,0 +1,18 @@
+# 4206. `reshard` from a folder that is behind brings back revoked tokens and retired replicas
+
+Status: open
+
+## Found by
+
+The outside check of the operator's commands, run by a model on release 0.9.0, with the script `tools/reshard_brings_back_revoked_token.py`.
+Its kind is "security", and it needs plain use.
+
+## How it showed
+
+Revoke a token and retire a replica by `apply` from one copy of the folder. Stop the cluster, and run `reshard` from another copy, such as a host's or a second operator's.
+
+The command should refuse, as `apply` would, or keep the applied cluster file. It exits with 0 and warns of nothing. The revoked `operate` token gets 200, and the retired replica runs. It showed in 3 of 3 runs.
+
+## Cause
+
+`Rebuild` in src/cli/rebuild.cpp edits the local file. It copies the cell `applied`, but never compares it with that file or with `cluster.toml.applied`. `Settings::with` then ignores the applied cluster file, since the name has changed. `renumber` and a stopped `variables add` share the code.

@@ -1,0 +1,18 @@
+# 4221. `variables add` passes the limit of 2^26 keys, and `reshard` then refuses the cluster
+
+Status: open
+
+## Found by
+
+The outside check of the operator's commands, run by a model on release 0.9.0, with the script `tools/variables_pass_the_key_limit.py`.
+Its kind is "promise", and it needs plain use.
+
+## How it showed
+
+Add prefixes until the traffic variable has grown. Add a variable with all the keys that the cluster file leaves free. Reshard.
+
+The variable should be refused. It is added, and `reshard` fails, since the cluster has 67,108,924 keys. It showed in 3 of 3 runs.
+
+## Cause
+
+`grow_here` in src/runtime/api/catalog.cpp grows the traffic variable outside the cell `variables`, which is all that `Node::declare` checks.

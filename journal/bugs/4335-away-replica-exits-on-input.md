@@ -1,0 +1,18 @@
+# 4335. A replica that was away exits over a missing interface, if the folder was copied after `apply`
+
+Status: open
+
+## Found by
+
+The outside check of configuration and access, run by a model on release 0.9.0, with the script `config/away_replica_exits_on_input.py`.
+Its kind is "promise", and it needs one fault.
+
+## How it showed
+
+Stop a replica, apply an interface that its host lacks, run `push_config`, and start it.
+
+It should run and report `input_down`, as it does without the copying. It exited with 1. It showed in 2 of 2 runs.
+
+## Cause
+
+The constructor of `Inputs` tolerates a failure only if `settings.applied` is set. With a current note, `Settings::at` leaves that empty, though the texts are the same.

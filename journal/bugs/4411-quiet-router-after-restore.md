@@ -1,0 +1,18 @@
+# 4411. Long after a restore, a router's next batch counts twice
+
+Status: open
+
+## Found by
+
+The outside check of exporters and interfaces, run by a model on release 0.9.0, with the script `exporters/quiet_router_after_restore.py`.
+Its kind is "wrong", and it needs several faults.
+
+## How it showed
+
+The same restore, with the witnesses 3 s late. The IPFIX routers are quiet until 8 s after all nodes are ready, and then send one batch to both replicas.
+
+Each record should count once. Whole batches count twice, and nothing is reported about it. It showed in 2 of 2 runs. In the last, 200 of 200 packets counted twice.
+
+## Cause
+
+`ExporterOwners::poll` makes an open gate from the list. `Ownership::prepare` enters only gates that have heard something, and shuts only gates that have a record. So the gate stays open with no record, until the next poll after another replica has taken the router. Read in the code.

@@ -1,0 +1,18 @@
+# 4421. A port that is given another collector is not counted, with no report for a minute
+
+Status: open
+
+## Found by
+
+The outside check of exporters and interfaces, run by a model on release 0.9.0, with the script `exporters/moved_port_unreported.py`.
+Its kind is "loss", and it needs plain use.
+
+## How it showed
+
+One of a router's two ports is sent to another replica, and then carries ten times the limit.
+
+There should be a flag, or `sflow_shared` within about 2 s. In 20 s none of its packets counts, there is no flag, and nothing is reported. One run of a first version of the script passed on a `sflow_shared`, so it now judges the last 2 s. It showed in 3 of 4 runs.
+
+## Cause
+
+`Ownership::describe` lists a port for `kPortListed`, 60 s, after its last sample, and gives no time with it. Read in the code.

@@ -1,0 +1,18 @@
+# 4430. A router that has ever restarted loses 3 s when it turns to another replica
+
+Status: open
+
+## Found by
+
+The outside check of exporters and interfaces, run by a model on release 0.9.0, with the script `exporters/move_after_reboot_loses.py`.
+Its kind is "loss", and it needs plain use.
+
+## How it showed
+
+An sFlow router restarts. Later it turns from one replica to the other.
+
+Nothing should be lost. All samples until the handover are in no total. It showed in 2 of 2 runs. In the last, 43 of 421 packets were lost.
+
+## Cause
+
+`Heard::highest_uptime_ms` in `ExporterGate::hear` is the highest of all runs, and never falls. So `unheard_from` is above every new uptime. Read in the code.

@@ -1,0 +1,18 @@
+# 4431. A router whose sub-agents have different uptimes loses 3 s when it turns to another replica
+
+Status: open
+
+## Found by
+
+The outside check of exporters and interfaces, run by a model on release 0.9.0, with the script `exporters/line_cards_move_loses.py`.
+Its kind is "loss", and it needs plain use.
+
+## How it showed
+
+Two sub-agents started ten minutes apart. Both turn from one replica to the other.
+
+Nothing should be lost. All samples of both until the handover are in no total. It showed in 2 of 2 runs. In the last, 326 of 1,333 packets were lost.
+
+## Cause
+
+`ExporterGate` has one highest and one lowest uptime for all sub-agents, and `open` compares one card's with the other's. Read in the code.

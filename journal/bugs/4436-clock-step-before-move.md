@@ -1,0 +1,18 @@
+# 4436. A router whose clock was once ahead loses 3 s when it turns to another replica
+
+Status: open
+
+## Found by
+
+The outside check of exporters and interfaces, run by a model on release 0.9.0, with the script `exporters/clock_step_before_move.py`.
+Its kind is "loss", and it needs one fault.
+
+## How it showed
+
+An IPFIX router's clock is corrected by an hour. Later the router pauses for a second, and turns to another replica.
+
+Nothing should be lost. All records until the handover are in no total. It showed in 2 of 2 runs. In the last, 101 of 1,116 packets were lost.
+
+## Cause
+
+As in 4430. Read in the code.

@@ -1,0 +1,18 @@
+# 4455. An IPFIX line card that stops exporting is not reported
+
+Status: open
+
+## Found by
+
+The outside check of exporters and interfaces, run by a model on release 0.9.0, with the script `exporters/silent_domain_unreported.py`.
+Its kind is "promise", and it needs one fault.
+
+## How it showed
+
+One of a router's two busy observation domains stops.
+
+`ipfix_silent` should show, as `sflow_silent` does for a sub-agent. Nothing shows in 15 s. It showed in 2 of 2 runs.
+
+## Cause
+
+`FlowExporter::add_losses` has one `Pulse` for the whole router. Read in the code.

@@ -1,0 +1,18 @@
+# 4505. The reverse halves of biflows are dropped in silence
+
+Status: open
+
+## Found by
+
+The outside check of IPFIX and NetFlow, run by a model on release 0.9.0, with the script `flows/biflow_halves_dropped.py`.
+Its kind is "loss", and it needs plain use.
+
+## How it showed
+
+A router reports each connection once, with ports and a direction. One connection was opened from outside. Others are opened from inside, and their answers are 100,000 pps.
+
+700,000 packets and a ban / 0 packets, no ban and no exporter fault. It showed in 4 of 4 runs that could be judged.
+
+## Cause
+
+`ipfix_record.cpp`, `RecordCursor::reverse_flow` makes the reverse a departure. `FlowDirections::add` takes it for a repeat, though no other record has those packets. This was read in the code.

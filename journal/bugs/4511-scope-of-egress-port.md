@@ -1,0 +1,18 @@
+# 4511. Options for one egress port set the whole domain's rate
+
+Status: open
+
+## Found by
+
+The outside check of IPFIX and NetFlow, run by a model on release 0.9.0, with the script `flows/scope_of_egress_port.py`.
+Its kind is "wrong", and it needs plain use.
+
+## How it showed
+
+Options with the scope egressInterface give 1 in 10 for port 2, and 1 in 1,000 for port 3. Traffic leaves by port 2.
+
+14,000 packets and no ban / 1,400,000 packets and a ban. It showed in 3 of 3 runs that could be judged.
+
+## Cause
+
+`ipfix_decoder.cpp`, `FlowDecoder::learn` knows only the sampler, the ingress port and the template as scopes. This was read in the code.

@@ -1,0 +1,18 @@
+# 4513. A system's rate is ignored if its options also name a sampler
+
+Status: open
+
+## Found by
+
+The outside check of IPFIX and NetFlow, run by a model on release 0.9.0, with the script `flows/scope_lost_to_sampler_id.py`.
+Its kind is "wrong", and it needs plain use.
+
+## How it showed
+
+NetFlow 9 options with the scope System give a sampler id and 1 in 1,000. The records name no sampler. The input has `sampling = 1`.
+
+700,000 packets and a ban / 700 packets, no ban and no word about the rate. It showed in 2 of 2 runs that could be judged.
+
+## Cause
+
+`ipfix.cpp`, `read_template` forgets which fields are scopes, so `FlowDecoder::learn` files the rate under the sampler alone. This was read in the code.

@@ -1,0 +1,18 @@
+# 4521. A rate that is stated as a probability is ignored
+
+Status: open
+
+## Found by
+
+The outside check of IPFIX and NetFlow, run by a model on release 0.9.0, with the script `flows/sampling_probability_ignored.py`.
+Its kind is "wrong", and it needs plain use.
+
+## How it showed
+
+Options state samplingProbability (311) of 0.001. The input has `sampling = 1`.
+
+700,000 packets, or a fault / 700 packets, no ban and no fault. It showed in 2 of 2 runs that could be judged.
+
+## Cause
+
+`ipfix.cpp`, `kElements` lacks 311, and a sampler that is not understood passes for none. This was read in the code.

@@ -1,0 +1,18 @@
+# 4710. A group with `response = "flowspec"` is blackholed when the flood passes its prefix's limit
+
+Status: open
+
+## Found by
+
+The outside check of bans and orders, run by a model on release 0.9.0, with the script `bans/flowspec_response_ignored_under_prefix_limit.py`.
+Its kind is "wrong", and it needs plain use.
+
+## How it showed
+
+Give a group a /28 of a tracked /24, `response = "flowspec"` and a host limit on SYNs. Flood one of its hosts with NTP, over the /24's `pps`.
+
+Expected a Flowspec rule. The host was blackholed. It showed in 2 of 2 runs.
+
+## Cause
+
+Read in the code. `compile` (policy/policy.cpp) lets such a group name part of a prefix if it has any limit for targets. `BanRules::terms_for(tracked)` then asks `wants_filters` about the /24, and not about the victim.

@@ -1,0 +1,18 @@
+# 4713. A ban by hand for 2 s brings back an automatic ban that was lifted, for the rest of its linger
+
+Status: open
+
+## Found by
+
+The outside check of bans and orders, run by a model on release 0.9.0, with the script `bans/timed_ban_revives_lifted_ban.py`.
+Its kind is "wrong", and it needs plain use.
+
+## How it showed
+
+With `linger_ms = 600000`, let a flood be banned and end. Unban the address. Run `ban --for 2s`. Send no traffic.
+
+Expected no route after 2 s. After 25 s the address was still blackholed, "by an alert", with an end ten minutes away. It showed in 2 of 2 runs.
+
+## Cause
+
+Read in the code. An unban does not end the wishes. It only hides them while its order is on the board (`ExemptionEnds::voids`, bans/plan.cpp). The ban by hand replaces that order, so they count again.

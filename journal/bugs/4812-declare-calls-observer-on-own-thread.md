@@ -1,0 +1,18 @@
+# 4812. `declare` calls observers on the caller's thread
+
+Status: open
+
+## Found by
+
+The outside check of the libraries and clients, run by a model on release 0.9.0, with the script `clients/declare_calls_observer_on_own_thread.py`.
+Its kind is "promise", and it needs plain use.
+
+## How it showed
+
+Give a replica an observer, and grow a variable.
+
+Expected `on_snapshot` on the replica's thread. It ran inside `declare`. An observer with state of its thread then loses the jump.
+
+## Cause
+
+Read in the code. `ReplicaDriver::grow` (src/runtime/threads/replica_driver.cpp) runs under `Loop::call_out`, and calls the observers there.

@@ -1,0 +1,18 @@
+# 5006. One flipped bit at one actor makes the sound leader refuse every ban and unban
+
+Status: open
+
+## Found by
+
+The outside check of limits and exhausted resources, run by a model on release 0.9.0, with the script `stress/flipped_bit_fails_all_orders.py`.
+Its kind is "hang", and it needs one fault.
+
+## How it showed
+
+Ban an address. Stop the last actor of three, and flip one bit in its file `bans`, in the count of the leader's orders. Start it, and give two bans and an unban.
+
+Three times 200. All got 500, "invariant: !has_seen(order.id)", in 2 of 2 runs.
+
+## Cause
+
+Read in the code. The file has no checksum, and `OrderSet::merge` spreads the higher count. `OrderSet::add` (bans/order_set.cpp) then fails its assertion until the leader restarts.

@@ -1,0 +1,18 @@
+# 5012. One flipped bit at one actor makes the list of attacks fail at every replica
+
+Status: open
+
+## Found by
+
+The outside check of limits and exhausted resources, run by a model on release 0.9.0, with the script `stress/flipped_bit_hides_all_attacks.py`.
+Its kind is "hang", and it needs one fault.
+
+## How it showed
+
+Stop one actor of three. Flip one bit in its file `attacks`, so that `step_ms` reads `step_mr`. Start it.
+
+The list, which two actors have whole. All three replicas answered 500, "key 'step_ms' not found", in 2 of 2 runs. The error names no node and no file.
+
+## Cause
+
+Read in the code. The lines have no checksum, and `has_every_field` checks only some names. `packets_in` throws inside `merge_attacks` at the replica that was asked.

@@ -1,0 +1,18 @@
+# 5020. Nine slow readers of the history take 512 MiB of a replica's memory, and each further one takes more
+
+Status: open
+
+## Found by
+
+The outside check of limits and exhausted resources, run by a model on release 0.9.0, with the script `stress/history_readers_exhaust_memory.py`.
+Its kind is "promise", and it needs plain use.
+
+## How it showed
+
+An actor has 10,000 attacks. Clients ask for `/v1/attacks?count=10000` one after the other, and read slowly.
+
+Memory stays modest, or calls are refused. It grew by over 512 MiB with 8 and 9 clients, in 2 of 2 runs, and by 773 MiB with 49 in another. Later clients added about 10 MiB each, so the 1,024 that a node allows would take about 10 GiB. The call needs only the role `read`.
+
+## Cause
+
+Read in the code. `AttacksApi::attacks` (node/attacks/attacks_api.cpp) builds a tree of each actor's whole answer on the connection's thread, and `send` (http/http_server.cpp) keeps a copy of the body. Nothing bounds the bytes of answers under way. `/v1/alerts` was not tried.
