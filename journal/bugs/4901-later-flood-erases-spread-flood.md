@@ -1,6 +1,6 @@
 # 4901. A later flood on a neighbour erases an attack from the history
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,16 @@ There should be two records. The first is gone, and the list says that it is fre
 ## Cause
 
 `Inquiry::examine` in src/detector/proof/inquiry.cpp decides `other_flood_` anew at each look, from a trace that is thinned by weight. The large flood leaves too few of the first one's samples for `is_sure_flood`. `AttackTracker::record` then marks the entry `explained`, which hides it. This was read in the code.
+
+## Fix
+
+An inquiry keeps the packets of its latest sure flood on addresses with no record, apart from the trace that the large flood thins. An address leaves them only when it gets a record of its own.
+Simply never withdrawing the record would be wrong, since each victim looks like such a flood until it is proved. The record still has its whole alert's times, which is bug 4920.
+
+## Test
+
+`Inquiry.ASpreadFloodStaysOnRecordBesideALaterOneThatIsFarLarger` fails without the fix.
+
+## Cost
+
+An alert with such a flood keeps one more list of packets, of the same bounded size as its trace.

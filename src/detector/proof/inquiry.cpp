@@ -390,6 +390,7 @@ void Inquiry::make_room(const Look& look) {
                            terms_.allowance.limit);
   }
   trace_.make_room(look.room, look.now - kSamplesLast - hold_, terms_.allowance.limit);
+  thin(other_packets_, look.room, terms_.allowance.limit);
   for (Suspect* suspect : {&whole_, &spread_, &sum_, &counts_}) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
@@ -457,12 +458,21 @@ std::span<const Sample> Inquiry::examine() {
       of_others += Load::of(packet);
     }
   }
+  // A much larger flood thins an earlier one out of the trace, so its packets are kept apart.
+  const std::vector<Sample> earlier =
+      filtered(other_packets_, [this](const Address& address) { return !victims_.contains(address); });
+  other_packets_.clear();
+  for (const std::span<const Sample> flood : {flood_in(earlier, limit), flood_in(others, limit)}) {
+    if (is_sure_flood(flood, limit) && (other_packets_.empty() || flood.back().time > other_packets_.back().time)) {
+      other_packets_.assign(flood.begin(), flood.end());
+    }
+  }
   had_record_ = had_record_ || !victims_.empty();
   victims_ = named;
   other_flood_ = had_wide_conviction_ ? std::optional(OtherFlood{}) : std::nullopt;
-  if (const std::span<const Sample> flood = flood_in(others, limit); had_record_ && is_sure_flood(flood, limit)) {
-    const auto [begin, end, load] = span_of(flood);
-    other_flood_ = {describe(flood, limit), load.rate_over(end - begin)};
+  if (had_record_ && !other_packets_.empty()) {
+    const auto [begin, end, load] = span_of(other_packets_);
+    other_flood_ = {describe(other_packets_, limit), load.rate_over(end - begin)};
     // A burst that was too short for a proof has a victim too, but busy neighbours are none.
     std::vector<Victim>& victims = other_flood_->findings.victims;
     std::erase_if(victims, [](const Victim& victim) { return victim.share < kShareOfBurst; });

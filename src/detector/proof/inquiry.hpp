@@ -205,6 +205,8 @@ class Inquiry {
   std::set<ingest::Address> victims_;
   bool had_record_ = false;
   bool had_wide_conviction_ = false;
+  /// The packets of the latest sure flood on addresses that have no record.
+  std::vector<ingest::Sample> other_packets_;
   std::optional<OtherFlood> other_flood_;
   bool has_only_victims_ = false;
   bool in_a_hurry_ = false;

@@ -769,6 +769,15 @@ TEST(Inquiry, ABurstThatIsTooShortForAProofStaysInItsAlertsFindings) {
   EXPECT_TRUE(scene.has_other_flood);
 }
 
+TEST(Inquiry, ASpreadFloodStaysOnRecordBesideALaterOneThatIsFarLarger) {
+  Scene scene;
+  scene.sampling = 16;
+  scene.flows = {{128, 255, 20'000, 1s, 3s, kSyn}, {7, 7, 3'000'000, 4s, 19s}};
+  scene.run(1010ms, 20s);
+  EXPECT_EQ(scene.records.size(), 1U);
+  EXPECT_TRUE(scene.has_other_flood);
+}
+
 TEST(Inquiry, CountsProveNothingWhileTheirPacketsAreInDoubt) {
   Inquiry inquiry(Prefix::parse(kVictim), {{kHighLimit, 1s}, 20ms, true}, {.started = kZero});
   for (Time now = kZero + 100ms; now < kZero + 3s; now += 100ms) {
