@@ -1,6 +1,6 @@
 # 4110. A replica with a hung disk stops taking changes of prefixes, and says that all is well
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Hang replica 2's disk. Add two prefixes, one after the other, and publish to the
 ## Cause
 
 `PrefixMap::adopt` calls `keep`, which syncs the copy, on the only thread that follows the register, and holds `adopting_` meanwhile.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the copy, and `status` reports a write that has not ended after 5 s.
+
+## Test
+
+In `tests/cluster/test_sick_folders_slow.py`, replicas with hung disks make and follow two changes of prefixes, and then a restore.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

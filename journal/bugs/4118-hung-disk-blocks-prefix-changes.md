@@ -1,6 +1,6 @@
 # 4118. One replica's hung disk holds up `prefixes add` for a minute
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ About 10 s at most. It takes 60 s, and then says "Changes recorded: 0" of the ch
 ## Cause
 
 `PrefixMap::commit` calls `adopt`, and so `keep`, before it answers. The command tries the next replica only after its timeout.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the copy. The answer waits for it for at most 5 s, and not at all once the write has stalled.
+
+## Test
+
+In `tests/cluster/test_sick_folders_slow.py`, replicas with hung disks make and follow two changes of prefixes, and then a restore.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

@@ -1,6 +1,6 @@
 # 4121. A replica with a hung disk stops for good in a restore, without exiting
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It starts again, as it does on a hung disk if no prefix was added. It answers no
 ## Cause
 
 `PrefixMap::stop` joins the thread that is stuck in `keep` (see 4110), after the inputs and the HTTP server have stopped.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the copy, and a node that stops or starts again leaves that thread behind.
+
+## Test
+
+In `tests/cluster/test_sick_folders_slow.py`, replicas with hung disks make and follow two changes of prefixes, and then a restore.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

@@ -1,6 +1,6 @@
 # 4211. An interrupted `prefixes add` is finished later, and undoes a later `prefixes retire`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The prefix should stay retired. It is tracked again, so a publish to it gets 404
 ## Cause
 
 `PrefixMap::change` in src/detector/node/prefix_map.cpp plans afresh against whatever it finds, however old the call is. The call has no id, no deadline and no base version.
+
+## Fix
+
+The call [names the version of the prefixes that its command saw](../versioned-prefix-changes.md), and a shard is written only at that version.
+
+## Test
+
+The two tests `PrefixMaps.ACallThatWasHeldUp...` in `tests/unit/service/prefix_map_test.cpp`.
+
+## Cost
+
+See [the design](../versioned-prefix-changes.md#cost).

@@ -1,6 +1,6 @@
 # 4303. A paused replica finishes an old `apply --prefixes` later, which retires a prefix that was added since and lifts its ban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Both later commands exited with 0, so the prefix and the ban should stand. The p
 ## Cause
 
 `commit` in src/detector/node/apply/apply_api.cpp calls `PrefixMap::change` with the changes that it planned earlier, and with an empty check. That plans afresh on the newest table, so the write depends on no version. `send_change` tries the next replica without fencing off the first.
+
+## Fix
+
+The call [names the version of the prefixes that its command saw](../versioned-prefix-changes.md), and a shard is written only at that version.
+
+## Test
+
+The two tests `PrefixMaps.ACallThatWasHeldUp...` in `tests/unit/service/prefix_map_test.cpp`.
+
+## Cost
+
+See [the design](../versioned-prefix-changes.md#cost).

@@ -1,6 +1,6 @@
 # 5011. A prefix that was added while a replica's disk was full is never stored there, and nothing reports it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Two flags. Only the old prefix was flagged, in 2 of 2 runs, though two other rep
 ## Cause
 
 Read in the code. `PrefixMap::keep` (node/prefix_map.cpp) logs one line and never tries again. `starting_prefixes` (node/prefix_api.cpp) borrows only if the file is missing or empty. 4321 is the same mistake for revisions.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the copy, tries again twice a second, and reports the failure until it succeeds.
+
+## Test
+
+In `tests/cluster/test_sick_folders_slow.py`, a replica starts alone with a prefix that was added while its disk failed.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

@@ -42,10 +42,11 @@ std::string text_of(const Remarks& remarks, const Cluster& cluster) {
   return text;
 }
 
-std::string call_body(const Revision& revision, std::string_view prefixes) {
+std::string call_body(const Revision& revision, std::string_view prefixes, std::string_view prefix_base = {}) {
   Buffer body;
-  body.reserve(sizeof(service::ApplyCall) + revision.bytes().size() + prefixes.size());
-  Writer{body}(service::ApplyCall{service::bytes_of(revision.bytes()), service::bytes_of(prefixes)});
+  body.reserve(sizeof(service::ApplyCall) + revision.bytes().size() + prefixes.size() + prefix_base.size());
+  Writer{body}(service::ApplyCall{service::bytes_of(revision.bytes()), service::bytes_of(prefixes),
+                                  service::bytes_of(prefix_base)});
   if (body.size() > service::kMaxSignedBodyBytes) {
     throw Error(fmt::format("one change can have {} MiB at most, at 8 bytes for an IPv4 prefix and 24 for an IPv6 one",
                             service::kMaxSignedBodyBytes >> 20U));
@@ -106,7 +107,8 @@ class Change {
     // A dead host keeps both surveys waiting, so they run side by side.
     auto survey = std::async([this] { return answering(settings_.cluster, service::names_of(settings_.cluster)); });
     followers_ = running_followers(settings_);
-    const Answer answer = send_change(settings_, followers_, calls::kPlan, call_body(draft, prefixes_));
+    const Answer answer =
+        send_change(settings_, followers_, {.path = calls::kPlan, .body = call_body(draft, prefixes_)});
     plan_ = answer.ok() ? answer.body : throw Error(answer.error());
     present_ = Revision::decode(service::unescaped(plan_.at("present")));
     next_ = Revision(service::RevisionId::parse(plan_.value("next", "")), draft.cluster(), draft.rules());
@@ -144,7 +146,9 @@ class Change {
 
   /// Returns the exit status.
   [[nodiscard]] int commit() const {
-    const Answer answer = send_change(settings_, followers_, calls::kCommit, call_body(next_, prefixes_));
+    const Answer answer =
+        send_change(settings_, followers_,
+                    {.path = calls::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
     if (!answer.ok()) {
       return report_failure(answer);
     }

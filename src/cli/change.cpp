@@ -97,6 +97,22 @@ int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional
   return objections.empty() ? 0 : 1;
 }
 
+/// The first call only learns the version of the prefixes. Each later one names it, and loses only to another change.
+service::Answer send_prefixes(const Settings& settings, std::span<const service::NodeName> running,
+                              const std::string& body) {
+  constexpr int kMostRivals = 100;
+  service::Answer answer = send_change(settings, running, {.path = service::kPrefixesPath, .body = body});
+  bool may_have_changed = false;
+  for (int tries = 0; answer.body.contains("base") && tries < kMostRivals; ++tries) {
+    answer =
+        send_change(settings, running,
+                    {.path = service::kPrefixesPath, .query = {{"base", answer.body.value("base", "")}}, .body = body});
+    may_have_changed = may_have_changed || answer.is_lost || answer.body.value("changed", 0U) > 0;
+  }
+  answer.is_lost = may_have_changed;
+  return answer;
+}
+
 bool runs_here(const NodeSpec& node) {
   std::error_code absent;
   return node.address.starts_with("127.") || exists(node.data_dir, absent);
@@ -181,7 +197,7 @@ int change_prefixes(const std::filesystem::path& cluster, ingest::PrefixChange::
   const Settings settings = Settings::load(cluster);
   settings.require_detector();
   const std::vector<service::NodeName> running = running_followers(settings);
-  const service::Answer answer = send_change(settings, running, service::kPrefixesPath, std::move(body));
+  const service::Answer answer = send_prefixes(settings, running, body);
   if (!answer.ok()) {
     return report_failure(answer);
   }

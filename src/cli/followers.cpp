@@ -40,10 +40,10 @@ std::vector<service::NodeName> running_followers(const Settings& settings) {
   return running;
 }
 
-service::Answer send_change(const Settings& settings, std::span<const service::NodeName> running, const char* path,
-                            std::string body) {
+service::Answer send_change(const Settings& settings, std::span<const service::NodeName> running, service::Call call) {
   constexpr std::size_t kMostTries = 3;
-  const service::Call call{path, {}, service::Method::kPost, std::move(body), kChangeLimit};
+  call.method = service::Method::kPost;
+  call.timeout = kChangeLimit;
   service::Answer answer{
       .body = {
           {"error", "no replica of this cluster is running with these variables and shards; see `tallycast status`"}}};

@@ -15,7 +15,7 @@ std::vector<service::NodeName> running_followers(const service::Settings& settin
 /// A change is safe to repeat, so a replica that is cut off from the witnesses gives way to the next. The answer
 /// `is_lost` if any of them may have made it.
 service::Answer send_change(const service::Settings& settings, std::span<const service::NodeName> running,
-                            const char* path, std::string body);
+                            service::Call call);
 
 /// Throws Error if nothing was changed. Otherwise it says that the outcome is unknown, and returns the exit status.
 int report_failure(const service::Answer& answer);

@@ -162,11 +162,19 @@ def test_a_retired_prefix_returns_without_a_spare_key(up):
     cluster.await_totals({A: (6, 2)})
 
 
+def change_at(replica, changes):
+    """As the command does it, but at this replica."""
+    status, answer = replica.call("/v1/peer/prefixes", changes)
+    while "base" in answer:
+        status, answer = replica.call(f"/v1/peer/prefixes?base={answer['base']}", changes)
+    return status, answer
+
+
 def test_changes_through_different_replicas_at_once_get_a_key_each(up):
     cluster = up("--shards", 2, "--spare-keys", 8)
     with ThreadPoolExecutor(6) as pool:
         changes = [f"add {NEW[6]}\nadd {prefix}\n" for prefix in NEW[:6]]
-        answers = list(pool.map(lambda node, body: node.call("/v1/peer/prefixes", body), cluster.replicas * 2, changes))
+        answers = list(pool.map(change_at, cluster.replicas * 2, changes))
     assert [status for status, _ in answers] == [200] * 6 and min(body["room"] for _, body in answers) == 1
     totals = {prefix: (index + 1, 1) for index, prefix in enumerate(NEW[:7])}
     eventually(cluster.replicas[0].save, totals)

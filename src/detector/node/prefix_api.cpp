@@ -41,10 +41,19 @@ std::vector<ingest::PrefixChange> parse_changes(const std::string& body) {
   return changes;
 }
 
-Response answer_with(const PrefixMap::Outcome& outcome, const ingest::PrefixTable& table) {
+Response answer_with(const PrefixMap::Outcome& outcome, const PrefixMap& map) {
   using enum PrefixMap::Outcome::Kind;
   if (outcome.kind == kDone) {
-    return Response::json({{"changed", outcome.changed}, {"room", table.room()}, {"prefix_changes", table.changes()}});
+    map.await_stored();
+    const PrefixMap::Table table = map.table();
+    return Response::json(
+        {{"changed", outcome.changed}, {"room", table->room()}, {"prefix_changes", table->changes()}});
+  }
+  if (outcome.kind == kOutdated) {
+    Response response = Response::json(
+        {{"error", outcome.cause}, {"changed", outcome.changed}, {"base", text_of_version(map.version())}});
+    response.status = http_status::kConflict;
+    return response;
   }
   if (outcome.kind == kUnknown) {
     return Response::error(http_status::kTimedOut, outcome.cause);
@@ -76,11 +85,19 @@ std::string unescaped(const Json& text) {
   return bytes;
 }
 
+std::string text_of_version(const PrefixMap::Version& version) { return fmt::to_string(fmt::join(version, "-")); }
+
+PrefixMap::Version version_in(std::string_view text) {
+  return absl::StrSplit(std::string(text), '-', absl::SkipEmpty());
+}
+
 Route prefix_change_route(PrefixMap& map, PrefixMap::Check check) {
   const auto change = [&map, check = std::move(check)](const Request& request) {
-    request.allow_only({});
-    const PrefixMap::Outcome outcome = map.change(parse_changes(request.body), check, kChangeLimit);
-    return answer_with(outcome, *map.table());
+    request.allow_only({"base"});
+    const std::vector<std::string_view> base = request.values("base");
+    return answer_with(
+        map.change(parse_changes(request.body), version_in(base.empty() ? "" : base.front()), check, kChangeLimit),
+        map);
   };
   return {Method::kPost, change};
 }

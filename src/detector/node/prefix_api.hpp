@@ -15,7 +15,10 @@ inline constexpr const char* kPrefixesPath = "/v1/peer/prefixes";
 
 /// The calls that give a node's prefix changes to others. The map must outlive the routes.
 void add_prefix_routes(Routes& routes, const PrefixMap& map);
-/// For kPrefixesPath, at a replica.
+/// A version as calls carry it, and the inverse.
+std::string text_of_version(const PrefixMap::Version& version);
+PrefixMap::Version version_in(std::string_view text);
+/// For kPrefixesPath, at a replica. Unless the query's `base` is the present version, it answers 409 with that.
 Route prefix_change_route(PrefixMap& map, PrefixMap::Check check);
 
 /// The bytes for which a string of Base64 stands. Empty for any other value.

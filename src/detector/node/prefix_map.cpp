@@ -154,9 +154,20 @@ PrefixMap::PrefixMap(const Settings& settings, PrefixTable base, std::string_vie
   state_ = state_of(shards, table_of(shards));
 }
 
-void PrefixMap::connect(Host host, std::filesystem::path folder) {
+PrefixMap::Kept::Kept(const std::filesystem::path& folder)
+    : cache(folder, kPrefixesName, "after a restart this node may lack added prefixes until it reaches another"),
+      lost_list(folder, "lost-prefixes.txt", "it lacks some of the prefixes that a restore has lost") {
+  std::ifstream list(lost_list.file());
+  for (std::string line, cause; list >> line;) {
+    if (const std::optional<ingest::Prefix> prefix = ingest::Prefix::try_parse(line, cause)) {
+      lost.insert(*prefix);
+    }
+  }
+}
+
+void PrefixMap::connect(Host host, const std::filesystem::path& folder) {
   host_ = std::move(host);
-  folder_ = std::move(folder);
+  kept_ = std::make_unique<Kept>(folder);
 }
 
 void PrefixMap::start() {
@@ -196,6 +207,14 @@ void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
 std::shared_ptr<const PrefixMap::State> PrefixMap::state() const {
   const std::scoped_lock lock(mutex_);
   return state_;
+}
+
+PrefixMap::Version PrefixMap::version_of(const State& state) {
+  Version version;
+  for (const Shard& shard : state.shards) {
+    version.push_back(fmt::format("{}.{}", raw(shard.log.head().history), shard.log.head().version));
+  }
+  return version;
 }
 
 PrefixTable PrefixMap::table_of(std::span<const Shard> shards) const {
@@ -348,30 +367,29 @@ void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
        *after->table);
 }
 
-void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& after) const try {
-  std::vector<std::string> lost;
+void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& after) {
+  std::vector<ingest::Prefix> lost;
   for (const KeyRecord& record : presumed) {
     if (record.state == KeyRecord::State::kTracked && !after.find(record.prefix)) {
-      lost.push_back(record.prefix.to_string());
+      lost.push_back(record.prefix);
     }
   }
-  if (folder_.empty()) {
-    return;
-  }
-  create_directories(folder_);
-  if (!lost.empty()) {
-    const std::filesystem::path list = folder_ / "lost-prefixes.txt";
+  if (!lost.empty() && !kept_->lost_list.file().empty()) {
     host_.log(
         fmt::format("the witnesses lack {} of the prefixes that this node tracked, such as {}. To track them "
                     "again: tallycast prefixes add --file {}",
-                    lost.size(), lost.front(), list.string()));
-    replace_file(list, fmt::format("{}\n", fmt::join(lost, "\n")));
+                    lost.size(), lost.front().to_string(), kept_->lost_list.file().string()));
+    std::erase_if(kept_->lost, [&](const ingest::Prefix& prefix) { return after.find(prefix).has_value(); });
+    kept_->lost.insert(lost.begin(), lost.end());
+    std::string lines;
+    for (const ingest::Prefix& prefix : kept_->lost) {
+      lines += prefix.to_string() + "\n";
+    }
+    kept_->lost_list.store(std::move(lines));
+    // The old cache is the only other record of them.
+    kept_->lost_list.await(kFollowEvery);
   }
-  if (const std::string text = cache(); text != cached_prefixes(folder_)) {
-    replace_file(folder_ / kPrefixesName, text);
-  }
-} catch (const std::exception& error) {
-  host_.log(fmt::format("the next start will begin with older prefixes: {}", error.what()));
+  kept_->cache.store(cache());
 }
 
 // A new prefix takes the lowest free key. So two callers that add the same one meet in one shard, and one of them sees
@@ -386,6 +404,19 @@ std::optional<std::uint8_t> PrefixMap::follow_shards_of(std::span<const ingest::
     };
     if (std::ranges::any_of(changes, concerns_it) && !follow(shard, limit)) {
       return shard;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint8_t> PrefixMap::unmoved_shard(std::span<const ingest::PrefixChange> changes, const State& now,
+                                                     const Version& base) const {
+  const Version version = version_of(now);
+  for (const ingest::PrefixChange& change : changes) {
+    if (const std::optional<Key> key = now.table->find(change.prefix)) {
+      if (const std::uint8_t shard = shard_in(ranges_, *key); version[shard] == base[shard]) {
+        return shard;
+      }
     }
   }
   return std::nullopt;
@@ -432,14 +463,17 @@ PrefixMap::Table PrefixMap::table_after(std::span<const ingest::PrefixChange> ch
   return std::make_shared<const PrefixTable>(now->table->with(records));
 }
 
-PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Check& check,
-                                     Duration limit) {
+PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Version& base,
+                                     const Check& check, Duration limit) {
   using enum Outcome::Kind;
   const std::scoped_lock alone(changing_);
   std::size_t changed = 0;
   bool may_have_changed = false;
   const auto fail = [&](Outcome::Kind kind, std::string cause) {
     return Outcome{may_have_changed ? kUnknown : kind, std::move(cause)};
+  };
+  const auto outdated = [&] {
+    return Outcome{kOutdated, "the prefixes have been changed meanwhile", may_have_changed ? changed : 0};
   };
   try {
     std::shared_ptr<const State> planned_by;
@@ -456,22 +490,35 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
         throw Error("the witnesses lack prefix changes that this replica has. Check that their folders are not old");
       }
       std::vector<KeyRecord> records = now->table->plan(changes);
-      if (records.empty()) {
+      if (base.size() != ranges_.size()) {
+        return outdated();
+      }
+      // A shard whose prefixes are as wanted gets a new version too, or an earlier call could still change them.
+      const std::optional<std::uint8_t> next =
+          records.empty() ? unmoved_shard(changes, *now, base)
+                          : shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
+      if (!next) {
         return {kDone, "", changed};
       }
-      check(*now->table, now->table->with(records));
+      const std::uint8_t shard = *next;
+      if (version_of(*now)[shard] != base[shard]) {
+        return outdated();
+      }
+      if (!records.empty()) {
+        check(*now->table, now->table->with(records));
+        require_room(*now, records);
+      }
       changed = std::max(changed, records.size());
-      const auto [lowest, highest] = std::ranges::minmax(records, {}, &KeyRecord::key);
-      const std::uint8_t shard = shard_in(ranges_, lowest.key);
-      require_room(*now, records);
-      std::erase_if(records, [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); });
+      const bool is_last = std::erase_if(records, [&](const KeyRecord& record) {
+                             return !ingest::holds(ranges_[shard], record.key);
+                           }) == 0;
       if (host_.may_follow_loss()) {
         set_origins(*now->table, records);
       }
       // Even a conflict may be with this very attempt.
-      may_have_changed = true;
+      may_have_changed = changed > 0;
       const Swap::Outcome outcome = commit(*now, shard, records, limit);
-      if (outcome == Swap::Outcome::kDone && shard == shard_in(ranges_, highest.key)) {
+      if (outcome == Swap::Outcome::kDone && is_last && !unmoved_shard(changes, *state(), base)) {
         return {kDone, "", changed};
       }
       if (outcome == Swap::Outcome::kUnknown && ++unanswered > 1) {
@@ -533,6 +580,8 @@ std::vector<std::string> PrefixMap::problems() const {
         "not counted. Start a replica that has the latest file, or add them again, which resumes their totals.",
         nameless));
   }
+  kept_->cache.report(problems);
+  kept_->lost_list.report(problems);
   const std::scoped_lock lock(mutex_);
   for (const std::string& failure : std::set(failures_.begin(), failures_.end())) {
     if (!failure.empty()) {

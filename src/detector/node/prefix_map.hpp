@@ -6,11 +6,13 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "detector/config/cell_log.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/prefixes/change_file.hpp"
+#include "runtime/disk/file_keeper.hpp"
 #include "tallycast/replica.hpp"
 
 namespace tallycast::service {
@@ -50,11 +52,16 @@ class PrefixMap {
       kUnavailable,
       /// Any part of the changes may have been made. It is safe to make them again.
       kUnknown,
+      /// A shard that it would change is not at the version that the caller named. It can name the present one.
+      kOutdated,
     };
     Kind kind = Kind::kDone;
     std::string cause;
+    /// With kOutdated, those that it may have made before.
     std::size_t changed = 0;
   };
+  /// For each shard, one word that names its history and the version of its log.
+  using Version = std::vector<std::string>;
   /// Sees the tables before and after a change, and may throw Error to refuse it.
   using Check = std::function<void(const ingest::PrefixTable&, const ingest::PrefixTable&)>;
 
@@ -65,7 +72,7 @@ class PrefixMap {
       : PrefixMap(settings, settings.load_base_prefixes(), cache) {}
 
   /// Call it once, before any call that needs the witnesses. The cache is kept in `folder`, if there is one.
-  void connect(Host host, std::filesystem::path folder = {});
+  void connect(Host host, const std::filesystem::path& folder = {});
   /// Follows every shard from now on, each on a thread of its own.
   void start();
   /// Waits for the calls to the registers that are under way, so stop the node first.
@@ -78,17 +85,22 @@ class PrefixMap {
   void read_from(const Replica& replica, Duration limit);
 
   /// Changes in one shard take effect together. Gives up when a shard that it needs has not answered for `limit`.
-  Outcome change(std::span<const ingest::PrefixChange> changes, const Check& check, Duration limit);
+  /// `base` is the version() that the command saw. So a call that is held up undoes nothing that was ordered after it.
+  Outcome change(std::span<const ingest::PrefixChange> changes, const Version& base, const Check& check,
+                 Duration limit);
   /// What change() would make of the present table. Throws Error if it would refuse.
   [[nodiscard]] Table table_after(std::span<const ingest::PrefixChange> changes) const;
   /// Writes the map into the blank registers of a cluster with the same keys in other shards. Throws Error.
   void copy_to(const Cluster& cluster, const Host& host, Duration limit) const;
 
   [[nodiscard]] Table table() const { return state()->table; }
+  [[nodiscard]] Version version() const { return version_of(*state()); }
   [[nodiscard]] bool is_confirmed(std::uint8_t shard, const ingest::PrefixTable& table) const;
   /// Whether this run was the first to take a change file over.
   [[nodiscard]] bool has_imported() const { return has_imported_; }
   [[nodiscard]] std::string cache() const;
+  /// Waits a moment for the cache to be in the folder.
+  void await_stored() const { kept_->cache.await(); }
   /// For a backup. Throws Error unless the shard is confirmed.
   [[nodiscard]] CellLog::Cells cells(std::uint8_t shard) const;
 
@@ -103,7 +115,15 @@ class PrefixMap {
     std::vector<Shard> shards;
     Table table;
   };
+  struct Kept {
+    explicit Kept(const std::filesystem::path& folder);
+    FileKeeper cache;
+    FileKeeper lost_list;
+    /// Those in that list.
+    std::set<ingest::Prefix> lost;
+  };
 
+  [[nodiscard]] static Version version_of(const State& state);
   [[nodiscard]] std::shared_ptr<const State> state() const;
   [[nodiscard]] ingest::PrefixTable table_of(std::span<const Shard> shards) const;
   [[nodiscard]] std::shared_ptr<const State> state_of(const std::vector<Shard>& shards,
@@ -113,9 +133,12 @@ class PrefixMap {
   [[nodiscard]] std::vector<Counts> read_claims(std::uint8_t shard) const;
   void adopt(std::map<std::uint8_t, CellLog> logs);
   /// Writes the cache, and lists the presumed prefixes that have turned out to be lost.
-  void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after) const;
+  void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after);
   /// Returns the first of those shards that does not answer.
   std::optional<std::uint8_t> follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit);
+  /// The first shard that has one of the prefixes, and is still at `base`.
+  [[nodiscard]] std::optional<std::uint8_t> unmoved_shard(std::span<const ingest::PrefixChange> changes,
+                                                          const State& now, const Version& base) const;
   void require_room(const State& now, const std::vector<ingest::KeyRecord>& records) const;
   /// Has each key that is new since `before` count from its present total.
   void set_origins(const ingest::PrefixTable& before, std::span<ingest::KeyRecord> records) const;
@@ -132,7 +155,7 @@ class PrefixMap {
   /// What holds for the shards that are not confirmed.
   std::vector<ingest::KeyRecord> presumed_;
   Host host_;
-  std::filesystem::path folder_;
+  std::unique_ptr<Kept> kept_ = std::make_unique<Kept>(std::filesystem::path());
   std::atomic<bool> has_imported_ = false;
 
   /// Taken in this order. The last guards the members after it.

@@ -10,6 +10,7 @@
 
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/os/descriptor.hpp"
+#include "runtime/os/sync_folder.hpp"
 
 namespace tallycast {
 namespace {
@@ -104,6 +105,7 @@ void replace_file(const std::filesystem::path& file, std::string_view contents, 
     errno = cause;
     fail("write", file);
   }
+  sync_folder(file.parent_path() / ".");
 }
 
 }  // namespace tallycast

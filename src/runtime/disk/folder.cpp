@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "runtime/disk/file_window.hpp"
+#include "runtime/os/sync_folder.hpp"
 
 namespace tallycast {
 
@@ -51,11 +52,7 @@ void Folder::sync() const { checked(TEMP_FAILURE_RETRY(fsync(descriptor_.fd())),
 void sync_ancestors(const std::filesystem::path& path) {
   for (std::filesystem::path above = std::filesystem::canonical(path); above.has_relative_path();) {
     above = above.parent_path();
-    // One that cannot be opened, or whose file system is read-only, was not made for this node.
-    const Descriptor folder(::open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (folder.fd() >= 0 && TEMP_FAILURE_RETRY(fsync(folder.fd())) != 0 && errno != EINVAL && errno != EROFS) {
-      checked(-1, "cannot sync " + above.string());
-    }
+    sync_folder(above);
   }
 }
 

@@ -25,9 +25,15 @@ Changes adding(std::uint32_t first, std::uint32_t count = 1) {
   return changes;
 }
 
-PrefixMap::Outcome::Kind change(
-    PrefixMap& map, const Changes& changes, const PrefixMap::Check& check = [](const auto&, const auto&) {}) {
-  return map.change(changes, check, kLimit).kind;
+void allow(const ingest::PrefixTable& /*before*/, const ingest::PrefixTable& /*after*/) {}
+
+/// As the command does it.
+PrefixMap::Outcome::Kind change(PrefixMap& map, const Changes& changes, const PrefixMap::Check& check = allow) {
+  PrefixMap::Outcome outcome = map.change(changes, {}, check, kLimit);
+  while (outcome.kind == kOutdated) {
+    outcome = map.change(changes, map.version(), check, kLimit);
+  }
+  return outcome.kind;
 }
 
 bool follow(PrefixMap& map) {
@@ -68,6 +74,28 @@ TEST_F(PrefixMaps, RivalsForOneKeyGetAKeyEach) {
   EXPECT_EQ(one->table()->record_of(Key{3}), std::nullopt);
 }
 
+TEST_F(PrefixMaps, ACallThatWasHeldUpUndoesNoLaterChange) {
+  const auto slow = node();
+  const auto other = node();
+  ASSERT_TRUE(follow(*slow));
+  const PrefixMap::Version seen = slow->version();
+  ASSERT_EQ(change(*other, adding(1)), kDone);
+  ASSERT_EQ(change(*other, {{ingest::PrefixChange::Kind::kRetire, nth(1)}}), kDone);
+  EXPECT_EQ(slow->change(adding(1), seen, allow, kLimit).kind, kOutdated);
+  EXPECT_EQ(slow->table()->retired_keys(), 1U);
+}
+
+TEST_F(PrefixMaps, ACallThatWasHeldUpUndoesNoLaterOneThatFoundNothingToChange) {
+  const auto slow = node();
+  ASSERT_EQ(change(*slow, adding(1)), kDone);
+  const PrefixMap::Version seen = slow->version();
+  // The first of these is there already, and the second goes to the other shard.
+  ASSERT_EQ(change(*node(), adding(1, 2)), kDone);
+  const Changes removal{{ingest::PrefixChange::Kind::kRetire, nth(1)}};
+  EXPECT_EQ(slow->change(removal, seen, allow, kLimit).kind, kOutdated);
+  EXPECT_EQ(slow->table()->retired_keys(), 0U);
+}
+
 TEST_F(PrefixMaps, ARefusalChangesNothing) {
   const auto map = node();
 
@@ -104,7 +132,7 @@ TEST_F(PrefixMaps, TheCacheHoldsForEachShardUntilItsWitnessesAnswer) {
   registers[0].restore(backup);
   ASSERT_EQ(change(*node(), adding(7)), kDone);
 
-  const auto late = node(cache);
+  auto late = node(cache);
   EXPECT_EQ(late->table()->prefix_of(Key{1}), nth(1));
   EXPECT_FALSE(late->table()->is_confirmed(Key{1}));
   registers[1].set_link(Link::kDown);
@@ -114,8 +142,9 @@ TEST_F(PrefixMaps, TheCacheHoldsForEachShardUntilItsWitnessesAnswer) {
   EXPECT_EQ(late->table()->prefix_of(Key{2}), nth(2));
   EXPECT_FALSE(late->table()->is_confirmed(Key{2}));
   EXPECT_THROW(std::ignore = late->cells(1), Error);
+  const PrefixMap::Table last = std::exchange(late, nullptr)->table();
   EXPECT_EQ(read_text_file(folder / "lost-prefixes.txt"), "0.0.1.0/24\n");
-  EXPECT_EQ(node(cached_prefixes(folder))->table()->records(), late->table()->records());
+  EXPECT_EQ(node(cached_prefixes(folder))->table()->records(), last->records());
 }
 
 TEST_F(PrefixMaps, AChangeEndsThoughTheRegisterHasGoneBackInItsHistory) {
@@ -124,9 +153,7 @@ TEST_F(PrefixMaps, AChangeEndsThoughTheRegisterHasGoneBackInItsHistory) {
   std::destroy_at(registers.data());
   std::construct_at(registers.data());
   const Changes removal{{ingest::PrefixChange::Kind::kRetire, nth(1)}};
-  EXPECT_THAT(map->change(
-                     removal, [](const auto&, const auto&) {}, kLimit / 100)
-                  .cause,
+  EXPECT_THAT(map->change(removal, map->version(), allow, kLimit / 100).cause,
               testing::HasSubstr("lack prefix changes"));
 }
 

@@ -22,12 +22,16 @@ constexpr Duration kCallLimit = 3s;
 /// The largest revision needs this long across an ocean.
 constexpr Duration kWriteLimit = 15s;
 constexpr std::size_t kMostExamples = 10;
+constexpr const char* kOvertaken = "another change has been applied meanwhile";
 
 struct Plan {
   Revision revision;
   std::vector<PrefixChange> changes;
   std::vector<PrefixChange> put_off;
   std::uint32_t room = 0;
+  /// The version of the prefixes that it was made from, and the one that the command saw.
+  PrefixMap::Version planned_by;
+  PrefixMap::Version base;
 };
 
 HttpError no_witnesses() { return {http_status::kUnavailable, "two witnesses must answer; see `tallycast status`"}; }
@@ -62,6 +66,8 @@ Plan make_plan(const ApplyApi& api, const Request& request) {
       throw no_witnesses();
     }
   }
+  plan.base = version_in(text_of(call->prefix_base));
+  plan.planned_by = api.prefixes->version();
   const PrefixMap::Table now = api.prefixes->table();
   if (!call->prefixes.empty()) {
     std::istringstream packed(text_of(call->prefixes));
@@ -97,11 +103,15 @@ Response describe(const ApplyApi& api, const Plan& plan) {
                          {"added", summary_of(changes.first(added))},
                          {"retired", summary_of(changes.subspan(added))},
                          {"put_off", summary_of(plan.put_off)},
+                         {"prefix_base", text_of_version(plan.planned_by)},
                          {"room", plan.room}});
 }
 
 // The rules go first. While one names a prefix that is not tracked yet, it bans no host that it would not afterwards.
 Response commit(const ApplyApi& api, const Plan& plan) {
+  if (!plan.changes.empty() && plan.planned_by != plan.base) {
+    throw Error("the prefixes have been changed meanwhile");
+  }
   const Revision& revision = plan.revision;
   const auto follow_on = [&revision](const Cell& cell) {
     const RevisionId held = Revision::decode(cell.value).id();
@@ -117,14 +127,19 @@ Response commit(const ApplyApi& api, const Plan& plan) {
   if (cell->value != revision.bytes()) {
     // Only a rival with the same number shows that this one never took effect.
     const bool has_lost = Revision::decode(cell->value).id().number == revision.id().number;
-    return Response::error(has_lost ? http_status::kConflict : http_status::kTimedOut,
-                           "another change has been applied meanwhile");
+    return Response::error(has_lost ? http_status::kConflict : http_status::kTimedOut, kOvertaken);
   }
   api.follower->take(revision);
-  const PrefixMap::Outcome outcome = api.prefixes->change(plan.changes, [](const auto&, const auto&) {}, kCallLimit);
+  const auto require_latest = [&](const auto&, const auto&) {
+    if (api.follower->latest()->id() > revision.id()) {
+      throw Error(kOvertaken);
+    }
+  };
+  const PrefixMap::Outcome outcome = api.prefixes->change(plan.changes, plan.base, require_latest, kCallLimit);
   if (outcome.kind != PrefixMap::Outcome::Kind::kDone) {
     return Response::error(http_status::kTimedOut, outcome.cause);
   }
+  api.prefixes->await_stored();
   return Response::json({{"prefix_changes", api.prefixes->table()->changes()}});
 }
 

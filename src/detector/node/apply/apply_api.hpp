@@ -20,7 +20,9 @@ struct ApplyCall {
   Bytes revision;
   /// All prefixes to track, as PrefixList::pack gives them. Empty to leave them as they are.
   Bytes prefixes;
-  static void fields(auto& io, auto& m) { io(m.revision, m.prefixes); }
+  /// To commit, the version of the prefixes that the plan gave.
+  Bytes prefix_base;
+  static void fields(auto& io, auto& m) { io(m.revision, m.prefixes, m.prefix_base); }
 };
 
 /// A POST that answers 409 with the cause if `handle` throws Error.

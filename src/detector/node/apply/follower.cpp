@@ -77,11 +77,14 @@ Revision borrow_revision(const Client& client, std::span<const NodeName> nodes, 
 }
 
 RevisionFollower::RevisionFollower(const Settings& own_files, NodeName self)
-    : self_(self), cluster_name_(own_files.cluster.name), folder_(self.in(own_files.cluster).data_dir) {
+    : self_(self),
+      cluster_name_(own_files.cluster.name),
+      copy_(self.in(own_files.cluster).data_dir, kAppliedName,
+            "after a restart this node may go by older tokens and rules until it reaches another") {
   Cluster cluster = own_files.cluster;
   try {
-    if (std::error_code absent; !folder_.empty() && exists(folder_ / kAppliedName, absent)) {
-      latest_ = std::make_shared<const Revision>(read_copy(folder_ / kAppliedName, cluster_name_));
+    if (std::error_code absent; exists(copy_.file(), absent)) {
+      latest_ = std::make_shared<const Revision>(read_copy(copy_.file(), cluster_name_));
       cluster = own_files.at(latest_).cluster;
     }
   } catch (const Error& error) {
@@ -171,14 +174,9 @@ bool RevisionFollower::take(Revision revision) {
   return true;
 }
 
-void RevisionFollower::keep(const Revision& revision) const try {
-  if (!folder_.empty()) {
-    create_directories(folder_);
-    const Buffer bytes = serialize(Copy{bytes_of(cluster_name_), bytes_of(revision.bytes())});
-    replace_file(folder_ / kAppliedName, text_of(sha256(bytes)) + text_of(bytes));
-  }
-} catch (const std::exception& error) {
-  log(self_, fmt::format("the next start may begin with older files: {}", error.what()));
+void RevisionFollower::keep(const Revision& revision) {
+  const Buffer bytes = serialize(Copy{bytes_of(cluster_name_), bytes_of(revision.bytes())});
+  copy_.store(text_of(sha256(bytes)) + text_of(bytes));
 }
 
 void RevisionFollower::add_to(Routes& routes) const {

@@ -11,6 +11,7 @@
 #include "detector/config/roster.hpp"
 #include "detector/http/http_client.hpp"
 #include "protocol/control/register.hpp"
+#include "runtime/disk/file_keeper.hpp"
 
 namespace tallycast::service {
 
@@ -37,18 +38,20 @@ class RevisionFollower {
   bool follow(ControlRegister& witnesses, Duration limit);
   /// Does nothing unless it is later. False if it is, and there is nobody to use it.
   bool take(Revision revision);
+  /// Of the copy in the node's folder. A revision is in use before it is there.
+  [[nodiscard]] const FileKeeper& copy() const { return copy_; }
 
   /// The call behind borrow_revision().
   void add_to(Routes& routes) const;
 
  private:
   [[nodiscard]] bool is_current() const;
-  void keep(const Revision& revision) const;
+  void keep(const Revision& revision);
   void ask_others(const Roster& roster, const std::stop_token& stop);
 
   NodeName self_;
   std::string cluster_name_;
-  std::filesystem::path folder_;
+  FileKeeper copy_;
   std::atomic<Time> followed_at_ = Time::min();
 
   /// Taken in this order. Each guards the members after it.

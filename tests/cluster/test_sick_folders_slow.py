@@ -1,0 +1,41 @@
+"""A node takes every change at once, whatever its own disk does. It stores its copies when it can."""
+
+from harness import eventually
+from sick_disk import FAILING, HUNG, SOUND, SickDisk
+
+NEW = ["203.0.113.0/25", "203.0.113.128/25"]
+
+
+def unkept(node, name):
+    return any(f"{name} is not kept up" in problem for problem in node.get("/v1/status")["problems"])
+
+
+def test_a_replica_with_a_hung_disk_makes_and_follows_changes_of_prefixes_and_a_restore(up, tmp_path):
+    cluster = up(replicas=2)
+    for replica in cluster.replicas:
+        SickDisk(replica, tmp_path).become(HUNG)
+    for prefix in NEW:
+        said = cluster.run("prefixes", "add", prefix).stdout
+        assert "Changes recorded: 1" in said and "2 of 2 replicas" in said
+    cluster.replicas[1].save({NEW[1]: (1500, 1)})
+    for replica in cluster.replicas:
+        eventually(unkept, replica, "prefixes")
+    cluster.run("backup", tmp_path / "backup")
+    cluster.replicas[1].save({NEW[1]: (1, 1)})
+    cluster.run("restore", tmp_path / "backup")
+    cluster.await_totals({NEW[1]: (1500, 1)})
+
+
+def test_a_prefix_that_was_added_while_the_disk_failed_is_stored_later(up, tmp_path):
+    cluster = up(replicas=1)
+    sick = cluster.replicas[0]
+    disk = SickDisk(sick, tmp_path)
+    disk.become(FAILING)
+    cluster.run("prefixes", "add", NEW[0])
+    assert unkept(sick, "prefixes")
+    disk.become(SOUND)
+    eventually(lambda: not unkept(sick, "prefixes"))
+    for node in cluster.nodes:
+        node.stop()
+    sick.start()
+    assert eventually(sick.get, "/v1/status")["prefix_changes"] == 1
