@@ -1,6 +1,6 @@
 # 4706. After a restore, the page's Resume button turns a timed diversion into a permanent blackhole of the /24
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the diversion to 192.0.2.9 with its end. The router got 10.0.1.0/24 wit
 ## Cause
 
 Read in the code. `suspendedRow` (node/page/page.js) sends a new ban with the prefix alone. It has no more, since the list leaves the terms out (4731). `Coordinator::ban` then replaces the order (4707). If the fix adds a call that resumes one ban, the script must send that call.
+
+## Fix
+
+The button sends `"suspended": true` with the ordered prefix. That call resumes the one order with all its terms, and makes no new ban. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.ASuspendedBanIsListedAndResumedWithItsTerms` in tests/unit/act/named_orders_test.cpp. `test_the_page_resumes_a_diversion_as_it_was_ordered` in tests/cluster/test_named_orders.py does it in Chromium.
+
+## Cost
+
+One more form of `/v1/ban`.

@@ -1,6 +1,6 @@
 # 4707. A short ban of one address silently erases the standing order for its neighbour or its /24
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the first two orders to outlast the short ones, or a refusal or a warni
 ## Cause
 
 Read in the code. `Coordinator::ban` (bans/orders.cpp) files an order under each announced prefix, and `OrderSet::add` keeps one order for a prefix. The earlier end, response, author and reason are dropped. A second ban of the very same address does the same.
+
+## Fix
+
+An order is filed under the prefix that was typed, so neighbours keep their own. A second ban of that very prefix still replaces the first, and its answer says what it cut short. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.AShortDiversionLeavesTheOrdersForItsNeighbourAndItsPrefix` and `ASecondBanOfOnePrefixSaysWhatItCutShort` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+The orders have a new version.

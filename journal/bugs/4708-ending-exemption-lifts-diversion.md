@@ -1,6 +1,6 @@
 # 4708. Ending an exemption lifts the diversions by hand inside it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected only the exemption to end. The confirmed diversion was withdrawn, and t
 ## Cause
 
 Read in the code. There is no order that only changes an exemption. `exemptionRow` (node/page/page.js) sends an unban with `for_ms: 0`, and `Coordinator::unban` (bans/orders.cpp) lifts `parts_by_hand`. By the same path, End on a row that is out of date lifts a ban that has taken the exemption's place.
+
+## Fix
+
+On an exempt prefix, an unban with a time only moves the end. The End button also sends `"exempt": true`, so a row that is out of date gets 404. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.EndingAnExemptionLiftsNoBan` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+To lift the diversions inside an exempt prefix, leave `--for` out. The answer names a ban that stands.

@@ -1,6 +1,6 @@
 # 4712. Ending an exemption silently gives up a failing unban script, so the customer stays blocked
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a retry, or the warning that a plain second `unban` gives. The script w
 ## Cause
 
 Read in the code. `Coordinator::script_ended` (bans/notifications.cpp) takes any newer unban order for the order to give up. `Coordinator::unban` returns from its first branch, before the warning is set.
+
+## Fix
+
+An exemption whose end is moved keeps the stamp of its unban, and only a newer unban gives a script up. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.EndingAnExemptionGivesUpNoScript` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

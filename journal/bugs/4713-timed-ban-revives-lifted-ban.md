@@ -1,6 +1,6 @@
 # 4713. A ban by hand for 2 s brings back an automatic ban that was lifted, for the rest of its linger
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no route after 2 s. After 25 s the address was still blackholed, "by an
 ## Cause
 
 Read in the code. An unban does not end the wishes. It only hides them while its order is on the board (`ExemptionEnds::voids`, bans/plan.cpp). The ban by hand replaces that order, so they count again.
+
+## Fix
+
+A ban that replaces an exemption remembers when that ended, and the plan voids older proofs by it. When the ban goes, the ended exemption takes its place again. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.ATimedBanBringsNoLiftedBanBack` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+The orders have a new version.

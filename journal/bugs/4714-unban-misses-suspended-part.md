@@ -1,6 +1,6 @@
 # 4714. Part of a diversion comes back after its confirmed unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no route. The /24 was diverted again, with no end. It showed in 2 of 2 
 ## Cause
 
 Read in the code. `Coordinator::unban` (bans/orders.cpp) looks for the parts in `plan_.bans`, which lacks suspended orders.
+
+## Fix
+
+A divided diversion is one order, and an unban looks for diversions among the orders and not among the bans in force. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.AnUnbanLiftsTheSuspendedPartsToo` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+The orders have a new version.

@@ -1,6 +1,6 @@
 # 4728. A new ban under a ticket's text gets 200 and `"banned": true`, and nothing is banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the ban, or the 409 that comes while the first still stands. The answer
 ## Cause
 
 Read in the code. `digest_of` (bans/orders.cpp) leaves out the time and the response. `Coordinator::repeat` compares those only while the first order is on the board.
+
+## Fix
+
+Each remembered request has a digest of its time and response, so other terms get 409 after the first order has gone too.
+
+## Test
+
+`NamedOrders.AnotherTimeUnderTheTextOfABanThatHasRunOutIsRefused` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+The orders have a new version. Requests from before the upgrade have no digest, and are compared only while their orders stand.

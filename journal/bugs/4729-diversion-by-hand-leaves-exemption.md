@@ -1,6 +1,6 @@
 # 4729. Diverting an exempt /22 by hand leaves it exempt, so its victims are not banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no exemption, and a blackhole for the host. The /22 was still exempt, a
 ## Cause
 
 Read in the code. `Coordinator::ban` (bans/orders.cpp) writes orders only for the four /24s, so the order for the /22 stays.
+
+## Fix
+
+The order is filed under the /22, where it replaces the exemption. It also ends the exemptions of the prefixes that it is divided into. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.ADividedDiversionCancelsTheExemption` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4731. A suspended ban is shown as made by "an operator" and lasting until unbanned, whatever it was
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `by`, `reason`, `ends` and `response`. The entry had only `prefix`, `st
 ## Cause
 
 Read in the code. `SuspendedBan` (bans/ban.hpp) has no such fields, and `suspendedRow` (node/page/page.js) fills in fixed texts.
+
+## Fix
+
+A suspended ban is listed with the same terms as one in force, and the page and the command show them.
+
+## Test
+
+`NamedOrders.ASuspendedBanIsListedAndResumedWithItsTerms` in tests/unit/act/named_orders_test.cpp. `test_the_page_resumes_a_diversion_as_it_was_ordered` in tests/cluster/test_named_orders.py does it in Chromium.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4733. Giving up a failing unban script cuts an exemption of 30 days to ten minutes
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the exemption to keep its end. It had 0.17 h left. It showed in 2 of 2 
 ## Cause
 
 Read in the code. The `keeps_failing` branch of `Coordinator::unban` (bans/orders.cpp) writes a new exemption with the default time.
+
+## Fix
+
+An unban with no time keeps the end of an exemption that lasts longer than its own would. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.APlainUnbanShortensNoExemption` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4748. `unban --all` exempts addresses that were not banned, so their floods get through
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no exemption, and a ban. The host was exempt, and the router got no rou
 ## Cause
 
 Read in the code. `Coordinator::unban_all` (bans/orders.cpp) takes `plan_.called_for`, which also has the wishes that the rules refuse.
+
+## Fix
+
+Only the bans in force get the exemption. What is out of force gets one of no length, which keeps it from coming back and lets a new flood be banned.
+
+## Test
+
+`NamedOrders.AnUnbanOfAllExemptsNothingThatTheRulesHaveLifted` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4754. A new `announce_length` changes automatic diversions, but not those by hand
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected two /24s. The diversion by hand was still a /32 after 20 s. It showed i
 ## Cause
 
 Read in the code. `Coordinator::ban` (bans/orders.cpp) stores the announced prefixes, and not the one that was ordered.
+
+## Fix
+
+The plan derives an order's routes from the present rules. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.ADiversionFollowsTheLengthOfItsResponse` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+An order of 0.9.0 counts as one for each prefix that it announced.

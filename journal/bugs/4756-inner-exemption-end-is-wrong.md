@@ -1,6 +1,6 @@
 # 4756. `exempt_until` is wrong for an address inside a wider exemption
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a ban, or an answer with the true end or a warning. The answer gave 2 s
 ## Cause
 
 Read in the code. `Coordinator::exempt` (bans/orders.cpp) answers from its own order, while `ExemptionEnds::of` takes the last end of all that overlap. `shortfall` warns only of wider bans.
+
+## Fix
+
+`exempt_until` is the last end among the exemptions that hold the prefix, and a warning says when that is a wider one's.
+
+## Test
+
+`NamedOrders.AnUnbanTellsOfTheWiderExemptionThatOutlastsIt` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4762. A diversion by hand that lacks some of its routes is confirmed with no warning
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a warning, as comes when the static route is for the last /24. The answ
 ## Cause
 
 Read in the code. `Actions::Actor::carry_out` (actor/actor_orders.cpp) asks `shortfall` about the last prefix alone.
+
+## Fix
+
+The answer waits for every route of the order, and names those that are missing.
+
+## Test
+
+`NamedOrders.ADiversionIsConfirmedOnlyWithAllItsRoutes` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

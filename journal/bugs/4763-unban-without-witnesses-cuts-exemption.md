@@ -1,6 +1,6 @@
 # 4763. While two witnesses are down, a plain `unban` cuts an exemption of 30 days to ten minutes
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the exemption to keep its end, as when the witnesses are up and the unb
 ## Cause
 
 Read in the code. Without `knows_all`, `Coordinator::unban` (bans/orders.cpp) writes a new exemption with the default time, over the one that it has.
+
+## Fix
+
+An unban with no time keeps the end of an exemption that lasts longer than its own would. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.APlainUnbanShortensNoExemption` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

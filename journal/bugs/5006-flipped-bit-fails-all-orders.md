@@ -1,6 +1,6 @@
 # 5006. One flipped bit at one actor makes the sound leader refuse every ban and unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Three times 200. All got 500, "invariant: !has_seen(order.id)", in 2 of 2 runs.
 ## Cause
 
 Read in the code. The file has no checksum, and `OrderSet::merge` spreads the higher count. `OrderSet::add` (bans/order_set.cpp) then fails its assertion until the leader restarts.
+
+## Fix
+
+Each line of `bans` has a CRC-32, which is checked before anything else. A bad line is left out and reported, and the file is written anew. What is left is like an old folder, which the other actors and the witnesses bring up to date. A file that cannot be read is reported, tried again and never replaced.
+
+## Test
+
+`BoardFile.NoFlippedBitChangesWhatItSays` in tests/unit/act/storage_test.cpp, and `test_an_actor_reports_a_damaged_or_unreadable_file_and_keeps_the_ban` in tests/cluster/test_named_orders.py.
+
+## Cost
+
+The file and the actors' messages have version 5. A file of an earlier release has no checksums, so it is trusted once and then rewritten.

@@ -158,8 +158,11 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
   }
   std::string text = rows.size() == 1 ? "No bans.\n" : table("<<<<<", rows);
   for (const Json& ban : answer.at("suspended")) {
-    text += fmt::format("The ban of {} is suspended, as {}.\n", ban.at("prefix").get<std::string>(),
-                        ban.at("cause") == "restore" ? "only a restored backup has it" : "the rules forbid it");
+    text += fmt::format("The ban of {} is suspended, as {}. It {}ends {}, and was ordered by {}.\n",
+                        ban.at("prefix").get<std::string>(),
+                        ban.at("cause") == "restore" ? "only a restored backup has it" : "the rules forbid it",
+                        ban.contains("response") ? fmt::format("has the response {}, ", ban.value("response", "")) : "",
+                        time_or(ban, "ends", "when unbanned"), describe_author(ban));
   }
   for (const Json& it : answer.at("exemptions")) {
     text += fmt::format("{} is exempt until {}{}.\n", it.at("prefix").get<std::string>(),

@@ -85,10 +85,13 @@ Actions::Actor::Actor(const Replica& replica, std::uint16_t id, ActionSettings s
   coordinator_.configure(rules_of(settings_), Clock::now());
   // Release 0.3.0 has then run since the file was written, and knew nothing of it.
   file_.set_aside_for(old_notes_in(folder_));
-  auto [records, outputs, orders, follows_orders] = file_.read();
-  coordinator_.set_follows_orders(follows_orders);
-  board().merge(orders.value_or(OrderSet()));
-  coordinator_.restore(std::move(records), std::move(outputs), Clock::now());
+  try {
+    take_in(file_.read());
+  } catch (const UnknownVersion&) {
+    throw;
+  } catch (const Error& error) {
+    troubles_.disk = error.what();
+  }
 }
 
 Actions::Actor::~Actor() {

@@ -76,6 +76,9 @@ class Actions::Actor {
   void keep_file_and_scripts();
   void keep_lines();
   void read_notes_of_others(Lock& lock);
+  void take_in(BoardFile::Contents own);
+  /// A file that cannot be read may hold the only copy of an order, so it is tried again and never replaced.
+  bool has_read_board(Lock& lock);
   void write_board(Lock& lock);
   /// True if any was done.
   bool perform(Lock& lock, Hand& hand, std::vector<Coordinator::Notification> notifications);
@@ -137,6 +140,7 @@ class Actions::Actor {
 
   // The keeper's own. The file has the board up to `written_`.
   BoardFile file_;
+  bool has_read_file_ = false;
   std::uint64_t written_ = 0;
   Notifier notifier_;
 

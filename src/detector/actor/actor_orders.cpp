@@ -1,4 +1,6 @@
 // The actor's dealings with the witnesses' register, which holds the orders and the log of ban scripts.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -56,13 +58,15 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
     return {kNotYetSaved,
             "another order, which this actor had yet to hear of, stands in its place; see `tallycast bans`"};
   }
-  const std::vector<ingest::Prefix> prefixes = coordinator_.prefixes_of(command);
-  if (result.cause.empty() && !prefixes.empty()) {
-    // Its route is the last in line.
-    result.cause = shortfall(lock, prefixes.back(), command.ban);
+  if (!command.prefix) {
+    return result;
   }
-  if (!command.response.empty()) {
-    result.announced = prefixes;
+  if (const Order* order = board().orders().find(*command.prefix);
+      command.ban && order != nullptr && !order->handling.response.empty()) {
+    result.announced = coordinator_.announced_for(*command.prefix, Clock::now());
+  }
+  if (const std::string lack = shortfall(lock, *command.prefix, command.ban); !lack.empty()) {
+    result.cause += (result.cause.empty() ? "" : ", and ") + lack;
   }
   return result;
 }
@@ -121,7 +125,13 @@ std::string Actions::Actor::shortfall(Lock& lock, const ingest::Prefix& prefix, 
     return cause || std::ranges::none_of(crew().standings(Clock::now()), &ActorState::speaks);
   });
   if (!cause) {
-    return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" : "it has no route: " + route_trouble_;
+    const bool is_divided = coordinator_.announced_for(prefix, Clock::now()).size() > 1;
+    std::vector<std::string> parts;
+    std::ranges::transform(coordinator_.unconfirmed_for(prefix, Clock::now()), std::back_inserter(parts),
+                           &ingest::Prefix::to_string);
+    const std::string which = is_divided ? fmt::format(" for {}", fmt::join(parts, ", ")) : "";
+    return route_trouble_.empty() ? "ExaBGP has yet to confirm its route" + which
+                                  : fmt::format("it has no route{}: {}", which, route_trouble_);
   }
   return cause->empty() && ban ? troubles_.script : *cause;
 }

@@ -1,4 +1,6 @@
 // The actor's threads that may wait for a disk: for its file, the scripts and the JSON lines.
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <csignal>
 #include <utility>
@@ -106,7 +108,42 @@ void Actions::Actor::read_notes_of_others(Lock& lock) {
   ask_for_step();
 }
 
+void Actions::Actor::take_in(BoardFile::Contents own) {
+  has_read_file_ = true;
+  coordinator_.set_follows_orders(own.follows_orders || coordinator_.follows_orders());
+  board().merge(own.orders.value_or(OrderSet()));
+  coordinator_.restore(std::move(own.records), std::move(own.outputs), Clock::now());
+  if (own.damaged_lines != 0) {
+    report_.count(Event::kSyncFailure,
+                  fmt::format("the file of bans in {} was damaged, and {} of its lines were left out", folder_.string(),
+                              own.damaged_lines));
+  }
+}
+
+bool Actions::Actor::has_read_board(Lock& lock) {
+  if (has_read_file_) {
+    return true;
+  }
+  std::optional<BoardFile::Contents> contents;
+  std::string trouble;
+  unlocked(lock, keeper_, [&] {
+    try {
+      contents = file_.read();
+    } catch (const Error& error) {
+      trouble = error.what();
+    }
+  });
+  troubles_.disk = std::move(trouble);
+  if (contents) {
+    take_in(std::move(*contents));
+  }
+  return has_read_file_;
+}
+
 void Actions::Actor::write_board(Lock& lock) {
+  if (!has_read_board(lock)) {
+    return;
+  }
   // One that is no longer an actor would otherwise offer an ever older board at each start.
   const bool is_handed_over =
       !crew().is_actor() && !crew().actors().empty() && !coordinator_.holds_bans() &&

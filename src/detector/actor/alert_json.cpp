@@ -61,6 +61,17 @@ Json author_json(const Author& author) {
 
 Json bans_json(const BanList& list) {
   const auto time_json = [](std::optional<Time> time) { return time ? Json(wall_time(*time)) : Json(); };
+  const auto terms_json = [&](const Ban& ban) {
+    Json terms{{"started", time_json(ban.started)}, {"ends", time_json(ban.ends)}};
+    terms.update(author_json(ban.author));
+    if (ban.ordered && ban.ordered != ban.prefix) {
+      terms["ordered"] = ban.ordered->to_string();
+    }
+    if (!ban.response.empty()) {
+      terms.update({{"response", ban.response}, {"diverted", ban.diverted}});
+    }
+    return terms;
+  };
   Json json{
       {"bans", Json::array()}, {"exemptions", Json::array()}, {"suspended", Json::array()}, {"fresh", list.is_fresh}};
   for (const Ban& ban : list.bans) {
@@ -69,13 +80,8 @@ Json bans_json(const BanList& list) {
     json["bans"].push_back({{"prefix", ban.prefix.to_string()},
                             {"by_hand", ban.by_hand},
                             {"blackholed", ban.blackholed},
-                            {"filters", std::move(filters)},
-                            {"started", time_json(ban.started)},
-                            {"ends", time_json(ban.ends)}});
-    json["bans"].back().update(author_json(ban.author));
-    if (!ban.response.empty()) {
-      json["bans"].back().update({{"response", ban.response}, {"diverted", ban.diverted}});
-    }
+                            {"filters", std::move(filters)}});
+    json["bans"].back().update(terms_json(ban));
   }
   for (const auto& [prefix, started, ends, is_over_limit, author] : list.exemptions) {
     json["exemptions"].push_back({{"prefix", prefix.to_string()},
@@ -84,10 +90,9 @@ Json bans_json(const BanList& list) {
                                   {"over_limit", is_over_limit}});
     json["exemptions"].back().update(author_json(author));
   }
-  for (const auto& [prefix, started, is_restored] : list.suspended) {
-    json["suspended"].push_back({{"prefix", prefix.to_string()},
-                                 {"started", time_json(started)},
-                                 {"cause", is_restored ? "restore" : "rules"}});
+  for (const SuspendedBan& ban : list.suspended) {
+    json["suspended"].push_back({{"prefix", ban.prefix.to_string()}, {"cause", ban.is_restored ? "restore" : "rules"}});
+    json["suspended"].back().update(terms_json(ban));
   }
   return json;
 }

@@ -42,6 +42,8 @@ struct Ban {
   std::string response;
   bool diverted = false;
   Author author;
+  /// The prefix that its order names, which a response may have widened or divided.
+  std::optional<ingest::Prefix> ordered;
 };
 
 /// A prefix that no flood gets banned for a while.
@@ -54,9 +56,7 @@ struct Exemption {
 };
 
 /// A ban by hand that is out of force.
-struct SuspendedBan {
-  ingest::Prefix prefix;
-  std::optional<Time> started;
+struct SuspendedBan : Ban {
   /// Only a restored register knows it. Otherwise the rules forbid it.
   bool is_restored = false;
 };

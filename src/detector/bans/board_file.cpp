@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "detector/bans/checked_line.hpp"
 #include "detector/bans/message.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/disk/folder.hpp"
@@ -14,6 +15,7 @@ namespace tallycast::act {
 namespace {
 
 constexpr std::size_t kLeastOutdated = 1000;
+constexpr unsigned kLastUncheckedVersion = 4;
 
 Duration wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -48,7 +50,29 @@ std::string line_for(std::vector<Record> records, const Outputs& outputs, std::o
       message.outputs.insert(*output);
     }
   }
-  return encode(message);
+  std::string object = encode(message);
+  object.pop_back();
+  return with_checksum(std::move(object)) + "\n";
+}
+
+/// Empty if the line is damaged. Throws UnknownVersion for a sound one of a later release.
+std::optional<Message> message_in(std::string line) {
+  const LineCheck check = take_checksum(line);
+  if (check == LineCheck::kDamaged) {
+    return std::nullopt;
+  }
+  try {
+    Message message = decode(line);
+    const bool is_trusted = check == LineCheck::kSound || message.version <= kLastUncheckedVersion;
+    return is_trusted ? std::optional(std::move(message)) : std::nullopt;
+  } catch (const UnknownVersion&) {
+    if (check == LineCheck::kSound) {
+      throw;
+    }
+    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 /// Restates the line's times by this boot's clock. Only the wall clock spans a reboot, and that may have been set back
@@ -73,30 +97,36 @@ void date(Message& line) {
 
 }  // namespace
 
-BoardFile::Contents BoardFile::read() {
+BoardFile::Contents BoardFile::read() try {
   Contents contents;
   std::ifstream in(path_);
+  if (!in && errno != ENOENT) {
+    fail("cannot read " + path_.string(), errno);
+  }
   for (std::string line; std::getline(in >> std::ws, line);) {
-    try {
-      Message message = decode(line);
-      must_replace_ = must_replace_ || !message.boot;
-      date(message);
-      std::ranges::move(message.records, std::back_inserter(contents.records));
-      contents.outputs.merge(message.outputs);
-      // Each such line has all that the ones before it had.
-      if (message.orders) {
-        records_ += message.orders->size();
-        contents.orders = std::move(message.orders);
-        contents.follows_orders = message.life == this_process();
-      }
-    } catch (const UnknownVersion& error) {
-      throw Error(fmt::format("cannot read {}: {}", path_.string(), error.what()));
-    } catch (const Error&) {
+    std::optional<Message> message = message_in(line);
+    must_replace_ = must_replace_ || !message || message->version <= kLastUncheckedVersion;
+    if (!message) {
+      ++contents.damaged_lines;
       continue;
     }
+    date(*message);
+    std::ranges::move(message->records, std::back_inserter(contents.records));
+    contents.outputs.merge(message->outputs);
+    // Each such line has all that the ones before it had.
+    if (message->orders) {
+      records_ += message->orders->size();
+      contents.orders = std::move(message->orders);
+      contents.follows_orders = message->life == this_process();
+    }
+  }
+  if (in.bad()) {
+    fail("cannot read " + path_.string(), errno);
   }
   records_ += contents.records.size();
   return contents;
+} catch (const UnknownVersion& error) {
+  throw UnknownVersion(fmt::format("cannot read {}: {}", path_.string(), error.what()));
 }
 
 void BoardFile::set_aside_for(const std::filesystem::path& other) {
@@ -112,7 +142,7 @@ bool BoardFile::needs_replacing(std::size_t records) const {
 }
 
 void BoardFile::replace(Contents contents) {
-  auto& [records, outputs, orders, follows_orders] = contents;
+  auto& [records, outputs, orders, follows_orders, damaged_lines] = contents;
   const std::size_t size = records.size() + (orders ? orders->size() : 0);
   std::string text = line_for({}, {}, std::move(orders), follows_orders);
   for (Record& record : records) {
@@ -127,7 +157,7 @@ void BoardFile::replace(Contents contents) {
 }
 
 void BoardFile::append(Contents changes) {
-  auto& [records, outputs, orders, follows_orders] = changes;
+  auto& [records, outputs, orders, follows_orders, damaged_lines] = changes;
   if (path_.empty()) {
     return;
   }

@@ -22,14 +22,15 @@ class BoardFile {
     std::optional<OrderSet> orders;
     /// As Coordinator's. It is read back only by the process that wrote it, in which a restore starts the node again.
     bool follows_orders = false;
+    std::size_t damaged_lines = 0;
   };
-  /// Empty if there is no file. It passes over damaged lines, such as the half line that a crash can leave, and over
-  /// wishes whose age cannot be known.
+  /// Empty only if there is no file. It passes over wishes whose age cannot be known, and over damaged lines, such as
+  /// the half line that a crash can leave. What is left is like an old folder, which the others bring up to date.
   Contents read();
   /// Renames the file if that other one was written after it.
   void set_aside_for(const std::filesystem::path& other);
-  /// Whether most of the file is outdated, for a board of this many records, or it has lines of version 1, which would
-  /// be taken for those of whatever outputs the next start has, or a sync has failed.
+  /// Whether most of the file is outdated, for a board of this many records, or it has lines that are damaged
+  /// or have no checksum, or a sync has failed.
   [[nodiscard]] bool needs_replacing(std::size_t records) const;
   void replace(Contents contents);
   void append(Contents changes);

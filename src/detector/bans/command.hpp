@@ -22,20 +22,22 @@ struct Command {
   std::optional<ingest::Prefix> prefix;
   /// The same for each attempt at one order, so that a second attempt changes nothing, and ends as the first did.
   std::string request;
-  /// For an unban, in place of kDefaultExemption. With it, a prefix that is exempt already gets a new end.
+  /// For an unban, in place of kDefaultExemption. With it, a prefix that is exempt already only gets a new end.
   /// A ban without it lasts until it is lifted.
   std::optional<Duration> lasts;
   /// For a ban, in place of what drops the prefix's traffic under the rules.
   std::string response;
   Author author;
+  /// It only resumes the prefix's suspended ban, or moves the end of its exemption, and is refused if there is none.
+  bool amends = false;
 };
 
 struct CommandResult {
   enum class Outcome : std::uint8_t { kDone, kRefused, kNotBanned, kUnavailable, kNotYetSaved };
   Outcome outcome = Outcome::kDone;
-  /// With kDone, why it has not had all of its effect, or empty.
+  /// With kDone, what else it has undone and why it has not had all of its effect, or empty.
   std::string cause;
-  /// When the exemption that an unban made ends, unless it has.
+  /// After an unban, when the last exemption that holds the prefix ends, unless it has.
   std::optional<Time> exempt_until;
   /// What a ban with a response announces.
   std::vector<ingest::Prefix> announced;

@@ -326,7 +326,8 @@ const Plan& Coordinator::plan(Time now) {
                             rules_.dropping_response,
                             &rules_.config.exabgp,
                             lacks_orders()};
-    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, now) : Plan::of(board_, basis, dissent_, now);
+    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, rules_.config.exabgp, now)
+                                       : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;
 }
@@ -355,12 +356,13 @@ std::vector<Ban> Coordinator::bans(Time now) {
     if (!target.prefix) {
       continue;
     }
-    Ban& ban = bans.emplace_back(Ban{*target.prefix, item.by_hand});
+    Ban& ban = bans.emplace_back(Ban{*target.prefix, item.ordered.has_value()});
     ban.started = time_of(item.since, now);
-    ban.ends = item.by_hand && !item.ordered_until
+    ban.ends = item.ordered && !item.ordered_until
                    ? std::nullopt
                    : std::optional(std::max(item.until - kGrace, item.ordered_until.value_or(now)));
-    ban.author = item.by_hand ? board_.orders().author_of(ban.prefix) : Author{};
+    ban.author = item.ordered ? board_.orders().author_of(*item.ordered) : Author{};
+    ban.ordered = item.ordered;
     ban.response = item.handling.response;
     for (auto next = plan_.routes.lower_bound({ban.prefix});
          next != plan_.routes.end() && next->first.prefix == ban.prefix; ++next) {

@@ -90,8 +90,10 @@ class Coordinator {
   /// A second attempt, with the same request, changes nothing and ends as the first did. `knows_all` says that the
   /// board has every order that was confirmed before the command came.
   CommandResult carry_out(const Command& command, bool knows_all, Time now);
-  /// Those that a command with a prefix is for. Its response may widen or divide that. Empty if they would be too many.
-  [[nodiscard]] std::vector<ingest::Prefix> prefixes_of(const Command& command) const;
+  /// What the ban by hand of this prefix announces. Empty if there is none.
+  [[nodiscard]] std::vector<ingest::Prefix> announced_for(const ingest::Prefix& ordered, Time now) const;
+  /// Those of them whose routes are out, and have been accepted by no speaker.
+  std::vector<ingest::Prefix> unconfirmed_for(const ingest::Prefix& ordered, Time now);
   /// Whether no other order has taken the place of a command that was carried out.
   [[nodiscard]] bool stands(const Command& command) const;
   /// Both are in order of prefix. Bans that any actor's rules forbid are suspended until all have the same rules.
@@ -169,13 +171,24 @@ class Coordinator {
   // In orders.cpp.
   CommandResult repeat(const Command& command, const OrderSet::Request& first, Time now);
   CommandResult ban(const Command& command, Time now);
-  [[nodiscard]] Order ban_order(const ingest::Prefix& prefix, Order order) const;
+  CommandResult resume(const Command& command, Time now);
   CommandResult unban(const Command& command, bool knows_all, Time now);
+  CommandResult move_exemption(const Command& command, Time now);
   CommandResult unban_all(const Command& command, Time now);
-  CommandResult exempt(const std::vector<std::optional<ingest::Prefix>>& prefixes, const Command& command, Time now);
+  [[nodiscard]] std::string shortfall_of_unban(const ingest::Prefix& prefix, Time now) const;
+  Order order_for(const Command& command, Time now);
+  /// A refusal, unless there is room for a prefix's exemption. Null is a prefix that has no order.
+  [[nodiscard]] std::optional<CommandResult> lack_of_room(const Order& exemption, const Order* old, Time now) const;
+  [[nodiscard]] std::optional<Time> exempt_until(const ingest::Prefix& prefix, Time now) const;
+  /// The prefixes of the diversions by hand that announce something within this one.
+  [[nodiscard]] std::vector<ingest::Prefix> diversions_into(const ingest::Prefix& prefix) const;
   /// Adds the order for each prefix, under an id of its own.
   void give(const std::vector<std::optional<ingest::Prefix>>& prefixes, Order order);
+
+  // In order_upkeep.cpp.
   void drop_orders(const std::vector<ingest::Prefix>& prefixes);
+  /// Lifts what the ban of `ordered` announces within `part`, and the order itself if that is all.
+  void lift_part(const ingest::Prefix& ordered, const ingest::Prefix& part);
   void complete_unban_of_all(Time now);
   void settle_restore(Time now);
   void drop_old_orders(Time now);
@@ -191,6 +204,8 @@ class Coordinator {
   [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;
   /// The stamp of an operator's unban of the record's prefix, or zero.
   [[nodiscard]] std::uint64_t unbanned_at(const Record& told) const;
+  /// The unban that has lifted what an output was told, or null.
+  [[nodiscard]] const Order* unban_of(const Record& told) const;
   void log_scripts(Time now);
   void note_cut_short(const std::set<Subject>& running);
   [[nodiscard]] Author author_of(const Notification& notification) const;

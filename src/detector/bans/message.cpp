@@ -18,8 +18,6 @@ namespace {
 using Json = nlohmann::json;
 using std::chrono::microseconds;
 
-/// The fields that earlier versions lack are optional.
-constexpr unsigned kVersion = 4;
 /// Version 1 marked with it that the backup had been read.
 constexpr unsigned kRetiredKind = 5;
 /// Over 70 years either way, and sums of such times do not overflow.
@@ -193,7 +191,7 @@ std::set<ingest::Prefix> prefixes_in(const Json& json) {
 std::string encode(const Message& message) {
   Json records = Json::array();
   std::ranges::transform(message.records, std::back_inserter(records), record_json);
-  Json json{{"version", kVersion},
+  Json json{{"version", message.version},
             {"from", message.from},
             {"life", message.life},
             {"sent", time_json(message.sent)},
@@ -242,9 +240,10 @@ Message decode(std::string_view text) try {
   const std::optional<std::string> routes = take_packed_field("routes", text);
   std::optional<std::string> orders = take_packed_field("orders", text);
   const Json json = parse_json<Json>(std::string(brace).append(text));
-  if (const Json& version = json.at("version"); !version.is_number_unsigned() || version == 0 || version > kVersion) {
-    throw UnknownVersion(
-        fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(), kVersion));
+  if (const Json& version = json.at("version");
+      !version.is_number_unsigned() || version == 0 || version > Message::kVersion) {
+    throw UnknownVersion(fmt::format("it has version {}, and this release reads up to {}", json.at("version").dump(),
+                                     Message::kVersion));
   }
   Message message{.from = json.at("from"),
                   .life = json.at("life"),
@@ -260,7 +259,8 @@ Message decode(std::string_view text) try {
                   .after = json.at("after"),
                   .up_to = json.at("up_to"),
                   .more = json.at("more"),
-                  .is_caught_up = json.value("caught_up", false)};
+                  .is_caught_up = json.value("caught_up", false),
+                  .version = json.at("version")};
   for (const Json& record : json.at("records")) {
     if (record.at("kind") != kRetiredKind) {
       message.records.push_back(record_in(record));

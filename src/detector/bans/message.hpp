@@ -25,6 +25,9 @@ struct BanSet {
   [[nodiscard]] bool contains(const ingest::Prefix& prefix, const Handling& handling) const {
     return (handling.diverts ? diversions : drops).contains(prefix);
   }
+  [[nodiscard]] bool contains(const ingest::Prefix& prefix) const {
+    return drops.contains(prefix) || diversions.contains(prefix);
+  }
   [[nodiscard]] bool empty() const { return drops.empty() && diversions.empty(); }
   friend bool operator==(const BanSet&, const BanSet&) = default;
 };
@@ -57,6 +60,9 @@ using Outputs = std::map<std::uint64_t, std::filesystem::path>;
 
 /// A call and its answer both have this form, so one open direction is enough.
 struct Message {
+  /// The fields that earlier versions lack are optional.
+  static constexpr unsigned kVersion = 5;
+
   std::uint16_t from = 0;
   /// A random number for each run of the sender.
   std::uint64_t life = 0;
@@ -85,6 +91,7 @@ struct Message {
   /// Release 0.4.0 named no boot, and wrote its times by the wall clock.
   std::optional<std::string> boot;
   Outputs outputs;
+  unsigned version = kVersion;
 };
 
 /// One line, with its end.

@@ -80,7 +80,32 @@ std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
 std::uint64_t Coordinator::unbanned_at(const Record& told) const {
   const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
   const Order* order = prefix ? board_.orders().find(*prefix) : nullptr;
-  return order == nullptr || order->is_ban() ? 0 : order->stamp;
+  return order == nullptr ? 0 : order->unbanned_at();
+}
+
+const Order* Coordinator::unban_of(const Record& told) const {
+  const std::optional<ingest::Prefix>& prefix = told.subject.target.prefix;
+  if (!prefix) {
+    return nullptr;
+  }
+  const Order* last = nullptr;
+  std::uint64_t after = told.on ? told.stamp : 0;
+  const auto weigh = [&](const Order* order) {
+    if (order != nullptr && order->unbanned_at() > after) {
+      after = order->unbanned_at();
+      last = order;
+    }
+  };
+  const OrderSet& orders = board_.orders();
+  for (unsigned length = 0; length <= prefix->length(); ++length) {
+    weigh(orders.find({prefix->address(), length}));
+  }
+  // A diversion may have been ordered for one address in it.
+  for (auto inner = orders.live().upper_bound(*prefix);
+       told.handling.diverts && inner != orders.live().end() && prefix->contains(inner->first); ++inner) {
+    weigh(inner->second.handling.diverts ? &inner->second : nullptr);
+  }
+  return last;
 }
 
 void Coordinator::log_scripts(Time now) {
@@ -141,7 +166,7 @@ bool Coordinator::may_lift(const Record& told, Time now) const {
   }
   if (told.on) {
     // Without the others, an actor that has just started may be about to prove the flood again.
-    return now >= born_ + kGrace || unbanned_at(told) > told.stamp ||
+    return now >= born_ + kGrace || unban_of(told) != nullptr ||
            !board_.of(RecordKind::kWish, told.subject.target).empty();
   }
   if (told.failed) {
@@ -217,7 +242,7 @@ std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kin
   for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
     if (may_tell(subject, now) && (kind != RecordKind::kScript || script_log_.may_run(subject, now))) {
       const Plan::Item& item = plan_.bans.at(subject.target);
-      add(subject, true, item).by_hand = item.by_hand;
+      add(subject, true, item).by_hand = item.ordered.has_value();
     }
   }
   return notifications;
@@ -225,10 +250,13 @@ std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kin
 
 Author Coordinator::author_of(const Notification& notification) const {
   const Record& record = notification.record;
+  if (record.on) {
+    const std::optional<ingest::Prefix>& ordered = plan_.bans.at(record.subject.target).ordered;
+    return ordered ? board_.orders().author_of(*ordered) : Author{};
+  }
   const Record* const told = board_.find(record.subject);
-  const bool is_ordered =
-      record.on ? notification.by_hand : told != nullptr && unbanned_at(*told) > (told->on ? told->stamp : 0);
-  return is_ordered ? board_.orders().author_of(*record.subject.target.prefix) : Author{};
+  const Order* const unban = told == nullptr ? nullptr : unban_of(*told);
+  return unban == nullptr ? Author{} : Author::decode(unban->extensions);
 }
 
 void Coordinator::seal(Notification& notification, Time now) {

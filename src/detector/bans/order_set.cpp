@@ -15,6 +15,20 @@ using ingest::Prefix;
 /// Over 70 years, and sums of such times do not overflow.
 constexpr std::int64_t kMostNanoseconds = INT64_MAX / 4;
 
+constexpr std::uint8_t kLatestVersion = 3;
+
+template <std::uint8_t Version>
+struct StoredRequest {
+  OrderSet::Request request;
+
+  static void fields(auto& io, auto& self) {
+    io(self.request.digest, self.request.was_refused, self.request.stamp);
+    if constexpr (Version >= 3) {
+      io(self.request.terms);
+    }
+  }
+};
+
 template <std::uint8_t Version>
 struct StoredOrder {
   bool is_for_all = false;
@@ -23,6 +37,8 @@ struct StoredOrder {
   std::int64_t given_ns = order.given.time_since_epoch().count();
   std::int64_t lasts_ns = order.lasts.count();
   Buffer response{order.handling.response.begin(), order.handling.response.end()};
+  std::int64_t after_exemption_ns = order.after_exemption.value_or(Duration(-1)).count();
+  std::vector<StoredPrefix> lifted_parts;
 
   static void fields(auto& io, auto& self) {
     auto& order = self.order;
@@ -30,6 +46,9 @@ struct StoredOrder {
        order.earlier_stamp, order.stamp, order.since, self.given_ns, order.dating, self.lasts_ns, order.extensions);
     if constexpr (Version >= 2) {
       io(self.response, order.handling.diverts);
+    }
+    if (Version >= 3 && order.is_ban()) {
+      io(self.after_exemption_ns, self.lifted_parts);
     }
   }
 };
@@ -39,13 +58,13 @@ struct StoredRun {
   static void fields(auto& io, auto& self) { io(self.last.run, self.last.number); }
 };
 
-template <std::uint8_t Version = 2>
+template <std::uint8_t Version = kLatestVersion>
 struct StoredSet {
   static constexpr std::uint8_t kVersion = Version;
   bool is_upgraded = false;
   std::uint64_t restored = 0;
   std::uint64_t settled = 0;
-  std::vector<OrderSet::Request> requests;
+  std::vector<StoredRequest<Version>> requests;
   std::vector<StoredRun> runs;
   std::vector<StoredOrder<Version>> orders;
   static void fields(auto& io, auto& self) {
@@ -131,6 +150,9 @@ std::optional<Order> OrderSet::survivor(const Order* own, const OrderSet& other,
   if (own->id == theirs->id) {
     Order order = theirs->dating < own->dating ? *theirs : *own;
     order.kind = std::min(own->kind, theirs->kind);
+    for (const Order* copy : {own, theirs}) {
+      order.lifted_parts.insert(copy->lifted_parts.begin(), copy->lifted_parts.end());
+    }
     return order;
   }
   // If neither knows of the other, neither was confirmed before the other was given, so either may count as the later.
@@ -219,12 +241,16 @@ std::uint64_t OrderSet::latest_stamp() const {
 }
 
 std::string OrderSet::encode() const {
-  StoredSet<> stored{.is_upgraded = is_upgraded_, .restored = restored_, .settled = settled_, .requests = requests_};
+  StoredSet<> stored{.is_upgraded = is_upgraded_, .restored = restored_, .settled = settled_};
+  for (const Request& it : requests_) {
+    stored.requests.push_back({it});
+  }
   for (const auto& [run, number] : seen_) {
     stored.runs.push_back({{run, number}});
   }
   for (const auto& [prefix, order] : live_) {
     stored.orders.push_back({.prefix = StoredPrefix::of(prefix), .order = order});
+    std::ranges::transform(order.lifted_parts, std::back_inserter(stored.orders.back().lifted_parts), StoredPrefix::of);
   }
   if (unban_of_all_) {
     stored.orders.push_back({.is_for_all = true, .order = *unban_of_all_});
@@ -233,8 +259,12 @@ std::string OrderSet::encode() const {
 }
 
 OrderSet OrderSet::decode(std::string_view bytes) {
-  return bytes.starts_with('\1') ? of_stored(decode_stored<StoredSet<1>>(bytes, "the orders"))
-                                 : of_stored(decode_stored<StoredSet<>>(bytes, "the orders"));
+  constexpr std::string_view kWhat = "the orders";
+  if (bytes.starts_with('\1')) {
+    return of_stored(decode_stored<StoredSet<1>>(bytes, kWhat));
+  }
+  return bytes.starts_with('\2') ? of_stored(decode_stored<StoredSet<2>>(bytes, kWhat))
+                                 : of_stored(decode_stored<StoredSet<>>(bytes, kWhat));
 }
 
 OrderSet OrderSet::of_stored(auto stored) {
@@ -242,17 +272,26 @@ OrderSet OrderSet::of_stored(auto stored) {
   set.is_upgraded_ = stored.is_upgraded;
   set.restored_ = stored.restored;
   set.settled_ = stored.settled;
-  set.requests_ = std::move(stored.requests);
+  for (const auto& it : stored.requests) {
+    set.requests_.push_back(it.request);
+  }
   for (const StoredRun& run : stored.runs) {
     set.seen_.emplace_hint(set.seen_.end(), run.last.run, run.last.number);
   }
   bool is_sound = std::ranges::is_sorted(set.requests_);
-  for (auto& [is_for_all, prefix, order, given_ns, lasts_ns, response] : stored.orders) {
+  for (auto& [is_for_all, prefix, order, given_ns, lasts_ns, response, after_exemption_ns, lifted_parts] :
+       stored.orders) {
     order.handling.response.assign(response.begin(), response.end());
     is_sound = is_sound && set.has_seen(order.id) && order.kind <= Order::Kind::kExemption &&
                order.dating <= Order::Dating::kFromRegister;
     order.given = Time(Duration(std::clamp(given_ns, -kMostNanoseconds, kMostNanoseconds)));
     order.lasts = Duration(std::clamp<std::int64_t>(lasts_ns, 0, kMostNanoseconds));
+    if (after_exemption_ns >= 0) {
+      order.after_exemption = Duration(std::min(after_exemption_ns, kMostNanoseconds));
+    }
+    for (const StoredPrefix& part : lifted_parts) {
+      order.lifted_parts.insert(part.checked());
+    }
     if (is_for_all) {
       set.unban_of_all_ = std::move(order);
     } else {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,20 +54,38 @@ struct Order {
   /// Those two of the ban whose place this ban took. It stands for that one if its own request has been undone.
   std::uint64_t earlier_request = 0;
   std::uint64_t earlier_stamp = 0;
-  /// The stamp at which the ban began.
+  /// The stamp at which the ban began. For an exemption whose end was moved, that of its unban, and otherwise zero.
   std::uint64_t since = 0;
   Time given;
   Dating dating = Dating::kSteadyClocks;
   /// A ban with none lasts until it is lifted.
   Duration lasts{};
+  /// An exemption has only `diverts`, which says that it lifted the prefix's own diversion.
   Handling handling;
   /// Its Author, and then room for fields of later releases, which are passed on unread.
   std::vector<std::uint8_t> extensions;
+  /// For a ban that took the place of an exemption: how long before `given` that ended. What it voided stays void.
+  std::optional<Duration> after_exemption;
+  /// The parts of a diversion that have been lifted. Copies of one order join theirs.
+  std::set<ingest::Prefix> lifted_parts;
 
   [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }
   [[nodiscard]] Time end() const { return given + lasts; }
   [[nodiscard]] std::optional<Time> ban_end() const {
     return lasts > Duration::zero() ? std::optional(end()) : std::nullopt;
+  }
+  [[nodiscard]] bool bans_at(Time now) const { return is_ban() && ban_end().value_or(now) >= now; }
+  [[nodiscard]] bool exempts_at(Time now) const { return !is_ban() && end() > now; }
+  /// No automatic ban may rest on traffic from before it.
+  [[nodiscard]] std::optional<Time> exemption_end() const {
+    return !is_ban() || after_exemption ? std::optional(is_ban() ? given - *after_exemption : end()) : std::nullopt;
+  }
+  /// The stamp of the unban behind an exemption. Zero for a ban.
+  [[nodiscard]] std::uint64_t unbanned_at() const {
+    if (is_ban()) {
+      return 0;
+    }
+    return since == 0 ? stamp : since;
   }
   friend bool operator==(const Order&, const Order&) = default;
 };
@@ -82,8 +101,9 @@ class OrderSet {
     std::uint64_t digest = 0;
     bool was_refused = false;
     std::uint64_t stamp = 0;
+    /// A digest of its time and response. Zero if it is from release 0.9.0 or before.
+    std::uint32_t terms = 0;
     friend auto operator<=>(const Request&, const Request&) = default;
-    static void fields(auto& io, auto& self) { io(self.digest, self.was_refused, self.stamp); }
   };
 
   /// Replaces the prefix's order. With no prefix it is an unban of all, and lifts every ban with an earlier stamp.
@@ -91,6 +111,9 @@ class OrderSet {
   void add(const std::optional<ingest::Prefix>& prefix, Order order);
   void add(std::vector<Request> requests);
   void lift(const ingest::Prefix& prefix) { live_.erase(prefix); }
+  void lift_part(const ingest::Prefix& prefix, const ingest::Prefix& part) {
+    live_.at(prefix).lifted_parts.insert(part);
+  }
   /// For a copy from a backup. `stamp` is above that of every order from before the restore. Until settle_restore(), no
   /// such ban is in force even if a folder has it too, since that folder may have missed its unban.
   void suspend_bans(std::uint64_t stamp);
@@ -105,6 +128,7 @@ class OrderSet {
   /// Restates the times for a clock that is `offset` ahead, and on which none is after `now`.
   void shift(Duration offset, Order::Dating dating, Time now);
 
+  /// Each under the prefix that the operator named.
   [[nodiscard]] const std::map<ingest::Prefix, Order>& live() const { return live_; }
   [[nodiscard]] const Order* find(const ingest::Prefix& prefix) const;
   /// Of the prefix's order, if it has one.

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "detector/bans/coordinator.hpp"
 #include "detector/policy/prefix_search.hpp"
@@ -12,9 +14,6 @@ namespace {
 using ingest::Prefix;
 using enum CommandResult::Outcome;
 
-/// An actor may be this late with a proof, so an exemption is kept for this long after its end and a linger.
-constexpr Duration kLatestProof = std::chrono::minutes(1);
-
 /// One text, such as a ticket's number, may serve different orders.
 std::uint64_t digest_of(const Command& command, bool ban) {
   return name_of(fmt::format("{} {} {}", ban ? "ban" : "unban", command.prefix ? command.prefix->to_string() : "all",
@@ -23,7 +22,31 @@ std::uint64_t digest_of(const Command& command, bool ban) {
 
 std::uint64_t digest_of(const Command& command) { return digest_of(command, command.ban); }
 
-bool is_exempt(const Order* order, Time now) { return order != nullptr && !order->is_ban() && order->end() > now; }
+bool is_exempt(const Order* order, Time now) { return order != nullptr && order->exempts_at(now); }
+
+bool is_banned(const Order* order, Time now) { return order != nullptr && order->bans_at(now); }
+
+Duration length_of(const Command& command) {
+  return command.lasts.value_or(command.ban ? Duration::zero() : kDefaultExemption);
+}
+
+/// Never zero.
+std::uint32_t terms_of(Duration lasts, const std::string& response) {
+  return static_cast<std::uint32_t>(name_of(fmt::format("{} {}", lasts.count(), response))) | 1U;
+}
+
+/// Names the earlier ban of the same prefix, if the new one does not carry on all that it asked for.
+std::string what_it_replaced(const Order& order, const Order& old) {
+  if (order.handling == old.handling && order.ban_end().value_or(Time::max()) >= old.ban_end().value_or(Time::max())) {
+    return "";
+  }
+  const std::string author = Author::decode(old.extensions).name;
+  const auto minutes = std::chrono::ceil<std::chrono::minutes>(old.end() - order.given).count();
+  return fmt::format("it has replaced the {} that {} ordered, which had {}",
+                     old.handling.response.empty() ? "ban" : fmt::format("response '{}'", old.handling.response),
+                     author.empty() ? "an operator" : author,
+                     old.ban_end() ? fmt::format("{} min left", minutes) : "no end");
+}
 
 }  // namespace
 
@@ -35,7 +58,9 @@ CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Tim
   // An order would make actors that only watch call each other from then on.
   const bool is_moot = !has_work() && (knows_all || command.ban);
   CommandResult result;
-  if (command.prefix) {
+  if (command.amends) {
+    result = command.ban ? resume(command, now) : move_exemption(command, now);
+  } else if (command.prefix) {
     result = command.ban ? ban(command, now) : unban(command, knows_all, now);
   } else if (command.ban) {
     board_.change_orders([](OrderSet& orders) { orders.resume_bans(); });
@@ -44,7 +69,8 @@ CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Tim
   }
   // A refusal is noted too, since an attempt that is still on its way must not take effect.
   if (!is_moot && result.outcome != kUnavailable) {
-    const OrderSet::Request request{digest_of(command), result.outcome != kDone, stamp(now)};
+    const OrderSet::Request request{digest_of(command), result.outcome != kDone, stamp(now),
+                                    terms_of(length_of(command), command.response)};
     board_.change_orders([&](OrderSet& orders) { orders.add({request}); });
   }
   return result;
@@ -60,37 +86,58 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
     return {kRefused,
             "this request was carried out, and then undone under the same text. A new order needs a new text"};
   }
-  const std::vector<Prefix> prefixes = prefixes_of(command);
-  const Order* order = prefixes.empty() ? orders.last_unban_of_all() : orders.find(prefixes.front());
-  if (command.ban && order != nullptr && order->request == first.digest &&
-      (order->lasts != command.lasts.value_or(Duration::zero()) || order->handling.response != command.response)) {
-    return {kRefused, "this request was carried out with another time or response. A new order needs a new text"};
+  const Order* order = command.prefix ? orders.find(*command.prefix) : orders.last_unban_of_all();
+  const bool is_old = first.terms == 0 && order != nullptr && order->request == first.digest;
+  if (const std::uint32_t terms = is_old ? terms_of(order->lasts, order->handling.response) : first.terms;
+      terms != 0 && terms != terms_of(length_of(command), command.response)) {
+    return {kRefused, fmt::format("this request was carried out with another time{}. A new order needs a new text",
+                                  command.ban ? " or response" : "")};
   }
-  std::optional<Time> exempt_until;
-  if (!command.ban && order != nullptr) {
-    if (order->request == first.digest && order->lasts != command.lasts.value_or(kDefaultExemption)) {
-      return {kRefused, "this request was carried out with another time. A new order needs a new text"};
-    }
-    exempt_until = is_exempt(order, now) ? std::optional(order->end()) : std::nullopt;
+  if (command.ban) {
+    return {};
   }
-  const bool is_outdated = !command.ban && !command.prefix && !plan(now).called_for.empty();
-  return {kDone, is_outdated ? "there have been new bans since this request was carried out" : "", exempt_until};
+  if (command.prefix) {
+    return {.exempt_until = exempt_until(*command.prefix, now)};
+  }
+  return {kDone, bans(now).empty() ? "" : "there have been new bans since this request was carried out",
+          is_exempt(order, now) ? std::optional(order->end()) : std::nullopt};
 }
 
-std::vector<Prefix> Coordinator::prefixes_of(const Command& command) const {
-  const ExabgpConfig& exabgp = rules_.config.exabgp;
-  const Response* const named = exabgp.response(command.response);
-  const Response& response = named != nullptr ? *named : exabgp.blackhole;
-  return command.prefix ? response.announced_for(*command.prefix, exabgp.max_announcements) : std::vector<Prefix>();
+std::vector<Prefix> Coordinator::announced_for(const Prefix& ordered, Time now) const {
+  const Order* const order = board_.orders().find(ordered);
+  return is_banned(order, now) ? parts_of(ordered, *order, rules_.config.exabgp) : std::vector<Prefix>();
+}
+
+std::vector<Prefix> Coordinator::unconfirmed_for(const Prefix& ordered, Time now) {
+  std::vector<Prefix> parts = announced_for(ordered, now);
+  const std::map<Route, std::uint64_t>& routes = plan(now).routes;
+  std::erase_if(parts, [&](const Prefix& it) { return !routes.contains({it}) || is_accepted(routes.at({it}), now); });
+  return parts;
+}
+
+std::vector<Prefix> Coordinator::diversions_into(const Prefix& prefix) const {
+  std::vector<Prefix> found;
+  const auto is_inside = [&](const Prefix& part) { return prefix.contains(part); };
+  for (const auto& [ordered, order] : board_.orders().live()) {
+    if (order.is_ban() && order.handling.diverts && (ordered.contains(prefix) || prefix.contains(ordered)) &&
+        std::ranges::any_of(parts_of(ordered, order, rules_.config.exabgp), is_inside)) {
+      found.push_back(ordered);
+    }
+  }
+  return found;
+}
+
+std::optional<Time> Coordinator::exempt_until(const Prefix& prefix, Time now) const {
+  const Time end = ExemptionEnds(board_.orders()).of({prefix}, {.diverts = true});
+  return end > now ? std::optional(end) : std::nullopt;
 }
 
 bool Coordinator::stands(const Command& command) const {
   const OrderSet& orders = board_.orders();
   if (command.prefix) {
-    return std::ranges::all_of(prefixes_of(command), [&](const Prefix& prefix) {
-      const Order* order = orders.find(prefix);
-      return order != nullptr && order->request == digest_of(command);
-    });
+    const Order* order = orders.find(*command.prefix);
+    return order != nullptr && order->request == digest_of(command) &&
+           (order->unbanned_at() != order->stamp || command.amends || diversions_into(*command.prefix).empty());
   }
   return std::ranges::none_of(std::views::values(orders.live()),
                               [&](const Order& it) { return command.ban ? orders.is_suspended(it) : it.is_ban(); });
@@ -113,269 +160,220 @@ void Coordinator::give(const std::vector<std::optional<Prefix>>& prefixes, Order
   });
 }
 
-void Coordinator::drop_orders(const std::vector<Prefix>& prefixes) {
-  if (!prefixes.empty()) {
-    board_.change_orders(
-        [&](OrderSet& orders) { std::ranges::for_each(prefixes, [&](const Prefix& it) { orders.lift(it); }); });
-  }
+Order Coordinator::order_for(const Command& command, Time now) {
+  return {.kind = command.ban ? Order::Kind::kBan : Order::Kind::kExemption,
+          .request = digest_of(command),
+          .stamp = stamp(now),
+          .given = now,
+          .lasts = length_of(command),
+          .extensions = command.author.encode()};
 }
 
 CommandResult Coordinator::ban(const Command& command, Time now) {
   const auto refuse = [](const Prefix& prefix, const std::string& cause) {
     return CommandResult{kRefused, fmt::format("{} cannot be banned, as {}", prefix.to_string(), cause)};
   };
-  const Response* const response = rules_.config.exabgp.response(command.response);
-  const Handling handling{command.response, response != nullptr && response->diverts};
-  const std::vector<Prefix> prefixes = prefixes_of(command);
-  const OrderSet& orders = board_.orders();
-  const auto is_new = [&](const Prefix& prefix) {
-    return orders.find(prefix) == nullptr || !orders.find(prefix)->is_ban();
-  };
+  const Prefix& prefix = *command.prefix;
   if (rules_.config.watch_only()) {
-    return refuse(*command.prefix, "the rules file names no JSON file, script or ExaBGP pipe under [actions]");
+    return refuse(prefix, "the rules file names no JSON file, script or ExaBGP pipe under [actions]");
   }
-  if (prefixes.empty()) {
-    return refuse(*command.prefix, "its response would need more routes than max_announcements");
+  const ExabgpConfig& exabgp = rules_.config.exabgp;
+  const Response* const named = exabgp.response(command.response);
+  const Response& response = named != nullptr ? *named : exabgp.blackhole;
+  const std::vector<Prefix> parts = response.announced_for(prefix, exabgp.max_announcements);
+  if (parts.empty()) {
+    return refuse(prefix, "its response would need more routes than max_announcements");
   }
-  if (const auto more = std::ranges::count_if(prefixes, is_new);
-      more != 0 && more + std::ranges::count_if(std::views::values(orders.live()), &Order::is_ban) >
-                       std::ptrdiff_t{kMostBansByHand}) {
-    return refuse(*command.prefix, fmt::format("there are {} bans by hand already", kMostBansByHand));
-  }
-  for (const Prefix& prefix : prefixes) {
-    if (const std::optional<std::string> cause = rules_.veto(prefix, handling)) {
-      return rules_.is_undecided(prefix, handling)
-                 ? CommandResult{kUnavailable, "it has yet to read the changes of prefixes"}
-                 : refuse(prefix, *cause);
+  const OrderSet& orders = board_.orders();
+  std::size_t others = 0;
+  for (const auto& [ordered, other] : orders.live()) {
+    if (other.is_ban() && ordered != prefix) {
+      others += other.handling.diverts ? parts_of(ordered, other, exabgp).size() + other.lifted_parts.size() : 1;
     }
   }
-  const Order order{.request = digest_of(command),
-                    .stamp = stamp(now),
-                    .given = now,
-                    .lasts = command.lasts.value_or(Duration::zero()),
-                    .handling = handling,
-                    .extensions = command.author.encode()};
-  for (const Prefix& prefix : prefixes) {
-    give({prefix}, ban_order(prefix, order));
+  if (others + parts.size() > kMostBansByHand) {
+    return refuse(prefix, fmt::format("there are {} bans by hand already", kMostBansByHand));
   }
-  return {};
-}
-
-Order Coordinator::ban_order(const Prefix& prefix, Order order) const {
+  Order order = order_for(command, now);
+  order.handling = {command.response, response.diverts};
+  for (const Prefix& part : parts) {
+    if (const std::optional<std::string> cause = rules_.veto(part, order.handling)) {
+      return rules_.is_undecided(part, order.handling)
+                 ? CommandResult{kUnavailable, "it has yet to read the changes of prefixes"}
+                 : refuse(part, *cause);
+    }
+  }
   const Record* wish = first_wish({prefix});
-  order.since = wish == nullptr ? order.stamp : wish->since;
-  if (const Order* old = board_.orders().find(prefix); old != nullptr && old->is_ban()) {
+  order.since = wish == nullptr || parts.front() != prefix ? order.stamp : wish->since;
+  CommandResult result;
+  const Order* const old = orders.find(prefix);
+  if (old != nullptr && old->exemption_end()) {
+    order.after_exemption = std::max(now - *old->exemption_end(), Duration::zero());
+  }
+  if (is_banned(old, now)) {
     order.earlier_request = old->request;
     order.earlier_stamp = old->stamp;
     order.since = old->since;
+    result.cause = what_it_replaced(order, *old);
   }
-  return order;
+  give({prefix}, std::move(order));
+  for (const Prefix& part : parts) {
+    if (prefix.contains(part) && is_exempt(orders.find(part), now)) {
+      move_exemption({.prefix = part, .lasts = Duration::zero()}, now);
+    }
+  }
+  return result;
+}
+
+CommandResult Coordinator::resume(const Command& command, Time now) {
+  const Order* const old = board_.orders().find(*command.prefix);
+  if (!is_banned(old, now) || !board_.orders().is_suspended(*old)) {
+    return {kNotBanned, fmt::format("{} has no ban that a restore has suspended", command.prefix->to_string())};
+  }
+  Order order = *old;
+  order.kind = Order::Kind::kBan;
+  order.earlier_request = std::exchange(order.request, digest_of(command));
+  order.earlier_stamp = std::exchange(order.stamp, stamp(now));
+  give({command.prefix}, std::move(order));
+  return {};
 }
 
 CommandResult Coordinator::unban(const Command& command, bool knows_all, Time now) {
   const Prefix& prefix = *command.prefix;
-  // A response may have divided it.
-  bool has_parts = false;
-  std::vector<std::optional<Prefix>> parts_by_hand;
-  for (auto inner = plan_.bans.upper_bound({prefix});
-       inner != plan_.bans.end() && prefix.contains(*inner->first.prefix); ++inner) {
-    has_parts = has_parts || inner->second.handling.diverts;
-    if (inner->second.handling.diverts && inner->second.by_hand) {
-      parts_by_hand.push_back(inner->first.prefix);
-    }
+  const Order* const old = board_.orders().find(prefix);
+  if (command.lasts && is_exempt(old, now)) {
+    return move_exemption(command, now);
   }
-  // An actor with other rules may enforce a ban that this one does not, and one out of reach a ban that it lacks.
-  if (has_parts || plan_.called_for.contains(prefix) ||
-      (!knows_all && (!rules_.veto(prefix, {}) || rules_.is_undecided(prefix, {}))) ||
-      (command.lasts && is_exempt(board_.orders().find(prefix), now))) {
-    CommandResult result = exempt({prefix}, command, now);
-    if (result.outcome == kDone && !parts_by_hand.empty()) {
-      Command at_once = command;
-      at_once.lasts = Duration::zero();
-      exempt(parts_by_hand, at_once, now);
-    }
-    return result;
+  const std::vector<Prefix> diversions = diversions_into(prefix);
+  // An actor with other rules may enforce a ban that this one does not.
+  const bool has_ban = is_banned(old, now) || plan_.called_for.contains(prefix) || !diversions.empty() ||
+                       first_within(plan_.upheld.diversions, prefix) != nullptr;
+  const bool gives_up =
+      !has_ban && std::ranges::any_of(board_.of(RecordKind::kScript, {prefix}), [](const Record& told) {
+        return !told.on && (told.failed || (told.runner && told.runs > 1));
+      });
+  // One out of reach may enforce a ban that this one lacks.
+  const bool may_have_ban = !knows_all && (!rules_.veto(prefix, {}) || rules_.is_undecided(prefix, {}));
+  if (!has_ban && !gives_up && !may_have_ban) {
+    const auto near = std::ranges::find_if(plan_.bans, [&](const auto& ban) {
+      return ban.first.prefix && (ban.first.prefix->contains(prefix) || prefix.contains(*ban.first.prefix));
+    });
+    return {kNotBanned,
+            fmt::format("{} is not banned{}", prefix.to_string(),
+                        near == plan_.bans.end() ? "" : ", but " + near->first.prefix->to_string() + " is")};
   }
-  const auto keeps_failing = [](const Record& told) {
-    return !told.on && (told.failed || (told.runner && told.runs > 1));
-  };
-  if (std::ranges::any_of(board_.of(RecordKind::kScript, {prefix}), keeps_failing)) {
-    CommandResult result = exempt({prefix}, command, now);
-    if (result.outcome == kDone) {
-      result.cause = "its unban script has failed, and is now run for the last time";
-    }
-    return result;
+  Order order = order_for(command, now);
+  order.handling.diverts = is_banned(old, now) && old->handling.diverts;
+  if (is_exempt(old, now) && (gives_up || old->end() > order.end())) {
+    std::tie(order.given, order.dating, order.lasts, order.extensions) =
+        std::tie(old->given, old->dating, old->lasts, old->extensions);
   }
-  const auto near = std::ranges::find_if(
-      plan_.called_for, [&](const Prefix& other) { return other.contains(prefix) || prefix.contains(other); });
-  return {kNotBanned, fmt::format("{} is not banned{}", prefix.to_string(),
-                                  near == plan_.called_for.end() ? "" : ", but " + near->to_string() + " is")};
+  if (const std::optional<CommandResult> refusal = lack_of_room(order, old, now)) {
+    return *refusal;
+  }
+  for (const Prefix& ordered : diversions) {
+    lift_part(ordered, prefix);
+  }
+  give({prefix}, std::move(order));
+  return {kDone, gives_up ? "its unban script has failed, and is now run for the last time" : "",
+          exempt_until(prefix, now)};
+}
+
+CommandResult Coordinator::move_exemption(const Command& command, Time now) {
+  const Order* const old = board_.orders().find(*command.prefix);
+  if (!is_exempt(old, now)) {
+    return {kNotBanned, fmt::format("{} is not exempt", command.prefix->to_string())};
+  }
+  Order order = order_for(command, now);
+  order.since = old->unbanned_at();
+  give({command.prefix}, std::move(order));
+  return {.exempt_until = exempt_until(*command.prefix, now)};
 }
 
 CommandResult Coordinator::unban_all(const Command& command, Time now) {
-  std::vector<std::optional<Prefix>> prefixes(plan_.called_for.begin(), plan_.called_for.end());
-  prefixes.emplace_back();
-  return exempt(prefixes, command, now);
-}
-
-CommandResult Coordinator::exempt(const std::vector<std::optional<Prefix>>& prefixes, const Command& command,
-                                  Time now) {
-  const Duration lasts = command.lasts.value_or(kDefaultExemption);
-  const bool is_timed = lasts > Duration::zero();
-  const auto runs = [now](const auto& it) { return is_exempt(&it.second, now); };
-  if (is_timed && std::ranges::count_if(board_.orders().live(), runs) >= std::ptrdiff_t{kMostExemptions}) {
-    return {kRefused, fmt::format("{} prefixes are exempt already, so unban with a time of 0", kMostExemptions)};
+  Order order = order_for(command, now);
+  if (const std::optional<CommandResult> refusal = lack_of_room(order, nullptr, now)) {
+    return *refusal;
   }
-  Order order{.kind = Order::Kind::kExemption,
-              .request = digest_of(command),
-              .stamp = stamp(now),
-              .given = now,
-              .lasts = lasts};
-  order.extensions = command.author.encode();
-  give(prefixes, order);
-  return {.exempt_until = is_timed ? std::optional(now + lasts) : std::nullopt};
-}
-
-// The actor that took an unban of all could name only the floods whose bans it had heard of.
-void Coordinator::complete_unban_of_all(Time now) {
-  const Order* all = board_.orders().last_unban_of_all();
-  if (all == nullptr) {
-    return;
-  }
-  std::vector<std::optional<Prefix>> missed;
-  const std::set<Subject>& exempt = plan(now).exempt;
-  for (const Record& wish : board_.of(RecordKind::kWish)) {
-    const std::optional<Prefix>& prefix = wish.subject.target.prefix;
-    // Either test alone may rest on a wrong wall clock.
-    const bool was_banned = wish.on && wish.since < all->stamp && wish.began < all->given;
-    if (was_banned && prefix && wish.at < all->end() && !exempt.contains(wish.subject) && end_of(wish) >= now) {
-      if (const Order* own = board_.orders().find(*prefix); own == nullptr || own->stamp < all->stamp) {
-        missed.push_back(prefix);
-      }
+  std::set<Prefix> all = plan_.called_for;
+  for (const auto& [prefix, old] : board_.orders().live()) {
+    if (old.is_ban()) {
+      all.insert(prefix);
     }
   }
-  if (!missed.empty()) {
-    Order exemption = *all;
-    exemption.request = 0;
-    give(missed, std::move(exemption));
+  // What is out of force gets an exemption of no length, so that it does not come back and a new flood is banned.
+  std::vector<std::optional<Prefix>> banned;
+  std::vector<std::optional<Prefix>> out_of_force;
+  for (const Prefix& prefix : all) {
+    const bool is_in_force =
+        plan_.bans.contains({prefix}) || (lacks_orders() ? plan_.upheld : plan_.undecided).contains(prefix);
+    if (const Order* old = board_.orders().find(prefix); !is_exempt(old, is_in_force ? order.end() : now)) {
+      (is_in_force ? banned : out_of_force).emplace_back(prefix);
+    }
   }
+  banned.emplace_back();
+  give(banned, order);
+  const std::optional<Time> end = order.exempts_at(now) ? std::optional(order.end()) : std::nullopt;
+  order.lasts = {};
+  give(out_of_force, std::move(order));
+  return {.exempt_until = end};
 }
 
-// Any one actor may be alone in knowing of an unban that the backup lacks, unless this one was there to hear of it.
-void Coordinator::settle_restore(Time now) {
-  const bool knows_all = follows_orders_ || (crew_.all_answer(now) && crew_.all_in_step(0, now));
-  if (board_.is_caught_up() && board_.orders().is_restoring() && knows_all) {
-    board_.change_orders([](OrderSet& orders) { orders.settle_restore(); });
+std::optional<CommandResult> Coordinator::lack_of_room(const Order& exemption, const Order* old, Time now) const {
+  const auto runs = [now](const auto& it) { return it.second.exempts_at(now); };
+  if (!exemption.exempts_at(now) || is_exempt(old, now) ||
+      std::ranges::count_if(board_.orders().live(), runs) < std::ptrdiff_t{kMostExemptions}) {
+    return std::nullopt;
   }
-  follows_orders_ = follows_orders();
+  return {{kRefused, fmt::format("{} prefixes are exempt already, so unban with a time of 0", kMostExemptions)}};
 }
 
-bool Coordinator::follows_orders() const {
-  return crew_.is_actor() && (follows_orders_ || (board_.is_caught_up() && !board_.orders().is_restoring()));
-}
-
-void Coordinator::drop_old_orders(Time now) {
-  Time oldest_proof = now - rules_.config.linger - kLatestProof;
-  for (const Subject& wish : plan(now).exempt) {
-    oldest_proof = std::min(oldest_proof, board_.find(wish)->at);
+std::string Coordinator::shortfall_of_unban(const Prefix& prefix, Time now) const {
+  const Order* const own = board_.orders().find(prefix);
+  if (is_banned(own, now)) {
+    return "it has been banned again since";
   }
-  std::vector<Prefix> old;
-  for (const auto& [prefix, order] : board_.orders().live()) {
-    // A wall clock that is ahead must not end it for the actors that know better.
-    const Time end = order.dating == Order::Dating::kSteadyClocks ? order.end() : born_ + order.lasts;
-    if (const Time later = std::max(end, order.end());
-        order.is_ban() ? order.ban_end() && later < now : later < oldest_proof) {
-      old.push_back(prefix);
+  for (unsigned length = 0; length < prefix.length(); ++length) {
+    if (const Prefix wider(prefix.address(), length); plan_.bans.contains({wider})) {
+      return fmt::format("the ban of {} still covers it", wider.to_string());
     }
   }
-  drop_orders(old);
-}
-
-// Otherwise a ban would come back unasked, whenever the rules allowed it again. But rules that not all actors have may
-// be older than the ban, and so may those of an actor that knows the ban only from the register.
-std::vector<std::string> Coordinator::lift_forbidden(Time now) {
-  std::vector<std::string> sentences;
-  if (!crew_.is_unanimous(now) || rules_.config.watch_only() || !rules_.has_read_prefixes) {
-    return sentences;
+  if (const auto inner = plan_.bans.lower_bound({prefix});
+      inner != plan_.bans.end() && prefix.contains(*inner->first.prefix)) {
+    return inner->second.ordered ? fmt::format("the ban of {} by hand stands", inner->second.ordered->to_string())
+                                 : "it has been banned again since";
   }
-  std::vector<Prefix> forbidden;
-  const BanSet& upheld = plan(now).upheld;
-  for (const auto& [prefix, order] : board_.orders().live()) {
-    if (!board_.orders().is_in_force(order) || order.ban_end().value_or(now) < now) {
-      continue;
-    }
-    const bool is_from_register = order.dating == Order::Dating::kFromRegister;
-    if (upheld.contains(prefix, order.handling)) {
-      if (is_from_register) {
-        once_upheld_.insert(prefix);
-      }
-    } else if ((!is_from_register || once_upheld_.contains(prefix)) && rules_.is_forbidden(prefix, order.handling)) {
-      sentences.push_back(
-          fmt::format("the ban of {} was lifted, as {}", prefix.to_string(), *rules_.veto(prefix, order.handling)));
-      forbidden.push_back(prefix);
-    }
-  }
-  drop_orders(forbidden);
-  return sentences;
-}
-
-std::vector<SuspendedBan> Coordinator::suspended(Time now) {
-  std::vector<SuspendedBan> bans;
-  const Plan& present = plan(now);
-  for (const auto& [prefix, order] : board_.orders().live()) {
-    if (order.ban_end().value_or(now) < now) {
-      continue;
-    }
-    const bool is_restored = board_.orders().is_suspended(order);
-    const auto ban = present.bans.find({prefix});
-    const bool is_allowed = lacks_orders() ? present.upheld.contains(prefix, order.handling)
-                                           : ban != present.bans.end() && ban->second.by_hand;
-    if (is_restored || (order.is_ban() && !is_allowed && !present.undecided.contains(prefix, order.handling))) {
-      bans.push_back({prefix, time_of(order.since, now), is_restored});
-    }
-  }
-  return bans;
-}
-
-std::vector<Exemption> Coordinator::exemptions(Time now) {
-  std::set<Prefix> flooded;
-  for (const Subject& subject : plan(now).exempt) {
-    if (const Record& wish = *board_.find(subject); !wish.lingers && crew_.is_alive(subject.actor, now)) {
-      flooded.insert(*subject.target.prefix);
-    }
-  }
-  std::vector<Exemption> exemptions;
-  for (const auto& [prefix, order] : board_.orders().live()) {
-    if (is_exempt(&order, now)) {
-      const bool is_over = longest_around(flooded, prefix) != nullptr || first_within(flooded, prefix) != nullptr;
-      exemptions.push_back({prefix, order.given, order.end(), is_over, Author::decode(order.extensions)});
-    }
-  }
-  return exemptions;
+  return own != nullptr && exempt_until(prefix, now) > own->end() ? "a wider exemption holds it for longer" : "";
 }
 
 std::optional<std::string> Coordinator::shortfall(const Prefix& prefix, bool ban, Time now) {
   const Plan& present = plan(now);
   if (!ban) {
-    for (unsigned length = 0; length < prefix.length(); ++length) {
-      if (const Prefix wider(prefix.address(), length); present.bans.contains({wider})) {
-        return fmt::format("the ban of {} still covers it", wider.to_string());
-      }
+    return shortfall_of_unban(prefix, now);
+  }
+  const std::vector<Prefix> parts = announced_for(prefix, now);
+  if (parts.empty() || !board_.orders().find(prefix)->lifted_parts.empty()) {
+    return parts.empty() ? "it has been lifted since" : "a part of it has been lifted since";
+  }
+  const ExabgpConfig& exabgp = rules_.config.exabgp;
+  const Handling& handling = board_.orders().find(prefix)->handling;
+  for (const Prefix& part : parts) {
+    const std::string name = parts.size() == 1 ? "it" : part.to_string();
+    const auto item = present.bans.find({part});
+    if (item == present.bans.end() || !item->second.ordered) {
+      return dissent_.empty() ? name + " is suspended"
+                              : "nothing is done, as an actor has other rules, which forbid " + name;
     }
-    return present.bans.contains({prefix}) ? "it has been banned again since" : "";
+    if (item->second.ordered != prefix && item->second.handling != handling) {
+      return fmt::format("{} has the response of the order for {}, as long as that stands", name,
+                         item->second.ordered->to_string());
+    }
+    if (!present.routes.contains({part}) && !exabgp.pipe.empty()) {
+      return fmt::format("{} has no route until there is room, as max_announcements is {}", name,
+                         exabgp.max_announcements);
+    }
   }
-  if (!present.bans.contains({prefix})) {
-    return dissent_.empty() ? "it has been lifted since"
-                            : "nothing is done, as an actor has other rules, which forbid it";
-  }
-  const auto route = present.routes.find({prefix});
-  if (route == present.routes.end()) {
-    return rules_.config.exabgp.pipe.empty()
-               ? ""
-               : fmt::format("it has no route until there is room, as max_announcements is {}",
-                             rules_.config.exabgp.max_announcements);
-  }
-  return is_accepted(route->second, now) ? std::optional("") : std::nullopt;
+  return unconfirmed_for(prefix, now).empty() ? std::optional("") : std::nullopt;
 }
 
 }  // namespace tallycast::act

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "detector/bans/exabgp.hpp"
+#include "detector/policy/prefix_search.hpp"
 #include "detector/proof/findings.hpp"
 #include "protocol/base/invariant.hpp"
 
@@ -28,7 +29,7 @@ void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
   const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix;
   if (!record.handling.diverts) {
     add_filters(record.filters, item.filters);
-    if (prefix && !item.by_hand && (record.filters.empty() || !basis.may_filter(record))) {
+    if (prefix && !item.ordered && (record.filters.empty() || !basis.may_filter(record))) {
       item.blackhole = true;
       item.handling = {basis.dropping_response(*prefix)};
     }
@@ -57,25 +58,42 @@ bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::B
                           [&](const auto& it) { return it.second && !it.second->contains(prefix, handling); })) {
     return false;
   }
-  if (!may_ban) {
-    plan.undecided.insert(prefix, handling);
-  }
+  (may_ban ? plan.agreed : plan.undecided).insert(prefix, handling);
   return may_ban;
 }
 
-void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Plan& plan) {
+/// Several orders may meet in one route. The one that names that very prefix decides it, or else the earliest.
+void add_order(const ingest::Prefix& part, Plan::Item item, Plan& plan) {
+  Plan::Item& joint = plan.bans.try_emplace({part}, item).first->second;
+  const auto rank = [&](const Plan::Item& it) { return std::pair(it.ordered != part, it.since); };
+  if (rank(item) < rank(joint)) {
+    std::swap(item, joint);
+  }
+  if (item.handling == joint.handling && joint.ordered_until) {
+    joint.ordered_until = item.ordered_until ? std::max(item.ordered_until, joint.ordered_until) : std::nullopt;
+  }
+}
+
+void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now,
+                      Plan& plan) {
   for (const auto& [prefix, order] : orders.live()) {
-    // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
-    if (!plan.called_for.contains(prefix) || !judge(prefix, order.handling, basis, dissent, plan) ||
-        !orders.is_in_force(order) || basis.withholds_bans_by_hand) {
+    if (!order.bans_at(now)) {
       continue;
     }
-    plan.bans[{prefix}] = {
-        .by_hand = true,
-        .blackhole = !order.handling.diverts,
-        .handling = order.handling.response.empty() ? Handling{basis.dropping_response(prefix)} : order.handling,
-        .since = order.since,
-        .ordered_until = order.ban_end()};
+    for (const ingest::Prefix& part : parts_of(prefix, order, *basis.exabgp)) {
+      // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
+      if (judge(part, order.handling, basis, dissent, plan) && orders.is_in_force(order) &&
+          !basis.withholds_bans_by_hand) {
+        add_order(
+            part,
+            {.ordered = prefix,
+             .blackhole = !order.handling.diverts,
+             .handling = order.handling.response.empty() ? Handling{basis.dropping_response(part)} : order.handling,
+             .since = order.since,
+             .ordered_until = order.ban_end()},
+            plan);
+      }
+    }
   }
 }
 
@@ -83,7 +101,7 @@ void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Cr
 std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
   std::vector<std::pair<std::tuple<bool, bool, double, std::uint64_t>, Route>> aged;
   for (const auto& [target, item] : bans) {
-    const bool by_alert = !item.by_hand;
+    const bool by_alert = !item.ordered;
     const std::tuple rank(by_alert, by_alert && item.lingers, by_alert ? -item.size : 0, item.since);
     if (target.prefix && (item.blackhole || item.handling.diverts)) {
       aged.emplace_back(rank, Route{*target.prefix});
@@ -102,10 +120,21 @@ std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
 
 }  // namespace
 
+std::vector<ingest::Prefix> parts_of(const ingest::Prefix& ordered, const Order& ban, const ExabgpConfig& exabgp) {
+  const Response* const response = ban.handling.diverts ? exabgp.response(ban.handling.response) : nullptr;
+  std::vector parts = response == nullptr ? std::vector{ordered} : response->announced_for(ordered, kMostAnnouncements);
+  // New rules may divide it into more routes than there can be, and the order must not lapse for that.
+  if (parts.empty()) {
+    return {ordered};
+  }
+  std::erase_if(parts, [&](const ingest::Prefix& it) { return longest_around(ban.lifted_parts, it) != nullptr; });
+  return parts;
+}
+
 ExemptionEnds::ExemptionEnds(const OrderSet& orders) {
   for (const auto& [prefix, order] : orders.live()) {
-    if (!order.is_ban()) {
-      ends_.emplace_hint(ends_.end(), prefix, order.end());
+    if (const std::optional<Time> end = order.exemption_end()) {
+      ends_.emplace_hint(ends_.end(), prefix, *end);
       lengths_.insert(prefix.length());
     }
   }
@@ -129,21 +158,21 @@ Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
   return end;
 }
 
-Plan Plan::for_watching(const Board& board, Time now) {
+Plan Plan::for_watching(const Board& board, const ExabgpConfig& exabgp, Time now) {
   Plan plan;
   for (const auto& [prefix, order] : board.orders().live()) {
-    if (const Time end = order.ban_end().value_or(Time::max()); order.is_ban() && end >= now) {
-      plan.lasts_until = std::min(plan.lasts_until, end);
-      plan.called_for.insert(plan.called_for.end(), prefix);
+    if (order.bans_at(now)) {
+      plan.lasts_until = std::min(plan.lasts_until, order.ban_end().value_or(Time::max()));
+      std::ranges::copy(parts_of(prefix, order, exabgp), std::inserter(plan.called_for, plan.called_for.end()));
     }
   }
   return plan;
 }
 
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
-  Plan plan = for_watching(board, now);
+  Plan plan = for_watching(board, *basis.exabgp, now);
   plan.exemption_ends = ExemptionEnds(board.orders());
-  add_bans_by_hand(board.orders(), basis, dissent, plan);
+  add_bans_by_hand(board.orders(), basis, dissent, now, plan);
   for (const Record& wish : board.of(RecordKind::kWish)) {
     if (!wish.on || basis.end_of(wish) < now) {
       continue;

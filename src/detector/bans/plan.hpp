@@ -23,6 +23,9 @@ using Holds = std::function<bool(const ingest::Prefix&, const Handling&)>;
 /// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
 inline constexpr Duration kGrace = std::chrono::seconds(3);
 
+/// The prefixes that a ban by hand of `ordered` is for, in order. Its response may widen or divide that.
+std::vector<ingest::Prefix> parts_of(const ingest::Prefix& ordered, const Order& ban, const ExabgpConfig& exabgp);
+
 /// When the exemptions end, those that have ended included.
 class ExemptionEnds {
  public:
@@ -55,7 +58,8 @@ struct Plan {
     bool withholds_bans_by_hand = false;
   };
   struct Item {
-    bool by_hand = false;
+    /// The prefix of the order that decides its route, if it is by hand.
+    std::optional<ingest::Prefix> ordered;
     /// It has a route that drops all of its traffic.
     bool blackhole = false;
     Handling handling;
@@ -76,6 +80,7 @@ struct Plan {
   /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
   std::set<ingest::Prefix> called_for;
   BanSet upheld;
+  BanSet agreed;
   /// The bans that this actor cannot judge yet. It upholds them for the others, but has no route.
   BanSet undecided;
   /// The prefixes with a wish that is in no ban.
@@ -94,7 +99,7 @@ struct Plan {
   Time lasts_until = Time::max();
 
   /// That of rules that name no outputs. It only knows which bans by hand are called for.
-  static Plan for_watching(const Board& board, Time now);
+  static Plan for_watching(const Board& board, const ExabgpConfig& exabgp, Time now);
   static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };
 

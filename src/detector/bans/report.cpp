@@ -26,7 +26,8 @@ constexpr std::array<Kind, 9> kKinds{{
     {"action_refusals", "Bans by hand that new rules lifted.", "Ban it again if the rules were wrong."},
     {"action_line_failures", "JSON lines that could not be written.", "Check the file's folder, owner and disk."},
     {"action_script_failures", "Scripts that did not start, failed or timed out.", "Try the script as this user."},
-    {"action_sync_failures", "Failed syncs of the file of bans.", "The file is written anew. Check its disk."},
+    {"action_sync_failures", "Times that the file of bans could not be synced, or was damaged.",
+     "The file is written anew. Check its disk."},
     {"action_exabgp_failures", "Routes that ExaBGP refused."},
 }};
 

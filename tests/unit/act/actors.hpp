@@ -185,7 +185,6 @@ class World {
   /// Gives an actor its verdicts, in place of `floods`.
   std::function<void(std::uint16_t)> detector;
 
- private:
   std::string give(std::uint16_t id, Command command) {
     command.request = command.request.empty() ? std::to_string(++lives_) : command.request;
     const CommandResult result = at(id).carry_out(command, true, clock(id));
@@ -195,6 +194,7 @@ class World {
     return result.cause;
   }
 
+ private:
   void exchange_script_log(std::uint16_t id) {
     Actor& actor = actors[id];
     ScriptLog& log = at(id).script_log();

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "detector/bans/board_file.hpp"
+#include "detector/bans/checked_line.hpp"
 #include "detector/bans/message.hpp"
 #include "detector/bans/old_orders.hpp"
 #include "detector/policy/config.hpp"
@@ -70,6 +71,7 @@ TEST(BoardFile, AWallClockThatWasSetBackProlongsNoBan) {
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
   BoardFile(folder / "").append({{wish("10.0.0.1")}});
   Message line = decode(lines_of(folder / "bans").back());
+  line.version = 4;
   const auto read = [&] {
     std::ofstream(folder / "bans") << encode(line);
     return BoardFile(folder / "").read().records;
@@ -109,6 +111,7 @@ TEST(BoardFile, ItKeepsThePathsOfItsOutputsAndGivesWayToLaterNotes) {
 TEST(BoardFile, OneOfVersion1IsRewritten) {
   const Folder folder;
   Message line;
+  line.version = 1;
   line.records.push_back(order("10.0.0.1", true, 1));
   std::ofstream(folder / "bans") << encode(line);
   BoardFile file(folder / "");
@@ -121,8 +124,41 @@ TEST(BoardFile, OneOfVersion1IsRewritten) {
 
 TEST(BoardFile, OneOfALaterReleaseIsRefused) {
   const Folder folder;
-  std::ofstream(folder / "bans") << R"({"version":5})" << '\n';
-  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 5")));
+  std::ofstream(folder / "bans") << with_checksum(R"({"version":6})") << '\n';
+  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 6")));
+}
+
+TEST(BoardFile, NoFlippedBitChangesWhatItSays) {
+  const Folder folder;
+  OrderSet orders;
+  orders.add(ingest::Prefix::parse("192.0.2.7"), {.id = {1, 1}});
+  BoardFile(folder / "").append({.records = {wish("10.0.0.1")}, .orders = orders});
+  const std::string whole = lines_of(folder / "bans").back();
+  ASSERT_EQ(BoardFile(folder / "").read().orders, orders);
+  // Some of the flips make two lines of one.
+  std::ofstream out(folder / "bans");
+  for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string line = whole;
+    line[bit / 8] = static_cast<char>(line[bit / 8] ^ (1U << (bit % 8)));
+    out << line << '\n';
+  }
+  out.close();
+  BoardFile file(folder / "");
+  file.append({{wish("10.0.0.2")}});
+  const BoardFile::Contents contents = file.read();
+  EXPECT_THAT(describe(contents.records), ElementsAre("1 on 10.0.0.2/32"));
+  EXPECT_FALSE(contents.orders);
+  EXPECT_GE(contents.damaged_lines, 8 * whole.size());
+  EXPECT_TRUE(file.needs_replacing(1));
+}
+
+TEST(BoardFile, OneThatCannotBeReadIsNotEmpty) {
+  const Folder folder;
+  create_directories(folder / "opens/bans");
+  create_symlink(folder / "bans", folder / "bans");
+  for (const char* name : {"opens", ""}) {
+    EXPECT_THAT([&] { BoardFile(folder / name).read(); }, testing::ThrowsMessage<Error>(HasSubstr("cannot read")));
+  }
 }
 
 TEST(OldBackup, ABanOfRelease020IsStillRead) {
@@ -214,18 +250,23 @@ TEST(OrderSet, ItPassesOnTheFieldsOfLaterReleasesAndRefusesDamage) {
     EXPECT_THROW(OrderSet::decode(bytes.substr(0, size)), Error);
   }
   ++bytes[0];
-  EXPECT_THAT([&] { OrderSet::decode(bytes); }, testing::ThrowsMessage<Error>(HasSubstr("version 3")));
+  EXPECT_THAT([&] { OrderSet::decode(bytes); }, testing::ThrowsMessage<Error>(HasSubstr("version 4")));
 
-  // Version 1 lacks each order's last five bytes.
-  bytes[0] = 1;
-  EXPECT_EQ(OrderSet::decode(bytes.substr(0, bytes.size() - 5)), orders);
+  // Version 2 lacks each ban's last twelve bytes, and version 1 five more.
+  for (const auto& [version, lacking] : {std::pair('\2', 12), {'\1', 17}}) {
+    bytes[0] = version;
+    EXPECT_EQ(OrderSet::decode(bytes.substr(0, bytes.size() - lacking)), orders);
+  }
 }
 
 TEST(OrderSet, TheLargestFitsIntoACellWithRoomForThousandsOfRuns) {
   OrderSet orders;
   for (std::uint64_t number = 1; number <= kMostBansByHand + kMostExemptions; ++number) {
-    const std::string response(number <= kMostBansByHand ? kLongestResponseName : 0, 'r');
-    orders.add(ingest::Prefix(ingest::Address::ipv6(1, number), 128), {.id = {1, number}, .handling = {response}});
+    Order order{.kind = Order::Kind::kExemption, .id = {1, number}};
+    if (number <= kMostBansByHand) {
+      order = {.id = order.id, .handling = {std::string(kLongestResponseName, 'r')}};
+    }
+    orders.add(ingest::Prefix(ingest::Address::ipv6(1, number), 128), order);
   }
   const std::size_t requests = OrderSet::kMostRequests * sizeof(OrderSet::Request);
   EXPECT_LT(orders.encode().size() + kMostBytesOfAuthors + requests + (10'000 * sizeof(OrderId)), kMaxCellBytes);

@@ -33,6 +33,9 @@ constexpr std::size_t kMostFindings = 4096;
 /// The field that stands in place of a prefix.
 const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
 
+/// The field that stands beside a prefix for Command::amends.
+const char* amending(bool ban) { return ban ? "suspended" : "exempt"; }
+
 /// Takes its fields out of `body`. Only a node, which passes an order on, may say who gave that.
 void read_author(const Request& request, Json& body, act::Author& author) {
   author.name = request.caller;
@@ -64,7 +67,11 @@ act::Command command_in(const Request& request, bool ban) {
     throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
   }
   read_author(request, body, command.author);
-  const bool bans_prefix = ban && body.contains("prefix");
+  if (body.contains("prefix") && body.value(amending(ban), Json()) == true) {
+    command.amends = true;
+    body.erase(amending(ban));
+  }
+  const bool bans_prefix = ban && body.contains("prefix") && !command.amends;
   if (bans_prefix && body.contains("response") && body["response"].is_string()) {
     command.response = body["response"];
     body.erase("response");
@@ -304,6 +311,9 @@ void AttacksApi::add_to(Routes& routes) const {
           body.update({{"request", command.request}, {"by", command.author.name}, {"reason", command.author.reason}});
           if (command.lasts) {
             body["for_ms"] = *command.lasts / milliseconds(1);
+          }
+          if (command.amends) {
+            body[amending(command.ban)] = true;
           }
           if (!command.response.empty()) {
             body["response"] = command.response;

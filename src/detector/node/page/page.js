@@ -168,14 +168,17 @@ function banRow(ban) {
 
 function suspendedRow(ban) {
   const isRestored = ban.cause === "restore";
-  const resume = asks("Resume", `Put the ban of ${ban.prefix} in force again?`, () => order("ban", ban.prefix));
-  const state = `suspended: ${isRestored ? "it may have been lifted before the restore" : "the rules forbid it"}`;
-  const cells = [element("span", "", unbanButton(ban), " ", isRestored ? resume : ""), ban.prefix, "an operator", state];
-  return keyed(`suspended ${ban.prefix}`, row("warn", ...cells, utc(ban.started) ?? "unknown", "when unbanned"));
+  const ordered = ban.ordered ?? ban.prefix;
+  const resume = asks("Resume", `Put the ban of ${ordered} in force again?`, () => order("ban", ordered, { suspended: true }));
+  const cause = isRestored ? "it may have been lifted before the restore" : "the rules forbid it";
+  const state = `${ban.response ? `${ban.response}, ` : ""}suspended: ${cause}`;
+  const cells = [element("span", "", unbanButton(ban), " ", isRestored ? resume : ""), ban.prefix, authorOf(ban), state];
+  const times = [utc(ban.started) ?? "unknown", utc(ban.ends) ?? "when unbanned"];
+  return keyed(`suspended ${ban.prefix} ${ordered}`, row("warn", ...cells, ...times));
 }
 
 function exemptionRow({ prefix, started, ends, over_limit: isOver, ...rest }) {
-  const end = asks("End", `Let alerts ban ${prefix} again?`, () => order("unban", prefix, { for_ms: 0 }));
+  const end = asks("End", `Let alerts ban ${prefix} again?`, () => order("unban", prefix, { exempt: true, for_ms: 0 }));
   const cells = [end, prefix, authorOf(rest), isOver ? "exempt, and over its limit" : "exempt", utc(started), utc(ends)];
   return keyed(`exempt ${prefix}`, row(isOver ? "bad" : "", ...cells));
 }

@@ -1,0 +1,179 @@
+// What becomes of orders once they are given, and how they are listed.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "detector/bans/coordinator.hpp"
+#include "detector/policy/prefix_search.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Prefix;
+
+/// An actor may be this late with a proof, so an exemption is kept for this long after its end and a linger.
+constexpr Duration kLatestProof = std::chrono::minutes(1);
+
+}  // namespace
+
+void Coordinator::drop_orders(const std::vector<Prefix>& prefixes) {
+  if (prefixes.empty()) {
+    return;
+  }
+  board_.change_orders([&](OrderSet& orders) {
+    for (const Prefix& prefix : prefixes) {
+      // The exemption that a ban ended takes its place again, with a stamp that overrules no later order.
+      if (const Order& old = *orders.find(prefix); old.after_exemption) {
+        orders.add(prefix, {.kind = Order::Kind::kExemption,
+                            .id = {life_, ++orders_given_},
+                            .stamp = old.stamp,
+                            .given = *old.exemption_end(),
+                            .dating = old.dating});
+      } else {
+        orders.lift(prefix);
+      }
+    }
+  });
+}
+
+void Coordinator::lift_part(const Prefix& ordered, const Prefix& part) {
+  const auto is_lifted = [&](const Prefix& it) { return part.contains(it); };
+  if (std::ranges::all_of(parts_of(ordered, *board_.orders().find(ordered), rules_.config.exabgp), is_lifted)) {
+    drop_orders({ordered});
+  } else {
+    board_.change_orders([&](OrderSet& orders) { orders.lift_part(ordered, part); });
+  }
+}
+
+// The actor that took an unban of all could name only the floods whose bans it had heard of.
+void Coordinator::complete_unban_of_all(Time now) {
+  const Order* all = board_.orders().last_unban_of_all();
+  if (all == nullptr) {
+    return;
+  }
+  std::vector<std::optional<Prefix>> missed;
+  const Plan& present = plan(now);
+  for (const Record& wish : board_.of(RecordKind::kWish)) {
+    const std::optional<Prefix>& prefix = wish.subject.target.prefix;
+    // Either test alone may rest on a wrong wall clock.
+    const bool was_banned = wish.on && wish.since < all->stamp && wish.began < all->given;
+    if (was_banned && prefix && wish.at < all->end() && !present.exempt.contains(wish.subject) && end_of(wish) >= now &&
+        present.upheld.contains(*prefix, wish.handling)) {
+      if (const Order* own = board_.orders().find(*prefix); own == nullptr || own->stamp < all->stamp) {
+        missed.push_back(prefix);
+      }
+    }
+  }
+  if (!missed.empty()) {
+    Order exemption = *all;
+    exemption.request = 0;
+    give(missed, std::move(exemption));
+  }
+}
+
+// Any one actor may be alone in knowing of an unban that the backup lacks, unless this one was there to hear of it.
+void Coordinator::settle_restore(Time now) {
+  const bool knows_all = follows_orders_ || (crew_.all_answer(now) && crew_.all_in_step(0, now));
+  if (board_.is_caught_up() && board_.orders().is_restoring() && knows_all) {
+    board_.change_orders([](OrderSet& orders) { orders.settle_restore(); });
+  }
+  follows_orders_ = follows_orders();
+}
+
+bool Coordinator::follows_orders() const {
+  return crew_.is_actor() && (follows_orders_ || (board_.is_caught_up() && !board_.orders().is_restoring()));
+}
+
+void Coordinator::drop_old_orders(Time now) {
+  Time oldest_proof = now - rules_.config.linger - kLatestProof;
+  for (const Subject& wish : plan(now).exempt) {
+    oldest_proof = std::min(oldest_proof, board_.find(wish)->at);
+  }
+  std::vector<Prefix> old;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    // A wall clock that is ahead must not end it for the actors that know better.
+    const Time end = order.dating == Order::Dating::kSteadyClocks ? order.end() : born_ + order.lasts;
+    if (const Time later = std::max(end, order.end());
+        order.is_ban() ? order.ban_end() && later < now : later < oldest_proof) {
+      old.push_back(prefix);
+    }
+  }
+  drop_orders(old);
+}
+
+// Otherwise a ban would come back unasked, whenever the rules allowed it again. But rules that not all actors have may
+// be older than the ban, and so may those of an actor that knows the ban only from the register.
+std::vector<std::string> Coordinator::lift_forbidden(Time now) {
+  std::vector<std::string> sentences;
+  if (!crew_.is_unanimous(now) || rules_.config.watch_only() || !rules_.has_read_prefixes) {
+    return sentences;
+  }
+  std::vector<std::pair<Prefix, Prefix>> forbidden;
+  const BanSet& upheld = plan(now).upheld;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (!board_.orders().is_in_force(order) || !order.bans_at(now)) {
+      continue;
+    }
+    const bool is_from_register = order.dating == Order::Dating::kFromRegister;
+    for (const Prefix& part : parts_of(prefix, order, rules_.config.exabgp)) {
+      if (upheld.contains(part, order.handling)) {
+        if (is_from_register) {
+          once_upheld_.insert(part);
+        }
+      } else if ((!is_from_register || once_upheld_.contains(part)) && rules_.is_forbidden(part, order.handling)) {
+        sentences.push_back(
+            fmt::format("the ban of {} was lifted, as {}", part.to_string(), *rules_.veto(part, order.handling)));
+        forbidden.emplace_back(prefix, part);
+      }
+    }
+  }
+  for (const auto& [prefix, part] : forbidden) {
+    lift_part(prefix, part);
+  }
+  return sentences;
+}
+
+std::vector<SuspendedBan> Coordinator::suspended(Time now) {
+  std::vector<SuspendedBan> bans;
+  const Plan& present = plan(now);
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (!order.bans_at(now)) {
+      continue;
+    }
+    const bool is_restored = board_.orders().is_suspended(order);
+    for (const Prefix& part : parts_of(prefix, order, rules_.config.exabgp)) {
+      const bool is_allowed = (lacks_orders() ? present.upheld : present.agreed).contains(part, order.handling);
+      if (is_restored || (!is_allowed && !present.undecided.contains(part, order.handling))) {
+        bans.push_back({{.prefix = part,
+                         .by_hand = true,
+                         .started = time_of(order.since, now),
+                         .ends = order.ban_end(),
+                         .response = order.handling.response,
+                         .author = Author::decode(order.extensions),
+                         .ordered = prefix},
+                        is_restored});
+      }
+    }
+  }
+  std::ranges::stable_sort(bans, {}, &SuspendedBan::prefix);
+  return bans;
+}
+
+std::vector<Exemption> Coordinator::exemptions(Time now) {
+  std::set<Prefix> flooded;
+  for (const Subject& subject : plan(now).exempt) {
+    if (const Record& wish = *board_.find(subject); !wish.lingers && crew_.is_alive(subject.actor, now)) {
+      flooded.insert(*subject.target.prefix);
+    }
+  }
+  std::vector<Exemption> exemptions;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (order.exempts_at(now)) {
+      const bool is_over = longest_around(flooded, prefix) != nullptr || first_within(flooded, prefix) != nullptr;
+      exemptions.push_back({prefix, order.given, order.end(), is_over, Author::decode(order.extensions)});
+    }
+  }
+  return exemptions;
+}
+
+}  // namespace tallycast::act
