@@ -3,14 +3,23 @@ if(TALLYCAST_SANITIZE)
   return()
 endif()
 
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS cases/list.txt)
-file(STRINGS cases/list.txt cases)
+set(prefix ${CMAKE_CURRENT_BINARY_DIR}/installed)
+add_test(NAME open.install CONFIGURATIONS open COMMAND ${CMAKE_COMMAND} --install ${PROJECT_BINARY_DIR} --prefix ${prefix})
+set_tests_properties(open.install PROPERTIES FIXTURES_SETUP installed)
+
+file(GLOB_RECURSE tables CONFIGURE_DEPENDS cases.tsv)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${tables})
+foreach(table ${tables})
+  file(STRINGS ${table} lines)
+  list(APPEND cases ${lines})
+endforeach()
 foreach(case ${cases})
   string(REGEX MATCH "^[0-9]+" bug ${case})
   add_test(NAME open.${bug} CONFIGURATIONS open
            COMMAND pytest-3 -q -rxXs -p no:cacheprovider "${CMAKE_CURRENT_SOURCE_DIR}/test_open.py::test_bug[${bug}]")
-  set_tests_properties(open.${bug} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> LABELS open TIMEOUT 300
-                                              SKIP_REGULAR_EXPRESSION "1 skipped")
+  set_tests_properties(open.${bug} PROPERTIES LABELS open TIMEOUT 400 SKIP_REGULAR_EXPRESSION "1 skipped"
+                       FIXTURES_REQUIRED installed
+                       ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;TALLYCAST_PREFIX=${prefix}")
 endforeach()
 
 # This script must pass, with and without its argument.
@@ -21,7 +30,7 @@ set_tests_properties(cluster.split_totals PROPERTIES SKIP_RETURN_CODE 77
                      ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;PYTHONPATH=${CMAKE_CURRENT_SOURCE_DIR}/lib")
 
 # The scripts compile these against the installed library. This target only tells the linter how.
-file(GLOB programs CONFIGURE_DEPENDS cases/*.cpp lib/*.cpp)
+file(GLOB programs CONFIGURE_DEPENDS cases/*/*.cpp lib/*.cpp)
 if(programs)
   add_library(open_bug_programs OBJECT EXCLUDE_FROM_ALL ${programs})
   target_link_libraries(open_bug_programs PRIVATE tallycast::tallycast)

@@ -17,15 +17,28 @@ import pytest
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SECONDS = 180
-OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+# With these, no process or mount outlives a script that is killed.
+OWN_HOST = [
+    "unshare",
+    "--net",
+    "--pid",
+    "--kill-child",
+    "--mount-proc",
+    "sh",
+    "-c",
+    'ip link set lo up && "$@"; exit',
+    "-",
+]
 PROGRAMS = ["ip", "tc", "nft", "unshare", "g++", "cmake", "pkg-config"]
 
 
 def cases() -> list[object]:
-    """Each line of the list has a bug's number, its script and the script's arguments."""
+    """Each line of a list has a bug's number, its kind, its script and the script's arguments."""
     found = []
-    for line in (HERE / "cases/list.txt").read_text().splitlines():
-        bug, *command = line.split()
+    tables = sorted(HERE.rglob("cases.tsv"))
+    for folder, line in [(table.parent, line) for table in tables for line in table.read_text().splitlines()]:
+        bug, _, script, *arguments = line.split()
+        command = [str(folder / script), *arguments]
         entry = next((ROOT / "journal/bugs").glob(f"{bug}-*.md"), None)
         reason = f"bug {bug} is open: see {entry.relative_to(ROOT) if entry else 'journal/bugs'}"
         expected = pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
@@ -38,7 +51,7 @@ def run(command: list[str], log: Path) -> int | None:
     program = Path(os.environ.get("TALLYCAST", ROOT / "build/release/tallycast")).resolve()
     with log.open("w") as output:
         child = subprocess.Popen(
-            [*OWN_NETWORK, sys.executable, HERE / "cases" / command[0], *command[1:]],
+            [*OWN_HOST, sys.executable, *command],
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
@@ -64,7 +77,7 @@ def run(command: list[str], log: Path) -> int | None:
 def test_bug(command: list[str], tmp_path: Path) -> None:
     if missing := [program for program in PROGRAMS if not shutil.which(program)]:
         pytest.skip(f"needs {', '.join(missing)}")
-    if subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode != 0:
+    if subprocess.run([*OWN_HOST, "true"], capture_output=True).returncode != 0:
         pytest.skip("needs root, to make a network namespace")
 
     status = run(command, tmp_path / "log")

@@ -2,8 +2,13 @@
 totals. With --restart the aggregator restarts meanwhile."""
 import sys
 import threading
+import time
 
 from nodes import Cluster, P, isolated, sleep
+
+
+def dated():
+    return "?from={0}&to={0}".format(time.time())
 
 
 def main(root):
@@ -15,7 +20,7 @@ def main(root):
     c.start(("replica", 1), after=["--subscribe", "0"])
     assert c.ready(seconds=20)
     mine, other = P(0), P(999)
-    assert c.publish(0, {mine: (100, 1)}) == 200
+    assert c.publish(0, {mine: (100, 1)}, dated()) == 200
 
     c.kill(*[("witness", 1), ("witness", 2)][: 1 if "--control" in sys.argv else 2])
     if "--restart" in sys.argv:
@@ -23,7 +28,7 @@ def main(root):
         c.start(("aggregator", 0))
     codes, threads = [], []
     for prefix in other, mine:
-        threads.append(threading.Thread(target=lambda p=prefix: codes.append(c.publish(0, {p: (100, 1)}))))
+        threads.append(threading.Thread(target=lambda p=prefix: codes.append(c.publish(0, {p: (100, 1)}, dated()))))
         threads[-1].start()
         sleep(0.03)
     for thread in threads:

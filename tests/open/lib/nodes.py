@@ -149,10 +149,9 @@ class Cluster:
     def status(self, n):
         return self.call(n, "/v1/status")[1]
 
-    def publish(self, r, counts):
+    def publish(self, r, counts, query=""):
         items = [{"prefix": p, "bytes": b, "packets": k} for p, (b, k) in counts.items()]
-        now = time.time()
-        return self.call(("replica", r), f"/v1/publish?from={now}&to={now}", {"counts": items})[0]
+        return self.call(("replica", r), "/v1/publish" + query, {"counts": items})[0]
 
     def read(self, r, prefixes, local=False):
         """(fresh, {prefix: (bytes, packets)}), or (None, the error)."""
@@ -177,6 +176,20 @@ class Cluster:
 
     def log(self, n, lines=4):
         return "\n".join((self.root / f"{n[0]}-{n[1]}.log").read_text().splitlines()[-lines:])
+
+    def cut(self, to=None, source=None):
+        """Silently drops the UDP datagrams to one node, from one, or from one to another. HTTP still works."""
+        if not Cluster.filters:
+            sh(
+                "ip link add sink type veth peer name sunk; ip link set sink up; ip link set sunk up; tc qdisc add dev"
+                " lo ingress"
+            )
+            Cluster.filters = True
+        match = "".join(f" match ip {k} {self.port(n)} 0xffff" for k, n in (("dport", to), ("sport", source)) if n)
+        sh(
+            f"tc filter add dev lo ingress prio 1 u32 match ip protocol 17 0xff{match} action mirred egress redirect"
+            " dev sink"
+        )
 
     def heal(self):
         if Cluster.filters:

@@ -1,6 +1,7 @@
 """Frames, captures and sFlow datagrams for the cases."""
 import socket
 import struct
+from pathlib import Path
 
 
 def frame(to: str, length: int, source_port: int = 123, size: int | None = None) -> bytes:
@@ -18,8 +19,22 @@ def frame(to: str, length: int, source_port: int = 123, size: int | None = None)
     return (b"\x02" * 12 + ip + udp).ljust(size or length + 14, b"\0")
 
 
+def write_pcap(path: Path, frames: list[bytes], gap_us: int) -> None:
+    records = (
+        struct.pack("<4I", 1700000000 + i * gap_us // 10**6, i * gap_us % 10**6, len(f), len(f)) + f
+        for i, f in enumerate(frames)
+    )
+    path.write_bytes(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(records))
+
+
 def sflow(number: int, rate: int, packet: bytes) -> bytes:
     header = packet[:128]
     record = struct.pack(">4I", 1, len(packet) + 4, 4, len(header)) + header + bytes(-len(header) % 4)
     sample = struct.pack(">10I", number, 1, rate, number * rate % 2**32, 0, 1, 2, 1, 1, len(record)) + record
     return struct.pack(">9I", 5, 1, 0x7F000001, 0, number, number, 1, 1, len(sample)) + sample
+
+
+def free_port() -> int:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""Promise I9: a router that samples in both directions, even in different sub-agents, is counted once, within 2%.
+Trigger: its two sub-agents share the agent address and the uptime, and send from two source addresses to one replica.
+Result: all traffic counts twice, and 70% of the limit is flagged.
+"""
+import time
+
+from routers import CONTROL, S1, S2, VICTIM, Cluster, Router, Stream, until, verdict
+
+cluster = Cluster().begin(1, rules="[detect]\npps = 3000")
+arrivals, departures = Router(cluster, [(S1, 0)]), Router(cluster, [(S1 if CONTROL else S2, 0)], part=1)
+arrivals.ports, departures.ports = (1, 1, 2), (2, 1, 2)
+stream = Stream(lambda: (arrivals.send(VICTIM, 3), departures.send(VICTIM, 3)), 700)
+flagged = bool(until(cluster.alerts, 15))
+stream.per_second = 0
+reported = cluster.reported()
+time.sleep(2)
+share = cluster.total("192.0.2.0/24")[1] / (3 * stream.sent)
+verdict(
+    share > 1.05 or flagged,
+    (
+        f"expected the traffic once and no flag; got {share:.2f} times the traffic, and"
+        f" {'a' if flagged else 'no'} flag; reported: {reported}"
+    ),
+)
