@@ -4,10 +4,11 @@ if(NOT TALLYCAST_PYTEST)
   set(TALLYCAST_PYTEST pytest-3)
 endif()
 
+# A cost makes a long test start before the short ones, in a build folder that has not timed them yet.
 function(cluster_test name file)
   add_test(NAME cluster.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/own_network.sh
                                         ${TALLYCAST_PYTEST} -q -rs -p no:cacheprovider ${file} ${ARGN})
-  set_tests_properties(cluster.${name} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> TIMEOUT 900)
+  set_tests_properties(cluster.${name} PROPERTIES ENVIRONMENT TALLYCAST=$<TARGET_FILE:tallycast> TIMEOUT 900 COST 10)
 endfunction()
 
 # The tests named here play a short flood in real time, and check its flag or its rate. A replica that other tests starve

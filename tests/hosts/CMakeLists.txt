@@ -3,7 +3,7 @@ function(tallycast_hosts_test name)
   string(JOIN _ test hosts.${name} ${ARGN})
   add_test(NAME ${test} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/isolated.sh
                                 python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}.py $<TARGET_FILE:tallycast> ${ARGN})
-  set_tests_properties(${test} PROPERTIES SKIP_RETURN_CODE 77)
+  set_tests_properties(${test} PROPERTIES SKIP_RETURN_CODE 77 COST 100)
 endfunction()
 
 tallycast_hosts_test(partitions)
