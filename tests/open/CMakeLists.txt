@@ -13,10 +13,11 @@ foreach(table ${tables})
   file(STRINGS ${table} lines)
   list(APPEND cases ${lines})
 endforeach()
-foreach(case ${cases})
-  string(REGEX MATCH "^[0-9]+" bug ${case})
+list(TRANSFORM cases REPLACE "\t.*" "" OUTPUT_VARIABLE bugs)
+list(REMOVE_DUPLICATES bugs)
+foreach(bug ${bugs})
   add_test(NAME open.${bug} CONFIGURATIONS open
-           COMMAND pytest-3 -q -rxXs -p no:cacheprovider "${CMAKE_CURRENT_SOURCE_DIR}/test_open.py::test_bug[${bug}]")
+           COMMAND pytest-3 -q -rxXs -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_open.py -k bug${bug}-)
   set_tests_properties(open.${bug} PROPERTIES LABELS open TIMEOUT 400 SKIP_REGULAR_EXPRESSION "1 skipped"
                        FIXTURES_REQUIRED installed
                        ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;TALLYCAST_PREFIX=${prefix}")

@@ -42,7 +42,7 @@ def cases() -> list[object]:
         entry = next((ROOT / "journal/bugs").glob(f"{bug}-*.md"), None)
         reason = f"bug {bug} is open: see {entry.relative_to(ROOT) if entry else 'journal/bugs'}"
         expected = pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError)
-        found.append(pytest.param(command, id=bug, marks=expected))
+        found.append(pytest.param(command, id="-".join([f"bug{bug}", script, *arguments]), marks=expected))
     return found
 
 
