@@ -98,6 +98,9 @@ class Client:
             failure = Unavailable if body is None else UnknownOutcome
             self._connection.request("GET" if body is None else "POST", path, body, self._headers)
             response = self._connection.getresponse()
+            if response.status != 200 and not response.getheader("Tallycast-Answer"):
+                # A gateway that answers by itself may have passed the call on.
+                raise http.client.HTTPException(f"{response.status} {response.reason}, in the replica's place")
             answer = json.loads(response.read())
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             self.close()

@@ -29,7 +29,7 @@ Json body_of(Answer answer) { return answer.ok() ? std::move(answer.body) : thro
 
 /// For a call that changes something.
 int exit_status_of(const Answer& answer) {
-  if (answer.is_lost || answer.status == http_status::kTimedOut) {
+  if (answer.is_lost || answer.status == http_status::kTimedOut || answer.status == http_status::kInternal) {
     fmt::print(stderr, "tallycast: the outcome is unknown: {}\n", answer.error());
     return kUnknownOutcome;
   }

@@ -1,10 +1,12 @@
 """Variables that are added, grown and used in a running cluster: by command, from Python and from C."""
 
 import ctypes
+import http.server
 import random
 import secrets
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -119,6 +121,27 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
     library.start()
     with tallycast.Client(library.url, library.token) as client:
         await_totals(client.variable("errors"), {69999: (2**64 - 1, 1), 79999: (0, 0)})
+
+
+@pytest.mark.parametrize("status", [408, 429, 500, 502, 503])
+@pytest.mark.parametrize("body", [b'{"error": "no answer"}', b'{"error": {"code": 1}}', b"{}"])
+def test_a_publish_that_a_gateway_answers_for_has_an_unknown_outcome(status, body, monkeypatch):
+    class Gateway(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Gateway) as gateway:
+        threading.Thread(target=gateway.serve_forever, args=[0.01], daemon=True).start()
+        url = f"http://127.0.0.1:{gateway.server_port}"
+        monkeypatch.setenv("TALLYCAST_URL", url)
+        monkeypatch.setenv("TALLYCAST_TOKEN", "token")
+        assert "unknown" in run("variables", "publish", "errors", "1:1:1", status=3).stderr
+        with tallycast.Client(url, "token") as client, pytest.raises(tallycast.UnknownOutcome):
+            client.variable("errors").publish({1: (1, 1)})
+        gateway.shutdown()
 
 
 def test_python_follows_a_variable_over_a_restore(up, tmp_path):

@@ -13,6 +13,8 @@ namespace tallycast::service {
 
 /// Carries an answer's signature. A call's is in Authorization.
 inline constexpr const char* kAnswerSignatureHeader = "Tallycast-Signature";
+/// Marks every answer of a node, so that a caller with no key does not take a gateway's error for a refusal.
+inline constexpr const char* kOwnAnswerHeader = "Tallycast-Answer";
 
 /// All of a call but its body.
 struct CallHead {

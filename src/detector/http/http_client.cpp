@@ -54,6 +54,10 @@ Answer answer_of(const Reply& reply, const std::string& address, Time midway) {
   if (!body.is_object()) {
     return lost(fmt::format("{} answered {} without JSON", address, reply.status), http_status::kInternal);
   }
+  if (reply.status != http_status::kOk && reply.header(kOwnAnswerHeader).empty()) {
+    return lost(fmt::format("{} answered {} in a node's place: {:.200}", address, reply.status, to_text(body)),
+                reply.status);
+  }
   return {reply.status, std::move(body), midway};
 }
 

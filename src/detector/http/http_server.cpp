@@ -121,6 +121,7 @@ MHD_Result send(MHD_Connection* connection, const Exchange& call, Response respo
       &MHD_destroy_response);
   MHD_add_response_header(out.get(), "Content-Type", response.content_type.c_str());
   MHD_add_response_header(out.get(), "Cache-Control", "no-store");
+  MHD_add_response_header(out.get(), kOwnAnswerHeader, "1");
   MHD_add_response_header(out.get(), "X-Content-Type-Options", "nosniff");
   if (response.content_type.starts_with("text/html")) {
     MHD_add_response_header(out.get(), "Content-Security-Policy",
