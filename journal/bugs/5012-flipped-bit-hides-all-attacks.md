@@ -1,6 +1,6 @@
 # 5012. One flipped bit at one actor makes the list of attacks fail at every replica
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The list, which two actors have whole. All three replicas answered 500, "key 'st
 ## Cause
 
 Read in the code. The lines have no checksum, and `has_every_field` checks only some names. `packets_in` throws inside `merge_attacks` at the replica that was asked.
+
+## Fix
+
+Each line of the file `attacks` has a CRC-32, which is checked before its version. A damaged line is skipped, and reported for ten minutes. Only a line with a sound checksum can claim to be a later release's. Lines of earlier releases have none, so their fields and rates are checked as they load, and the file is rewritten at the next attack.
+
+## Test
+
+`StoredHistory.EveryFlippedBitIsReportedAndSpoilsOnlyItsLine` flips each bit of a line in turn.
+
+## Cost
+
+The file has version 4, and each line is 17 bytes longer.

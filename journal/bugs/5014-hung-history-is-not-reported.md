@@ -1,6 +1,6 @@
 # 5014. In a cluster that only watches, an actor's hung disk is never reported, and its attacks are lost
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The attack is kept, or a problem says that it will not be. There was no such pro
 ## Cause
 
 Read in the code. `AttackHistory::problem`, `PacketStore::problem` and `MarkFile::problem` know only of writes that have failed. The actor does time its own writes, but with no actions it makes none.
+
+## Fix
+
+The history's writer notes when it began, and `status` reports a read or write that has lasted 5 s.
+
+## Test
+
+`StoredHistory.ADiskThatHangsIsReported`.
+
+## Cost
+
+None. The attacks of a lone actor whose disk never returns are still lost at its restart, as the report says.

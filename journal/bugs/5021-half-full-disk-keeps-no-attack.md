@@ -1,6 +1,6 @@
 # 5021. After a restart, an actor stores no attack unless its disk has room for a second copy of the history
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The attack, of about 3 KiB, is stored. It was not, with over 3 MiB free, in 2 of
 ## Cause
 
 Read in the code. `AttackHistory::keep_file` begins each run with a whole rewrite, and never falls back to appending. It reports the failure, and tries again every second. Each try fills the disk for a moment, which could end a witness that shares it; that was not tried.
+
+## Fix
+
+A run appends to the file that it has read, after cutting off any torn last line. The rewrite only tidies. If it fails, it is tried again after ten minutes, and lines are appended meanwhile.
+
+## Test
+
+`StoredHistory.ANewRunAddsToItWithNoSecondCopyEvenAfterHalfALine`.
+
+## Cost
+
+None.

@@ -230,10 +230,10 @@ def test_a_history_of_a_later_release_is_refused_and_kept(up):
     first = up().replicas[0]
     first.stop()
     first.data_dir.mkdir(exist_ok=True)
-    (first.data_dir / "attacks").write_text('{"version":4,"serial":1,"attack":{"active":false}}\n')
+    (first.data_dir / "attacks").write_text('{"version":5,"serial":1,"attack":{"active":false},"crc":"fe66d61f"}\n')
     first.start()
-    eventually(lambda: "has version 4" in (first.log.read_text() if first.gone() else str(first.get("/v1/status"))))
-    assert (first.data_dir / "attacks").read_text().startswith('{"version":4')
+    eventually(lambda: "has version 5" in (first.log.read_text() if first.gone() else str(first.get("/v1/status"))))
+    assert (first.data_dir / "attacks").read_text().startswith('{"version":5')
 
 
 def test_an_active_alert_shows_the_limit_of_a_reload(up, tmp_path):

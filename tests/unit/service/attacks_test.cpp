@@ -2,12 +2,15 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <fstream>
+#include <thread>
 
 #include "detector/node/attacks/agenda.hpp"
 #include "detector/node/attacks/attack_history.hpp"
 #include "detector/node/reports/flood_board.hpp"
+#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -160,6 +163,83 @@ TEST(AttackHistory, ThatOfAnEarlierReleaseOpensWholeAndOutlastsNewEntries) {
   EXPECT_EQ(attack.at("victims").at(0).at("address"), "198.51.100.1");
   EXPECT_EQ(attack.at("actions").size(), 1U);
   EXPECT_TRUE(attack.at("victim").is_null());
+}
+
+class StoredHistory : public testing::Test {
+ protected:
+  StoredHistory() {
+    create_directories(folder);
+    AttackHistory history(folder);
+    for (const int start : {0, 10}) {
+      const std::uint64_t serial = history.next_serial();
+      history.put(serial, with(report(start, start + 1), {{"rates", {{"step_ms", 100}, {"packets_per_s", {9}}}}}));
+      history.packets().put(serial, "sum", "packets");
+    }
+  }
+  ~StoredHistory() override { remove_all(folder); }
+
+  [[nodiscard]] std::vector<std::string> kept() const { return AttackHistory(folder).newest(AttackSearch(10)); }
+  /// No mode stops root, but a link to itself does.
+  void make_unreadable() const {
+    rename(file, folder / "aside");
+    create_symlink(file, file);
+  }
+
+  std::filesystem::path folder = testing::TempDir() + fmt::format("stored-{}", ::getpid());
+  std::filesystem::path file = folder / "attacks";
+};
+
+TEST_F(StoredHistory, AStartThatCannotReadItLosesNeitherOldAttacksNorNewOnes) {
+  const std::vector<std::string> before = kept();
+  make_unreadable();
+  {
+    AttackHistory history(folder);
+    history.put(history.next_serial(), report(20, 21));
+    EXPECT_THAT(history.problem(), testing::HasSubstr("until it can read"));
+  }
+  ASSERT_TRUE(is_symlink(file));
+  {
+    AttackHistory history(folder);
+    history.put(history.next_serial(), report(30, 31));
+    rename(folder / "aside", file);
+  }
+  EXPECT_THAT(kept(), ElementsAre(testing::HasSubstr("00:30"), before.at(0), before.at(1)));
+}
+
+TEST_F(StoredHistory, EveryFlippedBitIsReportedAndSpoilsOnlyItsLine) {
+  remove_all(folder / "packets");
+  const std::string whole = read_text_file(file);
+  const std::string second = kept().at(0);
+  for (std::size_t bit = 0; bit < 8 * whole.find('\n'); ++bit) {
+    std::string text = whole;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << (bit % 8)));
+    std::fstream(file) << text;
+    const AttackHistory history(folder);
+    ASSERT_THAT(history.newest(AttackSearch(10)), ElementsAre(second)) << text;
+    ASSERT_THAT(history.problem(), testing::HasSubstr("Damaged lines"));
+  }
+}
+
+TEST_F(StoredHistory, ANewRunAddsToItWithNoSecondCopyEvenAfterHalfALine) {
+  std::ofstream(file, std::ios::app) << R"({"version":4,"ser)";
+  create_hard_link(file, folder / "same");
+  AttackHistory(folder).put(3, report(20, 21));
+  EXPECT_TRUE(equivalent(file, folder / "same"));
+  EXPECT_EQ(kept().size(), 3U);
+  EXPECT_EQ(AttackHistory(folder).problem(), "");
+}
+
+TEST_F(StoredHistory, ADiskThatHangsIsReported) {
+  make_unreadable();
+  const AttackHistory history(folder);
+  ASSERT_EQ(::mkfifo((folder / "hung").c_str(), S_IRWXU), 0);
+  rename(folder / "hung", file);
+  for (const Time end = Clock::now() + 60s; Clock::now() < end && !history.problem().ends_with("stalled.");) {
+    std::this_thread::sleep_for(50ms);
+  }
+  EXPECT_THAT(history.problem(), testing::EndsWith("stalled."));
+  const std::fstream release(file);
+  rename(folder / "aside", file);
 }
 
 TEST(AttackHistory, AClockThatIsAheadLengthensNoAttack) {

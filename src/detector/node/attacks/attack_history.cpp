@@ -4,34 +4,31 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <functional>
 #include <optional>
 #include <ranges>
+#include <system_error>
 #include <utility>
 
 #include "detector/actor/alert_json.hpp"
-#include "detector/bans/json_input.hpp"
 #include "detector/node/attacks/rate_curve.hpp"
-#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
 
-/// Version 1 has entries for alerts alone, and version 2 has no rates.
-constexpr unsigned kVersion = 3;
+constexpr std::size_t kMostLines = 3 * kEntriesKept;
 constexpr Duration kBetweenWrites = std::chrono::milliseconds(20);
 constexpr Duration kAfterFailure = std::chrono::seconds(1);
+/// Each try may fill the disk for a moment, and lines can be added meanwhile.
+constexpr Duration kAfterFailedRewrite = std::chrono::minutes(10);
+constexpr Duration kStalled = std::chrono::seconds(5);
+constexpr Duration kDamageShown = std::chrono::minutes(10);
 /// A report that is shorter than this share of another describes only a part of the attack.
 constexpr double kPartOfAttack = 0.9;
 /// Actors learn of an end from the meters' lists, and so up to about one list apart.
 constexpr std::int64_t kEndsApartMs = 250;
 /// Marks an attack whose end is only that of the actor's life.
 constexpr const char* kInterrupted = "interrupted";
-
-std::string line_for(std::uint64_t serial, std::string_view attack) {
-  return with_field({{"version", kVersion}, {"serial", serial}}, "attack", attack);
-}
 
 Json subject_of(const Json& attack) {
   return Json::array({attack.at(attack.at("sum") == true ? "rule" : "prefix"), attack.value("victim", Json()),
@@ -82,11 +79,13 @@ void absorb(Json& attack, const Json& other) {
   }
 }
 
-bool has_every_field(const Json& attack) {
-  return std::ranges::all_of(
-             std::array{"prefix", "rule", "sum", "started", "ended", "duration_ms", "victims", "kinds", "actions"},
-             [&](const char* field) { return attack.contains(field); }) &&
-         attack.at("peak").contains("bits_per_s") && attack.at("peak").contains("packets_per_s");
+/// Throws a Json::exception for damage to a line that has no checksum.
+void check_fields(const Json& attack) {
+  for (const char* field : {"/prefix", "/rule", "/sum", "/started", "/ended", "/duration_ms", "/victims", "/kinds",
+                            "/actions", "/peak/bits_per_s", "/peak/packets_per_s"}) {
+    attack.at(Json::json_pointer(field));
+  }
+  packets_in(attack.at("rates"));
 }
 
 /// Takes out of `reports` the attack that they tell of, if it was over before `next` began. Those that outlast it, by
@@ -144,39 +143,42 @@ AttackHistory::Entry::Entry(const Json& attack)
       is_interrupted(attack.contains(kInterrupted)),
       is_explained(attack.value(kExplained, false)) {}
 
-AttackHistory::AttackHistory(const std::filesystem::path& folder)
-    : file_(folder.empty() ? folder : folder / "attacks") {
-  load();
-  packets_ = std::make_unique<PacketStore>(folder.empty() ? folder : folder / "packets", PacketRoom{kEntriesKept},
-                                           [this](std::uint64_t serial) { return attacks_.contains(serial); });
-  if (!file_.empty()) {
-    writer_ = std::jthread([this](const std::stop_token& stop) { keep_file(stop); });
+AttackHistory::AttackHistory(const std::filesystem::path& folder) : file_(folder / "attacks") {
+  const bool is_loaded = folder.empty() || load();
+  last_serial_ = attacks_.empty() ? 0 : attacks_.rbegin()->first;
+  if (!is_loaded) {
+    // No earlier run can have counted this far.
+    last_serial_ = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  }
+  packets_ =
+      std::make_unique<PacketStore>(folder.empty() ? folder : folder / "packets", PacketRoom{kEntriesKept},
+                                    [&](std::uint64_t serial) { return !is_loaded || attacks_.contains(serial); });
+  if (!folder.empty()) {
+    writer_ = std::jthread([this, is_loaded](const std::stop_token& stop) { keep_file(stop, is_loaded); });
   }
 }
 
-void AttackHistory::load() {
-  std::ifstream in(file_);
-  for (std::string text; std::getline(in, text);) {
-    try {
-      Json line = act::parse_json<Json>(text);
-      if (line.at("version") > kVersion || line.at("version") < 1) {
-        throw Error(fmt::format("cannot read {}: it has version {}, and this release reads up to {}", file_.string(),
-                                line.at("version").dump(), kVersion));
-      }
-      Json& attack = line.at("attack");
-      attack.emplace("victim", nullptr);
-      attack.emplace("rates", nullptr);
-      if (attack.at("active") == true) {
-        attack.update({{"active", false}, {"ended", attack.at("updated")}, {kInterrupted, true}});
-      }
-      last_serial_ = std::max(last_serial_, line.at("serial").get<std::uint64_t>());
-      if (has_every_field(attack)) {
-        keep(line.at("serial"), Entry(attack));
-      }
-    } catch (const Json::exception&) {
-      continue;  // A crash can leave half a line.
+bool AttackHistory::load() try {
+  const std::size_t damaged = file_.read([this](std::uint64_t serial, Json& attack) {
+    attack.emplace("victim", nullptr);
+    attack.emplace("rates", nullptr);
+    if (attack.at("active") == true) {
+      attack.update({{"active", false}, {"ended", attack.at("updated")}, {kInterrupted, true}});
     }
-  }
+    check_fields(attack);
+    Entry entry(attack);
+    const std::scoped_lock lock(mutex_);
+    keep(serial, std::move(entry));
+  });
+  const std::scoped_lock lock(mutex_);
+  problem_.clear();
+  damage_found_ = damaged == 0 ? std::nullopt : std::optional(Clock::now());
+  return true;
+} catch (const std::system_error& error) {
+  const std::scoped_lock lock(mutex_);
+  problem_ = fmt::format("This actor lacks its earlier attacks, and stores no new ones, until it can read {}: {}.",
+                         file_.path().string(), error.code().message());
+  return false;
 }
 
 void AttackHistory::keep(std::uint64_t serial, Entry entry) {
@@ -194,39 +196,59 @@ void AttackHistory::put(std::uint64_t serial, const Json& attack) {
   changed_.notify_one();
 }
 
-void AttackHistory::keep_file(const std::stop_token& stop) {
-  std::size_t lines = 0;
-  // The file may end in half a line, or lack some.
-  bool is_damaged = true;
+void AttackHistory::keep_file(const std::stop_token& stop, bool is_loaded) {
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [this] { return !unwritten_.empty(); })) {
-    const bool rewrites = is_damaged || lines > 3 * kEntriesKept;
-    if (rewrites) {
-      std::ranges::copy(std::views::keys(attacks_), std::inserter(unwritten_, unwritten_.end()));
-    }
-    lines = (rewrites ? 0 : lines) + unwritten_.size();
-    std::string text;
-    for (const std::uint64_t serial : unwritten_) {
-      text += line_for(serial, attacks_.at(serial).text);
-    }
-    unwritten_.clear();
+  for (bool is_last = false;
+       !is_last && changed_.wait(lock, stop, [&] { return !is_loaded || !unwritten_.empty(); });) {
+    is_last = stop.stop_requested();
+    std::set<std::uint64_t> serials = std::exchange(unwritten_, {});
+    busy_since_ = Clock::now();
     lock.unlock();
     std::string problem;
     try {
-      is_damaged = !rewrites && !(std::ofstream(file_, std::ios::app) << text << std::flush);
-      if (rewrites) {
-        replace_file(file_, text);
+      is_loaded = is_loaded || load();
+      if (is_loaded) {
+        write(serials);
+        serials.clear();
       }
     } catch (const Error& error) {
-      is_damaged = true;
       problem = fmt::format("The history of attacks will not outlast a restart: {}.", error.what());
     }
     lock.lock();
-    problem_ = problem;
-    // Each failure costs a rewrite, and changes that come meanwhile share a write.
-    changed_.wait_for(lock, stop, problem.empty() ? kBetweenWrites : kAfterFailure, [] { return false; });
-    if (is_damaged && (!rewrites || !stop.stop_requested())) {
-      unwritten_.insert(attacks_.rbegin()->first);
+    busy_since_.reset();
+    problem_ = is_loaded || !problem.empty() ? problem : problem_;
+    std::erase_if(serials, [this](std::uint64_t serial) { return !attacks_.contains(serial); });
+    unwritten_.merge(serials);
+    // Changes that come meanwhile share a write.
+    changed_.wait_for(lock, stop, problem_.empty() ? kBetweenWrites : kAfterFailure, [] { return false; });
+  }
+}
+
+void AttackHistory::write(const std::set<std::uint64_t>& serials) {
+  const auto lines_for = [this](const auto& chosen) {
+    const std::scoped_lock lock(mutex_);
+    std::string text;
+    for (const std::uint64_t serial : chosen) {
+      if (const auto found = attacks_.find(serial); found != attacks_.end()) {
+        text += HistoryFile::line_for(serial, found->second.text);
+      }
+    }
+    return text;
+  };
+  const auto rewrite = [&] { file_.replace(lines_for(std::views::keys(attacks_))); };
+  try {
+    file_.append(lines_for(serials));
+  } catch (const Error&) {
+    if (!file_.wants_replacing(kMostLines)) {
+      throw;
+    }
+    rewrite();
+  }
+  if (file_.wants_replacing(kMostLines) && Clock::now() >= next_rewrite_) {
+    try {
+      rewrite();
+    } catch (const Error&) {
+      next_rewrite_ = Clock::now() + kAfterFailedRewrite;
     }
   }
 }
@@ -258,7 +280,16 @@ std::vector<std::string> AttackHistory::newest(const AttackSearch& search) const
 
 std::string AttackHistory::problem() const {
   const std::scoped_lock lock(mutex_);
-  return problem_.empty() ? packets_->problem() : problem_;
+  if (busy_since_ && Clock::now() - *busy_since_ > kStalled) {
+    return fmt::format("The history of attacks will not outlast a restart: the disk of {} is stalled.",
+                       file_.path().string());
+  }
+  std::string problem = problem_.empty() ? packets_->problem() : problem_;
+  if (problem.empty() && damage_found_ && Clock::now() - *damage_found_ < kDamageShown) {
+    return fmt::format("Damaged lines of {} were skipped, so only the other actors have those attacks.",
+                       file_.path().string());
+  }
+  return problem;
 }
 
 std::vector<Json> merge_attacks(std::vector<Json> attacks) {

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <stop_token>
 #include <string>
@@ -15,6 +16,7 @@
 
 #include "detector/config/json.hpp"
 #include "detector/node/attacks/attack_search.hpp"
+#include "detector/node/attacks/history_file.hpp"
 #include "detector/node/attacks/packet_store.hpp"
 
 namespace tallycast::service {
@@ -31,7 +33,7 @@ inline constexpr const char* kExplained = "explained";
 class AttackHistory {
  public:
   /// With no folder it keeps no file. Attacks that the file leaves active end when they were last written.
-  /// Throws Error if the file is a later release's.
+  /// A file that cannot be read is left alone until it can. Throws Error if it is a later release's.
   explicit AttackHistory(const std::filesystem::path& folder);
 
   /// A number for a new attack.
@@ -61,11 +63,15 @@ class AttackHistory {
     bool is_explained = false;
   };
 
-  void load();
+  /// False if the file cannot be read.
+  bool load();
   void keep(std::uint64_t serial, Entry entry);
-  void keep_file(const std::stop_token& stop);
+  void keep_file(const std::stop_token& stop, bool is_loaded);
+  /// Throws Error unless these attacks are now in the file.
+  void write(const std::set<std::uint64_t>& serials);
 
-  std::filesystem::path file_;
+  HistoryFile file_;
+  Time next_rewrite_;
   std::uint64_t last_serial_ = 0;
   std::unique_ptr<PacketStore> packets_;
 
@@ -74,6 +80,8 @@ class AttackHistory {
   std::map<std::uint64_t, Entry> attacks_;
   std::set<std::uint64_t> unwritten_;
   std::string problem_;
+  std::optional<Time> busy_since_;
+  std::optional<Time> damage_found_;
   std::jthread writer_;
 };
 
