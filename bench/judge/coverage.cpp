@@ -33,8 +33,12 @@ void include_updates(Coverage& coverage) {
   }
   coverage.whole = complete > 0 ? stream.updates[complete - 1].feed : 0;
   const std::uint64_t unlisted = stream.entries_before(stream.updates.size()) - stream.last_entries.size();
-  // Only a process that crashed has no such list, and that fails the run.
-  if (stream.entries_before(complete) >= unlisted) {
+  // A process that no fault was to kill keeps no such list.
+  coverage.is_upper_bound =
+      stream.entries_before(complete) < std::min(unlisted, stream.entries_before(coverage.updates));
+  if (coverage.is_upper_bound) {
+    coverage.whole = stream.updates[coverage.updates - 1].feed;
+  } else if (stream.entries_before(complete) >= unlisted) {
     coverage.beyond = std::span(stream.last_entries)
                           .first(stream.entries_before(coverage.updates) - unlisted)
                           .subspan(stream.entries_before(complete) - unlisted);

@@ -28,6 +28,8 @@ struct Coverage {
   std::vector<Duration> stamped;
   /// How many of its updates the totals hold.
   std::size_t updates = 0;
+  /// It crashed, and nothing says which part of its last feeds it had sent. The totals may hold less than `whole`.
+  bool is_upper_bound = false;
 };
 
 class Coverages {

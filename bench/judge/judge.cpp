@@ -42,10 +42,12 @@ void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report
   std::uint64_t pending = 0;
   std::uint64_t checked = 0;
   std::vector<std::string> lines;
+  const bool has_crash = std::ranges::any_of(std::views::join(coverages_.all()), &Coverage::is_upper_bound);
+  const bool is_exact = brief_.came_to_rest && !has_crash;
   for (const Comparison& it : comparisons) {
     checked += it.checked;
-    wrong += brief_.came_to_rest ? it.wrong : it.excessive;
-    pending += brief_.came_to_rest ? 0 : it.wrong - it.excessive;
+    wrong += is_exact ? it.wrong : it.excessive;
+    pending += is_exact ? 0 : it.wrong - it.excessive;
     if (it.wrong > 0) {
       lines.push_back(fmt::format("replica {} differs in {} keys; key {} has {} bytes and {} packets, not {} and {}",
                                   it.replica, it.wrong, raw(it.found.key), it.found.counts.bytes,
@@ -61,6 +63,9 @@ void Judge::judge_totals(std::span<const Comparison> comparisons, Report& report
   report.count("totals_checked", checked);
   report.count("totals_pending", pending);
   report.explain("totals", lines);
+  if (has_crash) {
+    report.problems.emplace_back("a replica crashed while it held counts back, so only totals that are too high show");
+  }
   if (!brief_.came_to_rest) {
     report.problems.push_back(
         fmt::format("the cluster had not come to rest when the run was stopped: {} totals were still short", pending));

@@ -140,6 +140,15 @@ TEST_F(JudgeTest, TakesADeadPublishersWordOnlyForCountsThatItWasGiven) {
   EXPECT_THAT(verdict().problems, testing::ElementsAre("replica 3 published counts that it was never given"));
 }
 
+TEST_F(JudgeTest, TheLastCountsOfACrashedPublisherAreNotTooHighButAnyMoreAre) {
+  kill_a_publisher(61, 61);
+  evidence.lives[3].streams[0].last_entries.clear();
+  EXPECT_EQ(verdict().get("wrong_totals"), 0);
+  EXPECT_THAT(verdict().problems, testing::ElementsAre(testing::HasSubstr("crashed")));
+  ++bodies[3][60].begin()->second.bytes;
+  EXPECT_EQ(verdict().get("wrong_totals"), 1);
+}
+
 // By 685 ms, 20 ms before the read, 68 ticks had been saved, and by the read 70 had been counted.
 TEST_F(JudgeTest, CatchesAFreshTotalOfAnyKeyThatIsOneByteShortOrOver) {
   const Key cold = bodies[2][134].rbegin()->first;
