@@ -107,8 +107,11 @@ std::unique_ptr<detect::Detector> OpenReplica::make_detector(std::uint32_t varia
       news.note_flag(*alert.key, alert.active());
     }
   };
-  auto detector = std::make_unique<detect::Detector>(detect::DetectorOptions{
-      .variable = variable, .rules = std::move(rules), .meters = cluster_.aggregators.empty(), .on_alert = on_alert});
+  auto detector = std::make_unique<detect::Detector>(detect::DetectorOptions{.variable = variable,
+                                                                             .rules = std::move(rules),
+                                                                             .meters = cluster_.aggregators.empty(),
+                                                                             .on_alert = on_alert,
+                                                                             .clock = Clock::now});
   if (RateMeter* const meter = detector->meter()) {
     replica_.observe(*meter);
   }

@@ -99,7 +99,7 @@ Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time
 // An aggregator that was paused reports floods that the others have reported, and that may have ended since.
 bool AlertBook::is_news(const RatePeak& peak, Time now) const {
   const auto ended = just_ended_.find(peak.subject);
-  return now - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
+  return (clock_ ? clock_() : now) - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
 }
 
 bool AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport& report) {

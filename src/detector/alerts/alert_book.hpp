@@ -35,8 +35,11 @@ struct Judgment {
 class AlertBook {
  public:
   AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_alert,
-            std::function<void(const Alert&)> on_proof = {})
-      : max_alerts_(max_alerts), on_alert_(std::move(on_alert)), on_proof_(std::move(on_proof)) {}
+            std::function<void(const Alert&)> on_proof = {}, std::function<Time()> clock = {})
+      : max_alerts_(max_alerts),
+        on_alert_(std::move(on_alert)),
+        on_proof_(std::move(on_proof)),
+        clock_(std::move(clock)) {}
 
   Judgment judge(const RateReport& report, const RuleTable& rules, Time now);
   /// Active alerts go on under these rules, unless their keys now have other names, or their targets no limit.
@@ -107,6 +110,7 @@ class AlertBook {
   std::size_t max_alerts_;
   std::function<void(const Alert&)> on_alert_;
   std::function<void(const Alert&)> on_proof_;
+  std::function<Time()> clock_;
   std::atomic<bool> takes_proofs_ = true;
   Book active_;
   /// For each alert that has just ended, the time up to which it was proved calm.

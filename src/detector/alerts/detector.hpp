@@ -60,6 +60,9 @@ struct DetectorOptions {
   std::size_t max_alerts = 262'144;
   /// Called like `on_alert`, whenever a host's alert has a newer Alert::proof.
   std::function<void(const Alert&)> on_proof;
+  /// Read just before each alert starts, since a thread can stand still for any time after it has got a report.
+  /// A simulation, in which none does, leaves it empty.
+  std::function<Time()> clock;
 };
 
 struct DetectorStats : RateMeterStats {

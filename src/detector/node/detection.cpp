@@ -31,7 +31,8 @@ Detection::Detection(Configuration first, const Roster& roster, Host host)
                                      .rules = std::exchange(first.compiled, {}),
                                      .survey = true,
                                      .reserved_tracks = kReservedTracks,
-                                     .on_shown = [this](const detect::Alert& alert) { floods_.note(alert); }})),
+                                     .on_shown = [this](const detect::Alert& alert) { floods_.note(alert); },
+                                     .clock = Clock::now})),
       configuration_(std::make_shared<const Configuration>(std::move(first))) {}
 
 std::shared_ptr<const Configuration> Detection::configuration() const {

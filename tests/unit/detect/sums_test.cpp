@@ -160,6 +160,16 @@ TEST(Sums, APausedAggregatorDoesNotRaiseAFinishedAlertAgain) {
   }
 }
 
+TEST(Sums, AThreadThatStandsStillWithinAReportStartsNoLateAlert) {
+  for (const Duration stall : {100ms, 1500ms}) {
+    const Rig* self = nullptr;
+    Rig rig({.rules = rules_with({kLimit}), .clock = [&] { return kStart + (self->started.empty() ? 40ms : stall); }});
+    self = &rig;
+    rig.run(flows_on(keys_from(100, 20), 2 * kLimit), 40ms);
+    EXPECT_EQ(rig.started.size(), stall < kOldPeak ? 20U : 1U);
+  }
+}
+
 TEST(Sums, AReportThatWasHeldUpOnItsWayStartsNothing) {
   SumsRig rig(1);
   rig.delay = 2s;
