@@ -18,6 +18,9 @@ constexpr std::size_t kMostDatedEntries = std::size_t{1} << 20U;
 constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
 /// Ten million packets a second, at 80 bytes of memory each.
 constexpr std::size_t kAddsOfSpray = 100'000;
+/// Past this in one tick, a hook's adds go to the slower table, which has one place for each key. Otherwise a late
+/// tick would take memory for all of its backlog, and so make the next one later still.
+constexpr std::size_t kMostHookedAdds = std::size_t{1} << 19U;
 constexpr std::size_t kTicksQueued = 8;
 
 Period until(Time now, Period period) {
@@ -64,7 +67,7 @@ void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::fun
 Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue) {
   // A late tick brings more than the queue holds. The slower table would make the next tick later still.
   const auto collect_if_hooked = [this] {
-    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id()) {
+    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id() && adds_in_tick_ < kMostHookedAdds) {
       std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
     }
   };
@@ -167,6 +170,7 @@ void TickSource::collect(Source& source) {
   Time now = source.collected;
   const auto take = [&](PackedAdds adds, std::optional<Period> passed) {
     now = passed && passed->to <= now ? now : Clock::now();
+    adds_in_tick_ += adds.size();
     ticker_->signaller().add_packed(source.variable, adds, until(now, passed.value_or(Period{last, now})));
   };
   // A copy of it would be allocated.
@@ -222,6 +226,7 @@ void TickSource::signal_tick() {
   for (Source& source : sources_) {
     collect(source);
   }
+  adds_in_tick_ = 0;
   dated_.run();
   for (std::uint32_t index = 0; index < variable_count_; ++index) {
     Variable& variable = variables_[index];

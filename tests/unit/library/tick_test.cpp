@@ -1,4 +1,6 @@
 // What a tick waits for, how its counts are dated, and the order of calls within it.
+#include <sys/resource.h>
+
 #include <atomic>
 #include <numeric>
 #include <thread>
@@ -110,6 +112,37 @@ TEST_F(Dates, TheWeakestFloodIsFlaggedThoughAHookFetchesItWithNoMarks) {
   });
   replica.start();
   EXPECT_TRUE(eventually([&] { return flagged.load(); }));
+  replica.stop({});
+}
+
+TEST_F(Dates, AHooksBacklogTakesBoundedMemoryAndIsAllCounted) {
+  const auto peak_kib = [] {
+    rusage used{};
+    ::getrusage(RUSAGE_SELF, &used);
+    return used.ru_maxrss;
+  };
+  Replica replica(cluster, 0);
+  const Variable traffic = replica.variable("traffic");
+  Adder& adder = traffic.make_adder();
+  std::atomic<std::uint64_t> backlog = 0;
+  replica.before_tick([&](Time, Time) {
+    for (std::uint64_t left = backlog.exchange(0); left > 0; --left) {
+      adder.add(kVictim, {1, 1});
+    }
+  });
+  replica.start();
+  auto add_at_once = [&, total = std::uint64_t{0}](std::uint64_t adds) mutable {
+    backlog = adds;
+    total += adds;
+    return eventually([&] {
+      const std::optional<Reading> reading = traffic.read(std::array{kVictim});
+      return reading && reading->even_if_stale().at(0).packets == total;
+    });
+  };
+  ASSERT_TRUE(add_at_once(1'000'000));
+  const auto before = peak_kib();
+  ASSERT_TRUE(add_at_once(5'000'000));
+  EXPECT_LT(peak_kib() - before, 64 * 1024);
   replica.stop({});
 }
 
