@@ -1,6 +1,6 @@
 # 4222. A failed `init --rules` cannot be run again
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The second run should work. It exits with 1: "cannot copy file: File exists". It
 ## Cause
 
 `init` in src/cli/init.cpp copies the rules before it validates the cluster, and never overwrites that copy.
+
+## Fix
+
+`init` validates the cluster before it writes anything, and accepts a copy of the rules that is already there if it has the same text.
+
+## Test
+
+`test_a_failed_init_can_be_run_again` in tests/cluster/test_init.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4223. `init --shards` refuses lists of witnesses that the manual allows
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Each should be taken. All three are refused. Only three or six hosts work. It sh
 ## Cause
 
 `hosts_of` in src/cli/placement.cpp deals a list out only if it has exactly three hosts.
+
+## Fix
+
+With `--shards`, any list that is too short is dealt out in turn.
+
+## Test
+
+`test_a_short_list_of_witnesses_is_dealt_to_the_shards` in tests/cluster/test_init.py.
+
+## Cost
+
+None. `init` warns when a shard's witnesses share a host.

@@ -1,6 +1,6 @@
 # 4232. `init --data-dir` with a name in Latin-1 puts the data in another folder
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The data should go there, or the path should be refused. `init` exits with 0, an
 ## Cause
 
 `toml_string` in src/runtime/config/cluster_file_section.cpp passes any bytes to the TOML writer, and `init` does not compare what it reads back.
+
+## Fix
+
+Every string that goes into a cluster file is read back, and refused if it has changed. `init` does that before it makes any folder.
+
+## Test
+
+`test_a_folder_whose_name_the_cluster_file_cannot_hold_is_refused` in tests/cluster/test_init.py.
+
+## Cost
+
+Such a folder needs a link with a name in UTF-8.

@@ -83,12 +83,19 @@ int init(const InitOptions& options) {
   }
   placement.connect(cluster);
   size_retention(cluster);
+  // Whatever the cluster file would refuse comes out before anything is written.
+  cluster.validate();
+  std::ignore = cluster_text(cluster, {});
   // The folder is copied to other hosts, so it must hold the rules too.
   if (!deployment.rules.empty()) {
     require_new_rules(cluster, prefixes, deployment);
     std::filesystem::create_directories(dir);
-    if (std::error_code absent; !equivalent(deployment.rules, dir / kRulesFileName, absent)) {
-      std::filesystem::copy_file(deployment.rules, dir / kRulesFileName);
+    const std::filesystem::path copy = dir / kRulesFileName;
+    if (const std::string rules = read_text_file(deployment.rules); !exists(copy)) {
+      replace_file(copy, rules);
+    } else if (read_text_file(copy) != rules) {
+      throw Error(fmt::format("{} has other rules than {}; remove it, or leave out --rules", copy.string(),
+                              deployment.rules.string()));
     }
     deployment.rules.clear();
   }

@@ -32,10 +32,8 @@ Hosts dealt(const Hosts& from, std::size_t count) {
 /// For any role but the aggregator's.
 Hosts hosts_of(const InitOptions& options, Role role) {
   if (Hosts named = named_hosts(options, role); !named.empty() || role == Role::kLeaf) {
-    // Three hosts serve every shard.
-    return role == Role::kWitness && named.size() == kWitnesses
-               ? dealt(named, kWitnesses * options.deployment.shards.value_or(1))
-               : named;
+    const std::size_t witnesses = kWitnesses * options.deployment.shards.value_or(0);
+    return role == Role::kWitness && named.size() < witnesses ? dealt(named, witnesses) : named;
   }
   if (options.hosts.empty()) {
     throw Error(fmt::format("no host is given for a {}: use --hosts, or name the hosts of every role", name_of(role)));

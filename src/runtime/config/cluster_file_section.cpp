@@ -89,6 +89,12 @@ void refuse_deep_keys(const std::filesystem::path& file, std::string_view text) 
   }
 }
 
+bool reads_back(const std::string& value, std::string_view text) try {
+  return toml::parse("value = " + value)["value"] == text;
+} catch (const toml::parse_error&) {
+  return false;
+}
+
 }  // namespace
 
 Section Section::parse(const std::filesystem::path& file) { return parse(file, read_text_file(file)); }
@@ -254,6 +260,10 @@ void Section::fail(std::string_view key, std::string_view cause) const {
 std::string toml_string(std::string_view text) {
   std::ostringstream out;
   out << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
+  // The formatter drops or recodes what a TOML file cannot hold.
+  if (!reads_back(out.str(), text)) {
+    throw Error(fmt::format("{:?} is not in UTF-8, so a cluster file cannot hold it", text));
+  }
   return out.str();
 }
 
