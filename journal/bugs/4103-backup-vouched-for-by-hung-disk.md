@@ -1,6 +1,6 @@
 # 4103. A backup says that it is current, and lacks all that was saved since a disk hung
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The backup states a time 3 s after the publish, so (1500, 1). It has (0, 0). It 
 ## Cause
 
 `holder_in` in `runtime/api/holding.cpp` dates a witness's totals by `covered_at`. `WitnessMachine::trim` moves that on whenever it covers any one other disk's vector, even a frozen one. But `saved_part` in `ledger/image.cpp` copies only what is released, and so leaves out what is saved on this disk and the third.
+
+## Fix
+
+A witness gives a backup all that it has summed, and dates it by `Proof::proven`, as a fresh read is dated. That proof needs the vectors of two disks, and stands still while the witness holds an update that it cannot show to be saved. The command takes the witness with the latest proof. `covered_at` is gone.
+
+## Test
+
+`test_a_hung_disk_vouches_for_no_backup` in tests/cluster/test_hosted_restores.py.
+
+## Cost
+
+None. The command no longer waits out a fixed second.

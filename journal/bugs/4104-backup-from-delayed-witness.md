@@ -1,6 +1,6 @@
 # 4104. A backup from a witness that hears the others late lacks seconds that it claims
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ At least the 190 publishes that were saved before the backup's stated time. It h
 ## Cause
 
 `WitnessMachine::on_witness_vector` dates a vector by when it was read, and `holder_in` allows a fixed second for its way. `VectorExchange` has one token for a whole run, so an answer cannot be tied to its question. The late witness thus looks as current as the others, and `find_sources` in `cli/backup.cpp` may choose it. By the code, a vector that waits in a paused witness's socket is misdated too.
+
+## Fix
+
+As for [4103](4103-backup-vouched-for-by-hung-disk.md). The proof dates another witness's vector by what the receiver's own clock had surely reached when it was captured, so a delay or a pause only makes the proof older.
+
+## Test
+
+`Library.AWitnessThatHearsLateGivesABackupAllThatItClaims` in tests/unit/library/holding_test.cpp.
+
+## Cost
+
+None.

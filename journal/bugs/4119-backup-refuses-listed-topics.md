@@ -1,6 +1,6 @@
 # 4119. `backup` refuses replicas that list all topics, and `accept-loss` then gives their totals up
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A backup "from any running replica that has all topics". The command says that t
 ## Cause
 
 `holder_in` in `runtime/api/holding.cpp` refuses any replica that lists topics, since it would lack an added variable. `ReplicaMachine::on_published` likewise tells the witnesses that it has no totals.
+
+## Fix
+
+A replica that lists every topic of a shard now takes that whole shard, as if it had listed none. So it serves `backup`, holds up `accept-loss`, and gives the witnesses a snapshot after two lost folders. [The design](../giving-data-up.md) has the options.
+
+## Test
+
+`test_replicas_that_list_their_topics_stand_in_for_lost_witnesses` in tests/cluster/test_hosted_losses.py.
+
+## Cost
+
+A replica that lists all topics of the first shard also receives and holds the added variables.

@@ -1,6 +1,6 @@
 # 4122. With all folders lost, `accept-loss` sends the operator to `backup`, which refuses too
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ One of them works. Both exit with 1, and `status` says to run `backup` and to re
 ## Cause
 
 `ReplicaMachine::on_published` goes by `RolledTotals::takes_all`, which is true if the listed topics touch every segment of 32,768 keys. `holder_in` goes by the topics.
+
+## Fix
+
+`backup` now asks what the witnesses are told: whether the replica takes every segment of the rollups. Such a replica does hold all totals, whatever topics it lists.
+
+## Test
+
+`test_replicas_that_list_their_topics_stand_in_for_lost_witnesses[sums of one segment]` in tests/cluster/test_hosted_losses.py.
+
+## Cost
+
+None.

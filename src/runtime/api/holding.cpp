@@ -44,24 +44,19 @@ struct Holder {
   }
 };
 
+/// It must agree with Published::has_totals, by which the witnesses send the operator to `backup`.
 std::optional<Holder> holder_in(ShardedTotals& totals, const Context& context, Time now) {
   OwnTotals& own = totals.shard(context.shard());
-  for (std::uint32_t topic = 0; topic < context.layout.topics(); ++topic) {
-    if (!own.subscribed(Topic{topic}) || !own.caught_up()) {
-      return std::nullopt;
-    }
-  }
-  // One that lists its topics lacks any variable that has been added.
-  if (context.shard() == 0 && !own.subscribed(context.layout.topic_of(kMaxVariables - 1, Key{}))) {
+  if (!own.caught_up()) {
     return std::nullopt;
   }
   Holder holder{&context, own.freshness(now).age};
   if (KeeperMachine* const keeper = totals.keeper(context.shard())) {
     holder.sums = keeper->sums();
-    return keeper->publisher_state().is_outlived ? std::nullopt : std::optional(holder);
+    return holder.sums->takes_all() && !keeper->publisher_state().is_outlived ? std::optional(holder) : std::nullopt;
   }
   holder.ledger = &dynamic_cast<ReplicaMachine&>(own).subscriber()->follower().ledger;
-  return holder;
+  return holder.ledger->partial() ? std::nullopt : std::optional(holder);
 }
 
 std::optional<Holder> holder_in(Driver& driver, std::uint8_t shard) {
@@ -73,18 +68,33 @@ std::optional<Holder> holder_in(Driver& driver, std::uint8_t shard) {
   }
   if (auto* const witness = dynamic_cast<WitnessMachine*>(&work.machine());
       witness != nullptr && witness->status(now).ready) {
-    // The other witness's vector may have been on its way for a round trip.
-    const Duration age = now - witness->covered_at() + timers::kLongestRoundTrip;
+    const Time proven = witness->proven();
     return Holder{.context = &*context,
-                  .age = witness->covered_at() == kLongAgo ? std::nullopt : std::optional(age),
+                  .age = proven == kLongAgo ? std::nullopt : std::optional(now - proven),
                   .witness = witness};
   }
   auto* const replica = dynamic_cast<ReplicaDriver*>(&driver);
   return replica != nullptr ? holder_in(replica->totals(), *context, now) : std::nullopt;
 }
 
+/// An image that a witness is making. It will also have updates that are not saved.
+struct Imaging {
+  std::uint64_t id = 0;
+  /// What the witness had summed when it began, which is what its proof vouches for. Sorted.
+  std::vector<Mark> summed;
+};
+
+Imaging begin_imaging(WitnessMachine& witness) {
+  Imaging imaging{witness.snapshots().build(Clock::now())};
+  for (const Stream& stream : witness.ledger().streams.all()) {
+    imaging.summed.push_back(stream.at(stream.summed));
+  }
+  std::ranges::sort(imaging.summed);
+  return imaging;
+}
+
 /// A witness's totals may be on its second thread, so they are taken as a snapshot is. Returns false until they are.
-bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::vector<std::vector<Counts>>& totals) {
+bool try_to_copy(Driver& driver, std::uint8_t shard, Imaging& image, std::vector<std::vector<Counts>>& totals) {
   auto held = driver.lock();
   const std::optional<Holder> holder = holder_in(driver, shard);
   if (!holder) {
@@ -100,18 +110,22 @@ bool try_to_copy(Driver& driver, std::uint8_t shard, std::uint64_t& image, std::
     return true;
   }
   SnapshotServer& images = holder->witness->snapshots();
-  if (images.image(image) == nullptr) {
-    image = images.building() ? image : images.build(Clock::now());
+  if (images.image(image.id) == nullptr) {
+    if (holder->age && !images.building()) {
+      image = begin_imaging(*holder->witness);
+    }
     return false;
   }
-  const Buffer bytes = *images.image(image);
+  const Buffer bytes = *images.image(image.id);
   held.unlock();
   const Layout& layout = holder->context->layout;
-  saved_part(layout, bytes).value().for_each(layout, [&totals](std::uint32_t variable, Key key, Counts counts) {
-    totals.resize(std::max<std::size_t>(totals.size(), variable + 1));
-    totals[variable].resize(std::max<std::size_t>(totals[variable].size(), raw(key) + 1));
-    totals[variable][raw(key)] += counts;
-  });
+  saved_part(layout, bytes, image.summed)
+      .value()
+      .for_each(layout, [&totals](std::uint32_t variable, Key key, Counts counts) {
+        totals.resize(std::max<std::size_t>(totals.size(), variable + 1));
+        totals[variable].resize(std::max<std::size_t>(totals[variable].size(), raw(key) + 1));
+        totals[variable][raw(key)] += counts;
+      });
   return true;
 }
 
@@ -124,7 +138,7 @@ std::vector<std::vector<Counts>> totals_of(Driver& driver, std::uint8_t shard) {
     totals.emplace_back(keys.end - keys.begin);
   }
   const Time limit = Clock::now() + kImagePatience;
-  for (std::uint64_t image = 0; !try_to_copy(driver, shard, image, totals); std::this_thread::sleep_for(5ms)) {
+  for (Imaging image; !try_to_copy(driver, shard, image, totals); std::this_thread::sleep_for(5ms)) {
     if (Clock::now() > limit) {
       throw Error("it has made no copy of its totals in a minute");
     }

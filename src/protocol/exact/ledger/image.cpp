@@ -241,14 +241,19 @@ std::unique_ptr<ImageWork> begin_image(Ledger& ledger) {
   return std::make_unique<FrozenImage>(ledger);
 }
 
-std::optional<Recount> saved_part(const Layout& layout, Bytes image) {
+std::optional<Recount> saved_part(const Layout& layout, Bytes image, std::span<const Mark> saved) {
   const std::optional<OpenImage> open = OpenImage::of(layout, image);
   if (!open) {
     return std::nullopt;
   }
-  Recount totals = open->recount(layout, [](const StreamRow& row) { return row.released; });
+  const auto saved_of = [saved](const StreamRow& row) {
+    const auto stream_of = [](const Mark& mark) { return std::pair(mark.publisher, mark.life); };
+    const auto found = std::ranges::equal_range(saved, stream_of(row.applied), {}, stream_of);
+    return std::clamp(found.empty() ? 0 : found.front().number, row.released, row.applied.number);
+  };
+  Recount totals = open->recount(layout, saved_of);
   for (const StreamRow& row : open->rows) {
-    totals.vector.push_back({row.applied.publisher, row.applied.life, row.released});
+    totals.vector.push_back({row.applied.publisher, row.applied.life, saved_of(row)});
   }
   return totals;
 }

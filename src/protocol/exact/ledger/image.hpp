@@ -26,8 +26,8 @@ void append_totals(Buffer& image, std::uint32_t variable, std::span<const Entry>
 /// The same for the totals of the keys from `first` on, of which it leaves out zeros.
 void append_totals(Buffer& image, std::uint32_t variable, Key first, std::span<const Counts> totals);
 
-/// The part of an image that is known to be saved. Nothing if the image is malformed.
-std::optional<Recount> saved_part(const Layout& layout, Bytes image);
+/// The part of an image that is released, or within `saved`, which must be sorted. Nothing if the image is malformed.
+std::optional<Recount> saved_part(const Layout& layout, Bytes image, std::span<const Mark> saved = {});
 
 /// The vector of an image that starts with these bytes, if they reach to its end.
 std::optional<std::vector<Mark>> vector_of(Bytes start);

@@ -1,6 +1,7 @@
 #include "protocol/exact/shards/sharded_replica.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "protocol/base/invariant.hpp"
@@ -9,6 +10,14 @@ namespace tallycast {
 namespace {
 
 const NodeSpec& spec_of(const Context& context) { return context.cluster.replicas.at(index_of(context.self)); }
+
+std::size_t count_topics(const ShardMap& map, std::uint8_t shard) {
+  std::size_t topics = 0;
+  for (const VariableSpec& variable : map.whole().variables()) {
+    topics += part_of(variable, shard, map.shards()).topics;
+  }
+  return topics;
+}
 
 }  // namespace
 
@@ -22,7 +31,8 @@ Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics) 
       own.push_back(*local);
     }
   }
-  return own;
+  const bool has_all = std::set(own.begin(), own.end()).size() == count_topics(map, shard);
+  return has_all && !own.empty() ? std::nullopt : Topics(std::move(own));
 }
 
 ShardedReplica::Shard::Shard(ShardedReplica& whole, Context& context, const Topics& topics, Time now)

@@ -21,7 +21,8 @@ inline bool takes_updates(const NodeSpec& replica, const Topics& topics) {
   return replica.takes == Takes::kUpdates && (!topics || !topics->empty());
 }
 
-/// Those of the whole cluster's topics that one shard has, by its own numbers.
+/// Those of the whole cluster's topics that one shard has, by its own numbers. To list them all is to take the
+/// whole shard, with any added variables, so that the replica can stand in for lost witnesses.
 Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics);
 
 /// It publishes, and merges any updates. ShardedTotals does the reading. All keys and topics are the whole cluster's.

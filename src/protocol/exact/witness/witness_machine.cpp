@@ -119,13 +119,17 @@ void WitnessMachine::receive_frame(NodeId from, Bytes datagram, Time now) {
   }
 }
 
-bool WitnessMachine::accept_loss(std::uint64_t unix_s, Time now) {
-  if (lost_.needs_replicas()) {
-    lost_.excuse();
-    return excuses_ = true;
+bool WitnessMachine::excuse_replicas() {
+  if (!lost_.needs_replicas()) {
+    return false;
   }
+  lost_.excuse();
+  return excuses_ = true;
+}
+
+bool WitnessMachine::accept_loss(std::uint64_t unix_s, Time now) {
   accepted_at_s_ = unix_s;
-  return lost_.accept(now);
+  return excuse_replicas() || lost_.accept(now);
 }
 
 void WitnessMachine::tell_outlived(NodeId node, Time now) {
@@ -428,7 +432,6 @@ void WitnessMachine::trim(Time now) {
       }
       log_.trim(other.trim->target, now);
       other.level_at = std::max(other.level_at, other.trim->set_at);
-      covered_at_ = std::max(covered_at_, other.trim->set_at);
       other.trim.reset();
     }
   }

@@ -37,6 +37,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
 
   /// See Node::accept_loss().
   bool accept_loss(std::uint64_t unix_s, Time now);
+  /// Only the half of that which gives nothing up. Returns whether the witness was waiting for replicas.
+  bool excuse_replicas();
 
   /// As in Seal.
   [[nodiscard]] std::optional<std::size_t> silent_witness() const { return seal_.silent(); }
@@ -50,8 +52,10 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] SnapshotServer& snapshots() { return follower_.snapshots; }
   /// `sees` gets each update as it is applied.
   void watch(std::function<void(const Update&)> sees) { sees_ = std::move(sees); }
-  /// When the latest vector came that another witness had on disk, and that this one has covered since.
-  [[nodiscard]] Time covered_at() const { return covered_at_; }
+  /// As in Proof.
+  [[nodiscard]] Time proven() const { return proof_.proven(); }
+  [[nodiscard]] const IdentityCheck& identity() const { return identity_; }
+  [[nodiscard]] const LostUpdates& lost_updates() const { return lost_; }
 
  private:
   /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses,
@@ -171,7 +175,6 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// The streams whose place on disk has moved in this turn.
   std::vector<Stream*> synced_;
   Time merged_at_ = kLongAgo;
-  Time covered_at_ = kLongAgo;
 };
 
 }  // namespace tallycast
