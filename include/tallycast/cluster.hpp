@@ -141,6 +141,8 @@ struct Cluster {
   /// Set by found(), and never changed, not even by a restore. Only witnesses need it. Without it they save nothing,
   /// and with it they cannot be founded again, so empty folders never pass for a new cluster.
   std::string identity;
+  /// Written by `tallycast reshard` and its like. Replicas tell by it whether the command was given old folders.
+  std::string lineage;
 
   [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const&;
   [[nodiscard]] std::vector<NodeSpec> nodes(Role role) const&& { return nodes(role); }

@@ -1,6 +1,6 @@
 # 4201. `reshard`, `prefixes renumber` and `variables add --topics` fail on every cluster that is on several hosts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The totals should move. Each command exits with 1: "the witnesses are on several
 ## Cause
 
 `Rebuild::build` in src/cli/rebuild.cpp calls `found(to)` with the real addresses, and `found` in src/runtime/disk/founding.cpp refuses several hosts. Only loopback addresses pass.
+
+## Fix
+
+A rebuild no longer calls `found`. It writes the first checkpoint of each new history into its scratch folders, as a restore does, and addresses play no part.
+
+## Test
+
+`test_each_rebuild_keeps_the_totals` in tests/cluster/test_hosted_rebuilds.py. Its hosts each have a folder and an address.
+
+## Cost
+
+None.

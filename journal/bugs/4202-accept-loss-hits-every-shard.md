@@ -1,6 +1,6 @@
 # 4202. `accept-loss` for one shard also empties another, and does not say so
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Shard 1 should keep waiting, or the command should ask which shard is meant. It 
 ## Cause
 
 `accept_loss` in src/cli/found.cpp calls every witness of every shard, and succeeds if any accepts. One call also stands for two acts in `WitnessMachine::accept_loss`: excusing replicas, which is harmless, and giving data up.
+
+## Fix
+
+Excusing replicas is a call of its own, which never gives data up. In a cluster of several shards that is all that a plain `accept-loss` does. It names any shard that still waits, and only `--shard N` gives that one's data up. The command says what each shard loses. [The design](../giving-data-up.md) has the options.
+
+## Test
+
+`test_excusing_replicas_in_one_shard_gives_nothing_up_in_another` in tests/cluster/test_hosted_losses.py.
+
+## Cost
+
+A script that accepts losses in a cluster of several shards must name them.

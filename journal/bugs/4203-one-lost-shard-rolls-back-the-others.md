@@ -1,6 +1,6 @@
 # 4203. The manual's rescue of one lost shard drops saved counts in the sound shards
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Shard 0 lost nothing, and acknowledged the publish, so its total should be 1010.
 ## Cause
 
 `Restore::run` in src/cli/restore.cpp always begins a new history in every shard.
+
+## Fix
+
+If some shards have lost their folders, `restore` takes only those back, and says so. `--shard N` chooses by hand. The new history notes that it was restored in part, so a second run with that backup spares the other shards too. [The design](../giving-data-up.md) has the options.
+
+## Test
+
+`test_the_rescue_of_one_shard_leaves_the_others_alone_however_often_it_runs` in tests/cluster/test_hosted_losses.py.
+
+## Cost
+
+Taking every shard back while one is lost needs `--shard` for each. Replicas still start again, and drop what they had not yet saved in any shard.

@@ -1,6 +1,6 @@
 # 4204. Retiring dead replicas gives their saved counts up, with no `accept-loss`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command prints "its counts stay in the totals", so the witnesses should go o
 ## Cause
 
 `LostUpdates::unheard` in src/protocol/exact/witness/lost_updates.cpp passes over retired replicas, even when a loss is known. That ends `waits()`.
+
+## Fix
+
+Once a loss is known, a retired replica counts as unheard, like one that has restarted. Only the folders' return, `restore` or `accept-loss` then ends the wait.
+
+## Test
+
+`test_retiring_a_dead_replica_does_not_end_the_wait_for_its_updates` in tests/cluster/test_hosted_losses.py.
+
+## Cost
+
+A cluster with any retired replica no longer recovers from two lost folders by itself. A record of where that replica ended would be lost with the same folders.

@@ -1,6 +1,6 @@
 # 4217. With `ip_nonlocal_bind`, `restore` takes a dead remote witness for a local one, and stops the cluster
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should refuse and change nothing. It makes that witness's folder on 
 ## Cause
 
 `is_stopped_here` in src/cli/restore.cpp takes a successful `bind` for proof that the address is this host's.
+
+## Fix
+
+A witness counts as stopped on this host only if one of the host's interfaces has its address, and its port is free.
+
+## Test
+
+`test_a_dead_witness_is_not_on_this_host_because_its_address_can_be_bound` in tests/cluster/test_hosted_restores.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4226. A replica that missed two reshards stops all saving when it returns
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The replica should be refused or catch up, and the others should go on. The witn
 ## Cause
 
 Frames carry the layout and not the name, so the replica is admitted with its old mark. `Rebuild::build` gives a rebuilt history the origin of `found`. For that origin, `LostUpdates::on_mark` takes any earlier mark as proof of a loss.
+
+## Fix
+
+A rebuilt history names its parent, and has a later generation. Only a history with no parent takes an earlier mark for proof of a mistaken founding. So the old mark is void, and the replica catches up.
+
+## Test
+
+`test_a_replica_that_missed_two_reshards_stops_nobody` in tests/cluster/test_hosted_rebuilds.py.
+
+## Cost
+
+None. A history that an earlier release rebuilt has no parent until its next rebuild or restore.

@@ -1,6 +1,6 @@
 # 4227. `reshard --assume-stopped` takes nodes that answer 401 for stopped
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should refuse, as it does without that variable. It exits with 0, and 1000 pa
 ## Cause
 
 `refuse_answering_nodes` in src/cli/stopped.cpp counts only a successful answer as a sign of life.
+
+## Fix
+
+The command signs its question with the cluster key, and takes any signed answer for a running node. `--assume-stopped` also no longer excuses a witness whose port is seen to be open, as a paused one's is.
+
+## Test
+
+`test_no_assumption_lets_a_running_cluster_be_rebuilt` in tests/cluster/test_hosted_rebuilds.py.
+
+## Cost
+
+With `--assume-stopped`, each witness whose host is silent costs 3 s.

@@ -1,6 +1,6 @@
 # 4230. `restore` of copied folders claims counts that it has not restored
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should state a time before that publish, or none. It says "Restored what was 
 ## Cause
 
 `read_copies` in src/cli/restore.cpp takes the time from the files' dates.
+
+## Fix
+
+A folder holds no wall-clock time of its last save, so the command now says that the time is unknown.
+
+## Test
+
+`test_copies_of_folders_are_not_dated_by_their_files` in tests/cluster/test_hosted_restores.py.
+
+## Cost
+
+`status` cannot tell two such restores apart by their backups' times.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/stopped.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/node/backup_api.hpp"
 
@@ -17,7 +18,7 @@ using service::Json;
 using service::NodeName;
 namespace calls = service::backup_calls;
 
-/// A witness takes a second to prove that it has all that was saved before the command began.
+/// For a witness to prove that it has all that was saved before the command began.
 constexpr Duration kProofPatience = 10s;
 constexpr Duration kPause = 100ms;
 constexpr std::size_t kMostAttempts = 5;
@@ -30,7 +31,7 @@ struct Source {
   /// As any of the nodes says.
   bool may_follow_loss = false;
 };
-/// Those of one shard, the most recent first.
+/// Those of one shard, the most recent first. They are all witnesses, or all replicas.
 using Sources = std::vector<Source>;
 
 std::int64_t unix_ms() { return absl::ToUnixMillis(absl::Now()); }
@@ -55,6 +56,12 @@ Sources find_sources(const service::Client& client, Role role, std::uint8_t shar
         const std::int64_t saved_ms = age.is_null() ? 0 : asked_ms - age.get<std::int64_t>() - 1;
         sources.push_back({nodes[index], held.at("history"), saved_ms, may_follow_loss});
       }
+    }
+  }
+  for (std::size_t index = 0; role == Role::kReplica && sources.empty() && index < nodes.size(); ++index) {
+    if (!answers[index].ok() && listens(nodes[index].in(client.cluster()))) {
+      throw Error(fmt::format("{} may hold the only copy of totals, and does not give them ({}). Mend it or stop it",
+                              nodes[index].in_full(client.cluster()), answers[index].error()));
     }
   }
   std::ranges::stable_sort(sources, std::greater(), &Source::saved_ms);
@@ -93,18 +100,19 @@ Cut fetch(const service::Client& client, const Source& source, std::uint8_t shar
   return cut;
 }
 
-Cut take_cut(const service::Client& client, std::uint8_t shard, std::int64_t began_ms) {
-  const Cluster& cluster = client.cluster();
+Sources choose_sources(const service::Client& client, std::uint8_t shard, std::int64_t began_ms) {
   Sources sources = find_sources(client, Role::kWitness, shard);
   for (const Time limit = Clock::now() + kProofPatience;
        sources.size() >= 2 && sources.front().saved_ms < began_ms && Clock::now() < limit;) {
     std::this_thread::sleep_for(kPause);
     sources = find_sources(client, Role::kWitness, shard);
   }
-  const bool from_register = sources.size() >= 2;
-  if (!from_register) {
-    sources = find_sources(client, Role::kReplica, shard);
-  }
+  return sources.size() >= 2 && sources.front().saved_ms != 0 ? sources : find_sources(client, Role::kReplica, shard);
+}
+
+Cut take_cut(const service::Client& client, std::uint8_t shard, Sources sources) {
+  const Cluster& cluster = client.cluster();
+  const bool from_register = !sources.empty() && sources.front().node.role == Role::kWitness;
   require_one_history(sources, cluster);
   sources.resize(std::min(sources.size(), kMostAttempts));
   const std::string what = cluster.shards > 1 ? fmt::format("the totals of shard {}", shard) : "the totals";
@@ -142,14 +150,19 @@ std::string time_of(const Backup& backup) {
              : absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(saved_ms(backup)), absl::UTCTimeZone());
 }
 
-Backup take_backup(const Cluster& cluster) {
+std::vector<Cut> take_every_history(const Cluster& cluster, std::uint8_t shard) {
   const service::Client client(cluster);
-  const std::int64_t began_ms = unix_ms();
-  Backup backup;
-  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
-    backup.push_back(take_cut(client, shard, began_ms));
+  std::vector<Cut> cuts;
+  for (Sources rest = choose_sources(client, shard, unix_ms()); !rest.empty();) {
+    const auto others =
+        std::ranges::stable_partition(rest, std::bind_front(std::equal_to(), rest.front().history), &Source::history);
+    Sources sources(rest.begin(), others.begin());
+    rest.erase(rest.begin(), others.begin());
+    // A total with no prefix is better than none.
+    std::ranges::for_each(sources, [](Source& source) { source.may_follow_loss = true; });
+    cuts.push_back(take_cut(client, shard, std::move(sources)));
   }
-  return backup;
+  return cuts;
 }
 
 int backup(const std::filesystem::path& cluster_file, const std::filesystem::path& file) {
@@ -157,7 +170,12 @@ int backup(const std::filesystem::path& cluster_file, const std::filesystem::pat
   if (exists(symlink_status(file))) {
     throw Error(fmt::format("{} exists already, and a backup replaces no file", file.string()));
   }
-  const Backup backup = take_backup(cluster);
+  const service::Client client(cluster);
+  const std::int64_t began_ms = unix_ms();
+  Backup backup;
+  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
+    backup.push_back(take_cut(client, shard, choose_sources(client, shard, began_ms)));
+  }
   write_backup(file, backup);
   const double age_s = static_cast<double>(unix_ms() - saved_ms(backup)) / 1000;
   fmt::print("Wrote {}. It has all that was saved before {}{}.\n", file.string(), time_of(backup),

@@ -21,6 +21,7 @@ class ClusterDocument {
   /// Replaces the variable of that name, or adds it. One with no keys is removed.
   void set_variable(const VariableSpec& variable);
   void set_name(std::string_view name) { root_.insert_or_assign("name", name); }
+  void set_lineage(std::string_view text) { root_.insert_or_assign("lineage", text); }
   /// An empty name removes the key.
   void set_service_file(std::string_view key, std::string_view name);
   /// Gives each witness a folder beside its present one, named like "witness-0-of-3" and then `suffix`.

@@ -12,6 +12,7 @@
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/holding.hpp"
+#include "runtime/api/recovery.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -24,7 +25,7 @@ constexpr Duration kPause = 2ms;
 /// Runs the real protocol on loopback over some witnesses' folders, so that they are judged and merged as at any start.
 class Workshop {
  public:
-  explicit Workshop(const Cluster& of) {
+  explicit Workshop(const Cluster& of) : ends_(of.shards) {
     Cluster cluster{.key = make_cluster_key(),
                     .switches = {{.address = ports_.take_address()}},
                     .replicas = {{.address = ports_.take_address()}},
@@ -42,6 +43,10 @@ class Workshop {
     nodes_.push_back(std::make_unique<Node>(cluster, Role::kSwitch, 0));
     for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
       nodes_.push_back(std::make_unique<Node>(cluster, Role::kWitness, id));
+      for (const Mark& stream : streams_of(*nodes_.back())) {
+        Mark& end = ends_[id / kWitnesses][stream.publisher];
+        end = std::max(end, stream);
+      }
     }
     // The witnesses wait to hear the replica.
     replica_ = std::make_unique<Replica>(cluster, 0);
@@ -52,6 +57,19 @@ class Workshop {
   }
 
   [[nodiscard]] const Replica& replica() const { return *replica_; }
+
+  [[nodiscard]] Ancestor as_ancestor(const Cluster& of) const {
+    const Cut blank = Cut::of(of, 0);
+    Ancestor ancestor{blank.cluster, blank.layout};
+    for (std::size_t shard = 0; shard < ends_.size(); ++shard) {
+      const History history = standing_of(*nodes_[1 + (shard * kWitnesses)]).history;
+      Ancestor::Shard& part = ancestor.shards.emplace_back(Ancestor::Shard{history.id, history.generation});
+      for (const auto& [publisher, end] : ends_[shard]) {
+        part.ends.push_back(end);
+      }
+    }
+    return ancestor;
+  }
 
   [[nodiscard]] Cut cut(std::uint8_t shard) const {
     Cut whole = cut_of(*replica_, shard);
@@ -127,18 +145,19 @@ class Workshop {
   }
 
   process::Ports ports_;
+  /// By shard and publisher, from before the replica here added a life of its own.
+  std::vector<std::map<std::uint16_t, Mark>> ends_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::unique_ptr<Replica> replica_;
 };
 
 }  // namespace
 
-std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::function<Cluster()>& make_target,
-                          const Fill& fill) {
+std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const MakeTarget& make_target, const Fill& fill) {
   const Workshop source(from);
   grow_to_held(source.replica());
   const Move move = plan(source.replica());
-  const Cluster to = make_target();
+  const Cluster to = make_target(source.as_ancestor(from));
   const auto for_each_moved_run = [&](const auto& visit) {
     source.for_each_run([&](const VariableSpec& variable, std::span<const Entry> entries) {
       std::vector<Entry> moved;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "runtime/disk/backup.hpp"
+#include "runtime/disk/lineage.hpp"
 #include "tallycast/cluster.hpp"
 #include "tallycast/replica.hpp"
 
@@ -21,13 +22,14 @@ Backup read_folders(const Cluster& cluster);
 using Move = std::function<std::optional<Entry>(const VariableSpec&, Entry)>;
 /// Gets a replica that has the old totals.
 using MovePlan = std::function<Move(const Replica&)>;
+/// Is told how far the old folders go.
+using MakeTarget = std::function<Cluster(const Ancestor&)>;
 /// Gets a replica of the new cluster, to write its registers.
 using Fill = std::function<void(const Replica&)>;
 
-/// Of the two clusters' nodes, only the witnesses' data_dir are used, and those of the target must be empty. The new
-/// folders are read back from disk and compared. Returns how many totals were moved. Throws Error with the witnesses'
-/// own words if the old folders do not open.
-std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const std::function<Cluster()>& make_target,
-                          const Fill& fill);
+/// Of the two clusters' nodes, only the witnesses' data_dir are used, and those of the target must have no totals. The
+/// new folders are read back from disk and compared. Returns how many totals were moved. Throws Error with the
+/// witnesses' own words if the old folders do not open.
+std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const MakeTarget& make_target, const Fill& fill);
 
 }  // namespace tallycast::cli

@@ -25,8 +25,12 @@ constexpr auto kPause = 50ms;
 
 class Witnesses {
  public:
-  explicit Witnesses(const service::Settings& settings)
-      : client_(service::operator_client(settings)), all_(service::names_of(settings.cluster, Role::kWitness)) {}
+  /// So many, from the id `first` on.
+  Witnesses(const service::Settings& settings, std::size_t first, std::size_t count)
+      : client_(service::operator_client(settings)) {
+    const std::vector<NodeName> names = service::names_of(settings.cluster, Role::kWitness);
+    std::ranges::copy(std::span(names).subspan(first, count), std::back_inserter(all_));
+  }
 
   [[nodiscard]] std::vector<Answer> ask(const service::Call& call) const { return client_.ask_all(all_, call); }
 
@@ -47,7 +51,7 @@ class Witnesses {
   [[nodiscard]] std::string failures(const std::vector<Answer>& answers) const {
     std::string text;
     for (const NodeName witness : all_) {
-      if (const Answer& answer = answers[witness.id]; !answer.ok()) {
+      if (const Answer& answer = answers[witness.id - all_.front().id]; !answer.ok()) {
         text += fmt::format("\n{}: {}", witness.to_string(), answer.error());
       }
     }
@@ -58,6 +62,89 @@ class Witnesses {
   service::Client client_;
   std::vector<NodeName> all_;
 };
+
+/// With no identity it only asks.
+std::vector<Answer> prepare(const Witnesses& witnesses, const std::string& identity) {
+  std::vector<Answer> answers = witnesses.insist(
+      {.path = "/v1/found", .method = service::Method::kPost, .body = identity, .timeout = kTimeToPrepare}, kPatience);
+  if (const std::string failures = witnesses.failures(answers); !failures.empty()) {
+    throw Error("the cluster is not founded; start every witness, and run this again" + failures);
+  }
+  return answers;
+}
+
+/// The first that is not empty.
+std::string first_of(const std::vector<Answer>& answers, const char* field) {
+  const auto found =
+      std::ranges::find_if(answers, [field](const Answer& answer) { return !answer.body.value(field, "").empty(); });
+  return found == answers.end() ? "" : found->body.value(field, "");
+}
+
+struct Identification {
+  std::string identity;
+  bool is_new = false;
+};
+
+/// An earlier run may have put its identity into some host's file, so this one takes the same.
+Identification prepare_all(const service::Settings& settings, const Witnesses& witnesses) {
+  std::vector<Answer> answers = prepare(witnesses, "");
+  const auto are_prepared = [&answers] {
+    return std::ranges::all_of(answers, [](const Answer& answer) { return answer.body.at("prepared") == true; });
+  };
+  if (first_of(answers, "identity").empty()) {
+    const std::string earlier = first_of(answers, "founding");
+    answers = prepare(Witnesses(settings, 0, 1), earlier.empty() ? make_identity() : earlier);
+  }
+  if (are_prepared()) {
+    answers = prepare(witnesses, first_of(answers, "founding"));
+  }
+  if (are_prepared()) {
+    return {first_of(answers, "founding"), true};
+  }
+  // Any identity but the one just drawn opens the folders that have data, and leaves the rest as lost.
+  const std::string named = first_of(answers, "identity");
+  return {named.empty() ? make_identity() : named, false};
+}
+
+struct Acceptance {
+  bool is_taken = false;
+  bool gives_up = false;
+  /// A line for each thing that is left undone.
+  std::string failures;
+};
+
+/// Prints what the shard's witnesses will do.
+void accept_in(const service::Settings& settings, std::size_t shard, bool may_give_up, Acceptance& outcome) {
+  const Witnesses witnesses(settings, shard * kWitnesses, kWitnesses);
+  const std::vector<Answer> answers =
+      witnesses.ask({.path = "/v1/accept-loss",
+                     .query = may_give_up ? service::Query{} : service::Query{{"only", "replicas"}},
+                     .method = service::Method::kPost});
+  const auto says = [&answers](std::string_view wait, bool accepted) {
+    return std::ranges::any_of(answers, [&](const Answer& answer) {
+      return answer.body.value("waits_for", "") == wait && answer.body.at("accepted") == accepted;
+    });
+  };
+  const std::string name = settings.cluster.shards > 1 ? fmt::format("Shard {}", shard) : "The cluster";
+  if (says("folders", true) || says("updates", true)) {
+    fmt::print("{} gives up {}.\n", name,
+               says("folders", true) ? "all its totals, and counts from zero"
+                                     : "the saved updates that no witness or running node has");
+    outcome.is_taken = outcome.gives_up = true;
+  } else if (says("replicas", true)) {
+    fmt::print("{} goes on without the replicas that do not answer, and gives nothing up.\n", name);
+    outcome.is_taken = true;
+  } else if (!may_give_up && (says("folders", false) || says("updates", false))) {
+    outcome.failures += fmt::format(
+        "\n{} still waits for lost folders. Only if they cannot come back, give its saved updates up with `tallycast "
+        "accept-loss --shard {}`.",
+        name, shard);
+  } else if (says("folders", false) || says("updates", false)) {
+    outcome.failures +=
+        fmt::format("\n{} still waits, since a running node still holds totals that it would lose.", name);
+  }
+  outcome.failures += witnesses.failures(answers);
+}
 
 }  // namespace
 
@@ -70,25 +157,16 @@ int found(const std::filesystem::path& cluster) {
         "to do.\n");
     return 0;
   }
-  const Witnesses witnesses(settings);
-  const std::string identity = make_identity();
-  const std::vector<Answer> answers = witnesses.insist(
-      {.path = "/v1/found", .method = service::Method::kPost, .body = identity, .timeout = kTimeToPrepare}, kPatience);
-  if (const std::string failures = witnesses.failures(answers); !failures.empty()) {
-    throw Error("the cluster is not founded; start every witness, and run this again" + failures);
-  }
-  if (std::ranges::any_of(answers, [](const Answer& answer) { return answer.body.at("prepared") == false; })) {
-    // Any identity but the one just drawn opens the folders that have data, and leaves the rest as lost.
-    const auto named_by = [](const Answer& answer) { return answer.body.value("identity", ""); };
-    const std::string named = named_by(std::ranges::max(answers, {}, named_by));
-    write_identity(cluster, named.empty() ? make_identity() : named);
+  const Witnesses witnesses(settings, 0, settings.cluster.witnesses.size());
+  const auto [identity, is_new] = prepare_all(settings, witnesses);
+  write_identity(cluster, identity);
+  if (!is_new) {
     fmt::print(
         "This cluster was founded before, so no history was begun. {} lacked the identity, and now has it. Copy it to "
         "any witness that asks for it in `tallycast status`.\n",
         cluster.string());
     return 0;
   }
-  write_identity(cluster, identity);
   fmt::print("The cluster is founded, and {} now has its identity.\n", cluster.string());
   if (!std::ranges::all_of(witnesses.insist({.path = "/readyz"}, kTimeToBegin), &Answer::ok)) {
     fmt::print("Copy that file to the witnesses' hosts. They begin when they see it, and no other node needs it.\n");
@@ -96,23 +174,30 @@ int found(const std::filesystem::path& cluster) {
   return 0;
 }
 
-int accept_loss(const std::filesystem::path& cluster) {
+int accept_loss(const std::filesystem::path& cluster, const NamedShards& shards) {
   const auto settings = service::Settings::load(cluster);
-  const Witnesses witnesses(settings);
-  const std::vector<Answer> answers = witnesses.ask({.path = "/v1/accept-loss", .method = service::Method::kPost});
-  const std::string failures = witnesses.failures(answers);
-  if (std::ranges::none_of(answers, [](const Answer& answer) { return answer.body.value("accepted", false); })) {
-    throw Error(
-        "no witness is waiting for a loss to be accepted, or a running node still holds totals that would be lost, so "
-        "nothing was changed; see `tallycast status`" +
-        failures);
+  require_shards(shards, settings.cluster);
+  Acceptance outcome;
+  for (std::uint8_t shard = 0; shard < settings.cluster.shards; ++shard) {
+    if (shards.empty() || shards.contains(shard)) {
+      accept_in(settings, shard, !shards.empty() || settings.cluster.shards == 1, outcome);
+    }
   }
-  fmt::print(
-      "The witnesses go on once they have fetched all that running nodes hold. If that breaks off, they wait again.\n"
-      "Restart nothing yet: a running replica may hold the only copy of saved updates. Once saving has "
-      "resumed, `tallycast status` names any that must restart.{}\n",
-      failures);
-  return failures.empty() ? 0 : 1;
+  if (!outcome.is_taken) {
+    throw Error(fmt::format("{}nothing was changed; see `tallycast status`{}",
+                            outcome.failures.empty() ? "no witness is waiting for a loss to be accepted, so " : "",
+                            outcome.failures));
+  }
+  if (outcome.gives_up) {
+    fmt::print(
+        "The witnesses go on once they have fetched all that running nodes hold. If that breaks off, they wait again.\n"
+        "Restart nothing yet: a running replica may hold the only copy of saved updates. Once saving has "
+        "resumed, `tallycast status` names any that must restart.\n");
+  }
+  if (!outcome.failures.empty()) {
+    throw Error("not every witness has taken it" + outcome.failures);
+  }
+  return 0;
 }
 
 }  // namespace tallycast::cli

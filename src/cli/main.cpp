@@ -333,12 +333,19 @@ class CommandLine {
                         [this] { return backup(look_.cluster, backup_file_); })
         .add_option("file", backup_file_, "It must not exist yet")
         ->required();
-    add_cluster_command(app_, "restore", "Go back to a backup, and lose all that was saved since",
-                        [this] { return restore(look_.cluster, backup_file_); })
-        .add_option("file", backup_file_, "A backup, or a folder with copies of the witnesses' folders")
+    CLI::App& restoring = add_cluster_command(app_, "restore", "Go back to a backup, and lose all that was saved since",
+                                              [this] { return restore(look_.cluster, backup_file_, shards_); });
+    restoring.add_option("file", backup_file_, "A backup, or a folder with copies of the witnesses' folders")
         ->required();
-    add_cluster_command(app_, "accept-loss", "Go on without the saved updates that two witnesses have lost",
-                        [this] { return accept_loss(look_.cluster); });
+    add_shard_option(restoring, "Restore only this shard [those that have lost their folders, or else all]");
+    add_shard_option(
+        add_cluster_command(app_, "accept-loss", "Go on without the saved updates that two witnesses have lost",
+                            [this] { return accept_loss(look_.cluster, shards_); }),
+        "The shard that gives them up, if there are several");
+  }
+
+  void add_shard_option(CLI::App& command, const std::string& help) {
+    command.add_option("--shard", shards_, help)->allow_extra_args(false)->check(between(0, kMaxShards - 1));
   }
 
   static void add_rebuild_options(CLI::App& command, RebuildOptions& options) {
@@ -491,6 +498,7 @@ class CommandLine {
   std::filesystem::path prefix_list_;
   std::filesystem::path back_off_file_;
   std::filesystem::path backup_file_;
+  NamedShards shards_;
   OrderOptions order_;
   LimitsOptions limits_;
   std::filesystem::path pipe_;

@@ -8,6 +8,7 @@
 
 #include "cli/deployment.hpp"
 #include "cli/stopped.hpp"
+#include "detector/config/node_name.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
@@ -68,6 +69,25 @@ fs::path place_to_keep(const std::string& name, std::string_view text) {
   return place;
 }
 
+/// Throws Error if the folder of a replica on this host shows that the parent's folders are old.
+Lineage lineage_after(const Cluster& old, const Ancestor& parent) {
+  constexpr std::size_t kMostAncestors = 4;
+  Lineage lineage = Lineage::read(old.lineage).value();
+  lineage.ancestors.insert(lineage.ancestors.begin(), parent);
+  lineage.ancestors.resize(std::min(lineage.ancestors.size(), kMostAncestors));
+  const std::uint64_t highest = std::ranges::max_element(parent.shards, {}, &Ancestor::Shard::generation)->generation;
+  lineage.generation = draw_history(History::Origin::kFounded, highest).generation;
+  for (const service::NodeName replica : service::names_of(old, Role::kReplica)) {
+    if (!replica.in(old).data_dir.empty() && lineage.objection(old, replica.id)) {
+      throw Error(
+          fmt::format("the witnesses' folders are old: {} remembers saved updates that none of them has. Use the true "
+                      "ones. If those are gone, start the cluster, and see `tallycast status`",
+                      replica.to_string()));
+    }
+  }
+  return lineage;
+}
+
 }  // namespace
 
 Rebuild::Rebuild(fs::path cluster_file, RebuildOptions options)
@@ -116,8 +136,8 @@ void Rebuild::require_stopped() const {
   const auto settings = service::Settings::load(file_);
   refuse_answering_nodes(settings);
   // The locks on copies say nothing of the witnesses, and whatever those save from now on would be left behind.
-  if (!options_.folders.empty() && !options_.assume_stopped) {
-    require_closed_ports(settings);
+  if (!options_.folders.empty()) {
+    require_closed_ports(settings, options_.assume_stopped);
   }
 }
 
@@ -144,6 +164,25 @@ void Rebuild::keep_variables_of(const Replica& source) {
   }
 }
 
+Cluster Rebuild::make_target(const Ancestor& parent) {
+  const Lineage lineage = lineage_after(old_, parent);
+  document_.set_lineage(lineage.text());
+  write_draft();
+  Cluster to = next_;
+  for (std::uint8_t shard = 0; shard < to.shards; ++shard) {
+    History history = draw_history(History::Origin::kFounded, 0);
+    history.generation = lineage.generation;
+    history.parent = parent.shards.front().history;
+    const Buffer checkpoint = checkpoint_of(Cut::of(to, shard), history, to.tuning);
+    for (NodeSpec& witness : std::span(to.witnesses).subspan(shard * kWitnesses, kWitnesses)) {
+      witness.data_dir = make_scratch(folder_of(witness));
+      stage_checkpoint(witness.data_dir, checkpoint);
+      install_checkpoint(Folder(witness.data_dir));
+    }
+  }
+  return to;
+}
+
 std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
   // A command that was killed may have left a draft half written.
   for (const fs::directory_entry& entry : fs::directory_iterator(home_.path())) {
@@ -164,17 +203,7 @@ std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
     from.witnesses[id].data_dir = make_scratch(witnesses_[id].path());
     fs::copy(witnesses_[id].path(), from.witnesses[id].data_dir, fs::copy_options::recursive);
   }
-  const auto make_target = [this] {
-    write_draft();
-    Cluster to = next_;
-    for (NodeSpec& witness : to.witnesses) {
-      witness.data_dir = make_scratch(folder_of(witness));
-    }
-    to.identity.clear();
-    found(to);
-    return to;
-  };
-  return copy_totals(from, plan, make_target, fill);
+  return copy_totals(from, plan, std::bind_front(&Rebuild::make_target, this), fill);
 }
 
 void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files) {

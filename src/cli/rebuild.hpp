@@ -56,6 +56,8 @@ class Rebuild {
   void lock_witnesses();
   void require_stopped() const;
   void write_draft();
+  /// Writes the draft, and begins an empty history for each shard in scratch folders, which the result names.
+  Cluster make_target(const Ancestor& parent);
 
   std::filesystem::path file_;
   RebuildOptions options_;

@@ -2,18 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
-#include <sys/socket.h>
 
 #include <algorithm>
-#include <random>
 #include <thread>
 
 #include "cli/backup.hpp"
 #include "cli/copy_totals.hpp"
+#include "cli/stopped.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/node/backup_api.hpp"
 #include "process/child.hpp"
-#include "runtime/config/host_port.hpp"
 #include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
@@ -49,7 +47,7 @@ fs::path unpack(const fs::path& from, const Cluster& cluster, std::size_t witnes
   return scratch / name;
 }
 
-/// Opening a folder writes to it, so that is done to copies.
+/// Opening a folder writes to it, so that is done to copies. Nothing in them says when they were made.
 Backup read_copies(const fs::path& from, Cluster cluster) {
   std::string scratch = fs::temp_directory_path() / "tallycast-restore-XXXXXX";
   checked(::mkdtemp(scratch.data()) == nullptr ? -1 : 0, "cannot make " + scratch);
@@ -57,48 +55,53 @@ Backup read_copies(const fs::path& from, Cluster cluster) {
     std::error_code ignored;
     fs::remove_all(scratch, ignored);
   };
-  auto copied = fs::file_time_type::max();
   for (std::size_t witness = 0; witness < cluster.witnesses.size(); ++witness) {
     cluster.witnesses[witness].data_dir = unpack(from, cluster, witness, scratch);
-    auto written = fs::file_time_type::min();
     for (const fs::directory_entry& file : fs::directory_iterator(cluster.witnesses[witness].data_dir)) {
-      written = std::max(written, file.last_write_time());
       permissions(file, fs::perms::owner_write, fs::perm_options::add);
     }
-    copied = std::min(copied, written);
   }
-  Backup backup = read_folders(cluster);
-  for (Cut& cut : backup) {
-    cut.saved_ms = std::chrono::file_clock::to_sys(copied).time_since_epoch() / 1ms;
-  }
-  return backup;
+  return read_folders(cluster);
 }
 
-/// Only on its own host can a node's address be bound, and only while it is stopped.
-bool is_stopped_here(const NodeSpec& node) {
-  const sockaddr_in address = HostPort::parse(node.address).socket_address();
-  const Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
-  return ::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+/// What the running nodes hold, in as many backups as any shard has histories. `fallback` fills the shards that no node
+/// holds.
+std::vector<Backup> take_held(const Cluster& cluster, const Backup& fallback) {
+  std::vector<Backup> held{fallback};
+  for (std::uint8_t shard = 0; shard < cluster.shards; ++shard) {
+    const std::vector<Cut> cuts = take_every_history(cluster, shard);
+    held.resize(std::max(held.size(), cuts.size()), Backup(held.front()));
+    for (std::size_t nth = 0; !cuts.empty() && nth < held.size(); ++nth) {
+      held[nth][shard] = cuts[nth < cuts.size() ? nth : 0];
+    }
+  }
+  return held;
 }
 
-History draw_history(std::uint64_t highest_generation, std::string_view backup) {
-  // The lowest ids stand for folders that have none.
-  constexpr std::uint32_t kLeastId = 256;
-  const std::uint64_t unix_s = std::chrono::system_clock::now().time_since_epoch() / 1s;
-  return {.id = ClusterId{std::max(std::random_device()(), kLeastId)},
-          .generation = std::max(unix_s, highest_generation + 1),
-          .began_s = unix_s,
-          .origin = History::Origin::kRestored,
-          .backup = {backup.begin(), backup.end()}};
-}
+/// What the folders of one shard's witnesses show.
+struct Folders {
+  std::size_t lost = 0;
+  bool know_of_loss = false;
+  /// An earlier run chose this shard for the same backup, and left others alone.
+  bool were_chosen = false;
+
+  [[nodiscard]] bool need_restore() const { return lost >= 2 || know_of_loss || were_chosen; }
+};
 
 /// Every run begins histories of its own, so it does not matter how far an earlier one got.
 class Restore {
  public:
-  Restore(const Cluster& cluster, Backup backup) : cluster_(&cluster), client_(cluster), backup_(std::move(backup)) {}
+  Restore(const Cluster& cluster, Backup backup, NamedShards shards)
+      : cluster_(&cluster),
+        client_(cluster),
+        backup_(std::move(backup)),
+        shards_(std::move(shards)),
+        folders_(cluster.shards),
+        histories_(cluster.shards) {}
 
   void run(const fs::path& home) {
     find_nodes();
+    choose_shards();
     std::vector<Folder> held;
     held.reserve(stopped_.size());
     for (const NodeName witness : stopped_) {
@@ -106,9 +109,11 @@ class Restore {
     }
     keep_unsaved(home);
     // No witness changes until all have the backup on their disks.
-    for (std::uint8_t shard = 0; shard < cluster_->shards; ++shard) {
-      const History history = draw_history(generation_, time_of(backup_));
-      histories_.push_back(history.id);
+    const std::string label = name_of_backup(shards_.size() < cluster_->shards);
+    for (const unsigned shard : shards_) {
+      History history = draw_history(History::Origin::kRestored, generation_);
+      history.backup.assign(label.begin(), label.end());
+      histories_[shard] = history.id;
       stage(shard, checkpoint_of(backup_[shard], history, cluster_->tuning));
     }
     std::ranges::for_each(held, install_checkpoint);
@@ -125,6 +130,11 @@ class Restore {
         "Restored what was saved before {}. Each witness keeps its old files, if it had any, in a folder "
         "before-restore-N.\n",
         time_of(backup_));
+    if (shards_.size() < cluster_->shards) {
+      fmt::print(
+          "Only shard {} went back. The others keep all that they have saved, unless you name them with --shard.\n",
+          fmt::join(shards_, " and shard "));
+    }
     if (!stopped_.empty()) {
       fmt::print("Now start {}.\n", service::list(stopped_, *cluster_));
     }
@@ -149,8 +159,8 @@ class Restore {
 
   void find_nodes() {
     const std::vector<NodeName> nodes = service::names_of(*cluster_);
-    const service::Call status{.path = "/v1/status", .timeout = kCallLimit};
-    std::vector<Answer> answers = client_.ask_all(nodes, status);
+    const service::Call holdings = call_of(calls::kHoldings, Json::object(), kCallLimit);
+    std::vector<Answer> answers = client_.ask_all(nodes, holdings);
     const Time began = Clock::now();
     // One that is starting again lets go of its address for a moment.
     const auto is_stopped = [&](NodeName node) {
@@ -159,45 +169,100 @@ class Restore {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const NodeName node = nodes[index];
       Answer& answer = answers[index];
-      while (node.role == Role::kWitness && !answer.ok() && !is_stopped(node)) {
+      while (node.role == Role::kWitness && !is_left_alone(node) && !answer.ok() && !is_stopped(node)) {
         if (Clock::now() > began + kRestartPatience) {
           require_all({&node, 1}, {&answer, 1},
                       "Nothing was changed. Every witness must run, with an empty folder if it refuses its own");
         }
         std::this_thread::sleep_for(kPause);
-        answer = client_.ask(node, status);
+        answer = client_.ask(node, holdings);
       }
-      generation_ = std::max(generation_, generation_of(answer));
+      // This host's clock may be behind the one that began the last history.
+      generation_ = std::max({generation_, answer.body.value("generation", std::uint64_t{0}),
+                              answer.body.value("unix_s", std::uint64_t{0})});
       if (node.role == Role::kWitness) {
-        (answer.ok() ? running_ : stopped_).push_back(node);
-        are_all_ready_ = are_all_ready_ && answer.body.value("ready", false);
+        add_witness(node, answer);
       } else if (node.role == Role::kReplica || node.role == Role::kAggregator) {
         others_.push_back(node);
-        has_other_running_ = has_other_running_ || answer.ok();
       }
+    }
+  }
+
+  void add_witness(NodeName witness, const Answer& answer) {
+    const std::size_t shard = witness.shard_in(*cluster_).value_or(0);
+    Folders& folders = folders_[shard];
+    std::string restored_from;
+    if (answer.ok()) {
+      const Json& folder = answer.body.contains("folder")
+                               ? answer.body.at("folder")
+                               : throw Error(fmt::format("{} runs an earlier release", witness.in_full(*cluster_)));
+      running_.push_back(witness);
+      folders.lost += folder.at("is_lost") ? 1 : 0;
+      folders.know_of_loss = folders.know_of_loss || folder.at("knows_of_loss");
+      histories_[shard] = folder.at("history");
+      restored_from = folder.at("backup");
+    } else if (!is_left_alone(witness)) {
+      const std::optional<History> history = history_in(witness.in(*cluster_).data_dir);
+      stopped_.push_back(witness);
+      folders.lost += history ? 0 : 1;
+      generation_ = std::max(generation_, history.value_or(History{}).generation);
+      restored_from = history.value_or(History{}).describe().backup;
+    }
+    folders.were_chosen = folders.were_chosen || restored_from == name_of_backup(true);
+    are_all_ready_ = are_all_ready_ && !answer.body.value("shards", Json::array()).empty();
+  }
+
+  /// As History::backup. A later run learns from it that the shard was restored alone, and so spares the others too.
+  [[nodiscard]] std::string name_of_backup(bool spares_shards) const {
+    return time_of(backup_) + (spares_shards ? ", in part" : "");
+  }
+
+  [[nodiscard]] bool is_left_alone(NodeName witness) const {
+    return !shards_.empty() && !shards_.contains(witness.shard_in(*cluster_).value_or(0));
+  }
+
+  void choose_shards() {
+    if (shards_.empty()) {
+      const bool is_rescue = std::ranges::any_of(folders_, &Folders::need_restore);
+      for (unsigned shard = 0; shard < folders_.size(); ++shard) {
+        if (!is_rescue || folders_[shard].need_restore()) {
+          shards_.insert(shard);
+        }
+      }
+    }
+    for (std::vector<NodeName>* const witnesses : {&running_, &stopped_}) {
+      std::erase_if(*witnesses, std::bind_front(&Restore::is_left_alone, this));
     }
   }
 
   /// If the witnesses have lost their folders, the nodes that are about to start again have the only copy of the
   /// totals.
   void keep_unsaved(const fs::path& home) const {
-    Backup held;
-    try {
-      held = are_all_ready_ || !has_other_running_ ? Backup{} : take_backup(*cluster_);
-    } catch (const Error& error) {
-      fmt::print("The running nodes' totals are not kept: {}.\n", error.what());
-    }
-    if (!held.empty() && !std::ranges::equal(held, backup_, {}, &Cut::totals, &Cut::totals)) {
-      fs::path file;
-      for (unsigned number = 1; file.empty() || exists(file); ++number) {
-        file = home / fmt::format("{}{}.backup", kBeforeRestore, number);
+    std::vector<Backup> held;
+    for (const Time limit = Clock::now() + kRestartPatience; !are_all_ready_ && held.empty();) {
+      try {
+        held = take_held(*cluster_, backup_);
+      } catch (const Error& error) {
+        if (Clock::now() > limit) {
+          throw Error(fmt::format("the running nodes' totals cannot be kept: {}. Nothing was changed", error.what()));
+        }
+        std::this_thread::sleep_for(1s);
       }
-      write_backup(file, held);
-      fmt::print("The running nodes had other totals than the backup. They are kept in {}.\n", file.string());
+    }
+    for (const Backup& other : held) {
+      if (!std::ranges::equal(other, backup_, {}, &Cut::totals, &Cut::totals)) {
+        fs::path file;
+        for (unsigned number = 1; file.empty() || exists(file); ++number) {
+          file = home / fmt::format("{}{}.backup", kBeforeRestore, number);
+        }
+        write_backup(file, other);
+        fmt::print("The running nodes had other totals than the backup, as saved before {}. They are kept in {}.\n",
+                   time_of(other), file.string());
+      }
     }
   }
 
-  void stage(std::uint8_t shard, Bytes checkpoint) const {
+  void stage(unsigned shard, Bytes checkpoint) const {
     const auto of_shard = [&](std::vector<NodeName> witnesses) {
       std::erase_if(witnesses, [&](NodeName witness) { return witness.shard_in(*cluster_).value_or(0) != shard; });
       return witnesses;
@@ -257,27 +322,30 @@ class Restore {
   const Cluster* cluster_;
   service::Client client_;
   Backup backup_;
-  /// Witnesses that answer, and those that are stopped and on this host.
+  /// Those that go back. Until they are chosen, empty stands for all.
+  NamedShards shards_;
+  std::vector<Folders> folders_;
+  /// Their witnesses that answer, and those that are stopped and on this host.
   std::vector<NodeName> running_;
   std::vector<NodeName> stopped_;
   bool are_all_ready_ = true;
   /// Replicas and aggregators.
   std::vector<NodeName> others_;
-  bool has_other_running_ = false;
   /// The highest that a node reports.
   std::uint64_t generation_ = 0;
-  /// The new ones, by shard.
+  /// By shard: the new one, or the one that it keeps.
   std::vector<ClusterId> histories_;
 };
 
 }  // namespace
 
-int restore(const fs::path& cluster_file, const fs::path& from) {
+int restore(const fs::path& cluster_file, const fs::path& from, const NamedShards& shards) {
   const Cluster cluster = service::Settings::load(cluster_file).cluster;
+  require_shards(shards, cluster);
   if (cluster.identity.empty()) {
     throw Error(fmt::format("{} has no identity; use the file that `tallycast found` changed", cluster_file.string()));
   }
-  Restore(cluster, is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster))
+  Restore(cluster, is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster), shards)
       .run(absolute(cluster_file).parent_path());
   return 0;
 }

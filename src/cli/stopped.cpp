@@ -1,6 +1,7 @@
 #include "cli/stopped.hpp"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -24,40 +25,71 @@ int probe(const std::string& address, int type) {
   return error;
 }
 
-void require_closed(NodeName node, const std::string& address, int type) {
-  if (const int error = probe(address, type); error != ECONNREFUSED) {
+/// Whatever has a witness's port open may yet save something, so no assumption excuses that.
+void require_closed(NodeName node, const std::string& address, int type, bool assumes_stopped) {
+  const int error = probe(address, type);
+  const bool is_excusable = error != 0 || node.role != Role::kWitness;
+  if (error != ECONNREFUSED && !(assumes_stopped && is_excusable)) {
     throw Error(fmt::format(
-        "{} may still run: {} port {} {}. Stop it first. If you are sure that every node is stopped, add "
-        "--assume-stopped",
-        node.to_string(), type == SOCK_STREAM ? "TCP" : "UDP", address,
-        error == 0 ? "is open"
-                   : fmt::format("is not known to be closed ({})", std::generic_category().message(error))));
+        "{} may still run: {} port {} {}. Stop it first{}", node.to_string(), type == SOCK_STREAM ? "TCP" : "UDP",
+        address,
+        error == 0 ? "is open" : fmt::format("is not known to be closed ({})", std::generic_category().message(error)),
+        is_excusable ? ". If you are sure that every node is stopped, add --assume-stopped" : ""));
   }
+}
+
+/// A bind does not show this, since a host may allow any address.
+bool is_own(const sockaddr_in& address) {
+  ifaddrs* first = nullptr;
+  checked(::getifaddrs(&first), "cannot list this host's addresses");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, &::freeifaddrs);
+  for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
+    const auto* const own = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
+    if (own != nullptr && own->sin_family == AF_INET && own->sin_addr.s_addr == address.sin_addr.s_addr) {
+      return true;
+    }
+  }
+  return ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
 }  // namespace
 
 void refuse_answering_nodes(const service::Settings& settings) {
   const std::vector<NodeName> names = service::names_of(settings.cluster);
-  const auto answers = service::operator_client(settings).ask_all(names, {.path = "/v1/status"});
-  if (const auto running = std::ranges::find_if(answers, &service::Answer::ok); running != answers.end()) {
+  // Any answer that is signed with the key shows a node of this cluster, even one that refuses the call.
+  const auto answers = service::Client(settings.cluster).ask_all(names, {.path = "/v1/status"});
+  const auto has_come = [](const service::Answer& answer) { return answer.status != 0; };
+  if (const auto running = std::ranges::find_if(answers, has_come); running != answers.end()) {
     const NodeName name = names[running - answers.begin()];
     throw Error(fmt::format("{} of this cluster still runs, on {}; stop it first", name.to_string(),
                             name.in(settings.cluster).http));
   }
 }
 
-void require_closed_ports(const service::Settings& settings) {
-  for (const NodeName node : service::names_of(settings.cluster)) {
-    const NodeSpec& spec = node.in(settings.cluster);
+void require_closed_ports(const service::Settings& settings, bool assumes_stopped) {
+  const Cluster& cluster = settings.cluster;
+  for (const NodeName node :
+       assumes_stopped ? service::names_of(cluster, Role::kWitness) : service::names_of(cluster)) {
+    const NodeSpec& spec = node.in(cluster);
     if (!spec.http.empty()) {
-      require_closed(node, spec.http, SOCK_STREAM);
+      require_closed(node, spec.http, SOCK_STREAM, assumes_stopped);
     }
     // A witness that another program embeds serves no HTTP.
     if (node.role == Role::kWitness && !settings.detects()) {
-      require_closed(node, spec.address, SOCK_DGRAM);
+      require_closed(node, spec.address, SOCK_DGRAM, assumes_stopped);
     }
   }
+}
+
+bool listens(const NodeSpec& node) {
+  return !node.http.empty() &&
+         PortProbe(HostPort::parse(node.http).socket_address(), SOCK_STREAM).outcome(std::chrono::seconds(1)) == 0;
+}
+
+bool is_stopped_here(const NodeSpec& node) {
+  const sockaddr_in address = HostPort::parse(node.address).socket_address();
+  const Descriptor socket(checked(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  return is_own(address) && ::bind(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
 }  // namespace tallycast::cli

@@ -10,6 +10,12 @@ namespace tallycast::cli {
 void refuse_answering_nodes(const service::Settings& settings);
 
 /// For nodes on other hosts. Throws Error, naming a node, unless its host says that nothing has the node's port.
-void require_closed_ports(const service::Settings& settings);
+/// With `assumes_stopped`, only a witness's port that is seen to be open does that.
+void require_closed_ports(const service::Settings& settings, bool assumes_stopped);
+
+/// Whether its HTTP port is seen to be open, as it is even while the node is paused.
+bool listens(const NodeSpec& node);
+/// Whether its address is this host's, and nothing has its port.
+bool is_stopped_here(const NodeSpec& node);
 
 }  // namespace tallycast::cli

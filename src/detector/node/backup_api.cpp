@@ -8,6 +8,7 @@
 #include "detector/node/prefix_map.hpp"
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/holding.hpp"
+#include "runtime/api/recovery.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -58,7 +59,19 @@ Json BackupApi::holdings(const Json& /*call*/) {
       shards.push_back({{"shard", shard}, {"history", held->history}, {"age_ms", milliseconds_json(held->age)}});
     }
   }
-  return {{"shards", shards}, {"restarting", must_restart()}, {"may_follow_loss", may_follow_loss(service_->node())}};
+  Json answer{{"shards", shards},
+              {"restarting", must_restart()},
+              {"may_follow_loss", may_follow_loss(service_->node())},
+              {"generation", highest_generation(service_->node())}};
+  if (name_.role == Role::kWitness) {
+    const WitnessStanding standing = standing_of(service_->node());
+    answer["unix_s"] = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+    answer["folder"] = {{"history", standing.history.id},
+                        {"backup", standing.history.describe().backup},
+                        {"is_lost", standing.is_lost},
+                        {"knows_of_loss", standing.waits_for > WitnessStanding::Wait::kReplicas}};
+  }
+  return answer;
 }
 
 /// A total with no prefix shows that the copy of the prefixes is old, unless the prefix was given up with a loss.

@@ -20,6 +20,7 @@
 #include "detector/node/traffic_aggregator.hpp"
 #include "detector/node/traffic_replica.hpp"
 #include "detector/node/variables_api.hpp"
+#include "detector/node/witness_api.hpp"
 #include "runtime/disk/founding.hpp"
 
 namespace tallycast::service {
@@ -34,19 +35,7 @@ class PlainNode final : public NodeService {
   Node& node() override { return *node_; }
   [[nodiscard]] NodeReport report() const override { return {node_->status()}; }
   Routes routes() override {
-    const auto accept = [this](const Request&) { return Response::json({{"accepted", node_->accept_loss()}}); };
-    const auto prepare = [this](const Request& request) {
-      request.allow_only({});
-      try {
-        const bool prepared = prepare_witness(*cluster_, name_.id, request.body);
-        return Response::json({{"prepared", prepared}, {"identity", cluster_->identity}});
-      } catch (const Error& error) {
-        return Response::error(http_status::kConflict, error.what());
-      }
-    };
-    return name_.role == Role::kWitness
-               ? Routes{{"/v1/accept-loss", {Method::kPost, accept}}, {"/v1/found", {Method::kPost, prepare}}}
-               : Routes{};
+    return name_.role == Role::kWitness ? witness_routes(*cluster_, name_.id, *node_) : Routes{};
   }
 
  private:

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/config/cluster_file_section.hpp"
+#include "runtime/disk/lineage.hpp"
 
 namespace tallycast {
 namespace {
@@ -134,6 +135,7 @@ std::string cluster_text(const Cluster& cluster, const KeyFiles& keys) {
   write("version", kClusterFileVersion);
   write("name", cluster.name);
   write("identity", cluster.identity);
+  write("lineage", cluster.lineage);
   write("key_file", keys.key);
   write("other_key_file", keys.other_key);
   if (cluster.shards > 1) {
@@ -169,6 +171,10 @@ Cluster read_cluster(Section& top, KeyFiles& keys) {
   const unsigned version = top.require_version(kClusterFileVersion);
   Cluster cluster;
   top.read("name", cluster.name);
+  top.read("lineage", cluster.lineage);
+  if (!Lineage::read(cluster.lineage)) {
+    top.fail("lineage", "is damaged, or is from a later release; copy this line from another host");
+  }
   top.read("identity", cluster.identity);
   if (top.has("identity") && cluster.identity.empty()) {
     top.fail("identity", "is empty; a cluster that has never run has no such line");

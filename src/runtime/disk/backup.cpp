@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <random>
 
 #include "protocol/control/cell_store.hpp"
 #include "protocol/exact/ledger/image.hpp"
@@ -93,6 +94,26 @@ Backup read_backup(const fs::path& file, const Cluster& of) {
                     file.string()));
   }
   return std::move(*backup);
+}
+
+History draw_history(History::Origin origin, std::uint64_t highest_generation) {
+  // The lowest ids stand for folders that have none.
+  constexpr std::uint32_t kLeastId = 256;
+  const std::uint64_t unix_s = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
+  return {.id = ClusterId{std::max(std::random_device()(), kLeastId)},
+          .generation = std::max(unix_s, highest_generation + 1),
+          .began_s = unix_s,
+          .origin = origin};
+}
+
+std::optional<History> history_in(const fs::path& folder) {
+  std::array<char, 4096> head{};
+  std::ifstream file(folder / "checkpoint", std::ios::binary);
+  const Buffer bytes(head.begin(), head.begin() + file.read(head.data(), head.size()).gcount());
+  Bytes rest = bytes;
+  const std::optional<Record> record = take_record(rest);
+  const std::optional<Format> format = record ? parse<Format>(record->payload) : std::nullopt;
+  return format ? std::optional(format->history) : std::nullopt;
 }
 
 Buffer checkpoint_of(const Cut& cut, const History& history, const Tuning& tuning) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "protocol/base/silence.hpp"
+#include "runtime/disk/lineage.hpp"
 
 namespace tallycast {
 namespace {
@@ -55,9 +56,13 @@ ReplicaDriver::ReplicaDriver(const Cluster& cluster, std::uint16_t id, const Rep
 std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
   std::deque<Context>& shards = fast().publishes() ? fast().shards() : contexts();
   if (!spec().data_dir.empty()) {
-    MarkFile& file = mark_file_.emplace(cluster, index_of(context().self), context().layout.digest());
+    const std::uint16_t id = index_of(context().self);
+    const auto objection = Lineage::read(cluster.lineage).value_or(Lineage{}).objection(cluster, id);
+    MarkFile& file = mark_file_.emplace(cluster, id, context().layout.digest());
     for (Context& context : shards) {
-      context.marks.resume(file.mark(context.shard()), [this, &file, shard = context.shard()](const ReplicaMark& mark) {
+      const ReplicaMark own = file.mark(context.shard());
+      const ReplicaMark kept = own.history == ClusterId{} ? objection.value_or(own) : own;
+      context.marks.resume(kept, [this, &file, shard = context.shard()](const ReplicaMark& mark) {
         // Storing takes a lock.
         const auto store = [&file, shard, mark] { file.store(shard, mark); };
         fast().publishes() ? void(fast().leave_for_first(store)) : store();

@@ -35,6 +35,8 @@ class IdentityCheck {
   [[nodiscard]] bool passed() const { return context_->cluster_id != ClusterId{}; }
   /// Whether the witness may act on a datagram yet.
   [[nodiscard]] bool may_hear(Bytes datagram, bool recovered) const { return recovered || may_hear_early(datagram); }
+  /// That of the folder, or the one that the witness would take, even before the check has passed.
+  [[nodiscard]] const History& history() const { return own_.history; }
   /// The folder may have lost what it once acknowledged, and the witness has not recovered since.
   [[nodiscard]] bool is_lost() const { return lost_; }
   /// No folder has a history, so the witnesses talk under a stand-in that is never written.

@@ -24,6 +24,11 @@ std::uint64_t saved_by_its_word(const Stream& stream) {
   return last ? last->header.id.number - std::min<std::uint64_t>(last->header.unsaved, last->header.id.number) : 0;
 }
 
+/// A reshard or renumbering began it, from the totals of another.
+bool is_rebuilt(const History& history) {
+  return history.origin == History::Origin::kFounded && history.parent != ClusterId{};
+}
+
 }  // namespace
 
 LostUpdates::Sign LostUpdates::sign_of(const Mark& mark, Time now) {
@@ -36,7 +41,8 @@ bool LostUpdates::on_mark(const ReplicaMark& mark, Time now) {
   highest_generation_ = std::max(highest_generation_, mark.generation);
   if (const History& own = context_->history; mark.history != context_->cluster_id) {
     // A cluster is founded only once, so whoever remembers an earlier history shows that the founding was a mistake.
-    if (mark.history == ClusterId{} || (mark.generation < own.generation && own.origin != History::Origin::kFounded)) {
+    const bool is_first = own.origin == History::Origin::kFounded && !is_rebuilt(own);
+    if (mark.history == ClusterId{} || (mark.generation < own.generation && !is_first)) {
       return true;
     }
     other_histories_.insert(mark.history);
@@ -128,7 +134,9 @@ std::vector<std::uint16_t> LostUpdates::unheard() const {
   std::vector<std::uint16_t> found;
   for (std::uint16_t replica = 0; const NodeSpec& spec : context_->cluster.replicas) {
     const auto answer = answers_.find(replica);
-    if (!spec.retired && (answer == answers_.end() || (is_known() && answer->second.made.stream == nullptr))) {
+    const bool has_answered = answer != answers_.end();
+    // The last updates of a retired replica may be among the lost ones.
+    if (is_known() ? !has_answered || answer->second.made.stream == nullptr : !has_answered && !spec.retired) {
       found.push_back(replica);
     }
     ++replica;
@@ -225,12 +233,17 @@ std::string LostUpdates::advice(Time now) const {
       "replica, since it may hold the only copy. ",
       folders_ == Folders::kAllBlank ? "All three witnesses' folders are empty or damaged"
                                      : "Two witnesses' folders are empty, damaged or old");
-  constexpr std::string_view kMount = "If the folders are elsewhere, mount them, and restart the witnesses.";
+  const std::string mount = fmt::format(
+      "If the folders are elsewhere, mount them, and restart the witnesses.{}",
+      is_rebuilt(context_->history) && !other_histories_.empty()
+          ? " If the last reshard or renumbering was given old folders, undo it, and run it on the true ones."
+          : "");
+  const std::string shard = context_->cluster.shards > 1 ? fmt::format(" --shard {}", context_->shard()) : "";
   if (const std::optional<NodeId> node = holder_elsewhere(now)) {
     return fmt::format(
         "{}{} Otherwise save the totals that running nodes hold, such as {}, with `tallycast backup`, and install them "
-        "with `tallycast restore`.",
-        text, kMount, context_->name_of_node(*node));
+        "with `tallycast restore{}`.",
+        text, mount, context_->name_of_node(*node), shard);
   }
   if (const std::optional<NodeId> node = holder()) {
     return fmt::format("{}The updates are being fetched from {}.", text, context_->name_of_node(*node));
@@ -240,11 +253,13 @@ std::string LostUpdates::advice(Time now) const {
       "prefixes from a running node. ";
   const std::optional<NodeId> last = last_chance.holder();
   return fmt::format(
-      "{}{}{}{}{} A backup goes back with `tallycast restore`. Only when nothing can bring the updates back, give them "
-      "up with `tallycast accept-loss`.",
+      "{}{}{}{}{} A backup goes back with `tallycast restore{}`. Only when nothing can bring the updates back, give "
+      "them "
+      "up with `tallycast accept-loss{}`.",
       text, lacks_cells() ? kCells : "",
       last ? fmt::format("Fetching them from {} has broken off. ", context_->name_of_node(*last)) : "",
-      silent.empty() ? "" : names + " has not said what it had published. If it still runs, reconnect it. ", kMount);
+      silent.empty() ? "" : names + " has not said what it had published. If it still runs, reconnect it. ", mount,
+      shard, shard);
 }
 
 }  // namespace tallycast

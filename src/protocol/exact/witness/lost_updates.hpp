@@ -21,7 +21,7 @@ namespace tallycast {
 /// The only copy of a saved update may then be in the totals of a running node. Totals cannot be merged, so that copy
 /// is of use only while nothing else has been saved. A witness that knows of a loss therefore does not recover until
 /// every replica has said how far it has published, and the witness has all of that. A mark is up to a second old, so
-/// a replica that has restarted cannot say. Only an operator can end either wait in any other way.
+/// a replica that has restarted or is retired cannot say. Only an operator can end either wait in any other way.
 class LostUpdates {
  public:
   /// What the three folders show, and what the other witnesses have found.

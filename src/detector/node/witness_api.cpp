@@ -1,0 +1,59 @@
+#include "detector/node/witness_api.hpp"
+
+#include <array>
+#include <memory>
+#include <mutex>
+
+#include "detector/config/json.hpp"
+#include "runtime/api/recovery.hpp"
+
+namespace tallycast::service {
+namespace {
+
+/// Witness 0 keeps the first identity that its process is given, so that commands which run together all use that one.
+class Preparation {
+ public:
+  Preparation(const Cluster& cluster, std::uint16_t id) : cluster_(&cluster), id_(id) {}
+
+  Response answer(const Request& request) try {
+    request.allow_only({});
+    const std::scoped_lock lock(mutex_);
+    const std::string identity = founding_.empty() || id_ != 0 ? request.body : founding_;
+    const bool prepared = !request.body.empty() && prepare_witness(*cluster_, id_, identity);
+    if (prepared) {
+      founding_ = identity;
+    }
+    return Response::json({{"prepared", prepared}, {"founding", founding_}, {"identity", cluster_->identity}});
+  } catch (const Error& error) {
+    return Response::error(http_status::kConflict, error.what());
+  }
+
+ private:
+  const Cluster* cluster_;
+  std::uint16_t id_;
+  std::mutex mutex_;
+  std::string founding_;
+};
+
+Response accept_loss(Node& witness, const Request& request) {
+  request.allow_only({"only"});
+  const std::vector<std::string_view> only = request.values("only");
+  if (!only.empty() && only != std::vector<std::string_view>{"replicas"}) {
+    return Response::error(http_status::kMalformed, "`only` must be `replicas`");
+  }
+  constexpr std::array kWaits{"nothing", "replicas", "updates", "folders"};
+  const WitnessStanding::Wait wait = standing_of(witness).waits_for;
+  const bool gives_up = only.empty() && wait > WitnessStanding::Wait::kReplicas;
+  const bool accepted = gives_up ? witness.accept_loss() : excuse_replicas(witness);
+  return Response::json({{"accepted", accepted}, {"waits_for", kWaits.at(raw(wait))}});
+}
+
+}  // namespace
+
+Routes witness_routes(const Cluster& cluster, std::uint16_t id, Node& witness) {
+  return {{"/v1/accept-loss", {Method::kPost, std::bind_front(accept_loss, std::ref(witness))}},
+          {"/v1/found",
+           {Method::kPost, std::bind_front(&Preparation::answer, std::make_shared<Preparation>(cluster, id))}}};
+}
+
+}  // namespace tallycast::service

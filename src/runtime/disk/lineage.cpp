@@ -1,0 +1,59 @@
+#include "runtime/disk/lineage.hpp"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#include "protocol/wire/records.hpp"
+#include "runtime/disk/mark_file.hpp"
+
+namespace tallycast {
+namespace {
+
+bool covers(const Ancestor::Shard& shard, const ReplicaMark& mark) {
+  if (mark.history != shard.history) {
+    return mark.history == ClusterId{} || mark.generation < shard.generation;
+  }
+  const auto end = std::ranges::find(shard.ends, mark.saved.publisher, &Mark::publisher);
+  return mark.saved.life == Life{} || (end != shard.ends.end() && mark.saved <= *end);
+}
+
+}  // namespace
+
+std::optional<Lineage> Lineage::read(const std::string& text) {
+  if (text.empty()) {
+    return Lineage{};
+  }
+  // The record's own length and checksum judge what comes of this.
+  const Buffer coded(text.begin(), text.end());
+  Buffer bytes(coded.size());
+  EVP_DecodeBlock(bytes.data(), coded.data(), static_cast<int>(coded.size()));
+  Bytes rest = bytes;
+  const std::optional<Record> record = take_record(rest);
+  const std::optional<Lineage> lineage = record ? parse<Lineage>(record->payload) : std::nullopt;
+  return lineage && lineage->version == kVersion ? lineage : std::nullopt;
+}
+
+std::string Lineage::text() const {
+  Buffer bytes;
+  append_record(bytes, RecordType::kFormat, serialize(*this));
+  Buffer coded(2 * bytes.size());
+  return {coded.begin(), coded.begin() + EVP_EncodeBlock(coded.data(), bytes.data(), static_cast<int>(bytes.size()))};
+}
+
+std::optional<ReplicaMark> Lineage::objection(const Cluster& cluster, std::uint16_t replica) const {
+  for (const Ancestor& ancestor : ancestors) {
+    Cluster old = cluster;
+    old.name.assign(ancestor.name.begin(), ancestor.name.end());
+    old.shards = static_cast<std::uint8_t>(ancestor.shards.size());
+    const MarkFile file(old, replica, ancestor.layout);
+    for (std::uint8_t shard = 0; shard < old.shards; ++shard) {
+      if (const ReplicaMark mark = file.mark(shard); !covers(ancestor.shards[shard], mark)) {
+        return ReplicaMark{.history = mark.history, .generation = generation};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tallycast

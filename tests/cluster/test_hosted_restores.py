@@ -1,0 +1,84 @@
+"""What `backup` and `restore` may not take on trust: a witness's word, or their own host's clock, dates and ports."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import PATIENCE_S, PROGRAM
+from hosted import LOW, address, await_problem, await_ready, hosted, own_network, start  # noqa: F401
+from test_backup import save
+from test_founding import preloading
+
+# ruff: noqa: F811
+
+CLOCK_AN_HOUR_BEHIND = """
+#include <sys/syscall.h>
+#include <time.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  int result = syscall(SYS_clock_gettime, clock, now);
+  now->tv_sec -= clock == CLOCK_REALTIME ? 3600 : 0;
+  return result;
+}"""
+
+
+def test_a_hung_disk_vouches_for_no_backup(hosted, tmp_path):
+    hung = tmp_path / "hung"
+    sick = preloading(
+        tmp_path, f'int fdatasync(int fd) {{ while (!access("{hung}", 0)) usleep(9000); return fsync(fd); }}'
+    )
+    site = hosted()
+    first, second, third = site.witnesses
+    second.restart(environment=sick)
+    hung.touch()
+    await_problem([second], "disk is stalled")
+    ends = [f"ip saddr {address(one)} ip daddr {address(other)}" for one, other in ((1, 3), (3, 1))]
+    apart = [f"{ends[0]} udp sport {site.port(first)} udp dport {site.port(third)}"]
+    apart += [f"{ends[1]} udp sport {site.port(third)} udp dport {site.port(first)}"]
+    with site.dropping(*apart):
+        save(site, {LOW: (1500, 1)})
+        site.run("backup", tmp_path / "backup")
+    hung.unlink()
+    site.run("restore", tmp_path / "backup")
+    site.await_totals({LOW: (1500, 1)})
+
+
+def test_a_restore_from_a_host_whose_clock_is_behind_begins_a_later_history(hosted, tmp_path):
+    behind = preloading(tmp_path, CLOCK_AN_HOUR_BEHIND)
+    site = hosted()
+    save(site, {LOW: (10, 1)})
+    site.run("backup", tmp_path / "backup")
+    site.stop()
+    for witness in site.witnesses:
+        shutil.rmtree(witness.data_dir)
+    start([*site.switches, *site.witnesses])
+    command = [PROGRAM, "restore", tmp_path / "backup", "--cluster", site.file]
+    subprocess.run(command, env=behind, check=True, timeout=PATIENCE_S)
+    start(site.replicas)
+    site.await_totals({LOW: (10, 1)})
+
+
+def test_a_dead_witness_is_not_on_this_host_because_its_address_can_be_bound(hosted, tmp_path):
+    site = hosted()
+    site.run("backup", tmp_path / "backup")
+    save(site, {LOW: (10, 1)})
+    for node in (site.replicas[2], site.witnesses[2]):
+        node.stop()
+    subprocess.run(["ip", "address", "delete", f"{address(3)}/32", "dev", "lo"], check=True)
+    Path("/proc/sys/net/ipv4/ip_nonlocal_bind").write_text("1")
+    assert "Nothing was changed" in site.run("restore", tmp_path / "backup", status=1).stderr
+    site.await_totals({LOW: (10, 1)}, site.replicas[:2])
+
+
+def test_copies_of_folders_are_not_dated_by_their_files(hosted, tmp_path):
+    site = hosted()
+    save(site, {LOW: (10, 1)})
+    site.stop()
+    for witness in site.witnesses:
+        shutil.copytree(witness.data_dir, tmp_path / "copies" / witness.data_dir.name)
+    start(site.nodes)
+    await_ready(site.nodes)
+    save(site, {LOW: (1000, 1)})
+    for file in tmp_path.glob("copies/*/*"):
+        file.touch()
+    assert "saved before an unknown time" in site.run("restore", tmp_path / "copies").stdout
+    site.await_totals({LOW: (10, 1)})
