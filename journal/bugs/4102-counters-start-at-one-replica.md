@@ -1,6 +1,6 @@
 # 4102. A replica with a lower `counters_start` gets 200 for publishes that never count
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Five counts, or a refusal. All five get 200, another replica reads a fresh (0, 0
 ## Cause
 
 `Ledger::accept` drops the updates as duplicates. `Digests::send` still tells their stamps, with disks that stand at 1,000,000, and `SendWindow::acknowledge` takes that for saved. It does not check that a disk is no further than what it has sent.
+
+## Fix
+
+Nodes and folders with another `counters_start` are refused, as in [bug 4101](4101-counters-start-at-one-witness.md).
+
+## Test
+
+`tests/unit/library/counters_start_test.cpp`.
+
+## Cost
+
+As for that bug.

@@ -16,3 +16,15 @@ Expected a total of 20, or a refusal to start. Got 0, marked fresh, and `status`
 ## Cause
 
 The `Ledger` constructor (src/protocol/exact/ledger/ledger.cpp) starts every stream at the file's present `counters_start`, and no folder records the value that it was written with. That was read in the code. That the log's updates then pass for duplicates is a guess.
+
+## Fix
+
+Nodes and folders with another `counters_start` are refused, as in [bug 4101](4101-counters-start-at-one-witness.md).
+
+## Test
+
+`tests/unit/library/counters_start_test.cpp`.
+
+## Cost
+
+As for that bug.

@@ -16,3 +16,15 @@ Expected 20, or a refusal. All 20 gave `TALLYCAST_OK`. Another replica gives 0 a
 ## Cause
 
 `SendWindow` (src/protocol/exact/replica/send_window.cpp) numbers updates from the replica's own value, and the witnesses open the stream at theirs. Their digests then say that 1,000 updates are on disk, which acknowledges each of the first 1,000. The value is in neither the layout's digest (`Layout::Layout`) nor the registration. The two starts were read in the code, and the path of the acknowledgment is a guess.
+
+## Fix
+
+Nodes and folders with another `counters_start` are refused, as in [bug 4101](4101-counters-start-at-one-witness.md).
+
+## Test
+
+`tests/unit/library/counters_start_test.cpp`.
+
+## Cost
+
+As for that bug.

@@ -52,12 +52,12 @@ std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(n
 Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
     : cluster_(std::move(of_cluster)),
       encrypting_(to_network, cipher_),
-      layout(cluster.variables, shard(), cluster.shards, cluster.tuning.most_keys),
+      layout(cluster.variables, shard(), cluster.shards, cluster.tuning),
       self(node),
       network(encrypting_, metrics),
       random_(make_generator(seed)),
       run_(random() >> kTokenCountBits),
-      cipher_(cluster, layout.digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
+      cipher_(cluster, layout.frame_digest(), Nonce{random(), static_cast<std::uint32_t>(random())}) {
   cluster_.replicas.reserve(kMaxReplicas);
   set_replicas(cluster_.replicas);
 }
@@ -191,12 +191,11 @@ NodeStatus Context::status(Time now) const {
     status.history = history.describe();
   }
   if (now - other_layout_.at < kRefusalShown) {
-    status.weaken(
-        "other_variables",
-        fmt::format(
-            "Refusing {}, whose variables, topics, shards or prefix list differ. Give both the same cluster file.",
-            name_of_node(other_layout_.node)),
-        Counts{});
+    status.weaken("other_variables",
+                  fmt::format("Refusing {}, whose counters_start, variables, topics, shards or prefix list differ. "
+                              "Give both the same cluster file.",
+                              name_of_node(other_layout_.node)),
+                  Counts{});
   }
   if (now - stranger_.at < kRefusalShown) {
     status.weaken(

@@ -24,15 +24,15 @@ VariablePart part_of(const VariableSpec& variable, std::size_t shard, std::size_
           end - first};
 }
 
-Layout::Layout(std::vector<VariableSpec> variables, std::uint8_t shard, std::uint8_t shards, std::uint32_t most_keys)
-    : variables_(std::move(variables)), range_of_added_{shard == 0 ? 0 : most_keys, most_keys} {
+Layout::Layout(std::vector<VariableSpec> variables, std::uint8_t shard, std::uint8_t shards, const Tuning& tuning)
+    : variables_(std::move(variables)), range_of_added_{shard == 0 ? 0 : tuning.most_keys, tuning.most_keys} {
   Buffer description;
   for (VariableSpec& variable : variables_) {
     Writer{description}(Buffer(variable.name.begin(), variable.name.end()), variable.keys, variable.topics,
                         Buffer(variable.schema.begin(), variable.schema.end()));
     const VariablePart part = tallycast::part_of(variable, shard, shards);
     const auto opened = [&](std::uint32_t bound) {
-      return bound == variable.keys ? std::max(bound, most_keys) : bound;
+      return bound == variable.keys ? std::max(bound, tuning.most_keys) : bound;
     };
     parts_.push_back({part, variable.keys, variable.topics, {opened(part.keys.begin), opened(part.keys.end)}});
     variable.keys = std::max(part.keys.end - part.keys.begin, 1U);
@@ -44,6 +44,10 @@ Layout::Layout(std::vector<VariableSpec> variables, std::uint8_t shard, std::uin
     Writer{description}(shard, shards);
   }
   digest_ = sha256(description);
+  if (tuning.counters_start != 0 || tuning.most_keys != kMaxKeys) {
+    Writer{description}(tuning.counters_start, tuning.most_keys);
+  }
+  frame_digest_ = sha256(description);
 }
 
 std::uint32_t Layout::variable_named(std::string_view name) const {

@@ -33,7 +33,7 @@ VariablePart part_of(const VariableSpec& variable, std::size_t shard, std::size_
 class Layout {
  public:
   explicit Layout(std::vector<VariableSpec> variables, std::uint8_t shard = 0, std::uint8_t shards = 1,
-                  std::uint32_t most_keys = kMaxKeys);
+                  const Tuning& tuning = {});
 
   /// These two describe the variables as the cluster was founded.
   [[nodiscard]] const VariablePart& part_of(std::uint32_t variable) const { return parts_[variable].part; }
@@ -51,8 +51,10 @@ class Layout {
   [[nodiscard]] bool is_catch_all(Topic topic) const { return raw(topic) >= topics(); }
   [[nodiscard]] std::uint32_t all_topics() const { return topics() + kMaxVariables; }
   [[nodiscard]] const Digest& digest() const { return digest_; }
-  /// The start of the digest. Every frame carries it, so that a mismatch is told apart from a forgery.
-  [[nodiscard]] std::uint16_t tag() const { return static_cast<std::uint16_t>(load<2>(digest_.data())); }
+  /// It also covers the tuning that changes what a frame means. With the usual tuning it is the same.
+  [[nodiscard]] const Digest& frame_digest() const { return frame_digest_; }
+  /// The start of that. Every frame carries it, so that a mismatch is told apart from a forgery.
+  [[nodiscard]] std::uint16_t tag() const { return static_cast<std::uint16_t>(load<2>(frame_digest_.data())); }
 
   [[nodiscard]] Topic topic_of(std::uint32_t variable, Key key) const {
     if (is_added(variable)) {
@@ -88,6 +90,7 @@ class Layout {
   /// One more than there are variables.
   std::vector<std::uint32_t> first_topic_{0};
   Digest digest_{};
+  Digest frame_digest_{};
 };
 
 }  // namespace tallycast

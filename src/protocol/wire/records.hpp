@@ -13,7 +13,7 @@
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 7;
+inline constexpr std::uint32_t kDiskVersion = 8;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.
@@ -56,6 +56,9 @@ struct Format {
   std::uint64_t log = 0;
   /// Empty before version 5.
   History history;
+  /// As in Tuning. Not recorded before version 8.
+  std::uint64_t counters_start = 0;
+  [[nodiscard]] bool has_start() const { return version > 7; }
   static void fields(auto& io, auto& m) {
     io(m.version, m.layout);
     if (m.version > 1) {
@@ -66,6 +69,9 @@ struct Format {
     }
     if (m.version > 4) {
       io(m.history);
+    }
+    if (m.has_start()) {
+      io(m.counters_start);
     }
   }
 };

@@ -123,7 +123,8 @@ Buffer checkpoint_of(const Cut& cut, const History& history, const Tuning& tunin
                                  .layout = cut.layout,
                                  .cluster = history.id,
                                  .name = cut.cluster,
-                                 .history = history}));
+                                 .history = history,
+                                 .counters_start = tuning.counters_start}));
   CellStore cells;
   for (const Cut::NamedCell& cell : cut.cells) {
     const CellValue value(cell.value);

@@ -23,6 +23,13 @@ bool has_record_after_next(Bytes rest) {
   return reader.ok() && take_record(after).has_value();
 }
 
+[[noreturn]] void refuse_start(const Cluster& cluster, std::size_t witness, const std::string& written_with) {
+  throw Error(fmt::format(
+      "the data folder {} was written with {}, and the cluster now has {}. That cannot change once a cluster has run. "
+      "Put the earlier value back, and the folder opens with all its totals",
+      cluster.witnesses.at(witness).data_dir.string(), written_with, cluster.tuning.counters_start));
+}
+
 class FolderReader {
  public:
   FolderReader(Context& context, Ledger& ledger, KnownLives& lives, CellStore& cells, Time now)
@@ -103,8 +110,7 @@ class FolderReader {
         break;
       case RecordType::kImage:
         Writer(image_).append(record.payload);
-        has_image_ = install_image(
-            *ledger_, version_ < kFirstCodedVersion ? old_formats::convert_image(image_) : std::move(image_), now_);
+        take_image(version_ < kFirstCodedVersion ? old_formats::convert_image(image_) : std::move(image_));
         image_ = {};
         return has_image_;
       case RecordType::kCell:
@@ -149,8 +155,23 @@ class FolderReader {
     expects_image_ = expects_image_ || synced.checkpointed.at(index_of(context_->self));
   }
 
+  /// This is all that a folder from before version 8 tells of where its streams began.
+  void require_start_by(std::uint64_t number) const {
+    if (number < ledger_->streams.start()) {
+      refuse_start(context_->cluster, index_of(context_->self), "a lower counters_start");
+    }
+  }
+
+  void take_image(Bytes image) {
+    for (const Mark& mark : vector_of(image).value_or(std::vector<Mark>{})) {
+      require_start_by(mark.number);
+    }
+    has_image_ = install_image(*ledger_, image, now_);
+  }
+
   void take_update(Bytes frame) {
     if (const std::optional<Update> update = Update::open(frame)) {
+      require_start_by(update->header.id.number - 1);
       ledger_->accept(*update, now_);
     }
   }
@@ -221,6 +242,9 @@ void require_fit(const Format& format, const Cluster& cluster, std::size_t witne
         "{}, and this cluster has {}. Put this witness's own folder in its place, or an empty one. If the name was "
         "edited by hand, put it back",
         folder, told(found), told(cluster.name)));
+  }
+  if (format.has_start() && format.counters_start != cluster.tuning.counters_start) {
+    refuse_start(cluster, witness, fmt::format("counters_start = {}", format.counters_start));
   }
 }
 

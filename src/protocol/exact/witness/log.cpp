@@ -50,8 +50,13 @@ FolderContents Log::replay(Time now) {
 
 void Log::start_file(Buffer& file) const {
   const std::string& name = context_->cluster.name;
-  const Format format{kDiskVersion, context_->layout.digest(), context_->cluster_id, {name.begin(), name.end()},
-                      segment_,     context_->history};
+  const Format format{kDiskVersion,
+                      context_->layout.digest(),
+                      context_->cluster_id,
+                      {name.begin(), name.end()},
+                      segment_,
+                      context_->history,
+                      context_->cluster.tuning.counters_start};
   append_record(file, RecordType::kFormat, serialize(format));
   append_record(file, RecordType::kWitnessLives, serialize(lives_->all()));
 }
