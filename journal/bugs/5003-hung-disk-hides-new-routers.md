@@ -1,6 +1,6 @@
 # 5003. An ingress with a hung disk counts no new router, and flags none of its floods
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A flag and 500,000 packets. There was no flag and the total was 0, in 2 of 2 run
 ## Cause
 
 Read in the code. `ExporterOwners::keep` (node/exporter_owners.cpp) writes and syncs `owned-exporters` on the one thread that settles all owners. The first new router stops that thread.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the list, and `status` names a write that stalls.
+
+## Test
+
+`tests/cluster/test_sick_ingress_slow.py`.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

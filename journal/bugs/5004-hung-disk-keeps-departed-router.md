@@ -1,6 +1,6 @@
 # 5004. A router that leaves an ingress with a hung disk is counted by nobody
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The router moves after about 3 s. There was no flag, and 0 of 500,000 packets we
 ## Cause
 
 Read in the code. `Ownership::keep` (node/ownership.cpp) must write the file before an exporter is handed over. A write that fails is passed over, but one that hangs is awaited for ever.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the list. Before an exporter is released, the owner waits for that write for at most 2 s, and not at all once it has stalled.
+
+## Test
+
+`tests/cluster/test_sick_ingress_slow.py`.
+
+## Cost
+
+An owner that is then restarted with its old list, while no witness answers, counts that exporter if it still gets its samples. The same holds for any old folder.

@@ -1,6 +1,6 @@
 # 5010. After a moment with a full disk, a replica's list of exporters is gone until its owners next change
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A flag. There was none, in 2 of 2 runs. With the one fault alone, `status` still
 ## Cause
 
 Read in the code. `ExporterOwners::keep` deletes the file when a write fails. `Ownership::keep` has already noted the list as kept, and writes only after the next change.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the list, and tries again twice a second.
+
+## Test
+
+`tests/cluster/test_sick_ingress_slow.py`.
+
+## Cost
+
+While the disk stays full, the folder has no list.

@@ -30,6 +30,8 @@ constexpr Duration kHarmlessWait = 50ms;
 constexpr Duration kShown = 2s;
 constexpr Duration kLossShown = 10s;
 constexpr Duration kHandoverLimit = 8s;
+/// An exporter that leaves must not wait for a disk that hangs.
+constexpr Duration kDiskPatience = 2s;
 constexpr std::size_t kMostTroubles = 10;
 
 struct MoveOrder {
@@ -52,6 +54,23 @@ MoveOrder parse_move(std::string_view body) try {
   throw HttpError(http_status::kMalformed, error.what());
 }
 
+void replace_or_remove(const std::filesystem::path& file, std::string_view contents) try {
+  FileKeeper::replace(file, contents);
+} catch (const Error&) {
+  // The old file may name an exporter that is about to be released.
+  std::error_code ignored;
+  remove(file, ignored);
+  throw;
+}
+
+bool has_all_of(const OwnerRecords& records, const OwnerRecords& earlier) {
+  return std::ranges::all_of(earlier, [&](const OwnerRecord& old) {
+    return std::ranges::any_of(records, [&](const OwnerRecord& record) {
+      return record.agent == old.agent && std::ranges::includes(record.senders, old.senders);
+    });
+  });
+}
+
 Json json_of(const ExporterName& name, std::optional<std::uint16_t> owner) {
   return {
       {"agent", name.agent.to_string()}, {"from", name.sender.to_string()}, {"owner", owner ? Json(*owner) : Json()}};
@@ -65,17 +84,18 @@ ExporterOwners::ExporterOwners(const Settings& settings, std::uint16_t id, const
       roster_(&roster),
       replica_(&replica),
       inputs_(&inputs),
-      file_(settings.cluster.replicas[id].data_dir / "owned-exporters") {}
+      file_(settings.cluster.replicas[id].data_dir, "owned-exporters",
+            "after a restart this replica may count its exporters only once the witnesses answer", replace_or_remove) {}
 
 void ExporterOwners::start() {
   const std::scoped_lock lock(mutex_, report_mutex_);
   try {
-    if (std::error_code absent; file_.has_parent_path() && exists(file_, absent)) {
-      owned_ = decode_owners(read_text_file(file_));
+    if (std::error_code absent; exists(file_.file(), absent)) {
+      owned_ = decode_owners(read_text_file(file_.file()));
     }
   } catch (const Error& error) {
     // The witnesses have all that it had.
-    file_error_ = fmt::format("{}: {}", file_.string(), error.what());
+    file_error_ = fmt::format("{}: {}", file_.file().string(), error.what());
   }
   // The folder may be a copy of another replica's.
   std::erase_if(owned_, [this](const OwnerRecord& record) { return record.owner != id_; });
@@ -231,20 +251,16 @@ void ExporterOwners::shut(const ExporterName& name) {
 }
 
 void ExporterOwners::keep(const OwnerRecords& owned) {
-  std::string cause;
-  try {
-    if (file_.has_parent_path()) {
-      replace_file(file_, encode(owned));
-    }
-  } catch (const Error& error) {
-    // The old file may name an exporter that is about to be released.
-    std::error_code ignored;
-    remove(file_, ignored);
-    cause = error.what();
+  file_.store(encode(owned));
+  OwnerRecords earlier;
+  {
+    const std::scoped_lock lock(mutex_, report_mutex_);
+    earlier = std::exchange(owned_, owned);
+    file_error_.clear();
   }
-  const std::scoped_lock lock(mutex_, report_mutex_);
-  owned_ = owned;
-  file_error_ = std::move(cause);
+  if (!has_all_of(owned, earlier)) {
+    file_.await(kDiskPatience);
+  }
 }
 
 bool ExporterOwners::is_retired(std::uint16_t replica) const {
@@ -333,6 +349,7 @@ void ExporterOwners::report(const InputSnapshot& inputs, NodeReport& report) con
         "Its folder does not say which exporters it owns, so after a restart they wait for the witnesses: {}.",
         file_error_));
   }
+  file_.report(report.status.problems);
 }
 
 Response ExporterOwners::move(const Request& request) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <filesystem>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -13,6 +12,7 @@
 #include "detector/node/inputs.hpp"
 #include "detector/node/ownership.hpp"
 #include "detector/node/reports/node_report.hpp"
+#include "runtime/disk/file_keeper.hpp"
 
 namespace tallycast::service {
 
@@ -64,7 +64,7 @@ class ExporterOwners final : private Ownership::Host {
   const Roster* roster_;
   Replica* replica_;
   Inputs* inputs_;
-  std::filesystem::path file_;
+  FileKeeper file_;
   Time started_;
   bool is_holding_ = false;
   Time pause_seen_;
