@@ -20,7 +20,7 @@ Only the last was built.
 The layout never changes, because it has a place from the start for all that can come: a variable's last topic is open at its end, and there are 256 catch-all topics. Decoding already checked each block against a range.
 Now a block that fails is tried against the open range, and the node grows. The kernel moves the pages with `mremap`, so only the variables after the grown one are copied.
 
-Only names need agreement. They are one cell of the register, which a node reads when its caller asks, so an idle cluster does nothing new. The prefixes need not even that, since their log names their keys.
+Only names need agreement. They are one cell of the register. At first a node read it only when its caller asked, which [proved wrong](followed-variables.md). The prefixes need not even that, since their log names their keys.
 
 ## What had to change with it
 

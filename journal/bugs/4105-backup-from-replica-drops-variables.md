@@ -1,6 +1,6 @@
 # 4105. A backup from a replica drops added variables, which then read as a fresh zero
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Declare `errors` at replica 5, and publish there. Lose the three folders, take a
 ## Cause
 
 `BackupApi::cut` writes the variables that this one replica happens to know. A replica reads the cell `variables` only when a caller makes it (`variable_with` in `detector/node/variables_api.cpp`).
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md), and a backup from a replica has that list.
+
+## Test
+
+`tests/cluster/test_added_variables_slow.py` takes the backup from a replica that never used the variable.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

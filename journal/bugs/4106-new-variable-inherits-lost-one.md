@@ -1,6 +1,6 @@
 # 4106. After two lost folders a variable vanishes in silence, and the next new one has its totals
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The witnesses get the change back or wait. They go on, and `status` says "Nothin
 ## Cause
 
 A change is guarded only by the marks of replicas that have read it (`Proposer::remember`). `variables add` proposes at a witness, which has no mark, and replicas do not follow that cell. The history is still the founded one, so `name_orphans` in `runtime/api/catalog.cpp` does not look for totals with no name.
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md). So the change is in every replica's mark, and the witnesses take it back or wait.
+
+## Test
+
+`Growth.AReplicaThatNeverUsedAVariableGivesItBackAfterTwoLostDisks` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

@@ -1,6 +1,6 @@
 # 4107. One count to a large variable aborts the witnesses, and again at every start
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A refusal of either step. The witnesses abort with `std::bad_alloc`, and fail ag
 ## Cause
 
 `Node::declare` checks only the limit of 2^26 keys, and asks no node whether it has the room. `Totals::grow` (and `SavedTotals::make_room` with sums) takes and touches the memory for all lower keys when the update is summed. By then it is saved, so each start meets it again.
+
+## Fix
+
+A growth is [refused unless the nodes have the memory for it](../followed-variables.md#memory). A node that is down at that moment, or a replica in another program, is not asked, and can still run out.
+
+## Test
+
+`Growth.KeysForWhichTheWitnessesLackTheMemoryAreRefused` in `tests/unit/library/growth_test.cpp`. `tests/cluster/test_added_variables_slow.py` limits one real witness, and one replica.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

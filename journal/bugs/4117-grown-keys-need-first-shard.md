@@ -1,6 +1,6 @@
 # 4117. With the first shard down, grown keys of another shard cannot be used
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Grow a variable of two shards, and use a new key at replica 0. Kill the first sh
 ## Cause
 
 `variable_with` reads the cell `variables` at the first use, and that cell is in the first shard.
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md), stores it in its folder, and goes by that while the first shard is down.
+
+## Test
+
+`Growth.NodesThatStartWithoutTheFirstShardGoByTheirStoredLists` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

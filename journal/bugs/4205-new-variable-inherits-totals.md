@@ -16,3 +16,15 @@ While witness 2 is down, run `variables add errors`, and publish 1000 to it at r
 ## Cause
 
 `declare_variable` in src/cli/variables.cpp has a witness make the change, and replicas do not follow the cell `variables`. So no running replica's mark shows that it was lost. `name_orphans` in src/runtime/api/catalog.cpp then looks for nameless totals only after a restore or an accepted loss.
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md). So the change is in every replica's mark, and the witnesses take it back or wait.
+
+## Test
+
+`Growth.AReplicaThatNeverUsedAVariableGivesItBackAfterTwoLostDisks` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

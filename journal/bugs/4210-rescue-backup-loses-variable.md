@@ -16,3 +16,15 @@ The total should be 1000. It gives 404, and 0 once the variable is added again. 
 ## Cause
 
 `BackupApi::cut` in src/detector/node/backup_api.cpp writes only the variables that its own callers have used. `take_cut` in src/cli/backup.cpp asks no other replica.
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md), and a backup from a replica has that list.
+
+## Test
+
+`tests/cluster/test_added_variables_slow.py` takes the backup from a replica that never used the variable.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

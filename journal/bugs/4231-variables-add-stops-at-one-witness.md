@@ -1,6 +1,6 @@
 # 4231. `variables add` fails for as long as witness 0 is cut off from the others
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should work, since two witnesses go on saving. Each run exits with 1. It show
 ## Cause
 
 `declare_variable` in src/cli/variables.cpp takes the first witness that is ready, and tries no other.
+
+## Fix
+
+The command tries each running witness until one can read the list.
+
+## Test
+
+`tests/cluster/test_added_variables_slow.py` adds a variable while the first witness gets no datagrams.
+
+## Cost
+
+Each witness that is cut off delays the command by 3 s.

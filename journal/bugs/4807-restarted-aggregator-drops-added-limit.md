@@ -1,6 +1,6 @@
 # 4807. An aggregator that restarts while two witnesses are down flags nothing in an added variable
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a flag, as a variable of the file gets. 100 times the limit raised none
 ## Cause
 
 Read in the code. `FileLimits::poll` (src/detector/node/file_limits.cpp) can learn the variable's index only from the register. Nodes store added prefixes for such a case, but not added variables.
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md), stores it in its folder, and goes by that while the first shard is down.
+
+## Test
+
+`Growth.NodesThatStartWithoutTheFirstShardGoByTheirStoredLists` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

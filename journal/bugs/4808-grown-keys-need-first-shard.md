@@ -16,3 +16,15 @@ Expected key 150 to work like key 99 of the same shard. Reads and publishes get 
 ## Cause
 
 Read in the code. `variable_with` (src/detector/node/variables_api.cpp) needs `Node::refresh_variables`, whose list is only in shard 0. The replica does not store it.
+
+## Fix
+
+Every replica and aggregator [follows the list of variables](../followed-variables.md), stores it in its folder, and goes by that while the first shard is down.
+
+## Test
+
+`Growth.NodesThatStartWithoutTheFirstShardGoByTheirStoredLists` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+See [the design](../followed-variables.md#cost).

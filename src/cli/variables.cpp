@@ -65,17 +65,23 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   const service::Client client = service::operator_client(settings);
   const std::vector<service::NodeName> witnesses = service::names_of(settings.cluster, Role::kWitness);
   const std::vector<Answer> answers = client.ask_all(std::span(witnesses).first(kWitnesses), {.path = "/readyz"});
-  const auto best =
-      std::ranges::max_element(answers, {}, [](const Answer& one) { return std::pair(one.ok(), one.status); });
-  if (best->status == 0 || !options.folders.empty()) {
+  if (std::ranges::all_of(answers, [](const Answer& one) { return one.status == 0; }) || !options.folders.empty()) {
     return change_variable(cluster_file, change, options);
   }
   if (options.topics) {
     throw Error("--topics needs a stopped cluster");
   }
-  const service::NodeName witness = witnesses[best - answers.begin()];
+  // One that is ready may still be cut off from the others.
+  service::NodeName witness;
+  Answer listed;
+  for (std::size_t id = 0; id < kWitnesses && !listed.ok(); ++id) {
+    if (answers[id].status != 0) {
+      witness = witnesses[id];
+      listed = client.ask(witness, {.path = service::kVariablesPath, .timeout = kPatience});
+    }
+  }
   VariableSpec old;
-  const Json list = body_of(client.ask(witness, {.path = service::kVariablesPath, .timeout = kPatience}));
+  const Json list = body_of(std::move(listed));
   for (const Json& one : list.at("variables")) {
     old = one.at("name") == options.name ? VariableSpec{options.name, one.at("keys"), 1, one.at("schema")} : old;
   }

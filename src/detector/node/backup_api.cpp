@@ -100,7 +100,7 @@ Json BackupApi::cut(const Json& call) {
   if (from_register && !add_register(cut, service_->node(), shard, kRegisterLimit)) {
     throw Error("two witnesses do not answer it");
   }
-  if (const std::vector<VariableSpec> known = service_->node().variables();
+  if (const std::vector<VariableSpec> known = followed_variables(service_->node());
       !from_register && known != cluster_->variables && shard == 0) {
     cut.add_cell(kCatalogName, 1, catalog_of(known));
   }

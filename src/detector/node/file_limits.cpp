@@ -1,5 +1,10 @@
 #include "detector/node/file_limits.hpp"
 
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/api/catalog.hpp"
+
 namespace tallycast::service {
 
 void FileLimits::reload() {
@@ -11,13 +16,15 @@ void FileLimits::reload() {
 }
 
 void FileLimits::poll() try {
+  const std::vector<VariableSpec> followed = followed_variables(*node_);
   std::unique_lock lock(mutex_);
-  if (problems_.empty()) {
-    return;
-  }
-  const std::vector<VariableSpec> before = known_;
+  // An aggregator's stored list may be from before a restore.
+  const bool keeps_places = std::ranges::equal(known_, followed | std::views::take(known_.size()), {},
+                                               &VariableSpec::name, &VariableSpec::name);
+  const bool is_due = problems_.empty() ? !keeps_places : followed != known_;
   lock.unlock();
-  if (node_->refresh_variables(std::chrono::seconds(2)) && node_->variables() != before) {
+  if (is_due) {
+    take_followed_variables(*node_);
     reload();
   }
 } catch (const Error& error) {

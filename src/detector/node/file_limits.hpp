@@ -21,7 +21,7 @@ class FileLimits {
 
   /// Throws Error for a bad file.
   void reload();
-  /// Asks the witnesses for the variables, but only while a limit waits for one.
+  /// Takes the variables that the node has followed, if a limit waits for one or may be on the wrong one.
   void poll();
   [[nodiscard]] NodeStatus status() const;
 

@@ -20,11 +20,17 @@
 #include "detector/node/traffic_aggregator.hpp"
 #include "detector/node/traffic_replica.hpp"
 #include "detector/node/variables_api.hpp"
+#include "detector/node/watchdog.hpp"
 #include "detector/node/witness_api.hpp"
 #include "runtime/disk/founding.hpp"
 
 namespace tallycast::service {
 namespace {
+
+/// How long a node's threads may take to end, when it is to start again and when it stops. An actor's wait for its
+/// scripts and files, and one whose disk hangs would wait for ever.
+constexpr Duration kRestartLimit = std::chrono::seconds(15);
+constexpr Duration kExitLimit = std::chrono::seconds(45);
 
 /// A switch, leaf or witness.
 class PlainNode final : public NodeService {
@@ -191,9 +197,7 @@ class RunningNode {
     Routes routes = node_->routes();
     backups_.add_to(routes);
     add_apply_routes(routes);
-    if (name_.role == Role::kReplica || (name_.role == Role::kWitness && name_.id < kWitnesses)) {
-      add_variable_routes(routes, settings, node_->node());
-    }
+    add_variable_routes(routes, settings, roster_, name_, node_->node());
     HostFiles::add_to(routes, settings);
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };
@@ -275,7 +279,13 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     if (!is_restored && !identity.has_come()) {
       break;
     }
-    node.reset();
+    {
+      const std::jthread watchdog = start_watchdog(kRestartLimit, [name] {
+        log(name, "a disk or a script does not answer, so starting again without it");
+        run_again();
+      });
+      node.reset();
+    }
     if (is_restored && name.role == Role::kWitness) {
       install_checkpoint(Folder(name.in(settings.cluster).data_dir));
     }
@@ -284,6 +294,10 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     node.emplace(settings, *revisions, name, options);
   }
   const bool clean = asked && node->stop();
+  const std::jthread watchdog = start_watchdog(kExitLimit, [name, clean] {
+    log(name, "a disk or a script does not answer, so stopping without it");
+    std::_Exit(clean ? 0 : 1);
+  });
   node.reset();
   if (!asked) {
     log(name, "failed");

@@ -4,12 +4,21 @@
 
 #include "detector/bans/old_orders.hpp"
 #include "detector/config/json.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/apply/apply_api.hpp"
 #include "detector/node/counts_request.hpp"
 #include "detector/prefixes/change_file.hpp"
 #include "detector/prefixes/text.hpp"
+#include "protocol/wire/layout.hpp"
+#include "runtime/api/catalog.hpp"
 
 namespace tallycast::service {
 namespace {
+
+constexpr const char* kRoomPath = "/v1/peer/variables/room";
+constexpr const char* kFollowPath = "/v1/peer/variables/follow";
+/// A node that is down has no say.
+constexpr Duration kPeerLimit = std::chrono::seconds(1);
 
 void refresh(Node& node) {
   if (!node.refresh_variables(kVariablesLimit)) {
@@ -25,27 +34,70 @@ Response list_of(const Node& node) {
   return Response::json({{"variables", std::move(list)}});
 }
 
-Response declare(Node& node, bool detects, const VariableSpec& variable) try {
+std::vector<Answer> ask_each(const Cluster& cluster, std::initializer_list<Role> roles, const char* path,
+                             std::string body) {
+  std::vector<NodeName> nodes = names_of(cluster);
+  std::erase_if(
+      nodes, [&](NodeName node) { return std::ranges::count(roles, node.role) == 0 || node.in(cluster).http.empty(); });
+  return Client(cluster).ask_all(nodes, {path, {}, Method::kPost, std::move(body), kPeerLimit});
+}
+
+/// Nothing if the node has it already.
+std::optional<std::vector<VariableSpec>> list_with(const Node& node, const VariableSpec& variable) {
+  std::vector<VariableSpec> all = followed_variables(node);
+  const auto old = std::ranges::find(all, variable.name, &VariableSpec::name);
+  if (old == all.end()) {
+    all.push_back(variable);
+  } else if (std::exchange(old->keys, variable.keys) >= variable.keys) {
+    return std::nullopt;
+  }
+  validate_variables(all);
+  return all;
+}
+
+Response declare(Node& node, const Cluster& cluster, bool detects, const VariableSpec& variable) try {
   if (detects) {
     refuse_detectors_variable(variable.name);
   }
-  return node.declare(variable, kVariablesLimit)
-             ? list_of(node)
-             : Response::error(http_status::kTimedOut, "two witnesses did not answer; it is safe to ask again");
+  const bool is_current = follow_variables(node, kVariablesLimit);
+  const auto grown = is_current ? list_with(node, variable) : std::nullopt;
+  for (const Answer& answer : grown ? ask_each(cluster, {Role::kWitness, Role::kReplica}, kRoomPath, catalog_of(*grown))
+                                    : std::vector<Answer>()) {
+    if (answer.status == http_status::kConflict) {
+      throw Error(answer.error());
+    }
+  }
+  if (!is_current || !node.declare(variable, kVariablesLimit)) {
+    return Response::error(http_status::kTimedOut, "two witnesses did not answer; it is safe to ask again");
+  }
+  // Until a replica has read the change, nothing would show that two disks have lost it.
+  if (grown) {
+    ask_each(cluster, {Role::kReplica}, kFollowPath, "");
+  }
+  return list_of(node);
 } catch (const Error& error) {
   return Response::error(http_status::kConflict, error.what());
 }
 
 }  // namespace
 
-void add_variable_routes(Routes& routes, const Settings& settings, Node& node) {
+void add_variable_routes(Routes& routes, const Settings& settings, const Roster& roster, NodeName self, Node& node) {
+  routes[kRoomPath] = refusing_errors([&node](const Request& request) {
+    require_room_here(node, variables_in(request.body));
+    return Response::json(Json::object());
+  });
+  if (self.role != Role::kReplica && (self.role != Role::kWitness || self.id >= kWitnesses)) {
+    return;
+  }
+  routes[kFollowPath] = refusing_errors(
+      [&node](const Request&) { return Response::json({{"followed", follow_variables(node, kPeerLimit)}}); });
   routes[kVariablesPath].handle = [&node](const Request& request) {
     request.allow_only({});
     refresh(node);
     return list_of(node);
   };
-  routes[kDeclarePath] = {Method::kPost, [&node, detects = settings.detects()](const Request& request) {
-                            return declare(node, detects, parse_declaration(request));
+  routes[kDeclarePath] = {Method::kPost, [&node, &roster, detects = settings.detects()](const Request& request) {
+                            return declare(node, roster.get()->cluster, detects, parse_declaration(request));
                           }};
 }
 
@@ -62,13 +114,18 @@ Variable variable_with(Replica& replica, std::string_view name, std::span<const 
     const auto found = std::ranges::find(known, name, &VariableSpec::name);
     return found == known.end() ? 0 : found->keys;
   };
-  if (const std::uint32_t highest = raw(std::ranges::max(keys)); highest >= size()) {
+  const std::uint32_t highest = raw(std::ranges::max(keys));
+  if (highest < size()) {
+    return replica.variable(name);
+  }
+  take_followed_variables(replica);
+  if (highest >= size()) {
     refresh(replica);
-    if (highest >= size()) {
-      throw HttpError(http_status::kNotFound,
-                      size() == 0 ? fmt::format("there is no variable {}", ingest::quote(name))
-                                  : fmt::format("key {} is out of range: the variable has {} keys", highest, size()));
-    }
+  }
+  if (highest >= size()) {
+    throw HttpError(http_status::kNotFound,
+                    size() == 0 ? fmt::format("there is no variable {}", ingest::quote(name))
+                                : fmt::format("key {} is out of range: the variable has {} keys", highest, size()));
   }
   return replica.variable(name);
 }

@@ -3,6 +3,8 @@
 
 #include <span>
 
+#include "detector/config/node_name.hpp"
+#include "detector/config/roster.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/http.hpp"
 #include "tallycast/replica.hpp"
@@ -14,8 +16,8 @@ inline constexpr const char* kDeclarePath = "/v1/declare";
 /// How long either waits for the witnesses.
 inline constexpr Duration kVariablesLimit = std::chrono::seconds(3);
 
-/// The settings and the node must outlive the routes.
-void add_variable_routes(Routes& routes, const Settings& settings, Node& node);
+/// Only replicas and the first shard's witnesses list and declare. The roster and the node must outlive the routes.
+void add_variable_routes(Routes& routes, const Settings& settings, const Roster& roster, NodeName self, Node& node);
 
 /// Throws Error for a variable whose keys only the detector may use.
 void refuse_detectors_variable(std::string_view name);

@@ -99,6 +99,8 @@ std::optional<CellReply> Acceptor::vote(NodeId from, const Waiting& waiting, Tim
   if (request.step == Step::kPrepare) {
     proposal.ballot.lives = lives_->all();
     reply.is_full = !cells_->has_room(name, proposal.value.bytes);
+  } else if (request.step == Step::kRead) {
+    reply.is_full = proposal.value.bytes > context_->key_room;
   }
   Ballot& promised = promised_[std::hash<std::string>()(name) % kPromises];
   promised = std::max({promised, Ballot{lives_->all()}, cells_->find(name).accepted.ballot});

@@ -58,6 +58,7 @@ struct Proposal {
 struct CellRequest {
   static constexpr Kind kKind = Kind::kCellRequest;
   enum class Step : std::uint8_t {
+    /// The length of its value is a number of keys, and the reply is full if the acceptor lacks the memory for them.
     kRead,
     /// The acceptor puts the lives that it knows into the ballot. The value is the one for which room is wanted.
     kPrepare,

@@ -24,6 +24,12 @@ Proposer::CallId Proposer::call(std::string_view name, CellValue cached, std::op
   return id;
 }
 
+Proposer::CallId Proposer::ask_for_room(std::string_view name, std::uint32_t keys) {
+  const CallId id = call(name, {});
+  calls_[id].keys_wanted = keys;
+  return id;
+}
+
 Proposer::CallId Proposer::list() {
   const CallId id = call({}, {});
   calls_[id].step = Step::kList;
@@ -68,6 +74,7 @@ void Proposer::on_reply(std::size_t witness, const CellReply& reply, Time now) {
   for (auto& [id, call] : calls_) {
     if (call.stage == Stage::kAsking && call.token == reply.token) {
       call.replies.at(witness) = reply;
+      call.result.lacks_room = call.result.lacks_room || (call.step == Step::kRead && reply.is_full);
     }
   }
 }
@@ -127,13 +134,14 @@ void Proposer::ask(Call& call, Time now) {
     values_.offer(call.result.value, now);
   }
   for (std::size_t witness = 0; witness < kWitnesses && call.result.history != ClusterId{}; ++witness) {
-    const CellRequest request{.token = call.token,
-                              .sent_ns = now.time_since_epoch().count(),
-                              .timeout_ns = timeouts_.at(witness).count(),
-                              .sender = Party::kProposer,
-                              .step = call.step,
-                              .name = name_bytes(call.name),
-                              .proposal = call.proposal};
+    const CellRequest request{
+        .token = call.token,
+        .sent_ns = now.time_since_epoch().count(),
+        .timeout_ns = timeouts_.at(witness).count(),
+        .sender = Party::kProposer,
+        .step = call.step,
+        .name = name_bytes(call.name),
+        .proposal = call.step == Step::kRead ? Proposal{.value = {call.keys_wanted}} : call.proposal};
     context_->send(acceptor_at(witness).node, request, acceptor_at(witness).topic());
   }
   const Duration doubled = timers::kAssumedRoundTrip * (1U << std::min(call.times_asked++, kMostDoublings));

@@ -28,6 +28,8 @@ class Proposer {
     CellValue value;
     /// Only from list().
     std::set<std::string> names;
+    /// Only from ask_for_room(): one of those that answered has too little.
+    bool lacks_room = false;
   };
   using CallId = std::uint64_t;
 
@@ -36,6 +38,8 @@ class Proposer {
 
   /// Reads the cell, and perhaps changes it. `cached` is a value that need not be fetched.
   CallId call(std::string_view name, CellValue cached, std::optional<Change> change = {});
+  /// Reads the cell, and asks the witnesses whether they have the memory for so many keys.
+  CallId ask_for_room(std::string_view name, std::uint32_t keys);
   /// Finds the name of every cell that has been written.
   CallId list();
   [[nodiscard]] bool is_done(CallId id) const { return calls_.at(id).stage == Stage::kDone; }
@@ -63,6 +67,7 @@ class Proposer {
     Stage stage = Stage::kResting;
     /// When the rest ends, or the step is asked again.
     Time due = kLongAgo;
+    std::uint32_t keys_wanted = 0;
     unsigned times_asked = 0;
     unsigned setbacks = 0;
     /// The change has been sent out, so it may take effect whatever follows.

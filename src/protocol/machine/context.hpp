@@ -117,6 +117,8 @@ class Context {
   bool backlogged = false;
   /// Set by the runtime: the largest datagram that this host's routes carry whole.
   std::uint16_t route_bytes = kMaxDatagram;
+  /// Set by the runtime: how many keys, over all variables, this node has the memory for.
+  std::uint64_t key_room = UINT64_MAX;
   /// Set by the runtime for the fast lane: how long the datagram in hand lay in the socket, and the host's clock.
   Duration waited{};
   std::function<HostClock()> host_clock = [] { return HostClock{}; };

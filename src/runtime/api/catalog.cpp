@@ -33,19 +33,46 @@ struct Catalog {
 const Cluster& cluster_of(const Node& node) { return std::as_const(driver_of(node)).context().cluster; }
 
 std::vector<VariableSpec> variables_in(const Cell& cell, const Node& node) {
-  if (cell.version == 0) {
-    return cluster_of(node).variables;
+  return cell.value.empty() ? cluster_of(node).variables : tallycast::variables_in(cell.value);
+}
+
+/// A witness has no callers to hide it from.
+void note(const Node& node, const Cell& cell) {
+  CatalogCopy* const copy = driver_of(node).catalog();
+  copy != nullptr ? copy->note(cell) : driver_of(node).take_variables(variables_in(cell, node));
+}
+
+std::uint32_t keys_in(std::uint8_t shard, std::span<const VariableSpec> variables, const Cluster& cluster) {
+  const Layout layout(cluster.variables, shard, cluster.shards);
+  std::uint32_t keys = 0;
+  for (std::uint32_t index = 0; index < variables.size(); ++index) {
+    const KeyRange range = layout.range_of(index);
+    keys += std::clamp(variables[index].keys, range.begin, range.end) - range.begin;
   }
-  const std::optional<Catalog> catalog = parse<Catalog>(Buffer(cell.value.begin(), cell.value.end()));
-  if (!catalog || catalog->format != Catalog::kFormat) {
-    throw Error("the witnesses' list of variables is from a later release");
+  return keys;
+}
+
+/// One count to the last key makes a node take the memory for all, and by then that count is saved. So the room must be
+/// there first. False if the witnesses of a shard that gains keys do not answer.
+bool require_room(const Node& node, std::span<const VariableSpec> before, std::span<const VariableSpec> after,
+                  Time deadline) {
+  require_room_here(node, after);
+  const Cluster& cluster = cluster_of(node);
+  for (const Context& context : driver_of(node).exact_lane().contexts()) {
+    const std::uint32_t keys = keys_in(context.shard(), after, cluster);
+    if (keys == keys_in(context.shard(), before, cluster)) {
+      continue;
+    }
+    const auto fits =
+        driver_of(node).register_client(context.shard()).has_room(kCatalogName, keys, deadline - Clock::now());
+    if (!fits) {
+      return false;
+    }
+    if (!*fits) {
+      throw Error(fmt::format("a witness lacks the memory for the {} keys that it would have in all", keys));
+    }
   }
-  std::vector<VariableSpec> variables;
-  variables.reserve(catalog->rows.size());
-  for (const auto& [name, keys, topics, schema] : catalog->rows) {
-    variables.push_back({{name.begin(), name.end()}, keys, topics, {schema.begin(), schema.end()}});
-  }
-  return variables;
+  return true;
 }
 
 void add_held(std::vector<VariableSpec>& variables, const Node& node, std::uint8_t shard) {
@@ -96,6 +123,65 @@ std::string catalog_of(std::span<const VariableSpec> variables) {
   return {bytes.begin(), bytes.end()};
 }
 
+std::vector<VariableSpec> variables_in(std::string_view catalog) {
+  const std::optional<Catalog> parsed = parse<Catalog>(name_bytes(catalog));
+  if (!parsed || parsed->format != Catalog::kFormat) {
+    throw Error("the witnesses' list of variables is from a later release");
+  }
+  std::vector<VariableSpec> variables;
+  variables.reserve(parsed->rows.size());
+  for (const auto& [name, keys, topics, schema] : parsed->rows) {
+    variables.push_back({{name.begin(), name.end()}, keys, topics, {schema.begin(), schema.end()}});
+  }
+  return variables;
+}
+
+std::vector<VariableSpec> followed_variables(const Node& node) {
+  const CatalogCopy* const copy = driver_of(node).catalog();
+  std::vector<VariableSpec> own = node.variables();
+  if (copy == nullptr) {
+    return own;
+  }
+  const std::optional<Cell> confirmed = copy->confirmed();
+  std::vector<VariableSpec> followed = variables_in(confirmed.value_or(Cell{.value = copy->presumed()}), node);
+  if (role_of(std::as_const(driver_of(node)).context().self) == Role::kAggregator) {
+    return followed;
+  }
+  // After a restore an added variable's place may be another's, and a replica could not take its counts back.
+  own.resize(std::max(own.size(), confirmed ? followed.size() : 0));
+  for (std::size_t index = 0; index < std::min(own.size(), followed.size()); ++index) {
+    if (followed[index].keys > own[index].keys) {
+      own[index] = followed[index];
+    }
+  }
+  return own;
+}
+
+void take_followed_variables(const Node& node) {
+  if (driver_of(node).catalog() != nullptr) {
+    driver_of(node).take_variables(followed_variables(node));
+  }
+}
+
+bool follow_variables(const Node& node, Duration limit) {
+  const std::optional<Cell> cell = register_of(node, 0).read(kCatalogName, {}, limit);
+  if (cell) {
+    note(node, *cell);
+  }
+  return cell.has_value();
+}
+
+void require_room_here(const Node& node, std::span<const VariableSpec> variables) {
+  std::uint64_t keys = 0;
+  for (const Context& shard : driver_of(node).exact_lane().contexts()) {
+    keys += keys_in(shard.shard(), variables, cluster_of(node));
+  }
+  if (const Context& context = std::as_const(driver_of(node)).context(); keys > context.key_room) {
+    throw Error(fmt::format("{} has the memory for {} keys in all, not {}", context.name_of_node(context.self),
+                            context.key_room, keys));
+  }
+}
+
 void grow_here(const Node& node, std::string_view variable, std::uint32_t keys) {
   std::vector<VariableSpec> variables = node.variables();
   variables.at(driver_of(node).variable_named(variable)).keys = keys;
@@ -115,7 +201,7 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
     throw Error(fmt::format("a variable's name and schema may each have at most {} bytes", kLongestText));
   }
   const Time deadline = Clock::now() + std::min<Duration>(limit, std::chrono::years(1));
-  bool knows_history = true;
+  bool was_answered = true;
   const auto change = [&](const Cell& cell) -> std::optional<std::string> {
     std::vector<VariableSpec> all = variables_in(cell, *this);
     if (const auto old = std::ranges::find(all, variable.name, &VariableSpec::name); old != all.end()) {
@@ -128,27 +214,27 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
       old->keys = variable.keys;
     } else if (variable.topics != 1) {
       throw Error("a variable that is added to a running cluster has one topic");
-    } else if (knows_history = name_orphans(all, *this, deadline); knows_history) {
+    } else if (was_answered = name_orphans(all, *this, deadline); was_answered) {
       all.push_back(variable);
     } else {
       return std::nullopt;
     }
     validate_variables(all);
-    return catalog_of(all);
+    was_answered = require_room(*this, variables_in(cell, *this), all, deadline);
+    return was_answered ? std::optional(catalog_of(all)) : std::nullopt;
   };
   const std::optional<Cell> cell = register_of(*this, 0).update(kCatalogName, {}, change, deadline - Clock::now());
   if (cell) {
-    driver_->take_variables(variables_in(*cell, *this));
+    note(*this, *cell);
   }
-  return cell && knows_history;
+  take_followed_variables(*this);
+  return cell && was_answered;
 }
 
 bool Node::refresh_variables(Duration limit) {
-  const std::optional<Cell> cell = register_of(*this, 0).read(kCatalogName, {}, limit);
-  if (cell) {
-    driver_->take_variables(variables_in(*cell, *this));
-  }
-  return cell.has_value();
+  const bool was_answered = follow_variables(*this, limit);
+  take_followed_variables(*this);
+  return was_answered;
 }
 
 std::vector<VariableSpec> Node::variables() const { return driver_->variables(); }

@@ -62,6 +62,11 @@ std::optional<std::set<std::string>> RegisterClient::names(Duration limit) {
   return result ? std::optional(std::move(result->names)) : std::nullopt;
 }
 
+std::optional<bool> RegisterClient::has_room(std::string_view name, std::uint32_t keys, Duration limit) {
+  const auto result = run([&] { return proposer_.ask_for_room(name, keys); }, limit);
+  return result ? std::optional(!result->lacks_room) : std::nullopt;
+}
+
 void RegisterClient::receive(NodeId from, Bytes datagram) {
   proposer_.receive(from, datagram, Clock::now());
   changed_.notify_all();

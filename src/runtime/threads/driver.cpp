@@ -10,6 +10,7 @@
 #include "protocol/fast/signal/view.hpp"
 #include "runtime/net/interposer.hpp"
 #include "runtime/os/host_clock.hpp"
+#include "runtime/os/process_limits.hpp"
 #include "runtime/threads/switch_loop.hpp"
 #include "runtime/threads/witness_loop.hpp"
 
@@ -24,6 +25,8 @@ constexpr std::size_t kBufferPerPublisher = 8192;
 /// A fan-out waits there for the device, and so do datagrams for a dead neighbour until its lookup fails.
 constexpr std::size_t kSendBuffer = std::size_t{16} << 20U;
 
+constexpr std::uint64_t kBytesWithoutKeys = std::uint64_t{512} << 20U;
+
 Place checked_place(const Cluster& cluster, Role role, std::uint16_t id) {
   cluster.validate();
   if (id >= cluster.nodes(role).size()) {
@@ -33,6 +36,15 @@ Place checked_place(const Cluster& cluster, Role role, std::uint16_t id) {
     throw Error(fmt::format("witness {} needs a data folder", id));
   }
   return place_of(cluster, role, id);
+}
+
+/// The bytes for a key include its room to grow, and the copies for a backup. journal/followed-variables.md has them.
+std::uint64_t key_room(const Cluster& cluster, Role role) {
+  const bool is_witness = role == Role::kWitness;
+  const std::uint64_t at_witness = cluster.aggregators.empty() ? 48 : 112;
+  const std::uint64_t retained = is_witness ? cluster.tuning.witness_retain_bytes : cluster.tuning.replica_retain_bytes;
+  const std::uint64_t limit = memory_limit();
+  return (limit - std::min(limit / 2, kBytesWithoutKeys + (3 * retained))) / (is_witness ? at_witness : 96);
 }
 
 std::unique_ptr<Loop> make_loop(const Cluster& cluster, NodeId self, Socket& socket, Loop::Work& work) {
@@ -79,12 +91,15 @@ Driver::Driver(const Cluster& cluster, Role role, std::uint16_t id, bool fast_pu
   for (const std::uint8_t shard : place.shards) {
     contexts_.emplace_back(view_of_shard(cluster, shard), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key()));
     registers_.try_emplace(shard, contexts_.back(), *loop_);
+    contexts_.back().key_room = key_room(cluster, role);
   }
   if (is_fabric(place.node)) {
     contexts_.emplace_back(fast_view(cluster), place.node, *loop_, std::bit_cast<Seed>(make_cluster_key())).host_clock =
         HostClockReader{};
   } else if (role != Role::kWitness) {
     fast_.emplace(cluster, node_id(role, id), fast_publishes, socket_, *loop_);
+    const std::string owner = fmt::format("{:02x} {}", fmt::join(context().layout.digest(), ""), cluster.name);
+    catalog_ = std::make_unique<CatalogCopy>(registers_.at(0), spec().data_dir, sha256(name_bytes(owner)));
   }
 }
 
@@ -99,6 +114,9 @@ void Driver::start() {
     fast_->start();
   }
   loop_->start(urgency);
+  if (catalog_) {
+    catalog_->start();
+  }
 }
 
 RegisterClient& Driver::register_client(std::uint8_t shard) {
@@ -111,6 +129,9 @@ RegisterClient& Driver::register_client(std::uint8_t shard) {
 void Driver::halt() {
   for (auto& [shard, client] : registers_) {
     client.close();
+  }
+  if (catalog_) {
+    catalog_->stop();
   }
   loop_->halt();
   if (fast_) {
@@ -141,8 +162,8 @@ std::uint32_t Driver::variable_named(std::string_view name) const {
 
 void Driver::take_variables(std::span<const VariableSpec> variables) {
   loop_->call_out([&] {
-    // Only a witness can pass into another history, which may have less.
-    if (role_of(context().self) == Role::kWitness) {
+    // A witness can pass into another history, and an aggregator may have begun with another's list.
+    if (role_of(context().self) != Role::kReplica) {
       variables_.clear();
     }
     variables_.resize(std::max(variables_.size(), variables.size()));
@@ -184,6 +205,9 @@ NodeStatus Driver::status() {
       std::swap(status, other);
     }
     add_fast_status(status, other);
+  }
+  if (catalog_) {
+    catalog_->file().report(status.problems);
   }
   if (const std::size_t needed = context().cluster.replicas.size() * kBufferPerPublisher;
       granted < needed && context().metrics.dropped_receive > 0) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "protocol/exact/shards/shard_map.hpp"
+#include "runtime/threads/catalog_copy.hpp"
 #include "runtime/threads/control_register_client.hpp"
 #include "runtime/threads/fast_thread.hpp"
 #include "runtime/threads/loop.hpp"
@@ -48,6 +49,8 @@ class Driver : protected Loop::Work {
   [[nodiscard]] std::uint32_t variable_named(std::string_view name) const;
   /// Takes up whatever these have more than its own.
   void take_variables(std::span<const VariableSpec> variables);
+  /// Null unless it is a replica or an aggregator.
+  [[nodiscard]] CatalogCopy* catalog() const { return catalog_.get(); }
 
   /// That of the node's first shard, which also has the counts that belong to no shard.
   [[nodiscard]] const Context& context() const { return contexts_.front(); }
@@ -75,6 +78,7 @@ class Driver : protected Loop::Work {
   /// By shard.
   std::map<std::uint8_t, RegisterClient> registers_;
   std::optional<FastThread> fast_;
+  std::unique_ptr<CatalogCopy> catalog_;
   /// Under the lock.
   std::vector<VariableSpec> variables_;
   /// Tells meters whether the driver still exists.
