@@ -9,3 +9,21 @@ A review of the records and checks of release 0.9.0, by a model.
 ## How it showed
 
 Saved totals go back in silence. The manual of 0.9.0 excused this by the assumption that begins "If several witnesses' folders are old".
+
+## Cause
+
+An old folder is a true earlier state, so only something that was written later can expose it. The bug needs every such thing to be gone or out of reach.
+
+## Why it is not fixed
+
+Take a cluster that loses its power at time T, and one that runs on, saves more, and then has its folders put back to copies from T. If the nodes that start hold the same bytes in both, they do the same in both. The first must save again by itself, so the second does too.
+These ways to give them more evidence were considered, and none was built.
+
+| way | why not |
+| --- | --- |
+| Wait for the mark of every replica. | One dead ingress would then stop the cluster after a power cut. It also does nothing when the replicas' disks go back as well. |
+| Store the mark before each acknowledgment. | That closes only the last second, and makes every publish wait for a replica's disk, which may hang or be missing. |
+| Let the third folder judge the other two. | An update that it has released shows that one of them is old, which is allowed, and never that both are. A later life that it knows of may be one that its witness announced and did not live to log. If it was down from T on, it knows nothing. |
+| Refuse folders that were last written long ago. | A long power cut looks the same. |
+
+One way in which marks that did exist were lost is closed: a reshard used to void them ([4208](4208-reshard-takes-old-folders.md)).

@@ -1,6 +1,6 @@
 # 4228. After a restore, `lost-prefixes.txt` lacks some of the lost prefixes
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ All 40 should be listed. Every replica lists the same 22, so an operator who add
 ## Cause
 
 `PrefixMap::keep` in src/detector/node/prefix_map.cpp replaces the file each time that it finds a loss.
+
+## Fix
+
+The file now gains each new loss, and keeps its earlier lines unless those prefixes are tracked again.
+
+## Test
+
+`test_the_prefixes_that_a_backup_lacks_are_all_listed_though_one_shard_answers_late` in tests/cluster/test_hosted_restores.py.
+
+## Cost
+
+None.

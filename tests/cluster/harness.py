@@ -1,5 +1,6 @@
 """Runs the real program, and talks to it only through its public interfaces."""
 
+import ctypes
 import hashlib
 import hmac
 import http.client
@@ -97,6 +98,15 @@ def sflow_datagram(frames, rate):
         return tagged(struct.pack("!8I", 0, 0, rate, 0, 0, 0, 0, 1) + tagged(record))
 
     return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(frames)) + b"".join(map(sample, frames))
+
+
+PRCTL, PR_SET_PDEATHSIG = ctypes.CDLL(None).prctl, 1
+
+
+def set_apart():
+    """For a child that may be paused. The kernel resumes the tests' process group when the shell that began it exits."""
+    os.setpgid(0, 0)
+    PRCTL(PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 class Node:
@@ -208,7 +218,11 @@ class Node:
     def start(self, *more, environment=None):
         with open(self.log, "a") as log:
             self.process = subprocess.Popen(
-                [*self.argv, *more], stdout=log, stderr=log, env={**os.environ, **(environment or {})}
+                [*self.argv, *more],
+                stdout=log,
+                stderr=log,
+                env={**os.environ, **(environment or {})},
+                preexec_fn=set_apart,
             )
         self.pid = self.process.pid
 

@@ -1,10 +1,11 @@
 """What `backup` and `restore` may not take on trust: a witness's word, or their own host's clock, dates and ports."""
 
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
-from harness import PATIENCE_S, PROGRAM
+from harness import PATIENCE_S, PROGRAM, eventually
 from hosted import LOW, address, await_problem, await_ready, hosted, own_network, start  # noqa: F401
 from test_backup import save
 from test_founding import preloading
@@ -82,3 +83,23 @@ def test_copies_of_folders_are_not_dated_by_their_files(hosted, tmp_path):
         file.touch()
     assert "saved before an unknown time" in site.run("restore", tmp_path / "copies").stdout
     site.await_totals({LOW: (10, 1)})
+
+
+def test_the_prefixes_that_a_backup_lacks_are_all_listed_though_one_shard_answers_late(hosted, tmp_path):
+    site = hosted("--shards", 2, "--spare-keys", 100)
+    added = {f"10.8.{third}.0/24" for third in range(40)}
+    replica, late = site.replicas[0], site.witnesses[4:]
+    site.run("backup", tmp_path / "backup")
+    site.run("prefixes", "add", *added)
+    eventually(lambda: replica.read(added)[0] == 200)
+    for node in site.replicas:
+        node.stop(signal.SIGTERM)
+    site.run("restore", tmp_path / "backup")
+    for witness in late:
+        witness.stop()
+    start(site.replicas)
+    listed = replica.data_dir / "lost-prefixes.txt"
+    eventually(listed.exists)
+    assert set(listed.read_text().split()) < added
+    start(late)
+    eventually(lambda: set(listed.read_text().split()) == added)

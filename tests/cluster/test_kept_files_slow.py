@@ -120,7 +120,7 @@ def test_gathered_folders_are_refused_until_every_port_is_closed(up, tmp_path):
     cluster = up(replicas=1)
     folders = gather(cluster, tmp_path / "gathered")
     (cluster.dir / "api-token").write_text("a-token-that-no-node-has-yet")
-    assert "may still run" in cluster.run("reshard", "--shards", 2, *folders, status=1).stderr
+    assert "still runs" in cluster.run("reshard", "--shards", 2, *folders, status=1).stderr
     cluster.stop()
     # It accepts connections and says nothing, as a paused node does.
     with socket.create_server(("127.0.0.1", 0)) as silent:

@@ -192,8 +192,12 @@ class Cluster:
             if not node.process:
                 node.life += 1
                 self.note(node, "start")
+                # In this process's group, a paused node would be resumed when the shell that began the group exits.
+                argv = ["setpriv", "--pdeathsig", "KILL", *node.argv]
                 with node.log.open("a") as log:
-                    node.process = subprocess.Popen(node.argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                    node.process = subprocess.Popen(
+                        argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
+                    )
                 await asyncio.sleep(0)
             elif node.paused:
                 self.note(node, "resume")
