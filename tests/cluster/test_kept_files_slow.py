@@ -119,9 +119,12 @@ def test_rebuilt_folders_must_be_there_and_can_be_gathered_once_they_have_run(st
 def test_gathered_folders_are_refused_until_every_port_is_closed(up, tmp_path):
     cluster = up(replicas=1)
     folders = gather(cluster, tmp_path / "gathered")
+    cluster.replicas[0].save({A: (1, 1)})
     (cluster.dir / "api-token").write_text("a-token-that-no-node-has-yet")
     assert "still runs" in cluster.run("reshard", "--shards", 2, *folders, status=1).stderr
     cluster.stop()
+    assert "folders are old" in cluster.run("reshard", "--shards", 2, *folders, status=1).stderr
+    folders = gather(cluster, tmp_path / "gathered-again")
     # It accepts connections and says nothing, as a paused node does.
     with socket.create_server(("127.0.0.1", 0)) as silent:
         old = cluster.replicas[0].url.removeprefix("http://")
