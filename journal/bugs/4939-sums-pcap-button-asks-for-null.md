@@ -1,6 +1,6 @@
 # 4939. The pcap button of a sum's alert asks for the prefix "null"
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The page should save a file. It says that "null" is not a prefix. It showed in 2
 ## Cause
 
 `alertRow` in src/detector/node/page/page.js passes `alert.prefix`, which is null for a sum. This was read in the code.
+
+## Fix
+
+For a sum, the page looks up its latest attack in the history, and asks for that one's packets by name.
+
+## Test
+
+`test_a_sum_has_packets_and_neither_a_search_nor_a_report_outlives_its_cause` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+One more call for such a download.

@@ -1,6 +1,6 @@
 # 4940. The page's search says that no ban matches an address that is banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Each search should show its ban. Neither does. It showed in 2 of 2 runs.
 ## Cause
 
 `drawBans` in src/detector/node/page/page.js compares text, and not addresses. This was read in the code.
+
+## Fix
+
+The search also finds each ban whose prefix overlaps the address or prefix that was typed. Parts of an address still match as text.
+
+## Test
+
+`test_bans_are_found_by_address_and_fit_the_window_and_a_doubt_about_one_stays` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+None.

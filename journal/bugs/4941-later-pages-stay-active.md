@@ -1,6 +1,6 @@
 # 4941. Later pages of past attacks stay "active" under a green badge
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The rows should end, or be marked as old. All five say "active", and the badge s
 ## Cause
 
 The timer in `startAttacks` in src/detector/node/page/attacks.js loads nothing unless the first page is shown. This was read in the code.
+
+## Fix
+
+A later page is loaded again for as long as one of its rows is active. Its top row stays in place.
+
+## Test
+
+`test_attacks_on_a_later_page_end` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+Such a page asks for its list every 5 s.

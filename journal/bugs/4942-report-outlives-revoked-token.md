@@ -1,6 +1,6 @@
 # 4942. A report stays on the screen after its token is revoked
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The page should show only the form for a token. The report stays on top of it. N
 ## Cause
 
 `showView` in src/detector/node/page/page.js hides `main`, and both dialogs are outside it. This was read in the code.
+
+## Fix
+
+Losing the token closes every dialog, and hides the line of outcomes.
+
+## Test
+
+`test_a_sum_has_packets_and_neither_a_search_nor_a_report_outlives_its_cause` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+None.

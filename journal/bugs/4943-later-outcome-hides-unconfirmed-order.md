@@ -1,6 +1,6 @@
 # 4943. A second order's success replaces the warning that the first is not confirmed
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The warning should stay until it is dismissed or settled. Only the second order'
 ## Cause
 
 `attempt` and `order` in src/detector/node/page/page.js write every outcome to one line. This was read in the code.
+
+## Fix
+
+Each such warning stays until its Dismiss button is pressed.
+
+## Test
+
+`test_bans_are_found_by_address_and_fit_the_window_and_a_doubt_about_one_stays` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4944. The last search's attacks stay under a new search, with no mark
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The list should empty, or say that it is waiting. After 1.5 s it still shows ano
 ## Cause
 
 `load` in src/detector/node/page/attacks.js changes nothing until its answer comes, which it awaits for up to 30 s. This was read in the code.
+
+## Fix
+
+A new search empties the list at once, and says that it is searching.
+
+## Test
+
+`test_a_sum_has_packets_and_neither_a_search_nor_a_report_outlives_its_cause` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4945. One long reason pushes every ban's routes and end out of sight
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The table should fit. It ends at 1,782 pixels, and must be scrolled sideways. It
 ## Cause
 
 `#bans td` in src/detector/node/page/page.css has no `overflow-wrap`. This was read in the code.
+
+## Fix
+
+The column of reasons may break anywhere.
+
+## Test
+
+`test_bans_are_found_by_address_and_fit_the_window_and_a_doubt_about_one_stays` in `tests/cluster/test_page_marks_slow.py`, in Chromium.
+
+## Cost
+
+None.

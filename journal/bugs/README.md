@@ -430,3 +430,409 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 3031 | [An unban can be undone with no disk lost](3031-two-stores-confirm-orders.md) | fixed |
 | 3036 | [A group's sum is missed, and an added prefix is banned for it](3036-sum-taken-for-a-grown-key.md) | fixed |
 | 3037 | [False flags and unproved bans after all three folders were lost](3037-false-flags-after-three-empty-folders.md) | open |
+| 4001 | [A flag comes late through two opposite queues](4001-flag-comes-late-through-two-opposite-queues.md) | open |
+| 4002 | [Moving an input to an overlapping interface loses traffic](4002-moving-input-to-overlapping-interface-loses-traffic.md) | open |
+| 4003 | [A node with an empty folder accepts a revoked token](4003-node-with-empty-folder-accepts-revoked-token.md) | open |
+| 4004 | [A ban was once lifted under load](4004-ban-once-lifted-under-load.md) | open |
+| 4005 | [Bans outlast their traffic, or lapse during it](4005-bans-outlast-their-traffic-or-lapse-during-it.md) | open |
+| 4006 | [Stale answers go unnamed under extreme load](4006-stale-answers-go-unnamed-under-extreme-load.md) | open |
+| 4007 | [A flood was missed after a leaf returned](4007-flood-missed-after-leaf-returned.md) | open |
+| 4008 | [A restarted replica lacks its routers' templates](4008-restarted-replica-lacks-its-routers-templates.md) | open |
+| 4009 | [Some replicas miss added variables and revisions](4009-some-replicas-miss-added-variables-and-revisions.md) | open |
+| 4010 | [One flood once gave two records](4010-one-flood-once-gave-two-records.md) | open |
+| 4011 | [A ban ends while its ingresses cannot be reached](4011-ban-ends-while-its-ingresses-cannot-be-reached.md) | open |
+| 4012 | [An exempt address is banned while witnesses are away](4012-exempt-address-banned-while-witnesses-away.md) | open |
+| 4013 | [A flow record with a wrong start bans harmless traffic](4013-flow-record-with-wrong-start-bans-harmless-traffic.md) | open |
+| 4014 | [Half of a biflow is not counted](4014-half-of-biflow-not-counted.md) | open |
+| 4015 | [A router with two agent addresses counts twice](4015-router-with-two-agent-addresses-counts-twice.md) | open |
+| 4016 | [A change of owner loses or doubles samples](4016-change-of-owner-loses-or-doubles-samples.md) | open |
+| 4017 | [Unsynchronised clocks misdate traffic](4017-unsynchronised-clocks-misdate-traffic.md) | open |
+| 4018 | [An unban withdraws the operator's own route](4018-unban-withdraws-operators-own-route.md) | open |
+| 4019 | [A starting replica saves traffic under another prefix](4019-starting-replica-saves-traffic-under-another-prefix.md) | open |
+| 4020 | [Several old folders turn saved totals back](4020-several-old-folders-turn-saved-totals-back.md) | open |
+| 4021 | [A full machine misses floods](4021-full-machine-misses-floods.md) | open |
+| 4022 | [The fast thread waits for memory](4022-fast-thread-waits-for-memory.md) | open |
+| 4023 | [Short floods get no ban on a full host](4023-short-floods-get-no-ban-on-full-host.md) | open |
+| 4024 | [A far replica on a narrow link never catches up](4024-far-replica-on-narrow-link-never-catches-up.md) | open |
+| 4025 | [A fleet on small links does not recover](4025-fleet-on-small-links-does-not-recover.md) | open |
+| 4026 | [A replica is late to ask for a detour](4026-replica-late-to-ask-for-detour.md) | open |
+| 4027 | [Long intervals are reported long after a fault](4027-long-intervals-reported-long-after-fault.md) | open |
+| 4028 | [An overloaded machine flags floods after their end](4028-overloaded-machine-flags-floods-after-their-end.md) | partly fixed |
+| 4029 | [Replicas grow without bound in an overload](4029-replicas-grow-without-bound-in-overload.md) | fixed |
+| 4030 | [An overloaded benchmark counts totals that are too high](4030-overloaded-benchmark-counts-totals-too-high.md) | fixed |
+| 4031 | [Three outside checks are not in CI](4031-three-outside-checks-not-in-ci.md) | open |
+| 4032 | [A suppression hides races in handshakes](4032-suppression-hides-races-in-handshakes.md) | open |
+| 4033 | [An assertion of the ledger was dropped](4033-assertion-of-ledger-dropped.md) | open |
+| 4034 | [The first case of 2235 was not rerun](4034-first-case-of-2235-not-rerun.md) | open |
+| 4035 | [The simulator lacks owners, revisions and commands](4035-simulator-lacks-owners-revisions-and-commands.md) | open |
+| 4036 | [A restore once did not name a paused replica](4036-restore-once-did-not-name-paused-replica.md) | open |
+| 4037 | [A carpet that fills the machine hides most floods](4037-carpet-fills-machine-hides-most-floods.md) | open |
+| 4038 | [Floods are missed after a long outage of the switches](4038-floods-missed-after-long-outage-of-switches.md) | open |
+| 4101 | [One witness with another `counters_start` wipes the saved totals at every node](4101-counters-start-at-one-witness.md) | open |
+| 4102 | [A replica with a lower `counters_start` gets 200 for publishes that never count](4102-counters-start-at-one-replica.md) | open |
+| 4103 | [A backup says that it is current, and lacks all that was saved since a disk hung](4103-backup-vouched-for-by-hung-disk.md) | fixed |
+| 4104 | [A backup from a witness that hears the others late lacks seconds that it claims](4104-backup-from-delayed-witness.md) | fixed |
+| 4105 | [A backup from a replica drops added variables, which then read as a fresh zero](4105-backup-from-replica-drops-variables.md) | open |
+| 4106 | [After two lost folders a variable vanishes in silence, and the next new one has its totals](4106-new-variable-inherits-lost-one.md) | open |
+| 4107 | [One count to a large variable aborts the witnesses, and again at every start](4107-growth-kills-every-witness.md) | open |
+| 4108 | [Beside a witness with a hung disk, one clean restart stops all saving](4108-stalled-witness-is-never-outlived.md) | open |
+| 4109 | [A witness with a full disk breaks the seal each time that it is started](4109-full-witness-breaks-the-seal.md) | open |
+| 4110 | [A replica with a hung disk stops taking changes of prefixes, and says that all is well](4110-hung-disk-stops-following.md) | fixed |
+| 4111 | [A node with a hung disk goes on accepting a revoked token](4111-hung-disk-keeps-revoked-token.md) | open |
+| 4112 | [A replica that missed a restore stays ready, and serves the abandoned totals](4112-outlived-replica-serves-on.md) | open |
+| 4113 | [While the witnesses cannot hear each other, a restarted replica that takes sums saves nothing](4113-witnesses-apart-sums-restart.md) | open |
+| 4114 | [While the witnesses cannot hear each other, one that has missed an update never counts again](4114-witnesses-apart-after-loss.md) | open |
+| 4115 | [While the witnesses cannot hear each other, saving stops after a fixed amount of data](4115-witnesses-apart-fill-up.md) | open |
+| 4116 | [The old process of a replica that has moved never stops](4116-replaced-replica-runs-on.md) | open |
+| 4117 | [With the first shard down, grown keys of another shard cannot be used](4117-grown-keys-need-first-shard.md) | open |
+| 4118 | [One replica's hung disk holds up `prefixes add` for a minute](4118-hung-disk-blocks-prefix-changes.md) | fixed |
+| 4119 | [`backup` refuses replicas that list all topics, and `accept-loss` then gives their totals up](4119-backup-refuses-listed-topics.md) | fixed |
+| 4120 | [Beside a witness that cannot recover over a cut link, one clean restart stops all saving](4120-half-cut-witness-is-never-outlived.md) | open |
+| 4121 | [A replica with a hung disk stops for good in a restore, without exiting](4121-hung-disk-misses-restore.md) | fixed |
+| 4122 | [With all folders lost, `accept-loss` sends the operator to `backup`, which refuses too](4122-backup-and-accept-loss-both-refuse.md) | fixed |
+| 4123 | [With a strict `max_silent_share`, one dead ingress stops all saving after a power cut](4123-strict-share-blocks-start.md) | open |
+| 4201 | [`reshard`, `prefixes renumber` and `variables add --topics` fail on every cluster that is on several hosts](4201-reshard-refuses-several-hosts.md) | fixed |
+| 4202 | [`accept-loss` for one shard also empties another, and does not say so](4202-accept-loss-hits-every-shard.md) | fixed |
+| 4203 | [The manual's rescue of one lost shard drops saved counts in the sound shards](4203-one-lost-shard-rolls-back-the-others.md) | fixed |
+| 4204 | [Retiring dead replicas gives their saved counts up, with no `accept-loss`](4204-retiring-dead-replica-drops-saved-counts.md) | fixed |
+| 4205 | [An added variable vanishes, and the next one gets its totals](4205-new-variable-inherits-totals.md) | same as 4106 |
+| 4206 | [`reshard` from a folder that is behind brings back revoked tokens and retired replicas](4206-reshard-brings-back-revoked-token.md) | open |
+| 4207 | [After a reshard is undone, `apply` reports success and changes nothing](4207-undone-reshard-ignores-apply.md) | open |
+| 4208 | [`reshard` turns old folders, which a start would refuse, into fresh totals](4208-reshard-takes-old-folders.md) | fixed |
+| 4209 | [`restore` goes on when it fails to keep the running nodes' totals](4209-restore-destroys-only-copy.md) | fixed |
+| 4210 | [A backup from a replica loses an added variable that another running replica knows](4210-rescue-backup-loses-variable.md) | same as 4105 |
+| 4211 | [An interrupted `prefixes add` is finished later, and undoes a later `prefixes retire`](4211-interrupted-add-undoes-retire.md) | fixed |
+| 4212 | [Finishing the add of one replica undoes the later retirement of another](4212-apply-undoes-retire.md) | open |
+| 4213 | [`restore` on a host neither restarts nor names a replica that `apply` added](4213-restore-forgets-added-replica.md) | open |
+| 4214 | [A second `found` leaves a new cluster waiting for ever](4214-second-found-spoils-the-first.md) | fixed |
+| 4215 | [After two hosts were replaced, the third never recovers from a lost disk](4215-lost-disk-after-replaced-hosts.md) | open |
+| 4216 | [`restore` from a host whose clock is behind exits with 0, and the cluster never starts](4216-restore-with-clock-behind-hangs.md) | fixed |
+| 4217 | [With `ip_nonlocal_bind`, `restore` takes a dead remote witness for a local one, and stops the cluster](4217-restore-takes-remote-witness-for-local.md) | fixed |
+| 4218 | [`join` writes an old revision, although a witness that it was given has the latest](4218-join-takes-old-revision.md) | open |
+| 4219 | [`up` says that it has replaced the limits, and runs with the old ones](4219-up-ignores-its-options.md) | open |
+| 4220 | [A variable with a name in Latin-1 cannot grow, and blocks every reshard for good](4220-latin1-variable-blocks-reshard.md) | open |
+| 4221 | [`variables add` passes the limit of 2^26 keys, and `reshard` then refuses the cluster](4221-variables-pass-the-key-limit.md) | open |
+| 4222 | [A failed `init --rules` cannot be run again](4222-init-cannot-run-again.md) | fixed |
+| 4223 | [`init --shards` refuses lists of witnesses that the manual allows](4223-init-refuses-two-witness-hosts.md) | fixed |
+| 4224 | [A restore onto new hosts exits with 0, and then no node can run](4224-restore-on-new-hosts-breaks-cluster.md) | open |
+| 4225 | [After a reshard, nodes go back to their hosts' first rules, and ban an allowed address](4225-reshard-falls-back-to-old-rules.md) | open |
+| 4226 | [A replica that missed two reshards stops all saving when it returns](4226-replica-from-before-reshard-stops-saving.md) | fixed |
+| 4227 | [`reshard --assume-stopped` takes nodes that answer 401 for stopped](4227-reshard-takes-refusing-node-for-stopped.md) | fixed |
+| 4228 | [After a restore, `lost-prefixes.txt` lacks some of the lost prefixes](4228-restore-forgets-lost-prefixes.md) | open |
+| 4229 | [Before an upgrade, `check` refuses good rules, and advises taking a customer's prefix out](4229-check-refuses-good-rules-before-upgrade.md) | open |
+| 4230 | [`restore` of copied folders claims counts that it has not restored](4230-restore-of-copies-states-wrong-time.md) | fixed |
+| 4231 | [`variables add` fails for as long as witness 0 is cut off from the others](4231-variables-add-stops-at-one-witness.md) | open |
+| 4232 | [`init --data-dir` with a name in Latin-1 puts the data in another folder](4232-latin1-data-dir-is-changed.md) | fixed |
+| 4301 | [After `apply` changes `counters_start`, publishes get 200 and are in no total](4301-counters-start-loses-saved-counts.md) | same as 4101 |
+| 4302 | [A restore onto new hosts exits with 0, and then cuts the cluster apart for good](4302-restore-on-new-hosts-cuts-cluster.md) | same as 4224 |
+| 4303 | [A paused replica finishes an old `apply --prefixes` later, which retires a prefix that was added since and lifts its ban](4303-late-commit-retires-prefix.md) | fixed |
+| 4304 | [After a resharding is undone, `apply` says that all nodes have the change, and none uses it](4304-undone-reshard-voids-applies.md) | same as 4207 |
+| 4305 | [`reshard` from an older copy of the cluster file brings revoked tokens back](4305-reshard-revives-token.md) | same as 4206 |
+| 4306 | [An unrelated `apply` silently brings back a token that was revoked while the witnesses were down](4306-apply-undoes-emergency-edit.md) | same as 4212 |
+| 4307 | [An `apply` that shows "cluster.toml: no change" sends all nodes to the witnesses' old addresses](4307-apply-moves-witnesses-back.md) | open |
+| 4308 | [Copying an older cluster file to the hosts brings revoked tokens back, under the new revision's number](4308-old-files-pushed-revive-token.md) | open |
+| 4309 | [`restore` brings back a revoked token that no cluster file lists](4309-restore-revives-token.md) | open |
+| 4310 | [`reload` says that all nodes use these files while one host still takes a revoked token](4310-reload-blind-to-tokens.md) | open |
+| 4311 | [The first `apply` gives a running replica another address, and all that it counts is lost](4311-running-replica-is-moved.md) | open |
+| 4312 | [After a resharding, nodes start with the rules from `init`, and the actors lift a ban by hand](4312-reshard-forgets-applied-rules.md) | same as 4225 |
+| 4313 | [An actor that was down when actions were turned on swallows confirmed unbans](4313-away-actor-blocks-unban.md) | open |
+| 4314 | [`apply --prefixes` flags a customer who is over the limit neither before nor after the change](4314-leaving-customer-is-flagged.md) | open |
+| 4315 | [A replica runs by other limits under the same revision, flags nothing, and `status` finds nothing](4315-status-blind-to-rules.md) | open |
+| 4316 | [While a restart is pending, `apply` exits with 0 and no replica takes the new limits](4316-pending-restart-blocks-changes.md) | open |
+| 4317 | [A new `http` port for the actors stops all orders at once, and each actor bans by itself](4317-new-http-port-splits-actors.md) | open |
+| 4318 | [`status` calls a dead replica ready, and exits with 0](4318-status-takes-one-node-for-another.md) | open |
+| 4319 | [`apply --dry-run` says "no change" for a change that lifts every ban](4319-difference-hides-empty-list.md) | open |
+| 4320 | [A node whose host lacks a named file reports the new revision, and keeps the revoked token](4320-missing-path-keeps-token.md) | open |
+| 4321 | [A node whose disk was full never stores the revision, and takes the revoked token after a restart](4321-full-disk-forgets-revision.md) | open |
+| 4322 | [A replica with a stalled disk takes no revision, and saves publishes from a revoked token](4322-stalled-disk-keeps-token.md) | same as 4111 |
+| 4323 | [After a power cut a node goes back to the revision before, because its folder was not synced](4323-power-cut-forgets-revision.md) | open |
+| 4324 | [A node with an old folder takes a revoked token, though its host's file does not list it](4324-old-folder-beats-copied-file.md) | open |
+| 4325 | [After a restore, a switch's later revision never reaches the others](4325-switch-never-gives-revision-back.md) | open |
+| 4326 | [`status` takes two different revisions for one if they have the same number](4326-status-confuses-equal-numbers.md) | open |
+| 4327 | [`join` gives a new host a `token_file` that has since been replaced](4327-join-hands-out-old-token.md) | open |
+| 4328 | [`reload` exits with 0 though it missed a witness, which keeps a revoked token](4328-reload-excuses-silent-witness.md) | open |
+| 4329 | [`join` writes an old revision, with a revoked token and old paths](4329-join-takes-old-revision.md) | same as 4218 |
+| 4330 | [A call that began before its token was revoked is carried out long after](4330-open-call-outlives-token.md) | open |
+| 4331 | [Revoking a runaway client's token does not free its connections, so all other tokens stay locked out](4331-revoked-token-keeps-connections.md) | open |
+| 4332 | [`reshard` always fails if the witnesses are on several hosts](4332-reshard-fails-on-several-hosts.md) | same as 4201 |
+| 4333 | [After one replica's `data_dir` is corrected, no ingress can be added until every node has restarted](4333-other-hosts-folder-blocks-ingress.md) | open |
+| 4334 | [After a replica with a new leaf is applied, a lost witness cannot be replaced](4334-new-leaf-voids-new-addresses.md) | open |
+| 4335 | [A replica that was away exits over a missing interface, if the folder was copied after `apply`](4335-away-replica-exits-on-input.md) | open |
+| 4336 | [`apply` fails while the first three replicas are cut off, though others and all witnesses are well](4336-apply-tries-three-replicas.md) | open |
+| 4337 | [`apply` gives a running witness an `http` port that is in use, and it cannot start again](4337-taken-http-port-is-applied.md) | open |
+| 4338 | [`check` and `apply` pass cluster files from which a node refuses to start](4338-check-passes-bad-nodes.md) | open |
+| 4339 | [`up --threshold-pps` says that it replaces the rules, and the old limit stays](4339-up-ignores-its-options.md) | same as 4219 |
+| 4340 | [A replica that `apply` adds cannot start on a host that already has the cluster's files](4340-added-node-cannot-start.md) | open |
+| 4341 | [The first `apply`, from an older copy, brings back a token that a reload had revoked](4341-first-apply-undoes-reload.md) | open |
+| 4342 | [`restore` from an older copy neither restarts nor names a replica that was added since](4342-restore-misses-added-replica.md) | same as 4213 |
+| 4343 | [A replica that is no actor blocks every `apply`, and cannot start, if its host's outdated rules file is gone](4343-unused-rules-file-stops-replica.md) | open |
+| 4344 | [A ban that is tried on a rehearsal of a restore is carried out by the real cluster](4344-rehearsed-restore-bans-for-real.md) | open |
+| 4401 | [After a restore, a router has two owners for good, and harmless traffic is flagged and banned](4401-restore-splits-router.md) | open |
+| 4402 | [The `--force` that `status` advises gives a router two owners for good](4402-advised-force-splits-router.md) | open |
+| 4403 | [A router that has been up for 49.7 days gets two owners, and counts twice for good](4403-uptime-wrap-two-owners.md) | open |
+| 4404 | [A router that restarted with a new source address later gets two owners for good](4404-old-address-two-owners.md) | open |
+| 4405 | [A router that has once sent to each replica gets two owners for good when it sends to both](4405-two-reboots-two-owners.md) | open |
+| 4406 | [A source address that changes within 5 s of the first datagram leads to two owners for good](4406-early-address-change-two-owners.md) | open |
+| 4407 | [A replaced owner with no listener keeps its exporter for ever, with no report](4407-replaced-owner-never-releases.md) | open |
+| 4408 | [A replica that returns with an old folder doubles the totals, and causes a false flag](4408-old-folder-two-owners.md) | open |
+| 4409 | [A `--force` that kept to the manual counts twice when the old owner starts before its link is back](4409-forced-owner-returns.md) | open |
+| 4410 | [After a restore, two replicas count the same samples](4410-restore-two-owners.md) | open |
+| 4411 | [Long after a restore, a router's next batch counts twice](4411-quiet-router-after-restore.md) | open |
+| 4412 | [After `accept-loss`, two replicas count the same samples](4412-accept-loss-two-owners.md) | open |
+| 4413 | [Retiring a cut-off owner counts its traffic twice](4413-retire-cut-off-owner.md) | open |
+| 4414 | [A second listener that is added while the first is cut off counts a new router twice](4414-added-listener-two-owners.md) | open |
+| 4415 | [Retiring a running owner soon after its restart gives two owners](4415-retire-running-owner.md) | open |
+| 4416 | [Sampling both ways counts twice, and flags harmless traffic, if the sub-agents send from two addresses](4416-both-ways-two-addresses.md) | open |
+| 4417 | [Sampling both ways counts twice if departures name the port of arrival in another way](4417-both-ways-bundle-twice.md) | open |
+| 4418 | [A router with the agent address 0.0.0.0 gets an owner for each source address](4418-unset-agent-two-owners.md) | open |
+| 4419 | [A port and its bridge count twice for good if their replicas have different addresses on one host](4419-two-addresses-one-host-twice.md) | open |
+| 4420 | [A second probe on a host is never counted, with no report](4420-second-probe-unreported.md) | open |
+| 4421 | [A port that is given another collector is not counted, with no report for a minute](4421-moved-port-unreported.md) | open |
+| 4422 | [Equal samples of two sub-agents pass for copies, and hide half of a flood](4422-equal-samples-of-two-probes.md) | open |
+| 4423 | [Once a standby replica is stopped, no flood from a batching router is flagged](4423-stopped-replica-hides-flood.md) | open |
+| 4424 | [A clean stop between two batches keeps the exporter, and nothing more is counted](4424-clean-stop-between-batches.md) | open |
+| 4425 | [After a clean stop, a router that fails over to another replica is never counted](4425-clean-stop-keeps-exporter.md) | open |
+| 4426 | [The guide's rolling restart loses the traffic of a router that sends to both replicas](4426-rolling-restart-loses.md) | open |
+| 4427 | [A clean stop during a short stall of the witnesses exits with 0, and keeps the exporter](4427-stop-without-witnesses-keeps-exporter.md) | open |
+| 4428 | [After a clean shutdown, replicas that start before the witnesses throw their traffic away](4428-restart-drops-held-counts.md) | open |
+| 4429 | [Nearly every IPFIX router that turns to another replica loses 3 s](4429-ipfix-move-loses-seconds.md) | open |
+| 4430 | [A router that has ever restarted loses 3 s when it turns to another replica](4430-move-after-reboot-loses.md) | open |
+| 4431 | [A router whose sub-agents have different uptimes loses 3 s when it turns to another replica](4431-line-cards-move-loses.md) | open |
+| 4432 | [A router loses seconds when it turns to a replica that had copies of its datagrams shortly before](4432-return-within-ten-seconds-loses.md) | open |
+| 4433 | [An exporter that restarts its numbers around a move has records doubled or lost](4433-restart-during-move-loses.md) | open |
+| 4434 | [A router's clock that is set back after a handover hides all of its traffic for up to a minute](4434-clock-step-after-move.md) | open |
+| 4435 | [A step of the router's clock makes a handover count seconds twice](4435-clock-step-doubles-handover.md) | open |
+| 4436 | [A router whose clock was once ahead loses 3 s when it turns to another replica](4436-clock-step-before-move.md) | open |
+| 4437 | [A short failover to another replica is lost, and nothing is reported](4437-detour-not-counted.md) | open |
+| 4438 | [A clean stop drops what a replica has set aside for a handover, and exits with 0](4438-standby-stop-loses.md) | open |
+| 4439 | [Held counts that only one replica has are thrown away](4439-held-counts-dropped.md) | open |
+| 4440 | [Records that reach a new owner before their template are lost](4440-move-before-template-loses.md) | open |
+| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | open |
+| 4442 | [Retiring a healthy owner loses and doubles samples, where a clean stop does neither](4442-retire-plain.md) | open |
+| 4443 | [An interface is not handed over if the same `apply` retires its reader](4443-retire-and-move-interface.md) | open |
+| 4444 | [An input whose only replica is retired is not read, and nothing says so](4444-retired-interface-unreported.md) | open |
+| 4445 | [Once a standby replica is stopped, a dead router is no longer reported](4445-stopped-replica-hides-silence.md) | open |
+| 4446 | [A failed `exporters move` later takes the exporter from the only replica that gets it](4446-dead-heir-blocks-exporter.md) | open |
+| 4447 | [A restore gives exporters back to a dead replica](4447-restore-revives-dead-owner.md) | open |
+| 4448 | [About 1,300 senders with one agent address keep other new routers from being counted](4448-shared-agent-fills-cell.md) | open |
+| 4449 | [A router with over 16 sub-agents briefly has two owners when it gains a collector](4449-many-sub-agents-count-twice.md) | open |
+| 4450 | [Late copies of a new agent's first datagrams count again](4450-late-copy-of-first-datagrams.md) | open |
+| 4451 | [A datagram that comes to a replica's second input over 10 s late counts again](4451-late-copy-at-second-input.md) | open |
+| 4452 | [Two inputs that come to see the same packets count twice for up to half a second](4452-bridged-inputs-count-twice.md) | open |
+| 4453 | [ARP on a mirror hides the frames that the port drops](4453-chatter-hides-port-drops.md) | open |
+| 4454 | [A port below a bridge can drop up to 40 frames a second with no report](4454-slow-drops-below-bridge.md) | open |
+| 4455 | [An IPFIX line card that stops exporting is not reported](4455-silent-domain-unreported.md) | open |
+| 4456 | [A mirror port below a bridge can lose its carrier with no report](4456-dead-port-below-bridge.md) | open |
+| 4457 | [A restarted owner no longer reports its silent router](4457-restart-forgets-silent-router.md) | open |
+| 4458 | [Taking a listener from an owner leaves its routers unwatched for 3 s, with no report meanwhile](4458-removed-listener-blinds.md) | open |
+| 4459 | [A router that restarts with another source address makes its replica `blind`](4459-new-address-reads-as-silent.md) | open |
+| 4460 | [A move soon after the owner's restart is erased, while the command says that it will happen](4460-move-order-erased.md) | open |
+| 4501 | [A probe that stops sampling keeps its old rate for good, and harmless hosts are banned](4501-sampling-turned-off.md) | open |
+| 4502 | [A rebooted router's records get its old rate, and harmless hosts are banned](4502-rate-survives-reboot.md) | open |
+| 4503 | [Sampled flows are taken for sampled packets, so one harmless flow is banned](4503-flow-sampling.md) | open |
+| 4504 | [One departure record makes the replica drop other flows' arrivals, and a flood with them](4504-one-departure-hides-arrivals.md) | open |
+| 4505 | [The reverse halves of biflows are dropped in silence](4505-biflow-halves-dropped.md) | open |
+| 4506 | [A router that changes from arrivals to departures is not counted](4506-departures-dropped-after-change.md) | open |
+| 4507 | [A restarted exporter's records are read by its old template, and a host that only sends is banned](4507-template-survives-restart.md) | open |
+| 4508 | [A new sampling rate is applied to flows that ended before it](4508-new-rate-scales-old-flows.md) | open |
+| 4509 | [A line card gets the rate of another card's sampler, and harmless hosts are banned](4509-sampler-of-other-domain.md) | open |
+| 4510 | [Options for another domain set this domain's rate](4510-scope-of-domain.md) | open |
+| 4511 | [Options for one egress port set the whole domain's rate](4511-scope-of-egress-port.md) | open |
+| 4512 | [A port's rate for arrivals is applied to its departures](4512-scope-of-direction.md) | open |
+| 4513 | [A system's rate is ignored if its options also name a sampler](4513-scope-lost-to-sampler-id.md) | open |
+| 4514 | [A Flowspec rule needs all of a flow's flags in one packet, and drops nothing](4514-flowspec-flags-of-whole-flow.md) | open |
+| 4515 | [With no TCP flags in the template, the Flowspec rule is for packets with no flags](4515-flowspec-absent-flags.md) | open |
+| 4516 | [With no source port in the template, the Flowspec rule is for source port 0](4516-flowspec-absent-ports.md) | open |
+| 4517 | [With no TCP flags in the template, all TCP fits a limit on `none`, and is banned](4517-absent-flags-ban.md) | open |
+| 4518 | [A flood in unreadable records is not reported while small records outnumber them](4518-heavy-record-dropped-in-silence.md) | open |
+| 4519 | [After a restart with a new rate, an exporter whose options have their own port is no longer counted](4519-dead-port-blinds-for-good.md) | open |
+| 4520 | [A NetFlow 9 exporter is no longer counted once it has used 65 source ports for its template](4520-many-ports-lose-template.md) | open |
+| 4521 | [A rate that is stated as a probability is ignored](4521-sampling-probability-ignored.md) | open |
+| 4522 | [A flow counts twice if its departure comes first and its records have no usable start](4522-both-ways-twice.md) | open |
+| 4523 | [A flow counts twice if the replica restarts between its two records](4523-both-ways-twice-after-restart.md) | open |
+| 4524 | [Padding that is not zero makes a whole datagram unreadable](4524-padding-drops-datagram.md) | open |
+| 4525 | [A rate that is no whole number gives low totals](4525-rate-rounded-down.md) | open |
+| 4601 | [Sampled traffic at 0.9 of its limit is flagged, and a host is banned, if it mixes jumbo and small packets](4601-mixed-sizes-flag-harmless-samples.md) | open |
+| 4602 | [One harmless sample flags a prefix 15 s after its flood has ended](4602-old-flood-flagged-again.md) | open |
+| 4603 | [Hosts in an allowed prefix raise alerts](4603-allowed-prefix-raises-host-alerts.md) | open |
+| 4604 | [The largest floods are clipped at 2^28 packets, and are missed or understated](4604-large-count-is-clipped.md) | open |
+| 4605 | [With `min_samples`, a flood of 100 times the limit is never flagged](4605-min-samples-hides-steady-flood.md) | open |
+| 4606 | [A longer `confirm_ms` hides short floods on hosts](4606-confirm-time-hides-host-floods.md) | open |
+| 4607 | [A group that lists a prefix and a part of it lets 1.8 times a limit on a kind pass](4607-overlapping-prefixes-split-kind.md) | open |
+| 4608 | [After a group's members change, its sum adds the old members to the new](4608-sum-keeps-former-members.md) | open |
+| 4609 | [A change to one group's members makes every other sum forget its traffic](4609-other-group-change-empties-sums.md) | open |
+| 4610 | [After the aggregators restart in turn, a flood is missed and status says `full`](4610-restarted-meters-forget-window.md) | open |
+| 4611 | [With `window_ms = 1`, a lasting flood over the sure rate is never flagged](4611-shortest-window-drops-evidence.md) | open |
+| 4612 | [Limits for hosts ignore published counts, and nothing says so](4612-published-host-flood-unseen.md) | open |
+| 4613 | [A limit on TCP flags is void in silence if the router does not export them](4613-missing-field-voids-kind-limit.md) | open |
+| 4614 | [An ingress whose groups for hosts have other prefixes hides floods, and no node says so](4614-other-host-groups-unreported.md) | open |
+| 4615 | [With aggregators, one entry raises an alert in spite of `min_samples`](4615-one-entry-passes-min-samples.md) | open |
+| 4616 | [A group's long window is ignored for members that a narrower group gives a limit](4616-outer-window-group-ignored.md) | open |
+| 4617 | [A group's long window is ignored for limits on kinds and hosts](4617-window-group-skips-host-limits.md) | open |
+| 4618 | [A group's `host_v6_length` is ignored for the limits on kinds in `[detect]`](4618-group-v6-length-skips-kinds.md) | open |
+| 4619 | [Rounding flags traffic that is just under its limit](4619-rounding-flags-count-under-limit.md) | open |
+| 4620 | [An alert ends in the middle of a flood whose first count is short](4620-alert-ends-between-long-counts.md) | open |
+| 4621 | [A replica that missed a rise ends the alert in the middle of the flood](4621-missed-rise-ends-alert-early.md) | open |
+| 4622 | [With a long window, an alert names the wrong ingress for good](4622-long-window-freezes-ingresses.md) | open |
+| 4623 | [A short flood's alert leaves out the ingress that carried 95% of it](4623-short-flood-names-wrong-ingress.md) | open |
+| 4624 | [`min_samples` is not in the sure rate](4624-min-samples-not-in-sure-rate.md) | open |
+| 4625 | [`long_intervals` is not reported for a group with a shorter window](4625-group-window-hides-long-intervals.md) | open |
+| 4626 | [With a long window, 12 of 100 floods at the sure rate are missed](4626-long-window-sure-rate-too-low.md) | open |
+| 4627 | [Under sFlow, status states 1.15 times a host's limit as sure while its group is quiet](4627-quiet-hosts-pass-for-exact.md) | open |
+| 4628 | [`sparse_samples` is not reported for jumbo packets](4628-jumbo-samples-too-sparse-unreported.md) | open |
+| 4629 | [Samples and intervals each fit `detect_within_ms`, but together they do not](4629-samples-and-intervals-judged-apart.md) | open |
+| 4630 | [With two causes at once, the sure rate is far too low](4630-two-causes-understate-sure-rate.md) | open |
+| 4631 | [`long_intervals` is reported for a window that no rule uses](4631-group-window-false-long-intervals.md) | open |
+| 4632 | [With a long window, an alert lasts a whole window too long](4632-long-window-alert-ends-late.md) | open |
+| 4633 | [Among 200 busy but harmless prefixes, a lone flood's alert names no ingress](4633-busy-prefixes-leave-alert-without-ingress.md) | open |
+| 4634 | [`limits` says that a new sum would have flagged nothing, and it flags at once](4634-limits-overlooks-new-sum.md) | open |
+| 4635 | [`limits` makes two suggestions for the default rule, one far under its traffic](4635-limits-suggests-twice-for-one-rule.md) | open |
+| 4701 | [With `ban_prefixes`, an actor that looks two seconds late blackholes a victim's whole /24](4701-late-look-blackholes-neighbours.md) | open |
+| 4702 | [With `ban_prefixes`, a burst that is too small to ban its host blackholes the whole /24](4702-small-burst-blackholes-neighbours.md) | open |
+| 4703 | [A group with `flowspec` has its whole /24 blackholed, because `[detect]` has a `host_pps`](4703-carpet-blackholed-in-place-of-filter.md) | open |
+| 4704 | [A Flowspec rule discards the usual traffic of a host that has its own high `host_pps`](4704-busy-hosts-clients-get-the-filter.md) | open |
+| 4705 | [After one short flood, the usual traffic of a host with its own `host_pps` keeps it banned](4705-busy-host-stays-banned-for-good.md) | open |
+| 4706 | [After a restore, the page's Resume button turns a timed diversion into a permanent blackhole of the /24](4706-resume-turns-diversion-into-blackhole.md) | fixed |
+| 4707 | [A short ban of one address silently erases the standing order for its neighbour or its /24](4707-second-ban-replaces-first.md) | fixed |
+| 4708 | [Ending an exemption lifts the diversions by hand inside it](4708-ending-exemption-lifts-diversion.md) | fixed |
+| 4709 | [The ban of an IPv6 /64 blackholes other hosts that lie inside it and have no flood](4709-ipv6-host-ban-covers-other-host.md) | open |
+| 4710 | [A group with `response = "flowspec"` is blackholed when the flood passes its prefix's limit](4710-flowspec-response-ignored-under-prefix-limit.md) | open |
+| 4711 | [An attack that changes its port five times gets all UDP to the victim discarded](4711-ended-kinds-widen-the-filter.md) | open |
+| 4712 | [Ending an exemption silently gives up a failing unban script, so the customer stays blocked](4712-ending-exemption-gives-up-unban-script.md) | fixed |
+| 4713 | [A ban by hand for 2 s brings back an automatic ban that was lifted, for the rest of its linger](4713-timed-ban-revives-lifted-ban.md) | fixed |
+| 4714 | [Part of a diversion comes back after its confirmed unban](4714-unban-misses-suspended-part.md) | fixed |
+| 4715 | [A lifted ban comes back as a diversion of the /24 when the group gets a new response](4715-new-response-revives-lifted-ban.md) | open |
+| 4716 | [After the actors have been restarted, a change of response lifts the bans in force](4716-restart-then-new-response-loses-ban.md) | open |
+| 4717 | [Raising one limit lifts a ban that another, unchanged limit had proved](4717-later-flood-erases-first-proof.md) | open |
+| 4718 | [Under a long `window_ms`, a victim at 1.5 times its allowance is flagged and never banned](4718-long-window-victim-never-banned.md) | open |
+| 4719 | [With a long `takeover_ms`, a change of prefixes just after one actor dies withdraws every route](4719-apply-after-actor-death-drops-all-routes.md) | open |
+| 4720 | [Raising a limit lifts the blackholes that it caused, but not the diversions](4720-raised-limit-keeps-diversion.md) | open |
+| 4721 | [After one actor's restart, putting a host on the allow list no longer ends the diversion that it caused](4721-diversion-outlives-its-cause.md) | open |
+| 4722 | [After an actor dies, floods that have ended keep their routes, and a current flood gets none](4722-dead-actors-ended-flood-keeps-the-route.md) | open |
+| 4723 | [A flood that starts small and grows is ranked by its first rate, and gets no route](4723-grown-flood-waits-for-route.md) | open |
+| 4724 | [A victim stays blackholed after its group is changed to `response = "flowspec"`](4724-flowspec-never-replaces-blackhole.md) | open |
+| 4725 | [A member of an `alert_only` group is blackholed, if an earlier group has the same prefix](4725-alert-only-lost-to-earlier-group.md) | open |
+| 4726 | [With `api.ack` off, a route for a dead IPv6 session makes the list deny the live router's IPv4 routes](4726-other-session-hides-route.md) | open |
+| 4727 | [A route of yours to a dead neighbor keeps a diversion from the live router](4727-dead-session-vetoes-live-router.md) | open |
+| 4728 | [A new ban under a ticket's text gets 200 and `"banned": true`, and nothing is banned](4728-reused-request-confirms-nothing.md) | fixed |
+| 4729 | [Diverting an exempt /22 by hand leaves it exempt, so its victims are not banned](4729-diversion-by-hand-leaves-exemption.md) | fixed |
+| 4730 | [A spread flood is not diverted if its prefix is wider than `shortest_v4`, or holds an allowed address](4730-wide-flood-never-diverted.md) | open |
+| 4731 | [A suspended ban is shown as made by "an operator" and lasting until unbanned, whatever it was](4731-suspended-ban-hides-its-terms.md) | fixed |
+| 4732 | [An `on_sum` diversion withdraws the Flowspec rule of a /24 whose flood goes on](4732-sum-diversion-removes-victims-filter.md) | open |
+| 4733 | [Giving up a failing unban script cuts an exemption of 30 days to ten minutes](4733-giving-up-script-cuts-exemption.md) | fixed |
+| 4734 | [A longer `linger_ms` prolongs a ban only if its actor has not been restarted](4734-restart-changes-length-of-ban.md) | open |
+| 4735 | [After a full disk, a ban's JSON line is glued to a torn one and cannot be read](4735-full-disk-tears-json-line.md) | open |
+| 4736 | [After an actor's restart, an exempt address is said to be over its limit long after its flood](4736-exemption-over-limit-after-restart.md) | open |
+| 4737 | [`allow` and `bannable` do not hold for a prefix that they list in two halves](4737-halves-are-not-a-whole.md) | open |
+| 4738 | [The JSON lines lack the author and reason of orders that meet an automatic ban](4738-order-author-missing-from-lines.md) | open |
+| 4739 | [`actions_in_force` counts an alert on a sum as a ban](4739-sum-alert-counts-as-ban.md) | open |
+| 4740 | [Under sFlow with `ban_prefixes`, one host's flood gets its whole /24 blackholed](4740-sflow-victim-blackholes-neighbours.md) | open |
+| 4741 | [A /24 whose customers all chose a diversion is blackholed](4741-spread-ban-ignores-nested-response.md) | open |
+| 4742 | [Renaming a group turns its victims' Flowspec rules into blackholes](4742-renamed-group-blackholes-victim.md) | open |
+| 4743 | [A victim is blackholed although both of its groups ask for Flowspec](4743-nested-flowspec-groups-blackhole.md) | open |
+| 4744 | [When hundreds of hosts in one prefix are flooded, many are blackholed in spite of `flowspec`](4744-many-victims-blackholed-despite-flowspec.md) | open |
+| 4745 | [An actor that was down when actions were turned on says that nothing is banned, and refuses the unban](4745-returning-actor-denies-bans.md) | open |
+| 4746 | [After `actors` is changed, a new kind of flood on a victim with four rules is not dropped, and nothing says so](4746-new-actors-filter-is-left-out.md) | open |
+| 4747 | [With a `host_pps`, a published flood on a tracked address is never banned](4747-published-flood-unbanned-with-host-limit.md) | open |
+| 4748 | [`unban --all` exempts addresses that were not banned, so their floods get through](4748-unban-all-exempts-what-was-not-banned.md) | fixed |
+| 4749 | [Turning the pipe on blackholes the present victims, although `flowspec` is set](4749-turning-pipe-on-blackholes-flowspec-victims.md) | open |
+| 4750 | [Under a host limit, a burst of 0.1 s bans an address again on the flood from before its unban](4750-tiny-burst-rebans-after-unban.md) | open |
+| 4751 | [Restarting the actors in turn lifts a ban from flow records before the next record is due](4751-restart-ends-ban-from-flows.md) | open |
+| 4752 | [After an actor's restart, turning the actions off and on brings back a ban that could not be unbanned](4752-turning-actions-on-revives-ban.md) | open |
+| 4753 | [Under a host limit, a ban from flow records lasts for one interval and not two](4753-host-ban-from-flows-ends-early.md) | open |
+| 4754 | [A new `announce_length` changes automatic diversions, but not those by hand](4754-diversion-by-hand-keeps-old-length.md) | fixed |
+| 4755 | [A restart as a flood ends takes up to an eighth of `linger_ms` off its ban](4755-listed-end-lags-and-restart-keeps-it.md) | open |
+| 4756 | [`exempt_until` is wrong for an address inside a wider exemption](4756-inner-exemption-end-is-wrong.md) | fixed |
+| 4757 | [`status` says that an exempt host with no traffic is over its limit](4757-host-exemption-blamed-for-carpet.md) | open |
+| 4758 | [A route that equals the ban's own is reported as a refusal, and the list says that there is no blackhole](4758-identical-own-route-reads-as-refused.md) | open |
+| 4759 | [A failed script is not run again while four others run, although eight may](4759-slow-scripts-hold-back-retry.md) | open |
+| 4760 | [Raising `confirm_ms` lifts the ban of a flood that passes the new setting too](4760-longer-confirm-lifts-proved-ban.md) | open |
+| 4761 | [Renaming a group withdraws its `on_sum` diversion](4761-renamed-group-loses-sum-diversion.md) | open |
+| 4762 | [A diversion by hand that lacks some of its routes is confirmed with no warning](4762-partial-diversion-gives-no-warning.md) | fixed |
+| 4763 | [While two witnesses are down, a plain `unban` cuts an exemption of 30 days to ten minutes](4763-unban-without-witnesses-cuts-exemption.md) | fixed |
+| 4801 | [Raising `counters_start` and restarting wipes the saved totals, and the answers are fresh](4801-raised-counters-start-drops-totals.md) | same as 4101 |
+| 4802 | [A replica with a lower `counters_start` gets OK for publishes that no total ever has](4802-other-counters-start-loses-saved.md) | same as 4102 |
+| 4803 | [Behind a gateway, a saved publish is called "never applied", so the advised retry doubles it](4803-gateway-error-called-never-applied.md) | fixed |
+| 4804 | [`tallycast_refresh_variables` flags a key that is at a tenth of its limit](4804-refresh-flags-exempt-key.md) | open |
+| 4805 | [`tallycast_declare` gives ERROR after it has added the variable, and the variable's limit is not applied](4805-declare-error-after-change.md) | open |
+| 4806 | [A refused `tallycast_reload` still changes addresses, and the replica stops saving](4806-failed-reload-moves-addresses.md) | open |
+| 4807 | [An aggregator that restarts while two witnesses are down flags nothing in an added variable](4807-restarted-aggregator-drops-added-limit.md) | open |
+| 4808 | [Grown keys of a healthy shard cannot be read or published while the first shard is down](4808-grown-keys-need-first-shard.md) | same as 4117 |
+| 4809 | [The replica that serves a library's thin clients reports no freshness, so `TallycastStale` cannot fire](4809-library-replica-hides-staleness.md) | open |
+| 4810 | [During a refresh, an observer is shown variables that have no name](4810-refresh-shows-nameless-variables.md) | open |
+| 4811 | [`tallycast_last_in_rates` is false for an unknown publish whose counts have raised a flag](4811-unknown-publish-denies-rates.md) | open |
+| 4812 | [`declare` calls observers on the caller's thread](4812-declare-calls-observer-on-own-thread.md) | open |
+| 4813 | [`/v1/accept-loss` ignores unknown parameters, and `/v1/declare` ignores its body](4813-accept-loss-ignores-parameters.md) | open |
+| 4814 | [A library's aggregator never reports that traffic is missing from its rates](4814-library-aggregator-reports-nothing.md) | open |
+| 4815 | [With over 128 busy variables at an ingress, other replicas miss a flood and report nothing](4815-many-variables-hide-flood.md) | open |
+| 4816 | [The replica that serves a library's thin clients refuses a flood's publishes, and nobody reports it](4816-busy-replica-refuses-unreported.md) | open |
+| 4817 | [A group's Prometheus counters lose what an added prefix gets before the next scrape](4817-group-metric-skips-added-prefix.md) | open |
+| 4901 | [A later flood on a neighbour erases an attack from the history](4901-later-flood-erases-spread-flood.md) | fixed |
+| 4902 | [A published flood has no record, and a small victim gets its size](4902-published-flood-vanishes-behind-victim.md) | open |
+| 4903 | [A flood of 20 times the limit is neither banned nor reported while a neighbour is banned](4903-unfetched-flood-is-not-reported.md) | open |
+| 4904 | [A flood whose packets cannot be fetched is recorded as a neighbour's](4904-unfetched-flood-is-given-to-neighbour.md) | open |
+| 4905 | [An attack from flow records starts when its flood ended, and a search for its time misses it](4905-flow-record-attack-is-dated-after-its-end.md) | open |
+| 4906 | [Under sFlow a weak flood's record starts seconds late](4906-sflow-attack-starts-late.md) | open |
+| 4907 | [With a long window, a record lacks its flood's first seconds](4907-long-window-attack-starts-late.md) | open |
+| 4908 | [The ingress with 90% of a flood gets a share of 0 to 39% if it exports flow records](4908-sampled-ingress-loses-its-share.md) | open |
+| 4909 | [A spread flood's report names a host that got none of it](4909-spread-flood-names-busy-neighbour.md) | open |
+| 4910 | [A pulsed attack is reported as a neighbour's web traffic](4910-pulses-are-blamed-on-neighbour.md) | open |
+| 4911 | [A neighbour's bursts make a victim's flood of 3 s last 18 s](4911-neighbours-bursts-stretch-victims-record.md) | open |
+| 4912 | [A burst beside a large flood has no record](4912-burst-beside-flood-has-no-record.md) | open |
+| 4913 | [The history leaves out an attack that a running actor has, and says that it is fresh](4913-silent-actors-history-is-left-out.md) | open |
+| 4914 | [Choosing other actors empties the history with no warning](4914-new-actors-hide-history.md) | open |
+| 4915 | [After the actors restart in turn, an attack's shares, plot and packets are of one part](4915-restarts-leave-part-of-report.md) | open |
+| 4916 | [A search with `until` says that an attack ended when the actors restarted](4916-until-cuts-attack-at-restart.md) | open |
+| 4917 | [After the actors restart in turn, an active alert has no victim](4917-alert-forgets-victims-after-restart.md) | open |
+| 4918 | [One actor that cannot reach an ingress hides an alert's victims](4918-first-actor-hides-alerts-victims.md) | open |
+| 4919 | [A victim's peak is a third of its own plot](4919-victims-peak-is-under-its-plot.md) | open |
+| 4920 | [A spread flood's plot and packets are mostly another record's](4920-spread-floods-plot-has-the-victims-traffic.md) | open |
+| 4921 | [The record of an IPv6 host whose /64 was banned says that nothing was done](4921-ipv6-hosts-ban-is-not-in-its-record.md) | open |
+| 4922 | [A customer's report misses a flood that is spread over its part of a prefix](4922-search-by-group-misses-spread-flood.md) | open |
+| 4923 | [After a group is renamed, no search finds the attacks on its sum](4923-renamed-groups-attacks-are-not-found.md) | open |
+| 4924 | [`/v1/sample` gives an older attack's packets after an alert on a kind of traffic](4924-sample-is-of-older-attack-on-a-kind.md) | open |
+| 4925 | [`/v1/sample` gives an older attack's packets if the first actor missed the latest](4925-sample-is-of-older-attack-after-restart.md) | open |
+| 4926 | [An attack ends a whole hold after its flood, and a search finds it in a quiet time](4926-attack-ends-a-hold-after-its-flood.md) | open |
+| 4927 | [Restarts during the hold make a flood of 2 s last 15 s](4927-restart-adds-the-hold-to-the-length.md) | open |
+| 4928 | [An actor whose clock is ahead makes the history list an attack twice](4928-skewed-actor-doubles-attacks.md) | open |
+| 4929 | [A record names a limit that its attack never passed](4929-record-takes-the-later-limit.md) | open |
+| 4930 | [A flood on a few hosts beside a victim names no address](4930-second-flood-names-no-address.md) | open |
+| 4931 | [A blackhole that had to wait for room is not in the attack's record](4931-late-blackhole-is-not-in-the-record.md) | open |
+| 4932 | [`count` gives an older attack in place of the latest](4932-count-gives-an-older-attack.md) | open |
+| 4933 | [The records of one alert have different ids, and share them with other alerts](4933-records-of-one-alert-differ-in-id.md) | open |
+| 4934 | [An address that is banned for published counts is not its record's victim](4934-banned-address-is-no-victim.md) | open |
+| 4935 | [A flood in one flow record is reported without its port](4935-flow-records-port-is-left-out.md) | open |
+| 4936 | [A pcap file has nothing of the flood that got its victim banned](4936-pcap-lacks-weaker-part.md) | open |
+| 4937 | [`tallycast attacks --count 10000` says that no replica answers](4937-full-history-cannot-be-listed.md) | open |
+| 4938 | [One missing packet file stops `attacks --packets`](4938-one-missing-pcap-stops-the-report.md) | open |
+| 4939 | [The pcap button of a sum's alert asks for the prefix "null"](4939-sums-pcap-button-asks-for-null.md) | fixed |
+| 4940 | [The page's search says that no ban matches an address that is banned](4940-search-of-bans-misses-banned-address.md) | fixed |
+| 4941 | [Later pages of past attacks stay "active" under a green badge](4941-later-pages-stay-active.md) | fixed |
+| 4942 | [A report stays on the screen after its token is revoked](4942-report-outlives-revoked-token.md) | fixed |
+| 4943 | [A second order's success replaces the warning that the first is not confirmed](4943-later-outcome-hides-unconfirmed-order.md) | fixed |
+| 4944 | [The last search's attacks stay under a new search, with no mark](4944-old-results-stay-under-new-search.md) | fixed |
+| 4945 | [One long reason pushes every ban's routes and end out of sight](4945-long-reason-hides-columns.md) | fixed |
+| 5001 | [One flipped bit in one actor's file lifts a confirmed ban everywhere](5001-flipped-bit-lifts-confirmed-ban.md) | fixed |
+| 5002 | [One flipped bit in one actor's file bans an address that had no traffic](5002-flipped-bit-bans-neighbour.md) | fixed |
+| 5003 | [An ingress with a hung disk counts no new router, and flags none of its floods](5003-hung-disk-hides-new-routers.md) | open |
+| 5004 | [A router that leaves an ingress with a hung disk is counted by nobody](5004-hung-disk-keeps-departed-router.md) | open |
+| 5005 | [An actor that cannot read its history at one start erases it, and all its packets](5005-unreadable-history-is-erased.md) | fixed |
+| 5006 | [One flipped bit at one actor makes the sound leader refuse every ban and unban](5006-flipped-bit-fails-all-orders.md) | fixed |
+| 5007 | [While the file of JSON lines is stalled, a killed actor cannot start again](5007-stalled-lines-keep-ports.md) | open |
+| 5008 | [`apply` aborts a replica that has no thread to spare](5008-no-thread-at-apply-kills-replica.md) | open |
+| 5009 | [With a hung disk, SIGTERM leaves a replica half stopped for ever](5009-hung-disk-ignores-sigterm.md) | open |
+| 5010 | [After a moment with a full disk, a replica's list of exporters is gone until its owners next change](5010-full-disk-never-stores-owners.md) | open |
+| 5011 | [A prefix that was added while a replica's disk was full is never stored there, and nothing reports it](5011-full-disk-never-stores-prefixes.md) | fixed |
+| 5012 | [One flipped bit at one actor makes the list of attacks fail at every replica](5012-flipped-bit-hides-all-attacks.md) | fixed |
+| 5013 | [One flipped bit in the history keeps a replica from ever being ready or banning](5013-flipped-bit-in-history-blocks-replica.md) | fixed |
+| 5014 | [In a cluster that only watches, an actor's hung disk is never reported, and its attacks are lost](5014-hung-history-is-not-reported.md) | fixed |
+| 5015 | [Each kill during a rewrite leaves a whole copy of the history for ever](5015-killed-writes-leave-drafts.md) | open |
+| 5016 | [A large rules file is refused with "rename one of the groups", and no group is named](5016-group-names-collide.md) | open |
+| 5017 | [A ban that comes and goes while the file of JSON lines is stalled never gets a line](5017-lines-lost-after-sick-disk.md) | open |
+| 5018 | [A stalled log at the leader stops every ban script that prints](5018-stalled-log-stops-scripts.md) | open |
+| 5019 | [With TLS, a burst of calls at one replica leaves the actor locked after the burst has ended](5019-resting-connections-lock-actor.md) | open |
+| 5020 | [Nine slow readers of the history take 512 MiB of a replica's memory, and each further one takes more](5020-history-readers-exhaust-memory.md) | open |
+| 5021 | [After a restart, an actor stores no attack unless its disk has room for a second copy of the history](5021-half-full-disk-keeps-no-attack.md) | fixed |
+| 5022 | [A cluster file with very many tokens takes quadratic time to read](5022-many-tokens-stall-every-load.md) | open |
+| 5023 | [A stream of bans by hand starves the JSON lines, and most of those bans are never logged](5023-many-orders-starve-lines.md) | open |
+| 5024 | [During a stream of bans by hand, a flood's ban script does not run, and nothing reports it](5024-many-orders-hold-up-flood-script.md) | open |

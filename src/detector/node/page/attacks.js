@@ -63,7 +63,7 @@ export function startAttacks(ask, download) {
   const mayHaveMore = () => listed.length === count && count < MOST;
 
   function draw(doubt = "") {
-    first = Math.max(0, Math.min(first, ROWS * (Math.ceil(listed.length / ROWS) - 1)));
+    first = Math.max(0, first < listed.length ? first : ROWS * (Math.ceil(listed.length / ROWS) - 1));
     const rows = listed.slice(first, first + ROWS).map(attackRow);
     fill("attacks", rows.length ? rows : [doubt ? row("warn", doubt) : row("", "None")]);
     const total = `${listed.length}${mayHaveMore() ? " or more" : ""}`;
@@ -77,7 +77,9 @@ export function startAttacks(ask, download) {
     const { attacks = [], fresh = true, error } = (await call) ?? {};
     // The answer to an earlier search must not pass for that to the latest.
     if (call !== underWay) return;
-    [underWay, listed] = [null, attacks];
+    // Later pages hold still while they are read.
+    const top = first > 0 && listed[first] ? attacks.map(keyOf).indexOf(keyOf(listed[first])) : -1;
+    [underWay, listed, first] = [null, attacks, top < 0 ? first : top];
     byId("attacks-stale").hidden = fresh;
     draw(error && `Unknown: ${error.message}`);
   }
@@ -95,14 +97,15 @@ export function startAttacks(ask, download) {
   byId("attack-search").addEventListener("submit", (event) => {
     event.preventDefault();
     const given = FIELDS.map((name) => [name, byId(`attack-${name}`).value.trim()]).filter(([, value]) => value);
-    [wanted, count, first] = [Object.fromEntries(given), FEWEST, 0];
+    [wanted, count, first, listed] = [Object.fromEntries(given), FEWEST, 0, []];
+    draw("Searching…");
     load();
   });
   byId("sign-in").addEventListener("submit", load);
-  // Later pages hold still while they are read.
   setInterval(() => {
-    if (first !== 0 || underWay) return;
-    count = FEWEST;
+    const mayChange = first === 0 || listed.slice(first, first + ROWS).some((attack) => attack.active);
+    if (!mayChange || underWay) return;
+    if (first === 0) count = FEWEST;
     load();
   }, REFRESH_MS);
   load();

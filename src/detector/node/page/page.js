@@ -1,6 +1,6 @@
 import { startAttacks } from "./attacks.js";
 import {
-  bits, both, button, byId, describeKind, element, fill, keyed, largest, packets, PLOT, rateAxis, row, shape, utc,
+  bits, both, button, byId, describeKind, element, fill, keyed, largest, overlap, packets, PLOT, rateAxis, row, shape, utc,
 } from "./parts.js";
 
 const POLL_MS = 1000;
@@ -110,10 +110,15 @@ function loseTop() {
 // Shows what went wrong in a line of its own, since the rest of the page may be working.
 async function attempt(work) {
   try {
-    byId("outcome").replaceChildren((await work()) ?? "");
+    showOutcome((await work()) ?? "");
   } catch (error) {
-    byId("outcome").replaceChildren(element("span", "bad", error.message));
+    showOutcome(element("span", "bad", error.message));
   }
+}
+
+// The warning about an order that is not confirmed stays until it is dismissed.
+function showOutcome(...latest) {
+  byId("outcome").replaceChildren(...byId("outcome").querySelectorAll(".unconfirmed"), ...latest);
 }
 
 // Rows move under the pointer as bans and alerts come and go. The dialog does not, and it names what will be done.
@@ -129,16 +134,24 @@ function confirm(question, label, work) {
   byId("confirm").showModal();
 }
 
-// `query` has a prefix, or the name of a sample.
-const downloadSample = (query) =>
+async function sampleOfSum(group) {
+  const { attacks } = await call(`v1/attacks?${new URLSearchParams({ group })}`, 30 * POLL_MS);
+  const name = attacks.find((attack) => attack.sum && attack.rule === group)?.sample;
+  if (!name) throw new CallError(`No packets of the attack on ${group} were found.`);
+  return { name };
+}
+
+// `wanted` has a prefix, the group of a sum, or the name of a sample.
+const downloadSample = (wanted) =>
   attempt(async () => {
+    const query = wanted.group ? await sampleOfSum(wanted.group) : wanted;
     const href = URL.createObjectURL(await call(`v1/sample?${new URLSearchParams(query)}`, 5 * POLL_MS));
     Object.assign(element("a", ""), { href, download: `${query.name ?? query.prefix.replace(/[:/]/g, "_")}.pcap` }).click();
     URL.revokeObjectURL(href);
   });
 
 async function order(verb, prefix, more = {}) {
-  byId("outcome").replaceChildren(`Waiting for the ${verb} of ${prefix}…`);
+  showOutcome(`Waiting for the ${verb} of ${prefix}…`);
   try {
     const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix, ...more });
     const lifted = more.for_ms === 0 ? `The exemption of ${answer.prefix} was ended` : `The ban of ${answer.prefix} was lifted`;
@@ -148,7 +161,9 @@ async function order(verb, prefix, more = {}) {
   } catch (error) {
     if (error.status < 500) throw error;
     if (error.status === 503) throw new CallError(`The ${verb} of ${prefix} was refused: ${error.message}.`);
-    return element("span", "warn", `The ${verb} of ${prefix} is not confirmed, and may still take effect: ${error.message}.`);
+    const doubt = `The ${verb} of ${prefix} is not confirmed, and may still take effect: ${error.message}. `;
+    const warning = element("span", "warn unconfirmed", doubt, button("Dismiss", () => warning.remove()));
+    return warning;
   }
 }
 
@@ -189,7 +204,7 @@ function drawBans(doubt = "") {
   const kinds = [[suspended, suspendedRow], [bans, banRow], [exemptions, exemptionRow]];
   const all = kinds.flatMap(([entries, draw]) => entries.map((entry) => ({ entry, draw })));
   const wanted = byId("ban-search").value.trim().toLowerCase();
-  const found = all.filter(({ entry }) => entry.prefix.includes(wanted));
+  const found = all.filter(({ entry }) => entry.prefix.includes(wanted) || overlap(entry.prefix, wanted));
   firstBan = Math.max(0, Math.min(firstBan, BAN_ROWS * (Math.ceil(found.length / BAN_ROWS) - 1)));
   const rows = found.slice(firstBan, firstBan + BAN_ROWS).map(({ entry, draw }) => draw(entry));
   const none = doubt ? row("warn", `Unknown: ${doubt}`) : row("", wanted ? "None matches" : "None");
@@ -217,7 +232,8 @@ function showBansFrom(place) {
 }
 
 function alertRow(alert, isLatest) {
-  const pcap = isLatest && alert.victims.length ? button("pcap", () => downloadSample({ prefix: alert.prefix })) : "";
+  const wanted = alert.sum ? { group: alert.rule } : { prefix: alert.prefix };
+  const pcap = isLatest && alert.victims.length ? button("pcap", () => downloadSample(wanted)) : "";
   return row(
     alert.active ? "bad" : "",
     element("div", "", [alert.prefix ?? `sum of ${alert.rule}`, alert.match].filter(Boolean).join(", "), pcap),
@@ -261,7 +277,8 @@ function showCluster({ nodes, problems }) {
 function showView() {
   const signedIn = sessionStorage.getItem("token") !== null;
   byId("sign-in").hidden = signedIn;
-  document.querySelector("main").hidden = !signedIn;
+  document.querySelector("main").hidden = byId("outcome").hidden = !signedIn;
+  if (!signedIn) document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
 }
 
 function refuse(token) {
