@@ -1,0 +1,22 @@
+# 6025. After the pipe gets another path, a blackhole stays at the router after its unban, with no report
+
+Status: open
+
+## Found by
+
+The outside check of clients and connectors, run by a model.
+
+## How it showed
+
+- **Kind:** wrong.
+- **Promise:** Within 20 s of any failure or reconfiguration, the routers have the routes that `bans` lists, or `status` says why not.
+- **Steps:** Ban a host. Give the pipe another path in ExaBGP's file, and reload it with SIGUSR2. Give the rules that path, and reload them. Unban the host.
+- **Expected and got:** Expected no route, or a report. The router still had the blackhole after 25 s, and `status` found nothing. It showed in 2 of 2 runs, and passed with the trigger left out.
+
+## Cause
+
+`Bequest` (routes/exabgp_bridge.cpp) is named by the pipe's path, so the new bridge inherits nothing. The old one withdraws nothing as it ends. `Speaker::is_taken` then takes the ban's own route for the operator's, as in 4758. This was read in the code.
+
+## Test
+
+`tests/open/cases/connectors/moved_pipe_strands_route.py`
