@@ -1,0 +1,22 @@
+# 6008. On separate hosts a dead witness is not outlived in 3 s, so a restart that the manual allows stops all saving
+
+Status: open
+
+## Found by
+
+The outside check of recovery, run by a model.
+
+## How it showed
+
+Kind: hang. It needs one fault and a restart. By docs/promises.md, two witnesses outlive the third in 3 s if its port is closed, and either may then restart.
+
+Give witness 2 a host of its own, with the usual settings of Linux. Kill the process. After 7 s, restart witness 0 with SIGTERM and its own folder.
+Expected: saving goes on. Got: nothing saved in 15 s. It showed in 2 of 2 runs, and not with `net.ipv4.icmp_ratemask = 0` on that host.
+
+## Cause
+
+`WitnessDriver::before_poll` needs an ICMP answer to its own `PortProbe`. Linux sends each host about one such answer a second. The vectors that the same witness sends to the closed port all the time use those up, so the probe hardly ever gets one. The witnesses then wait as for a silent host. Loopback has no such limit. The probe was read in the code, and the control confirms the limit.
+
+## Test
+
+`tests/open/cases/core/closed_port_goes_unnoticed.py`
