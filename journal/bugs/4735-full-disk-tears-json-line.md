@@ -1,6 +1,6 @@
 # 4735. After a full disk, a ban's JSON line is glued to a torn one and cannot be read
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a line for the ban that parses. The file had `{"version":1,"action":"ba
 ## Cause
 
 Read in the code. `Notifier::append` (actor/notifier.cpp) retries after a short write without ending the torn line. `BoardFile::append` does guard against that.
+
+## Fix
+
+A line that follows a torn one starts with a line's end.
+
+## Test
+
+`ALineIsNotJoinedToOneThatWasCutShort` in tests/unit/act/notifier_test.cpp.
+
+## Cost
+
+The file's last byte is read before each line.

@@ -1,6 +1,6 @@
 # 4738. The JSON lines lack the author and reason of orders that meet an automatic ban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a line with each reason. The first order, which made the ban permanent,
 ## Cause
 
 Read in the code. `is_outdated` (bans/notifications.cpp) ignores a change of `by_hand`, and `unbanned_at` looks only for an order on the same prefix.
+
+## Fix
+
+An order that is newer than its prefix's last line gets a `ban` line. An unban's author is looked for among the exemptions around the prefix too.
+
+## Test
+
+`OrdersThatMeetAFloodsBanAreLoggedWithTheirAuthors` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+A prefix may have two `ban` lines in a row.

@@ -1,6 +1,6 @@
 # 4739. `actions_in_force` counts an alert on a sum as a ban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected 0, as `/v1/bans` lists none. The gauge was 1. It showed in 2 of 2 runs.
 ## Cause
 
 Read in the code. `condition_of` (actor/condition.cpp) uses `plan.bans.size()`, which has the targets of sums too.
+
+## Fix
+
+The gauge counts only the bans of prefixes.
+
+## Test
+
+`AnAlertOnASumIsNotCountedAsABan` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4759. A failed script is not run again while four others run, although eight may
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a second run after 1 s. There was none in 20 s. It showed in 3 of 3 run
 ## Cause
 
 Read in the code. `Coordinator::scripts` (bans/notifications.cpp) compares all running scripts with `kMostWithRetries`, and not only the retries among them.
+
+## Fix
+
+Only the running retries count against the four that may run at once.
+
+## Test
+
+`FourSlowScriptsHoldUpNoRetry` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5007. While the file of JSON lines is stalled, a killed actor cannot start again
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It starts. Every start failed with "Address already in use", in 2 of 2 runs. Its
 ## Cause
 
 Read in the code. `write_in_child` (bans/file.cpp) writes in the child of a `vfork`, which has a copy of every descriptor: the node's UDP and HTTP ports, and its inputs. The child outlives the node. systemd would send it SIGKILL too, but that does not end a write to a hung local disk.
+
+## Fix
+
+The writing child first closes every descriptor but the ones that it writes to.
+
+## Test
+
+`AWriteThatHangsKeepsNoOtherFileOpen` in tests/unit/act/notifier_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 5017. A ban that comes and goes while the file of JSON lines is stalled never gets a line
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A late `ban` and `unban`. Neither was written, no problem stayed, and `action_li
 ## Cause
 
 Read in the code. `Coordinator::notifications` (bans/notifications.cpp) compares the present bans with what was last written. That suits a script, but a log needs a queue of events.
+
+## Fix
+
+In each step the leader notes every change of a ban or route in a backlog, and the writer works through that in order.
+
+## Test
+
+`BansThatComeAndGoWhileTheLinesStallAreLoggedLater` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+The backlog is in memory, and holds 65,536 lines. Lines beyond that, and those of a leader that gives way, are dropped and reported. A leader that dies takes its backlog with it.

@@ -1,6 +1,6 @@
 # 5018. A stalled log at the leader stops every ban script that prints
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The script acts. It had not after 30 s, in 2 of 2 runs, and neither of the two s
 ## Cause
 
 Read in the code. `spawn` (actor/scripts.cpp) gives the script the node's own standard output and error. Only the node's own lines pass the bounded queue in config/log.cpp.
+
+## Fix
+
+A script prints to a file in memory, which the node passes to its own log once the script has ended. A pipe would break if the node died.
+
+## Test
+
+`AScriptMayPrintAnyAmountThoughNobodyReadsIt` in tests/unit/act/notifier_test.cpp.
+
+## Cost
+
+Only the first 16 KiB are logged, and nothing of a script that outlives its node.

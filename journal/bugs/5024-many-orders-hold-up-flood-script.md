@@ -1,6 +1,6 @@
 # 5024. During a stream of bans by hand, a flood's ban script does not run, and nothing reports it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Its script runs within seconds, or the delay is reported. The flood was flagged,
 ## Cause
 
 Partly a guess. The scripts starve as the lines do in 5023. `Coordinator::scripts` (bans/notifications.cpp) takes what is owed in order of prefix, so a flood waits behind all lower addresses.
+
+## Fix
+
+Scripts for floods go before those for orders, and older bans before newer. The changes for bug 5023 keep the scripts from starving.
+
+## Test
+
+`AFloodsScriptGoesBeforeThoseOfOrders` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+None.

@@ -30,6 +30,8 @@ struct ActionSettings {
   std::string digest;
   /// For the rules that have no window of their own.
   Duration window{};
+  /// Takes each line that a script prints.
+  std::function<void(const std::string&)> log = [](const std::string&) {};
 };
 
 /// Make one on every replica that detects. On one that is not an actor, it only hands over what it kept while it was.

@@ -81,7 +81,7 @@ class Actions::Actor {
   bool has_read_board(Lock& lock);
   void write_board(Lock& lock);
   /// True if any was done.
-  bool perform(Lock& lock, Hand& hand, std::vector<Coordinator::Notification> notifications);
+  bool perform(Lock& lock, Hand& hand, std::vector<Notification> notifications);
   bool may_do_notifications() { return may_act() && !must_read_notes_; }
 
   // In actor_orders.cpp.

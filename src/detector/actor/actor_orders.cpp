@@ -43,6 +43,8 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
   const auto is_deaf = [this] { return crew().is_deaf(Clock::now()) || !crew().is_actor(); };
   const bool is_ready = changed_.wait_for(lock, kPatience, [&] { return is_deaf() || may_act(); }) && !is_deaf();
   const bool knows_all = is_ready && catch_up(lock, troubles_.orders.empty() ? kReadPatience : kReadPatience / 4);
+  // Many orders at once must not keep the steps from their turn, or the actor would seem to have stalled.
+  changed_.wait_for(lock, kLongestStep, [this, seen = steps_] { return !step_is_due_ || steps_ != seen; });
   if (!is_ready || is_deaf() || (command.ban && coordinator_.lacks_orders())) {
     return {kUnavailable, "it has yet to hear from the witnesses or the other actors"};
   }

@@ -56,7 +56,13 @@ void Actions::Actor::keep_file_and_scripts() {
     }
     const auto settings = settings_;
     std::string trouble;
-    unlocked(lock, keeper_, [&] { trouble = settings->config.script_trouble(); });
+    unlocked(lock, keeper_, [&] {
+      trouble = settings->config.script_trouble();
+      std::ranges::for_each(scripts.take_output(), settings->log);
+    });
+    if (const std::size_t lost = coordinator_.take_lost_lines(); lost != 0) {
+      report_.count(Event::kLineFailure, fmt::format("{} JSON lines could not be written in time, and are lost", lost));
+    }
     troubles_.script = std::move(trouble);
     write_board(lock);
     if (may_do_notifications()) {
@@ -193,7 +199,7 @@ void Actions::Actor::write_board(Lock& lock) {
   troubles_.disk = std::move(trouble);
 }
 
-bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Coordinator::Notification> notifications) {
+bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Notification> notifications) {
   if (notifications.empty()) {
     return false;
   }
@@ -203,23 +209,32 @@ bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Coordinator::No
   hand.has_notification = true;
   Descriptor notes;
   unlocked(lock, hand, [&] { notes = file_.open_for_notes(); });
-  for (Coordinator::Notification& notification : notifications) {
-    // After a stall, another actor may have done the rest.
-    if (!crew().is_settled(Clock::now()) || crew().leads() != led || crew().awake_since() != awake_since) {
-      break;
-    }
-    bool is_done = false;
-    const Write note{notes.fd(), BoardFile::note(notification.record, notification.output, board(), id_)};
-    unlocked(lock, hand, [&] { is_done = notifier_.perform(notification, note, Clock::now()); });
-    // An output that is out of the rules may be gone for good, and must not hold the present one up.
-    if (is_done || notification.is_former) {
-      has_acted = true;
-      board().merge(notification.record);
-      if (!is_done) {
-        coordinator_.script_ended(notification.record.subject, false, Clock::now());
+  std::vector<Write> writes;
+  writes.reserve(notifications.size());
+  for (const Notification& notification : notifications) {
+    writes.push_back({notes.fd(), BoardFile::note(notification.record, notification.output, board(), id_)});
+  }
+  // After a stall, another actor may have done the rest.
+  std::vector<bool> done;
+  while (done.size() < notifications.size() && crew().is_settled(Clock::now()) && crew().leads() == led &&
+         crew().awake_since() == awake_since) {
+    const std::size_t first = done.size();
+    unlocked(lock, hand, [&, end = Clock::now() + pace() / 2] {
+      for (std::size_t i = first; i < notifications.size() && (i == first || Clock::now() < end); ++i) {
+        done.push_back(notifier_.perform(notifications[i], writes[i], Clock::now()));
       }
-      changed_.notify_all();
+    });
+    for (std::size_t i = first; i < done.size(); ++i) {
+      // An output that is out of the rules may be gone for good, and must not hold the present one up.
+      if (const Notification& notification = notifications[i]; done[i] || notification.is_former) {
+        has_acted = true;
+        board().merge(notification.record);
+        if (!done[i]) {
+          coordinator_.script_ended(notification.record.subject, false, Clock::now());
+        }
+      }
     }
+    changed_.notify_all();
   }
   hand.has_notification = false;
   return has_acted;

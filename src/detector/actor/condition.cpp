@@ -84,7 +84,8 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
     return condition;
   }
   const Plan& plan = coordinator.plan(now);
-  condition.in_force = crew.leads() ? plan.bans.size() : 0;
+  condition.in_force =
+      crew.leads() ? std::ranges::count_if(plan.bans, [](const auto& it) { return it.first.prefix.has_value(); }) : 0;
   condition.routes_missing = coordinator.missing_routes(now);
   condition.exabgp_up = speaker.speaks;
   condition.exabgp_down = condition.exabgp_wanted && !speaker.speaks;

@@ -15,7 +15,7 @@ Notifier::Notifier(std::uint16_t replica, Report& report)
       report_(&report),
       scripts_([&report](const std::string& cause) { report.count(Event::kScriptFailure, cause); }) {}
 
-bool Notifier::perform(const Coordinator::Notification& notification, const Write& note, Time now) {
+bool Notifier::perform(const Notification& notification, const Write& note, Time now) {
   const Record& record = notification.record;
   if (record.subject.kind != RecordKind::kScript) {
     return !notification.output.empty() && append(notification, note);
@@ -34,7 +34,7 @@ bool Notifier::perform(const Coordinator::Notification& notification, const Writ
                         now);
 }
 
-std::string Notifier::line_for(const Coordinator::Notification& notification) const {
+std::string Notifier::line_for(const Notification& notification) const {
   using Json = nlohmann::ordered_json;
   const auto& [kind, target, filter, actor, name] = notification.record.subject;
   const bool is_route = kind == RecordKind::kRouteLine;
@@ -63,10 +63,13 @@ std::string Notifier::line_for(const Coordinator::Notification& notification) co
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
-bool Notifier::append(const Coordinator::Notification& notification, const Write& note) {
+bool Notifier::append(const Notification& notification, const Write& note) {
   try {
     const Descriptor file = open_to_append(notification.output);
-    std::array writes{Write{.fd = file.fd(), .text = line_for(notification), .vital = true}, note};
+    std::array writes{Write{.fd = file.fd(),
+                            .text = (ends_in_half_line(notification.output) ? "\n" : "") + line_for(notification),
+                            .vital = true},
+                      note};
     write_together(writes);
     if (writes[0].error != 0) {
       fail("cannot write to " + notification.output.string(), writes[0].error);

@@ -18,13 +18,13 @@ class Notifier {
 
   /// False if the script has not started or the line is not written. Otherwise `note` has been written too, so that a
   /// kill repeats nothing. One thread may start scripts while another writes lines.
-  bool perform(const Coordinator::Notification& notification, const Write& note, Time now);
+  bool perform(const Notification& notification, const Write& note, Time now);
 
   Scripts& scripts() { return scripts_; }
 
  private:
-  [[nodiscard]] std::string line_for(const Coordinator::Notification& notification) const;
-  bool append(const Coordinator::Notification& notification, const Write& note);
+  [[nodiscard]] std::string line_for(const Notification& notification) const;
+  bool append(const Notification& notification, const Write& note);
 
   std::uint16_t replica_;
   Report* report_;

@@ -1,5 +1,6 @@
 #include "detector/actor/scripts.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
@@ -33,18 +34,21 @@ std::string describe(const ScriptRun& run) { return fmt::to_string(fmt::join(wor
 /// The script's own process writes the note, and then becomes the script. No argument is read as a command.
 constexpr const char* kNoteAndRun = R"(printf %s "$1" >&3; shift; exec "$@" 3>&-)";
 constexpr int kNoteFile = 3;
+constexpr off_t kMostOutput = 16'384;
 
 /// It waits on a pipe that stays silent. As a member of the script's group, it keeps that id from being used again.
 constexpr const char* kWatchdog = R"(read -t "$1"; kill -0 "$2" 2>/dev/null && kill -KILL 0)";
 
 /// Not fork: it would hold up the merge while it copies the page tables, and then with a fault on every page.
 /// `third` becomes kNoteFile. With a `group` of zero it leads a new one. Returns zero, with errno set, if it fails.
-pid_t spawn(std::vector<std::string> words, int input, int third, pid_t group) {
+pid_t spawn(std::vector<std::string> words, int input, int output, int third, pid_t group) {
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
   posix_spawn_file_actions_t files;
   ::posix_spawn_file_actions_init(&files);
   ::posix_spawn_file_actions_adddup2(&files, input, STDIN_FILENO);
+  ::posix_spawn_file_actions_adddup2(&files, output, STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&files, output, STDERR_FILENO);
   third < 0 ? ::posix_spawn_file_actions_addopen(&files, kNoteFile, "/dev/null", O_WRONLY, 0)
             : ::posix_spawn_file_actions_adddup2(&files, third, kNoteFile);
   ::posix_spawn_file_actions_addclosefrom_np(&files, kNoteFile + 1);
@@ -65,8 +69,19 @@ pid_t spawn(std::vector<std::string> words, int input, int third, pid_t group) {
   return code == 0 ? pid : 0;
 }
 
-/// The input is a file in memory, so there is no pipe to fill or break.
-pid_t spawn_script(const ScriptRun& run) {
+/// Frees what a script has printed beyond kMostOutput.
+void trim(const Descriptor& output) {
+  ::fallocate(output.fd(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kMostOutput, INT64_MAX / 2);
+}
+
+std::vector<std::string> lines_in(const Descriptor& output) {
+  std::string text(kMostOutput, '\0');
+  text.resize(std::max<ssize_t>(::pread(output.fd(), text.data(), text.size(), 0), 0));
+  return absl::StrSplit(text, '\n', absl::SkipEmpty());
+}
+
+/// The input and the output are files in memory, so there is no pipe to fill or break.
+pid_t spawn_script(const ScriptRun& run, const Descriptor& output) {
   const Descriptor input(::memfd_create("alert", MFD_CLOEXEC));
   if (input.fd() < 0 || ::pwrite(input.fd(), run.input.data(), run.input.size(), 0) < 0) {
     fail("cannot prepare a script's input", errno);
@@ -74,7 +89,7 @@ pid_t spawn_script(const ScriptRun& run) {
   checked(::access(run.script.path.c_str(), X_OK), "cannot run " + describe(run));
   std::vector<std::string> words = words_of(run);
   words.insert(words.begin(), {"/bin/sh", "-c", kNoteAndRun, "tallycast", run.note.text});
-  const pid_t pid = spawn(std::move(words), input.fd(), run.note.fd, 0);
+  const pid_t pid = spawn(std::move(words), input.fd(), output.fd(), run.note.fd, 0);
   if (const int code = errno; pid == 0) {
     fail("cannot run " + describe(run), code);
   }
@@ -83,7 +98,7 @@ pid_t spawn_script(const ScriptRun& run) {
 
 /// Others undo a ban once its timeout has passed, so the script must end then even if this process has died or stalled.
 /// Zero if the watchdog cannot start, which must not stop an action.
-pid_t spawn_watchdog(pid_t script, Duration timeout) {
+pid_t spawn_watchdog(pid_t script, Duration timeout, const Descriptor& output) {
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
     return 0;
@@ -91,8 +106,8 @@ pid_t spawn_watchdog(pid_t script, Duration timeout) {
   const Descriptor reader(ends[0]);
   const Descriptor writer(ends[1]);
   const std::string seconds = fmt::format("{:.3f}", std::chrono::duration<double>(timeout).count());
-  return spawn({"/bin/bash", "-c", kWatchdog, "tallycast", seconds, std::to_string(script)}, reader.fd(), writer.fd(),
-               script);
+  return spawn({"/bin/bash", "-c", kWatchdog, "tallycast", seconds, std::to_string(script)}, reader.fd(), output.fd(),
+               writer.fd(), script);
 }
 
 void end_watchdog(pid_t watchdog) {
@@ -122,10 +137,12 @@ std::set<Subject> Scripts::running() const {
 
 bool Scripts::start(ScriptRun run, Time now) {
   try {
-    const pid_t pid = spawn_script(run);
-    const pid_t watchdog = spawn_watchdog(pid, run.script.timeout);
+    Descriptor output(checked(::memfd_create("output", MFD_CLOEXEC), "cannot prepare a script's output"));
+    ::fcntl(output.fd(), F_SETFL, O_APPEND);
+    const pid_t pid = spawn_script(run, output);
+    const pid_t watchdog = spawn_watchdog(pid, run.script.timeout, output);
     const Time deadline = now + run.script.timeout;
-    running_.push_back({std::move(run), pid, watchdog, deadline});
+    running_.push_back({std::move(run), pid, watchdog, deadline, std::move(output)});
     return true;
   } catch (const Error& error) {
     report(error.what());
@@ -148,6 +165,7 @@ std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
   std::vector<std::pair<Subject, bool>> ended;
   std::erase_if(running_, [&](const Running& running) {
     const bool is_late = now >= running.deadline;
+    trim(running.output);
     int status = 0;
     if (::waitpid(running.pid, &status, WNOHANG) == 0) {
       if (is_late) {
@@ -156,6 +174,9 @@ std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
       return false;
     }
     end_watchdog(running.watchdog);
+    for (const std::string& line : lines_in(running.output)) {
+      output_.push_back(fmt::format("{}: {}", describe(running.run), line));
+    }
     if (WIFSIGNALED(status)) {
       report(is_late ? fmt::format("{} passed its timeout and was killed", describe(running.run))
                      : fmt::format("{} died of signal {}", describe(running.run), WTERMSIG(status)));

@@ -45,6 +45,9 @@ class Scripts {
   /// For a stop. Unbans keep their whole timeout.
   void hurry_bans(Time deadline);
 
+  /// The lines that the scripts which have ended since the last call have printed.
+  std::vector<std::string> take_output() { return std::exchange(output_, {}); }
+
   [[nodiscard]] std::set<Subject> running() const;
 
  private:
@@ -53,12 +56,14 @@ class Scripts {
     pid_t pid = 0;
     pid_t watchdog = 0;
     Time deadline;
+    Descriptor output;
   };
 
   void report(const std::string& cause) const;
 
   std::function<void(const std::string&)> on_failure_;
   std::vector<Running> running_;
+  std::vector<std::string> output_;
 };
 
 }  // namespace tallycast::act

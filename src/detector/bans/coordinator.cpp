@@ -131,6 +131,7 @@ std::vector<std::string> Coordinator::step(Time now) {
   end_forbidden_wishes(now);
   crew_.note_planned(plan_.routes);
   log_scripts(now);
+  extend_backlog(now);
   if (!crew_.leads() || !board_.is_caught_up()) {
     return {};
   }

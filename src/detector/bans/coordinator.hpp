@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "detector/bans/backlog.hpp"
 #include "detector/bans/command.hpp"
 #include "detector/bans/crew.hpp"
 #include "detector/bans/plan.hpp"
@@ -50,20 +51,7 @@ class Coordinator {
     /// As Plan::Basis's.
     std::function<std::string(const ingest::Prefix&)> dropping_response = [](const ingest::Prefix&) { return ""; };
   };
-  /// A script to run or a line to write, and the record that says it was done.
-  struct Notification {
-    Record record;
-    bool by_hand = false;
-    /// As JSON, or empty.
-    std::string alert;
-    /// The script or the file. Empty if this actor has never known it.
-    std::filesystem::path output;
-    Duration timeout{};
-    /// The rules no longer name the output.
-    bool is_former = false;
-    /// Of the order that has caused it, if one has.
-    Author author;
-  };
+  using Notification = act::Notification;
   /// What the outputs have yet to confirm.
   struct Arrears {
     std::size_t count = 0;
@@ -122,6 +110,8 @@ class Coordinator {
   /// script has started or its line is written.
   std::vector<Notification> scripts(const std::set<Subject>& running, Time now);
   std::vector<Notification> lines(Time now);
+  /// As Backlog::take_lost().
+  std::size_t take_lost_lines() { return backlog_.take_lost(); }
   /// For a script that this actor started.
   void script_ended(const Subject& subject, bool has_succeeded, Time now);
   /// No ban script starts until this lets it.
@@ -200,7 +190,12 @@ class Coordinator {
   /// Whether the plan has the ban or route that an output has been told of, and the rules have that output.
   [[nodiscard]] bool is_due(const Record& told) const;
   [[nodiscard]] std::vector<Subject> due(RecordKind kind, Time now) const;
+  /// For the plan's ban, and for the end of what an output was told.
+  [[nodiscard]] Notification ban_notice(const Subject& subject) const;
+  [[nodiscard]] Notification unban_notice(const Record& told) const;
+  [[nodiscard]] Notification notice(Record record) const;
   std::vector<Notification> notifications(RecordKind kind, Time now);
+  void extend_backlog(Time now);
   [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;
   /// The stamp of an operator's unban of the record's prefix, or zero.
   [[nodiscard]] std::uint64_t unbanned_at(const Record& told) const;
@@ -208,7 +203,8 @@ class Coordinator {
   [[nodiscard]] const Order* unban_of(const Record& told) const;
   void log_scripts(Time now);
   void note_cut_short(const std::set<Subject>& running);
-  [[nodiscard]] Author author_of(const Notification& notification) const;
+  /// Adds its author and alert. `before` is what it follows, or null.
+  void describe(Notification& notification, const Record* before) const;
   /// Completes a notification that is about to be done.
   void seal(Notification& notification, Time now);
   /// For an open record of a ban or route that the plan lacks.
@@ -250,6 +246,7 @@ class Coordinator {
   ScriptLog script_log_{id_};
   bool has_recalled_scripts_ = false;
   std::map<Subject, Time> owed_since_;
+  Backlog backlog_;
 };
 
 }  // namespace tallycast::act

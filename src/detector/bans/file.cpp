@@ -7,7 +7,10 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
+#include <fstream>
 #include <system_error>
+#include <utility>
 
 namespace tallycast::act {
 namespace {
@@ -37,11 +40,25 @@ void write_each(std::span<const Write> writes, std::span<int> errors) {
   }
 }
 
+/// A child that hangs in a write must not keep the ports and locks that the node's next run needs.
+void close_others(std::span<const Write> writes) {
+  for (unsigned first = 0, kept = 0; kept != UINT_MAX; first = kept + 1) {
+    kept = UINT_MAX;
+    for (const Write& write : writes) {
+      kept = std::cmp_greater_equal(write.fd, first) ? std::min<unsigned>(kept, write.fd) : kept;
+    }
+    if (first < kept) {
+      ::close_range(first, kept - 1, 0);
+    }
+  }
+}
+
 /// A child outlives a kill of its parent. Not fork: copying the page tables would hold up the merge.
 // NOLINTBEGIN(*vfork,*Vfork,bugprone-unsafe-functions): posix_spawn cannot write.
 [[gnu::noinline]] bool write_in_child(std::span<const Write> writes, std::span<int> errors) {
   const pid_t child = ::vfork();
   if (child == 0) {
+    close_others(writes);
     write_each(writes, errors);
     ::_exit(0);
   }
@@ -72,6 +89,15 @@ std::string trouble_appending(const std::filesystem::path& file) {
   const bool can_append = file.empty() || ::access(file.c_str(), W_OK) == 0 ||
                           (errno == ENOENT && ::access((file.parent_path() / ".").c_str(), W_OK) == 0);
   return can_append ? "" : fmt::format("cannot write to {}: {}", file.string(), std::generic_category().message(errno));
+}
+
+bool ends_in_half_line(const std::filesystem::path& file) {
+  std::error_code unreadable;
+  char last = '\n';
+  if (std::filesystem::is_regular_file(file, unreadable)) {
+    std::ifstream(file).seekg(-1, std::ios::end).get(last);
+  }
+  return last != '\n';
 }
 
 void write_together(std::span<Write> writes) {

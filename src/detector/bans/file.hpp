@@ -20,6 +20,9 @@ Descriptor open_pipe(const std::filesystem::path& pipe);
 /// Why the file could not be opened to append, or empty. It makes no file.
 std::string trouble_appending(const std::filesystem::path& file);
 
+/// As a write that a full disk cut short leaves it.
+bool ends_in_half_line(const std::filesystem::path& file);
+
 struct Write {
   /// Negative: there is nothing to write to, which is no failure.
   int fd = -1;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "detector/bans/coordinator.hpp"
@@ -13,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMostScripts = 8;
 /// Scripts that fail slowly must leave room for new bans.
-constexpr std::size_t kMostWithRetries = kMostScripts / 2;
+constexpr std::size_t kMostRetries = kMostScripts / 2;
 constexpr std::size_t kMostLines = 64;
 /// The wait after a failure doubles this many times, to about four minutes.
 constexpr Duration kFirstRetry = std::chrono::seconds(1);
@@ -210,66 +211,111 @@ bool Coordinator::may_tell(const Subject& subject, Time now) const {
   if (!is_due(*told) && (told->on || !is_done(*told))) {
     return false;
   }
-  if (!told->on || told->in_doubt || is_undone) {
+  // An order that finds its prefix banned gets a line too, which is where its author and reason are kept.
+  const std::optional<ingest::Prefix>& ordered = plan_.bans.at(subject.target).ordered;
+  const bool is_new_order =
+      subject.kind == RecordKind::kBanLine && ordered && board_.orders().find(*ordered)->stamp > told->stamp;
+  if (!told->on || told->in_doubt || is_undone || is_new_order) {
     return true;
   }
   return told->runner || told->failed ? now >= told->until : told->unseen_until && now >= told->unseen_until;
 }
 
-std::vector<Coordinator::Notification> Coordinator::notifications(RecordKind kind, Time now) {
+Notification Coordinator::notice(Record record) const {
+  const Subject subject = record.subject;
+  if (const Record* told = board_.find(subject); told != nullptr && told->on == record.on && !is_done(*told)) {
+    record.since = told->since;
+    record.runs = told->runs;
+  }
+  const auto output = outputs_.find(subject.name);
+  return {.record = std::move(record),
+          .output = output == outputs_.end() ? "" : output->second,
+          .is_former = subject.name == 0 || subject.name != output_for(subject.kind)};
+}
+
+Notification Coordinator::ban_notice(const Subject& subject) const {
+  const Plan::Item& ban = plan_.bans.at(subject.target);
+  Notification notification =
+      notice({.subject = subject, .on = true, .handling = ban.handling, .packets_per_s = ban.packets_per_s});
+  notification.by_hand = ban.ordered.has_value();
+  notification.banned_since = ban.since;
+  return notification;
+}
+
+Notification Coordinator::unban_notice(const Record& told) const {
+  return notice({.subject = told.subject, .handling = told.handling, .packets_per_s = told.packets_per_s});
+}
+
+std::vector<Notification> Coordinator::notifications(RecordKind kind, Time now) {
   std::vector<Notification> notifications;
-  const auto add = [&](const Subject& subject, bool on, const auto& ban) -> Notification& {
-    const auto output = outputs_.find(subject.name);
-    const Record* told = board_.find(subject);
-    const bool is_retry = told != nullptr && told->on == on && !is_done(*told);
-    return notifications.emplace_back(Notification{.record = {.subject = subject,
-                                                              .on = on,
-                                                              .since = is_retry ? told->since : 0,
-                                                              .handling = ban.handling,
-                                                              .packets_per_s = ban.packets_per_s,
-                                                              .runs = is_retry ? told->runs : 0},
-                                                   .output = output == outputs_.end() ? "" : output->second,
-                                                   .is_former = subject.name == 0 || subject.name != output_for(kind)});
-  };
   if (!may_act(now)) {
     return notifications;
   }
   for (const Record& told : board_.of(kind)) {
     if (is_mine_to_lift(told, now) && !is_due(told) && may_lift(told, now)) {
-      add(told.subject, false, told);
+      notifications.push_back(unban_notice(told));
     }
   }
   for (const Subject& subject : crew_.leads() ? due(kind, now) : std::vector<Subject>()) {
     if (may_tell(subject, now) && (kind != RecordKind::kScript || script_log_.may_run(subject, now))) {
-      const Plan::Item& item = plan_.bans.at(subject.target);
-      add(subject, true, item).by_hand = item.ordered.has_value();
+      notifications.push_back(ban_notice(subject));
     }
   }
   return notifications;
 }
 
-Author Coordinator::author_of(const Notification& notification) const {
-  const Record& record = notification.record;
-  if (record.on) {
-    const std::optional<ingest::Prefix>& ordered = plan_.bans.at(record.subject.target).ordered;
-    return ordered ? board_.orders().author_of(*ordered) : Author{};
+// It runs in each step, whatever the disk of the lines is doing.
+void Coordinator::extend_backlog(Time now) {
+  backlog_.settle(board_);
+  if (!crew_.leads() && std::ranges::any_of(crew_.standings(now) | std::views::drop(1), &ActorState::leads)) {
+    backlog_.abandon();
   }
-  const Record* const told = board_.find(record.subject);
-  const Order* const unban = told == nullptr ? nullptr : unban_of(*told);
-  return unban == nullptr ? Author{} : Author::decode(unban->extensions);
+  if (!crew_.leads() || !may_act(now)) {
+    return;
+  }
+  const auto add = [this](Notification line, const Record* before) {
+    describe(line, before);
+    line.record.stamp = board_.latest_stamp();
+    backlog_.add(std::move(line));
+  };
+  const auto end_if_over = [&](const Record& last) {
+    if (last.on && !is_due(last) && may_lift(last, now)) {
+      add(unban_notice(last), &last);
+    }
+  };
+  std::ranges::for_each(backlog_.lasts(), end_if_over);
+  for (const RecordKind kind : {RecordKind::kBanLine, RecordKind::kRouteLine}) {
+    for (const Record& told : board_.of(kind)) {
+      end_if_over(told.on && !is_due(told) ? *backlog_.last(told.subject, board_) : told);
+    }
+    for (const Subject& subject : due(kind, now)) {
+      if (const Record* last = backlog_.last(subject, board_); last == nullptr || !last->on) {
+        add(ban_notice(subject), last);
+      }
+    }
+  }
+}
+
+void Coordinator::describe(Notification& notification, const Record* before) const {
+  if (!notification.record.on) {
+    const Order* const unban = before == nullptr ? nullptr : unban_of(*before);
+    notification.author = unban == nullptr ? Author{} : Author::decode(unban->extensions);
+    return;
+  }
+  const Plan::Item& ban = plan_.bans.at(notification.record.subject.target);
+  notification.author = ban.ordered ? board_.orders().author_of(*ban.ordered) : Author{};
+  notification.alert = ban.wish ? board_.find(*ban.wish)->text : "";
 }
 
 void Coordinator::seal(Notification& notification, Time now) {
   Record& record = notification.record;
-  notification.author = author_of(notification);
+  if (!backlog_.is_overtaken(record.subject)) {
+    describe(notification, board_.find(record.subject));
+  }
   record.stamp = stamp(now);
   record.at = now;
   record.since = record.since == 0 ? record.stamp : record.since;
-  record.action =
-      action_id(record, board_.find(record.subject), record.on ? plan_.bans.at(record.subject.target).since : 0);
-  if (const auto wish = record.on ? plan_.bans.at(record.subject.target).wish : std::nullopt) {
-    notification.alert = board_.find(*wish)->text;
-  }
+  record.action = action_id(record, board_.find(record.subject), notification.banned_since);
   if (record.subject.kind != RecordKind::kScript) {
     return;
   }
@@ -293,11 +339,18 @@ void Coordinator::seal(Notification& notification, Time now) {
   record.until = now + script_timeout_;
 }
 
-std::vector<Coordinator::Notification> Coordinator::lines(Time now) {
+std::vector<Notification> Coordinator::lines(Time now) {
   plan(now);
-  std::vector<Notification> lines = notifications(RecordKind::kBanLine, now);
-  std::ranges::move(notifications(RecordKind::kRouteLine, now), std::back_inserter(lines));
-  lines.resize(std::min(lines.size(), kMostLines));
+  backlog_.settle(board_);
+  std::vector<Notification> lines = backlog_.overtaken(crew_.leads() && may_act(now) ? kMostLines / 2 : 0);
+  for (Notification& line : lines) {
+    line.is_former = line.record.subject.name != json_lines_;
+  }
+  for (const RecordKind kind : {RecordKind::kBanLine, RecordKind::kRouteLine}) {
+    std::ranges::copy_if(notifications(kind, now), std::back_inserter(lines), [&](const Notification& it) {
+      return lines.size() < kMostLines && !backlog_.is_overtaken(it.record.subject);
+    });
+  }
   std::ranges::for_each(lines, [&](Notification& line) { seal(line, now); });
   return lines;
 }
@@ -316,20 +369,27 @@ void Coordinator::note_cut_short(const std::set<Subject>& running) {
   }
 }
 
-std::vector<Coordinator::Notification> Coordinator::scripts(const std::set<Subject>& running, Time now) {
+std::vector<Notification> Coordinator::scripts(const std::set<Subject>& running, Time now) {
   plan(now);
   note_cut_short(running);
   std::set<Target> busy;
   std::ranges::transform(running, std::inserter(busy, busy.end()), &Subject::target);
   std::vector<Notification> owed =
       running.size() < kMostScripts ? notifications(RecordKind::kScript, now) : std::vector<Notification>();
+  // A flood cannot wait for a queue of orders.
+  std::ranges::stable_sort(
+      owed, {}, [](const Notification& it) { return std::tuple(it.record.runs != 0, it.by_hand, it.banned_since); });
+  auto retries = static_cast<std::size_t>(std::ranges::count_if(running, [this](const Subject& it) {
+    const Record* const told = board_.find(it);
+    return told != nullptr && told->runs > 1;
+  }));
   std::vector<Notification> scripts;
-  for (const bool retries : {false, true}) {
-    for (Notification& notification : owed) {
-      if ((notification.record.runs != 0) == retries && busy.size() < (retries ? kMostWithRetries : kMostScripts) &&
-          busy.insert(notification.record.subject.target).second) {
-        seal(scripts.emplace_back(notification), now);
-      }
+  for (Notification& notification : owed) {
+    const bool is_retry = notification.record.runs != 0;
+    if (busy.size() < kMostScripts && (!is_retry || retries < kMostRetries) &&
+        busy.insert(notification.record.subject.target).second) {
+      retries += is_retry ? 1 : 0;
+      seal(scripts.emplace_back(notification), now);
     }
   }
   return scripts;
@@ -362,8 +422,15 @@ void Coordinator::script_ended(const Subject& subject, bool has_succeeded, Time 
 }
 
 Coordinator::Arrears Coordinator::arrears(Time now) {
-  const std::map<Subject, Time> before = std::exchange(owed_since_, {});
   Arrears arrears;
+  // A leader whose step came late leads again in a moment, and owes the same.
+  if (!crew_.leads()) {
+    if (crew_.is_settled(now)) {
+      owed_since_.clear();
+    }
+    return arrears;
+  }
+  const std::map<Subject, Time> before = std::exchange(owed_since_, {});
   Time oldest = now;
   const auto owe = [&](const Subject& subject, const Record* told, bool on) {
     const auto known = before.find(subject);
@@ -374,9 +441,6 @@ Coordinator::Arrears Coordinator::arrears(Time now) {
       arrears = {count, subject, on, told != nullptr && told->on == on && (told->failed || told->runs > 1)};
     }
   };
-  if (!crew_.leads()) {
-    return arrears;
-  }
   plan(now);
   for (const RecordKind kind : kNotices) {
     for (const Record& told : board_.of(kind)) {

@@ -35,6 +35,17 @@ std::uint32_t terms_of(Duration lasts, const std::string& response) {
   return static_cast<std::uint32_t>(name_of(fmt::format("{} {}", lasts.count(), response))) | 1U;
 }
 
+/// How many of kMostBansByHand the orders for other prefixes take.
+std::size_t others_by_hand(const OrderSet& orders, const Prefix& prefix, const ExabgpConfig& exabgp) {
+  std::size_t count = 0;
+  for (const auto& [ordered, other] : orders.live()) {
+    if (other.is_ban() && ordered != prefix) {
+      count += other.handling.diverts ? parts_of(ordered, other, exabgp).size() + other.lifted_parts.size() : 1;
+    }
+  }
+  return count;
+}
+
 /// Names the earlier ban of the same prefix, if the new one does not carry on all that it asked for.
 std::string what_it_replaced(const Order& order, const Order& old) {
   if (order.handling == old.handling && order.ban_end().value_or(Time::max()) >= old.ban_end().value_or(Time::max())) {
@@ -54,7 +65,9 @@ CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Tim
   if (const OrderSet::Request* first = board_.orders().request(digest_of(command))) {
     return repeat(command, *first, now);
   }
-  plan(now);
+  if (!command.ban) {
+    plan(now);
+  }
   // An order would make actors that only watch call each other from then on.
   const bool is_moot = !has_work() && (knows_all || command.ban);
   CommandResult result;
@@ -185,13 +198,7 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
     return refuse(prefix, "its response would need more routes than max_announcements");
   }
   const OrderSet& orders = board_.orders();
-  std::size_t others = 0;
-  for (const auto& [ordered, other] : orders.live()) {
-    if (other.is_ban() && ordered != prefix) {
-      others += other.handling.diverts ? parts_of(ordered, other, exabgp).size() + other.lifted_parts.size() : 1;
-    }
-  }
-  if (others + parts.size() > kMostBansByHand) {
+  if (others_by_hand(orders, prefix, exabgp) + parts.size() > kMostBansByHand) {
     return refuse(prefix, fmt::format("there are {} bans by hand already", kMostBansByHand));
   }
   Order order = order_for(command, now);
@@ -210,7 +217,7 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
   if (old != nullptr && old->exemption_end()) {
     order.after_exemption = std::max(now - *old->exemption_end(), Duration::zero());
   }
-  if (is_banned(old, now)) {
+  if (old != nullptr && old->bans_at(now)) {
     order.earlier_request = old->request;
     order.earlier_stamp = old->stamp;
     order.since = old->since;

@@ -177,7 +177,13 @@ act::ActionSettings TrafficReplica::action_settings(const Configuration& configu
   // Actors with the same applied rules may still have other paths.
   const std::string digest =
       short_digest(fmt::format("{} {:?} {:?}", rules.digest, rules.actions.script_text, rules.actions.json_lines_text));
-  return {rules.actions, rules.policy, configuration.table, roster_->get()->cluster, digest, rules.window};
+  return {rules.actions,
+          rules.policy,
+          configuration.table,
+          roster_->get()->cluster,
+          digest,
+          rules.window,
+          [id = id_](const std::string& line) { log({Role::kReplica, id}, line); }};
 }
 
 std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {

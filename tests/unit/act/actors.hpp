@@ -250,8 +250,7 @@ class World {
     for (; scripts_end && !actor.scripts.empty(); actor.scripts.pop_back()) {
       at(id).script_ended(actor.scripts.back(), !scripts_fail, clock(id));
     }
-    for (const Coordinator::Notification& notification :
-         at(id).scripts({actor.scripts.begin(), actor.scripts.end()}, clock(id))) {
+    for (const Notification& notification : at(id).scripts({actor.scripts.begin(), actor.scripts.end()}, clock(id))) {
       const Prefix& prefix = *notification.record.subject.target.prefix;
       told[prefix] += notification.record.on ? "b" : "u";
       told_at[id][prefix] += told[prefix].back();

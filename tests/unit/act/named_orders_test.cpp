@@ -8,7 +8,6 @@
 namespace tallycast::act {
 namespace {
 
-using std::chrono_literals::operator""h;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;

@@ -18,6 +18,100 @@ Coordinator::Arrears arrears(World& world) {
   return world.at(0).arrears(world.clock(0));
 }
 
+/// Writes all that the leader owes, each as "10.0.0.1/32 ban by alice".
+std::vector<std::string> write_lines(World& world) {
+  std::vector<std::string> texts;
+  for (int turn = 0; turn < 10; ++turn) {
+    for (const Notification& line : world.at(0).lines(world.clock(0))) {
+      texts.push_back(fmt::format("{} {} by {}", line.record.subject.target.prefix->to_string(),
+                                  line.record.on ? "ban" : "unban", line.author.name));
+      world.at(0).board().merge(line.record);
+    }
+    world.run(kStep);
+  }
+  return texts;
+}
+
+void order(World& world, bool ban, const Prefix& prefix, const std::string& author) {
+  world.give(0, {.ban = ban, .prefix = prefix, .author = {author}});
+  world.run(1s);
+}
+
+void start_lines(World& world) {
+  world.config.json_lines = "/lines";
+  world.reload();
+  world.run(kGrace);
+}
+
+TEST(Notifications, BansThatComeAndGoWhileTheLinesStallAreLoggedLater) {
+  World world;
+  start_lines(world);
+  order(world, true, victim(1), "a");
+  order(world, false, victim(1), "b");
+  order(world, true, victim(1), "c");
+  EXPECT_THAT(write_lines(world),
+              ElementsAre("10.0.0.1/32 ban by a", "10.0.0.1/32 unban by b", "10.0.0.1/32 ban by c"));
+  order(world, false, victim(1), "d");
+  order(world, true, victim(1), "e");
+  EXPECT_THAT(write_lines(world), ElementsAre("10.0.0.1/32 unban by d", "10.0.0.1/32 ban by e"));
+  EXPECT_EQ(world.at(0).take_lost_lines(), 0U);
+}
+
+TEST(Backlog, AFullOneCountsWhatItDrops) {
+  Backlog backlog;
+  for (std::size_t i = 0; i < Backlog::kMostLines + 10; ++i) {
+    backlog.add({.record = {.on = i % 2 == 0}});
+  }
+  EXPECT_EQ(backlog.take_lost(), 10U);
+  EXPECT_FALSE(backlog.lasts().at(0).on);
+}
+
+TEST(Notifications, OrdersThatMeetAFloodsBanAreLoggedWithTheirAuthors) {
+  World world;
+  start_lines(world);
+  world.floods = {victim(1), victim(2)};
+  const Prefix wide(victim(0).address(), 24);
+  order(world, true, wide, "a");
+  write_lines(world);
+  order(world, true, victim(1), "b");
+  order(world, false, wide, "c");
+  EXPECT_THAT(write_lines(world),
+              ElementsAre("10.0.0.0/24 unban by c", "10.0.0.2/32 unban by c", "10.0.0.1/32 ban by b"));
+}
+
+TEST(Notifications, AFloodsScriptGoesBeforeThoseOfOrders) {
+  World world;
+  for (unsigned number = 0; number < 400; ++number) {
+    world.ban(0, victim(number));
+  }
+  world.floods = {victim(999)};
+  world.run(4 * kStep);
+  EXPECT_EQ(world.told[victim(999)], "b");
+}
+
+TEST(Notifications, FourSlowScriptsHoldUpNoRetry) {
+  World world;
+  world.scripts_fail = true;
+  world.ban(0, victim(9));
+  world.run(4 * kStep);
+  world.scripts_end = false;
+  for (unsigned number = 0; number < 4; ++number) {
+    world.ban(0, victim(number));
+  }
+  world.run(2s);
+  EXPECT_EQ(world.told[victim(9)], "bb");
+}
+
+TEST(Notifications, AnAlertOnASumIsNotCountedAsABan) {
+  World world;
+  world.detector = [&](std::uint16_t id) {
+    world.at(id).want({{.proved_from = world.clock(id), .until = world.clock(id), .alert = {.rule = "acme"}}});
+  };
+  world.run(1s);
+  ASSERT_EQ(world.at(0).plan(world.clock(0)).bans.size(), 1U);
+  EXPECT_EQ(condition_of(world.at(0), {}, {}, {}, world.clock(0)).in_force, 0U);
+}
+
 TEST(Notifications, AScriptThatFailsIsRunEverMoreRarelyUntilItSucceeds) {
   for (const bool ban : {true, false}) {
     World world;

@@ -16,7 +16,7 @@ using testing::HasSubstr;
 class Notifying : public testing::Test {
  protected:
   bool tell(RecordKind kind, const char* prefix, bool ban) {
-    Coordinator::Notification notification;
+    Notification notification;
     notification.record.subject = {kind, {ingest::Prefix::parse(prefix)}};
     notification.output = kind == RecordKind::kScript ? config.script.path : config.json_lines;
     notification.timeout = config.script.timeout;
@@ -54,6 +54,39 @@ TEST_F(Notifying, JsonLinesDescribeTheBan) {
   EXPECT_EQ(ban["alert"]["rule"], "$(touch x) \"a\"");
   EXPECT_THAT(ban["time"].get<std::string>(), testing::MatchesRegex("20..-..-..T..:..:..\\....Z"));
   EXPECT_EQ(nlohmann::json::parse(lines[1])["action"], "withdraw");
+}
+
+TEST_F(Notifying, ALineIsNotJoinedToOneThatWasCutShort) {
+  config.json_lines = folder / "actions.jsonl";
+  std::ofstream(config.json_lines) << R"({"version":1,"act)";
+  ASSERT_TRUE(tell(RecordKind::kBanLine, "10.0.1.7", true) && tell(RecordKind::kBanLine, "10.0.1.7", false));
+  const std::vector<std::string> lines = lines_of(config.json_lines);
+  ASSERT_EQ(lines.size(), 3U);
+  EXPECT_EQ(nlohmann::json::parse(lines[1])["action"], "ban");
+}
+
+TEST_F(Notifying, AScriptMayPrintAnyAmountThoughNobodyReadsIt) {
+  config.script = {folder.script("notify", "set -e; echo out; echo error >&2; head -c 9000000 /dev/zero"), 60s};
+  ASSERT_TRUE(tell(RecordKind::kScript, "10.0.1.1", true));
+  EXPECT_EQ(finish_scripts(), 1U);
+  EXPECT_THAT(notifier.scripts().take_output(),
+              ElementsAre(HasSubstr("ban: out"), HasSubstr("ban: error"), testing::SizeIs(testing::Lt(20'000))));
+}
+
+TEST(WriteTogether, AWriteThatHangsKeepsNoOtherFileOpen) {
+  std::array<int, 2> slow{};
+  std::array<int, 2> other{};
+  ASSERT_TRUE(::pipe(slow.data()) == 0 && ::pipe2(other.data(), O_NONBLOCK) == 0);
+  const std::array ends{Descriptor(slow[0]), Descriptor(slow[1]), Descriptor(other[0])};
+  std::array writes{Write{slow[1], std::string(std::size_t{1} << 20U, 'x')}};
+  std::string text = writes[0].text;
+  const std::jthread writer([&] { write_together(writes); });
+  ssize_t taken = ::read(slow[0], text.data(), 1);
+  ::close(other[1]);
+  EXPECT_EQ(::read(other[0], text.data(), 1), 0) << "the pipe still has a writer";
+  while (taken < std::ssize(text)) {
+    taken += ::read(slow[0], text.data(), text.size());
+  }
 }
 
 TEST_F(Notifying, AScriptEndsAtItsTimeoutThoughItsActorLooksNoMore) {

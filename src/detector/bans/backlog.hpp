@@ -1,0 +1,42 @@
+// The JSON lines that a leader owes for bans and routes which have changed again since. It has no I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <list>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "detector/bans/board.hpp"
+#include "detector/bans/notification.hpp"
+
+namespace tallycast::act {
+
+/// A script needs only the present state, which the board gives. A log must also have what came and went meanwhile.
+class Backlog {
+ public:
+  static constexpr std::size_t kMostLines = 65'536;
+
+  /// The subject's last line, whether it is written or owed. Null if it has had none.
+  [[nodiscard]] const Record* last(const Subject& subject, const Board& board) const;
+  /// The last of each subject that is owed any.
+  [[nodiscard]] std::vector<Record> lasts() const;
+  void add(Notification line);
+  /// Drops the lines that the board has.
+  void settle(const Board& board);
+  /// For a leader that has given way.
+  void abandon();
+  /// Up to `most` lines that are next for their subjects, and no longer tell of the present.
+  [[nodiscard]] std::vector<Notification> overtaken(std::size_t most) const;
+  [[nodiscard]] bool is_overtaken(const Subject& subject) const;
+  /// How many lines it has given up since the last call.
+  std::size_t take_lost() { return std::exchange(lost_, 0); }
+
+ private:
+  /// Each list has bans and unbans in turn, and none is empty.
+  std::map<Subject, std::list<Notification>> owed_;
+  std::size_t size_ = 0;
+  std::size_t lost_ = 0;
+};
+
+}  // namespace tallycast::act
