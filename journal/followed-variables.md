@@ -45,4 +45,5 @@ A read of the register carries the number of keys, so the library asks the witne
 ## Cost
 
 Each replica and aggregator has one more thread, two with a folder, and sends each witness of the first shard two small requests a second. Growing a variable now needs the witnesses of the shard that gains the keys.
+A program's own `declare` reaches the other replicas' marks within half a second, and until then only its own mark guards it.
 A node that is down, or a replica in another program, has no say about a growth. Nodes that share a host and have no limits each count on all its memory.

@@ -1,5 +1,7 @@
 """A node takes every change at once, whatever its own disk does. It stores its copies when it can."""
 
+import signal
+
 from harness import eventually
 from sick_disk import FAILING, HUNG, SOUND, SickDisk
 
@@ -39,3 +41,22 @@ def test_a_prefix_that_was_added_while_the_disk_failed_is_stored_later(up, tmp_p
         node.stop()
     sick.start()
     assert eventually(sick.get, "/v1/status")["prefix_changes"] == 1
+
+
+def test_a_replica_with_an_old_copy_borrows_added_prefixes_while_the_witnesses_are_down(up):
+    cluster = up(replicas=2)
+    away = cluster.replicas[0]
+    cluster.run("prefixes", "add", NEW[0])
+    away.stop(signal.SIGTERM)
+    cluster.run("prefixes", "add", NEW[1])
+    for witness in cluster.witnesses:
+        witness.stop()
+
+    # A lender gets only 0.3 s, which a busy machine can miss.
+    def starts_with_both():
+        away.start()
+        changes = eventually(away.get, "/v1/status")["prefix_changes"]
+        away.stop()
+        return changes == 2
+
+    eventually(starts_with_both)

@@ -115,14 +115,12 @@ std::vector<NodeName> followers_of(const Cluster& cluster) {
 }
 
 std::string starting_prefixes(const Cluster& cluster, NodeName self) {
-  if (std::string own = cached_prefixes(self.in(cluster).data_dir); !own.empty()) {
-    return own;
-  }
   std::vector<NodeName> lenders = followers_of(cluster);
   std::erase(lenders, self);
   std::ranges::stable_sort(lenders, {}, &NodeName::id);
   lenders.resize(std::min(lenders.size(), kMostLenders));
-  return borrow_cache(Client(cluster), lenders, kLendLimit).value_or("");
+  return updated_cache(cached_prefixes(self.in(cluster).data_dir),
+                       borrow_cache(Client(cluster), lenders, kLendLimit).value_or(""));
 }
 
 std::string local_prefixes(const Cluster& cluster) {

@@ -27,7 +27,7 @@ std::string unescaped(const Json& text);
 /// The replicas and aggregators, which follow the prefix changes.
 std::vector<NodeName> followers_of(const Cluster& cluster);
 
-/// The cache for a node to start from: its own, or with an empty folder, that of a node that is running.
+/// The cache for a node to start from: its own, and what a running node has beyond that.
 std::string starting_prefixes(const Cluster& cluster, NodeName self);
 /// The newest cache among the nodes' folders on this host. Empty if there is none.
 std::string local_prefixes(const Cluster& cluster);

@@ -45,15 +45,25 @@ struct Cache {
   Bytes schema;
   std::vector<std::vector<CachedCell>> shards;
   static void fields(auto& io, auto& m) { io(m.format, m.schema, m.shards); }
+
+  /// It points into `file`. Nothing if that is damaged, or has another format.
+  static std::optional<Cache> in(Bytes file) {
+    Reader read(file);
+    Digest digest{};
+    read(digest);
+    std::optional<Cache> cache = digest == sha256(read.rest()) ? parse<Cache>(read.rest()) : std::nullopt;
+    return cache && cache->format == kFormat ? std::move(cache) : std::nullopt;
+  }
+  [[nodiscard]] std::string file() const {
+    const Buffer bytes = serialize(*this);
+    return text_of(sha256(bytes)) + text_of(bytes);
+  }
 };
 
 std::vector<CellLog> logs_in(Bytes file, std::string_view schema) {
-  Reader read(file);
-  Digest digest{};
-  read(digest);
-  const std::optional<Cache> cache = digest == sha256(read.rest()) ? parse<Cache>(read.rest()) : std::nullopt;
+  const std::optional<Cache> cache = Cache::in(file);
   std::vector<CellLog> logs;
-  if (cache && cache->format == Cache::kFormat && text_of(cache->schema) == schema) {
+  if (cache && text_of(cache->schema) == schema) {
     for (const std::vector<CachedCell>& shard : cache->shards) {
       CellLog::Cells cells;
       for (const auto& [name, history, version, value] : shard) {
@@ -119,6 +129,25 @@ std::string cached_prefixes(const std::filesystem::path& folder) {
   std::ostringstream text;
   text << std::ifstream(folder.empty() ? folder : folder / kPrefixesName, std::ios::binary).rdbuf();
   return std::move(text).str();
+}
+
+std::string updated_cache(std::string_view own, std::string_view lent) {
+  std::optional<Cache> cache = Cache::in(bytes_of(own));
+  const std::optional<Cache> other = Cache::in(bytes_of(lent));
+  if (!cache || !other || !std::ranges::equal(cache->schema, other->schema) ||
+      cache->shards.size() != other->shards.size()) {
+    // After a resharding, a lender that has not read every shard has less than the old copy.
+    const auto is_written = [](const std::vector<CachedCell>& cells) { return cells.back().version != 0; };
+    return std::string(other && (!cache || std::ranges::all_of(other->shards, is_written)) ? lent : own);
+  }
+  for (std::size_t shard = 0; shard < cache->shards.size(); ++shard) {
+    const CachedCell& held = cache->shards[shard].back();
+    const CachedCell& offered = other->shards[shard].back();
+    if (offered.version > held.version && (held.version == 0 || offered.history == held.history)) {
+      cache->shards[shard] = other->shards[shard];
+    }
+  }
+  return cache->file();
 }
 
 PrefixMap::Host PrefixMap::Host::of(const Replica& replica) {
@@ -560,8 +589,7 @@ std::string PrefixMap::cache() const {
       kept.push_back({bytes_of(name), cell.history, cell.version, bytes_of(cell.value)});
     }
   }
-  const Buffer bytes = serialize(cache);
-  return text_of(sha256(bytes)) + text_of(bytes);
+  return cache.file();
 }
 
 CellLog::Cells PrefixMap::cells(std::uint8_t shard) const {

@@ -172,5 +172,7 @@ class PrefixMap {
 
 /// The cache in a node's folder. Empty if there is none.
 std::string cached_prefixes(const std::filesystem::path& folder);
+/// The cache `own`, with each shard of which a running node has read more.
+std::string updated_cache(std::string_view own, std::string_view lent);
 
 }  // namespace tallycast::service

@@ -5,6 +5,7 @@
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/holding.hpp"
+#include "runtime/threads/driver.hpp"
 #include "tallycast/aggregator.hpp"
 #include "unit/library/fixture.hpp"
 
@@ -147,6 +148,77 @@ TEST_P(Growth, ANewVariableInheritsNoTotalsThatHaveLostTheirName) {
   ASSERT_TRUE(replica->declare({"other", 8}, kPatience));
   EXPECT_TRUE(comes_to(*replica, "unnamed-1", 7, kOne));
   EXPECT_TRUE(comes_to(*replica, "other", 7, {}));
+}
+
+TEST_P(Growth, AReplicaThatNeverUsedAVariableGivesItBackAfterTwoLostDisks) {
+  const std::array replicas{join(0), join(1), join(2)};
+  const auto& bystander = replicas[1];
+  ASSERT_TRUE(eventually(
+      [&] { return witness(0)->status().ready && witness(1)->status().ready && witness(2)->status().ready; }));
+  witness(2).reset();
+  ASSERT_TRUE(witness(0)->declare({"errors", 8}, kPatience));
+  ASSERT_TRUE(eventually([&] { return followed_variables(*bystander).back().name == "errors"; }));
+  EXPECT_EQ(bystander->variables(), cluster.variables) << "its callers have not asked";
+  std::ranges::for_each(replicas, [](const auto& one) { put(*one, "traffic", 0); });
+
+  for (const std::size_t id : {0, 1}) {
+    witness(id).reset();
+    remove_all(cluster.witnesses[id].data_dir);
+  }
+  for (std::uint16_t id = 0; id < kWitnesses; ++id) {
+    witness(id) = std::make_unique<Node>(cluster, Role::kWitness, id);
+  }
+  ASSERT_TRUE(witness(2)->refresh_variables(kPatience));
+  EXPECT_EQ(witness(2)->variables().back().name, "errors");
+}
+
+TEST_P(Growth, NodesThatStartWithoutTheFirstShardGoByTheirStoredLists) {
+  ASSERT_TRUE(join(0)->declare({"errors", 8}, kPatience));
+  ASSERT_TRUE(join(0)->declare({"traffic", kGrown}, kPatience));
+  const auto has_stored = [](const Node& node) {
+    return eventually(
+        [&] { return followed_variables(node).size() == 2 && driver_of(node).catalog()->file().await(); });
+  };
+  ASSERT_TRUE(has_stored(*join(1)));
+  for (std::uint16_t id = 0; id < cluster.aggregators.size(); ++id) {
+    cluster.aggregators[id].data_dir = scratch.path / "aggregator";
+    Aggregator aggregator(cluster, id);
+    aggregator.start();
+    ASSERT_TRUE(has_stored(aggregator));
+  }
+  witness(0).reset();
+  witness(1).reset();
+
+  Replica replica(cluster, 1);
+  replica.start();
+  EXPECT_FALSE(replica.refresh_variables(10ms));
+  EXPECT_EQ(replica.variable("traffic").keys(), kGrown);
+  EXPECT_EQ(replica.variables().size(), 1U) << "a restore may have given the place of `errors` to another";
+  if (cluster.shards > 1) {
+    put(replica, "traffic", kGrown - 1);
+    EXPECT_TRUE(comes_to(replica, "traffic", kGrown - 1, kOne));
+  }
+  for (std::uint16_t id = 0; id < cluster.aggregators.size(); ++id) {
+    Aggregator aggregator(cluster, id);
+    aggregator.start();
+    EXPECT_FALSE(aggregator.refresh_variables(10ms));
+    EXPECT_EQ(aggregator.index_of("errors"), 1U);
+  }
+}
+
+TEST_P(Growth, KeysForWhichTheWitnessesLackTheMemoryAreRefused) {
+  for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
+    const auto held = driver_of(*witness(id)).lock();
+    driver_of(*witness(id)).exact_lane().contexts().front().key_room = kGrown / 2;
+  }
+  const auto replica = join(0);
+  for (const char* name : {"traffic", "errors"}) {
+    const auto grow = [&] { std::ignore = replica->declare({name, kGrown}, kPatience); };
+    EXPECT_THAT(grow, testing::ThrowsMessage<Error>(testing::HasSubstr("lacks the memory")));
+  }
+  ASSERT_TRUE(replica->refresh_variables(kPatience));
+  EXPECT_EQ(replica->variables(), cluster.variables);
+  EXPECT_TRUE(replica->declare({"traffic", kGrown / 2}, kPatience));
 }
 
 TEST_P(Growth, NewKeysAndVariablesAreMeteredBesideSums) {

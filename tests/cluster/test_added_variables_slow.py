@@ -1,0 +1,62 @@
+"""Added variables outlive faults at nodes that never used them, and are refused where memory would not hold them."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from harness import eventually, need
+from test_inputs import own_network  # noqa: F401
+
+
+def put(replica, variable, key):
+    body = json.dumps({"counts": [{"key": key, "bytes": 1500, "packets": 3}]})
+    return replica.call(f"/v1/publish?variable={variable}", body)[0]
+
+
+def packets(replica, variable, key):
+    return replica.get(f"/v1/totals?variable={variable}&keys={key}")["totals"][0]["packets"]
+
+
+def test_a_backup_from_a_replica_has_a_variable_that_it_never_used(up, tmp_path):
+    cluster = up()
+    user, other = cluster.replicas[:2]
+    cluster.run("variables", "add", "errors", "--keys", 8)
+    assert put(user, "errors", 7) == 200
+    for replica in cluster.replicas[1:]:
+        eventually(replica.fresh)
+    cluster.run("variables", "add", "last", "--keys", 8)
+    for node in (user, *cluster.witnesses):
+        node.stop()
+        shutil.rmtree(node.data_dir)
+    cluster.run("backup", tmp_path / "backup")
+    for node in (user, *cluster.witnesses):
+        node.start()
+    for node in cluster.witnesses:
+        eventually(node.get, "/v1/status")
+    cluster.run("restore", tmp_path / "backup")
+    eventually(lambda: packets(user, "errors", 7) == 3)
+    assert [it["name"] for it in eventually(other.get, "/v1/variables")["variables"]] == ["traffic", "errors", "last"]
+
+
+@pytest.mark.parametrize("role", ["witnesses", "replicas"])
+def test_growth_is_refused_if_one_node_lacks_the_memory(up, role):
+    cluster = up(replicas=2)
+    small = getattr(cluster, role)[-1]
+    small.argv = [need("prlimit"), f"--data={3 << 29}", *small.argv]
+    small.restart()
+    said = cluster.run("variables", "add", "big", "--keys", 60_000_000, status=1).stderr
+    assert "has the memory for" in said
+    assert put(cluster.replicas[0], "big", 59_999_999) == 404
+    cluster.run("variables", "add", "big", "--keys", 60_000)
+    assert put(cluster.replicas[0], "big", 59_999) == 200
+
+
+def test_a_variable_is_added_while_the_first_witness_is_cut_off(own_network, up):  # noqa: F811
+    cluster = up(replicas=1)
+    port = cluster.witnesses[0].url.rpartition(":")[2]
+    table = f"table ip cut {{ chain in {{ type filter hook input priority 0; udp dport {port} drop; }}; }}"
+    subprocess.run([need("nft"), table], check=True)
+    cluster.run("variables", "add", "errors", "--keys", 8)
+    subprocess.run(["nft", "delete table ip cut"], check=True)
+    assert put(cluster.replicas[0], "errors", 7) == 200
