@@ -12,7 +12,8 @@ class Tap {
  public:
   /// Takes the view of one shard, or of the fast lane.
   void listen_to(const Cluster& view) {
-    ciphers_.emplace_back(view, Layout(view.variables, view.only_shard.value_or(0), view.shards).digest(), Nonce{});
+    const Layout layout(view.variables, view.only_shard.value_or(0), view.shards, view.tuning);
+    ciphers_.emplace_back(view, layout.frame_digest(), Nonce{});
   }
 
   /// The first frame of a datagram, plain. What it cannot decrypt stays as it is.
