@@ -1,6 +1,6 @@
 # 4603. Hosts in an allowed prefix raise alerts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ No alert should come. The host is flagged, and its prefix is flagged under a lim
 ## Cause
 
 `Ranges::spare` in src/detector/prefixes/matcher.cpp marks only allowed parts that are narrower than their tracked prefix. A whole prefix is spared by the rule `allow` for its key. `Tally::flush` counts hosts and kinds for every packet that is not marked, and never looks at that rule. This was read in the code.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The ranges of allowed addresses have no limits for hosts or kinds.
+
+## Test
+
+`TargetRanges.AnAllowedPrefixHasNoLimitsForHostsOrKinds`.
+
+## Cost
+
+The search for a packet's limits has up to two more edges for each allowed prefix.

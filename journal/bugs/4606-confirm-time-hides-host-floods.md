@@ -1,6 +1,6 @@
 # 4606. A longer `confirm_ms` hides short floods on hosts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ All should be flagged, as their prefixes are under an equal limit. Most are not,
 ## Cause
 
 `TargetMeter::Run::admit` in src/protocol/fast/meter/target_meter.cpp first offers a record to the limit that proves bans. If that bucket swallows it, the `continue` keeps it from the alert's limit too. The bucket holds 1/128 of what the limit allows in `confirm_ms`. By default that is 7.8 ms of a window of 20 ms, where the stated shortfall is 1/64. This was read in the code.
+
+## Fix
+
+A meter offers each record to the alert's limit, whatever the bucket of the proof's limit did with it.
+
+## Test
+
+`TargetRules.TheLongWindowOfAProofHidesNothingFromAnAlert`.
+
+## Cost
+
+Each record of a light host now visits two buckets. Under a low limit, a scan takes more keys. Neither was timed.

@@ -1,6 +1,6 @@
 # 4607. A group that lists a prefix and a part of it lets 1.8 times a limit on a kind pass
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The /24 should be flagged at 18,000 pps against 10,000. It never is, and status 
 ## Cause
 
 `TargetRules::counted` in src/detector/policy/target_rules.cpp cuts the target at the longest prefix that the rule names, even if the same rule names a wider one. This was read in the code.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). A target is cut at the widest prefix that its group fills.
+
+## Test
+
+`TargetRanges.AGroupsOwnPrefixesDoNotDivideItsTargets`.
+
+## Cost
+
+None.

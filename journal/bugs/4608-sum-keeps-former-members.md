@@ -1,6 +1,6 @@
 # 4608. After a group's members change, its sum adds the old members to the new
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ No alert should come, since the sum is 7,000 pps under both files. Every replica
 ## Cause
 
 `State::take_table` in src/protocol/fast/meter/meter.cpp gives the sums new cells. `Judge::set_table` keeps their evidence, because the name and the limit are the same. This was read in the code.
+
+## Fix
+
+A sum keeps its cells and its evidence only if it still has all of its former members. `Table::continues` decides both.
+
+## Test
+
+`ChangedSums.ASumForgetsTheTrafficOfFormerMembers`.
+
+## Cost
+
+A meter keeps each sum's keys. A sum that loses a member is measured anew.

@@ -1,6 +1,6 @@
 # 4609. A change to one group's members makes every other sum forget its traffic
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The flood should be flagged. No replica flags it, and status says `full`. It sho
 ## Cause
 
 `State::take_table` in src/protocol/fast/meter/meter.cpp moves all sums to new cells when the one digest of all members changes. This was read in the code.
+
+## Fix
+
+Each sum has a key of its own for its cells, which it keeps while it has all of its former members.
+
+## Test
+
+`ChangedSums.ASumKeepsItsTrafficWhenOthersChange`.
+
+## Cost
+
+A record of a sum costs one look into a hash table.

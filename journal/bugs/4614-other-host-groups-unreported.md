@@ -1,6 +1,6 @@
 # 4614. An ingress whose groups for hosts have other prefixes hides floods, and no node says so
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The nodes should say `other_rules`. No replica flags the flood, and `/v1/status`
 ## Cause
 
 The digest in `TargetTable::TargetTable`, in src/protocol/fast/rates/target_table.cpp, covers names, rates and windows. It leaves out the groups' prefixes, `host_v6_length` and allowed parts, which each ingress applies by itself. This was read in the code.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The digest in signals and reports covers every range, with its limits and the lengths of its targets.
+
+## Test
+
+`TargetRanges.TheDigestCoversAllThatAnIngressCountsBy`.
+
+## Cost
+
+Nodes of this release and of 0.9.0 take each other's limits for hosts to be different.

@@ -1,6 +1,6 @@
 # 4616. A group's long window is ignored for members that a narrower group gives a limit
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The burst should pass, at 1,500 pps over the window. It is flagged at 30,000 pps
 ## Cause
 
 `Group::sets` in src/detector/policy/groups.cpp lets every group with a limit decide the window, even if it names none. It does not do that for the hold. This was read in the code.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). Only groups that set no limit give windows and holds. A limit keeps one that its own group names, unless the giver's prefix is longer. An older test expected the default window in this very case, and now expects the group's.
+
+## Test
+
+`BanRules.RandomGroupsGiveEachAddressWhatTheManualSays`.
+
+## Cost
+
+None.

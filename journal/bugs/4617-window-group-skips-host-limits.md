@@ -1,6 +1,6 @@
 # 4617. A group's long window is ignored for limits on kinds and hosts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The burst should pass, as it does under a plain `pps`. It is flagged at 30,000 p
 ## Cause
 
 `read_target_limits` in src/detector/config/target_fields.cpp applies a group's window and hold only to the limits in its own section. This was read in the code.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The same function gives windows and holds to all limits.
+
+## Test
+
+`BanRules.RandomGroupsGiveEachAddressWhatTheManualSays`.
+
+## Cost
+
+Each such window counts toward the 128 pairs of a rate and a window.

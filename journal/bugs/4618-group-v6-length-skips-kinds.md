@@ -1,6 +1,6 @@
 # 4618. A group's `host_v6_length` is ignored for the limits on kinds in `[detect]`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The /64 should be flagged, as it is with the length in `[detect]`. It never is. 
 ## Cause
 
 `read_limits` in src/detector/config/target_fields.cpp stores the length in each rule of its own section, and not by address. This was read in the code.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). A length that a group names holds for the limits on kinds of wider groups and of `[detect]`.
+
+## Test
+
+`TargetRanges.AGroupsLengthOfHostsHoldsForWiderLimitsOnKinds`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4701. With `ban_prefixes`, an actor that looks two seconds late blackholes a victim's whole /24
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a blackhole for the host alone, as the other two actors decide. The rou
 ## Cause
 
 Read in the code. `Evidence::walk_back` (proof/evidence.cpp) tries only stretches that end with the newest span, and `Evidence::excess` and `has_victim` (proof/findings.cpp) measure up to the time of the look. So after a delay `Inquiry::judge_spread` (proof/inquiry.cpp) no longer sets the host apart, and adds its flood to the neighbours' traffic. `Plan::of` takes any one actor's wish. Which of these tests fails first is a guess.
+
+## Fix
+
+[Doubt about a host never counts against its neighbours](../doubt-and-neighbours.md). A host's burst is left out for as long as it is in the evidence, however late the look comes.
+
+## Test
+
+`Bystanders.ALateLookAtAFloodThatIsOverBansNoNeighbour`.
+
+## Cost
+
+Spread floods on a few hosts that are each near the limit are banned later.

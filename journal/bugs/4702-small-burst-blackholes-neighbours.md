@@ -1,6 +1,6 @@
 # 4702. With `ban_prefixes`, a burst that is too small to ban its host blackholes the whole /24
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected an alert and no ban. The /24 was blackholed, or a /25 where the usual t
 ## Cause
 
 Read in the code. `Inquiry::judge_spread` (proof/inquiry.cpp) sets a host apart only while its `excess` is positive. That decays 0.7 s after the burst began. The burst then counts as the neighbours' traffic, and `narrowest` widens until it holds 90%.
+
+## Fix
+
+[Doubt about a host never counts against its neighbours](../doubt-and-neighbours.md). The bursts of up to four hosts are their own.
+
+## Test
+
+`Bystanders.ABurstThatIsTooSmallToBanItsHostBansNobody`.
+
+## Cost
+
+Spread floods on a few hosts that are each near the limit are banned later.

@@ -1,6 +1,6 @@
 # 4703. A group with `flowspec` has its whole /24 blackholed, because `[detect]` has a `host_pps`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a rule for UDP from port 123. The router got a blackhole for the /24, a
 ## Cause
 
 Read in the code. The wish has the right filter, but does not name its rule. `BanRules::target_has_filters` (proof/wanted_bans.cpp) guesses the rule from the figures, and takes the host limit although a /24 is no host. That rule has no `flowspec`, so `add` (bans/plan.cpp) turns the wish into a blackhole.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The plan asks whether the prefix's addresses get filters, and guesses no rule.
+
+## Test
+
+`BanRules.FiltersGoByTheAddressWhicheverLimitWasPassed`.
+
+## Cost
+
+A group's `flowspec` now holds for all its addresses, under whichever limit.

@@ -1,6 +1,6 @@
 # 4704. A Flowspec rule discards the usual traffic of a host that has its own high `host_pps`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected one rule, for UDP from port 123. The router also got a rule that discar
 ## Cause
 
 Read in the code. `Inquiry::convict` gives `FilterChoice` the prefix's whole allowance. `BanRules::left_for` takes the host's own unit out only later, in `WantedBans::enter`, and only to decide whether there is a ban at all.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The inquiry holds each address to its own figures, in the choice of filters too.
+
+## Test
+
+`OwnTerms.TheUsualTrafficOfAHostWithAHighLimitGetsNoFilterAndRenewsNoBan`.
+
+## Cost
+
+An actor looks up the terms of each address that it follows.

@@ -1,6 +1,6 @@
 # 4705. After one short flood, the usual traffic of a host with its own `host_pps` keeps it banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the ban to end 3 s after the flood. It was still in force 28 s after. I
 ## Cause
 
 Read in the code. The inquiry follows the host by the prefix's `pps`, so its flood never ends. `Inquiry::convict` keeps the highest `proved` of all time, and `WantedBans::enter` (proof/wanted_bans.cpp) holds that old peak against `mbps` at each renewal.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The inquiry follows each address by its own figures, so its usual traffic does not keep its flood going.
+
+## Test
+
+`OwnTerms.TheUsualTrafficOfAHostWithAHighLimitGetsNoFilterAndRenewsNoBan`.
+
+## Cost
+
+A host that passes only its prefix's figure, and not its own, has no record as a victim.

@@ -1,6 +1,6 @@
 # 4709. The ban of an IPv6 /64 blackholes other hosts that lie inside it and have no flood
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no blackhole over the two other hosts, which got no packet. The router 
 ## Cause
 
 Read in the code. `TargetCounter::count` and `has_narrower_target` count those addresses as hosts of their own. `why_not_whole` (proof/wanted_bans.cpp) passes any prefix of the host's length without looking inside it.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). A prefix is one host only if no tracked prefix, allowed address or other limit for hosts lies inside it. Otherwise the meters prove no ban, and the packets name the flooded addresses.
+
+## Test
+
+`BanRules.AnIpv6HostThatHoldsOthersIsNotBannedAsAWhole`.
+
+## Cost
+
+A flood that is spread over all of such a host is a spread flood on a prefix.

@@ -1,6 +1,6 @@
 # 4710. A group with `response = "flowspec"` is blackholed when the flood passes its prefix's limit
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a Flowspec rule. The host was blackholed. It showed in 2 of 2 runs.
 ## Cause
 
 Read in the code. `compile` (policy/policy.cpp) lets such a group name part of a prefix if it has any limit for targets. `BanRules::terms_for(tracked)` then asks `wants_filters` about the /24, and not about the victim.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). Each victim's own group says whether filters are chosen for it. So a group with `response = "flowspec"` may now name any part of a tracked prefix.
+
+## Test
+
+`OwnTerms.AGroupInsideATrackedPrefixGetsItsFilters`.
+
+## Cost
+
+None.

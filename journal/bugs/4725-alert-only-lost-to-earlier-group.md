@@ -1,6 +1,6 @@
 # 4725. A member of an `alert_only` group is blackholed, if an earlier group has the same prefix
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no ban, or a refusal of the rules as for two limits or two responses. `
 ## Cause
 
 Read in the code. `Policy::validate` (policy/policy.cpp) looks for such clashes only in limits and responses. `Groups::Groups` keeps the first group for `alert_only`, `ban_prefixes` and `hold_ms`.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). Of two groups with one prefix, the one that bans less decides, in either order. Refusing such rules would have stopped nodes that had stored them.
+
+## Test
+
+`BanRules.OfTwoGroupsWithOnePrefixTheMilderDecides`.
+
+## Cost
+
+None.

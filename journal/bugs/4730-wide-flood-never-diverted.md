@@ -1,6 +1,6 @@
 # 4730. A spread flood is not diverted if its prefix is wider than `shortest_v4`, or holds an allowed address
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected five diverted /24s. There was no route after 15 s. It showed in 2 of 2 
 ## Cause
 
 Read in the code. `WantedBans::apply_rules` first calls `BanRules::refusal_of` (proof/wanted_bans.cpp), which applies the rules for a drop. `divert` then returns at once.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). The rules for a drop are applied only to the parts that are dropped.
+
+## Test
+
+`BanRules.ADiversionMayBeWideAndCoverAllowedAddresses`.
+
+## Cost
+
+None.

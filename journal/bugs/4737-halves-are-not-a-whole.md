@@ -1,6 +1,6 @@
 # 4737. `allow` and `bannable` do not hold for a prefix that they list in two halves
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected 409 for the wholly allowed one and 200 for the wholly bannable one. The
 ## Cause
 
 Read in the code. `why_not_diverted` and `why_forbidden` (proof/verdict.cpp) look for one entry around the prefix. Only tracking uses `is_filled`.
+
+## Fix
+
+`allow` and `bannable` gain every prefix that their entries fill, when they are read. `alert_only` is asked of each part of a prefix, so it holds across groups too.
+
+## Test
+
+`BanRules.TwoHalvesAreAWhole`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4740. Under sFlow with `ban_prefixes`, one host's flood gets its whole /24 blackholed
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -15,4 +15,16 @@ Expected blackholes for the eight hosts alone. Up to all eight /24s were blackho
 
 ## Cause
 
-A guess from the code. The prefix's sum is proved much sooner than a host that is a little over the limit. Meanwhile `Inquiry::judge_spread` (proof/inquiry.cpp) sets the host apart only while its sampled `excess` is positive or `has_victim` is sure. One look at which chance denies both is enough for a ban of the prefix.
+The prefix's sum is proved much sooner than a host that is a little over the limit. Meanwhile `Inquiry::judge_spread` (proof/inquiry.cpp) sets the host apart only while its sampled `excess` is positive or `has_victim` is sure. One look at which chance denies both is enough for a ban of the prefix.
+
+## Fix
+
+[Doubt about a host never counts against its neighbours](../doubt-and-neighbours.md). A host's samples count toward a spread flood only once its traffic since then is surely under the limit.
+
+## Test
+
+`Bystanders.SampledHostsJustOverTheLimitAreBannedAlone` and `Bystanders.RandomFloodsOnAFewHostsNeverBanAnother`.
+
+## Cost
+
+Spread floods on a few hosts that are each near the limit are banned later.

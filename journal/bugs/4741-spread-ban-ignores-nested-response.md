@@ -1,6 +1,6 @@
 # 4741. A /24 whose customers all chose a diversion is blackholed
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the diversion, as when one group names the /24. The /24 got the discard
 ## Cause
 
 Read in the code. `response_for` (proof/wanted_bans.cpp) looks only for a group around the banned prefix. Unlike `alert_only`, a response inside it is never asked.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). `BanRules::measures_for` divides a victim into the fewest prefixes that each have one response.
+
+## Test
+
+`BanRules.EachPartOfAWideVictimGetsItsOwnResponse`.
+
+## Cost
+
+A divided ban takes more routes.

@@ -1,6 +1,6 @@
 # 4742. Renaming a group turns its victims' Flowspec rules into blackholes
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the rule to stay. The router got a blackhole in its place. It showed in
 ## Cause
 
 Read in the code. `WantedBans::apply_rules` (proof/wanted_bans.cpp) looks `flowspec` up by the name in the old alert, finds no such group, and clears the filters.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). A group's `flowspec` is read as its response, and nothing is looked up by a rule's name.
+
+## Test
+
+`BanRules.RandomGroupsGiveEachAddressWhatTheManualSays`, which names each set of groups twice.
+
+## Cost
+
+A group's `flowspec` now holds for all its addresses, under whichever limit.

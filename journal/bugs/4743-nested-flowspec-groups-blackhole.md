@@ -1,6 +1,6 @@
 # 4743. A victim is blackholed although both of its groups ask for Flowspec
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a rule, which it gets when `flowspec = true` is left out. It was blackh
 ## Cause
 
 Read in the code. `read_choice_of_responses` (config/response_fields.cpp) lets the inner `flowspec` hide the outer response by address. `wants_filters` (proof/wanted_bans.cpp) then reads `flowspec` by the name of the rule that was passed, which is `default`.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). `flowspec = true` is the same as `response = "flowspec"`.
+
+## Test
+
+`BanRules.FiltersGoByTheAddressWhicheverLimitWasPassed`.
+
+## Cost
+
+A group's `flowspec` now holds for all its addresses, under whichever limit.

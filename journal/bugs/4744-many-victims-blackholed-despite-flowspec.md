@@ -1,6 +1,6 @@
 # 4744. When hundreds of hosts in one prefix are flooded, many are blackholed in spite of `flowspec`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected 901 rules. Runs gave 189 to 525 blackholes. With 250 hosts in a /24, on
 ## Cause
 
 Read in the code. A host is proved from sums, and its rule is chosen from the few packets that are kept for the prefix. If none of them is this host's, `Inquiry::convict` (proof/inquiry.cpp) makes no `FilterChoice`. No filters then means a blackhole, which is final.
+
+## Fix
+
+A victim that is to get filters always has a `FilterChoice`, which stays open until packets come. One kind is taken for the whole flood only after eight samples, or after four times its patience, since a single sample may be a client's.
+
+## Test
+
+`OwnTerms.AVictimWhosePacketsAreYetToComeWaitsForItsFilter`.
+
+## Cost
+
+Among hundreds of victims in one prefix, a rule can come some seconds after its proof.

@@ -1,6 +1,6 @@
 # 4747. With a `host_pps`, a published flood on a tracked address is never banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a ban, since that passes both limits. It was flagged and not banned, an
 ## Cause
 
 Read in the code. Only packets reach `TargetCounter`, so the host limit never sees published counts. `WantedBans::enter` (proof/wanted_bans.cpp) still drops the prefix's proof, because the host has a limit of its own.
+
+## Fix
+
+[An address's terms come from one place](../terms-by-address.md). A host's own figure replaces its prefix's before the proof, so published counts are held to it. They still need the prefix's alert, since limits for hosts do not see them (4612).
+
+## Test
+
+`OwnTerms.CountsWithNoPacketsAreHeldToTheHostsOwnLimit`.
+
+## Cost
+
+None.

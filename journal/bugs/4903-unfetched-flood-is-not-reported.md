@@ -1,6 +1,6 @@
 # 4903. A flood of 20 times the limit is neither banned nor reported while a neighbour is banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The host should be banned, or `status` should name the ingress, as it does witho
 ## Cause
 
 `AttackTracker::why_nothing_is_done` in src/detector/node/attacks/attack_tracker.cpp returns before it looks for an unanswering ingress if any address of the prefix has a ban. This was read in the code.
+
+## Fix
+
+An actor names an ingress that does not answer for as long as the alert lasts, whatever is banned.
+
+## Test
+
+`test_the_other_ingresses_prove_the_victim_while_one_does_not_answer` in tests/cluster/test_evidence.py.
+
+## Cost
+
+None.

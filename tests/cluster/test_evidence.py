@@ -266,6 +266,9 @@ def test_the_other_ingresses_prove_the_victim_while_one_does_not_answer(exportin
             assert log.named() == []
             flows[to(VICTIM)] = 100_000
             assert eventually(log.named) == [VICTIM]
+            # The silent ingress may have other victims, so a ban does not end the problem.
+            time.sleep(1)
+            eventually(lambda: "replica 3 does not answer over HTTP" in problems(cluster.replicas[0]))
 
 
 def parsed_records(packets, rate=4096):

@@ -156,6 +156,11 @@ TEST_P(TargetRules, TheWeakestFloodOnAHostIsFlaggedAndItsBusyNeighboursAreNot) {
   EXPECT_EQ(sim.sure_percent(), 115);
 }
 
+TEST_P(TargetRules, TheLongWindowOfAProofHidesNothingFromAnAlert) {
+  Hosted sim(6);
+  sim.require_flags(1, 6, 4, 6ms);
+}
+
 TEST(Targets, AFloodOfTenPacketsATickAtEachOf120IngressesIsFlagged) {
   Hosted sim(120, 1);
   sim.start({.host = 100, .strength = 0.9, .ingresses = 120});

@@ -45,17 +45,7 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
                                          : ban_rules.upholds(prefix, wish.passed, wish.proved);
           },
           settings->digest + settings->table->changes_digest(),
-          [settings, ban_rules](const Record& wish) {
-            const ingest::Prefix& prefix = *wish.subject.target.prefix;
-            if (const std::optional<bool> has_filters = ban_rules.target_has_filters(prefix, wish.passed)) {
-              return *has_filters;
-            }
-            const std::optional<Key> own = settings->table->find(prefix);
-            const bool may_be_tracked = !settings->table->is_confirmed() || (own && !settings->table->retired(*own));
-            return ban_rules
-                .terms_for(may_be_tracked ? prefix : tracked_around(prefix, *settings->table).value_or(prefix))
-                .flowspec;
-          },
+          [settings, ban_rules](const Record& wish) { return ban_rules.wants_filters(*wish.subject.target.prefix); },
           settings->table->is_confirmed(),
           [settings](const ingest::Prefix& prefix, const Handling& handling) {
             return !settings->table->is_confirmed() &&

@@ -37,7 +37,7 @@ std::vector<TargetLimit> limits_of(const std::vector<TargetRule>& rules, Duratio
   std::vector<TargetLimit> limits;
   for (const TargetRule& one : rules) {
     const RateLimit limit = limit_of(one.rule, window);
-    limits.push_back({one.id, limit});
+    limits.push_back({.id = one.id, .limit = limit, .scope = one.scope});
     if (one.proof_id != 0) {
       limits.push_back({one.proof_id, {limit.rate, std::max(limit.window, confirm)}, one.id});
     }

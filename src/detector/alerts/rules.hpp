@@ -49,6 +49,8 @@ struct TargetRule {
   std::uint32_t proof_id = 0;
   /// The kind of traffic, in words. Empty for all.
   std::string match;
+  /// As in TargetLimit.
+  std::uint32_t scope = 0;
 };
 
 /// Tells a group's rules apart, as in "acme, host, udp from 53".

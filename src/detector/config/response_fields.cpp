@@ -139,7 +139,9 @@ void read_choice_of_responses(Section& section, const act::ExabgpConfig& exabgp,
   if (group.response) {
     chosen(section, "response", *group.response, exabgp, group);
   } else if (section.has("flowspec")) {
-    group.response = "";
+    bool filters = false;
+    section.read("flowspec", filters);
+    group.response = filters ? act::kFlowspec : act::kBlackhole;
   }
   if (section.has("on_sum")) {
     check_sum(section, exabgp, group);

@@ -8,6 +8,7 @@
 #include "detector/config/replica_fields.hpp"
 #include "detector/config/response_fields.hpp"
 #include "detector/config/target_fields.hpp"
+#include "detector/policy/prefix_search.hpp"
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
@@ -43,16 +44,15 @@ void read_detect(Section section, RulesFile& rules) {
   section.read("min_samples", policy.min_samples);
   section.read("detect_within_ms", policy.detect_within);
   section.read("ban_prefixes", policy.ban_prefixes);
-  const std::vector<ingest::Prefix> allowed = read_prefixes(section, "allow");
-  policy.allow.insert(allowed.begin(), allowed.end());
+  policy.allow = act::with_wholes(read_prefixes(section, "allow"));
   if (const std::vector<ingest::Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
-    policy.bannable.emplace(own.begin(), own.end());
+    policy.bannable = act::with_wholes(own);
   }
   read_target_limits(section, policy);
   section.finish();
 }
 
-act::Group read_group(Section& section, act::Policy& policy, act::ExabgpConfig& exabgp) {
+act::Group read_group(Section& section, act::Policy& policy, const act::ExabgpConfig& exabgp) {
   act::Group group;
   section.require("name", group.name);
   group.prefixes = read_prefixes(section, "prefixes");
@@ -65,12 +65,6 @@ act::Group read_group(Section& section, act::Policy& policy, act::ExabgpConfig& 
   section.read("ban_prefixes", group.ban_prefixes);
   section.read("alert_only", group.alert_only);
   read_target_limits(section, group, policy);
-  if (section.has("flowspec")) {
-    if (!group.packets_per_s && !group.bits_per_s && !group.limits_targets) {
-      section.fail("flowspec", "applies only to a group that sets pps or mbps, for its prefixes or its hosts");
-    }
-    section.read("flowspec", exabgp.flowspec_by_group[group.name]);
-  }
   read_choice_of_responses(section, exabgp, group);
   section.finish();
   return group;
@@ -126,6 +120,7 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
     groups.push_back(read_group(group, rules.policy, rules.actions.exabgp));
   }
   rules.policy.groups = act::Groups(std::move(groups));
+  rules.policy.targets.resolve(rules.policy.groups, rules.policy.allow);
   top.finish();
   naming_file(rules.file, [&] {
     rules.policy.validate();

@@ -100,11 +100,13 @@ void read_limits(Section& section, act::TargetRule hosts, const std::vector<inge
   if (hosts.host_v6_length < kWidestHost || hosts.host_v6_length > act::TargetRule::kOneAddress) {
     section.fail("host_v6_length", fmt::format("must be from {} to {}", kWidestHost, act::TargetRule::kOneAddress));
   }
-  if (read_rate(section, "host_", hosts.rule.limit) || section.has("host_v6_length")) {
+  hosts.names_length = section.has("host_v6_length");
+  if (read_rate(section, "host_", hosts.rule.limit) || hosts.names_length) {
     add(hosts, section.has("host_mbps") ? "host_mbps" : "host_pps");
   }
   for (Section& limit : section.tables("limit")) {
     act::TargetRule kind = hosts;
+    kind.names_length = false;
     kind.match = read_match(limit.table("match"));
     Rate of_prefix;
     const bool limits_hosts = read_rate(limit, "host_", kind.rule.limit = {});

@@ -11,6 +11,8 @@ namespace {
 
 constexpr double kSamplesPerSecond = 25'000;
 constexpr std::size_t kKept = 32'768;
+/// Of the samples that make room, one in so many stays. As many again then last for the longest window, of a minute.
+constexpr std::uint64_t kThinning = 48;
 /// The stride is chosen this often. In between it doubles after each so many samples, so a sudden flood cannot flush
 /// out the rest.
 constexpr Duration kStrideLasts = std::chrono::milliseconds(10);
@@ -90,6 +92,15 @@ void Sampler::draw_skip() {
   skip_ = stride_ == 1 ? 1 : 1 + std::geometric_distribution<std::uint64_t>(1 / static_cast<double>(stride_))(random_);
 }
 
+void Sampler::keep_longer(const Sample& sample) {
+  if (random_() % kThinning == 0) {
+    older_.emplace_back(sample).packets *= kThinning;
+    if (older_.size() > kKept) {
+      older_.pop_front();
+    }
+  }
+}
+
 void Sampler::end_tick(Time began, Time ended) {
   if (began - stride_chosen_ >= kStrideLasts) {
     const double wanted =
@@ -114,6 +125,7 @@ void Sampler::end_tick(Time began, Time ended) {
     range_.until = ended;
     for (; kept_.size() > kKept; kept_.pop_front()) {
       range_.after = kept_.front().time;
+      keep_longer(kept_.front());
     }
   }
 }
@@ -121,8 +133,10 @@ void Sampler::end_tick(Time began, Time ended) {
 Sampler::Range Sampler::visit(Time after, const std::function<void(const Sample&)>& visitor) const {
   const std::scoped_lock lock(mutex_);
   const Range range{range_.after, range_.until, behind_};
-  for (auto sample = kept_.rbegin(); sample != kept_.rend() && sample->time > after; ++sample) {
-    visitor(*sample);
+  for (const std::deque<Sample>* const samples : {&kept_, &older_}) {
+    for (auto sample = samples->rbegin(); sample != samples->rend() && sample->time > after; ++sample) {
+      visitor(*sample);
+    }
   }
   return range;
 }

@@ -1,4 +1,5 @@
-// Keeps a sample of the last second's packets, so that an attack can be examined after it has been flagged.
+// Keeps a sample of the last second's packets, and a thin one of the last minute's, so that an attack can be examined
+// after it has been flagged.
 #pragma once
 
 #include <array>
@@ -59,7 +60,7 @@ class Sampler {
   /// A tick is one turn of reading the sources, here from `began` to `ended`.
   void end_tick(Time began, Time ended);
 
-  /// The ticks whose samples are kept.
+  /// The ticks whose samples are all kept.
   struct Range {
     /// Those that ended after the first time, and no later than the second.
     Time after;
@@ -75,6 +76,8 @@ class Sampler {
   /// It had one chance in `stride`.
   Sample* take(const Packet& packet, std::uint32_t rate, std::uint64_t stride);
   void draw_skip();
+  /// A rule with a long window raises its alert only once that is full, and its proof needs the same traffic.
+  void keep_longer(const Sample& sample);
 
   /// One packet in `stride_` is taken, and the next is `skip_` packets away.
   std::uint64_t stride_ = 1;
@@ -89,6 +92,7 @@ class Sampler {
 
   mutable std::mutex mutex_;
   std::deque<Sample> kept_;
+  std::deque<Sample> older_;
   Range range_;
   std::atomic<bool> behind_ = false;
 };

@@ -38,9 +38,8 @@ struct ExabgpConfig {
   unsigned shortest_v6 = 48;
   /// At once, over the whole cluster.
   unsigned max_announcements = 20;
-  /// Where nearly all of a victim's traffic is of one kind, drop only that kind. Groups, by name, may differ.
+  /// Where nearly all of a victim's traffic is of one kind, drop only that kind. A group may have another response.
   bool flowspec = false;
-  std::map<std::string, bool, std::less<>> flowspec_by_group;
 
   /// The blackhole for an empty name. Null if there is none.
   [[nodiscard]] const Response* response(std::string_view name) const;

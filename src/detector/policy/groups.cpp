@@ -5,27 +5,41 @@
 #include "detector/policy/prefix_search.hpp"
 
 namespace tallycast::act {
+namespace {
+
+/// Both groups have the setting for the same prefix.
+bool prevails(const Group& one, const Group& other, Group::Setting setting) {
+  using enum Group::Setting;
+  switch (setting) {
+    case kAlertOnly:
+      return one.alert_only > other.alert_only;
+    case kBanPrefixes:
+      return one.ban_prefixes < other.ban_prefixes;
+    case kHold:
+      return one.hold > other.hold;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
 
 bool Group::sets(Setting setting) const {
   const bool limits_each = bits_per_s || packets_per_s;
-  const bool limits_others = limits_sum() || limits_targets;
+  const bool limits_any = limits_each || limits_sum() || limits_targets;
   switch (setting) {
     case Setting::kLimits:
       return limits_each;
     case Setting::kWindow:
-      return limits_each || (window && !limits_others);
+      return window && !limits_any;
     case Setting::kHold:
-      return hold && (limits_each || !limits_others);
+      return hold && !limits_any;
     case Setting::kBanPrefixes:
       return ban_prefixes.has_value();
     case Setting::kResponse:
       return response.has_value();
     case Setting::kAlertOnly:
       return alert_only.has_value();
-    case Setting::kAlertOnlyOn:
-      return alert_only == true;
-    case Setting::kAlertOnlyOff:
-      return alert_only == false;
   }
   return false;
 }
@@ -42,7 +56,8 @@ Groups::Groups(std::vector<Group> groups) : groups_(std::move(groups)) {
     for (std::size_t setting = 0; setting < indexes_.size(); ++setting) {
       if (group.sets(static_cast<Group::Setting>(setting))) {
         for (const ingest::Prefix& prefix : group.prefixes) {
-          indexes_.at(setting).emplace(prefix, position);
+          std::uint32_t& holder = indexes_.at(setting).emplace(prefix, position).first->second;
+          holder = prevails(group, groups_[holder], static_cast<Group::Setting>(setting)) ? position : holder;
         }
       }
     }
@@ -52,6 +67,18 @@ Groups::Groups(std::vector<Group> groups) : groups_(std::move(groups)) {
 const Group* Groups::deciding(Group::Setting setting, const ingest::Prefix& prefix) const {
   const auto* const found = longest_around(index(setting), prefix);
   return found != nullptr ? &groups_[found->second] : nullptr;
+}
+
+void Groups::give_times(detect::Rule& rule, const ingest::Prefix& prefix, const Group* owner, unsigned length) const {
+  const auto given = [&](Group::Setting setting, std::optional<Duration> Group::* time) {
+    const auto* const giver = longest_around(index(setting), prefix);
+    const bool is_kept = giver == nullptr || (owner != nullptr && owner->*time && length >= giver->first.length());
+    return is_kept ? std::nullopt : groups_[giver->second].*time;
+  };
+  rule.hold = given(Group::Setting::kHold, &Group::hold).value_or(rule.hold);
+  if (const std::optional<Duration> window = given(Group::Setting::kWindow, &Group::window)) {
+    rule.window = window;
+  }
 }
 
 bool Groups::choose(const std::string& response, const ingest::Prefix& prefix) const {

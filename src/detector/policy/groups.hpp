@@ -34,22 +34,13 @@ struct Group {
   std::optional<bool> alert_only;
   /// It has limits for hosts or kinds of traffic, which are in Policy::targets.
   bool limits_targets = false;
-  /// For its members' bans. Empty where the group leaves that to its `flowspec`.
+  /// For its members' bans.
   std::optional<std::string> response;
   /// The response that diverts all its prefixes once its sum is proved to be over the limit, or empty.
   std::string on_sum;
 
-  /// What a group may say of each member. One that sets limits also decides their window.
-  enum class Setting : std::uint8_t {
-    kLimits,
-    kWindow,
-    kHold,
-    kBanPrefixes,
-    kResponse,
-    kAlertOnly,
-    kAlertOnlyOn,
-    kAlertOnlyOff
-  };
+  /// What a group may say of each member. Only one that sets no limit gives a window or a hold.
+  enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanPrefixes, kResponse, kAlertOnly };
   [[nodiscard]] bool sets(Setting setting) const;
   [[nodiscard]] bool limits_sum() const { return sum_limit != detect::Rate{}; }
 };
@@ -57,7 +48,8 @@ struct Group {
 /// Immutable and indexed, because each ban is checked against it at every change of the board.
 class Groups {
  public:
-  /// For each prefix of a group that has some setting, the position of the first such group.
+  /// For each prefix of a group that has some setting, the position of that group. Of several, it is the one that
+  /// bans least or holds longest.
   using Index = std::map<ingest::Prefix, std::uint32_t>;
 
   Groups() = default;
@@ -72,6 +64,9 @@ class Groups {
   [[nodiscard]] const Index& index(Group::Setting setting) const { return indexes_.at(raw(setting)); }
   /// Of the groups that have the setting, the one with the longest prefix that holds this one, or null.
   [[nodiscard]] const Group* deciding(Group::Setting setting, const ingest::Prefix& prefix) const;
+  /// Gives a rule for the prefix the window and the hold of the groups that set no limit. Those that its `owner` names
+  /// for a prefix of that `length` give way only to a longer prefix's. The default rule has no owner.
+  void give_times(detect::Rule& rule, const ingest::Prefix& prefix, const Group* owner, unsigned length) const;
   /// Null if there is none.
   [[nodiscard]] const Group* named(const std::string& name) const;
   /// Whether a group that overlaps the prefix has this response, for its members or its sum.
@@ -79,7 +74,7 @@ class Groups {
 
  private:
   std::vector<Group> groups_;
-  std::array<Index, raw(Group::Setting::kAlertOnlyOff) + 1> indexes_;
+  std::array<Index, raw(Group::Setting::kAlertOnly) + 1> indexes_;
   std::map<std::string, std::uint32_t> positions_;
   std::map<std::string, std::set<ingest::Prefix>> by_response_;
 };

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <limits>
 #include <map>
 #include <ranges>
 #include <set>
 #include <span>
 #include <string_view>
+#include <tuple>
 
 #include "detector/policy/prefix_search.hpp"
 #include "detector/policy/response.hpp"
@@ -21,8 +21,9 @@ using ingest::Prefix;
 using enum Group::Setting;
 
 constexpr std::size_t kLongestName = 100;
-constexpr std::uint32_t kNoGroup = std::numeric_limits<std::uint32_t>::max();
-constexpr std::uint32_t kAllowed = kNoGroup - 1;
+/// In place of the position of a key's rule.
+constexpr std::uint32_t kDefault = std::numeric_limits<std::uint32_t>::max();
+constexpr std::uint32_t kAllowed = kDefault - 1;
 using detect::kAllowName;
 
 detect::Rule rule_for_each(const Policy& policy, const Group& group) {
@@ -46,18 +47,6 @@ detect::Rules defaults_of(const Policy& policy) {
   return rules;
 }
 
-/// From the groups that decide each of these for a prefix, or null.
-detect::Rule rule_of(const Policy& policy, const Group* limits, const Group* window, const Group* hold) {
-  const Group* const named = limits != nullptr ? limits : window;
-  detect::Rule rule = named != nullptr ? rule_for_each(policy, *named) : defaults_of(policy).fallback;
-  rule.window = window != nullptr ? window->window : std::nullopt;
-  // The hold of a group that sets limits is only for those.
-  if (hold != nullptr && !hold->sets(kLimits)) {
-    rule.hold = *hold->hold;
-  }
-  return rule;
-}
-
 void validate_group(const Policy& policy, const Group& group) {
   const auto is_control = [](unsigned char c) { return c < ' ' || c == 0x7F; };
   if (group.name.empty() || group.name.size() > kLongestName || std::ranges::any_of(group.name, is_control)) {
@@ -66,8 +55,8 @@ void validate_group(const Policy& policy, const Group& group) {
   if (group.prefixes.empty()) {
     throw Error(fmt::format("group '{}' has no prefixes", group.name));
   }
-  if (!group.sets(kWindow) && !group.limits_sum() && !group.ban_prefixes && !group.alert_only && !group.hold &&
-      !group.limits_targets && !group.response) {
+  if (!group.sets(kLimits) && !group.window && !group.limits_sum() && !group.ban_prefixes && !group.alert_only &&
+      !group.hold && !group.limits_targets && !group.response) {
     throw Error(fmt::format("group '{}' sets no limit, on its prefixes or on their sum", group.name));
   }
   rule_for_each(policy, group).validate();
@@ -111,43 +100,37 @@ std::optional<Prefix> wider_outside(const std::set<Prefix>& rule, const Prefix& 
   return is_lost ? wider : std::nullopt;
 }
 
-/// For each key, the position of the group that decides the setting, or kNoGroup.
-std::vector<std::uint32_t> deciding_groups(const Policy& policy, const ingest::PrefixTable& table,
-                                           Group::Setting setting, Misfits* misfits) {
-  std::vector<std::uint32_t> deciding(table.keys(), kNoGroup);
+/// Adds the rules that groups give to their members, with no keys. Returns the position of each key's, or kDefault.
+std::vector<std::uint32_t> add_rules_for_each(const Policy& policy, const ingest::PrefixTable& table,
+                                              std::vector<detect::GroupRule>& rules, Misfits* misfits) {
+  Groups::Index named;
+  for (const Group::Setting setting : {kLimits, kWindow, kHold}) {
+    named.insert(policy.groups.index(setting).begin(), policy.groups.index(setting).end());
+  }
+  std::vector<std::uint32_t> deciding(table.keys(), kDefault);
+  std::map<std::tuple<std::string, std::optional<Duration>, Duration>, std::uint32_t> positions;
   // In canonical order a prefix comes before those inside it, so the longest match is written last.
-  for (const auto& [prefix, position] : policy.groups.index(setting)) {
-    for (const Key key : members(table, prefix, policy.groups[position].name, misfits)) {
-      deciding[raw(key)] = position;
+  for (const auto& [prefix, group] : named) {
+    const detect::Rule rule = policy.rule_for(prefix);
+    const auto [found, is_new] = positions.try_emplace({rule.name, rule.window, rule.hold}, rules.size());
+    if (is_new) {
+      rules.push_back({rule});
+    }
+    for (const Key key : members(table, prefix, policy.groups[group].name, misfits)) {
+      deciding[raw(key)] = found->second;
     }
   }
   return deciding;
 }
 
-/// One for each set of the groups that decide a key's limits, window and hold.
-std::vector<detect::GroupRule> rules_for_each(const Policy& policy, const ingest::PrefixTable& table,
-                                              std::span<const std::uint32_t> limits, Misfits* misfits) {
-  using Deciders = std::array<std::uint32_t, 3>;
-  const std::vector<std::uint32_t> windows = deciding_groups(policy, table, kWindow, misfits);
-  const std::vector<std::uint32_t> holds = deciding_groups(policy, table, kHold, misfits);
-  std::map<Deciders, std::vector<Key>> keys;
-  for (std::uint32_t key = 0; key < limits.size(); ++key) {
-    if (limits[key] == kAllowed) {
-      keys[{kAllowed, kAllowed, kAllowed}].push_back(Key{key});
-    } else if (windows[key] != kNoGroup || holds[key] != kNoGroup) {
-      keys[{windows[key], holds[key], limits[key]}].push_back(Key{key});
+void add_keys(std::span<const std::uint32_t> deciding, std::vector<detect::GroupRule>& rules) {
+  rules.push_back({{kAllowName}});
+  for (std::uint32_t key = 0; key < deciding.size(); ++key) {
+    if (deciding[key] != kDefault) {
+      (deciding[key] == kAllowed ? rules.back() : rules[deciding[key]]).keys.push_back(Key{key});
     }
   }
-  const auto group = [&](std::uint32_t position) { return position < kAllowed ? &policy.groups[position] : nullptr; };
-  std::vector<detect::GroupRule> rules;
-  rules.reserve(keys.size());
-  for (auto& [deciders, members] : keys) {
-    const auto [window, hold, limit] = deciders;
-    rules.push_back(
-        {limit == kAllowed ? detect::Rule{kAllowName} : rule_of(policy, group(limit), group(window), group(hold)),
-         std::move(members)});
-  }
-  return rules;
+  std::erase_if(rules, [](const detect::GroupRule& rule) { return rule.keys.empty(); });
 }
 
 }  // namespace
@@ -186,8 +169,12 @@ bool is_filled(const Prefix& prefix, const ingest::PrefixTable& table) {
 }
 
 detect::Rule Policy::rule_for(const Prefix& tracked) const {
-  return rule_of(*this, groups.deciding(kLimits, tracked), groups.deciding(kWindow, tracked),
-                 groups.deciding(kHold, tracked));
+  const auto* const member = longest_around(groups.index(kLimits), tracked);
+  const Group* const owner = member != nullptr ? &groups[member->second] : nullptr;
+  const Group* const named = owner != nullptr ? owner : groups.deciding(kWindow, tracked);
+  detect::Rule rule = named != nullptr ? rule_for_each(*this, *named) : defaults_of(*this).fallback;
+  groups.give_times(rule, tracked, owner, member != nullptr ? member->first.length() : 0);
+  return rule;
 }
 
 bool Policy::bans_whole(const Prefix& tracked) const {
@@ -195,10 +182,21 @@ bool Policy::bans_whole(const Prefix& tracked) const {
   return group != nullptr ? *group->ban_prefixes : ban_prefixes;
 }
 
-bool Policy::only_flags(const Prefix& prefix) const {
-  const Group* group = groups.deciding(kAlertOnly, prefix);
-  return group != nullptr && *group->alert_only && first_within(groups.index(kAlertOnlyOff), prefix) == nullptr;
+std::vector<Prefix> Policy::only_flagged_in(const Prefix& prefix) const {
+  const auto is_on = [this](const Prefix& part) {
+    const Group* group = groups.deciding(kAlertOnly, part);
+    return group != nullptr && *group->alert_only;
+  };
+  std::vector<Prefix> flagged;
+  for (const auto& [part, is_flagged] : uniform_parts(groups.index(kAlertOnly), prefix, is_on)) {
+    if (is_flagged) {
+      flagged.push_back(part);
+    }
+  }
+  return flagged;
 }
+
+bool Policy::only_flags(const Prefix& prefix) const { return only_flagged_in(prefix) == std::vector{prefix}; }
 
 void Policy::validate() const {
   defaults_of(*this).validate();
@@ -209,7 +207,8 @@ void Policy::validate() const {
       throw Error(fmt::format("the name '{}' is taken: give the group another", group.name));
     }
     for (const Prefix& prefix : group.prefixes) {
-      for (const auto& [setting, what] : {std::pair(kWindow, "limits"), {kResponse, "a response"}}) {
+      for (const auto& [setting, what] :
+           {std::pair(kLimits, "limits"), {kWindow, "a window"}, {kResponse, "a response"}}) {
         if (const Group* owner = groups.deciding(setting, prefix); group.sets(setting) && owner != &group) {
           throw Error(fmt::format("groups '{}' and '{}' both set {} for {}", owner->name, group.name, what,
                                   prefix.to_string()));
@@ -230,17 +229,15 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Mi
   const auto spared = [&](const Prefix& prefix, std::string_view rule) {
     return tracked_around(prefix, table) ? table.keys_within(prefix) : members(table, prefix, rule, misfits);
   };
-  std::vector<std::uint32_t> deciding = deciding_groups(policy, table, kLimits, misfits);
+  std::vector<std::uint32_t> deciding = add_rules_for_each(policy, table, rules.each, misfits);
   for (const Prefix& prefix : policy.allow) {
     std::ranges::for_each(spared(prefix, kAllowName), [&](Key key) { deciding[raw(key)] = kAllowed; });
   }
-  rules.each = rules_for_each(policy, table, deciding, misfits);
+  add_keys(deciding, rules.each);
   for (const Group& group : policy.groups) {
     for (const Prefix& prefix : group.prefixes) {
-      // Filters are chosen for all victims of a tracked prefix, or for none.
-      const bool needs_whole = group.ban_prefixes || (group.response == kFlowspec && !group.limits_targets);
-      needs_whole ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
-      if (group.sets(kWindow)) {
+      group.ban_prefixes ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
+      if (group.sets(kLimits) || group.sets(kWindow)) {
         require_whole(table, prefix, group.name, misfits);
       }
     }
@@ -284,7 +281,7 @@ void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before,
   require_kept(policy.allow, kAllowName);
   for (const Group& group : policy.groups) {
     // Only `alert_only` and the limits of targets go by the address, and not by the prefix that it counts for.
-    if (group.sets(kWindow) || group.limits_sum() || group.sets(kHold) || group.ban_prefixes) {
+    if (group.sets(kLimits) || group.sets(kWindow) || group.limits_sum() || group.sets(kHold) || group.ban_prefixes) {
       require_kept({group.prefixes.begin(), group.prefixes.end()}, group.name);
     }
   }

@@ -33,7 +33,9 @@ struct Policy {
   [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;
   /// What `ban_prefixes` says for this tracked prefix.
   [[nodiscard]] bool bans_whole(const ingest::Prefix& tracked) const;
-  /// Whether `alert_only` holds for all of the prefix.
+  /// The widest parts of the prefix for which `alert_only` holds.
+  [[nodiscard]] std::vector<ingest::Prefix> only_flagged_in(const ingest::Prefix& prefix) const;
+  /// Whether it holds for all of the prefix.
   [[nodiscard]] bool only_flags(const ingest::Prefix& prefix) const;
 
   /// Checks all that needs no prefix table. Throws Error, naming the group and the cause.

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <utility>
 
+#include "detector/policy/prefix_search.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::act {
@@ -31,12 +32,6 @@ bool is_address(const std::string& text, ingest::Family family) {
   const std::optional<ingest::Prefix> parsed = ingest::Prefix::try_parse(text, cause);
   return parsed && parsed->family() == family &&
          text.find_first_not_of("0123456789abcdefABCDEF.:") == std::string::npos;
-}
-
-std::array<Prefix, 2> halves_of(const Prefix& prefix) {
-  ingest::Address upper = prefix.address();
-  (prefix.length() < 64 ? upper.high : upper.low) |= std::uint64_t{1} << (63 - (prefix.length() % 64));
-  return {Prefix(prefix.address(), prefix.length() + 1), Prefix(upper, prefix.length() + 1)};
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "detector/policy/target_rules.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <ranges>
 #include <set>
@@ -20,6 +21,12 @@ std::uint32_t digest_of(std::string_view text) {
 
 bool limit_the_same(const TargetRule& one, const TargetRule& other) {
   return one.is_for_hosts == other.is_for_hosts && one.match == other.match;
+}
+
+/// Tells apart the forms that other groups give to one rule.
+std::string variant_of(const TargetRule& rule) {
+  return fmt::format("{} {} {} {}", rule.id, rule.rule.window.value_or(Duration()).count(), rule.rule.hold.count(),
+                     rule.host_v6_length);
 }
 
 }  // namespace
@@ -44,39 +51,47 @@ std::string describe(const ingest::TrafficMatch& match) {
   return fmt::format("{}", fmt::join(words, " "));
 }
 
+void TargetRules::put(TargetRule rule, const std::string& identity) {
+  rule.id = digest_of(identity);
+  rule.proof_id = rule.is_for_hosts ? digest_of(identity + "\nproof") : 0;
+  by_id_.emplace(rule.id, rules_.size());
+  rules_.push_back(std::move(rule));
+}
+
 void TargetRules::add(TargetRule rule, const std::vector<Prefix>& prefixes) {
   const std::string match = describe(rule.match);
-  const std::string name = fmt::format("{}\n{}\n{}", rule.rule.name, match, rule.is_for_hosts);
-  rule.id = digest_of(name);
-  rule.proof_id = rule.is_for_hosts ? digest_of(name + "\nproof") : 0;
   rule.kind = match.empty() ? 0 : digest_of(match);
   rule.rule.validate();
-  for (const Prefix& prefix : std::set(prefixes.begin(), prefixes.end())) {
-    for (const std::size_t other : by_prefix_[prefix]) {
+  const std::set listed(prefixes.begin(), prefixes.end());
+  for (const Prefix& whole : with_wholes(prefixes)) {
+    if (!listed.contains(whole)) {
+      filled_.emplace_back(whole, rules_.size());
+    }
+  }
+  for (const Prefix& prefix : listed) {
+    for (const std::size_t other : stated_[prefix]) {
       if (limit_the_same(rules_[other], rule)) {
         throw Error(fmt::format("rules '{}' and '{}' both limit {} for each {} in {}", rules_[other].rule.name,
                                 rule.rule.name, match.empty() ? "all traffic" : match,
                                 rule.is_for_hosts ? "host" : "prefix", prefix.to_string()));
       }
     }
-    by_prefix_[prefix].push_back(rules_.size());
+    stated_[prefix].push_back(rules_.size());
   }
-  by_id_.emplace(rule.id, rules_.size());
-  rules_.push_back(std::move(rule));
+  put(rule, fmt::format("{}\n{}\n{}", rule.rule.name, match, rule.is_for_hosts));
 }
 
-const TargetRule* TargetRules::find(std::uint32_t id) const {
-  const auto found = by_id_.find(id);
-  return found != by_id_.end() && rules_[found->second].rule.limit != Rate{} ? &rules_[found->second] : nullptr;
-}
-
-std::vector<std::pair<const TargetRule*, unsigned>> TargetRules::deciding(Prefix prefix) const {
-  std::vector<std::pair<const TargetRule*, unsigned>> rules;
-  while (const auto* const found = longest_around(by_prefix_, prefix)) {
+std::vector<TargetRules::Limit> TargetRules::stated_for(Prefix prefix) const {
+  std::vector<Limit> limits;
+  while (const auto* const found = longest_around(stated_, prefix)) {
     const unsigned length = found->first.length();
     for (const std::size_t position : found->second) {
-      if (std::ranges::none_of(rules, [&](const auto& it) { return limit_the_same(*it.first, rules_[position]); })) {
-        rules.emplace_back(&rules_[position], length);
+      const auto longer = std::ranges::find_if(
+          limits, [&](const Limit& it) { return limit_the_same(rules_[it.position], rules_[position]); });
+      if (longer == limits.end()) {
+        limits.push_back({position, length, length});
+      } else if (longer->position == position) {
+        longer->widest_length = length;
       }
     }
     if (length == 0) {
@@ -84,21 +99,96 @@ std::vector<std::pair<const TargetRule*, unsigned>> TargetRules::deciding(Prefix
     }
     prefix = {prefix.address(), length - 1};
   }
-  std::erase_if(rules, [](const auto& it) { return it.first->rule.limit == Rate{}; });
-  return rules;
+  return limits;
+}
+
+std::vector<TargetRules::Limit> TargetRules::resolved_for(const Prefix& prefix, const Groups& groups) {
+  const std::vector<Limit> stated = stated_for(prefix);
+  const auto of_length =
+      std::ranges::find_if(stated, [this](const Limit& it) { return rules_[it.position].names_length; });
+  std::vector<Limit> limits;
+  for (Limit limit : stated) {
+    TargetRule rule = rules_[limit.position];
+    if (rule.rule.limit == Rate{}) {
+      continue;
+    }
+    groups.give_times(rule.rule, prefix, groups.named(rule.rule.name), limit.named_length);
+    if (rule.is_for_hosts && of_length != stated.end() && of_length->named_length >= limit.named_length) {
+      rule.host_v6_length = rules_[of_length->position].host_v6_length;
+    }
+    if (const std::string variant = variant_of(rule); variant != variant_of(rules_[limit.position])) {
+      limit.position = variants_.emplace(variant, rules_.size()).first->second;
+      if (limit.position == rules_.size()) {
+        put(rule, variant);
+      }
+    }
+    limits.push_back(limit);
+  }
+  return limits;
+}
+
+void TargetRules::resolve(const Groups& groups, const std::set<Prefix>& allow) {
+  if (rules_.empty()) {
+    return;
+  }
+  // Its parts are longer than any other group's prefix there.
+  for (const auto& [whole, position] : filled_) {
+    stated_[whole].insert(stated_[whole].begin(), position);
+  }
+  std::set<Prefix> edges = allow;
+  std::ranges::copy(std::views::keys(stated_), std::inserter(edges, edges.end()));
+  for (const Group::Setting setting : {Group::Setting::kWindow, Group::Setting::kHold}) {
+    std::ranges::copy(std::views::keys(groups.index(setting)), std::inserter(edges, edges.end()));
+  }
+  for (const Prefix& prefix : edges) {
+    ranges_[prefix] = longest_around(allow, prefix) == nullptr ? resolved_for(prefix, groups) : std::vector<Limit>();
+  }
+  for (const auto& [prefix, limits] : counted()) {
+    std::set<std::pair<std::uint32_t, unsigned>> in_order;
+    for (const ingest::Counted& limit : limits) {
+      in_order.emplace(limit.limit, limit.length);
+    }
+    digest_of_ranges_ += digest_of(fmt::format("{} {}", prefix.to_string(), in_order));
+  }
+}
+
+const TargetRule* TargetRules::find(std::uint32_t id) const {
+  const auto found = by_id_.find(id);
+  return found != by_id_.end() && rules_[found->second].rule.limit != Rate{} ? &rules_[found->second] : nullptr;
+}
+
+std::span<const TargetRules::Limit> TargetRules::limits_of(const Prefix& prefix) const {
+  const auto* const range = longest_around(ranges_, prefix);
+  return range != nullptr ? range->second : std::span<const Limit>();
 }
 
 std::vector<const TargetRule*> TargetRules::applying_to(const Prefix& prefix) const {
   std::vector<const TargetRule*> rules;
-  std::ranges::copy(std::views::keys(deciding(prefix)), std::back_inserter(rules));
+  for (const Limit& limit : limits_of(prefix)) {
+    rules.push_back(&rules_[limit.position]);
+  }
   return rules;
+}
+
+bool TargetRules::has_hosts_inside(const Prefix& prefix) const {
+  const auto for_hosts = [this](const Prefix& range) {
+    std::set<const TargetRule*> rules;
+    std::ranges::copy_if(applying_to(range), std::inserter(rules, rules.end()), &TargetRule::is_for_hosts);
+    return rules;
+  };
+  for (auto inner = ranges_.upper_bound(prefix); inner != ranges_.end() && prefix.contains(inner->first); ++inner) {
+    if (for_hosts(inner->first) != for_hosts(prefix)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::vector<detect::TargetRule> TargetRules::compile() const {
   std::vector<detect::TargetRule> compiled;
   for (const TargetRule& one : rules_) {
     if (one.rule.limit != Rate{}) {
-      compiled.push_back({one.rule, one.id, one.proof_id, describe(one.match)});
+      compiled.push_back({one.rule, one.id, one.proof_id, describe(one.match), digest_of_ranges_});
     }
   }
   return compiled;
@@ -106,14 +196,13 @@ std::vector<detect::TargetRule> TargetRules::compile() const {
 
 std::map<Prefix, std::vector<ingest::Counted>> TargetRules::counted() const {
   std::map<Prefix, std::vector<ingest::Counted>> counted;
-  for (const Prefix& prefix : std::views::keys(by_prefix_)) {
-    std::vector<ingest::Counted>& limits = counted[prefix];
-    for (const auto& [rule, of_group] : deciding(prefix)) {
-      const auto length = [&](unsigned of_host) {
-        return static_cast<std::uint8_t>(std::max(rule->is_for_hosts ? of_host : 0, of_group));
-      };
-      limits.push_back({rule->match, length(std::min(prefix.address().width(), rule->host_v6_length)), rule->id,
-                        rule->is_for_hosts ? rule->proof_id : rule->id});
+  for (const auto& [prefix, limits] : ranges_) {
+    std::vector<ingest::Counted>& of_range = counted[prefix];
+    for (const Limit& limit : limits) {
+      const TargetRule& rule = rules_[limit.position];
+      const unsigned of_host = rule.is_for_hosts ? std::min(prefix.address().width(), rule.host_v6_length) : 0;
+      of_range.push_back({rule.match, static_cast<std::uint8_t>(std::max(of_host, limit.widest_length)), rule.id,
+                          rule.is_for_hosts ? rule.proof_id : rule.id});
     }
   }
   return counted;

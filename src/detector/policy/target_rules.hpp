@@ -2,11 +2,14 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "detector/alerts/rules.hpp"
 #include "detector/inputs/target_counter.hpp"
+#include "detector/policy/groups.hpp"
 
 namespace tallycast::act {
 
@@ -22,6 +25,8 @@ struct TargetRule {
   /// For each host, or else for each tracked prefix.
   bool is_for_hosts = true;
   unsigned host_v6_length = kOneAddress;
+  /// Its section names that length, which then holds for the limits of wider groups too.
+  bool names_length = false;
   /// TargetRules::add sets these: for RateTarget::limit, the same for a host's proof or else zero, and Allowance::kind.
   std::uint32_t id = 0;
   std::uint32_t proof_id = 0;
@@ -37,6 +42,9 @@ class TargetRules {
  public:
   /// Throws Error if one of the prefixes has a limit on the same thing already.
   void add(TargetRule rule, const std::vector<ingest::Prefix>& prefixes);
+  /// Works out the limits of every range of addresses, which is all that the calls below ask. Call it once, after the
+  /// last add(). Where other groups give a limit their window, hold or length of hosts, that makes one more rule.
+  void resolve(const Groups& groups, const std::set<ingest::Prefix>& allow);
 
   [[nodiscard]] const std::vector<TargetRule>& all() const { return rules_; }
   /// Null if there is none.
@@ -44,6 +52,8 @@ class TargetRules {
   /// The limits on all of the prefix. Of those with one match, and both for hosts or neither, the longest prefix
   /// decides.
   [[nodiscard]] std::vector<const TargetRule*> applying_to(const ingest::Prefix& prefix) const;
+  /// Whether a narrower prefix inside this one has other limits for its hosts.
+  [[nodiscard]] bool has_hosts_inside(const ingest::Prefix& prefix) const;
 
   /// For the detector.
   [[nodiscard]] std::vector<detect::TargetRule> compile() const;
@@ -51,13 +61,31 @@ class TargetRules {
   [[nodiscard]] std::map<ingest::Prefix, std::vector<ingest::Counted>> counted() const;
 
  private:
-  /// As applying_to(), each with the length of its group's prefix.
-  [[nodiscard]] std::vector<std::pair<const TargetRule*, unsigned>> deciding(ingest::Prefix prefix) const;
+  struct Limit {
+    /// In `rules_`.
+    std::size_t position = 0;
+    /// Of the prefix by which its group holds the range.
+    unsigned named_length = 0;
+    /// Of the widest prefix around the range that its group fills.
+    unsigned widest_length = 0;
+  };
+
+  void put(TargetRule rule, const std::string& identity);
+  /// As they were added, with those that only lift a limit, longest prefix first.
+  [[nodiscard]] std::vector<Limit> stated_for(ingest::Prefix prefix) const;
+  [[nodiscard]] std::vector<Limit> resolved_for(const ingest::Prefix& prefix, const Groups& groups);
+  [[nodiscard]] std::span<const Limit> limits_of(const ingest::Prefix& prefix) const;
 
   std::vector<TargetRule> rules_;
-  /// Positions in `rules_`.
-  std::map<ingest::Prefix, std::vector<std::size_t>> by_prefix_;
+  /// These four hold positions in `rules_`.
+  std::map<ingest::Prefix, std::vector<std::size_t>> stated_;
+  /// The prefixes that a group lists only in parts.
+  std::vector<std::pair<ingest::Prefix, std::size_t>> filled_;
+  std::map<std::string, std::size_t> variants_;
   std::map<std::uint32_t, std::size_t> by_id_;
+  /// An address has the limits of the longest of these prefixes that holds it.
+  std::map<ingest::Prefix, std::vector<Limit>> ranges_;
+  std::uint32_t digest_of_ranges_ = 0;
 };
 
 }  // namespace tallycast::act

@@ -24,8 +24,7 @@ constexpr double kDeviationsOfVolume = 2;
 constexpr double kSamplesForCalm = 6;
 /// Evidence comes in looks, so the newest traffic is always missing.
 constexpr Duration kUnseen = std::chrono::milliseconds(150);
-/// A longer span than the first is likely a flow's. That is reported once for each timeout, and a record may be lost.
-constexpr Duration kLongestHold = std::chrono::seconds(5);
+/// A flow is reported once for each timeout, and a record may be lost.
 constexpr Duration kLongestLag = std::chrono::minutes(3);
 /// Enough to prove 1.15 times the limit: periods and spans for the edges that are lost, and samples for the noise.
 constexpr int kSpansKept = 8;
@@ -43,10 +42,10 @@ std::array<Load::Estimate, 2> in_seconds(const Load& load, const detect::Rate& l
 
 double weight_of(const Load::Estimate& amount) { return amount.sum > 0 ? amount.variance / amount.sum : 0; }
 
-/// What one sample stands for, in seconds at the limit.
-double weight_of(const Load& load, const detect::Rate& limit) {
-  const auto [packets, bits] = in_seconds(load, limit);
-  return weight_of(packets.sum > bits.sum ? packets : bits);
+/// The exponent in Chernoff's bound for a Poisson count. All three are in seconds at the limit.
+double chernoff(double seen, double allowed, double weight) {
+  return weight > 0 ? ((seen > 0 ? seen * std::log(seen / allowed) : 0) - seen + allowed) / weight
+                    : std::numeric_limits<double>::infinity();
 }
 
 /// How long it may be until the next traffic from the span's source is known.
@@ -77,18 +76,28 @@ Load Load::moved_by(double deviations) const {
 
 double Load::seconds_at(const detect::Rate& limit) const { return share_of({bits.sum, packets.sum}, limit); }
 
-// Chernoff's bound for a Poisson count. A span is chosen to start at a sample, so one sample does not count.
+// A span is chosen to start at a sample, so one sample does not count.
 double Load::surprise(const detect::Rate& limit, Duration span) const {
   const double allowed = Seconds(span).count();
   double most = 0;
   for (const Estimate& amount : in_seconds(*this, limit)) {
     const double weight = weight_of(amount);
     if (const double seen = amount.sum - weight; seen > allowed) {
-      most = std::max(most, weight > 0 ? (seen * std::log(seen / allowed) - seen + allowed) / weight
-                                       : std::numeric_limits<double>::infinity());
+      most = std::max(most, chernoff(seen, allowed, weight));
     }
   }
   return most;
+}
+
+double Load::lightness(const detect::Rate& limit, Duration span, double weight) const {
+  const double seen = seconds_at(limit);
+  const double allowed = Seconds(span).count();
+  return seen < allowed ? chernoff(seen, allowed, weight) : 0;
+}
+
+double Load::weight(const detect::Rate& limit) const {
+  const auto [by_packets, by_bits] = in_seconds(*this, limit);
+  return weight_of(by_packets.sum > by_bits.sum ? by_packets : by_bits);
 }
 
 detect::Rate Load::rate_over(Duration span) const {
@@ -121,7 +130,7 @@ void Evidence::forget_after(Time time) {
 }
 
 void Evidence::trim(const Allowance& allowance, Time now) {
-  const Seconds for_samples(std::min(kSamplesKept * weight_of(total(), allowance.limit), kMostSecondsOfSamples));
+  const Seconds for_samples(std::min(kSamplesKept * total().weight(allowance.limit), kMostSecondsOfSamples));
   const Duration newest = spans_.empty() ? Duration() : spans_.rbegin()->first.second - spans_.rbegin()->first.first;
   const Time oldest = now - kPeriodsKept * std::max<Duration>(allowance.period, std::chrono::seconds(1)) -
                       std::chrono::duration_cast<Duration>(for_samples);
@@ -222,8 +231,7 @@ bool Evidence::has_calmed(const Flood& flood, const detect::Rate& limit, Time no
   }
   Load sampled = flood.lead.load;
   sampled += load;
-  return Seconds(known - flood.last_over).count() - load.seconds_at(limit) >
-         kSamplesForCalm * weight_of(sampled, limit);
+  return Seconds(known - flood.last_over).count() - load.seconds_at(limit) > kSamplesForCalm * sampled.weight(limit);
 }
 
 double Evidence::excess(const detect::Rate& limit, Time now, Duration hold) const {
@@ -234,6 +242,16 @@ double Evidence::excess(const detect::Rate& limit, Time now, Duration hold) cons
     most = std::max(most, load.seconds_at(limit) - Seconds(std::max(now - times.first - hold, hold)).count());
   }
   return most;
+}
+
+std::vector<Span> Evidence::spans() const {
+  std::vector<Span> spans;
+  spans.reserve(spans_.size());
+  for (const auto& [times, load] : spans_) {
+    spans.push_back({times.first, times.second, load});
+  }
+  std::ranges::stable_sort(spans, {}, &Span::end);
+  return spans;
 }
 
 Load Evidence::total() const {

@@ -1,14 +1,19 @@
 // Proves from sampled traffic that it passed a limit. It has no I/O and no clock.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "detector/alerts/rules.hpp"
 #include "detector/packets/sampler.hpp"
 
 namespace tallycast::act {
+
+/// A longer span is likely a flow's, whose traffic took all of it.
+inline constexpr Duration kLongestHold = std::chrono::seconds(5);
 
 /// An amount of traffic, as far as samples show it.
 struct Load {
@@ -32,6 +37,10 @@ struct Load {
   /// The chance that traffic at the limit, over `span`, would give samples as heavy as these is below e to the minus
   /// this. It is zero under the limit, and infinite for exact counts above it.
   [[nodiscard]] double surprise(const detect::Rate& limit, Duration span) const;
+  /// The same for samples as light as these, in the unit that is further over. `weight` is what one stands for.
+  [[nodiscard]] double lightness(const detect::Rate& limit, Duration span, double weight) const;
+  /// What one sample stands for, in seconds at the limit. It is zero for exact counts.
+  [[nodiscard]] double weight(const detect::Rate& limit) const;
   [[nodiscard]] detect::Rate rate_over(Duration span) const;
 };
 
@@ -80,6 +89,8 @@ class Evidence {
   /// Spans are widened to multiples of `grain`, so that those of many ingresses share their memory.
   void add(const Span& span, Duration grain);
   void add(const Evidence& other);
+  /// For one of spans(), which is widened already.
+  void add(const Span& span) { spans_[{span.begin, span.end}] += span.load; }
   /// Drops the spans that ended by `time`.
   void forget(Time time);
   /// Drops the spans that ended after `time`.
@@ -100,6 +111,8 @@ class Evidence {
   /// Spans are taken to begin `hold` later than they say, as they do if their exporter held nothing back.
   [[nodiscard]] double excess(const detect::Rate& limit, Time now, Duration hold = {}) const;
   [[nodiscard]] Load total() const;
+  /// In order of their ends.
+  [[nodiscard]] std::vector<Span> spans() const;
 
  private:
   /// Calls `stops(begin, length, periods, load)` for ever longer stretches that end with the newest span, until it is

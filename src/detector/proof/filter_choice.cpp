@@ -22,6 +22,8 @@ constexpr double kMarginOfEstimate = 1.05;
 constexpr double kDeviationsOfEstimate = 3;
 constexpr std::size_t kMostPackets = 1024;
 constexpr std::size_t kMostSummed = 64;
+/// Fewer samples than this may all be of the victim's clients.
+constexpr std::size_t kSamplesForKind = 8;
 
 /// The rules that would drop a packet, from the narrowest to the blackhole. They may repeat.
 using Ladder = std::array<TrafficKind, FilterChoice::kRungs>;
@@ -142,11 +144,14 @@ FilterChoice::FilterChoice(const Allowance& allowance, std::span<const Sample> p
     : allowance_(allowance), patience_(std::max(allowance.period, kLeastPatience) + usual_interval(packets)) {
   std::ranges::for_each(packets, [this](const Sample& packet) { hear(packet); });
   rest_proved_ = now;
-  // Where there is only one kind, the proof of the ban is that of its rule.
+}
+
+// Where there is only one kind, the proof of the ban is that of its rule.
+std::optional<TrafficKind> FilterChoice::sole_rule() const {
   const auto narrowest_rule = [](const Sample& packet) { return ladder_of(packet).front(); };
-  if (!packets.empty() && std::ranges::adjacent_find(packets, std::not_equal_to(), narrowest_rule) == packets.end()) {
-    drop(narrowest_rule(packets.front()));
-  }
+  const bool is_sole = is_open() && !packets_.empty() &&
+                       std::ranges::adjacent_find(packets_, std::not_equal_to(), narrowest_rule) == packets_.end();
+  return is_sole ? std::optional(narrowest_rule(packets_.front())) : std::nullopt;
 }
 
 void FilterChoice::hear(const Sample& packet) {
@@ -202,6 +207,10 @@ std::optional<TrafficKind> FilterChoice::estimated_rule(Time now) const {
 }
 
 void FilterChoice::review(Time now) {
+  if (const std::optional<TrafficKind> rule = sole_rule();
+      rule && (packets_.size() >= kSamplesForKind || now - *rest_proved_ >= kMostPatiences * patience_)) {
+    drop(*rule);
+  }
   std::erase_if(packets_, [&](const Sample& packet) { return packet.time < now - kMostPatiences * patience_; });
   rest_.trim(allowance_, now);
   while (is_open() || rest_.proof_since(allowance_)) {
@@ -221,7 +230,7 @@ void FilterChoice::review(Time now) {
 }
 
 void FilterChoice::conclude() {
-  if (const std::optional<TrafficKind> rule = last_resort_) {
+  if (const std::optional<TrafficKind> rule = last_resort_ ? last_resort_ : sole_rule()) {
     drop(*rule);
   }
 }

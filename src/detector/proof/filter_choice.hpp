@@ -21,7 +21,7 @@ class FilterChoice {
   /// How many widths of rule there are, the blackhole included.
   static constexpr std::size_t kRungs = 7;
 
-  /// `packets` are the victim's that have been heard so far. Its traffic was proved at `now`.
+  /// `packets` are the victim's that have been heard so far, if any. Its traffic was proved at `now`.
   FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now);
 
   /// Each later packet, once.
@@ -37,6 +37,8 @@ class FilterChoice {
   [[nodiscard]] const std::vector<TrafficKind>& filters() const { return filters_; }
 
  private:
+  /// If no rule is chosen yet, and all packets so far are of one kind: the narrowest rule for that.
+  [[nodiscard]] std::optional<TrafficKind> sole_rule() const;
   /// For traffic that stays over the limit though no rule is proved: the narrowest that is over it, by estimate.
   [[nodiscard]] std::optional<TrafficKind> estimated_rule(Time now) const;
   /// A rule with no protocol is the blackhole.

@@ -43,6 +43,14 @@ constexpr double kStridesNeverMissed = 64;
 
 bool is_one_address(const Prefix& prefix) { return prefix.length() == prefix.address().width(); }
 
+/// `own` has a figure wherever `wider` has.
+detect::Rate tighter(const detect::Rate& wider, detect::Rate own) {
+  for (const auto unit : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
+    own.*unit = wider.*unit > 0 ? std::min(own.*unit, wider.*unit) : own.*unit;
+  }
+  return own;
+}
+
 std::vector<Sample> filtered(std::span<const Sample> samples, const auto& keeps) {
   std::vector<Sample> kept;
   std::ranges::copy_if(samples, std::back_inserter(kept), [&](const Sample& one) { return keeps(one.destination()); });
@@ -60,18 +68,38 @@ bool is_sure_flood(std::span<const Sample> flood, const detect::Rate& limit) {
 }  // namespace
 
 Inquiry::Inquiry(const std::optional<Prefix>& tracked, const Terms& terms, const detect::Alert& alert)
-    : tracked_(tracked), terms_(terms), started_(alert.started) {
+    : tracked_(tracked), started_(alert.started) {
+  set_terms(terms);
   whole_.flood = {.last_over = started_};
 }
 
 void Inquiry::set_terms(const Terms& terms) {
-  const Terms before = std::exchange(terms_, terms);
-  if (!before.allowance.covers(terms.allowance) || (terms.flowspec && !before.flowspec)) {
-    for (auto& [address, suspect] : addresses_) {
-      suspect = {std::move(suspect.evidence)};
+  terms_ = terms;
+  const auto renew = [this](Suspect& suspect, const Prefix& prefix) {
+    const OwnTerms before = std::exchange(suspect.terms, terms_of(prefix));
+    const bool is_void =
+        !before.allowance.covers(suspect.terms.allowance) || (suspect.terms.flowspec && !before.flowspec);
+    if (is_void) {
+      suspect = {.terms = suspect.terms, .evidence = std::move(suspect.evidence), .last_over = suspect.last_over};
     }
-    spread_ = sum_ = counts_ = {};
+    return is_void;
+  };
+  for (auto& [address, suspect] : addresses_) {
+    renew(suspect, {address, address.width()});
   }
+  for (Suspect* const wide : {&spread_, &sum_, &counts_}) {
+    if (renew(*wide, wide->conviction ? wide->conviction->prefix : tracked_.value_or(kWholeSum))) {
+      wide->evidence = {};
+    }
+  }
+}
+
+Inquiry::Suspect& Inquiry::suspect_at(const Address& address) {
+  const auto [found, is_new] = addresses_.try_emplace(address);
+  if (is_new) {
+    found->second.terms = terms_of({address, address.width()});
+  }
+  return found->second;
 }
 
 bool Inquiry::wants_counts() const {
@@ -93,7 +121,7 @@ void Inquiry::hear(const SampledTraffic& sampled) {
       if (terms_.may_divert) {
         sum_.evidence.add(span, grain());
       }
-      Suspect& suspect = address ? addresses_[*address] : spread_;
+      Suspect& suspect = address ? suspect_at(*address) : spread_;
       suspect.evidence.add(span, grain());
       suspect.carriers.add(sampled.ingress, span.load.seconds_at(terms_.allowance.limit));
     }
@@ -150,14 +178,16 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   in_a_hurry_ = false;
   for (auto& [address, suspect] : addresses_) {
     judge_address(address, suspect);
+    const detect::Rate& own = suspect.terms.allowance.limit;
     in_a_hurry_ = in_a_hurry_ || (terms_.may_ban && !suspect.flood &&
-                                  suspect.evidence.excess(limit, look.now) > kNearProof * Seconds(period).count() &&
-                                  suspect.evidence.total().surprise(limit, grain()) > kSurpriseOfHurry);
+                                  suspect.evidence.excess(own, look.now) > kNearProof * Seconds(period).count() &&
+                                  suspect.evidence.total().surprise(own, grain()) > kSurpriseOfHurry);
     report(suspect, known, convictions);
   }
   describe_victims(look.now);
-  if (terms_.may_ban && terms_.may_ban_prefix) {
-    judge_spread(look.now);
+  if (terms_.may_ban && terms_.may_ban_prefix && !judge_spread(Over::kHosts, look) &&
+      tracked_->family() == ingest::Family::kIpv6) {
+    judge_spread(Over::kAddresses, look);
   }
   if (wants_counts() && look.heard_until > started_) {
     judge_counts();
@@ -177,12 +207,13 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
 }
 
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
-  if (suspect.evidence.follow(terms_.allowance, suspect.flood)) {
+  if (suspect.evidence.follow(suspect.terms.allowance, suspect.flood)) {
+    suspect.last_over = suspect.flood->last_over;
     const auto is_its = [&](const Address& other) { return other == address; };
     const std::vector<Sample> packets = suspect.conviction ? std::vector<Sample>() : filtered(samples_, is_its);
     convict(suspect, Prefix(address, address.width()), packets);
     renew_record(address, suspect, packets);
-  } else if (!suspect.flood && suspect.evidence.excess(terms_.allowance.limit, looked_ - hold_) <= 0) {
+  } else if (!suspect.flood && suspect.evidence.excess(suspect.terms.allowance.limit, looked_ - hold_) <= 0) {
     suspect.carriers = {};
   }
 }
@@ -227,50 +258,65 @@ void Inquiry::describe_victims(Time now) {
   }
 }
 
-// Leaves out every address that seems to be over the limit by itself, or its neighbours would be banned with it.
-void Inquiry::judge_spread(Time now) {
+Prefix Inquiry::host_of(const Address& address) const {
+  const auto found = addresses_.find(address);
+  const unsigned length = found != addresses_.end() ? found->second.terms.host_length : 0;
+  return {address, length > tracked_->length() ? length : address.width()};
+}
+
+bool Inquiry::judge_spread(Over over, const Look& look) {
   const detect::Rate& limit = terms_.allowance.limit;
-  std::set<Address> apart;
-  Evidence together = spread_.evidence;
+  const auto name_of = [&](const Address& address) {
+    return over == Over::kHosts ? host_of(address) : Prefix(address, address.width());
+  };
+  std::map<Prefix, Spread::Host> hosts;
   for (const auto& [address, suspect] : addresses_) {
-    if (suspect.flood || suspect.evidence.excess(limit, now - grain(), hold_) > 0) {
-      apart.insert(address);
-    } else {
-      together.add(suspect.evidence);
+    Spread::Host& host = hosts[name_of(address)];
+    // A host that may have more than its whole prefix is no more a part of a spread flood than a victim is.
+    host.allowance = {tighter(limit, suspect.terms.allowance.limit), terms_.allowance.period};
+    host.traffic.add(suspect.evidence);
+    if (suspect.last_over) {
+      host.flooded_until =
+          std::max(host.flooded_until, suspect.flood ? Time::max() : *suspect.last_over + terms_.allowance.period);
     }
   }
-  together.forget(spread_judged_until_);
-  // The first moments of a few floods look like the held samples of many light addresses, until the hold has passed.
-  if (!spread_.flood && hold_ > grain()) {
-    Evidence settled = together;
-    settled.forget_after(now - hold_);
-    if (!settled.proof_since(terms_.allowance)) {
-      return;
-    }
-  }
-  std::optional<Evidence::Flood> flood = spread_.flood;
-  if (!together.follow(terms_.allowance, flood)) {
-    return;
+  const Spread spread(hosts, spread_.evidence, look.room / kSamplesPerAddress, {look.now, look.heard_until, hold_});
+  const auto flood_under = [&](const Allowance& allowance) {
+    Evidence sure = spread.sure();
+    Evidence likely = spread.likely();
+    sure.forget(spread_judged_until_);
+    likely.forget(spread_judged_until_);
+    std::optional<Evidence::Flood> flood = spread_.flood;
+    return (flood || sure.proof_since(allowance)) && likely.follow(allowance, flood) ? flood : std::nullopt;
+  };
+  std::optional<Evidence::Flood> flood = flood_under(terms_.allowance);
+  if (!flood) {
+    return false;
   }
   std::vector<Sample> packets(older_samples_.begin(), older_samples_.end());
   packets.insert(packets.end(), samples_.begin(), samples_.end());
-  std::erase_if(packets, [&](const Sample& sample) { return apart.contains(sample.destination()); });
+  std::erase_if(packets, [&](const Sample& it) { return !spread.counts(name_of(it.destination()), it.time); });
   std::ranges::stable_sort(packets, {}, &Sample::time);
   const std::span<const Sample> stretch = flood_in(packets, limit);
   // A slow answer stretches the spans of a victim until it seems light, but not the times of its packets.
   if (stretch.size() < kFewSamples / 2 || has_victim(stretch, limit, std::min(heard_until_, samples_.back().time))) {
-    return;
+    return false;
   }
   Prefix prefix = narrowest(stretch, limit);
   if (spread_.conviction && spread_.conviction->prefix.contains(prefix)) {
     prefix = spread_.conviction->prefix;
   }
-  if (is_one_address(prefix)) {
-    return;
+  const OwnTerms own = terms_of(prefix);
+  flood = own.allowance == terms_.allowance ? flood : flood_under(own.allowance);
+  const auto holds_prefix = [&](const Sample& it) { return host_of(it.destination()).contains(prefix); };
+  if (!flood || is_one_address(prefix) || (over == Over::kAddresses && std::ranges::none_of(stretch, holds_prefix))) {
+    return false;
   }
+  spread_.terms = own;
   spread_.flood = flood;
   spread_judged_until_ = flood->last_over;
   convict(spread_, prefix, packets);
+  return true;
 }
 
 // A sum's limit convicts no address.
@@ -297,13 +343,13 @@ void Inquiry::judge_counts() {
   if (counted_.seconds_at(limit) <= 2 * sampled_.seconds_at(limit) + kStridesNeverMissed * one_stride) {
     return;
   }
-  if (counts_.evidence.follow(terms_.allowance, counts_.flood)) {
+  if (counts_.evidence.follow(counts_.terms.allowance, counts_.flood)) {
     convict(counts_, tracked_.value_or(kWholeSum), {});
   }
 }
 
 void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
-  const detect::Rate& limit = terms_.allowance.limit;
+  const detect::Rate& limit = suspect.terms.allowance.limit;
   if (!suspect.conviction || suspect.conviction->prefix != prefix) {
     const std::span<const Sample> stretch = since_onset(packets, limit);
     // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
@@ -315,39 +361,40 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
     suspect.conviction = {
         .prefix = prefix,
         .rate = rate,
-        .passed = terms_.allowance,
+        .passed = suspect.terms.allowance,
         .proved_from = lead.begin,
         .findings = std::make_shared<const Findings>(stretch.empty() ? Findings{} : describe(stretch, limit))};
     had_wide_conviction_ = had_wide_conviction_ || !is_one_address(prefix);
     suspect.proof = {};
     suspect.choice.reset();
-    if (terms_.flowspec && !stretch.empty()) {
-      suspect.choice.emplace(terms_.allowance, packets, looked_);
+    // Among many victims, the packets of this one may be yet to come. Counts never have any.
+    if (suspect.terms.flowspec && &suspect != &counts_) {
+      suspect.choice.emplace(suspect.terms.allowance, packets, looked_);
     }
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
   const auto& [begin, end, load] = suspect.flood->lead;
   suspect.proof.add({begin, end - Duration(1), load}, grain());
-  suspect.proof.trim(terms_.allowance, end);
+  suspect.proof.trim(suspect.terms.allowance, end);
   conviction.proved_from =
-      std::max(conviction.proved_from, suspect.proof.proof_since(terms_.allowance).value_or(Time::min()));
-  conviction.proved = highest(conviction.proved, suspect.proof.most_within(terms_.allowance.period));
-  if (terms_.flowspec && suspect.choice) {
+      std::max(conviction.proved_from, suspect.proof.proof_since(suspect.terms.allowance).value_or(Time::min()));
+  conviction.proved = highest(conviction.proved, suspect.proof.most_within(suspect.terms.allowance.period));
+  if (suspect.terms.flowspec && suspect.choice) {
     suspect.choice->review(looked_);
     conviction.filters = suspect.choice->filters();
     in_a_hurry_ = in_a_hurry_ || suspect.choice->is_open();
   }
-  if (!terms_.flowspec || (suspect.choice && !suspect.choice->is_open() && conviction.filters.empty())) {
+  if (!suspect.terms.flowspec || (suspect.choice && !suspect.choice->is_open() && conviction.filters.empty())) {
     suspect.choice.reset();
   }
 }
 
-void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const {
+void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) {
   if (!suspect.conviction) {
     return;
   }
-  suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, terms_.allowance.limit, now);
+  suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, suspect.terms.allowance.limit, now);
   if (suspect.choice && !suspect.conviction->lasting) {
     suspect.choice->conclude();
     suspect.conviction->filters = suspect.choice->filters();

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,6 +16,7 @@
 #include "detector/proof/evidence.hpp"
 #include "detector/proof/filter_choice.hpp"
 #include "detector/proof/flood_record.hpp"
+#include "detector/proof/spread.hpp"
 
 namespace tallycast::act {
 
@@ -38,6 +40,14 @@ struct SampledTraffic {
   std::uint16_t ingress = 0;
 };
 
+/// What the rules say about an address, or another part of a prefix.
+struct OwnTerms {
+  Allowance allowance;
+  /// Of the IPv6 host that it lies in, or else its own.
+  unsigned host_length = 0;
+  bool flowspec = false;
+};
+
 /// What the rules say about one tracked prefix.
 struct Terms {
   Allowance allowance;
@@ -47,10 +57,14 @@ struct Terms {
   bool may_ban_prefix = false;
   /// The prefix's counts may have traffic to allowed addresses, which is no evidence.
   bool has_allowed_part = false;
-  bool flowspec = false;
   Duration hold{};
   /// For a group's sum: its proof calls for a diversion.
   bool may_divert = false;
+  /// For a host: its ban needs no packets.
+  bool is_proved_by_meters = false;
+  /// It is given `allowance`.
+  std::function<OwnTerms(const ingest::Prefix&, const Allowance&)> of_part =
+      [](const ingest::Prefix& part, const Allowance& wider) { return OwnTerms{wider, part.length()}; };
 };
 
 /// Stands for the prefix in the conviction of a group's sum.
@@ -134,6 +148,7 @@ class Inquiry {
 
  private:
   struct Suspect {
+    OwnTerms terms;
     Evidence evidence;
     std::optional<Evidence::Flood> flood;
     std::optional<Conviction> conviction;
@@ -142,19 +157,27 @@ class Inquiry {
     std::optional<FilterChoice> choice;
     /// Of the traffic that may yet turn out to be part of a flood.
     detect::IngressLoads carriers;
+    /// When its last flood was last over the limit.
+    std::optional<Time> last_over;
   };
 
+  [[nodiscard]] OwnTerms terms_of(const ingest::Prefix& part) const { return terms_.of_part(part, terms_.allowance); }
+  Suspect& suspect_at(const ingest::Address& address);
   void judge_address(const ingest::Address& address, Suspect& suspect);
   /// For an address whose flood has just moved on.
   void renew_record(const ingest::Address& address, Suspect& suspect, std::span<const ingest::Sample> packets);
   void describe_victims(Time now);
   void extend_trace(Time now);
-  void judge_spread(Time now);
+  /// The address's IPv6 host, if that is a part of the prefix, or else the address.
+  [[nodiscard]] ingest::Prefix host_of(const ingest::Address& address) const;
+  /// A flood is spread over several hosts, or over the addresses of one IPv6 host. True if it has moved on.
+  enum class Over : std::uint8_t { kHosts, kAddresses };
+  bool judge_spread(Over over, const Look& look);
   void judge_counts();
   void judge_sum(Time known, std::vector<Conviction>& convictions);
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
   void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets);
-  void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) const;
+  static void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions);
   void keep_some(std::span<const ingest::Sample> dropped);
   [[nodiscard]] Duration grain() const { return terms_.allowance.grain(); }
 

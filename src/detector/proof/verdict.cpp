@@ -44,13 +44,12 @@ std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& p
       return fmt::format("it overlaps {} on the allow list", allowed->to_string());
     }
   }
-  const Groups& groups = policy.groups;
-  for (const auto* member : {longest_around(groups.index(Group::Setting::kAlertOnly), prefix),
-                             first_within(groups.index(Group::Setting::kAlertOnlyOn), prefix)}) {
-    if (member != nullptr && *groups[member->second].alert_only) {
-      return fmt::format("it overlaps {} of the group '{}', which has alert_only", member->first.to_string(),
-                         groups[member->second].name);
-    }
+  if (const std::vector<Prefix> flagged = policy.only_flagged_in(prefix); !flagged.empty()) {
+    const ingest::Address& first = flagged.front().address();
+    const auto& [member, group] =
+        *longest_around(policy.groups.index(Group::Setting::kAlertOnly), {first, first.width()});
+    return fmt::format("it overlaps {} of the group '{}', which has alert_only", member.to_string(),
+                       policy.groups[group].name);
   }
   return std::nullopt;
 }

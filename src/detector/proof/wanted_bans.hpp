@@ -9,33 +9,9 @@
 #include <utility>
 #include <vector>
 
-#include "detector/proof/inquiry.hpp"
-#include "detector/proof/verdict.hpp"
+#include "detector/proof/ban_rules.hpp"
 
 namespace tallycast::act {
-
-/// The rules and prefixes in force. They must outlive its use.
-struct BanRules {
-  const Policy* policy = nullptr;
-  const ActionConfig* config = nullptr;
-  const ingest::PrefixTable* table = nullptr;
-  /// For the rules that have no window of their own.
-  Duration window{};
-
-  [[nodiscard]] Terms terms_for(const ingest::Prefix& tracked) const;
-  [[nodiscard]] Terms terms_for(const TargetRule& rule, const ingest::Prefix& target) const;
-  /// What is left, for this prefix, of a wider one's allowance. A figure that a host has for itself is the only one.
-  [[nodiscard]] Allowance left_for(const ingest::Prefix& prefix, Allowance wider) const;
-  /// If the prefix has passed the limit of a target: whether that may have filters.
-  [[nodiscard]] std::optional<bool> target_has_filters(const ingest::Prefix& prefix, const Allowance& passed) const;
-  /// Why no alert may ban the prefix, or empty.
-  [[nodiscard]] std::optional<std::string> refusal_of(const ingest::Prefix& prefix) const;
-  /// Whether a ban that was proved under any rules, would have been under these. The last two are as in Verdict.
-  /// Until the table is confirmed, the prefix is taken to be tracked.
-  [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const;
-  /// What its group chooses for a ban of this prefix. That is empty for the usual blackhole or filters.
-  [[nodiscard]] Handling handling_of(const ingest::Prefix& prefix) const;
-};
 
 class WantedBans {
  public:
@@ -65,17 +41,13 @@ class WantedBans {
     Time lasts_until;
     /// The same for its floods under other alerts.
     Time others_last_until;
-    std::optional<std::string> refusal;
-    /// If it diverts, those prefixes take the place of its own, and `refusal` is of one that had to be left out.
-    Handling handling;
-    std::vector<ingest::Prefix> diverted;
+    Measures measures;
   };
   /// A prefix, or the name of a sum. The diversion of a sum has both.
   using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
 
   void join_other_flood(const Conviction& conviction, Entry& entry, Time now);
   void apply_rules(Entry& entry) const;
-  void divert(const std::vector<ingest::Prefix>& prefixes, Entry& entry) const;
   [[nodiscard]] Time linger_end(const Entry& entry) const;
   [[nodiscard]] std::vector<Verdict> verdicts(Time now) const;
   /// Drops the entries of floods that are over, except the oldest, whose bans may be in force.

@@ -174,7 +174,7 @@ TEST_F(Policies, AGroupThatSetsOnlyAWindowLeavesTheLimitsAroundItAlone) {
   const detect::RuleTable rules(compile(policy, *table), 20ms);
   for (const auto& [tracked, name, bits, window, hold] : {std::tuple{"10.0.0.0/22", "large", 1e9, 20ms, 9s},
                                                           {"10.0.1.0/24", "large", 1e9, 500ms, 9s},
-                                                          {"10.0.1.7", "host", 1e6, 20ms, 2s},
+                                                          {"10.0.1.7", "host", 1e6, 500ms, 2s},
                                                           {"10.9.0.0/24", "bursty", 1e7, 500ms, 2s}}) {
     for (const detect::Rule& rule :
          {rules.rule(subject_of(key_of(*table, tracked))), policy.rule_for(ingest::Prefix::parse(tracked))}) {

@@ -4,184 +4,18 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <deque>
 #include <random>
 #include <ranges>
 
-#include "detector/node/attacks/sample_poller.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "unit/service/scene.hpp"
 
 namespace tallycast::act {
 namespace {
 
-using namespace std::chrono_literals;
-using ingest::Prefix;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
-
-constexpr Time kZero(std::chrono::hours(1));
-constexpr Duration kTick = 10ms;
-constexpr ingest::ParsedFields kHttps{6, 0x10, 443, 9};
-constexpr ingest::ParsedFields kNtp{17, 0, 123, 9};
-/// From random ports.
-constexpr ingest::ParsedFields kSyn{6, 0x02, 0, 80};
-
-/// Packets to the hosts of 192.0.2.0/24 from `first` to `last`.
-struct Flow {
-  unsigned first = 0;
-  unsigned last = 0;
-  double per_s = 0;
-  Duration begin{};
-  Duration end{};
-  ingest::ParsedFields kind = kNtp;
-  std::uint32_t bytes = 100;
-  double owed = 0;
-};
-
-/// Ingresses that share the flows evenly, and an actor that looks at them from its alert on.
-class Scene {
- public:
-  struct Banned {
-    Duration at{};
-    std::optional<Duration> lifted;
-    Verdict verdict;
-    int times = 0;
-  };
-
-  explicit Scene(unsigned seed = 1) : random_(seed) { config.exabgp.pipe = "/pipe"; }
-
-  void run(Duration alert_at, Duration end) {
-    std::deque<ingest::Sampler> samplers(ingresses);
-    std::vector<std::optional<std::int64_t>> cursors(ingresses);
-    const BanRules ban_rules{&policy, &config, &table, window};
-    const detect::Alert alert{.id = 1, .key = Key{0}, .rule = "default", .started = kZero + alert_at};
-    Inquiry inquiry(table.prefix_of(Key{0}), ban_rules.terms_for(*table.prefix_of(Key{0})), alert);
-    service::SamplePoller::Notes notes;
-    wanted_bans.configure(ban_rules);
-    Duration interval = 20ms;
-    for (Time now = kZero, due = alert.started + interval; now < kZero + end; now += kTick) {
-      for (ingest::Sampler& sampler : samplers) {
-        tick(sampler, now);
-      }
-      if (now < due) {
-        continue;
-      }
-      for (std::size_t i = 0; i < ingresses - blocked; ++i) {
-        const Duration period = inquiry.terms().allowance.period;
-        const service::SampleCall call{
-            static_cast<std::uint16_t>(i),
-            {{0, Key{0}, cursors[i], alert.started - period, period / 8, 256, shares + notes.more_shares(0)}}};
-        const service::Json answer =
-            service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
-        const service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
-        cursors[i] = reply.cursor;
-        notes.take(reply, reply.by_ticket.at(0).second, inquiry);
-        inquiry.hear(reply.by_ticket.at(0).second);
-      }
-      look(inquiry, alert, now + lateness);
-      interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
-      due = now + interval;
-    }
-    inquiry.examine();
-    findings = *inquiry.findings();
-    has_other_flood = inquiry.other_flood().has_value();
-  }
-
-  [[nodiscard]] std::vector<std::string> names() const {
-    const auto keys = std::views::keys(banned);
-    return {keys.begin(), keys.end()};
-  }
-
-  std::vector<Flow> flows;
-  std::size_t ingresses = 4;
-  std::size_t blocked = 0;
-  std::size_t shares = 1024;
-  std::uint32_t sampling = 1;
-  /// An exporter sends its samples this often.
-  Duration batch = kTick;
-  /// How much longer it says that it may have held them.
-  Duration hold{};
-  Duration round_trip = 2ms;
-  /// How long an answer waits for the actor.
-  Duration lateness{};
-  Duration window = 20ms;
-  Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
-  ActionConfig config;
-  ingest::PrefixTable table{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
-  WantedBans wanted_bans;
-
-  std::map<std::string, Banned> banned;
-  Findings findings;
-  bool has_other_flood = false;
-  std::map<std::pair<std::string, Time>, VictimRecord> records;
-  std::optional<Duration> first_calm;
-
- private:
-  void tick(ingest::Sampler& sampler, Time now) {
-    const bool sends = (now - kZero) % batch == Duration::zero();
-    sampler.backdate(now - batch - hold);
-    for (Flow& flow : flows) {
-      const Duration overlap = std::min(flow.end, now - kZero) - std::max(flow.begin, now - kZero - batch);
-      if (!sends || overlap <= Duration::zero()) {
-        continue;
-      }
-      const double mean =
-          flow.per_s * std::chrono::duration<double>(overlap).count() / static_cast<double>(ingresses * sampling);
-      const auto count =
-          sampling > 1 ? std::poisson_distribution<int>(mean)(random_) : static_cast<int>(flow.owed += mean);
-      flow.owed -= sampling > 1 ? 0 : count;
-      for (int left = count; left > 0; --left) {
-        const auto host = static_cast<std::uint32_t>(flow.first + random_() % (flow.last - flow.first + 1));
-        ingest::Packet packet{.kind = ingest::Packet::Kind::kIp,
-                              .ip_bytes = flow.bytes,
-                              .destination = ingest::Address::ipv4(0xC000'0200 + host),
-                              .fields = flow.kind};
-        packet.fields.source_port = flow.kind.source_port != 0 ? flow.kind.source_port : random_() % 60'000 + 1024;
-        sampler.offer(packet, sampling);
-      }
-    }
-    sampler.end_tick(now, now);
-  }
-
-  void look(Inquiry& inquiry, const detect::Alert& alert, Time now) {
-    const Inquiry::Look look{now, blocked == 0 ? now : Time{}, 2048};
-    const std::vector<Conviction> convictions = inquiry.judge(look);
-    if (now - alert.started < 400ms || inquiry.records().size() != open_) {
-      inquiry.examine();
-    }
-    open_ = inquiry.records().size();
-    for (const auto& [address, record] : inquiry.records()) {
-      if (record.described == now) {
-        records[{address.to_string(), record.began}] = record;
-      }
-    }
-    inquiry.make_room(look);
-    first_calm = !first_calm && inquiry.is_calm() ? now - kZero : first_calm;
-    for (const Conviction& conviction : convictions) {
-      wanted_bans.enter(conviction, alert, conviction.findings, now);
-    }
-    if (const std::optional<std::vector<Verdict>> verdicts = wanted_bans.review(now)) {
-      for (auto& [name, ban] : banned) {
-        if (!ban.lifted && std::ranges::count(*verdicts, ban.verdict.prefix, &Verdict::prefix) == 0) {
-          ban.lifted = now - kZero;
-        }
-      }
-      for (const Verdict& verdict : *verdicts) {
-        Banned& ban = banned.try_emplace(verdict.prefix->to_string(), Banned{now - kZero, 0s}).first->second;
-        ban.times += std::exchange(ban.lifted, std::nullopt) ? 1 : 0;
-        ban.verdict = verdict;
-      }
-    }
-  }
-
-  std::mt19937 random_;
-  std::size_t open_ = 0;
-};
-
-constexpr const char* kVictim = "192.0.2.7/32";
-constexpr detect::Rate kHighLimit{.packets_per_s = 100'000};
 
 TEST(Inquiry, ABusyNeighbourOfTheVictimIsNeitherBannedNorNamed) {
   Scene scene;

@@ -140,9 +140,9 @@ TEST_F(Responses, NewRulesTurnABlackholeIntoADiversionButNeverTheReverse) {
 
 TEST_F(Responses, TheLongestPrefixChoosesWhetherThereAreFilters) {
   load(acme("response = 'flowspec'\n[[group]]\nname = 'in'\nprefixes = ['10.0.2.0/24']\npps = 1\nflowspec = false"));
-  EXPECT_TRUE(ban_rules.terms_for(net("10.0.0.0/23")).flowspec);
-  EXPECT_FALSE(ban_rules.terms_for(net("10.0.2.0/24")).flowspec);
-  EXPECT_FALSE(ban_rules.terms_for(net("10.9.0.0/16")).flowspec);
+  EXPECT_TRUE(ban_rules.wants_filters(net("10.0.0.0/23")));
+  EXPECT_FALSE(ban_rules.wants_filters(net("10.0.2.0/24")));
+  EXPECT_FALSE(ban_rules.wants_filters(net("10.9.0.0/16")));
 }
 
 TEST_F(Responses, NothingOutsideBannableIsBannedOrDiverted) {

@@ -201,14 +201,6 @@ TEST_F(TargetLimits, ABanStandsOnlyByALimitThatItsAddressHasForThatKind) {
   EXPECT_TRUE(upholds("10.0.2.1", {{.packets_per_s = 9000}, 1s}));
 }
 
-TEST_F(TargetLimits, AHostIsNotBannedForPassingOnlyItsPrefixsLimit) {
-  const Prefix large = Prefix::parse("10.0.1.1");
-  wanted_bans.enter(
-      {.prefix = large, .passed = ban_rules.terms_for(large).allowance, .proved = {1e6, 10'000}, .last_over = kNow},
-      {.id = 1, .key = Key{0}}, nullptr, kNow);
-  EXPECT_TRUE(wanted_bans.empty());
-}
-
 TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasOneSteadyBanUntilBothFloodsEnd) {
   rules.actions.linger = 0s;
   const auto enter = [&](std::uint32_t position, bool lasts, Time now) {

@@ -247,7 +247,8 @@ void AttackTracker::enter_proof(Case& attack, Time now) {
   }
   const ingest::Prefix host = ingest::prefix_of(attack.alert.target());
   const act::Terms terms = ban_rules().terms_for(*rule, host);
-  if (!terms.may_ban || terms.flowspec || RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
+  if (!terms.may_ban || !terms.is_proved_by_meters ||
+      RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
     return;
   }
   const bool lasts = attack.alert.active() && now < proof->renewed_by;
@@ -270,13 +271,14 @@ void AttackTracker::apply_terms(Case& attack) {
   std::optional<act::Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
   if (const act::TargetRule* const rule = rule_of_target(alert)) {
     terms = ban_rules().terms_for(*rule, ingest::prefix_of(alert.target()));
-    // The meters prove a host's blackhole. Only the choice of filters needs packets.
-    terms->may_ban = terms->may_ban && (!rule->is_for_hosts || terms->flowspec);
-  } else if (alert.of_target && attack.inquiry) {
-    terms.emplace(attack.inquiry->terms()).may_ban = false;
-  } else if (tracked && alert.key) {
+    terms->may_ban = terms->may_ban && !terms->is_proved_by_meters;
+  } else if (tracked && alert.key && !alert.of_target) {
     terms = ban_rules().terms_for(*tracked);
     terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
+  } else if (!terms && attack.inquiry) {
+    // Its limit is gone, and so are the rules that its terms referred to.
+    const act::Terms& last = attack.inquiry->terms();
+    terms = {.allowance = last.allowance, .window = last.window, .hold = last.hold};
   }
   if (terms && attack.inquiry) {
     attack.inquiry->set_terms(*terms);
@@ -536,10 +538,8 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
     return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
                        tracked.to_string());
   }
-  const Time unbanned_since =
-      attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
-  if (!attack.alert.active() || attack.looked - unbanned_since < kUndecidedTooLong / 2 ||
-      now - unbanned_since < kUndecidedTooLong) {
+  if (!attack.alert.active() || attack.looked - attack.alert.started < kUndecidedTooLong / 2 ||
+      now - attack.alert.started < kUndecidedTooLong) {
     return "";
   }
   const act::Terms& terms = attack.inquiry->terms();
@@ -547,9 +547,11 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   const SamplePoller::Laggard laggard = poller_.laggard(attack.notes, attack.alert);
   if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
       (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
-    return fmt::format("The victim of the attack on {} is not known, as {} does not answer over HTTP.", prefix,
+    return fmt::format("The attack on {} may have victims that are not known, as {} does not answer over HTTP.", prefix,
                        laggard.name.to_string());
   }
+  const Time unbanned_since =
+      attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
   // The alert of a short burst has ended by then.
   const Duration patience = terms.allowance.period + terms.hold;
   if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + patience) {

@@ -46,8 +46,8 @@ Judge::Judge(const RateMeterOptions& options, unsigned sector_bits)
 void Judge::set_table(const Table& table, const Table* old) {
   table_ = &table;
   const auto is_gone = [&](const auto& entry) {
-    const Profile* const profile = table.find(entry.first);
-    return profile == nullptr || profile->limit != old->find(entry.first)->limit;
+    const Subject subject = entry.first;
+    return !table.continues(*old, subject) || table.find(subject)->limit != old->find(subject)->limit;
   };
   absl::erase_if(inexact_, is_gone);
   suspects_.clear();

@@ -29,10 +29,6 @@ constexpr std::size_t kMostReserved = std::size_t{1} << 21U;
 constexpr int kLatenessKept = 1000;
 /// A common clock that steps back by more than this has started anew.
 constexpr Duration kNewClock = std::chrono::milliseconds(50);
-/// The cells of sums have keys past those of any variable. They move on with each change of the groups, so that no sum
-/// inherits another's counts.
-constexpr std::uint32_t kFirstSumKey = (1U << 26U) + kMostSums;
-constexpr std::uint32_t kSumKeyRanges = 512;
 /// In records: the work of a turn that is worth waking other threads for, and what a review and a listed subject cost.
 constexpr std::size_t kWorkForCrew = 16'384;
 constexpr std::size_t kWorkOfReview = 8;
@@ -169,9 +165,7 @@ class RateMeter::State final : public SignalSink {
     }
     work(0, now, [now](Sector& sector) { sector.review_all(now); });
     table_.swap(*offered);
-    if (*offered && (*offered)->members().digest() != table_->members().digest()) {
-      ++sum_changes_;
-    }
+    sum_keys_.follow(*table_, offered->get());
     if (*offered && table_->names().renames_any((*offered)->names())) {
       for (const std::unique_ptr<Sector>& sector : sectors_) {
         sector->forget_traffic();
@@ -185,11 +179,9 @@ class RateMeter::State final : public SignalSink {
     }
     reporter_.set_table(*table_);
     for (const std::unique_ptr<Sector>& sector : sectors_) {
-      sector->set_table(*table_, offered->get(), first_sum());
+      sector->set_table(*table_, offered->get(), sum_keys_);
     }
   }
-
-  [[nodiscard]] std::uint32_t first_sum() const { return kFirstSumKey + (sum_changes_ % kSumKeyRanges * kMostSums); }
 
   /// Gives the records of sums the keys of their cells. An ingress with other groups has not added up these sums, so
   /// they get what it says of their members.
@@ -202,10 +194,10 @@ class RateMeter::State final : public SignalSink {
         put(raw(record.key()));
         for (const std::uint32_t sum :
              has_sums ? std::span<const std::uint32_t>{} : table_->members().of(record.key())) {
-          put(first_sum() + sum);
+          put(raw(sum_keys_.keys()[sum]));
         }
       } else if (const std::uint32_t sum = raw(record.key()) - kMaxKeys; has_sums && sum < table_->sums().size()) {
-        put(first_sum() + sum);
+        put(raw(sum_keys_.keys()[sum]));
       }
     }
     return summed_;
@@ -258,8 +250,8 @@ class RateMeter::State final : public SignalSink {
     if (survey_ && lists_busiest()) {
       std::ranges::copy(survey_->take_bursts(busiest_), std::back_inserter(round.busiest));
     }
-    for (std::uint32_t sum = 0; !busiest_.empty() && sum < table_->sums().size(); ++sum) {
-      round.busiest.push_back(Key{first_sum() + sum});
+    if (!busiest_.empty()) {
+      std::ranges::copy(sum_keys_.keys(), std::back_inserter(round.busiest));
     }
     return round;
   }
@@ -287,7 +279,7 @@ class RateMeter::State final : public SignalSink {
 
   RateMeterOptions options_;
   std::shared_ptr<const Table> table_;
-  std::uint32_t sum_changes_ = 0;
+  SumKeys sum_keys_;
   Crew crew_;
   /// These three are set when it joins a node.
   std::vector<std::unique_ptr<Sector>> sectors_;

@@ -44,9 +44,9 @@ Sector::Sector(Division division, std::uint32_t nth, std::uint32_t keys, const R
       gate_(keys, division.bits),
       judge_(options, division.bits) {}
 
-void Sector::set_table(const Table& table, const Table* old, std::uint32_t first_sum) {
+void Sector::set_table(const Table& table, const Table* old, const SumKeys& sum_keys) {
   table_ = &table;
-  first_sum_ = first_sum;
+  sum_keys_ = &sum_keys;
   judge_.set_table(table, old);
   std::vector<std::unique_ptr<Lane>> lanes = std::exchange(lanes_, {});
   for (const Duration window : table.windows()) {
@@ -157,9 +157,8 @@ std::pair<Subject, const Profile*> Sector::identify(Key key) const {
   if (raw(key) < kMaxKeys) {
     return {subject_of(key), &table_->profile(key)};
   }
-  const std::uint32_t sum = raw(key) - first_sum_;
-  return sum < table_->sums().size() ? std::pair(table_->sums()[sum].subject, &table_->sums()[sum])
-                                     : std::pair(Subject{}, nullptr);
+  const Profile* const sum = sum_keys_->find(key);
+  return {sum != nullptr ? sum->subject : Subject{}, sum};
 }
 
 /// `scales` has one for each record, or one for all.

@@ -8,6 +8,7 @@
 #include "protocol/fast/meter/gate.hpp"
 #include "protocol/fast/meter/intake.hpp"
 #include "protocol/fast/meter/judge.hpp"
+#include "protocol/fast/meter/sum_keys.hpp"
 
 namespace tallycast::rates {
 
@@ -31,9 +32,9 @@ class alignas(64) Sector {
   /// It is the `nth` of the division. The options and the room are the whole meter's.
   Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options, Cells::Room room);
 
-  /// Call review_all() before. A key keeps its sums for as long as its window stays. The table must outlive its use.
-  /// The cells of its sums have keys from `first_sum` on.
-  void set_table(const Table& table, const Table* old, std::uint32_t first_sum);
+  /// Call review_all() before. A key keeps its sums for as long as its window stays. The table and the keys
+  /// must outlive their use.
+  void set_table(const Table& table, const Table* old, const SumKeys& sum_keys);
   /// The common time less this node's.
   void set_offset(Duration offset);
   void forget_traffic();
@@ -92,7 +93,7 @@ class alignas(64) Sector {
   std::uint32_t nth_;
   Cells::Room room_;
   const Table* table_ = nullptr;
-  std::uint32_t first_sum_ = 0;
+  const SumKeys* sum_keys_ = nullptr;
   Duration offset_{};
   /// Records that are dated alike and have yet to be added, and the ingress of each. The first only grows.
   Buffer batch_;

@@ -104,11 +104,11 @@ class TargetMeter::Run {
       const Key key = row == nullptr
                           ? LentKeys::kNone
                           : keys_.admit(one.target, one.bucket, *row, rates::Amount::of(DatedCounts(one.counts)), now);
-      if (key == LentKeys::kNone) {
-        continue;
+      if (key != LentKeys::kNone) {
+        store<DatedCounts::kBytes>(std::exchange(end, end + DatedCounts::kBytes), one.counts + raw(key));
       }
-      store<DatedCounts::kBytes>(std::exchange(end, end + DatedCounts::kBytes), one.counts + raw(key));
-      if (row->also != 0) {
+      // The bucket of a long window may swallow all of a flood that a short one must see.
+      if (row != nullptr && row->also != 0) {
         (candidates[others++] = one).target.limit = row->also;
       }
     }

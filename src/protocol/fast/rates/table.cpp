@@ -47,6 +47,9 @@ Table::Table(const RateQuery& query, unsigned block_bits)
     sums_.emplace_back(make_profile(group.limit, position)).subject = subject_of_sum(group.name);
     sum_of_.emplace(sums_.back().subject, position);
     members_.add(group.keys);
+    std::vector<Key>& keys = keys_of_sums_.emplace_back(group.keys);
+    std::ranges::sort(keys);
+    keys.erase(std::ranges::unique(keys).begin(), keys.end());
   }
 }
 
@@ -56,6 +59,13 @@ const Profile* Table::find(Subject subject) const {
   }
   const auto sum = sum_of_.find(subject);
   return sum != sum_of_.end() ? &sums_[sum->second] : nullptr;
+}
+
+bool Table::continues(const Table& old, Subject subject) const {
+  const Profile* const own = find(subject);
+  const Profile* const before = old.find(subject);
+  return key_of(subject) || (own != nullptr && before != nullptr &&
+                             std::ranges::includes(keys_of_sums_[*own->group], old.keys_of_sums_[*before->group]));
 }
 
 Profile Table::make_profile(const RateLimit& limit, std::optional<std::uint32_t> group) {

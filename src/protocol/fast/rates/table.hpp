@@ -40,6 +40,8 @@ class Table {
   }
   /// Null for a sum that the query does not have.
   [[nodiscard]] const Profile* find(Subject subject) const;
+  /// Whether all that counted for the subject under the `old` table still counts for it.
+  [[nodiscard]] bool continues(const Table& old, Subject subject) const;
   /// In the order of RateQuery::sums.
   [[nodiscard]] const std::vector<Profile>& sums() const { return sums_; }
   [[nodiscard]] const SumGroups& members() const { return members_; }
@@ -59,6 +61,8 @@ class Table {
   std::vector<Profile> sums_;
   std::map<Subject, std::uint32_t> sum_of_;
   SumGroups members_;
+  /// Each is in order.
+  std::vector<std::vector<Key>> keys_of_sums_;
   std::vector<Duration> windows_;
   KeyNames names_;
   unsigned min_samples_;

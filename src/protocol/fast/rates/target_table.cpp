@@ -10,12 +10,15 @@ TargetTable::TargetTable(std::span<const TargetLimit> limits, const TargetTable*
   for (const std::optional<RateLimit>& old : before != nullptr ? before->blocks() : blocks()) {
     blocks_.push_back(std::ranges::count(limits, old, &TargetLimit::limit) > 0 ? old : std::nullopt);
   }
-  for (const auto& [id, limit, also] : limits) {
+  for (const auto& [id, limit, also, scope] : limits) {
     const Row row{block_for(limit), also, rates::in_whole_bins(limit.window), rates::Scale::of(limit)};
     if (id == 0 || !rows_.try_emplace(id, row).second) {
       throw Error("two limits for hosts or kinds of traffic have the same digest: rename one of the groups");
     }
-    const std::array<std::uint64_t, 5> fields{id, also, std::bit_cast<std::uint64_t>(limit.rate.bits_per_s),
+    const std::array<std::uint64_t, 6> fields{id,
+                                              also,
+                                              scope,
+                                              std::bit_cast<std::uint64_t>(limit.rate.bits_per_s),
                                               std::bit_cast<std::uint64_t>(limit.rate.packets_per_s),
                                               std::bit_cast<std::uint64_t>(limit.window)};
     digest_ += static_cast<std::uint32_t>(load<4>(sha256({std::as_bytes(std::span(fields))}).data()));

@@ -18,6 +18,8 @@ struct TargetLimit {
   RateLimit limit;
   /// If not zero, the meters also count what they count of a target for the same prefix under this limit.
   std::uint32_t also = 0;
+  /// A digest of which addresses count for which targets. Each ingress decides that, so nodes must agree on it too.
+  std::uint32_t scope = 0;
 };
 
 class TargetTable {

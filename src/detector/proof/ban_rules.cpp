@@ -1,0 +1,201 @@
+#include "detector/proof/ban_rules.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <string_view>
+
+#include "detector/policy/prefix_search.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using ingest::Prefix;
+using Seconds = std::chrono::duration<double>;
+
+/// The fewest prefixes that fill this one and each have one response, with its name.
+std::vector<std::pair<Prefix, std::string_view>> responses_in(const Prefix& prefix, const BanRules& rules) {
+  const Groups& groups = rules.policy->groups;
+  const ExabgpConfig& exabgp = rules.config->exabgp;
+  return uniform_parts(groups.index(Group::Setting::kResponse), prefix, [&](const Prefix& part) {
+    const Group* const group = groups.deciding(Group::Setting::kResponse, part);
+    const std::string_view usual = exabgp.flowspec ? kFlowspec : kBlackhole;
+    const std::string_view name = group != nullptr ? *group->response : usual;
+    return name == kFlowspec && exabgp.pipe.empty() ? kBlackhole : name;
+  });
+}
+
+Handling handling_named(std::string_view name, const ExabgpConfig& exabgp) {
+  const auto own = exabgp.responses.find(name);
+  return own == exabgp.responses.end() ? Handling{} : Handling{own->first, own->second.diverts};
+}
+
+std::vector<Prefix> tracked_within(const Prefix& prefix, const ingest::PrefixTable& table) {
+  std::vector<Prefix> tracked;
+  for (const Key key : table.keys_within(prefix)) {
+    if (!table.retired(key)) {
+      tracked.push_back(*table.prefix_of(key));
+    }
+  }
+  return tracked;
+}
+
+/// Why a flood on the prefix may not have all of it banned, or empty.
+std::optional<std::string> why_not_whole(const Prefix& prefix, const BanRules& rules) {
+  if (rules.is_one_host(prefix)) {
+    return std::nullopt;
+  }
+  const Policy& policy = *rules.policy;
+  for (const auto& [part, is_on] : uniform_parts(policy.groups.index(Group::Setting::kBanPrefixes), prefix,
+                                                 [&](const Prefix& it) { return policy.bans_whole(it); })) {
+    if (!is_on) {
+      return "it holds several hosts, and ban_prefixes is off for " + part.to_string();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> why_not(const Prefix& prefix, const Handling& handling, const BanRules& rules) {
+  const ExabgpConfig& exabgp = rules.config->exabgp;
+  return rules.table->is_confirmed() ? why_never_banned(prefix, *rules.policy, exabgp, *rules.table, handling)
+                                     : why_forbidden(prefix, *rules.policy, exabgp, handling);
+}
+
+void divert(const Prefix& prefix, const Handling& handling, const BanRules& rules, Measures& measures) {
+  const std::vector<Prefix> pieces =
+      rules.config->exabgp.response(handling.response)->announced_for(prefix, kMostAnnouncements);
+  if (pieces.empty()) {
+    measures.refusal = "its response would need too many routes";
+  }
+  for (const Prefix& piece : pieces) {
+    if (const std::optional<std::string> cause = why_not(piece, handling, rules)) {
+      measures.refusal = fmt::format("{} cannot be diverted: {}", piece.to_string(), *cause);
+    } else {
+      measures.all.push_back({piece, handling});
+    }
+  }
+}
+
+/// The whole periods that it takes to cover a span.
+Duration periods_over(Duration span, Duration period) { return period * ((span + period - Duration(1)) / period); }
+
+/// The first two are as in Verdict.
+bool passes(const Allowance& passed, const detect::Rate& proved, const Allowance& allowance) {
+  // One of the periods of these rules that cover the proved one has at least its even share of the traffic.
+  const double share = Seconds(passed.period) / periods_over(passed.period, allowance.period);
+  return passed.covers(allowance) || (passed.counts_for(allowance) && exceeds(proved * share, allowance.limit));
+}
+
+// A rule lets any burst pass that its window averages away.
+Allowance allowance_of(const detect::Rule& rule, std::uint32_t kind, const BanRules& rules) {
+  return {rule.limit, std::max(rules.config->confirm, rule.window.value_or(rules.window)), kind};
+}
+
+Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefix, const BanRules& rules) {
+  return {.allowance = allowance_of(rule, kind, rules),
+          .window = rule.window.value_or(rules.window),
+          // An address that only the default route holds is a stranger's.
+          .may_ban = !rules.config->watch_only() && prefix.length() > 0 && !rules.policy->only_flags(prefix),
+          .may_ban_prefix = rules.policy->bans_whole(prefix),
+          .has_allowed_part = first_within(rules.policy->allow, prefix) != nullptr,
+          .hold = rule.hold,
+          .of_part = [rules](const Prefix& part, const Allowance& wider) { return rules.own_terms(part, wider); }};
+}
+
+}  // namespace
+
+Terms BanRules::terms_for(const Prefix& tracked) const {
+  return terms_of(policy->rule_for(tracked), 0, tracked, *this);
+}
+
+Terms BanRules::terms_for(const TargetRule& rule, const Prefix& target) const {
+  Terms terms = terms_of(rule.rule, rule.kind, target, *this);
+  terms.may_ban_prefix = terms.may_ban_prefix || rule.is_for_hosts;
+  // Only packets show a flood's kinds, or which of several hosts it hits.
+  terms.is_proved_by_meters = rule.is_for_hosts && !wants_filters(target) && is_one_host(target);
+  return terms;
+}
+
+OwnTerms BanRules::own_terms(const Prefix& part, const Allowance& wider) const {
+  OwnTerms own{wider, part.length(), wants_filters(part)};
+  for (const TargetRule* const rule : policy->targets.applying_to(part)) {
+    if (rule->kind != wider.kind || !rule->takes_for_host(part) || !is_one_host(part)) {
+      continue;
+    }
+    own.host_length = std::min(part.address().width(), rule->host_v6_length);
+    // As much as the host's own periods could allow within one of the wider.
+    const Duration periods = periods_over(wider.period, allowance_of(rule->rule, rule->kind, *this).period);
+    const detect::Rate limit = rule->rule.limit * (Seconds(periods) / wider.period);
+    for (const auto unit : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
+      own.allowance.limit.*unit = limit.*unit > 0 ? limit.*unit : wider.limit.*unit;
+    }
+  }
+  return own;
+}
+
+bool BanRules::is_one_host(const Prefix& prefix) const {
+  const auto is_host = [&](const TargetRule* rule) { return rule->takes_for_host(prefix); };
+  return prefix.length() == prefix.address().width() ||
+         (std::ranges::any_of(policy->targets.applying_to(prefix), is_host) &&
+          !policy->targets.has_hosts_inside(prefix) &&
+          std::ranges::all_of(tracked_within(prefix, *table), [&](const Prefix& it) { return it == prefix; }));
+}
+
+bool BanRules::is_proved(const Prefix& victim, const Allowance& passed, const detect::Rate& proved) const {
+  const auto passes_wider = [&](const Allowance& wider) {
+    return passes(passed, proved, own_terms(victim, wider).allowance);
+  };
+  const auto passes_target = [&](const TargetRule* rule) {
+    const Allowance allowance = allowance_of(rule->rule, rule->kind, *this);
+    return rule->is_for_hosts ? rule->takes_for_host(victim) && is_one_host(victim) && passes(passed, proved, allowance)
+                              : passes_wider(allowance);
+  };
+  // A ban of release 0.4.0 has no allowance. The prefix's limit goes by the address, since a restore may have taken
+  // away the tracked prefix that it is for.
+  return passed == Allowance{} || passes_wider(allowance_of(policy->rule_for(victim), 0, *this)) ||
+         std::ranges::any_of(policy->targets.applying_to(victim), passes_target);
+}
+
+Measures BanRules::measures_for(const Prefix& victim) const {
+  Measures measures{.refusal = why_not_whole(victim, *this)};
+  if (measures.refusal) {
+    return measures;
+  }
+  for (const auto& [part, name] : responses_in(victim, *this)) {
+    const Handling handling = handling_named(name, config->exabgp);
+    // A victim that may not be dropped as a whole is not dropped in parts either.
+    if (std::optional<std::string> cause = why_not(handling.diverts ? part : victim, handling, *this)) {
+      measures.refusal = std::move(cause);
+    } else if (handling.diverts) {
+      divert(part, handling, *this, measures);
+    } else {
+      measures.all.push_back({part, handling, name == kFlowspec});
+    }
+  }
+  return measures;
+}
+
+Measures BanRules::measures_for_sum(const Group& group) const {
+  Measures measures;
+  for (const Prefix& prefix : group.prefixes) {
+    divert(prefix, {group.on_sum, true}, *this, measures);
+  }
+  return measures;
+}
+
+bool BanRules::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
+  const std::vector<Measure> all = measures_for(prefix).all;
+  return all.size() == 1 && all[0].prefix == prefix && !all[0].handling.diverts && is_proved(prefix, passed, proved);
+}
+
+bool BanRules::wants_filters(const Prefix& prefix) const {
+  return std::ranges::any_of(responses_in(prefix, *this), [](const auto& part) { return part.second == kFlowspec; });
+}
+
+Handling BanRules::handling_of(const Prefix& prefix) const {
+  const auto parts = responses_in(prefix, *this);
+  return parts.size() == 1 ? handling_named(parts[0].second, config->exabgp) : Handling{};
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,61 @@
+// What the rules say about an address: the limits that it is held to, and what is done once it has passed one. Every
+// answer goes by addresses, so no group's name or place in the file matters. It has no I/O and no clock.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "detector/proof/inquiry.hpp"
+#include "detector/proof/verdict.hpp"
+
+namespace tallycast::act {
+
+/// One ban that a proof calls for. The prefix of a diversion is what is announced.
+struct Measure {
+  ingest::Prefix prefix;
+  Handling handling;
+  /// It drops only the flood's kinds of traffic.
+  bool filters = false;
+  friend bool operator==(const Measure&, const Measure&) = default;
+};
+
+struct Measures {
+  std::vector<Measure> all;
+  /// Why some or all of them had to be left out.
+  std::optional<std::string> refusal;
+};
+
+/// The rules and prefixes in force. They must outlive its use, and that of the Terms which it gives. Until the table is
+/// confirmed, every prefix is taken to be tracked.
+struct BanRules {
+  const Policy* policy = nullptr;
+  const ActionConfig* config = nullptr;
+  const ingest::PrefixTable* table = nullptr;
+  /// For the rules that have no window of their own.
+  Duration window{};
+
+  [[nodiscard]] Terms terms_for(const ingest::Prefix& tracked) const;
+  [[nodiscard]] Terms terms_for(const TargetRule& rule, const ingest::Prefix& target) const;
+  /// For a part of a prefix that has the `wider` allowance. A figure that a host has for itself takes the place of that
+  /// one's.
+  [[nodiscard]] OwnTerms own_terms(const ingest::Prefix& part, const Allowance& wider) const;
+  /// Whether it is one address, or lies in one IPv6 host and holds no other.
+  [[nodiscard]] bool is_one_host(const ingest::Prefix& prefix) const;
+
+  /// Whether traffic that was proved under any rules passes a limit of these. The last two are as in Verdict.
+  [[nodiscard]] bool is_proved(const ingest::Prefix& victim, const Allowance& passed, const detect::Rate& proved) const;
+  /// Each address of the victim gets the response of its own group.
+  [[nodiscard]] Measures measures_for(const ingest::Prefix& victim) const;
+  /// For a group that has `on_sum`.
+  [[nodiscard]] Measures measures_for_sum(const Group& group) const;
+  /// Whether that proof calls for dropping all of the prefix's traffic, or some kinds of it.
+  [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const;
+
+  /// Whether any address of the prefix is to get filters.
+  [[nodiscard]] bool wants_filters(const ingest::Prefix& prefix) const;
+  /// What all of its addresses' groups choose. That is empty for the usual blackhole or filters, or if they differ.
+  [[nodiscard]] Handling handling_of(const ingest::Prefix& prefix) const;
+};
+
+}  // namespace tallycast::act

@@ -1,0 +1,184 @@
+// One host's flood costs its neighbours nothing, and costs that host no more than its rules say.
+#include <gmock/gmock.h>
+
+#include "unit/service/scene.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::EndsWith;
+using testing::IsEmpty;
+
+constexpr ingest::ParsedFields kDns{17, 0, 0, 53};
+
+void limit_host(Scene& scene, double packets_per_s) {
+  scene.policy.targets.add({.rule = {"own", {.packets_per_s = packets_per_s}}}, {Prefix::parse(kVictim)});
+  scene.policy.targets.resolve(scene.policy.groups, {});
+}
+
+std::string story_of(const Scene& scene) {
+  std::string text = fmt::format(": {} ingresses, 1 in {}, hold {} ms, batch {} ms, round trip {} ms, pause {}-{} ms",
+                                 scene.ingresses, scene.sampling, scene.hold / 1ms, scene.batch / 1ms,
+                                 scene.round_trip / 1ms, scene.pause.first / 1ms, scene.pause.second / 1ms);
+  for (const Flow& flow : scene.flows) {
+    text += fmt::format("; {} pps to {} at {}-{} ms", flow.per_s, flow.first, flow.begin / 1ms, flow.end / 1ms);
+  }
+  for (const auto& [name, ban] : scene.banned) {
+    text += fmt::format("; {} banned at {} ms", name, ban.at / 1ms);
+  }
+  return text;
+}
+
+TEST(Bystanders, SampledHostsJustOverTheLimitAreBannedAlone) {
+  for (unsigned seed = 0; seed < 12; ++seed) {
+    Scene scene(seed);
+    scene.ingresses = 1;
+    scene.sampling = 1000;
+    scene.hold = seed % 2 == 0 ? 1s : 0s;
+    scene.policy = {.limit = kHighLimit, .ban_prefixes = true};
+    const unsigned hosts = seed < 8 ? 1 : 20;
+    scene.flows = {{128, 255, 80e3, 0s, 30s}, {1, hosts, 120e3 * hosts, 3s, 25s}};
+    scene.run(3s, 30s);
+    EXPECT_THAT(scene.names(), Each(EndsWith("/32"))) << seed;
+  }
+}
+
+TEST(Bystanders, ABurstThatIsTooSmallToBanItsHostBansNobody) {
+  Scene scene;
+  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  scene.flows = {{128, 255, 600, 0s, 6s}, {7, 7, 3000, 2s, 2230ms}};
+  scene.run(2010ms, 6s);
+  EXPECT_THAT(scene.names(), IsEmpty());
+}
+
+TEST(Bystanders, ALateLookAtAFloodThatIsOverBansNoNeighbour) {
+  for (const double clients : {0, 100}) {
+    Scene scene;
+    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+    scene.flows = {{128, 255, 850, 0s, 8s}, {7, 7, clients, 0s, 8s}, {7, 7, 3000, 3s, 3450ms}};
+    scene.pause = {3100ms, 5100ms};
+    scene.run(3010ms, 8s);
+    EXPECT_THAT(scene.names(), Each(kVictim));
+  }
+}
+
+TEST(Bystanders, AnIngressThatDoesNotAnswerDoesNotMakeAVictimSeemLight) {
+  Scene scene;
+  scene.ingresses = 2;
+  scene.blocked = 1;
+  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  scene.flows = {{128, 255, 900, 0s, 5s}, {7, 7, 1700, 1s, 5s}};
+  scene.run(1s, 5s);
+  EXPECT_THAT(scene.names(), IsEmpty());
+}
+
+TEST(Bystanders, AHostThatPassesOnlyItsOwnLimitIsBannedAlone) {
+  Scene scene;
+  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  limit_host(scene, 500);
+  scene.flows = {{128, 255, 700, 0s, 4s}, {7, 7, 800, 1s, 4s}};
+  scene.run(1s, 4s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+}
+
+TEST(Bystanders, RandomFloodsOnAFewHostsNeverBanAnother) {
+  const auto first_seed = static_cast<unsigned>(GTEST_FLAG_GET(random_seed)) * 40;
+  for (unsigned seed = first_seed; seed < first_seed + 40; ++seed) {
+    std::mt19937 random(seed);
+    const auto one_of = [&](auto... choices) { return std::array{choices...}.at(random() % sizeof...(choices)); };
+    Scene scene(seed);
+    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+    scene.ingresses = one_of(1, 3);
+    scene.sampling = one_of(1, 1, 2, 10, 40);
+    scene.hold = scene.sampling == 1 ? 0s : one_of(0s, 1s);
+    scene.batch = scene.sampling == 1 ? kTick : one_of(10ms, 10ms, 500ms);
+    scene.round_trip = one_of(1ms, 1ms, 80ms);
+    scene.pause.first = kTick * (random() % 800);
+    scene.pause.second = scene.pause.first + one_of(0s, 2s);
+    scene.flows = {{one_of(0U, 128U), 255, one_of(500.0, 700.0, 900.0), 0s, 14s}};
+    for (unsigned flood = random() % 4; flood < 4; ++flood) {
+      const unsigned host = one_of(7, 7, 8, 9);
+      const Duration begin = 2s + kTick * (random() % 500);
+      scene.flows.push_back(
+          {host, host, one_of(1200.0, 2000.0, 9000.0), begin, begin + one_of(100ms, 400ms, 900ms, 4000ms)});
+    }
+    scene.run(2s, 14s);
+    EXPECT_THAT(scene.names(), Each(EndsWith("/32"))) << seed << story_of(scene);
+  }
+}
+
+TEST(Bystanders, TwoSteadyHostsThatPassTheLimitOnlyTogetherAreASpreadFlood) {
+  for (const auto& [sampling, hold] : {std::pair(1, 0s), {10, 0s}, {10, 1s}}) {
+    Scene scene;
+    scene.sampling = sampling;
+    scene.hold = hold;
+    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+    scene.flows = {{6, 6, 700, 0s, 20s}, {7, 7, 700, 0s, 20s}};
+    scene.run(10ms, sampling == 1 ? 2500ms : 20s);
+    EXPECT_THAT(scene.names(), ElementsAre("192.0.2.6/31")) << sampling;
+  }
+}
+
+TEST(OwnTerms, TheUsualTrafficOfAHostWithAHighLimitGetsNoFilterAndRenewsNoBan) {
+  Scene scene;
+  scene.config.exabgp.flowspec = true;
+  scene.config.linger = 1s;
+  scene.policy.limit = {.bits_per_s = 5e6, .packets_per_s = 500};
+  limit_host(scene, 900'000);
+  scene.flows = {{7, 7, 2000, 0s, 8s, kDns, 60}, {7, 7, 1500, 2s, 4s, kNtp, 1400}};
+  scene.run(10ms, 8s);
+  const Scene::Banned& ban = scene.banned.at(kVictim);
+  EXPECT_GT(ban.at, 2s);
+  EXPECT_THAT(ban.verdict.filters, ElementsAre(TrafficKind{17, 123}));
+  EXPECT_THAT(ban.lifted, testing::Optional(testing::Lt(5500ms)));
+}
+
+TEST(OwnTerms, AGroupInsideATrackedPrefixGetsItsFilters) {
+  Scene scene;
+  scene.policy.groups = {{.name = "g", .prefixes = {Prefix::parse("192.0.2.0/28")}, .response = "flowspec"}};
+  scene.flows = {{7, 7, 40'000, 0s, 1s}};
+  scene.run(10ms, 1s);
+  EXPECT_THAT(scene.banned.at(kVictim).verdict.filters, ElementsAre(TrafficKind{17, 123}));
+}
+
+TEST(OwnTerms, AVictimWhosePacketsAreYetToComeWaitsForItsFilter) {
+  Scene scene;
+  scene.ingresses = 1;
+  scene.samples = 32;
+  scene.config.exabgp.flowspec = true;
+  scene.policy.limit = {.packets_per_s = 5};
+  scene.flows = {{0, 249, 250 * 20, 0s, 10s}};
+  scene.run(10ms, 10s);
+  EXPECT_EQ(scene.banned.size(), 250U);
+  for (const auto& [name, ban] : scene.banned) {
+    ASSERT_THAT(ban.verdict.filters, ElementsAre(TrafficKind{17, 123})) << name;
+  }
+}
+
+TEST(OwnTerms, CountsWithNoPacketsAreHeldToTheHostsOwnLimit) {
+  for (const double per_s : {1500, 50'000}) {
+    Scene scene;
+    const Prefix host = Prefix::parse(kVictim);
+    scene.table = ingest::PrefixTable(ingest::PrefixList(std::vector{host}));
+    scene.policy.limit = {.packets_per_s = 1000};
+    limit_host(scene, 2000);
+    scene.published_per_s = per_s;
+    scene.run(10ms, 3s);
+    EXPECT_EQ(scene.banned.size(), per_s > 2000 ? 1U : 0U);
+  }
+}
+
+TEST(OwnTerms, TheProofUnderALongWindowReachesBackAsFarAsItsAlertAtABusyIngress) {
+  Scene scene;
+  scene.ingresses = 1;
+  scene.window = 20s;
+  scene.policy.limit = {.packets_per_s = 1000};
+  scene.flows = {{16, 255, 15'000, 0s, 16s}, {7, 7, 2000, 0s, 15s}, {8, 8, 900, 0s, 16s}};
+  scene.run(10s, 16s);
+  EXPECT_THAT(scene.names(), ElementsAre(kVictim));
+}
+
+}  // namespace
+}  // namespace tallycast::act
