@@ -19,7 +19,7 @@ A backup "from any running replica that has all topics". The command says that t
 
 ## Fix
 
-A replica that lists every topic of a shard now takes that whole shard, as if it had listed none. So it serves `backup`, holds up `accept-loss`, and gives the witnesses a snapshot after two lost folders. [The design](../giving-data-up.md) has the options.
+A replica that lists every topic of a shard now takes that whole shard, as if it had listed none. So it serves `backup`, holds up `accept-loss`, and gives the witnesses a snapshot after two lost folders. That alone left the first case failing, since `init --topics 2` gives the spare keys eight more topics, which the operator had not listed. So `--subscribe` with the topics of all listed prefixes takes those too. [The design](../giving-data-up.md) has the options.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 4221. `variables add` passes the limit of 2^26 keys, and `reshard` then refuses the cluster
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The variable should be refused. It is added, and `reshard` fails, since the clus
 ## Cause
 
 `grow_here` in src/runtime/api/catalog.cpp grows the traffic variable outside the cell `variables`, which is all that `Node::declare` checks.
+
+## Fix
+
+Before a change of prefixes grows the traffic variable, the replica checks the new size against the other variables, and declares it in their list. So either order of the two commands meets the limit.
+
+## Test
+
+`test_the_keys_that_prefixes_add_count_towards_the_limit` in tests/cluster/test_variable_limits.py.
+
+## Cost
+
+Such a change waits 3 s for the first shard if that is down, and then goes on. Growth from such a time, or from before this fix, is in the list only after the next growth or reshard.

@@ -1,14 +1,23 @@
 #include "cli/cluster_document.hpp"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <sstream>
 
 #include "runtime/config/cluster_file.hpp"
+#include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
 
 namespace tallycast::cli {
+
+std::string storable(const std::string& text) try {
+  std::ignore = toml_string(text);
+  return text;
+} catch (const Error&) {
+  return absl::CHexEscape(text);
+}
 
 ClusterDocument::ClusterDocument(const std::filesystem::path& file, const Cluster& cluster)
     : root_(toml::parse(read_text_file(file))) {
@@ -26,19 +35,22 @@ void ClusterDocument::set_shards(std::uint8_t shards) {
 }
 
 void ClusterDocument::set_variable(const VariableSpec& variable) {
+  const std::string name = storable(variable.name);
+  const std::string schema = storable(variable.schema);
+  if (name != variable.name || schema != variable.schema) {
+    fmt::print("A variable's name or schema is not in UTF-8. They become '{}' and '{}'.\n", name, schema);
+  }
   toml::array& variables = *root_["variable"].as_array();
   auto place = variables.cbegin();
-  while (place != variables.cend() && place->at_path("name") != variable.name) {
+  while (place != variables.cend() && place->at_path("name") != name) {
     ++place;
   }
   if (place != variables.cend()) {
     place = variables.erase(place);
   }
   if (variable.keys != 0) {
-    variables.insert(place, toml::table{{"name", variable.name},
-                                        {"keys", variable.keys},
-                                        {"topics", variable.topics},
-                                        {"schema", variable.schema}});
+    variables.insert(
+        place, toml::table{{"name", name}, {"keys", variable.keys}, {"topics", variable.topics}, {"schema", schema}});
   }
 }
 

@@ -11,6 +11,10 @@
 
 namespace tallycast::cli {
 
+/// The text itself if it is in UTF-8, and otherwise with escapes such as \xe9. Release 0.9.0 took any name for a
+/// variable.
+std::string storable(const std::string& text);
+
 class ClusterDocument {
  public:
   /// `cluster` is what `file` describes.
@@ -18,7 +22,8 @@ class ClusterDocument {
 
   /// New witnesses are dealt to the hosts of the old ones in turn, each on the next port there.
   void set_shards(std::uint8_t shards);
-  /// Replaces the variable of that name, or adds it. One with no keys is removed.
+  /// Replaces the variable of that name, or adds it. One with no keys is removed. Its name and schema are made
+  /// storable(), and it says so if that changes them.
   void set_variable(const VariableSpec& variable);
   void set_name(std::string_view name) { root_.insert_or_assign("name", name); }
   void set_lineage(std::string_view text) { root_.insert_or_assign("lineage", text); }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <thread>
 
+#include "cli/cluster_document.hpp"
 #include "detector/bans/order_store.hpp"
 #include "detector/node/prefix_map.hpp"
 #include "process/ports.hpp"
@@ -167,7 +168,7 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const MakeT
         }
       }
       if (!moved.empty()) {
-        visit(variable, moved);
+        visit(VariableSpec{.name = storable(variable.name)}, moved);
       }
     });
   };

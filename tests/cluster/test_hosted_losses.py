@@ -123,7 +123,7 @@ def test_a_restore_stops_while_the_only_holder_of_the_totals_is_paused(hosted, t
     ids=["all topics", "sums of one segment", "a shard each"],
 )
 def test_replicas_that_list_their_topics_stand_in_for_lost_witnesses(hosted, tmp_path, options, topics):
-    site = hosted(*options, "--spare-keys", 0)
+    site = hosted(*options)
     totals = {LOW: (10, 1), HIGH: (20, 1)}
     save(site, totals)
     for replica, listed in zip(site.replicas, topics):

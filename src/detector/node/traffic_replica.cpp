@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "detector/config/log.hpp"
 #include "detector/node/apply/apply_api.hpp"
 #include "detector/node/page.hpp"
+#include "detector/node/variables_api.hpp"
+#include "protocol/wire/layout.hpp"
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/control_register.hpp"
 
@@ -16,20 +19,41 @@ namespace {
 constexpr auto kStopLimit = std::chrono::seconds(10);
 constexpr auto kRefusalShown = std::chrono::seconds(3);
 
-/// A partial subscriber still needs the small variables of a cluster from before 0.7.0, to upgrade them.
-ReplicaOptions with_claim_topics(const Settings& settings, std::uint16_t id, ReplicaOptions options) {
+/// `init --topics` counts only the topics of the listed prefixes, and gives the spare keys further ones.
+bool has_listed_prefixes(const Settings& settings, std::span<const Topic> topics) {
+  const Topic first = settings.cluster.topic_of(kTrafficVariable, Key{});
+  const Topic last = settings.cluster.topic_of(kTrafficVariable, Key{settings.load_base_prefixes().base_keys() - 1});
+  const std::set<Topic> named(topics.begin(), topics.end());
+  return std::distance(named.lower_bound(first), named.upper_bound(last)) == raw(last) - raw(first) + 1;
+}
+
+/// A partial subscriber still needs the small variables of a cluster from before 0.7.0, to upgrade them. One that names
+/// the topics of all listed prefixes takes everything, so that it can stand in for lost witnesses.
+ReplicaOptions with_implied_topics(const Settings& settings, std::uint16_t id, ReplicaOptions options) {
   if (options.topics && options.topics->empty() && settings.cluster.replicas[id].takes != Takes::kSums) {
     throw Error(R"(a replica with no totals could flag nothing, unless it has takes = "sums")");
   }
+  const bool takes_all = options.topics && !options.topics->empty() && has_listed_prefixes(settings, *options.topics);
   std::uint32_t topic = 0;
   for (const VariableSpec& variable : settings.cluster.variables) {
-    for (std::uint32_t i = 0; options.topics && variable.name != kTrafficVariable && i < variable.topics; ++i) {
+    const bool is_implied = options.topics && (takes_all || variable.name != kTrafficVariable);
+    for (std::uint32_t i = 0; is_implied && i < variable.topics; ++i) {
       options.topics->push_back(Topic{topic + i});
     }
     topic += variable.topics;
   }
   options.holds_counts = true;
   return options;
+}
+
+/// Throws Error if the cluster would pass a limit. The list of variables gets the size too, so that no other takes the
+/// same room, but a change of another shard's prefixes does not need that list's shard.
+void reserve_keys(Replica& replica, std::uint32_t keys) {
+  std::vector<VariableSpec> variables = followed_variables(replica);
+  VariableSpec& traffic = *std::ranges::find(variables, kTrafficVariable, &VariableSpec::name);
+  traffic.keys = std::max(traffic.keys, keys);
+  validate_variables(variables);
+  std::ignore = replica.declare(traffic, kVariablesLimit);
 }
 
 }  // namespace
@@ -44,7 +68,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, R
       roster_(&roster),
       revisions_(&revisions),
       id_(id),
-      replica_(settings.cluster, id, with_claim_topics(settings, id, options)),
+      replica_(settings.cluster, id, with_implied_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
       owners_(settings, id, roster, replica_, inputs_),
@@ -330,8 +354,12 @@ Routes TrafficReplica::routes() {
   detection_.add_to(routes);
   add_prefix_routes(routes, prefixes_);
   ApplyApi{settings_, roster_, &replica_, revisions_, &prefixes_}.add_to(routes);
-  routes[kPrefixesPath] = prefix_change_route(
-      prefixes_, [this](const auto& now, const auto& next) { detection_.configuration()->require_fit(now, next); });
+  routes[kPrefixesPath] = prefix_change_route(prefixes_, [this](const auto& now, const auto& next) {
+    detection_.configuration()->require_fit(now, next);
+    if (next.keys() > now.keys()) {
+      reserve_keys(replica_, next.keys());
+    }
+  });
   routes["/v1/publish"] = {Method::kPost, [this](const Request& request) { return publish(request); },
                            [this] { note_refusal(); }};
   routes["/v1/totals"].handle = [this](const Request& request) { return counts_.totals(request); };

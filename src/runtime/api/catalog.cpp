@@ -8,6 +8,7 @@
 #include "protocol/exact/shards/shard_map.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/api/holding.hpp"
+#include "runtime/config/cluster_file_section.hpp"
 #include "runtime/threads/driver.hpp"
 
 namespace tallycast {
@@ -215,6 +216,8 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
     } else if (variable.topics != 1) {
       throw Error("a variable that is added to a running cluster has one topic");
     } else if (was_answered = name_orphans(all, *this, deadline); was_answered) {
+      // This refuses what a reshard could not write into the cluster file.
+      std::ignore = toml_string(variable.name) + toml_string(variable.schema);
       all.push_back(variable);
     } else {
       return std::nullopt;

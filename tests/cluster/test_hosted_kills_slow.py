@@ -1,0 +1,45 @@
+"""Commands that are killed on the way, and run again, in a cluster whose hosts share nothing."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from harness import PROGRAM
+from hosted import HIGH, LOW, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
+from test_backup import save
+
+# ruff: noqa: F811
+
+TURNS = int(os.environ.get("TALLYCAST_KILLS", 4))
+
+
+def kill_a_restore(site, backup, witness, turn):
+    """Some time after it has begun to write in that witness's folder. Every other turn takes the witness too."""
+    command = subprocess.Popen([PROGRAM, "restore", backup, "--cluster", site.file])
+    while not (witness.data_dir / "checkpoint.restored").exists() and command.poll() is None:
+        time.sleep(0.001)
+    time.sleep(0.003 * (turn * 7 % 13) ** 2)
+    command.kill()
+    command.wait()
+    if turn % 2:
+        witness.stop()
+        witness.start()
+
+
+@pytest.mark.parametrize("scope", ["every shard", "the lost shard"])
+def test_a_restore_that_is_run_again_takes_the_same_shards_back(hosted, tmp_path, scope):
+    site = hosted("--shards", 2)
+    for turn in range(1, TURNS + 1):
+        backup = tmp_path / f"backup-{turn}"
+        save(site, {LOW: (1, 1), HIGH: (1, 1)})
+        site.run("backup", backup)
+        save(site, {LOW: (1, 1), HIGH: (1, 1)})
+        if scope == "the lost shard":
+            lose_folders(site.witnesses[3:])
+            start(site.witnesses[3:])
+        kill_a_restore(site, backup, site.witnesses[3 + turn % 3], turn)
+        site.run("restore", backup)
+        low = turn if scope == "every shard" else 2 * turn
+        site.await_totals({LOW: (low, low), HIGH: (turn, turn)})
+        await_ready(site.nodes)
