@@ -1,6 +1,6 @@
 # 4726. With `api.ack` off, a route for a dead IPv6 session makes the list deny the live router's IPv4 routes
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `"blackholed": true`, since the router has the route. It was false for 
 ## Cause
 
 Read in the code. `Speaker::probe` (routes/speaker.cpp) tests each neighbor with any accepted route, whatever its family. `shows_refusal` does not find it in the list, so `takes_routes_` is false for the live router, and `receipts` leaves its families out.
+
+## Fix
+
+A neighbour is probed only with a route of a family that its session has.
+
+## Test
+
+`NoRouterIsProbedWithARouteOfAFamilyThatItLacks` in tests/unit/act/speaker_test.cpp.
+
+## Cost
+
+With `api.ack` off, a neighbour with no session is not probed, and so is taken to be one of ours.

@@ -1,6 +1,6 @@
 # 4727. A route of yours to a dead neighbor keeps a diversion from the live router
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the live router to get the diversion. It had none after 22 s, and the a
 ## Cause
 
 Read in the code. `Speaker::is_taken` (routes/speaker.cpp) lets one neighbor's route refuse the command for all, with or without a session. `probe` learns that a neighbor takes no commands only once another route is accepted. Withdrawals are sent to each neighbor apart, and announcements are not.
+
+## Fix
+
+Where only neighbours with no session have the operator's route, the ban is announced by name to those that have one.
+
+## Test
+
+`AnOperatorsRouteToARouterThatIsDownKeepsNoBanFromTheOthers` in tests/unit/act/speaker_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4757. `status` says that an exempt host with no traffic is over its limit
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `status` to name the /24 that goes unbanned. It said "10.0.1.7/32 is ov
 ## Cause
 
 Read in the code. `Coordinator::exemptions` (bans/orders.cpp) sets `over_limit` for any overlapping wish, and `add_orders` (actor/condition.cpp) names the exemption as the flooded prefix.
+
+## Fix
+
+`over_limit` is only for a flood within the exempt prefix. For a wider one, `status` names the flooded prefix and the exemption that spares it.
+
+## Test
+
+`AnExemptHostIsNotBlamedForAFloodOnItsPrefix` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+None.

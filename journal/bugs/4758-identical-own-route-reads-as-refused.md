@@ -1,6 +1,6 @@
 # 4758. A route that equals the ban's own is reported as a refusal, and the list says that there is no blackhole
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `"blackholed": true`, since the router has just that route. It stayed f
 ## Cause
 
 Read in the code. `Speaker::is_taken` (routes/speaker.cpp) compares with `lease.given`, which is empty until the bridge has announced the route itself.
+
+## Fix
+
+A listed route that equals the ban's counts as the ban's before that has been announced too. Well-known communities are now compared as well, or more of the operator's routes would have passed for bans.
+
+## Test
+
+`OnlyAnOperatorsRouteThatEqualsTheBansCountsAsIts` in tests/unit/act/speaker_test.cpp.
+
+## Cost
+
+The unban withdraws such a route, as the manual says.

@@ -83,7 +83,7 @@ Json bans_json(const BanList& list) {
                             {"filters", std::move(filters)}});
     json["bans"].back().update(terms_json(ban));
   }
-  for (const auto& [prefix, started, ends, is_over_limit, author] : list.exemptions) {
+  for (const auto& [prefix, started, ends, is_over_limit, author, spares] : list.exemptions) {
     json["exemptions"].push_back({{"prefix", prefix.to_string()},
                                   {"started", wall_time(started)},
                                   {"ends", wall_time(ends)},

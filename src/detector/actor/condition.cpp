@@ -60,6 +60,13 @@ void add_orders(Coordinator& coordinator, Time now, std::vector<std::string>& pr
                     std::ranges::count(suspended, true, &SuspendedBan::is_restored), first->prefix.to_string()));
   }
   std::vector<Exemption> flooded = coordinator.exemptions(now);
+  if (const auto first = std::ranges::find_if(flooded, [](const Exemption& it) { return it.spares.has_value(); });
+      first != flooded.end()) {
+    problems.push_back(
+        fmt::format("Actions: {0} is over its limit, but holds {1}, which is exempt since its unban. "
+                    "`tallycast unban {1} --for 0` ends that.",
+                    first->spares->to_string(), first->prefix.to_string()));
+  }
   std::erase_if(flooded, [](const Exemption& it) { return !it.is_over_limit; });
   if (!flooded.empty()) {
     problems.push_back(

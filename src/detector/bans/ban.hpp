@@ -53,6 +53,8 @@ struct Exemption {
   Time ends;
   bool is_over_limit = false;
   Author author;
+  /// A wider prefix that is over its limit, and is not banned for this one's sake.
+  std::optional<ingest::Prefix> spares;
 };
 
 /// A ban by hand that is out of force.

@@ -56,14 +56,20 @@ std::string plain_prefix(std::string_view text) {
   return prefix ? prefix->to_string() : std::string(text);
 }
 
-/// What tells a blackhole from an operator's route with the same next hop. ExaBGP lists the well-known communities by
-/// name, so those are left out.
+/// What tells a blackhole from an operator's route with the same next hop.
 std::string marks_in(std::span<const std::string> words) {
   static const std::set<std::string_view> kAttributes{
       "igp", "med", "local-preference", "as-path", "large-community", "extended-community"};
+  static const std::map<std::string_view, std::string_view> kNamedCommunities{{"blackhole", "65535:666"},
+                                                                              {"no-export", "65535:65281"},
+                                                                              {"no-advertise", "65535:65282"},
+                                                                              {"no-export-subconfed", "65535:65283"},
+                                                                              {"no-peer", "65535:65284"}};
   std::set<std::string_view> marks;
   for (const std::string& word : words) {
-    if (kAttributes.contains(word) || (std::ranges::count(word, ':') == 1 && !word.starts_with("65535:"))) {
+    if (kNamedCommunities.contains(word)) {
+      marks.insert(kNamedCommunities.at(word));
+    } else if (kAttributes.contains(word) || std::ranges::count(word, ':') == 1) {
       marks.insert(word);
     }
   }

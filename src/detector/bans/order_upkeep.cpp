@@ -169,8 +169,10 @@ std::vector<Exemption> Coordinator::exemptions(Time now) {
   std::vector<Exemption> exemptions;
   for (const auto& [prefix, order] : board_.orders().live()) {
     if (order.exempts_at(now)) {
-      const bool is_over = longest_around(flooded, prefix) != nullptr || first_within(flooded, prefix) != nullptr;
-      exemptions.push_back({prefix, order.given, order.end(), is_over, Author::decode(order.extensions)});
+      const bool is_over = first_within(flooded, prefix) != nullptr;
+      const Prefix* const wider = is_over ? nullptr : longest_around(flooded, prefix);
+      exemptions.push_back({prefix, order.given, order.end(), is_over, Author::decode(order.extensions),
+                            wider == nullptr ? std::nullopt : std::optional(*wider)});
     }
   }
   return exemptions;

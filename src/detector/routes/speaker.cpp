@@ -228,10 +228,33 @@ std::span<const Speaker::Held> Speaker::listed(const Lease& lease) const {
   return found == listed_.end() ? std::span<const Held>() : found->second;
 }
 
-bool Speaker::is_taken(const Lease& lease) const {
-  return std::ranges::any_of(listed(lease), [&](const Held& held) {
-    return !lease.given.contains(held.effect) && may_take_routes(held.neighbour);
-  });
+// A Flowspec rule has nothing by which to tell whose it is.
+std::set<std::string> Speaker::taken_at(const Lease& lease) const {
+  std::set<std::string> neighbours;
+  for (const Held& held : listed(lease)) {
+    const bool is_alike = held.effect == lease.listing.effect && lease.command.starts_with("announce route ");
+    if (!is_alike && !lease.given.contains(held.effect) && may_take_routes(held.neighbour)) {
+      neighbours.insert(held.neighbour);
+    }
+  }
+  return neighbours;
+}
+
+std::optional<std::string> Speaker::selector_for(const Lease& lease) const {
+  const std::set<std::string> taken = taken_at(lease);
+  if (taken.empty()) {
+    return "";
+  }
+  std::vector<std::string> selectors;
+  for (const std::string& neighbour : std::views::keys(sessions_)) {
+    if (has_session(neighbour) && may_take_routes(neighbour)) {
+      selectors.push_back("neighbor " + neighbour);
+    }
+  }
+  const auto is_down = [this](const std::string& it) { return sessions_.contains(it) && !has_session(it); };
+  return selectors.empty() || !std::ranges::all_of(taken, is_down)
+             ? std::nullopt
+             : std::optional(absl::StrJoin(selectors, " , ") + " ");
 }
 
 // ExaBGP 4.2 never ends a route refresh of an empty table, and holds back every later change until the session ends.
@@ -257,7 +280,7 @@ void Speaker::compare_with_list() {
       }
     }
     lease.due =
-        lease.due || (is_wanted && (lease.taken || is_taken(lease) || std::ranges::any_of(sessions_, lacks_it)));
+        lease.due || (is_wanted && (lease.taken || !selector_for(lease) || std::ranges::any_of(sessions_, lacks_it)));
   }
 }
 
@@ -334,7 +357,8 @@ void Speaker::find_unsettled(Lease& lease) {
 
 std::string Speaker::command_for(Lease& lease) {
   find_unsettled(lease);
-  lease.taken = is_taken(lease);
+  const std::optional<std::string> selector = selector_for(lease);
+  lease.taken = !selector;
   if (!lease.withdrawn && lease.taken) {
     lease.answer = Receipt::kRefused;
     return {};
@@ -342,9 +366,9 @@ std::string Speaker::command_for(Lease& lease) {
   if (!lease.withdrawn) {
     TALLYCAST_ASSERT(!lease.inherited);
     lease.given.insert(lease.listing.effect);
-    return lease.command + "\n";
+    return *selector + lease.command + "\n";
   }
-  if (!lease.taken) {
+  if (selector == "") {
     listed_.erase(lease.listing.key);
     return lease.given.empty() ? "" : withdrawals_of(lease.replaced, lease.command, "");
   }
@@ -362,7 +386,7 @@ std::string Speaker::due_commands(Round& round) {
     for (auto next = leases_.begin(); next != leases_.end();) {
       auto& [id, lease] = *next++;
       if (!lease.due || lease.suspect != suspects || round.routes.size() >= (suspects ? 1 : kMostInRound) ||
-          withdrawals.size() >= kMostRoundBytes) {
+          announcements.size() + withdrawals.size() >= kMostRoundBytes) {
         continue;
       }
       lease.due = lease.seems_gone = false;
@@ -381,16 +405,22 @@ std::string Speaker::due_commands(Round& round) {
 }
 
 std::string Speaker::probe(Round& round) const {
-  const auto unknown =
-      std::ranges::find_if(sessions_, [&](const auto& it) { return !takes_routes_.contains(it.first); });
-  const auto held = std::ranges::find_if(leases_, [&](const auto& it) {
-    return it.second.answer == Receipt::kAccepted && !it.second.withdrawn && !is_taken(it.second);
-  });
-  if (sessions_.size() < 2 || unknown == sessions_.end() || held == leases_.end()) {
-    return {};
+  for (const auto& [neighbour, families] : sessions_) {
+    if (sessions_.size() < 2 || takes_routes_.contains(neighbour)) {
+      continue;
+    }
+    // A neighbour takes no route of a family that it lacks, and only a session shows its families.
+    const auto held = std::ranges::find_if(leases_, [&, &known = families](const auto& it) {
+      const Lease& lease = it.second;
+      return lease.answer == Receipt::kAccepted && !lease.withdrawn &&
+             (known.empty() ? acknowledges_ : known.contains(family_of(lease.command))) && taken_at(lease).empty();
+    });
+    if (held != leases_.end()) {
+      round.probed = neighbour;
+      return fmt::format("neighbor {} {}\n", neighbour, held->second.command);
+    }
   }
-  round.probed = unknown->first;
-  return fmt::format("neighbor {} {}\n", round.probed, held->second.command);
+  return {};
 }
 
 void Speaker::hear(std::string_view line) {

@@ -118,7 +118,10 @@ class Speaker {
 
   [[nodiscard]] bool may_take_routes(const std::string& neighbour) const;
   [[nodiscard]] std::span<const Held> listed(const Lease& lease) const;
-  [[nodiscard]] bool is_taken(const Lease& lease) const;
+  /// The neighbours that have a route of the operator's in its place.
+  [[nodiscard]] std::set<std::string> taken_at(const Lease& lease) const;
+  /// What to put before its announcement to spare those. Absent if one of them has a session, or no other has.
+  [[nodiscard]] std::optional<std::string> selector_for(const Lease& lease) const;
   /// It has said `done` for the route, and has not changed that neighbour's table.
   [[nodiscard]] static bool is_held_back(const Lease& lease, const std::string& neighbour);
   void add_router_notes(const std::set<std::string>& wanted, std::vector<std::string>& notes) const;

@@ -102,6 +102,17 @@ TEST(Notifications, FourSlowScriptsHoldUpNoRetry) {
   EXPECT_EQ(world.told[victim(9)], "bb");
 }
 
+TEST(Notifications, AnExemptHostIsNotBlamedForAFloodOnItsPrefix) {
+  World world;
+  world.ban(0, victim(7));
+  world.unban(0, victim(7));
+  world.floods = {Prefix(victim(0).address(), 24)};
+  world.run(1s);
+  EXPECT_FALSE(world.at(0).exemptions(world.clock(0)).at(0).is_over_limit);
+  EXPECT_THAT(condition_of(world.at(0), {}, {}, {}, world.clock(0)).problems,
+              ElementsAre(testing::HasSubstr("10.0.0.0/24 is over its limit, but holds 10.0.0.7/32")));
+}
+
 TEST(Notifications, AnAlertOnASumIsNotCountedAsABan) {
   World world;
   world.detector = [&](std::uint16_t id) {

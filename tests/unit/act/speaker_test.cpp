@@ -37,8 +37,8 @@ class Speaking : public testing::Test {
     for (unsigned router = 0; router < routers; ++router) {
       speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
       for (const char* text :
-           {is_up ? "   state   ESTABLISHED" : "   state   CONNECT", "   ipv4 unicast: enabled enabled disabled",
-            "   ipv6 unicast: enabled disabled disabled"}) {
+           {is_up && router >= routers_down ? "   state   ESTABLISHED" : "   state   CONNECT",
+            "   ipv4 unicast: enabled enabled disabled", "   ipv6 unicast: enabled disabled disabled"}) {
         speaker.hear(text);
       }
       speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
@@ -87,6 +87,7 @@ class Speaking : public testing::Test {
   std::string listed;
   std::vector<std::string> commands;
   unsigned routers = 1;
+  unsigned routers_down = 0;
   std::string range;
   bool acknowledges = true;
   bool is_graceful = false;
@@ -143,6 +144,36 @@ TEST_F(Speaking, AWithdrawalThatIsRefusedOrUnansweredIsReportedAndRepeated) {
   EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kAccepted);
 }
 
+TEST_F(Speaking, OnlyAnOperatorsRouteThatEqualsTheBansCountsAsIts) {
+  for (const std::string community : {"no-export", "blackhole"}) {
+    listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community " + community;
+    announce("10.0.0.1");
+    run(3s);
+    EXPECT_EQ(receipt("10.0.0.1"), community == "blackhole" ? Receipt::kAccepted : Receipt::kRefused);
+  }
+}
+
+TEST_F(Speaking, AnOperatorsRouteToARouterThatIsDownKeepsNoBanFromTheOthers) {
+  routers = 2;
+  routers_down = 1;
+  listed = "10.0.0.1/32 next-hop 198.51.100.77";
+  announce("10.0.0.1");
+  run(3s);
+  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
+  run(kLease);
+  EXPECT_THAT(commands, testing::Each(testing::StartsWith("neighbor 192.0.2.10 ")));
+}
+
+TEST_F(Speaking, NoRouterIsProbedWithARouteOfAFamilyThatItLacks) {
+  routers = 2;
+  announce("2001:db8::1");
+  run(3s);
+  EXPECT_THAT(commands, testing::Each(testing::StartsWith("announce")));
+  announce("10.0.0.1");
+  run(3s);
+  EXPECT_THAT(commands, testing::Contains(testing::StartsWith("neighbor 192.0.2.9 announce route 10.0.0.1")));
+}
+
 TEST_F(Speaking, AnInheritedRouteIsOnlyWithdrawnUnlessAnActorRenewsIt) {
   for (const char* prefix : {"10.0.0.1", "10.0.0.2"}) {
     speaker.inherit(announce_command(blackhole(prefix), usual()), now);
@@ -197,14 +228,14 @@ TEST_F(Speaking, ARouteThatARefreshHoldsBackIsNotAccepted) {
   run(5s);
   EXPECT_EQ(receipt("10.0.0.1"), Receipt::kRefused);
   EXPECT_THAT(speaker.note(now), HasSubstr("route refresh"));
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp";
+  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
   run(3s);
   EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
   EXPECT_EQ(speaker.note(now), "");
 }
 
 TEST_F(Speaking, ASessionIsResetOnlyIfARefreshHasHeldSomethingBack) {
-  const std::string route = "10.0.0.1/32 next-hop 192.0.2.1 origin igp";
+  const std::string route = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
   refreshes = has_refreshed = true;
   run(5s);
   EXPECT_EQ(resets, 0U);
@@ -305,7 +336,7 @@ TEST_F(Speaking, WithoutAcknowledgmentsOnlyTheListShowsThatACommandWasTaken) {
   }
   EXPECT_EQ(receipt("10.0.0.1"), Receipt::kRefused);
   EXPECT_LE(commands.size(), 2U);
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp";
+  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
   announce("10.0.0.1");
   run(3s);
   EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
