@@ -448,7 +448,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4016 | [A change of owner loses or doubles samples](4016-change-of-owner-loses-or-doubles-samples.md) | open |
 | 4017 | [Unsynchronised clocks misdate traffic](4017-unsynchronised-clocks-misdate-traffic.md) | open |
 | 4018 | [An unban withdraws the operator's own route](4018-unban-withdraws-operators-own-route.md) | open |
-| 4019 | [A starting replica saves traffic under another prefix](4019-starting-replica-saves-traffic-under-another-prefix.md) | open |
+| 4019 | [A starting replica saves traffic under another prefix](4019-starting-replica-saves-traffic-under-another-prefix.md) | partly fixed |
 | 4020 | [Several old folders turn saved totals back](4020-several-old-folders-turn-saved-totals-back.md) | open |
 | 4021 | [A full machine misses floods](4021-full-machine-misses-floods.md) | open |
 | 4022 | [The fast thread waits for memory](4022-fast-thread-waits-for-memory.md) | open |
@@ -465,16 +465,16 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4033 | [An assertion of the ledger was dropped](4033-assertion-of-ledger-dropped.md) | open |
 | 4034 | [The first case of 2235 was not rerun](4034-first-case-of-2235-not-rerun.md) | open |
 | 4035 | [The simulator lacks owners, revisions and commands](4035-simulator-lacks-owners-revisions-and-commands.md) | open |
-| 4036 | [A restore once did not name a paused replica](4036-restore-once-did-not-name-paused-replica.md) | open |
+| 4036 | [A restore once did not name a paused replica](4036-restore-once-did-not-name-paused-replica.md) | fixed |
 | 4037 | [A carpet that fills the machine hides most floods](4037-carpet-fills-machine-hides-most-floods.md) | open |
 | 4038 | [Floods are missed after a long outage of the switches](4038-floods-missed-after-long-outage-of-switches.md) | open |
-| 4101 | [One witness with another `counters_start` wipes the saved totals at every node](4101-counters-start-at-one-witness.md) | open |
-| 4102 | [A replica with a lower `counters_start` gets 200 for publishes that never count](4102-counters-start-at-one-replica.md) | open |
+| 4101 | [One witness with another `counters_start` wipes the saved totals at every node](4101-counters-start-at-one-witness.md) | fixed |
+| 4102 | [A replica with a lower `counters_start` gets 200 for publishes that never count](4102-counters-start-at-one-replica.md) | fixed |
 | 4103 | [A backup says that it is current, and lacks all that was saved since a disk hung](4103-backup-vouched-for-by-hung-disk.md) | fixed |
 | 4104 | [A backup from a witness that hears the others late lacks seconds that it claims](4104-backup-from-delayed-witness.md) | fixed |
-| 4105 | [A backup from a replica drops added variables, which then read as a fresh zero](4105-backup-from-replica-drops-variables.md) | open |
-| 4106 | [After two lost folders a variable vanishes in silence, and the next new one has its totals](4106-new-variable-inherits-lost-one.md) | open |
-| 4107 | [One count to a large variable aborts the witnesses, and again at every start](4107-growth-kills-every-witness.md) | open |
+| 4105 | [A backup from a replica drops added variables, which then read as a fresh zero](4105-backup-from-replica-drops-variables.md) | fixed |
+| 4106 | [After two lost folders a variable vanishes in silence, and the next new one has its totals](4106-new-variable-inherits-lost-one.md) | fixed |
+| 4107 | [One count to a large variable aborts the witnesses, and again at every start](4107-growth-kills-every-witness.md) | partly fixed |
 | 4108 | [Beside a witness with a hung disk, one clean restart stops all saving](4108-stalled-witness-is-never-outlived.md) | open |
 | 4109 | [A witness with a full disk breaks the seal each time that it is started](4109-full-witness-breaks-the-seal.md) | open |
 | 4110 | [A replica with a hung disk stops taking changes of prefixes, and says that all is well](4110-hung-disk-stops-following.md) | fixed |
@@ -484,7 +484,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4114 | [While the witnesses cannot hear each other, one that has missed an update never counts again](4114-witnesses-apart-after-loss.md) | open |
 | 4115 | [While the witnesses cannot hear each other, saving stops after a fixed amount of data](4115-witnesses-apart-fill-up.md) | open |
 | 4116 | [The old process of a replica that has moved never stops](4116-replaced-replica-runs-on.md) | open |
-| 4117 | [With the first shard down, grown keys of another shard cannot be used](4117-grown-keys-need-first-shard.md) | open |
+| 4117 | [With the first shard down, grown keys of another shard cannot be used](4117-grown-keys-need-first-shard.md) | fixed |
 | 4118 | [One replica's hung disk holds up `prefixes add` for a minute](4118-hung-disk-blocks-prefix-changes.md) | fixed |
 | 4119 | [`backup` refuses replicas that list all topics, and `accept-loss` then gives their totals up](4119-backup-refuses-listed-topics.md) | fixed |
 | 4120 | [Beside a witness that cannot recover over a cut link, one clean restart stops all saving](4120-half-cut-witness-is-never-outlived.md) | open |
@@ -510,18 +510,18 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4217 | [With `ip_nonlocal_bind`, `restore` takes a dead remote witness for a local one, and stops the cluster](4217-restore-takes-remote-witness-for-local.md) | fixed |
 | 4218 | [`join` writes an old revision, although a witness that it was given has the latest](4218-join-takes-old-revision.md) | open |
 | 4219 | [`up` says that it has replaced the limits, and runs with the old ones](4219-up-ignores-its-options.md) | open |
-| 4220 | [A variable with a name in Latin-1 cannot grow, and blocks every reshard for good](4220-latin1-variable-blocks-reshard.md) | open |
-| 4221 | [`variables add` passes the limit of 2^26 keys, and `reshard` then refuses the cluster](4221-variables-pass-the-key-limit.md) | open |
+| 4220 | [A variable with a name in Latin-1 cannot grow, and blocks every reshard for good](4220-latin1-variable-blocks-reshard.md) | fixed |
+| 4221 | [`variables add` passes the limit of 2^26 keys, and `reshard` then refuses the cluster](4221-variables-pass-the-key-limit.md) | partly fixed |
 | 4222 | [A failed `init --rules` cannot be run again](4222-init-cannot-run-again.md) | fixed |
 | 4223 | [`init --shards` refuses lists of witnesses that the manual allows](4223-init-refuses-two-witness-hosts.md) | fixed |
 | 4224 | [A restore onto new hosts exits with 0, and then no node can run](4224-restore-on-new-hosts-breaks-cluster.md) | open |
 | 4225 | [After a reshard, nodes go back to their hosts' first rules, and ban an allowed address](4225-reshard-falls-back-to-old-rules.md) | open |
 | 4226 | [A replica that missed two reshards stops all saving when it returns](4226-replica-from-before-reshard-stops-saving.md) | fixed |
 | 4227 | [`reshard --assume-stopped` takes nodes that answer 401 for stopped](4227-reshard-takes-refusing-node-for-stopped.md) | fixed |
-| 4228 | [After a restore, `lost-prefixes.txt` lacks some of the lost prefixes](4228-restore-forgets-lost-prefixes.md) | open |
+| 4228 | [After a restore, `lost-prefixes.txt` lacks some of the lost prefixes](4228-restore-forgets-lost-prefixes.md) | fixed |
 | 4229 | [Before an upgrade, `check` refuses good rules, and advises taking a customer's prefix out](4229-check-refuses-good-rules-before-upgrade.md) | open |
 | 4230 | [`restore` of copied folders claims counts that it has not restored](4230-restore-of-copies-states-wrong-time.md) | fixed |
-| 4231 | [`variables add` fails for as long as witness 0 is cut off from the others](4231-variables-add-stops-at-one-witness.md) | open |
+| 4231 | [`variables add` fails for as long as witness 0 is cut off from the others](4231-variables-add-stops-at-one-witness.md) | fixed |
 | 4232 | [`init --data-dir` with a name in Latin-1 puts the data in another folder](4232-latin1-data-dir-is-changed.md) | fixed |
 | 4301 | [After `apply` changes `counters_start`, publishes get 200 and are in no total](4301-counters-start-loses-saved-counts.md) | same as 4101 |
 | 4302 | [A restore onto new hosts exits with 0, and then cuts the cluster apart for good](4302-restore-on-new-hosts-cuts-cluster.md) | same as 4224 |
@@ -654,22 +654,22 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4525 | [A rate that is no whole number gives low totals](4525-rate-rounded-down.md) | open |
 | 4601 | [Sampled traffic at 0.9 of its limit is flagged, and a host is banned, if it mixes jumbo and small packets](4601-mixed-sizes-flag-harmless-samples.md) | open |
 | 4602 | [One harmless sample flags a prefix 15 s after its flood has ended](4602-old-flood-flagged-again.md) | open |
-| 4603 | [Hosts in an allowed prefix raise alerts](4603-allowed-prefix-raises-host-alerts.md) | open |
+| 4603 | [Hosts in an allowed prefix raise alerts](4603-allowed-prefix-raises-host-alerts.md) | fixed |
 | 4604 | [The largest floods are clipped at 2^28 packets, and are missed or understated](4604-large-count-is-clipped.md) | open |
 | 4605 | [With `min_samples`, a flood of 100 times the limit is never flagged](4605-min-samples-hides-steady-flood.md) | open |
-| 4606 | [A longer `confirm_ms` hides short floods on hosts](4606-confirm-time-hides-host-floods.md) | open |
-| 4607 | [A group that lists a prefix and a part of it lets 1.8 times a limit on a kind pass](4607-overlapping-prefixes-split-kind.md) | open |
-| 4608 | [After a group's members change, its sum adds the old members to the new](4608-sum-keeps-former-members.md) | open |
-| 4609 | [A change to one group's members makes every other sum forget its traffic](4609-other-group-change-empties-sums.md) | open |
+| 4606 | [A longer `confirm_ms` hides short floods on hosts](4606-confirm-time-hides-host-floods.md) | fixed |
+| 4607 | [A group that lists a prefix and a part of it lets 1.8 times a limit on a kind pass](4607-overlapping-prefixes-split-kind.md) | fixed |
+| 4608 | [After a group's members change, its sum adds the old members to the new](4608-sum-keeps-former-members.md) | fixed |
+| 4609 | [A change to one group's members makes every other sum forget its traffic](4609-other-group-change-empties-sums.md) | fixed |
 | 4610 | [After the aggregators restart in turn, a flood is missed and status says `full`](4610-restarted-meters-forget-window.md) | open |
 | 4611 | [With `window_ms = 1`, a lasting flood over the sure rate is never flagged](4611-shortest-window-drops-evidence.md) | open |
 | 4612 | [Limits for hosts ignore published counts, and nothing says so](4612-published-host-flood-unseen.md) | open |
 | 4613 | [A limit on TCP flags is void in silence if the router does not export them](4613-missing-field-voids-kind-limit.md) | open |
-| 4614 | [An ingress whose groups for hosts have other prefixes hides floods, and no node says so](4614-other-host-groups-unreported.md) | open |
+| 4614 | [An ingress whose groups for hosts have other prefixes hides floods, and no node says so](4614-other-host-groups-unreported.md) | fixed |
 | 4615 | [With aggregators, one entry raises an alert in spite of `min_samples`](4615-one-entry-passes-min-samples.md) | open |
-| 4616 | [A group's long window is ignored for members that a narrower group gives a limit](4616-outer-window-group-ignored.md) | open |
-| 4617 | [A group's long window is ignored for limits on kinds and hosts](4617-window-group-skips-host-limits.md) | open |
-| 4618 | [A group's `host_v6_length` is ignored for the limits on kinds in `[detect]`](4618-group-v6-length-skips-kinds.md) | open |
+| 4616 | [A group's long window is ignored for members that a narrower group gives a limit](4616-outer-window-group-ignored.md) | fixed |
+| 4617 | [A group's long window is ignored for limits on kinds and hosts](4617-window-group-skips-host-limits.md) | fixed |
+| 4618 | [A group's `host_v6_length` is ignored for the limits on kinds in `[detect]`](4618-group-v6-length-skips-kinds.md) | fixed |
 | 4619 | [Rounding flags traffic that is just under its limit](4619-rounding-flags-count-under-limit.md) | open |
 | 4620 | [An alert ends in the middle of a flood whose first count is short](4620-alert-ends-between-long-counts.md) | open |
 | 4621 | [A replica that missed a rise ends the alert in the middle of the flood](4621-missed-rise-ends-alert-early.md) | open |
@@ -687,16 +687,16 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4633 | [Among 200 busy but harmless prefixes, a lone flood's alert names no ingress](4633-busy-prefixes-leave-alert-without-ingress.md) | open |
 | 4634 | [`limits` says that a new sum would have flagged nothing, and it flags at once](4634-limits-overlooks-new-sum.md) | open |
 | 4635 | [`limits` makes two suggestions for the default rule, one far under its traffic](4635-limits-suggests-twice-for-one-rule.md) | open |
-| 4701 | [With `ban_prefixes`, an actor that looks two seconds late blackholes a victim's whole /24](4701-late-look-blackholes-neighbours.md) | open |
-| 4702 | [With `ban_prefixes`, a burst that is too small to ban its host blackholes the whole /24](4702-small-burst-blackholes-neighbours.md) | open |
-| 4703 | [A group with `flowspec` has its whole /24 blackholed, because `[detect]` has a `host_pps`](4703-carpet-blackholed-in-place-of-filter.md) | open |
-| 4704 | [A Flowspec rule discards the usual traffic of a host that has its own high `host_pps`](4704-busy-hosts-clients-get-the-filter.md) | open |
-| 4705 | [After one short flood, the usual traffic of a host with its own `host_pps` keeps it banned](4705-busy-host-stays-banned-for-good.md) | open |
+| 4701 | [With `ban_prefixes`, an actor that looks two seconds late blackholes a victim's whole /24](4701-late-look-blackholes-neighbours.md) | fixed |
+| 4702 | [With `ban_prefixes`, a burst that is too small to ban its host blackholes the whole /24](4702-small-burst-blackholes-neighbours.md) | fixed |
+| 4703 | [A group with `flowspec` has its whole /24 blackholed, because `[detect]` has a `host_pps`](4703-carpet-blackholed-in-place-of-filter.md) | fixed |
+| 4704 | [A Flowspec rule discards the usual traffic of a host that has its own high `host_pps`](4704-busy-hosts-clients-get-the-filter.md) | fixed |
+| 4705 | [After one short flood, the usual traffic of a host with its own `host_pps` keeps it banned](4705-busy-host-stays-banned-for-good.md) | fixed |
 | 4706 | [After a restore, the page's Resume button turns a timed diversion into a permanent blackhole of the /24](4706-resume-turns-diversion-into-blackhole.md) | fixed |
 | 4707 | [A short ban of one address silently erases the standing order for its neighbour or its /24](4707-second-ban-replaces-first.md) | fixed |
 | 4708 | [Ending an exemption lifts the diversions by hand inside it](4708-ending-exemption-lifts-diversion.md) | fixed |
-| 4709 | [The ban of an IPv6 /64 blackholes other hosts that lie inside it and have no flood](4709-ipv6-host-ban-covers-other-host.md) | open |
-| 4710 | [A group with `response = "flowspec"` is blackholed when the flood passes its prefix's limit](4710-flowspec-response-ignored-under-prefix-limit.md) | open |
+| 4709 | [The ban of an IPv6 /64 blackholes other hosts that lie inside it and have no flood](4709-ipv6-host-ban-covers-other-host.md) | fixed |
+| 4710 | [A group with `response = "flowspec"` is blackholed when the flood passes its prefix's limit](4710-flowspec-response-ignored-under-prefix-limit.md) | fixed |
 | 4711 | [An attack that changes its port five times gets all UDP to the victim discarded](4711-ended-kinds-widen-the-filter.md) | open |
 | 4712 | [Ending an exemption silently gives up a failing unban script, so the customer stays blocked](4712-ending-exemption-gives-up-unban-script.md) | fixed |
 | 4713 | [A ban by hand for 2 s brings back an automatic ban that was lifted, for the rest of its linger](4713-timed-ban-revives-lifted-ban.md) | fixed |
@@ -704,36 +704,36 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4715 | [A lifted ban comes back as a diversion of the /24 when the group gets a new response](4715-new-response-revives-lifted-ban.md) | open |
 | 4716 | [After the actors have been restarted, a change of response lifts the bans in force](4716-restart-then-new-response-loses-ban.md) | open |
 | 4717 | [Raising one limit lifts a ban that another, unchanged limit had proved](4717-later-flood-erases-first-proof.md) | open |
-| 4718 | [Under a long `window_ms`, a victim at 1.5 times its allowance is flagged and never banned](4718-long-window-victim-never-banned.md) | open |
+| 4718 | [Under a long `window_ms`, a victim at 1.5 times its allowance is flagged and never banned](4718-long-window-victim-never-banned.md) | fixed |
 | 4719 | [With a long `takeover_ms`, a change of prefixes just after one actor dies withdraws every route](4719-apply-after-actor-death-drops-all-routes.md) | open |
 | 4720 | [Raising a limit lifts the blackholes that it caused, but not the diversions](4720-raised-limit-keeps-diversion.md) | open |
 | 4721 | [After one actor's restart, putting a host on the allow list no longer ends the diversion that it caused](4721-diversion-outlives-its-cause.md) | open |
 | 4722 | [After an actor dies, floods that have ended keep their routes, and a current flood gets none](4722-dead-actors-ended-flood-keeps-the-route.md) | open |
 | 4723 | [A flood that starts small and grows is ranked by its first rate, and gets no route](4723-grown-flood-waits-for-route.md) | open |
 | 4724 | [A victim stays blackholed after its group is changed to `response = "flowspec"`](4724-flowspec-never-replaces-blackhole.md) | open |
-| 4725 | [A member of an `alert_only` group is blackholed, if an earlier group has the same prefix](4725-alert-only-lost-to-earlier-group.md) | open |
-| 4726 | [With `api.ack` off, a route for a dead IPv6 session makes the list deny the live router's IPv4 routes](4726-other-session-hides-route.md) | open |
-| 4727 | [A route of yours to a dead neighbor keeps a diversion from the live router](4727-dead-session-vetoes-live-router.md) | open |
+| 4725 | [A member of an `alert_only` group is blackholed, if an earlier group has the same prefix](4725-alert-only-lost-to-earlier-group.md) | fixed |
+| 4726 | [With `api.ack` off, a route for a dead IPv6 session makes the list deny the live router's IPv4 routes](4726-other-session-hides-route.md) | fixed |
+| 4727 | [A route of yours to a dead neighbor keeps a diversion from the live router](4727-dead-session-vetoes-live-router.md) | fixed |
 | 4728 | [A new ban under a ticket's text gets 200 and `"banned": true`, and nothing is banned](4728-reused-request-confirms-nothing.md) | fixed |
 | 4729 | [Diverting an exempt /22 by hand leaves it exempt, so its victims are not banned](4729-diversion-by-hand-leaves-exemption.md) | fixed |
-| 4730 | [A spread flood is not diverted if its prefix is wider than `shortest_v4`, or holds an allowed address](4730-wide-flood-never-diverted.md) | open |
+| 4730 | [A spread flood is not diverted if its prefix is wider than `shortest_v4`, or holds an allowed address](4730-wide-flood-never-diverted.md) | fixed |
 | 4731 | [A suspended ban is shown as made by "an operator" and lasting until unbanned, whatever it was](4731-suspended-ban-hides-its-terms.md) | fixed |
 | 4732 | [An `on_sum` diversion withdraws the Flowspec rule of a /24 whose flood goes on](4732-sum-diversion-removes-victims-filter.md) | open |
 | 4733 | [Giving up a failing unban script cuts an exemption of 30 days to ten minutes](4733-giving-up-script-cuts-exemption.md) | fixed |
 | 4734 | [A longer `linger_ms` prolongs a ban only if its actor has not been restarted](4734-restart-changes-length-of-ban.md) | open |
-| 4735 | [After a full disk, a ban's JSON line is glued to a torn one and cannot be read](4735-full-disk-tears-json-line.md) | open |
+| 4735 | [After a full disk, a ban's JSON line is glued to a torn one and cannot be read](4735-full-disk-tears-json-line.md) | fixed |
 | 4736 | [After an actor's restart, an exempt address is said to be over its limit long after its flood](4736-exemption-over-limit-after-restart.md) | open |
-| 4737 | [`allow` and `bannable` do not hold for a prefix that they list in two halves](4737-halves-are-not-a-whole.md) | open |
-| 4738 | [The JSON lines lack the author and reason of orders that meet an automatic ban](4738-order-author-missing-from-lines.md) | open |
-| 4739 | [`actions_in_force` counts an alert on a sum as a ban](4739-sum-alert-counts-as-ban.md) | open |
-| 4740 | [Under sFlow with `ban_prefixes`, one host's flood gets its whole /24 blackholed](4740-sflow-victim-blackholes-neighbours.md) | open |
-| 4741 | [A /24 whose customers all chose a diversion is blackholed](4741-spread-ban-ignores-nested-response.md) | open |
-| 4742 | [Renaming a group turns its victims' Flowspec rules into blackholes](4742-renamed-group-blackholes-victim.md) | open |
-| 4743 | [A victim is blackholed although both of its groups ask for Flowspec](4743-nested-flowspec-groups-blackhole.md) | open |
-| 4744 | [When hundreds of hosts in one prefix are flooded, many are blackholed in spite of `flowspec`](4744-many-victims-blackholed-despite-flowspec.md) | open |
+| 4737 | [`allow` and `bannable` do not hold for a prefix that they list in two halves](4737-halves-are-not-a-whole.md) | fixed |
+| 4738 | [The JSON lines lack the author and reason of orders that meet an automatic ban](4738-order-author-missing-from-lines.md) | fixed |
+| 4739 | [`actions_in_force` counts an alert on a sum as a ban](4739-sum-alert-counts-as-ban.md) | fixed |
+| 4740 | [Under sFlow with `ban_prefixes`, one host's flood gets its whole /24 blackholed](4740-sflow-victim-blackholes-neighbours.md) | fixed |
+| 4741 | [A /24 whose customers all chose a diversion is blackholed](4741-spread-ban-ignores-nested-response.md) | fixed |
+| 4742 | [Renaming a group turns its victims' Flowspec rules into blackholes](4742-renamed-group-blackholes-victim.md) | fixed |
+| 4743 | [A victim is blackholed although both of its groups ask for Flowspec](4743-nested-flowspec-groups-blackhole.md) | fixed |
+| 4744 | [When hundreds of hosts in one prefix are flooded, many are blackholed in spite of `flowspec`](4744-many-victims-blackholed-despite-flowspec.md) | fixed |
 | 4745 | [An actor that was down when actions were turned on says that nothing is banned, and refuses the unban](4745-returning-actor-denies-bans.md) | open |
 | 4746 | [After `actors` is changed, a new kind of flood on a victim with four rules is not dropped, and nothing says so](4746-new-actors-filter-is-left-out.md) | open |
-| 4747 | [With a `host_pps`, a published flood on a tracked address is never banned](4747-published-flood-unbanned-with-host-limit.md) | open |
+| 4747 | [With a `host_pps`, a published flood on a tracked address is never banned](4747-published-flood-unbanned-with-host-limit.md) | fixed |
 | 4748 | [`unban --all` exempts addresses that were not banned, so their floods get through](4748-unban-all-exempts-what-was-not-banned.md) | fixed |
 | 4749 | [Turning the pipe on blackholes the present victims, although `flowspec` is set](4749-turning-pipe-on-blackholes-flowspec-victims.md) | open |
 | 4750 | [Under a host limit, a burst of 0.1 s bans an address again on the flood from before its unban](4750-tiny-burst-rebans-after-unban.md) | open |
@@ -743,9 +743,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4754 | [A new `announce_length` changes automatic diversions, but not those by hand](4754-diversion-by-hand-keeps-old-length.md) | fixed |
 | 4755 | [A restart as a flood ends takes up to an eighth of `linger_ms` off its ban](4755-listed-end-lags-and-restart-keeps-it.md) | open |
 | 4756 | [`exempt_until` is wrong for an address inside a wider exemption](4756-inner-exemption-end-is-wrong.md) | fixed |
-| 4757 | [`status` says that an exempt host with no traffic is over its limit](4757-host-exemption-blamed-for-carpet.md) | open |
-| 4758 | [A route that equals the ban's own is reported as a refusal, and the list says that there is no blackhole](4758-identical-own-route-reads-as-refused.md) | open |
-| 4759 | [A failed script is not run again while four others run, although eight may](4759-slow-scripts-hold-back-retry.md) | open |
+| 4757 | [`status` says that an exempt host with no traffic is over its limit](4757-host-exemption-blamed-for-carpet.md) | fixed |
+| 4758 | [A route that equals the ban's own is reported as a refusal, and the list says that there is no blackhole](4758-identical-own-route-reads-as-refused.md) | fixed |
+| 4759 | [A failed script is not run again while four others run, although eight may](4759-slow-scripts-hold-back-retry.md) | fixed |
 | 4760 | [Raising `confirm_ms` lifts the ban of a flood that passes the new setting too](4760-longer-confirm-lifts-proved-ban.md) | open |
 | 4761 | [Renaming a group withdraws its `on_sum` diversion](4761-renamed-group-loses-sum-diversion.md) | open |
 | 4762 | [A diversion by hand that lacks some of its routes is confirmed with no warning](4762-partial-diversion-gives-no-warning.md) | fixed |
@@ -756,7 +756,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4804 | [`tallycast_refresh_variables` flags a key that is at a tenth of its limit](4804-refresh-flags-exempt-key.md) | open |
 | 4805 | [`tallycast_declare` gives ERROR after it has added the variable, and the variable's limit is not applied](4805-declare-error-after-change.md) | open |
 | 4806 | [A refused `tallycast_reload` still changes addresses, and the replica stops saving](4806-failed-reload-moves-addresses.md) | open |
-| 4807 | [An aggregator that restarts while two witnesses are down flags nothing in an added variable](4807-restarted-aggregator-drops-added-limit.md) | open |
+| 4807 | [An aggregator that restarts while two witnesses are down flags nothing in an added variable](4807-restarted-aggregator-drops-added-limit.md) | fixed |
 | 4808 | [Grown keys of a healthy shard cannot be read or published while the first shard is down](4808-grown-keys-need-first-shard.md) | same as 4117 |
 | 4809 | [The replica that serves a library's thin clients reports no freshness, so `TallycastStale` cannot fire](4809-library-replica-hides-staleness.md) | open |
 | 4810 | [During a refresh, an observer is shown variables that have no name](4810-refresh-shows-nameless-variables.md) | open |
@@ -769,7 +769,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4817 | [A group's Prometheus counters lose what an added prefix gets before the next scrape](4817-group-metric-skips-added-prefix.md) | open |
 | 4901 | [A later flood on a neighbour erases an attack from the history](4901-later-flood-erases-spread-flood.md) | fixed |
 | 4902 | [A published flood has no record, and a small victim gets its size](4902-published-flood-vanishes-behind-victim.md) | open |
-| 4903 | [A flood of 20 times the limit is neither banned nor reported while a neighbour is banned](4903-unfetched-flood-is-not-reported.md) | open |
+| 4903 | [A flood of 20 times the limit is neither banned nor reported while a neighbour is banned](4903-unfetched-flood-is-not-reported.md) | fixed |
 | 4904 | [A flood whose packets cannot be fetched is recorded as a neighbour's](4904-unfetched-flood-is-given-to-neighbour.md) | open |
 | 4905 | [An attack from flow records starts when its flood ended, and a search for its time misses it](4905-flow-record-attack-is-dated-after-its-end.md) | open |
 | 4906 | [Under sFlow a weak flood's record starts seconds late](4906-sflow-attack-starts-late.md) | open |
@@ -814,25 +814,57 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4945 | [One long reason pushes every ban's routes and end out of sight](4945-long-reason-hides-columns.md) | fixed |
 | 5001 | [One flipped bit in one actor's file lifts a confirmed ban everywhere](5001-flipped-bit-lifts-confirmed-ban.md) | fixed |
 | 5002 | [One flipped bit in one actor's file bans an address that had no traffic](5002-flipped-bit-bans-neighbour.md) | fixed |
-| 5003 | [An ingress with a hung disk counts no new router, and flags none of its floods](5003-hung-disk-hides-new-routers.md) | open |
-| 5004 | [A router that leaves an ingress with a hung disk is counted by nobody](5004-hung-disk-keeps-departed-router.md) | open |
+| 5003 | [An ingress with a hung disk counts no new router, and flags none of its floods](5003-hung-disk-hides-new-routers.md) | fixed |
+| 5004 | [A router that leaves an ingress with a hung disk is counted by nobody](5004-hung-disk-keeps-departed-router.md) | fixed |
 | 5005 | [An actor that cannot read its history at one start erases it, and all its packets](5005-unreadable-history-is-erased.md) | fixed |
 | 5006 | [One flipped bit at one actor makes the sound leader refuse every ban and unban](5006-flipped-bit-fails-all-orders.md) | fixed |
-| 5007 | [While the file of JSON lines is stalled, a killed actor cannot start again](5007-stalled-lines-keep-ports.md) | open |
+| 5007 | [While the file of JSON lines is stalled, a killed actor cannot start again](5007-stalled-lines-keep-ports.md) | fixed |
 | 5008 | [`apply` aborts a replica that has no thread to spare](5008-no-thread-at-apply-kills-replica.md) | open |
-| 5009 | [With a hung disk, SIGTERM leaves a replica half stopped for ever](5009-hung-disk-ignores-sigterm.md) | open |
-| 5010 | [After a moment with a full disk, a replica's list of exporters is gone until its owners next change](5010-full-disk-never-stores-owners.md) | open |
+| 5009 | [With a hung disk, SIGTERM leaves a replica half stopped for ever](5009-hung-disk-ignores-sigterm.md) | fixed |
+| 5010 | [After a moment with a full disk, a replica's list of exporters is gone until its owners next change](5010-full-disk-never-stores-owners.md) | fixed |
 | 5011 | [A prefix that was added while a replica's disk was full is never stored there, and nothing reports it](5011-full-disk-never-stores-prefixes.md) | fixed |
 | 5012 | [One flipped bit at one actor makes the list of attacks fail at every replica](5012-flipped-bit-hides-all-attacks.md) | fixed |
 | 5013 | [One flipped bit in the history keeps a replica from ever being ready or banning](5013-flipped-bit-in-history-blocks-replica.md) | fixed |
 | 5014 | [In a cluster that only watches, an actor's hung disk is never reported, and its attacks are lost](5014-hung-history-is-not-reported.md) | fixed |
 | 5015 | [Each kill during a rewrite leaves a whole copy of the history for ever](5015-killed-writes-leave-drafts.md) | open |
 | 5016 | [A large rules file is refused with "rename one of the groups", and no group is named](5016-group-names-collide.md) | open |
-| 5017 | [A ban that comes and goes while the file of JSON lines is stalled never gets a line](5017-lines-lost-after-sick-disk.md) | open |
-| 5018 | [A stalled log at the leader stops every ban script that prints](5018-stalled-log-stops-scripts.md) | open |
+| 5017 | [A ban that comes and goes while the file of JSON lines is stalled never gets a line](5017-lines-lost-after-sick-disk.md) | fixed |
+| 5018 | [A stalled log at the leader stops every ban script that prints](5018-stalled-log-stops-scripts.md) | fixed |
 | 5019 | [With TLS, a burst of calls at one replica leaves the actor locked after the burst has ended](5019-resting-connections-lock-actor.md) | open |
 | 5020 | [Nine slow readers of the history take 512 MiB of a replica's memory, and each further one takes more](5020-history-readers-exhaust-memory.md) | open |
 | 5021 | [After a restart, an actor stores no attack unless its disk has room for a second copy of the history](5021-half-full-disk-keeps-no-attack.md) | fixed |
 | 5022 | [A cluster file with very many tokens takes quadratic time to read](5022-many-tokens-stall-every-load.md) | open |
-| 5023 | [A stream of bans by hand starves the JSON lines, and most of those bans are never logged](5023-many-orders-starve-lines.md) | open |
-| 5024 | [During a stream of bans by hand, a flood's ban script does not run, and nothing reports it](5024-many-orders-hold-up-flood-script.md) | open |
+| 5023 | [A stream of bans by hand starves the JSON lines, and most of those bans are never logged](5023-many-orders-starve-lines.md) | fixed |
+| 5024 | [During a stream of bans by hand, a flood's ban script does not run, and nothing reports it](5024-many-orders-hold-up-flood-script.md) | fixed |
+| 6001 | [After a rolling restart, fresh answers lack all flow records that wait for a template, and name nobody](6001-uncounted-records-are-not-named.md) | open |
+| 6002 | [When a router turns to another replica, fresh answers lack 3 s of its traffic, and name nobody](6002-handover-is-not-named.md) | open |
+| 6003 | [When one shard dies, publishes to a healthy shard are refused for over a second](6003-dead-shard-blocks-other-publishes.md) | open |
+| 6004 | [A replica whose two leaves are cut from the switches flags nothing, though it hears the switches itself](6004-blind-behind-deaf-leaves.md) | open |
+| 6005 | [A replica that lists topics of a dead shard flags no flood in a healthy one after a restart](6005-listed-topic-in-dead-shard.md) | open |
+| 6006 | [With the switches and witnesses down, replicas that list the same topic keep different totals](6006-listed-topics-do-not-converge.md) | open |
+| 6007 | [With the first tier of leaves dead, nothing is acknowledged, and `status` says that traffic takes another path](6007-second-tier-without-first.md) | open |
+| 6008 | [On separate hosts a dead witness is not outlived in 3 s, so a restart that the manual allows stops all saving](6008-closed-port-goes-unnoticed.md) | open |
+| 6009 | [A cut-off replica that takes sums names no silent publisher, and under a raised bound its answers stay fresh](6009-sums-name-nobody-without-witnesses.md) | open |
+| 6021 | [sFlow traffic that leaves by its port of arrival counts twice, and a harmless host is banned](6021-hairpin-counts-twice.md) | open |
+| 6022 | [IPFIX options that waited for their template replace a later rate, and a harmless host is banned](6022-waiting-options-restore-old-rate.md) | open |
+| 6023 | [A duplicated IPFIX datagram brings an old sampling rate back, and a harmless host is banned](6023-late-options-restore-old-rate.md) | open |
+| 6024 | [After a failed reload of ExaBGP, bans are listed as blackholed with no route, and lifted blackholes stay](6024-failed-exabgp-reload-fakes-routes.md) | open |
+| 6025 | [After the pipe gets another path, a blackhole stays at the router after its unban, with no report](6025-moved-pipe-strands-route.md) | open |
+| 6026 | [On an interface, IPv6 options hide a flood from a limit on its kind, and detection is full](6026-long-ipv6-headers-evade-limit.md) | open |
+| 6027 | [With over 128 IPFIX domains at one exporter no flood is flagged, and detection is full](6027-many-domains-hide-flood.md) | open |
+| 6028 | [After an IPFIX router's clock is set forward, a flood of 1,000 times the limit is missed with no report](6028-clock-step-hides-flood.md) | open |
+| 6029 | [Applying the advised sampling setting does not count the flow records that waited for a rate](6029-applied-sampling-skips-waiting.md) | open |
+| 6030 | [An unban withdraws an operator's route that differs from the ban's by a well-known community](6030-well-known-community-route-withdrawn.md) | open |
+| 6031 | [An actor whose parent ignores SIGCHLD takes every failed script for a success](6031-ignored-sigchld-hides-failure.md) | open |
+| 6041 | [After an upgrade, `reshard` and then `renumber` erase a tracked prefix and its saved total](6041-renumber-after-reshard-forgets-total.md) | open |
+| 6042 | [After an upgrade, a late ingress undoes confirmed changes of prefixes](6042-late-change-file-undoes-add.md) | open |
+| 6043 | [Two runs of `apply --prefixes` both exit with 0, and leave untracked a customer who is in both tables](6043-two-applies-mix-their-tables.md) | open |
+| 6044 | [`apply --prefixes` lifts the bans that are confirmed while it runs](6044-apply-lifts-new-ban.md) | open |
+| 6045 | [A backup from a replica lacks changes of prefixes that were saved before its stated time](6045-rescue-backup-takes-old-prefixes.md) | open |
+| 6046 | [A restore stops counting a prefix that was added again, and `lost-prefixes.txt` lacks it](6046-restore-omits-readded-prefix.md) | open |
+| 6047 | [Retiring an ingress while one shard is down drops its held counts](6047-retired-replica-drops-held-counts.md) | open |
+| 6048 | [`apply` and `prefixes retire` both succeed, and a customer's limit is void](6048-retire-and-apply-void-a-rule.md) | open |
+| 6049 | [Aggregators that were added by the guide store no revision, and accept a revoked token](6049-guides-aggregators-keep-no-revision.md) | open |
+| 6050 | [After a restore, `prefixes add` keeps failing if the first replica lists its topics](6050-no-prefix-added-after-restore.md) | open |
+| 6051 | [`restore` cannot take the witnesses' archives if their folders have one name](6051-copies-with-one-folder-name.md) | open |
+| 6052 | [`restore` names only four of the replicas that must be restarted](6052-restore-names-four-nodes.md) | open |
