@@ -1,6 +1,6 @@
 # 4206. `reshard` from a folder that is behind brings back revoked tokens and retired replicas
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should refuse, as `apply` would, or keep the applied cluster file. I
 ## Cause
 
 `Rebuild` in src/cli/rebuild.cpp edits the local file. It copies the cell `applied`, but never compares it with that file or with `cluster.toml.applied`. `Settings::with` then ignores the applied cluster file, since the name has changed. `renumber` and a stopped `variables add` share the code.
+
+## Fix
+
+`Rebuild` first brings an older cluster file up to the latest revision, and keeps the old one. The new witness folders get the stored revision and revocations. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_a_resharding_from_older_files_keeps_the_tokens_and_rules_even_without_its_first_shard` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+Edits of an outdated file that were never applied are left in the kept copy.

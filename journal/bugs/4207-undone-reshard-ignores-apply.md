@@ -1,6 +1,6 @@
 # 4207. After a reshard is undone, `apply` reports success and changes nothing
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The token should be refused. `apply` exits with 0, and all 8 nodes accept the to
 ## Cause
 
 `Settings::at` in src/detector/config/settings.cpp keeps a host's own files whenever its note's revision is not below the latest. The note has the undone history's later generation, and does not name its cluster. So it outranks every later revision, and the node still reports that it has taken each.
+
+## Fix
+
+A stamp in each file decides whether it counts, and holds only for one cluster name. Nodes keep their revision through the undoing, so later ones outrank it, and its tokens and rules stay. `apply` exits with 4 if a node has the revision and runs by something else. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_undoing_a_resharding_brings_no_token_back_and_voids_no_later_change` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+`apply` writes a line into both files.

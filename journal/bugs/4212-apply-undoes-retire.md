@@ -1,6 +1,6 @@
 # 4212. Finishing the add of one replica undoes the later retirement of another
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ One operator runs `ingress add --no-reload`. A second retires a replica in the f
 ## Cause
 
 `describe` in src/detector/node/apply/apply_api.cpp gives the last revision as the present state, even at a node that runs by edited files. `Change::require_base` in src/cli/apply.cpp trusts that.
+
+## Fix
+
+`apply` fetches the texts of every node that runs by its own files, shows what it would change there, and refuses to take an edit back without `--overwrite`. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_an_edit_made_without_witnesses_is_undone_only_by_a_change_that_shows_it` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+One more call for each distinct pair of files.

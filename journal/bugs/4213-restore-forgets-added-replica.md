@@ -1,6 +1,6 @@
 # 4213. `restore` on a host neither restarts nor names a replica that `apply` added
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The replica should start again, or be named. The command exits with 0 and names 
 ## Cause
 
 `restore` in src/cli/restore.cpp takes the nodes from the local file, and not from the applied revision.
+
+## Fix
+
+`restore` takes the list of nodes from the latest revision of the backup and the witnesses.
+
+## Test
+
+`test_an_added_replica_starts_from_older_files_and_a_restore_from_those_finds_it` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

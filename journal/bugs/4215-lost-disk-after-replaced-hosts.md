@@ -1,6 +1,6 @@
 # 4215. After two hosts were replaced, the third never recovers from a lost disk
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ They should catch up by themselves. After 30 s they still call the old addresses
 ## Cause
 
 `RevisionFollower` in src/detector/node/apply/follower.cpp only asks, at the addresses of its host's old file. No node offers its revision to one that lacks it.
+
+## Fix
+
+The first shard's witnesses call all nodes in turn, and give their revision to any that is behind.
+
+## Test
+
+`test_a_node_that_knows_only_dead_addresses_is_given_the_revision` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+Up to six HTTP calls from each of them every 2 s.

@@ -1,6 +1,6 @@
 # 4218. `join` writes an old revision, although a witness that it was given has the latest
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should write revision 2. It exits with 0 and writes revision 1, with that rev
 ## Cause
 
 `join` in src/cli/join.cpp takes the first witness that answers, and borrows that process's own copy, which may lag. It never reads the register.
+
+## Fix
+
+`join` asks every witness that it is given, and then every node of the revision that it finds, until none has a later one. It refuses if only one node answers, or if some run by edits.
+
+## Test
+
+`test_join_passes_over_a_witness_that_is_behind` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+A silent host delays the command by its timeout.

@@ -1,6 +1,6 @@
 # 4219. `up` says that it has replaced the limits, and runs with the old ones
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Run `up`. Run `apply` once from a copy of its folder. Stop it, and run `up --thr
 ## Cause
 
 `lay_out` in src/cli/local_plan.cpp rewrites the files, and does not check whether the nodes' stored revision outranks them.
+
+## Fix
+
+`up` brings its cluster file up to the revision in the nodes' folders, and stamps the files that its options change as edits of that.
+
+## Test
+
+`test_the_options_of_up_replace_applied_rules_and_nothing_else` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+With `--rules`, that file gets the stamp, if anything has been applied.

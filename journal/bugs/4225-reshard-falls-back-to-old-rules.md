@@ -1,6 +1,6 @@
 # 4225. After a reshard, nodes go back to their hosts' first rules, and ban an allowed address
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should not be banned, and it is not after the same start with no reshard. It 
 ## Cause
 
 `read_copy` in src/detector/node/apply/follower.cpp drops a node's stored revision, since the cluster has a new name. Only shard 0 has it then. `TrafficReplica::poll` begins to act once any shard answers, by the host's own rules file.
+
+## Fix
+
+A node keeps its stored revision when the cluster's name changes and its identity does not. The new witness folders have a copy too, which a node with an empty folder borrows.
+
+## Test
+
+`test_a_resharding_from_older_files_keeps_the_tokens_and_rules_even_without_its_first_shard` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4307. An `apply` that shows "cluster.toml: no change" sends all nodes to the witnesses' old addresses
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should refuse. It exited with 0, and nothing was saved from then on.
 ## Cause
 
 As in 4306. `Change::try_out_at_old_addresses` also takes the old addresses from the cell, so the running witnesses are not asked.
+
+## Fix
+
+`apply` fetches the texts of every node that runs by its own files, shows what it would change there, and refuses to take an edit back without `--overwrite`. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_an_edit_made_without_witnesses_is_undone_only_by_a_change_that_shows_it` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+One more call for each distinct pair of files.

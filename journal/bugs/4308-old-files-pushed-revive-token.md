@@ -1,6 +1,6 @@
 # 4308. Copying an older cluster file to the hosts brings revoked tokens back, under the new revision's number
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The nodes should run by revision 1, which was not made from these files. All 8 t
 ## Cause
 
 `Settings::at` trusts `cluster.toml.applied` for whatever files lie beside it. Nothing binds the note to the files, so older files pass for later edits.
+
+## Fix
+
+A file counts only if its own stamp names the latest revision. Nodes also remember removed tokens, which covers an unedited copy of that revision. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_an_older_file_that_is_copied_to_a_host_does_not_count` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+`apply` writes a line into both files.

@@ -1,6 +1,6 @@
 # 4309. `restore` brings back a revoked token that no cluster file lists
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The token should stay out, as it did before the restore. Afterwards all 8 nodes 
 ## Cause
 
 As in 4302. The backup's revision overrides the hosts' newer files, and `ClusterDigests::of` leaves the tokens out, so `status` cannot see it.
+
+## Fix
+
+A host's file whose stamp is later than the backup's revision outranks it. `restore` also stages its own files in that revision's place if they are later. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_a_restore_keeps_a_revoking_that_only_the_operators_files_have` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4310. `reload` says that all nodes use these files while one host still takes a revoked token
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should exit with 1 and name the nodes. It said "3 of 3 replicas use 
 ## Cause
 
 `ClusterDigests::of` (src/detector/config/roster.cpp) and `Loaded` have no digest of the tokens, so `objection` in src/cli/change.cpp has nothing to compare.
+
+## Fix
+
+Nodes report a digest of the tokens that they accept. `reload` compares it with its file, and `status` compares the nodes with each other.
+
+## Test
+
+`test_reload_and_status_name_the_nodes_that_keep_a_token` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+`status` exits with 1 while nodes differ.

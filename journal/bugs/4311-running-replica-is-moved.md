@@ -1,6 +1,6 @@
 # 4311. The first `apply` gives a running replica another address, and all that it counts is lost
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should refuse with "Stop it first", as it does without the copying. 
 ## Cause
 
 `Change::try_out_at_old_addresses` takes the old addresses from `present_`. With no revision, that is the files on a replica's disk, and not what the nodes run by.
+
+## Fix
+
+`apply` takes the old addresses from the texts that the nodes run by, and not from a replica's disk.
+
+## Test
+
+`test_a_running_replica_is_not_moved_by_files_that_were_copied_first` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4313. An actor that was down when actions were turned on swallows confirmed unbans
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ An `unban` line should follow the `ban`. The command exited with 0, and no host 
 ## Cause
 
 `HostRules::load` empties each path that the host's file lacks. It is a guess that this actor still becomes the leader, and marks the action as done with no file to write.
+
+## Fix
+
+A path that the host's file lacks becomes one that cannot be opened, so the output is on and fails. The actor follows and lists the bans as the others do. If it lacks the script or the JSON file, it does not lead.
+
+## Test
+
+`test_an_actor_whose_host_lacks_the_path_leaves_the_lead_to_the_next` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+If every actor lacks one of those two, the other waits as well.

@@ -1,6 +1,6 @@
 # 4315. A replica runs by other limits under the same revision, flags nothing, and `status` finds nothing
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ That replica should flag the flood, or `status` should name it. It had no alert 
 ## Cause
 
 `RunningNode::report` gives the number of the latest revision that the node has seen, whatever it runs by. `Findings` in src/detector/node/reports/health.cpp never compares the nodes' digests of the rules.
+
+## Fix
+
+A node reports whether it runs by edited files. `status` names those nodes, and any whose rules differ from the others'.
+
+## Test
+
+`test_status_names_a_replica_that_runs_by_other_rules` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+`status` exits with 1 while nodes differ.

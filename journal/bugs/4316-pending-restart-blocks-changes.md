@@ -1,6 +1,6 @@
 # 4316. While a restart is pending, `apply` exits with 0 and no replica takes the new limits
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Both should take effect at once, or be refused. The command exited with 0, thoug
 ## Cause
 
 `NodeChange::of` takes the new list of replicas only if `extends` holds for the whole list. `TrafficReplica::try_out` checks the rules against the new list, and `reload` against the running one.
+
+## Fix
+
+The list of replicas is merged field by field. A trial now builds the same settings and list of nodes as the real change, and judges the rules against that list.
+
+## Test
+
+`ChangingNodes.AKeyThatWaitsForARestartHoldsNoRenamingBack` in tests/unit/service/apply_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4317. A new `http` port for the actors stops all orders at once, and each actor bans by itself
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Nothing should change before the restart. The order got 503, and two or three ho
 ## Cause
 
 `NodeChange::of` copies every other node's `http` at once. `Reloader::try_out` refuses a new `address` for a running node, but not a new `http`.
+
+## Fix
+
+A running node refuses a new `http` address, as it does a new `address`. Letting the others wait for its restart was rejected, since they cannot know when that has happened.
+
+## Test
+
+`test_files_from_which_a_node_could_not_start_are_refused` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+The node must be stopped for the change.

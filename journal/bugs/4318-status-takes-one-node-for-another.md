@@ -1,6 +1,6 @@
 # 4318. `status` calls a dead replica ready, and exits with 0
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should exit with 1. It exited with 0, both for the cluster and for the dead r
 ## Cause
 
 With a token, `Client::send` checks neither the role nor the id of what answers, and `diagnose` does not either. `refuse_clashes` looks at one host at a time.
+
+## Fix
+
+Every answer names its node in a header, and a command that sends a token compares that with the node that it asked.
+
+## Test
+
+`test_status_takes_no_node_for_another` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4319. `apply --dry-run` says "no change" for a change that lifts every ban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The difference should show the key. Both said "rules.toml: no change", and the b
 ## Cause
 
 `values_in` in src/cli/difference.cpp makes an entry only for each item of a list, so an empty list equals an absent one.
+
+## Fix
+
+An empty list is a value of its own in the difference. Lines about tokens and witnesses are also shown past the first hundred.
+
+## Test
+
+`test_the_difference_shows_an_empty_list_and_every_token` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

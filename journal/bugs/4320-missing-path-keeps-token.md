@@ -1,6 +1,6 @@
 # 4320. A node whose host lacks a named file reports the new revision, and keeps the revoked token
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Its nodes should drop the token. Both reported revision 2 and took the token. By
 ## Cause
 
 When `Settings::load` fails, `Reloader::bring_in_line` calls `at` on the settings in memory. That reads the new note from the disk, and so keeps the old settings.
+
+## Fix
+
+The files and their note are read together, and choosing between them and a revision reads nothing. So a node whose files have turned bad judges the ones that it last read.
+
+## Test
+
+`test_a_node_whose_files_are_bad_still_drops_the_token` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+None.

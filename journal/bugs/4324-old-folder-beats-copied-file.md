@@ -1,6 +1,6 @@
 # 4324. A node with an old folder takes a revoked token, though its host's file does not list it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should refuse the token, as it does with empty folders. Both of its nodes too
 ## Cause
 
 The stored revision overrides the host's newer file in `Settings::at`. A node takes tokens before any witness has confirmed its revision.
+
+## Fix
+
+A cluster file whose stamp is later than the stored revision outranks it. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_a_newer_file_outranks_an_old_folder` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+None.

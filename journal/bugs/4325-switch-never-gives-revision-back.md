@@ -1,6 +1,6 @@
 # 4325. After a restore, a switch's later revision never reaches the others
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The nodes should give the witnesses theirs. After 15 s the other 7 nodes still t
 ## Cause
 
 Only replicas and aggregators call `RevisionFollower::follow`. `ask_others` asks only those, and only while the witnesses do not answer.
+
+## Fix
+
+A node that asks another for its revision learns which that has, and gives its own if that is later.
+
+## Test
+
+`test_a_switch_gives_back_the_revision_that_a_restore_lost` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4326. `status` takes two different revisions for one if they have the same number
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A switch is down at revision 2. The others restore a backup with revision 1, and
 ## Cause
 
 `RunningNode::report` and `Findings::revisions_` use the number without the generation. By the code, a node that is behind with a higher number makes `status` blame all the others.
+
+## Fix
+
+Nodes report their revision's generation, and `status` orders by that first.
+
+## Test
+
+`Agreement.TellsEqualNumbersOfTwoHistoriesApart` in tests/unit/service/apply_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4327. `join` gives a new host a `token_file` that has since been replaced
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should take the new token only. A publish with the old one got 200, and one w
 ## Cause
 
 `HostFiles::add_to` (src/detector/node/apply/join_api.cpp) serves the settings with which the witness started.
+
+## Fix
+
+A node hands out the token of the settings that it runs by.
+
+## Test
+
+`test_join_hands_out_the_token_file_that_is_in_force` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4328. `reload` exits with 0 though it missed a witness, which keeps a revoked token
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should name the witness. It exited with 0, and the witness went on t
 ## Cause
 
 `reload_nodes` in src/cli/change.cpp excuses a silent switch, leaf or witness, because it reads no rules. It does read tokens and addresses.
+
+## Fix
+
+`reload` excuses a switch, leaf or witness only if its host says that the port is closed.
+
+## Test
+
+`test_reload_names_a_witness_that_is_silent_but_not_stopped` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+A dead host makes the command exit with 1.

@@ -1,6 +1,6 @@
 # 4330. A call that began before its token was revoked is carried out long after
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The call should get 401. It got 200, and the address was banned. Only an idle ti
 ## Cause
 
 `Daemon::begin` in src/detector/http/http_server.cpp checks the token with the headers, and `answer` does not check it again.
+
+## Fix
+
+The token and its role are checked again when the body has arrived.
+
+## Test
+
+`test_a_call_that_began_before_the_revoking_is_refused` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+A second hash for each call.

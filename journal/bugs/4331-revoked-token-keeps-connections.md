@@ -1,6 +1,6 @@
 # 4331. Revoking a runaway client's token does not free its connections, so all other tokens stay locked out
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A valid token should get in again. The client got 401 on every connection and ke
 ## Cause
 
 `Connections::trust` gives a place for the life of the socket. A refused call neither closes it nor takes the place back.
+
+## Fix
+
+A connection loses its place when its token is refused.
+
+## Test
+
+`test_a_revoked_tokens_connections_give_up_their_places` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+One that makes no further call keeps its place until it has been idle for 60 s.

@@ -1,6 +1,6 @@
 # 4333. After one replica's `data_dir` is corrected, no ingress can be added until every node has restarted
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should become ready with no restart. No switch answered it for 15 s. It showe
 ## Cause
 
 `extends` (src/protocol/machine/cluster.cpp) also compares the folders of other hosts' replicas. See 4316.
+
+## Fix
+
+The list of replicas is merged field by field, and another node's `data_dir` is ignored.
+
+## Test
+
+`ChangingNodes.AnotherNodesFolderIsNoChange` in tests/unit/service/apply_test.cpp.
+
+## Cost
+
+None.

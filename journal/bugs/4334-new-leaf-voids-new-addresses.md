@@ -1,6 +1,6 @@
 # 4334. After a replica with a new leaf is applied, a lost witness cannot be replaced
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The new address should take effect at once. `apply` exited with 0, the other nod
 ## Cause
 
 `NodeChange::of` takes the new replica without its leaf, so `Driver::set_addresses` throws before it has set any address. `Reloader::try_out` does not validate that list.
+
+## Fix
+
+A new replica is taken without a leaf or aggregators that the node does not have yet, and the trial validates the merged list.
+
+## Test
+
+`ChangingNodes.AReplicaIsAddedWithoutTheLeafThatWaitsForARestart` in tests/unit/service/apply_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4335. A replica that was away exits over a missing interface, if the folder was copied after `apply`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should run and report `input_down`, as it does without the copying. It exited
 ## Cause
 
 The constructor of `Inputs` tolerates a failure only if `settings.applied` is set. With a current note, `Settings::at` leaves that empty, though the texts are the same.
+
+## Fix
+
+A replica outlives a missing input once anything has been applied, whichever text it runs by.
+
+## Test
+
+`test_a_replica_that_was_away_outlives_a_missing_input_even_with_the_applied_files` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

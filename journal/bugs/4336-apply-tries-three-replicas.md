@@ -1,6 +1,6 @@
 # 4336. `apply` fails while the first three replicas are cut off, though others and all witnesses are well
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should succeed. It exited with 1 and "two witnesses must answer". `prefixes` 
 ## Cause
 
 `send_change` in src/cli/followers.cpp always tries the same first three ready replicas, and a replica that is cut off stays ready.
+
+## Fix
+
+Commands first try the replicas whose totals are proved to be under a second old.
+
+## Test
+
+`test_apply_passes_over_replicas_that_are_cut_off` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4337. `apply` gives a running witness an `http` port that is in use, and it cannot start again
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The change should be refused. It exited with 0, and the witness then failed with
 ## Cause
 
 `Reloader::try_out` tries the ports of inputs only.
+
+## Fix
+
+A running node refuses a new `http` address, as it does a new `address`. Letting the others wait for its restart was rejected, since they cannot know when that has happened.
+
+## Test
+
+`test_files_from_which_a_node_could_not_start_are_refused` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+The node must be stopped for the change.

@@ -1,6 +1,6 @@
 # 4338. `check` and `apply` pass cluster files from which a node refuses to start
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Both commands should refuse. Both exited with 0 for each file, and the node exit
 ## Cause
 
 These two rules are checked only when a node is built, and not in `Cluster::validate` or `Settings::load`.
+
+## Fix
+
+Both rules are checked when the cluster file is read.
+
+## Test
+
+`test_files_from_which_a_node_could_not_start_are_refused` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4340. A replica that `apply` adds cannot start on a host that already has the cluster's files
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The replica should start. It exited with "there is no replica 3". It works only 
 ## Cause
 
 The constructor of `RevisionFollower` looks the node up in the host's own file before it borrows the revision.
+
+## Fix
+
+A node that its host's file lacks takes the revision from the folders of that host's other nodes, or borrows it, before it looks itself up.
+
+## Test
+
+`test_an_added_replica_starts_from_older_files_and_a_restore_from_those_finds_it` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

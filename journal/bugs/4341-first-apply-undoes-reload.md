@@ -1,6 +1,6 @@
 # 4341. The first `apply`, from an older copy, brings back a token that a reload had revoked
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The command should refuse. It printed the token in the difference and went on, a
 ## Cause
 
 `Change::require_base` skips its check while the number is 0.
+
+## Fix
+
+Nodes remember the tokens that they have seen removed, and name them in the trial. `apply` then needs `--overwrite 0`. Stamps alone could not end this, since nothing has one before the first revision. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_the_first_apply_does_not_undo_a_reload` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+One more file in each node's folder.

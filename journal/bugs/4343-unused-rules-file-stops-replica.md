@@ -1,6 +1,6 @@
 # 4343. A replica that is no actor blocks every `apply`, and cannot start, if its host's outdated rules file is gone
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It needs nothing from that file. `apply` exited with 1, and the replica did not 
 ## Cause
 
 `HostRules::load` reads the host's file at every replica and aggregator, whether or not it acts.
+
+## Fix
+
+With applied rules, a host's rules file that is missing or bad merely names no paths. A running actor keeps those that it last read.
+
+## Test
+
+`test_a_replica_that_is_no_actor_needs_no_rules_file` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4344. A ban that is tried on a rehearsal of a restore is carried out by the real cluster
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The real cluster should see nothing of it. The call got 200, and the real leadin
 ## Cause
 
 As in 4302. The spare replica takes the real actors' addresses from the backup, and passes the order to them. `CallSignature` covers neither the history nor the caller's address.
+
+## Fix
+
+`restore` compares the addresses of the latest revision with those of its cluster file. If nodes have moved, it stages a new revision with the backup, which has the new addresses. With moved witnesses it refuses a file that lacks a node, or that shares one with a cluster which still runs. [The design](../stamped-files.md) has the reasons.
+
+## Test
+
+`test_a_rehearsed_restore_saves_by_itself_and_leaves_the_real_cluster_alone` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+That revision's cluster file has no comments.

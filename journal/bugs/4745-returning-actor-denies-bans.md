@@ -1,6 +1,6 @@
 # 4745. An actor that was down when actions were turned on says that nothing is banned, and refuses the unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected both bans in the list, or a list that is not fresh, and an unban that w
 ## Cause
 
 Read in the code. `HostRules::load` empties the paths that the host's file lacks, so that actor only watches, but it keeps the digest of the applied text. No actor sees a dissent, and `AttacksApi::ask_actors` takes the first actor's answer.
+
+## Fix
+
+A path that the host's file lacks becomes one that cannot be opened, so the output is on and fails. The actor follows and lists the bans as the others do. If it lacks the script or the JSON file, it does not lead.
+
+## Test
+
+`test_an_actor_whose_host_lacks_the_path_leaves_the_lead_to_the_next` in tests/cluster/test_tried_changes.py.
+
+## Cost
+
+If every actor lacks one of those two, the other waits as well.

@@ -1,6 +1,6 @@
 # 5022. A cluster file with very many tokens takes quadratic time to read
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A result or a refusal within seconds. It had none after 30 s of processor time, 
 ## Cause
 
 Read in the code. `read_tokens` (config/tokens.cpp) compares each token with all earlier ones. `Tokens::find` also scans the list under a lock for each call.
+
+## Fix
+
+Tokens are checked against sets, and looked up in a map.
+
+## Test
+
+`RevokedTokens.AVeryLongListIsReadPromptly` in tests/unit/service/apply_test.cpp.
+
+## Cost
+
+None.

@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <future>
 #include <map>
+#include <set>
 
+#include "cli/applied_files.hpp"
 #include "cli/clashes.hpp"
 #include "cli/difference.hpp"
 #include "cli/followers.hpp"
+#include "cli/own_files.hpp"
 #include "cli/text_output.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/http_server.hpp"
@@ -29,7 +32,8 @@ namespace calls = service::apply_calls;
 
 /// A node with a full routing table and a busy host needs seconds to take new rules.
 constexpr Duration kNodeLimit = 30s;
-constexpr std::size_t kMostLines = 100;
+/// The exit status when the revision is saved, and a node that has it runs by something else.
+constexpr int kNotInForce = 4;
 
 /// Nodes, by what there is to say of them.
 using Remarks = std::map<std::string, std::vector<NodeName>>;
@@ -59,9 +63,12 @@ std::vector<Answer> send_to_each(const Cluster& cluster, std::span<const NodeNam
   return service::Client(cluster).ask_all(nodes, {path, {}, service::Method::kPost, revision.bytes(), kNodeLimit});
 }
 
+std::vector<Answer> statuses_of(const Cluster& cluster, std::span<const NodeName> nodes) {
+  return service::Client(cluster).ask_all(nodes, {.path = "/v1/status", .timeout = 2s});
+}
+
 /// A dead host would hold up each later call for its whole limit.
-std::vector<NodeName> answering(const Cluster& cluster, std::span<const NodeName> all) {
-  const std::vector<Answer> answers = service::Client(cluster).ask_all(all, {.path = "/v1/status", .timeout = 2s});
+std::vector<NodeName> answering(std::span<const NodeName> all, std::span<const Answer> answers) {
   std::vector<NodeName> nodes;
   for (std::size_t i = 0; i < all.size(); ++i) {
     if (answers[i].ok()) {
@@ -69,17 +76,6 @@ std::vector<NodeName> answering(const Cluster& cluster, std::span<const NodeName
     }
   }
   return nodes;
-}
-
-void print_difference(const std::filesystem::path& file, std::string_view before, std::string_view after) {
-  const std::vector<std::string> lines = difference(before, after);
-  fmt::print("{}:{}\n", file.filename().string(), lines.empty() ? " no change" : "");
-  for (const std::string& line : std::span(lines).first(std::min(lines.size(), kMostLines))) {
-    fmt::print("  {}\n", line);
-  }
-  if (lines.size() > kMostLines) {
-    fmt::print("  and {} more\n", grouped(lines.size() - kMostLines));
-  }
 }
 
 void print_prefixes(const Json& plan) {
@@ -105,24 +101,45 @@ class Change {
     const Revision draft = settings_.as_revision();
     std::ignore = service::RulesFile::parse(settings_, draft.rules());
     // A dead host keeps both surveys waiting, so they run side by side.
-    auto survey = std::async([this] { return answering(settings_.cluster, service::names_of(settings_.cluster)); });
+    const std::vector<NodeName> all = service::names_of(settings_.cluster);
+    auto survey = std::async([&] { return statuses_of(settings_.cluster, all); });
     followers_ = running_followers(settings_);
     const Answer answer =
         send_change(settings_, followers_, {.path = calls::kPlan, .body = call_body(draft, prefixes_)});
     plan_ = answer.ok() ? answer.body : throw Error(answer.error());
     present_ = Revision::decode(service::unescaped(plan_.at("present")));
-    next_ = Revision(service::RevisionId::parse(plan_.value("next", "")), draft.cluster(), draft.rules());
-    nodes_ = survey.get();
+    const std::vector<Answer> statuses = survey.get();
+    nodes_ = answering(all, statuses);
+    own_files_ = OwnFiles::fetch(settings_.cluster, all, statuses, present_.id());
+    if (present_.id().number == 0) {
+      present_ = OwnFiles::most_used(own_files_);
+    }
+    stamp_ =
+        OwnFiles::stamp_after(own_files_, present_, service::RevisionId::parse(plan_.value("next", "")), settings_);
+    next_ = stamped(draft);
     try_out(settings_.cluster, nodes_);
-    try_out_at_old_addresses();
+    try_out_at_old_addresses(present_.cluster());
+    for (const OwnFiles& own : own_files_) {
+      if (!own.cluster.empty() && own.cluster != present_.cluster()) {
+        try_out_at_old_addresses(own.cluster);
+      }
+    }
+    // The trial may have raised the epoch.
+    next_ = stamped(draft);
   }
 
   void print() const {
     const std::uint64_t number = present_.id().number;
     fmt::print("Compared with {}:\n",
-               number == 0 ? "the files on a replica's host" : fmt::format("revision {}", number));
-    print_difference(settings_.file, present_.cluster(), next_.cluster());
-    print_difference(settings_.rules_file, present_.rules(), next_.rules());
+               number == 0 ? "the files that a replica runs by" : fmt::format("revision {}", number));
+    print_difference(settings_.file, difference(present_.cluster(), next_.cluster()));
+    print_difference(settings_.rules_file, difference(present_.rules(), next_.rules()));
+    for (const OwnFiles& own : own_files_) {
+      own.print_further_changes(settings_, present_, next_);
+    }
+    if (!revived_.empty()) {
+      fmt::print("Revoked tokens that would work again: {}\n", fmt::join(revived_, ", "));
+    }
     if (!prefixes_.empty()) {
       print_prefixes(plan_);
     }
@@ -131,16 +148,14 @@ class Change {
     }
   }
 
-  /// Throws Error if the change would undo another folder's. The witnesses refuse it if a further one gets in between.
-  void require_base(std::uint64_t overwrite) const {
+  /// Throws Error if the change would undo another's. The witnesses refuse it if a further revision gets in between.
+  void require_base(std::optional<std::uint64_t> overwrite) const {
     const std::uint64_t number = present_.id().number;
-    const std::string present = present_.digest();
-    if (number != 0 && number != overwrite && present != next_.digest() &&
-        present != service::FolderNote::read(settings_.file).base) {
+    if (const std::string cause = number == overwrite ? "" : objection(); !cause.empty()) {
       throw Error(fmt::format(
-          "nothing was changed, because these files were not edited from revision {0}, and may undo "
-          "someone's change. Edit them until the difference shows only what you intend, and add --overwrite {0}",
-          number));
+          "nothing was changed, because these files {}. Edit them until the difference shows only what you intend, "
+          "and add --overwrite {}",
+          cause, number));
     }
   }
 
@@ -153,20 +168,50 @@ class Change {
       return report_failure(answer);
     }
     try {
-      service::FolderNote{next_.id(), next_.digest()}.write(settings_.file);
+      service::FolderNote{next_.id(), next_.digest(), settings_.cluster.name}.write(settings_.file);
+      stamp_file(settings_.file, stamp_, settings_.cluster.name);
+      stamp_file(settings_.rules_file, stamp_, settings_.cluster.name);
     } catch (const Error& error) {
-      fmt::print(stderr, "Warning: edits of these files will take effect only by `apply --overwrite`: {}\n",
+      fmt::print(stderr, "Warning: edits of these files may take effect only by `apply --overwrite`: {}\n",
                  error.what());
     }
-    spread(prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>());
-    return 0;
+    return spread(prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>()) ? 0 : kNotInForce;
   }
 
  private:
+  [[nodiscard]] Revision stamped(const Revision& draft) const {
+    const std::string& name = settings_.cluster.name;
+    return {stamp_.revision, stamp_.put_on(draft.cluster(), name), stamp_.put_on(draft.rules(), name)};
+  }
+
+  /// Empty if the change undoes nothing that this folder has not seen.
+  [[nodiscard]] std::string objection() const {
+    const std::string present = present_.digest();
+    if (present_.id().number != 0) {
+      if (present != next_.digest() && present != settings_.host.note.base) {
+        return fmt::format("were not edited from revision {}, and may undo someone's change", present_.id().number);
+      }
+      for (const OwnFiles& own : own_files_) {
+        if (own.is_undone(present_, next_)) {
+          return fmt::format("undo edits that are in force at {}", service::list(own.nodes, settings_.cluster));
+        }
+      }
+    }
+    // Whoever puts a token back into the very file that revoked it means to.
+    const auto was_listed = [this](const service::TokenSpec& token) {
+      return revived_.contains(token.caller.name) && present_.cluster().find(token.sha256) != std::string::npos;
+    };
+    const bool is_meant = present_.id().number != 0 && settings_.tokens_stamp.revision == present_.id() &&
+                          std::ranges::none_of(settings_.tokens, was_listed);
+    return revived_.empty() || is_meant ? "" : "bring revoked tokens back";
+  }
+
   void try_out(const Cluster& cluster, std::span<const NodeName> nodes) {
     const std::vector<Answer> answers = send_to_each(cluster, nodes, calls::kTry, next_);
     Remarks refusals;
     for (std::size_t i = 0; i < nodes.size(); ++i) {
+      revived_.merge(answers[i].body.value("revoked", std::set<std::string>()));
+      stamp_.epoch = std::max(stamp_.epoch, answers[i].body.value("epoch", std::uint64_t{0}));
       const auto parts = answers[i].body.value("needs_restart", std::vector<std::string>());
       if (!parts.empty()) {
         restarts_[fmt::to_string(fmt::join(parts, ", "))].push_back(nodes[i]);
@@ -180,17 +225,18 @@ class Change {
   }
 
   /// A node that still runs where it was must have its say.
-  void try_out_at_old_addresses() {
-    const Cluster before = settings_.with(std::make_shared<const Revision>(present_)).cluster;
+  void try_out_at_old_addresses(const std::string& cluster_text) {
+    const Cluster before = settings_.with(std::make_shared<const Revision>(present_.id(), cluster_text, "")).cluster;
     std::vector<NodeName> moved = service::names_of(settings_.cluster);
     std::erase_if(moved, [&](NodeName node) {
       return node.id >= before.nodes(node.role).size() || node.in(before).http == node.in(settings_.cluster).http;
     });
-    try_out(before, answering(before, moved));
+    try_out(before, answering(moved, statuses_of(before, moved)));
   }
 
-  /// The nodes would fetch it themselves. This is sooner, and tells how they fare.
-  void spread(std::size_t prefix_changes) const {
+  /// The nodes would fetch it themselves. This is sooner, and tells how they fare. False if one that has the
+  /// revision runs by something else.
+  [[nodiscard]] bool spread(std::size_t prefix_changes) const {
     const std::vector<Answer> answers = send_to_each(settings_.cluster, nodes_, calls::kTake, next_);
     const std::vector<NodeName> behind =
         prefix_changes == 0 ? std::vector<NodeName>() : await_followers(settings_, followers_, prefix_changes);
@@ -205,11 +251,26 @@ class Change {
         problems[problem].push_back(nodes_[i]);
       }
     }
+    const std::vector<NodeName> astray = running_by_others(answers);
+    if (!astray.empty()) {
+      problems["It has the revision, but runs by other tokens, rules or nodes."] = astray;
+    }
     if (!missing.empty()) {
       problems["Not reached. Each catches up by itself."] = missing;
     }
     fmt::print("Applied as revision {}, which {} of {} nodes have.{}\n", next_.id().number, all - missing.size(), all,
                text_of(problems, settings_.cluster));
+    return astray.empty();
+  }
+
+  [[nodiscard]] std::vector<NodeName> running_by_others(std::span<const Answer> answers) const {
+    std::vector<NodeName> nodes;
+    for (std::size_t i = 0; i < nodes_.size(); ++i) {
+      if (!answers[i].body.value("in_force", true)) {
+        nodes.push_back(nodes_[i]);
+      }
+    }
+    return nodes;
   }
 
   Settings settings_;
@@ -218,7 +279,11 @@ class Change {
   std::vector<NodeName> nodes_;
   Json plan_;
   Revision present_;
+  std::vector<OwnFiles> own_files_;
+  service::FileStamp stamp_;
   Revision next_;
+  /// The names of tokens.
+  std::set<std::string> revived_;
   Remarks restarts_;
 };
 

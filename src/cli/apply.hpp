@@ -3,14 +3,15 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 namespace tallycast::cli {
 
 struct ApplyOptions {
   /// Lists all prefixes to track. Empty to leave them as they are.
   std::filesystem::path prefixes;
-  /// The number of a revision from another folder, which the operator means to overwrite. Zero for none.
-  std::uint64_t overwrite = 0;
+  /// The number of a revision from another folder, which the operator means to overwrite.
+  std::optional<std::uint64_t> overwrite;
   bool dry_run = false;
 };
 

@@ -20,6 +20,8 @@
 #include "detector/node/reports/node_report.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "protocol/fast/signal/view.hpp"
+#include "runtime/config/host_port.hpp"
+#include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -34,24 +36,36 @@ std::string objection(const Settings& settings, const service::Json& expected, c
     return answer.error();
   }
   std::set<std::string> files;
-  for (const auto& [field, file] :
-       {std::pair{"variables", settings.file}, {"nodes", settings.file}, {"rules", settings.rules_file}}) {
+  for (const auto& [field, file] : {std::pair{"variables", settings.file},
+                                    {"nodes", settings.file},
+                                    {"tokens", settings.file},
+                                    {"rules", settings.rules_file}}) {
     if (answer.body.value(field, expected.at(field)) != expected.at(field)) {
       files.insert(file);
     }
   }
   if (!files.empty()) {
-    return fmt::format("its files differ from these. Run `tallycast apply`, or copy {} there and reload",
-                       fmt::join(files, " and "));
+    return fmt::format("its files differ from these. Run `tallycast apply`, or copy {} there and reload{}",
+                       fmt::join(files, " and "),
+                       answer.body.value("revision_generation", 0UL) == 0
+                           ? ""
+                           : ". A copy counts only if it has the line that the last `apply` put at its top");
   }
   const std::string others = service::other_settings(answer.body, expected);
   return others.empty() ? ""
                         : fmt::format("it has other {} than {}. {}", others, settings.file.string(), service::kRemedy);
 }
 
+/// It will read its files when it starts. One that is only silent may run on by its old tokens and addresses.
+bool is_stopped(const NodeSpec& node) {
+  return PortProbe(HostPort::parse(node.http).socket_address(), SOCK_STREAM).outcome(std::chrono::seconds(1)) ==
+         ECONNREFUSED;
+}
+
 int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused) {
   const service::ClusterDigests digests = service::ClusterDigests::of(settings.cluster);
   const std::vector<std::string> inputs = settings.input_digests();
+  const std::string tokens = service::digest_of(settings.accepted_tokens());
   const service::Client client = service::operator_client(settings);
   const service::Call call{.path = "/v1/reload", .method = service::Method::kPost, .timeout = kReloadLimit};
   std::vector<service::NodeName> nodes = service::names_of(settings.cluster);
@@ -75,13 +89,14 @@ int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional
   std::map<Role, std::size_t> done;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     loaded.inputs = nodes[i].role == Role::kReplica ? inputs[nodes[i].id] : "";
-    const std::string text = objection(settings, to_json(digests, loaded), answers[i]);
-    // Other nodes read no rules, so one of them that is down misses nothing.
+    service::Json expected = to_json(digests, loaded);
+    expected["tokens"] = tokens;
+    const std::string text = objection(settings, expected, answers[i]);
     const bool detects = nodes[i].role == Role::kReplica || nodes[i].role == Role::kAggregator;
     ++asked[nodes[i].role];
     if (text.empty()) {
       ++done[nodes[i].role];
-    } else if (detects || answers[i].status != 0) {
+    } else if (detects || answers[i].status != 0 || !is_stopped(nodes[i].in(settings.cluster))) {
       objections[text].push_back(nodes[i]);
     }
   }

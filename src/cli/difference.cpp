@@ -8,10 +8,12 @@
 #include <set>
 #include <sstream>
 
+#include "cli/text_output.hpp"
+
 namespace tallycast::cli {
 namespace {
 
-/// By what stands before them in a line. A list has one for each item.
+/// By what stands before them in a line. A list has one for each item, unless it is empty.
 using Values = std::map<std::string, std::vector<std::string>>;
 
 std::string text_of(const toml::node& value) {
@@ -36,7 +38,7 @@ Values values_in(std::string_view text) try {
           const std::string label = item.at_path("name").value_or(std::to_string(place++));
           tables.emplace_back(fmt::format("{}[{}].", name, label), item.as_table());
         }
-      } else if (node.is_array()) {
+      } else if (node.is_array() && !node.as_array()->empty()) {
         std::ranges::for_each(*node.as_array(), [&](const auto& it) { values[name + ":"].push_back(text_of(it)); });
       } else {
         values[name + " ="].push_back(text_of(node));
@@ -72,6 +74,38 @@ std::vector<std::string> difference(std::string_view before, std::string_view af
     }
   }
   return lines;
+}
+
+std::vector<std::string> undone_edits(std::string_view base, std::string_view edited, std::string_view next) {
+  const std::vector<std::string> back = difference(edited, base);
+  const std::set<std::string> known(back.begin(), back.end());
+  const Values first = values_in(base);
+  const Values last = values_in(next);
+  std::vector<std::string> lines = difference(edited, next);
+  std::erase_if(lines, [&](const std::string& line) {
+    // A third value is a further edit.
+    const auto value = last.find(line.substr(2, line.find(" = ")));
+    const bool goes_on = value != last.end() && value->first.ends_with('=') &&
+                         (!first.contains(value->first) || first.at(value->first) != value->second);
+    return goes_on || !known.contains(line);
+  });
+  return lines;
+}
+
+void print_difference(const std::filesystem::path& file, const std::vector<std::string>& lines) {
+  constexpr std::size_t kMostLines = 100;
+  fmt::print("{}:{}\n", file.filename().string(), lines.empty() ? " no change" : "");
+  std::size_t shown = 0;
+  for (const std::string_view line : lines) {
+    if (const std::string_view key = line.substr(2);
+        shown < kMostLines || key.starts_with("token[") || key.starts_with("service.") || key.starts_with("witness[")) {
+      fmt::print("  {}\n", line);
+      ++shown;
+    }
+  }
+  if (shown < lines.size()) {
+    fmt::print("  and {} more\n", grouped(lines.size() - shown));
+  }
 }
 
 }  // namespace tallycast::cli

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <thread>
 
 #include "detector/node/prefix_api.hpp"
@@ -14,6 +15,7 @@ using service::Settings;
 
 constexpr auto kChangeLimit = std::chrono::seconds(60);
 constexpr auto kFollowLimit = std::chrono::seconds(10);
+constexpr int kInTouchMs = 1000;
 /// The exit status when a change may or may not have been made.
 constexpr int kOutcomeUnknown = 3;
 
@@ -27,9 +29,16 @@ std::vector<service::NodeName> running_followers(const Settings& settings) {
   for (const service::Answer& answer : answers) {
     latest = std::max(latest, service::generation_of(answer));
   }
+  // One that is cut off stays ready, but can prove nothing recent.
+  std::vector<std::size_t> order(nodes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_partition(order, [&](std::size_t i) {
+    const service::Json age = answers[i].body.value("age_ms", service::Json());
+    return age.is_number() && age < kInTouchMs;
+  });
   std::vector<service::NodeName> running;
   for (const bool ready : {true, false}) {
-    for (std::size_t i = 0; i < nodes.size(); ++i) {
+    for (const std::size_t i : order) {
       const bool is_refused = ready && nodes[i].role == Role::kReplica && service::generation_of(answers[i]) < latest;
       if (!is_refused && answers[i].body.value("variables", "") == variables &&
           answers[i].body.value("ready", false) == ready) {

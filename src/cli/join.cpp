@@ -5,6 +5,7 @@
 #include "cli/deployment.hpp"
 #include "detector/node/apply/follower.hpp"
 #include "detector/node/apply/join_api.hpp"
+#include "detector/node/reports/agreement.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
@@ -14,31 +15,85 @@ namespace {
 
 namespace fs = std::filesystem;
 using service::NodeName;
+using service::Revision;
 
-/// Sets `cluster`'s witnesses so that one can be called, and returns it. A call is signed for one id, and an address
-/// does not show which.
-NodeName find_witness(Cluster& cluster, std::span<const std::string> addresses) {
-  std::vector<std::string> causes;
-  for (const std::string& text : addresses) {
-    const std::optional<HostPort> place = HostPort::split(text);
-    if (!place) {
-      throw Error(fmt::format("{:?} is not a host and a port", text));
-    }
-    cluster.witnesses.assign(kWitnesses * kMaxShards,
-                             {.http = fmt::format("{}:{}", place->resolved().host, place->port)});
-    service::Answer answer;
-    for (const NodeName witness : service::names_of(cluster, Role::kWitness)) {
-      answer = service::Client(cluster).ask(witness, {.path = "/v1/status"});
-      if (answer.ok()) {
-        return witness;
-      }
-      if (!answer.is_stranger) {
-        break;
-      }
-    }
-    causes.push_back(answer.error());
+constexpr auto kCallLimit = std::chrono::seconds(10);
+
+/// A call is signed for one id, and an address does not show which.
+Revision borrow_from(const ClusterKey& key, const std::string& address) {
+  const std::optional<HostPort> place = HostPort::split(address);
+  if (!place) {
+    throw Error(fmt::format("{:?} is not a host and a port", address));
   }
-  throw Error(fmt::format("no witness answers: {}", fmt::join(causes, "; ")));
+  Cluster cluster{.key = key};
+  cluster.witnesses.assign(kWitnesses * kMaxShards,
+                           {.http = fmt::format("{}:{}", place->resolved().host, place->port)});
+  const service::Client client(cluster);
+  service::Answer answer;
+  for (const NodeName witness : service::names_of(cluster, Role::kWitness)) {
+    answer = client.ask(witness, {.path = "/v1/status"});
+    if (answer.ok()) {
+      return service::borrow_revision(client, {&witness, 1}, {}, kCallLimit);
+    }
+    if (!answer.is_stranger) {
+      break;
+    }
+  }
+  throw Error(answer.error());
+}
+
+/// The latest revision that any of these witnesses has.
+Revision first_revision(const ClusterKey& key, std::span<const std::string> addresses) {
+  Revision latest;
+  std::vector<std::string> causes;
+  for (const std::string& address : addresses) {
+    try {
+      if (Revision lent = borrow_from(key, address); lent.id() > latest.id()) {
+        latest = std::move(lent);
+      }
+    } catch (const Error& error) {
+      causes.emplace_back(error.what());
+    }
+  }
+  if (causes.size() == addresses.size()) {
+    throw Error(fmt::format("no witness answers: {}", fmt::join(causes, "; ")));
+  }
+  return latest.id().number != 0 ? latest
+                                 : throw Error("the witnesses have no applied files. Run `tallycast apply` first");
+}
+
+/// The revision in force, its cluster, and a node that runs by it.
+struct Source {
+  Revision revision;
+  Cluster cluster;
+  NodeName node;
+};
+
+/// A witness's own copy may lag, so every node is asked.
+Source find_source(const fs::path& file, const ClusterKey& key, Revision revision) {
+  while (true) {
+    KeyFiles unused;
+    Section top = Section::parse(file, revision.cluster());
+    Cluster cluster = read_cluster(top, unused);
+    cluster.key = key;
+    const service::Client client(cluster);
+    const std::vector<NodeName> nodes = service::names_of(cluster);
+    const std::vector<service::Answer> answers = client.ask_all(nodes, {.path = "/v1/status"});
+    const auto best = std::ranges::max_element(answers, {}, service::revision_of);
+    const NodeName node = nodes[best - answers.begin()];
+    if (Revision later = service::borrow_revision(client, {&node, 1}, revision.id(), kCallLimit);
+        later.id() > revision.id()) {
+      revision = std::move(later);
+      continue;
+    }
+    if (service::revision_of(*best) != revision.id() || std::ranges::count_if(answers, &service::Answer::ok) < 2) {
+      throw Error("too few nodes answer to tell which revision is the latest; see `tallycast status`");
+    }
+    if (std::ranges::any_of(answers, [](const service::Answer& it) { return it.body.value("edited", false); })) {
+      throw Error("some nodes run by edits that have not been applied. Run `tallycast apply` first, or copy the files");
+    }
+    return {std::move(revision), std::move(cluster), node};
+  }
 }
 
 /// A text from the network must not choose where the command writes.
@@ -61,13 +116,8 @@ int join(const JoinOptions& options) {
   if (exists(file)) {
     throw Error(fmt::format("{} exists. Remove it, if you mean to replace the files there", file.string()));
   }
-  Cluster cluster{.key = load_key(key_file)};
-  const NodeName witness = find_witness(cluster, options.witnesses);
-  const service::Client client(cluster);
-  const service::Revision revision = service::borrow_revision(client, {&witness, 1}, {}, std::chrono::seconds(10));
-  if (revision.id().number == 0) {
-    throw Error(fmt::format("{} has no applied files. Run `tallycast apply` first", witness.to_string()));
-  }
+  const ClusterKey key = load_key(key_file);
+  const auto [revision, cluster, node] = find_source(file, key, first_revision(key, options.witnesses));
   Section top = Section::parse(file, revision.cluster());
   if (const fs::path named = file_beside(top, "key_file"); named != key_file) {
     throw Error(fmt::format("the cluster's key file is called {}; rename it", named.filename().string()));
@@ -79,8 +129,8 @@ int join(const JoinOptions& options) {
   const fs::path token_file = service.has("token_file") ? file_beside(service, "token_file") : "";
   const fs::path prefix_file = file_beside(service, "prefix_file");
   const fs::path rules_file = file_beside(service, "rules_file");
-  const service::HostFiles files = service::HostFiles::fetch(client, witness);
-  if (KeyFiles unused; read_cluster(top, unused).name != files.cluster_name) {
+  const service::HostFiles files = service::HostFiles::fetch(service::Client(cluster), node);
+  if (cluster.name != files.cluster_name) {
     throw Error("the cluster has been resharded or renumbered since the last change. Run `tallycast apply` first");
   }
   if (!token_file.empty()) {
@@ -89,7 +139,7 @@ int join(const JoinOptions& options) {
   }
   replace_file(prefix_file, files.prefixes.pack());
   replace_file(rules_file, revision.rules());
-  service::FolderNote{.base = revision.digest()}.write(file);
+  service::FolderNote{revision.id(), revision.digest(), cluster.name}.write(file);
   // Last, so that a command that is cut short can be run again.
   replace_file(file, revision.cluster());
   fmt::print("Wrote {} and the files beside it, as of revision {}.\n", file.string(), revision.id().number);

@@ -10,6 +10,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cli/applied_files.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/inputs/source.hpp"
@@ -110,6 +111,14 @@ void refuse_running_nodes(const service::Settings& old) {
   }
 }
 
+std::shared_ptr<const service::Revision> last_applied(const service::Settings& old) {
+  std::vector<std::filesystem::path> folders;
+  for (const service::NodeName name : service::names_of(old.cluster)) {
+    folders.push_back(name.in(old.cluster).data_dir);
+  }
+  return stored_revision(old, folders);
+}
+
 /// The sections of an earlier cluster file that its user wrote.
 std::string kept_sections(const std::filesystem::path& file) {
   toml::table old = toml::parse(read_text_file(file));
@@ -151,9 +160,13 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   // Other commands replace the cluster file too.
   const Folder lock(options.dir);
   std::optional<service::Settings> old;
+  std::shared_ptr<const service::Revision> applied;
   if (exists(file)) {
     old = service::Settings::load(file);
     refuse_running_nodes(*old);
+    applied = last_applied(*old);
+    bring_up_to_date(file, applied);
+    old = service::Settings::load(file);
   } else if (options.prefixes.empty() || !plan.replicas) {
     throw Error("a new cluster needs --replicas and --prefixes");
   }
@@ -177,6 +190,11 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   }
   if (old) {
     rewrite_deployment(*old, cluster, prefixes, options, inputs);
+    // The options are edits of the latest revision, or the nodes would pass over them.
+    if (applied->id().number != 0 && (options.sets_rules() || !options.rules.empty())) {
+      stamp_file(service::Settings::load(file).rules_file, old->tokens_stamp, cluster.name);
+      fmt::print(stderr, "These rules take the place of those of revision {}.\n", applied->id().number);
+    }
   } else {
     write_deployment(cluster, prefixes, options, inputs);
   }

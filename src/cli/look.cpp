@@ -283,7 +283,8 @@ int status(const LookOptions& options) {
                : 1;
   }
   const Answer answer{service::http_status::kOk, service::survey(viewer.client(), viewer.settings().input_digests())};
-  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true
+  return viewer.show(answer, render_cluster) == 0 && answer.body.at("all_ready") == true &&
+                 answer.body.at("all_agree") == true
              ? sight_of(answer.body.at("nodes"))
              : 1;
 }

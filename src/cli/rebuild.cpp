@@ -6,10 +6,13 @@
 #include <set>
 #include <utility>
 
+#include "cli/applied_files.hpp"
 #include "cli/deployment.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/node_name.hpp"
+#include "detector/node/apply/token_keeper.hpp"
 #include "detector/prefixes/prefix_table.hpp"
+#include "runtime/api/control_register.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
 
@@ -94,7 +97,7 @@ Rebuild::Rebuild(fs::path cluster_file, RebuildOptions options)
     : file_(std::move(cluster_file)),
       options_(std::move(options)),
       home_(home_of(file_)),
-      old_(load_cluster(file_)),
+      old_(load_up_to_date()),
       document_(file_, old_) {}
 
 Rebuild::~Rebuild() {
@@ -108,6 +111,29 @@ Rebuild::~Rebuild() {
 fs::path Rebuild::folder_of(const NodeSpec& witness) const {
   const fs::path folder = (witness.data_dir / "").parent_path();
   return options_.folders.empty() ? folder : options_.folders / folder.filename();
+}
+
+Cluster Rebuild::load_up_to_date() const {
+  const auto files = service::Settings::load(file_);
+  std::vector<fs::path> folders;
+  std::ranges::transform(files.cluster.witnesses, std::back_inserter(folders),
+                         std::bind_front(&Rebuild::folder_of, this));
+  if (const auto stored = stored_revision(files, folders); stored->id() > files.tokens_stamp.revision) {
+    refuse_answering_nodes(files);
+    bring_up_to_date(file_, stored);
+  }
+  return load_cluster(file_);
+}
+
+// The copies in the witnesses' folders may lag behind their register.
+void Rebuild::require_up_to_date(const Replica& source) const {
+  const std::optional<Cell> cell = register_of(source, 0).read(service::kAppliedName, {}, kCopyPatience);
+  if (!cell) {
+    throw Error("the applied files could not be read");
+  }
+  if (bring_up_to_date(file_, std::make_shared<const service::Revision>(service::Revision::decode(cell->value)))) {
+    throw Error("nothing else was changed; run this again");
+  }
 }
 
 fs::path Rebuild::make_scratch(const fs::path& beside) {
@@ -153,6 +179,8 @@ void Rebuild::write_draft() {
     if (std::ranges::none_of(next_.witnesses, is_taken)) {
       return;
     }
+    // A command that was killed while it put its folders in place has left the rest of them.
+    std::ranges::for_each(next_.witnesses, [this](const NodeSpec& it) { fs::remove_all(scratch_of(folder_of(it))); });
   }
 }
 
@@ -203,12 +231,23 @@ std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
     from.witnesses[id].data_dir = make_scratch(witnesses_[id].path());
     fs::copy(witnesses_[id].path(), from.witnesses[id].data_dir, fs::copy_options::recursive);
   }
-  return copy_totals(from, plan, std::bind_front(&Rebuild::make_target, this), fill);
+  const auto checked_plan = [&](const Replica& source) {
+    require_up_to_date(source);
+    return plan(source);
+  };
+  return copy_totals(from, checked_plan, std::bind_front(&Rebuild::make_target, this), fill);
 }
 
 void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, const std::string& new_files) {
   for (const NodeSpec& witness : next_.witnesses) {
     const fs::path built = scratch_of(folder_of(witness));
+    for (const Folder& old : witnesses_) {
+      for (const char* const name : {service::kAppliedName, service::kTokensName}) {
+        if (exists(old.path() / name)) {
+          copy_file(old.path() / name, built / name, fs::copy_options::skip_existing);
+        }
+      }
+    }
     replace_file(built / kAsBuilt, files_in(built));
     for (const fs::directory_entry& entry : fs::directory_iterator(built)) {
       copy_access(witnesses_.front().path() / "checkpoint", entry.path());
@@ -223,6 +262,9 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
   const std::string kept = place_to_keep(fmt::format("{}{}", file_.string(), kept_suffix), old_text);
   replace_file(kept, old_text);
   copy_access(file_, kept);
+  if (const auto stamp = service::FileStamp::of(old_text, old_.name)) {
+    stamp_file(draft(), *stamp, next_.name);
+  }
   copy_access(file_, draft());
   home_.sync();
   fs::rename(draft(), file_);

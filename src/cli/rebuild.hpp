@@ -53,6 +53,9 @@ class Rebuild {
   [[nodiscard]] std::filesystem::path folder_of(const NodeSpec& witness) const;
   [[nodiscard]] std::filesystem::path draft() const { return file_.string() + ".rebuilt"; }
   std::filesystem::path make_scratch(const std::filesystem::path& beside);
+  /// The new cluster file must not go back behind the latest revision.
+  [[nodiscard]] Cluster load_up_to_date() const;
+  void require_up_to_date(const Replica& source) const;
   void lock_witnesses();
   void require_stopped() const;
   void write_draft();

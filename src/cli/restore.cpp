@@ -8,6 +8,7 @@
 
 #include "cli/backup.hpp"
 #include "cli/copy_totals.hpp"
+#include "cli/restored_revision.hpp"
 #include "cli/stopped.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/node/backup_api.hpp"
@@ -340,13 +341,15 @@ class Restore {
 }  // namespace
 
 int restore(const fs::path& cluster_file, const fs::path& from, const NamedShards& shards) {
-  const Cluster cluster = service::Settings::load(cluster_file).cluster;
+  const auto files = service::Settings::load(cluster_file);
+  const Cluster& cluster = files.cluster;
   require_shards(shards, cluster);
   if (cluster.identity.empty()) {
     throw Error(fmt::format("{} has no identity; use the file that `tallycast found` changed", cluster_file.string()));
   }
-  Restore(cluster, is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster), shards)
-      .run(absolute(cluster_file).parent_path());
+  Backup backup = is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster);
+  const Cluster restored = settle_revision(files, backup);
+  Restore(restored, std::move(backup), shards).run(absolute(cluster_file).parent_path());
   return 0;
 }
 

@@ -28,6 +28,17 @@ class Desk:
     def run(self, *arguments, status=0):
         return run(*arguments, "--cluster", self.file, status=status)
 
+    def copy(self, name):
+        """Another operator's, which is as up to date as this one."""
+        other = Desk(self, name)
+        self.push(other)
+        return other
+
+    def push(self, cluster):
+        for file in self.dir.iterdir():
+            shutil.copy(file, cluster.dir / "part")
+            (cluster.dir / "part").rename(cluster.dir / file.name)
+
     def append(self, text):
         self.file.write_text(f"{self.file.read_text()}\n{text}\n")
 
@@ -79,6 +90,7 @@ def test_rules_reach_nodes_that_run_were_away_or_lost_their_folder(up):
     assert "tallycast apply" in cluster.run("reload", status=1).stderr
 
     applied = first.get("/v1/status")["rules"]
+    eventually((emptied.data_dir / "applied").exists)
     for node in cluster.nodes:
         node.stop()
     emptied.start()

@@ -49,7 +49,7 @@ def test_an_actor_with_old_rules_bans_nothing_that_the_others_forbid(up, tmp_pat
     own.write_text(own.read_text().replace(str(tmp_path / "rules.toml"), str(tmp_path / "old.toml")))
     old.argv = [own if it == str(cluster.file) else it for it in old.argv]
     old.start()
-    eventually(lambda: f"replica {stale} has other rules" in cluster.run("status").stdout)
+    eventually(lambda: f"replica {stale} has other rules" in cluster.run("status", status=1).stdout)
     eventually(lambda: len({it["id"] for it in old.get("/v1/peer/attacks")["attacks"]}) == 2)
     assert "other rules" in order(old, "peer/ban", HOST)["warning"]
     # Long enough for it to prove both floods by its own rules.

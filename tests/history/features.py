@@ -31,6 +31,8 @@ MOVED_PORT = 4000
 
 def digest_of(folder: Path) -> str:
     texts = b"".join((folder / name).read_bytes() for name in ("cluster.toml", "rules.toml"))
+    # A command whose outcome is unknown leaves the earlier stamps on its own files.
+    texts = re.sub(rb"# tallycast: revision .*\n", b"", texts)
     return hashlib.sha256(texts).hexdigest()[:12]
 
 

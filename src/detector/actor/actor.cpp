@@ -10,6 +10,7 @@
 
 #include "detector/actor/alert_json.hpp"
 #include "detector/bans/old_orders.hpp"
+#include "detector/policy/unnamed_path.hpp"
 #include "detector/proof/wanted_bans.hpp"
 
 namespace tallycast::act {
@@ -201,7 +202,8 @@ void Actions::Actor::step(Lock& lock) {
   const bool is_busy =
       keeper_.has_notification || (writer_.has_notification && !writer_.is_away_for(kPatience, Clock::now()));
   const Crew::Hands hands = is_busy ? Crew::Hands::kBusy : Crew::Hands::kFree;
-  crew().set_hands(keeper_.is_away_for(kPatience, Clock::now()) ? Crew::Hands::kStalled : hands);
+  const bool is_unable = keeper_.is_away_for(kPatience, Clock::now()) || cannot_notify(settings_->config);
+  crew().set_hands(is_unable ? Crew::Hands::kStalled : hands);
   for (std::string& lifted : coordinator_.step(Clock::now())) {
     report_.count(Event::kRefusal, std::move(lifted));
   }

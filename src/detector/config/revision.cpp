@@ -6,8 +6,10 @@
 #include <zlib.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "detector/config/cell_log.hpp"
+#include "detector/config/roster.hpp"
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
 
@@ -32,6 +34,24 @@ struct Stored {
 
 std::filesystem::path note_beside(const std::filesystem::path& cluster_file) {
   return cluster_file.string() + ".applied";
+}
+
+constexpr std::string_view kStampStart = "# tallycast: revision ";
+
+/// With its line end. Empty if there is none.
+std::string_view stamp_line(std::string_view text) {
+  std::size_t start = text.find(kStampStart);
+  while (start != std::string_view::npos && start != 0 && text[start - 1] != '\n') {
+    start = text.find(kStampStart, start + 1);
+  }
+  const std::string_view rest = text.substr(std::min(start, text.size()));
+  return rest.substr(0, std::min(rest.find('\n'), rest.size()) + 1);
+}
+
+/// The checksum ties it to its cluster, and keeps a careless search and replace from making it a later one.
+std::string stamp_words(const FileStamp& stamp, std::string_view cluster_name) {
+  const std::string words = fmt::format("{}{} epoch {}", kStampStart, stamp.revision.to_string(), stamp.epoch);
+  return fmt::format("{} check {}", words, short_digest(fmt::format("{} {}", words, cluster_name)));
 }
 
 }  // namespace
@@ -84,19 +104,49 @@ Revision Revision::decode(std::string_view bytes) {
 }
 
 std::string Revision::digest() const {
-  const std::string both = fmt::format("{} {}{}", cluster_.size(), cluster_, rules_);
+  const std::string cluster = unstamped(cluster_);
+  const std::string both = fmt::format("{} {}{}", cluster.size(), cluster, unstamped(rules_));
   return ingest::sha256_hex({std::as_bytes(std::span(both))});
 }
 
+std::optional<FileStamp> FileStamp::of(std::string_view text, std::string_view cluster_name) {
+  const std::string_view line = stamp_line(text);
+  if (line.empty()) {
+    return std::nullopt;
+  }
+  FileStamp stamp;
+  std::string id;
+  std::string word;
+  std::istringstream(std::string(line.substr(kStampStart.size()))) >> id >> word >> stamp.epoch;
+  stamp.revision = RevisionId::parse(id);
+  return line.starts_with(stamp_words(stamp, cluster_name)) ? stamp : FileStamp{};
+}
+
+std::string FileStamp::put_on(std::string_view text, std::string_view cluster_name) const {
+  return fmt::format("{}. Keep this line when you edit the file.{}{}", stamp_words(*this, cluster_name),
+                     text.find("\r\n") == std::string_view::npos ? "\n" : "\r\n", unstamped(text));
+}
+
+std::string unstamped(std::string_view text) {
+  std::string bare;
+  for (std::string_view line = stamp_line(text); !line.empty(); line = stamp_line(text)) {
+    const auto start = static_cast<std::size_t>(line.data() - text.data());
+    bare += text.substr(0, start);
+    text.remove_prefix(start + line.size());
+  }
+  return bare.append(text);
+}
+
 FolderNote FolderNote::read(const std::filesystem::path& cluster_file) {
+  FolderNote note;
   std::string applied;
-  std::string base;
-  std::ifstream(note_beside(cluster_file)) >> applied >> base;
-  return {RevisionId::parse(applied), base};
+  std::ifstream(note_beside(cluster_file)) >> applied >> note.base >> note.cluster_name;
+  note.applied = RevisionId::parse(applied);
+  return note;
 }
 
 void FolderNote::write(const std::filesystem::path& cluster_file) const {
-  replace_file(note_beside(cluster_file), fmt::format("{} {}\n", applied.to_string(), base));
+  replace_file(note_beside(cluster_file), fmt::format("{} {} {}\n", applied.to_string(), base, cluster_name));
 }
 
 }  // namespace tallycast::service

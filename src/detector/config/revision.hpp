@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -36,7 +37,7 @@ class Revision {
   [[nodiscard]] const std::string& cluster() const { return cluster_; }
   [[nodiscard]] const std::string& rules() const { return rules_; }
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
-  /// The same for all revisions with these texts.
+  /// The same for all revisions with these texts, whatever their stamps.
   [[nodiscard]] std::string digest() const;
 
  private:
@@ -46,12 +47,28 @@ class Revision {
   std::string bytes_;
 };
 
-/// What is noted beside a cluster file.
+/// A comment in a cluster file or a rules file, which names the revision whose text it had before any later edits.
+struct FileStamp {
+  RevisionId revision;
+  /// Goes up with each revision that brings a revoked token back.
+  std::uint64_t epoch = 0;
+
+  /// Empty if the text has none. One that is damaged, or is for a cluster of another name, is all zero.
+  static std::optional<FileStamp> of(std::string_view text, std::string_view cluster_name);
+  /// The text, with this in place of any other.
+  [[nodiscard]] std::string put_on(std::string_view text, std::string_view cluster_name) const;
+};
+
+std::string unstamped(std::string_view text);
+
+/// What is noted beside a cluster file. It outlasts a program that writes the files anew, and so drops their stamps.
 struct FolderNote {
   /// The last revision that was made from the folder's files.
   RevisionId applied;
   /// The digest of the revision whose texts they had before any later edits. Empty if that is not known.
   std::string base;
+  /// Release 0.9.0 noted none.
+  std::string cluster_name;
 
   static FolderNote read(const std::filesystem::path& cluster_file);
   /// Throws Error.

@@ -16,6 +16,9 @@ std::string short_digest(std::string_view text) {
 
 ClusterDigests ClusterDigests::of(const Cluster& cluster) {
   std::string variables = fmt::format("{} shards\n", cluster.shards);
+  if (cluster.tuning.counters_start != 0) {
+    variables += fmt::format("counters from {}\n", cluster.tuning.counters_start);
+  }
   for (const VariableSpec& variable : cluster.variables) {
     variables += fmt::format("{:?} {} {} {:?}\n", variable.name, variable.keys, variable.topics, variable.schema);
   }

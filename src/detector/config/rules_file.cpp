@@ -109,7 +109,8 @@ RulesFile RulesFile::load(const Settings& settings) { return parse(settings, rea
 
 RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
   RulesFile rules{.file = settings.rules_file};
-  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
+  const std::string bare = unstamped(text);
+  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(bare))});
   Section top = Section::parse(rules.file, text);
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);

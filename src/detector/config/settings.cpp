@@ -140,7 +140,14 @@ std::vector<InputSpec> read_inputs(Section& top, const Cluster& cluster) {
 void check_addresses(Section& top, bool needs_http) {
   for (const Role role : kAllRoles) {
     for (Section& node : top.tables(name_of(role))) {
-      read_address(node, "address");
+      if (read_address(node, "address").starts_with("0.0.0.0:")) {
+        node.fail("address", "must be one at which the other nodes reach this one");
+      }
+      if (std::string folder; role == Role::kWitness && needs_http) {
+        if (node.require("data_dir", folder); folder.empty()) {
+          node.fail("data_dir", "must not be empty");
+        }
+      }
       if (needs_http || node.has("http")) {
         read_address(node, "http");
       }
@@ -157,12 +164,45 @@ void default_http(Cluster& cluster) {
   }
 }
 
+/// Whoever needs the rules reads them again, and reports the cause.
+std::optional<std::string> text_if_readable(const std::filesystem::path& file) try {
+  return read_text_file(file);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+Settings with_tokens_of(Settings settings, Section& top) {
+  settings.tokens = read_tokens(top);
+  if (!top.table("service").has("token_file")) {
+    settings.token.clear();
+  }
+  return settings;
+}
+
+/// Whether the host's cluster file would have a node do anything that the revision's would not.
+bool differs_from(const Settings& own, const std::shared_ptr<const Revision>& revision) try {
+  const auto effect = [](const Settings& one) {
+    const ClusterDigests digests = ClusterDigests::of(one.cluster);
+    return std::tuple(digests.nodes, digests.settings, one.accepted_tokens(), one.input_digests());
+  };
+  return effect(own) != effect(own.with_text(Section::parse(own.file, revision->cluster())));
+} catch (const Error&) {
+  return true;
+}
+
 }  // namespace
+
+std::string top_value(std::string_view cluster_text, std::string_view key) {
+  std::string value;
+  Section::parse("the applied cluster file", cluster_text).read(key, value);
+  return value;
+}
 
 std::string load_token(const std::filesystem::path& file) { return checked_token(read_secret_file(file), file); }
 
 Settings Settings::load(const std::filesystem::path& file) {
-  Section top = Section::parse(file);
+  const std::string text = read_text_file(file);
+  Section top = Section::parse(file, text);
   Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file, top)};
   Section service = top.table("service");
   const bool detects =
@@ -185,6 +225,8 @@ Settings Settings::load(const std::filesystem::path& file) {
   if (!token_file.empty()) {
     settings.token = load_token(token_file);
   }
+  settings.host = {text, text_if_readable(settings.rules_file), FolderNote::read(file)};
+  settings.tokens_stamp = FileStamp::of(text, settings.cluster.name).value_or(FileStamp{});
   return settings;
 }
 
@@ -206,25 +248,55 @@ std::string Settings::own_token() const {
   return token.empty() && exists(beside, absent) ? load_token(beside) : token;
 }
 
+bool Settings::has_seen(const Revision& revision) const {
+  if (const std::optional<FileStamp> stamp = FileStamp::of(host.cluster, cluster.name)) {
+    return stamp->revision >= revision.id();
+  }
+  // Release 0.9.0 stamped nothing, so until the next revision its note and its reshardings hold.
+  return !FileStamp::of(revision.cluster(), cluster.name) &&
+         (host.note.applied >= revision.id() || top_value(revision.cluster(), "name") != cluster.name);
+}
+
 Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
-  return FolderNote::read(file).applied >= latest->id() ? *this : with(latest);
+  if (latest->id().number == 0) {
+    return *this;
+  }
+  const bool is_current = has_seen(*latest);
+  const bool is_edited = is_current && has_own_cluster && differs_from(*this, latest);
+  Settings next = is_edited ? *this : with(latest);
+  next.applied = latest;
+  // A resharding leaves the rules as they are, with the earlier name in their stamp.
+  const auto are_rules_current = [&](const std::string& name) {
+    if (const std::optional<FileStamp> stamp = FileStamp::of(host.rules.value_or(""), name)) {
+      return stamp->revision >= latest->id();
+    }
+    // Rules that a program writes have no stamp. They go with the cluster file, if the note came along too.
+    return is_current && host.note.applied >= latest->id() &&
+           (host.note.cluster_name == name || !FileStamp::of(latest->cluster(), name));
+  };
+  next.has_own_rules = host.rules && unstamped(*host.rules) != unstamped(latest->rules()) &&
+                       (are_rules_current(cluster.name) || are_rules_current(top_value(latest->cluster(), "name")));
+  return next;
 }
 
 Settings Settings::with(std::shared_ptr<const Revision> revision) const {
   std::string name;
   Section top = Section::parse(file, revision->cluster());
   top.read("name", name);
-  Settings next = name == cluster.name ? with_text(top) : *this;
+  Settings next = name == cluster.name ? with_text(top) : with_tokens_of(*this, top);
+  next.tokens_stamp = {revision->id(), FileStamp::of(revision->cluster(), name).value_or(FileStamp{}).epoch};
   next.applied = std::move(revision);
+  next.has_own_cluster = false;
+  next.has_own_rules = false;
   return next;
 }
 
 Settings Settings::with_text(Section top) const {
   KeyFiles unused;
-  Settings next = with(read_cluster(top, unused));
+  Settings next = with_tokens_of(with(read_cluster(top, unused)), top);
   if (next.cluster.name != cluster.name ||
       ClusterDigests::of(next.cluster).variables != ClusterDigests::of(cluster).variables) {
-    throw Error("a running cluster's name, variables and shards cannot change");
+    throw Error("a running cluster's name, variables, shards and counters_start cannot change");
   }
   next.cluster.key = cluster.key;
   next.cluster.other_key = cluster.other_key;
@@ -237,10 +309,6 @@ Settings Settings::with_text(Section top) const {
   }
   naming_file(file, [&] { next.cluster.validate(); });
   check_addresses(top, true);
-  next.tokens = read_tokens(top);
-  if (!top.table("service").has("token_file")) {
-    next.token.clear();
-  }
   next.inputs = read_inputs(top, next.cluster);
   const auto is_capture = [](const InputSpec& input) { return !input.pcap.empty(); };
   std::erase_if(next.inputs, is_capture);
@@ -253,7 +321,9 @@ Settings Settings::with_text(Section top) const {
   return next;
 }
 
-Revision Settings::as_revision() const { return {{}, read_text_file(file), read_text_file(rules_file)}; }
+Revision Settings::as_revision() const {
+  return {{}, host.cluster, host.rules ? *host.rules : read_text_file(rules_file)};
+}
 
 std::vector<std::string> Settings::input_digests() const {
   std::vector<std::multiset<std::string_view>> texts(cluster.replicas.size());

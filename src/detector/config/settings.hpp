@@ -25,6 +25,9 @@ inline constexpr std::string_view kTokenFileName = "api-token";
 /// Throws Error unless the file holds one word that is long enough.
 std::string load_token(const std::filesystem::path& file);
 
+/// A text at the top level of a cluster file, such as its name.
+std::string top_value(std::string_view cluster_text, std::string_view key);
+
 /// One source of traffic: an interface, a listener for sFlow or IPFIX, or a capture file.
 struct InputSpec {
   /// The replicas that read it. They split a capture file between them.
@@ -39,6 +42,14 @@ struct InputSpec {
   std::string text;
 };
 
+/// A host's files as they were read.
+struct HostTexts {
+  std::string cluster;
+  /// Empty if the file could not be read.
+  std::optional<std::string> rules;
+  FolderNote note;
+};
+
 struct Settings {
   std::filesystem::path file;
   Cluster cluster;
@@ -50,23 +61,31 @@ struct Settings {
   std::filesystem::path changes_file;
   std::filesystem::path rules_file;
   std::vector<InputSpec> inputs;
-  /// The revision whose texts take the place of the host's files. Null if none does.
+  HostTexts host;
+  /// The latest revision. Null until something has been applied.
   std::shared_ptr<const Revision> applied;
+  /// Whether the host's text is in force, in place of the revision's.
+  bool has_own_cluster = true;
+  bool has_own_rules = true;
+  /// Of the text that lists `tokens`.
+  FileStamp tokens_stamp;
   /// As the text of with_text() has it. A node keeps its own, but `join` gives this one to new hosts.
   std::string identity_in_text;
 
   /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
   static Settings load(const std::filesystem::path& file);
 
-  /// What a host with these files runs by, if that is the latest revision. They count only if it was made from them, in
-  /// which case they are its texts or later edits of those.
+  /// What a host with these files runs by, if that is the latest revision. Each file counts only if it is an edit of
+  /// that revision or of a later one. This reads no file.
   [[nodiscard]] Settings at(const std::shared_ptr<const Revision>& latest) const;
-  /// With the revision's texts in place of the files. A cluster file from before a resharding or renumbering is void.
+  /// Whether the host's cluster file is not older than that revision.
+  [[nodiscard]] bool has_seen(const Revision& revision) const;
+  /// With the revision's texts in place of the files. Across a resharding or renumbering, only its tokens and rules.
   [[nodiscard]] Settings with(std::shared_ptr<const Revision> revision) const;
   /// With the nodes, tuning and inputs of another host's cluster file. Secrets and paths stay as they are. Throws Error
   /// if it is bad, or has another name, other variables or other shards.
   [[nodiscard]] Settings with_text(Section top) const;
-  /// The texts of the two files as they are now, with the id zero.
+  /// The texts of the two files as they were read, with the id zero.
   [[nodiscard]] Revision as_revision() const;
   /// A copy for a running node whose replicas have changed since it read the file.
   [[nodiscard]] Settings with(const Cluster& running) const {

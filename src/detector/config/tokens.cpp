@@ -4,9 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <span>
+#include <sstream>
 #include <utility>
 
+#include "detector/config/roster.hpp"
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
@@ -53,11 +56,11 @@ std::string TokenSpec::text() const {
 
 std::vector<TokenSpec> read_tokens(Section& top) {
   std::vector<TokenSpec> specs;
+  std::set<std::string> names;
+  std::set<std::string> hashes;
   for (Section& section : top.tables("token")) {
     TokenSpec spec = read_token(section);
-    if (std::ranges::any_of(specs, [&](const TokenSpec& it) {
-          return it.caller.name == spec.caller.name || it.sha256 == spec.sha256;
-        })) {
+    if (!names.insert(spec.caller.name).second || !hashes.insert(spec.sha256).second) {
       section.fail("name", fmt::format("'{}' has the name or the hash of an earlier token", spec.caller.name));
     }
     specs.push_back(std::move(spec));
@@ -65,17 +68,110 @@ std::vector<TokenSpec> read_tokens(Section& top) {
   return specs;
 }
 
-void Tokens::set(std::vector<TokenSpec> specs) {
+std::string digest_of(const std::vector<TokenSpec>& specs) {
+  std::set<std::string> lines;
+  for (const TokenSpec& spec : specs) {
+    lines.insert(fmt::format("{} {} {}\n", spec.sha256, spec.caller.name, raw(spec.caller.role)));
+  }
+  return short_digest(fmt::to_string(fmt::join(lines, "")));
+}
+
+Tokens::Tokens(const std::vector<TokenSpec>& specs, std::function<bool()> are_known)
+    : are_known_(std::move(are_known)) {
+  set(specs);
+}
+
+void Tokens::set(const std::vector<TokenSpec>& specs, FileStamp stamp) {
   const std::scoped_lock lock(mutex_);
-  specs_ = std::move(specs);
+  listed_.clear();
+  for (const TokenSpec& spec : specs) {
+    listed_.emplace(spec.sha256, spec.caller);
+    fates_.try_emplace(spec.sha256);
+  }
+  for (auto& [sha256, fate] : fates_) {
+    const bool is_listed = listed_.contains(sha256);
+    // A text from before a token was added does not revoke it.
+    if (fate.is_revoked ? is_listed && stamp.epoch > fate.stamp.epoch : stamp.revision >= fate.stamp.revision) {
+      fate = {!is_listed, {stamp.revision, std::max(stamp.epoch, fate.stamp.epoch)}};
+    }
+  }
 }
 
 // The time that it takes to compare hashes tells nothing about a token.
 std::optional<Caller> Tokens::find(std::string_view token) const {
   const std::string sha256 = TokenSpec::of({}, token).sha256;
   const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(specs_, sha256, &TokenSpec::sha256);
-  return found == specs_.end() ? std::nullopt : std::optional(found->caller);
+  const auto found = listed_.find(sha256);
+  return found == listed_.end() || fates_.at(sha256).is_revoked ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<TokenSpec> Tokens::accepted() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<TokenSpec> specs;
+  for (const auto& [sha256, caller] : listed_) {
+    if (!fates_.at(sha256).is_revoked) {
+      specs.push_back({caller, sha256});
+    }
+  }
+  return specs;
+}
+
+Tokens::Revoked Tokens::revoked_among(const std::vector<TokenSpec>& specs) const {
+  const std::scoped_lock lock(mutex_);
+  Revoked revoked;
+  for (const TokenSpec& spec : specs) {
+    if (const auto found = fates_.find(spec.sha256); found != fates_.end() && found->second.is_revoked) {
+      revoked.names.push_back(spec.caller.name);
+      revoked.epoch = std::max(revoked.epoch, found->second.stamp.epoch + 1);
+    }
+  }
+  return revoked;
+}
+
+std::vector<std::string> Tokens::refused() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> names;
+  for (const auto& [sha256, caller] : listed_) {
+    if (fates_.at(sha256).is_revoked) {
+      names.push_back(caller.name);
+    }
+  }
+  return names;
+}
+
+std::string Tokens::memory() const {
+  const std::scoped_lock lock(mutex_);
+  std::string text;
+  for (const auto& [sha256, fate] : fates_) {
+    text += fmt::format("{} {:d} {} {}\n", sha256, fate.is_revoked, fate.stamp.revision.to_string(), fate.stamp.epoch);
+  }
+  return text;
+}
+
+Tokens::Fates Tokens::fates_in(std::string_view memory) {
+  Fates fates;
+  std::istringstream lines{std::string(memory)};
+  std::string sha256;
+  std::string revision;
+  for (Fate fate; lines >> sha256 >> fate.is_revoked >> revision >> fate.stamp.epoch;) {
+    fate.stamp.revision = RevisionId::parse(revision);
+    fates[sha256] = fate;
+  }
+  return fates;
+}
+
+void Tokens::recall(std::string_view memory) {
+  const std::scoped_lock lock(mutex_);
+  fates_.merge(fates_in(memory));
+}
+
+void Tokens::learn(std::string_view memory) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [sha256, theirs] : fates_in(memory)) {
+    if (theirs.is_revoked && theirs.stamp.epoch >= fates_[sha256].stamp.epoch) {
+      fates_[sha256] = theirs;
+    }
+  }
 }
 
 }  // namespace tallycast::service

@@ -4,11 +4,15 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "detector/config/revision.hpp"
 
 namespace tallycast {
 class Section;
@@ -44,17 +48,54 @@ struct TokenSpec {
 /// Every [[token]] of a cluster file.
 std::vector<TokenSpec> read_tokens(Section& top);
 
-/// The tokens that a running node accepts. Usable from any thread.
+/// The same for all lists of these tokens, in any order.
+std::string digest_of(const std::vector<TokenSpec>& specs);
+
+/// The tokens that a running node accepts. One that has left the list stays revoked, whatever file lists it again,
+/// until a revision of a later epoch does. Usable from any thread.
 class Tokens {
  public:
-  explicit Tokens(std::vector<TokenSpec> specs) : specs_(std::move(specs)) {}
+  /// `are_known` may take a moment. It says whether the node would know of revocations.
+  explicit Tokens(const std::vector<TokenSpec>& specs, std::function<bool()> are_known = {});
 
-  void set(std::vector<TokenSpec> specs);
+  /// `stamp` is that of the text which lists them.
+  void set(const std::vector<TokenSpec>& specs, FileStamp stamp = {});
   [[nodiscard]] std::optional<Caller> find(std::string_view token) const;
+  /// Until then no token may be served.
+  [[nodiscard]] bool are_known() const { return !are_known_ || are_known_(); }
+  [[nodiscard]] std::vector<TokenSpec> accepted() const;
+
+  struct Revoked {
+    std::vector<std::string> names;
+    /// The first that brings them all back.
+    std::uint64_t epoch = 0;
+  };
+  [[nodiscard]] Revoked revoked_among(const std::vector<TokenSpec>& specs) const;
+  /// The names of those that are listed, and stay revoked.
+  [[nodiscard]] std::vector<std::string> refused() const;
+
+  /// A line for each token that was ever listed: its hash, 1 if it is revoked, and the revision and epoch that last
+  /// said so.
+  [[nodiscard]] std::string memory() const;
+  /// Takes that of an earlier run, before the first set().
+  void recall(std::string_view memory);
+  /// Takes the revocations from that of another node.
+  void learn(std::string_view memory);
 
  private:
+  struct Fate {
+    bool is_revoked = false;
+    FileStamp stamp;
+  };
+  using Fates = std::map<std::string, Fate>;
+
+  static Fates fates_in(std::string_view memory);
+
+  std::function<bool()> are_known_;
   mutable std::mutex mutex_;
-  std::vector<TokenSpec> specs_;
+  /// Both by hash. Each listed token has a fate.
+  std::map<std::string, Caller> listed_;
+  Fates fates_;
 };
 
 }  // namespace tallycast::service

@@ -106,4 +106,11 @@ bool Connections::trust(int socket, bool is_node) {
   return true;
 }
 
+void Connections::distrust(int socket) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = std::ranges::find(trusted_, socket, &Connection::socket); found != trusted_.end()) {
+    anonymous_.splice(anonymous_.begin(), trusted_, found);
+  }
+}
+
 }  // namespace tallycast::service

@@ -31,6 +31,8 @@ class Connections {
   /// The connection has shown the token, or a node's signature. Nodes have places of their own, and may use the
   /// clients' too. False if there is no room, and it stays anonymous.
   [[nodiscard]] bool trust(int socket, bool is_node);
+  /// Takes the place back, from a connection whose token is no longer good.
+  void distrust(int socket);
 
  private:
   struct Connection {

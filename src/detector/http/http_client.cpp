@@ -115,7 +115,10 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
   }
   const Time midway = reply.asked + (Clock::now() - reply.asked) / 2;
   const unsigned status = reply.status;
-  if (signature && !same_secret(reply.header(kAnswerSignatureHeader), signature->of_answer(status, reply.body))) {
+  // Release 0.9.0 does not name itself.
+  const std::string answerer = reply.header(kOwnAnswerHeader);
+  if (signature ? !same_secret(reply.header(kAnswerSignatureHeader), signature->of_answer(status, reply.body))
+                : !answerer.empty() && answerer != node.to_string()) {
     Answer answer = failure(Reply::Outcome::kStranger, address);
     answer.is_lost = true;
     return answer;

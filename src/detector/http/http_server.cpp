@@ -29,11 +29,15 @@ constexpr auto kDrainLimit = std::chrono::seconds(1);
 
 /// One request, from its headers to the end of its answer.
 struct Exchange {
+  NodeName receiver;
   const Route* route = nullptr;
   std::optional<Response> refusal;
   Request request;
   /// If another node made the call.
   std::optional<CallSignature> signature;
+  /// The header that admitted it, if that had a token, and the role which that needs.
+  std::string credentials;
+  TokenRole role = TokenRole::kRead;
   std::size_t most_body_bytes = kMaxBodyBytes;
 };
 
@@ -121,7 +125,7 @@ MHD_Result send(MHD_Connection* connection, const Exchange& call, Response respo
       &MHD_destroy_response);
   MHD_add_response_header(out.get(), "Content-Type", response.content_type.c_str());
   MHD_add_response_header(out.get(), "Cache-Control", "no-store");
-  MHD_add_response_header(out.get(), kOwnAnswerHeader, "1");
+  MHD_add_response_header(out.get(), kOwnAnswerHeader, call.receiver.to_string().c_str());
   MHD_add_response_header(out.get(), "X-Content-Type-Options", "nosniff");
   if (response.content_type.starts_with("text/html")) {
     MHD_add_response_header(out.get(), "Content-Security-Policy",
@@ -237,6 +241,7 @@ class HttpServer::Daemon {
                                                                          : MHD_YES;
     }
     if (*part_size == 0) {
+      static_cast<Daemon*>(self)->check_token_again(connection, *call);
       return send(connection, *call, answer(*call));
     }
     if (!call->refusal && call->request.body.size() + *part_size > call->most_body_bytes) {
@@ -268,6 +273,7 @@ class HttpServer::Daemon {
   std::unique_ptr<Exchange> begin(MHD_Connection* connection, std::string_view path, std::string_view method) {
     count(+1);
     auto call = std::make_unique<Exchange>();
+    call->receiver = self_;
     const auto route = routes_.find(path);
     const bool needs_token = path.starts_with("/v1/");
     const absl::string_view credentials = header(connection, "Authorization");
@@ -283,10 +289,13 @@ class HttpServer::Daemon {
           {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},
           http_status::kUnauthorized);
     } else if (!caller && (needs_token || (path == "/metrics" && !credentials.empty()))) {
-      call->refusal =
-          Response::error(http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN");
+      call->refusal = refuse_token(connection);
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
       call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
+    } else if (caller && !call->signature && (needs_token || path == "/metrics") && !tokens_->are_known()) {
+      call->refusal = Response::error(http_status::kUnavailable,
+                                      "refused: this node began with an empty folder, and takes no token until another "
+                                      "node has told it which are revoked");
     } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
       call->refusal = Response::error(http_status::kUnavailable,
                                       fmt::format("refused: {} connections are already open", connection_limit()));
@@ -295,8 +304,24 @@ class HttpServer::Daemon {
       }
     } else if (call->refusal = refusal_of(call->route, path, method, caller.value_or(Caller{})); !call->refusal) {
       call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
+      call->credentials = needs_token && !call->signature ? std::string(credentials) : "";
+      call->role = role_for(path, call->route->method);
     }
     return call;
+  }
+
+  /// The token may have been revoked while the body was on its way.
+  void check_token_again(MHD_Connection* connection, Exchange& call) {
+    if (!call.credentials.empty()) {
+      if (const std::optional<Caller> caller = bearer_of(call.credentials); !caller || caller->role < call.role) {
+        call.refusal = refuse_token(connection);
+      }
+    }
+  }
+
+  Response refuse_token(MHD_Connection* connection) {
+    connections_.distrust(socket_of(connection));
+    return Response::error(http_status::kUnauthorized, "send a known API token as Authorization: Bearer TOKEN");
   }
 
   [[nodiscard]] std::optional<Caller> bearer_of(absl::string_view credentials) const {

@@ -81,7 +81,8 @@ class RunningNode {
         revisions_(&revisions),
         roster_(settings.cluster),
         node_(make_service(settings, roster_, revisions, name, options.replica)),
-        reloader_(settings, revisions.latest(), name, roster_, *node_),
+        tokens_(settings, name, roster_, revisions),
+        reloader_(settings, name, roster_, tokens_, *node_),
         backups_(settings.cluster, name, *node_),
         server_(spec_->http) {
     node_->start();
@@ -89,10 +90,11 @@ class RunningNode {
     if (settings.detects()) {
       following_ = revisions.start(roster_, std::bind_front(&Reloader::take, &reloader_));
     }
+    informing_ = tokens_.start();
     log(name, fmt::format("started on {}, with {} on {}", spec_->address, uses_tls(spec_->http) ? "HTTPS" : "HTTP",
                           spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
-    server_.serve(settings, name, reloader_.tokens(), routes(settings));
+    server_.serve(settings, name, tokens_.tokens(), routes(settings));
   }
 
   /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
@@ -126,6 +128,18 @@ class RunningNode {
   [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
 
  private:
+  [[nodiscard]] std::vector<std::string> problems() const {
+    std::vector<std::string> all = reloader_.problems();
+    revisions_->copy().report(all);
+    tokens_.copy().report(all);
+    return all;
+  }
+
+  [[nodiscard]] Response with_standing(Json answer) const {
+    answer.update(reloader_.standing());
+    return Response::json(answer);
+  }
+
   [[nodiscard]] NodeReport report() const {
     NodeReport report = node_->report();
     const auto known = roster_.get();
@@ -137,7 +151,7 @@ class RunningNode {
     report.status.metrics.push_back({"embedded_replicas",
                                      "1 if the cluster's replicas are programs that embed the library.", false,
                                      embeds_ ? 1U : 0U});
-    std::ranges::copy(reloader_.problems(), std::back_inserter(report.status.problems));
+    std::ranges::copy(problems(), std::back_inserter(report.status.problems));
     return report;
   }
 
@@ -165,7 +179,8 @@ class RunningNode {
       return Response::error(http_status::kConflict, error.what());
     }
     const NodeReport now = report();
-    return Response::json(to_json(now.digests, now.loaded));
+    tokens_.copy().await();
+    return with_standing(to_json(now.digests, now.loaded));
   }
 
   /// An empty list of alerts means nothing at a node that is blind.
@@ -180,25 +195,30 @@ class RunningNode {
         return Response::json(answer(Revision::decode(request.body)));
       });
     };
-    add(apply_calls::kTry, [this](Revision revision) {
-      return Json{{"needs_restart", reloader_.try_out(std::make_shared<const Revision>(std::move(revision)))}};
-    });
+    add(apply_calls::kTry,
+        [this](Revision revision) { return reloader_.try_out(std::make_shared<const Revision>(std::move(revision))); });
     add(apply_calls::kTake, [this](Revision revision) {
       if (const PrefixMap* prefixes = node_->prefixes()) {
         prefixes->hurry();
       }
-      return revisions_->take(std::move(revision)) ? Json{{"problems", reloader_.problems()}}
-                                                   : throw Error("it is stopping");
+      if (!revisions_->take(std::move(revision))) {
+        throw Error("it is stopping");
+      }
+      revisions_->copy().await();
+      tokens_.copy().await();
+      return Json{{"problems", problems()}, {"in_force", reloader_.follows_revision()}};
     });
+    routes[apply_calls::kOwnTexts].handle = [this](const Request&) { return Response::json(reloader_.own_texts()); };
     revisions_->add_to(routes);
   }
 
   Routes routes(const Settings& settings) {
     Routes routes = node_->routes();
     backups_.add_to(routes);
+    tokens_.add_to(routes);
     add_apply_routes(routes);
     add_variable_routes(routes, settings, roster_, name_, node_->node());
-    HostFiles::add_to(routes, settings);
+    HostFiles::add_to(routes, [this] { return reloader_.settings(); });
     routes["/healthz"].handle = [this](const Request&) { return probe(false); };
     routes["/readyz"].handle = [this](const Request&) { return probe(true); };
     routes["/metrics"].handle = [this](const Request& request) {
@@ -209,7 +229,7 @@ class RunningNode {
     };
     routes["/v1/status"].handle = [this](const Request& request) {
       request.allow_only({});
-      return Response::json(to_json(report()));
+      return with_standing(to_json(report()));
     };
     routes["/v1/reload"] = {Method::kPost, [this](const Request& request) {
                               request.allow_only({});
@@ -235,8 +255,10 @@ class RunningNode {
   RevisionFollower* revisions_;
   Roster roster_;
   std::unique_ptr<NodeService> node_;
+  TokenKeeper tokens_;
   Reloader reloader_;
   std::jthread following_;
+  std::jthread informing_;
   BackupApi backups_;
   std::unique_ptr<Monitor> monitor_;
   SharedRun<Response> reloads_{[this] { return reload(); }};

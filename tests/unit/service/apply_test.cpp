@@ -4,7 +4,9 @@
 #include <random>
 
 #include "detector/node/apply/follower.hpp"
+#include "detector/node/apply/node_change.hpp"
 #include "detector/node/apply/table_difference.hpp"
+#include "detector/node/reports/agreement.hpp"
 #include "unit/control/memory_register.hpp"
 
 namespace tallycast::service {
@@ -34,6 +36,92 @@ TEST(Revision, MustFitACell) {
   std::ranges::generate(
       noise, [random = std::mt19937(std::random_device()())]() mutable { return static_cast<char>(random()); });
   EXPECT_THROW(Revision({}, "", noise), Error);
+}
+
+TEST(FileStamp, ReplacesAnEarlierOneAndCountsOnlyWholeAndForItsCluster) {
+  const std::string text = FileStamp{{7, 3}, 2}.put_on("a = 1\r\n" + FileStamp{{7, 2}}.put_on("b = 2", "c"), "c");
+  const auto read = [](std::string_view from, std::string_view name) { return FileStamp::of(from, name).value(); };
+  EXPECT_EQ(unstamped(text), "a = 1\r\nb = 2");
+  EXPECT_EQ(read("x = 1\n" + text, "c").revision, (RevisionId{7, 3}));
+  EXPECT_EQ(read(text, "c").epoch, 2U);
+  EXPECT_EQ(read(text, "other").revision, RevisionId{});
+  EXPECT_EQ(read(std::string(text).replace(text.find("7.3"), 3, "9.3"), "c").revision, RevisionId{});
+  EXPECT_FALSE(FileStamp::of(unstamped(text), "c"));
+}
+
+TEST(RevokedTokens, ComeBackOnlyInALaterEpoch) {
+  const std::vector listed{TokenSpec::of({"a"}, "secret")};
+  Tokens first({});
+  first.set(listed, {{1, 2}});
+  first.set({}, {{1, 1}});
+  first.set(listed, {{1, 2}});
+  EXPECT_TRUE(first.find("secret"));
+  first.set({}, {{1, 2}});
+
+  Tokens restarted({});
+  restarted.recall(first.memory());
+  Tokens emptied(listed);
+  emptied.learn(first.memory());
+  for (Tokens* const tokens : {&first, &restarted, &emptied}) {
+    tokens->set(listed, {{1, 3}});
+    EXPECT_FALSE(tokens->find("secret"));
+    EXPECT_THAT(tokens->refused(), ElementsAre("a"));
+    tokens->set(listed, {{1, 4}, tokens->revoked_among(listed).epoch});
+    EXPECT_TRUE(tokens->find("secret"));
+  }
+}
+
+TEST(RevokedTokens, AVeryLongListIsReadPromptly) {
+  std::string text;
+  for (int number = 0; number < 30'000; ++number) {
+    text += fmt::format("[[token]]\nname = 't{0}'\nrole = 'read'\nsha256 = '{0:064}'\n", number);
+  }
+  const std::clock_t began = std::clock();
+  Section top = Section::parse("cluster.toml", text);
+  const std::clock_t parsed = std::clock();
+  EXPECT_EQ(Tokens(read_tokens(top)).accepted().size(), 30'000U);
+  EXPECT_LT(std::clock() - parsed, 15 * (parsed - began));
+}
+
+TEST(Agreement, TellsEqualNumbersOfTwoHistoriesApart) {
+  const Cluster cluster{.switches = {{}, {}}};
+  const auto at = [](int generation) { return Answer{200, {{"revision", 2}, {"revision_generation", generation}}}; };
+  const Agreement found = Agreement::of(cluster, names_of(cluster), std::vector{at(9), at(5)});
+  EXPECT_FALSE(found.is_whole);
+  EXPECT_THAT(found.problems, ElementsAre(testing::StartsWith("switch 1: Revision 2 has not arrived")));
+}
+
+class ChangingNodes : public testing::Test {
+ protected:
+  [[nodiscard]] NodeChange change() const { return NodeChange::of({Role::kSwitch, 0}, started, started.cluster, next); }
+
+  Settings started{.cluster = {.key = make_cluster_key(),
+                               .switches = {{"192.0.2.1:1"}},
+                               .witnesses = {{"192.0.2.1:2"}, {"192.0.2.1:3"}, {"192.0.2.1:4"}},
+                               .replicas = {{"192.0.2.1:5"}},
+                               .variables = {{"v", 1, 1}}}};
+  Settings next = started;
+};
+
+TEST_F(ChangingNodes, AKeyThatWaitsForARestartHoldsNoRenamingBack) {
+  next.cluster.replicas[0].serves_peers = false;
+  next.cluster.replicas[0].name = "lon1";
+  EXPECT_EQ(change().cluster.replicas[0].name, "lon1");
+  EXPECT_THAT(change().needs_restart, ElementsAre("replica"));
+}
+
+TEST_F(ChangingNodes, AnotherNodesFolderIsNoChange) {
+  next.cluster.replicas[0].data_dir = "/elsewhere";
+  next.cluster.replicas.push_back({"192.0.2.1:6"});
+  EXPECT_EQ(change().cluster.replicas.size(), 2U);
+  EXPECT_THAT(change().needs_restart, IsEmpty());
+}
+
+TEST_F(ChangingNodes, AReplicaIsAddedWithoutTheLeafThatWaitsForARestart) {
+  next.cluster.leaves.push_back({"192.0.2.1:6"});
+  next.cluster.replicas.push_back({.address = "192.0.2.1:7", .leaf = 0});
+  EXPECT_NO_THROW(change().cluster.validate());
+  EXPECT_THAT(change().needs_restart, ElementsAre("leaf", "replica"));
 }
 
 class Following : public testing::Test {

@@ -94,11 +94,9 @@ Response describe(const ApplyApi& api, const Plan& plan) {
   const RevisionFollower::Shared latest = api.follower->latest();
   const std::uint64_t generation = api.replica->status().history.value_or(HistoryStatus{}).generation;
   const RevisionId next{std::max(generation, latest->id().generation), latest->id().number + 1};
-  // Until something has been applied, this host's files stand for the cluster's.
-  const Revision present = latest->id().number > 0 ? *latest : api.settings->as_revision();
   const std::span changes(plan.changes);
   const auto added = static_cast<std::size_t>(std::ranges::count(changes, kAdd, &PrefixChange::kind));
-  return Response::json({{"present", absl::Base64Escape(present.bytes())},
+  return Response::json({{"present", absl::Base64Escape(latest->bytes())},
                          {"next", next.to_string()},
                          {"added", summary_of(changes.first(added))},
                          {"retired", summary_of(changes.subspan(added))},

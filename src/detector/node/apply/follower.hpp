@@ -28,6 +28,10 @@ class RevisionFollower {
   RevisionFollower(const Settings& own_files, NodeName self);
 
   [[nodiscard]] Shared latest() const;
+  /// Whether follow() has succeeded lately.
+  [[nodiscard]] bool is_current() const;
+  /// Whether the node's folder had a revision when it started.
+  [[nodiscard]] bool had_copy() const { return had_copy_; }
   /// From now on `use` gets each later revision before latest() gives it, one call at a time. The thread
   /// asks other nodes whenever follow() has not succeeded lately. `roster` must outlive it.
   [[nodiscard]] std::jthread start(const Roster& roster, std::function<void(const Shared&)> use);
@@ -45,23 +49,42 @@ class RevisionFollower {
   void add_to(Routes& routes) const;
 
  private:
-  [[nodiscard]] bool is_current() const;
+  struct Start {
+    std::filesystem::path folder;
+    RevisionId stored;
+    Shared latest = std::make_shared<const Revision>();
+
+    static Start find(const Settings& own_files, NodeName self);
+  };
+
+  RevisionFollower(const Settings& own_files, NodeName self, const Start& start);
+
+  /// Whichever has the later revision gives it to the other. Returns whether any of them has lately read the
+  /// witnesses'.
+  bool exchange(const Cluster& cluster, std::span<const NodeName> nodes);
   void keep(const Revision& revision);
   void ask_others(const Roster& roster, const std::stop_token& stop);
 
   NodeName self_;
   std::string cluster_name_;
+  bool had_copy_;
   FileKeeper copy_;
   std::atomic<Time> followed_at_ = Time::min();
 
   /// Taken in this order. Each guards the members after it.
   std::mutex taking_;
   std::function<void(const Shared&)> use_;
-  bool is_kept_ = true;
+  bool is_kept_;
   mutable std::mutex mutex_;
-  Shared latest_ = std::make_shared<const Revision>();
+  Shared latest_;
   std::condition_variable_any resting_;
 };
+
+/// The id is zero if the folder has none, or only another cluster's. Throws Error if it cannot be read.
+Revision revision_stored_in(const std::filesystem::path& folder, const Settings& files);
+
+/// A few nodes, and the next few in each turn. The first of each role come first, since a role's nodes may all be down.
+std::vector<NodeName> some_others(const Cluster& cluster, NodeName self, std::size_t turn);
 
 /// The latest revision that any of these nodes has, if it is later than `after`. Otherwise one with the id zero.
 Revision borrow_revision(const Client& client, std::span<const NodeName> nodes, RevisionId after, Duration limit);

@@ -2,13 +2,31 @@
 
 #include <fmt/format.h>
 
+#include "detector/policy/unnamed_path.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
 namespace tallycast::service {
 
+namespace {
+
+/// A file that is missing or bad names no path.
+Section own_actions(const Settings& settings) try {
+  return Section::parse(settings.rules_file, settings.host.rules.value_or("")).table("actions");
+} catch (const Error&) {
+  return Section::parse(settings.rules_file, "");
+}
+
+}  // namespace
+
+bool HostRules::is_readable(const Settings& settings) try {
+  return settings.host.rules && Section::parse(settings.rules_file, *settings.host.rules).has("version");
+} catch (const Error&) {
+  return false;
+}
+
 HostRules HostRules::load(const Settings& settings) {
-  if (!settings.applied) {
-    return {RulesFile::load(settings)};
+  if (settings.has_own_rules) {
+    return {settings.host.rules ? RulesFile::parse(settings, *settings.host.rules) : RulesFile::load(settings)};
   }
   HostRules host{RulesFile::parse(settings, settings.applied->rules())};
   std::vector<std::string> others;
@@ -18,6 +36,7 @@ HostRules HostRules::load(const Settings& settings) {
     if (const std::filesystem::path applied = std::exchange(path, {}); !applied.empty()) {
       section.read(key, path);
       section.read(key, text);
+      path = path.empty() ? act::kUnnamedPath : path;
       if (path != applied) {
         others.push_back(applied);
       }
@@ -26,7 +45,7 @@ HostRules HostRules::load(const Settings& settings) {
   };
   act::ActionConfig& actions = host.rules.actions;
   if (!actions.watch_only()) {
-    Section own = Section::parse(settings.rules_file).table("actions");
+    Section own = own_actions(settings);
     actions.json_lines_text = keep_local(own, "json_lines", actions.json_lines);
     actions.script_text = keep_local(own.table("script"), "path", actions.script.path);
     keep_local(own.table("exabgp"), "pipe", actions.exabgp.pipe);

@@ -13,6 +13,8 @@ struct HostRules {
   /// Says which paths of the applied rules the host does not name. Empty if it names all.
   std::string other_paths;
 
+  /// Whether the host's rules file is sound enough to say which paths it has.
+  static bool is_readable(const Settings& settings);
   /// Throws Error as RulesFile::load does.
   static HostRules load(const Settings& settings);
 };

@@ -25,15 +25,16 @@ HostFiles HostFiles::fetch(const Client& client, NodeName node) {
   return {ingest::PrefixList::unpack(in, packed.size()), answer.body.value("token", ""), answer.body.value("name", "")};
 }
 
-void HostFiles::add_to(Routes& routes, const Settings& settings) {
-  routes[kHostFilesPath] = refusing_errors([&settings](const Request&) {
-    settings.require_detector();
-    if (settings.cluster.other_key) {
+void HostFiles::add_to(Routes& routes, std::function<std::shared_ptr<const Settings>()> settings) {
+  routes[kHostFilesPath] = refusing_errors([settings = std::move(settings)](const Request&) {
+    const std::shared_ptr<const Settings> now = settings();
+    now->require_detector();
+    if (now->cluster.other_key) {
       throw Error("the cluster key is being changed; finish that first");
     }
-    return Response::json({{"prefixes", absl::Base64Escape(ingest::read_prefix_file(settings.prefix_file).pack())},
-                           {"name", settings.cluster.name},
-                           {"token", settings.token}});
+    return Response::json({{"prefixes", absl::Base64Escape(ingest::read_prefix_file(now->prefix_file).pack())},
+                           {"name", now->cluster.name},
+                           {"token", now->token}});
   });
 }
 

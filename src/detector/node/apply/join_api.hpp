@@ -14,8 +14,8 @@ struct HostFiles {
 
   /// Throws Error if the node does not give them.
   static HostFiles fetch(const Client& client, NodeName node);
-  /// The call behind fetch(). It needs the cluster key. `settings` must outlive it.
-  static void add_to(Routes& routes, const Settings& settings);
+  /// The call behind fetch(). It needs the cluster key. `settings` gives those that the node runs by.
+  static void add_to(Routes& routes, std::function<std::shared_ptr<const Settings>()> settings);
 };
 
 }  // namespace tallycast::service

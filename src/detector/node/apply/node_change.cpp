@@ -19,6 +19,19 @@ std::vector<std::string> captures_of(NodeName node, const Settings& settings) {
   return texts;
 }
 
+/// Field by field, so that what waits for a restart holds nothing else back.
+void take_replicas(Cluster& running, const std::vector<NodeSpec>& wanted) {
+  for (std::size_t id = 0; id < wanted.size(); ++id) {
+    if (id == running.replicas.size()) {
+      NodeSpec& added = running.replicas.emplace_back(wanted[id]);
+      added.leaf = added.leaf < running.leaves.size() ? added.leaf : std::nullopt;
+      added.takes = running.aggregators.empty() ? Takes::kUpdates : added.takes;
+    }
+    running.replicas[id].name = wanted[id].name;
+    running.replicas[id].retired = wanted[id].retired;
+  }
+}
+
 }  // namespace
 
 NodeChange NodeChange::of(NodeName node, const Settings& started, Cluster running, const Settings& next) {
@@ -29,19 +42,21 @@ NodeChange NodeChange::of(NodeName node, const Settings& started, Cluster runnin
     }
   };
   const Cluster& wanted = next.cluster;
+  take_replicas(running, wanted.replicas);
   for (const Role role : kAllRoles) {
     std::vector<NodeSpec>& nodes = nodes_of(running, role);
-    for (std::size_t id = 0; id < std::min(nodes.size(), wanted.nodes(role).size()); ++id) {
+    std::vector<NodeSpec> meant = wanted.nodes(role);
+    for (std::size_t id = 0; id < std::min(nodes.size(), meant.size()); ++id) {
       if (role != node.role || id != node.id) {
-        nodes[id].address = wanted.nodes(role)[id].address;
-        nodes[id].http = wanted.nodes(role)[id].http;
+        nodes[id].address = meant[id].address;
+        nodes[id].http = meant[id].http;
+        // Where another node keeps its files is nothing to this one.
+        meant[id].data_dir = nodes[id].data_dir;
       }
     }
-    if (role == Role::kReplica && extends(wanted.replicas, nodes)) {
-      nodes = wanted.replicas;
-    }
-    compare(name_of(role), nodes, wanted.nodes(role));
+    compare(name_of(role), nodes, meant);
   }
+  running.validate();
   const ClusterDigests before = ClusterDigests::of(running);
   const ClusterDigests after = ClusterDigests::of(wanted);
   compare("name", running.name, wanted.name);

@@ -15,7 +15,8 @@ struct NodeChange {
   /// The names of the parts that have changed, and that the node reads only when it starts.
   std::vector<std::string> needs_restart;
 
-  /// `running` is the cluster of `started`, with the changes that the node has taken since.
+  /// `running` is the cluster of `started`, with the changes that the node has taken since. Throws Error if the
+  /// node could take none of it.
   static NodeChange of(NodeName node, const Settings& started, Cluster running, const Settings& next);
 };
 

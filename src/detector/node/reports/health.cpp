@@ -9,6 +9,7 @@
 #include <set>
 
 #include "detector/config/roster.hpp"
+#include "detector/node/reports/agreement.hpp"
 #include "detector/node/reports/node_report.hpp"
 #include "protocol/base/silence.hpp"
 
@@ -97,9 +98,6 @@ class Findings {
     }
     compare_files(node, status);
     compare_exporters(node, status);
-    if (status.contains("revision")) {
-      revisions_[status["revision"].get<std::uint64_t>()].push_back(node);
-    }
     if (status.contains("version")) {
       releases_[status.value("version", "")].push_back(node);
       wires_.insert(wire_of(status));
@@ -130,12 +128,6 @@ class Findings {
         problems.push_back(fmt::format(
             "{}: Release {} runs here, and another elsewhere. They may not understand each other: finish the upgrade.",
             list(nodes, cluster), release));
-      }
-    }
-    for (const auto& [number, nodes] : revisions_) {
-      if (const std::uint64_t latest = revisions_.rbegin()->first; number < latest) {
-        problems.push_back(fmt::format("{}: Revision {} has not arrived. If that lasts, check the way to the others.",
-                                       list(nodes, cluster), latest));
       }
     }
     add_prefix_problems(problems);
@@ -230,7 +222,6 @@ class Findings {
   std::set<unsigned> wires_;
   /// The first exporter that had each print of flow records.
   std::map<std::string, std::string> senders_;
-  std::map<std::uint64_t, Group> revisions_;
   /// By their number and their digest.
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };
@@ -317,7 +308,10 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
   if (!missed.empty()) {
     problems.push_back(describe_silence(cluster, missed));
   }
+  const Agreement agreement = Agreement::of(cluster, nodes, answers);
+  std::ranges::copy(agreement.problems, std::back_inserter(problems));
   return {{"all_ready", all_ready},
+          {"all_agree", agreement.is_whole},
           {"problems", problems},
           {"sampling", std::move(sampling)},
           {"time_base", {{"round_trips", by_basis[0]}, {"host_clocks", by_basis[1]}}},
