@@ -1,6 +1,6 @@
 # 6042. After an upgrade, a late ingress undoes confirmed changes of prefixes
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ The outside check of the operator's tools, run by a model.
 ## Test
 
 `tests/open/cases/operator/late_change_file_undoes_add.py`
+
+## Fix
+
+A later copy no longer changes the state of a key that has a record after the first import, since its lines are older than any command.
+
+## Test
+
+`Upgrading.ALongerCopyUndoesNoCommand` in `tests/unit/ingest/change_file_test.cpp`.
+
+## Cost
+
+A third copy cannot change a key that the second has changed. A command that found a prefix as it wanted leaves no record, so a later copy can still change that one.

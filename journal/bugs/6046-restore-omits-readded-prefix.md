@@ -1,6 +1,6 @@
 # 6046. A restore stops counting a prefix that was added again, and `lost-prefixes.txt` lacks it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ The outside check of the operator's tools, run by a model.
 ## Test
 
 `tests/open/cases/operator/restore_omits_readded_prefix.py`
+
+## Fix
+
+A prefix that the node tracked is also listed if it is retired in a new history. In the same history only a command can have retired it, so it is not listed then.
+
+## Test
+
+`PrefixMaps.APrefixIsListedAsLostIfARestoreRetiredItButNotIfACommandDid` in `tests/unit/service/prefix_map_test.cpp`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6050. After a restore, `prefixes add` keeps failing if the first replica lists its topics
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ In a restored history, `PrefixMap::set_origins` in src/detector/node/prefix_map.
 ## Test
 
 `tests/open/cases/operator/no_prefix_added_after_restore.py`
+
+## Fix
+
+A replica that cannot read the new keys' totals answers 503, so the command tries the next.
+
+## Test
+
+`PrefixMaps.AReplicaThatCannotReadANewKeysTotalGivesWayToAnother` in `tests/unit/service/prefix_map_test.cpp`.
+
+## Cost
+
+None.

@@ -99,6 +99,8 @@ std::string silence_of(std::uint8_t shard, std::size_t shards) {
                      shards > 1 ? fmt::format(" of shard {}", shard) : "");
 }
 
+std::string word_for(ClusterId history, std::uint64_t version) { return fmt::format("{}.{}", raw(history), version); }
+
 void append_records(const CellLog& log, std::vector<KeyRecord>& records) {
   std::ranges::copy(KeyLog::decode(log.bytes()).records, std::back_inserter(records));
 }
@@ -223,7 +225,7 @@ void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
     bool was_answered = true;
     try {
       was_answered = follow(shard, kReadLimit);
-    } catch (const Error& error) {
+    } catch (const std::runtime_error& error) {
       failure = error.what();
     }
     std::unique_lock lock(mutex_);
@@ -241,7 +243,7 @@ std::shared_ptr<const PrefixMap::State> PrefixMap::state() const {
 PrefixMap::Version PrefixMap::version_of(const State& state) {
   Version version;
   for (const Shard& shard : state.shards) {
-    version.push_back(fmt::format("{}.{}", raw(shard.log.head().history), shard.log.head().version));
+    version.push_back(word_for(shard.log.head().history, shard.log.head().version));
   }
   return version;
 }
@@ -334,7 +336,7 @@ bool PrefixMap::import_file(std::uint8_t shard, CellLog& log, Duration limit) {
   const KeyLog held = KeyLog::decode(log.bytes());
   const PrefixTable now = base_.with(held.records);
   const auto news = [&](std::span<const Counts> claims) {
-    return file_.later_import(now, ranges_[shard], held.lines_imported, claims).encode();
+    return file_.later_import(now, ranges_[shard], held.lines_imported, claims, held.changed_since_import()).encode();
   };
   // Reading the claims may need a witness's answer, which an ordinary start must do without.
   if (!is_blank && news({}).empty()) {
@@ -372,15 +374,24 @@ void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
   std::vector<Shard> shards = before->shards;
   bool has_news = false;
   bool was_cached = true;
+  bool was_confirmed = true;
+  bool follows_restore = false;
   for (auto& [shard, log] : logs) {
     const Cell& held = shards[shard].log.head();
     if (!shards[shard].is_confirmed || log.head().history != held.history || log.head().version > held.version) {
       was_cached = was_cached && held.version != 0 && held.value == log.head().value;
+      was_confirmed = was_confirmed && shards[shard].is_confirmed;
+      follows_restore = follows_restore || (held.version != 0 && log.head().history != held.history);
       shards[shard] = {std::move(log), true};
       has_news = true;
     }
   }
   if (!has_news) {
+    return;
+  }
+  if (was_cached && was_confirmed) {
+    const std::scoped_lock lock(mutex_);
+    state_ = std::make_shared<const State>(State{shards, before->table});
     return;
   }
   const auto after = state_of(shards, was_cached ? *before->table : table_of(shards));
@@ -392,14 +403,19 @@ void PrefixMap::adopt(std::map<std::uint8_t, CellLog> logs) {
   if (after->table->is_confirmed()) {
     presumed_ = std::vector<KeyRecord>();
   }
-  keep(was_cached || before->table->is_confirmed() ? std::vector<KeyRecord>() : before->table->records(),
-       *after->table);
+  keep(was_cached || before->table->is_confirmed() ? std::vector<KeyRecord>() : before->table->records(), *after->table,
+       follows_restore);
 }
 
-void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& after) {
+void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& after, bool follows_restore) {
+  // With no restore, only a command can have retired it.
+  const auto is_kept = [&](const ingest::Prefix& prefix) {
+    const std::optional<Key> key = after.find(prefix);
+    return key && (!follows_restore || !after.retired(*key));
+  };
   std::vector<ingest::Prefix> lost;
   for (const KeyRecord& record : presumed) {
-    if (record.state == KeyRecord::State::kTracked && !after.find(record.prefix)) {
+    if (record.state == KeyRecord::State::kTracked && !is_kept(record.prefix)) {
       lost.push_back(record.prefix);
     }
   }
@@ -408,7 +424,7 @@ void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& aft
         fmt::format("the witnesses lack {} of the prefixes that this node tracked, such as {}. To track them "
                     "again: tallycast prefixes add --file {}",
                     lost.size(), lost.front().to_string(), kept_->lost_list.file().string()));
-    std::erase_if(kept_->lost, [&](const ingest::Prefix& prefix) { return after.find(prefix).has_value(); });
+    std::erase_if(kept_->lost, is_kept);
     kept_->lost.insert(lost.begin(), lost.end());
     std::string lines;
     for (const ingest::Prefix& prefix : kept_->lost) {
@@ -451,14 +467,17 @@ std::optional<std::uint8_t> PrefixMap::unmoved_shard(std::span<const ingest::Pre
   return std::nullopt;
 }
 
-void PrefixMap::set_origins(const PrefixTable& before, std::span<KeyRecord> records) const {
+std::string PrefixMap::set_origins(const PrefixTable& before, std::span<KeyRecord> records) const try {
   auto added = records | std::views::filter([&](const KeyRecord& record) { return !before.record_of(record.key); });
   std::vector<Key> keys;
   std::ranges::transform(added, std::back_inserter(keys), &KeyRecord::key);
-  const std::vector<Counts> totals = host_.read(kTrafficVariable, keys);
+  const std::vector<Counts> totals = keys.empty() ? std::vector<Counts>() : host_.read(kTrafficVariable, keys);
   for (auto total = totals.begin(); KeyRecord & record : added) {
     record.counts = *total++;
   }
+  return "";
+} catch (const Error& error) {
+  return error.what();
 }
 
 Swap::Outcome PrefixMap::commit(const State& planned_by, std::uint8_t shard, std::vector<KeyRecord> records,
@@ -541,8 +560,8 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
       const bool is_last = std::erase_if(records, [&](const KeyRecord& record) {
                              return !ingest::holds(ranges_[shard], record.key);
                            }) == 0;
-      if (host_.may_follow_loss()) {
-        set_origins(*now->table, records);
+      if (std::string failure = host_.may_follow_loss() ? set_origins(*now->table, records) : ""; !failure.empty()) {
+        return fail(kUnavailable, std::move(failure));
       }
       // Even a conflict may be with this very attempt.
       may_have_changed = changed > 0;
@@ -557,6 +576,19 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
   } catch (const Error& error) {
     return fail(kRefused, error.what());
   }
+}
+
+Swap::Outcome PrefixMap::fence(std::uint8_t shard, Version& base, Duration limit) {
+  const std::scoped_lock alone(changing_);
+  const auto now = state();
+  if (version_of(*now)[shard] != base.at(shard)) {
+    return Swap::Outcome::kConflict;
+  }
+  const Swap::Outcome outcome = commit(*now, shard, {}, limit);
+  if (const Cell& head = now->shards[shard].log.head(); outcome == Swap::Outcome::kDone) {
+    base[shard] = word_for(head.history, head.version + 1);
+  }
+  return outcome;
 }
 
 void PrefixMap::copy_to(const Cluster& cluster, const Host& host, Duration limit) const {

@@ -88,6 +88,9 @@ class PrefixMap {
   /// `base` is the version() that the command saw. So a call that is held up undoes nothing that was ordered after it.
   Outcome change(std::span<const ingest::PrefixChange> changes, const Version& base, const Check& check,
                  Duration limit);
+  /// Gives a shard that is at `base` a new version, and updates `base`. Every change that is under way there then has
+  /// to be planned and checked again.
+  Swap::Outcome fence(std::uint8_t shard, Version& base, Duration limit);
   /// What change() would make of the present table. Throws Error if it would refuse.
   [[nodiscard]] Table table_after(std::span<const ingest::PrefixChange> changes) const;
   /// Writes the map into the blank registers of a cluster with the same keys in other shards. Throws Error.
@@ -133,15 +136,15 @@ class PrefixMap {
   [[nodiscard]] std::vector<Counts> read_claims(std::uint8_t shard) const;
   void adopt(std::map<std::uint8_t, CellLog> logs);
   /// Writes the cache, and lists the presumed prefixes that have turned out to be lost.
-  void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after);
+  void keep(std::span<const ingest::KeyRecord> presumed, const ingest::PrefixTable& after, bool follows_restore);
   /// Returns the first of those shards that does not answer.
   std::optional<std::uint8_t> follow_shards_of(std::span<const ingest::PrefixChange> changes, Duration limit);
   /// The first shard that has one of the prefixes, and is still at `base`.
   [[nodiscard]] std::optional<std::uint8_t> unmoved_shard(std::span<const ingest::PrefixChange> changes,
                                                           const State& now, const Version& base) const;
   void require_room(const State& now, const std::vector<ingest::KeyRecord>& records) const;
-  /// Has each key that is new since `before` count from its present total.
-  void set_origins(const ingest::PrefixTable& before, std::span<ingest::KeyRecord> records) const;
+  /// Has each key that is new since `before` count from its present total. Returns why this replica cannot, or nothing.
+  std::string set_origins(const ingest::PrefixTable& before, std::span<ingest::KeyRecord> records) const;
   /// Appends the records, which lie in the shard, if its log is still that of `planned_by`.
   Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<ingest::KeyRecord> records,
                        Duration limit);

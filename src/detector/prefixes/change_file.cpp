@@ -184,7 +184,7 @@ bool ChangeFile::fits(std::span<const Counts> claims) const {
 }
 
 KeyLog ChangeFile::later_import(const PrefixTable& now, KeyRange keys, std::uint32_t lines_imported,
-                                std::span<const Counts> claims) const {
+                                std::span<const Counts> claims, const std::set<Key>& settled) const {
   KeyLog proven;
   KeyLog all{.lines_imported = lines_ > lines_imported ? lines_ : 0};
   bool has_diverged = !fits(claims);
@@ -195,7 +195,7 @@ KeyLog ChangeFile::later_import(const PrefixTable& now, KeyRange keys, std::uint
       continue;
     }
     if (now.prefix_of(record.key) == record.prefix) {
-      if (held && line > lines_imported && held->state != record.state) {
+      if (held && line > lines_imported && held->state != record.state && !settled.contains(record.key)) {
         all.records.push_back({record.key, record.state, record.prefix, held->counts});
       }
     } else if (!is_reclaimed && held && held->state == kReserved && is_claim_for(record.prefix, held->counts)) {

@@ -38,8 +38,9 @@ class ChangeFile {
   [[nodiscard]] KeyLog first_import(const OldTotals& old) const;
   /// What this copy has to add for some keys, once others with up to `lines_imported` lines have led to `now`.
   /// A copy that differs from that, or from the `claims` of any shard, adds only what claims prove.
+  /// The `settled` keys keep their states, since all its lines are older than any command.
   [[nodiscard]] KeyLog later_import(const PrefixTable& now, KeyRange keys, std::uint32_t lines_imported,
-                                    std::span<const Counts> claims) const;
+                                    std::span<const Counts> claims, const std::set<Key>& settled = {}) const;
 
  private:
   struct Entry {

@@ -40,6 +40,16 @@ Buffer KeyLog::encode() const {
   return bytes;
 }
 
+std::set<Key> KeyLog::changed_since_import() const {
+  std::set<Key> keys;
+  for (const KeyRecord& record : std::span(records).subspan(first_imported)) {
+    if (record.state != KeyRecord::State::kReserved) {
+      keys.insert(record.key);
+    }
+  }
+  return keys;
+}
+
 KeyLog KeyLog::decode(Bytes bytes) {
   KeyLog log;
   Reader read(bytes);
@@ -49,6 +59,7 @@ KeyLog KeyLog::decode(Bytes bytes) {
     std::uint32_t number = 0;
     read(tag, number);
     if (tag == kImported) {
+      log.first_imported = log.lines_imported == 0 ? log.records.size() : log.first_imported;
       log.lines_imported = std::max(log.lines_imported, number);
       continue;
     }

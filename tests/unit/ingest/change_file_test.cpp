@@ -75,6 +75,20 @@ TEST_F(Upgrading, ALongerCopyAddsItsLastChangesAndAShorterUndoesNone) {
   EXPECT_EQ(key_of("2.0.0.0/8"), Key{2});
 }
 
+TEST_F(Upgrading, ALongerCopyUndoesNoCommand) {
+  start({"add 1.0.0.0/8"});
+  Buffer log = KeyLog{table.records(), 1}.encode();
+  const std::vector<KeyRecord> ordered = table.plan(std::array{adding("2.0.0.0/8")});
+  Writer(log).append(KeyLog{ordered}.encode());
+  table = table.with(ordered);
+
+  const ChangeFile longer = file({"add 1.0.0.0/8", "add 2.0.0.0/8", "retire 2.0.0.0/8", "retire 1.0.0.0/8"});
+  const std::set<Key> settled = KeyLog::decode(log).changed_since_import();
+  table = table.with(longer.later_import(table, {0, base.keys()}, 1, claims, settled).records);
+  EXPECT_FALSE(table.retired(Key{2}));
+  EXPECT_TRUE(table.retired(Key{1}));
+}
+
 TEST_F(Upgrading, AClaimedKeyWaitsForItsOwnPrefix) {
   start({"add 3.0.0.0/8", "add 1.0.0.0/8", "retire 10.0.0.0/8"});
   EXPECT_EQ(table.tracked_keys(), 1U);

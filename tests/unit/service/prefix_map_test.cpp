@@ -157,6 +157,39 @@ TEST_F(PrefixMaps, AChangeEndsThoughTheRegisterHasGoneBackInItsHistory) {
               testing::HasSubstr("lack prefix changes"));
 }
 
+TEST_F(PrefixMaps, APrefixIsListedAsLostIfARestoreRetiredItButNotIfACommandDid) {
+  const Changes removal{{ingest::PrefixChange::Kind::kRetire, nth(1)}};
+  ASSERT_EQ(change(*node(), adding(1)), kDone);
+  const std::string tracking = cached_prefixes(folder);
+  ASSERT_EQ(change(*node(), removal), kDone);
+  ASSERT_TRUE(follow(*node(tracking)));
+  EXPECT_FALSE(exists(folder / "lost-prefixes.txt"));
+
+  registers[0].restore(registers[0].back_up());
+  ASSERT_TRUE(follow(*node(tracking)));
+  EXPECT_EQ(read_text_file(folder / "lost-prefixes.txt"), "0.0.1.0/24\n");
+}
+
+TEST_F(PrefixMaps, AReplicaThatCannotReadANewKeysTotalGivesWayToAnother) {
+  const auto map = node();
+  map->connect({.register_of = [this](std::uint8_t shard) -> ControlRegister& { return registers.at(shard); },
+                .read = [](auto, auto) -> std::vector<Counts> { throw Error("not subscribed"); },
+                .may_follow_loss = [] { return true; }});
+  EXPECT_EQ(change(*map, adding(1)), kUnavailable);
+}
+
+TEST_F(PrefixMaps, OnlyOneOfTwoRivalsFencesAShardAndItCanStillChangeThat) {
+  const auto one = node();
+  const auto other = node();
+  ASSERT_TRUE(follow(*one) && follow(*other));
+  PrefixMap::Version won = one->version();
+  PrefixMap::Version lost = won;
+  EXPECT_EQ(one->fence(0, won, kLimit), Swap::Outcome::kDone);
+  EXPECT_EQ(other->fence(0, lost, kLimit), Swap::Outcome::kConflict);
+  EXPECT_EQ(other->change(adding(2), lost, allow, kLimit).kind, kOutdated);
+  EXPECT_EQ(one->change(adding(1), won, allow, kLimit).kind, kDone);
+}
+
 TEST_F(PrefixMaps, ADamagedCacheIsPassedOver) {
   ASSERT_EQ(change(*node(), adding(1)), kDone);
   std::string cache = cached_prefixes(folder);
