@@ -1,6 +1,6 @@
 # 6003. When one shard dies, publishes to a healthy shard are refused for over a second
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ Expected: 200. Got: 503, "512 publishes are already waiting", from 0.8 to 2.0 s 
 ## Test
 
 `tests/open/cases/core/dead_shard_blocks_other_publishes.py`
+
+## Fix
+
+Beyond the 512 places that all publishes share, each shard has its own part of 128 more. Dividing the 512 would have lowered the limit for a busy shard.
+
+## Test
+
+`tests/cluster/test_waiting_publishes_slow.py`.
+
+## Cost
+
+While one shard's calls hold the shared places, another has only its own, which are 64 with two shards and 8 with sixteen.

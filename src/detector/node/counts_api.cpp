@@ -155,9 +155,17 @@ Response CountsApi::publish(const Request& request) {
 }
 
 Response CountsApi::save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed) {
-  const absl::Cleanup leave = [this] { --waiting_; };
-  // Publishes that wait out an outage must leave connections for other calls.
-  if (const unsigned most = connection_limit() / 2; ++waiting_ > most) {
+  const auto shard_of = [&](const Entry& entry) { return shards_.shard_of(variable.index(), entry.key); };
+  const bool has_one_shard =
+      !entries.empty() && std::ranges::adjacent_find(entries, std::not_equal_to(), shard_of) == entries.end();
+  std::atomic<unsigned>& alike = waiting_in_.at(has_one_shard ? shard_of(entries.front()) : kMaxShards);
+  const absl::Cleanup leave = [&] {
+    --waiting_;
+    --alike;
+  };
+  // Publishes that wait out an outage must leave connections for other calls, and some places for each other shard.
+  const bool is_reserved = ++alike <= connection_limit() / 8 / shards_.shards();
+  if (const unsigned most = connection_limit() / 2; ++waiting_ > most && !is_reserved) {
     throw HttpError(http_status::kUnavailable,
                     fmt::format("refused, and never applied: {} publishes are already waiting", most));
   }

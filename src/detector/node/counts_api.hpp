@@ -1,6 +1,7 @@
 // The calls /v1/publish and /v1/totals, by prefix or by a variable's keys.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -48,6 +49,8 @@ class CountsApi {
   ShardMap shards_;
   Tables tables_;
   std::atomic<unsigned> waiting_ = 0;
+  /// Those of them whose keys all lie in one shard, by that, and last the others.
+  std::array<std::atomic<unsigned>, kMaxShards + 1> waiting_in_{};
   std::atomic<unsigned> following_ = 0;
 };
 
