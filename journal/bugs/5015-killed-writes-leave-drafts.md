@@ -1,6 +1,6 @@
 # 5015. Each kill during a rewrite leaves a whole copy of the history for ever
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The drafts are removed. Three files such as `attacks.202.new` stayed, in 2 of 2 
 ## Cause
 
 Read in the code. `replace_file` (src/runtime/config/cluster_file_io.cpp) names its draft by the thread's id, and nothing looks for old drafts. That holds for `bans`, the prefixes, the applied files and `owned-exporters` too.
+
+## Fix
+
+Every file that a node rewrites goes through `FileKeeper::replace`, which first removes that file's old drafts.
+
+## Test
+
+`test_the_drafts_of_a_killed_actor_are_removed` in `tests/cluster/test_hung_actor_ends_slow.py`.
+
+## Cost
+
+Each rewrite lists the folder.

@@ -24,6 +24,14 @@ def test_it_starts_again_after_a_restore(up, tmp_path):
     cluster.await_totals({A: (0, 0)})
 
 
+def test_the_drafts_of_a_killed_actor_are_removed(up, tmp_path):
+    _, actor = stuck_actor(up, tmp_path)
+    drafts = eventually(lambda: list(actor.data_dir.glob("attacks.*.new")))
+    actor.restart()
+    await_flag(actor, A)
+    eventually(lambda: not any(draft.exists() for draft in drafts))
+
+
 def test_it_exits_on_sigterm(up, tmp_path):
     _, actor = stuck_actor(up, tmp_path)
     actor.stop(signal.SIGTERM)

@@ -9,6 +9,7 @@
 #include "detector/bans/checked_line.hpp"
 #include "detector/bans/message.hpp"
 #include "runtime/config/cluster_file.hpp"
+#include "runtime/disk/file_keeper.hpp"
 #include "runtime/disk/folder.hpp"
 
 namespace tallycast::act {
@@ -148,8 +149,7 @@ void BoardFile::replace(Contents contents) {
   for (Record& record : records) {
     text += line_for({std::move(record)}, outputs);
   }
-  make_folder(path_.parent_path());
-  replace_file(path_, text);
+  FileKeeper::replace(path_, text);
   must_replace_ = false;
   records_ = size;
   file_ = {};

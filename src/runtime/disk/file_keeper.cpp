@@ -75,13 +75,9 @@ struct FileKeeper::Shared {
   void write_latest(std::unique_lock<std::mutex>& lock) {
     const std::uint64_t number = asked;
     const std::shared_ptr<const std::string> contents = unwritten;
-    const bool is_first = tried == 0;
     lock.unlock();
     std::string cause;
     try {
-      if (is_first) {
-        remove_drafts(file);
-      }
       write(file, *contents);
     } catch (const std::exception& error) {
       cause = error.what();
@@ -130,6 +126,7 @@ struct FileKeeper::Shared {
 void FileKeeper::replace(const fs::path& file, std::string_view contents) {
   const bool is_new = !exists(file);
   make_folder(file.parent_path());
+  remove_drafts(file);
   replace_file(file, contents);
   if (is_new) {
     sync_ancestors(file.parent_path());

@@ -8,7 +8,7 @@
 
 #include "detector/bans/checked_line.hpp"
 #include "detector/bans/json_input.hpp"
-#include "runtime/config/cluster_file.hpp"
+#include "runtime/disk/file_keeper.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -76,7 +76,7 @@ void HistoryFile::append(std::string_view lines) {
 }
 
 void HistoryFile::replace(std::string_view lines) {
-  replace_file(path_, lines);
+  FileKeeper::replace(path_, lines);
   lines_ = std::ranges::count(lines, '\n');
   bytes_ = lines.size();
   has_flaws_ = false;
