@@ -1,6 +1,6 @@
 # 4804. `tallycast_refresh_variables` flags a key that is at a tenth of its limit
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no flag. The second replica got `TALLYCAST_OVER`, and `tallycast_is_ove
 ## Cause
 
 Read in the code. `load_file_rules` (src/detector/alerts/file_rules.cpp) strikes unlearned keys from their lists, so the detector judges them by the general limit. `OpenReplica::make_handles` (src/c/handles.cpp) turns those alerts into flags, through `note_earlier_flags`, before `watch` brings the key's own limit in.
+
+## Fix
+
+A meter's rules keep the keys that its node has not learned of. They are left out only of the limits by which the node itself signals.
+
+## Test
+
+`tests/unit/library/file_rules_test.cpp`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4805. `tallycast_declare` gives ERROR after it has added the variable, and the variable's limit is not applied
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected OK and a flag, or ERROR and no change. Got ERROR ("cannot read"). The v
 ## Cause
 
 Read in the code. `OpenReplica::follow_variables` (src/c/handles.cpp) reads the file again after the witnesses have taken the change. For the same reason it, and `FileLimits::poll`, put edits in force that nobody has reloaded.
+
+## Fix
+
+The limits are read at the start and at a reload, and kept by name. A new variable or key takes them from memory, in C and in the program.
+
+## Test
+
+`test_c_flags_a_key_that_was_added_after_its_limit` in `tests/cluster/test_thin_clients.py` now removes the program's file.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4810. During a refresh, an observer is shown variables that have no name
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected only real variables. Got three entries with an empty name, which `varia
 ## Cause
 
 Read in the code. `Driver::take_variables` (src/runtime/threads/driver.cpp) resizes the list first, and calls the observers after each variable that it fills in.
+
+## Fix
+
+The list grows by one variable at a time.
+
+## Test
+
+`Library.AnObserverHearsOfNewVariablesOnTheReplicasThreadAndByTheirNames` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+None.

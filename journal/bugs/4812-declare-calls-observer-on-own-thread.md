@@ -1,6 +1,6 @@
 # 4812. `declare` calls observers on the caller's thread
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `on_snapshot` on the replica's thread. It ran inside `declare`. An obse
 ## Cause
 
 Read in the code. `ReplicaDriver::grow` (src/runtime/threads/replica_driver.cpp) runs under `Loop::call_out`, and calls the observers there.
+
+## Fix
+
+The caller leaves the whole growth to the replica's thread, and waits for it. Telling the observers later would have let them see a new key before `on_snapshot`.
+
+## Test
+
+`Library.AnObserverHearsOfNewVariablesOnTheReplicasThreadAndByTheirNames` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+A growth waits for one turn of that thread.

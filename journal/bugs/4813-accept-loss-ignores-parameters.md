@@ -1,6 +1,6 @@
 # 4813. `/v1/accept-loss` ignores unknown parameters, and `/v1/declare` ignores its body
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected 400 twice. Got 200 twice. The first is run as a real call, and the seco
 ## Cause
 
 Read in the code. The handler in `PlainNode::routes` (src/detector/node/node_service.cpp) does not call `allow_only`, and no call without a body checks that it has none.
+
+## Fix
+
+Both calls refuse unknown parameters, and any body but an empty object.
+
+## Test
+
+`test_calls_that_cannot_be_undone_refuse_options_in_a_body` in `tests/cluster/test_added_variables_slow.py`.
+
+## Cost
+
+A caller that sent such a body now gets 400.

@@ -25,9 +25,10 @@ OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path&
       file_(std::filesystem::absolute(file)),
       cluster_(cluster),
       detectors_(kMaxVariables),
+      limits_(detect::read_limits(file_, cluster)),
       replica_(cluster, id, options) {
   make_handles();
-  watch(detect::load_file_rules(file_, cluster_, known_));
+  watch();
   replica_.start();
 }
 
@@ -61,7 +62,7 @@ tallycast_result OpenReplica::follow_variables(bool answered) {
   const std::scoped_lock held(changing_);
   make_handles();
   if (!limit_problems_.empty()) {
-    watch(detect::load_file_rules(file_, cluster_, known_));
+    watch();
   }
   return answered ? TALLYCAST_OK : TALLYCAST_UNKNOWN;
 }
@@ -69,13 +70,15 @@ tallycast_result OpenReplica::follow_variables(bool answered) {
 void OpenReplica::reload() {
   const std::scoped_lock held(changing_);
   const Cluster cluster = load_cluster(file_);
-  detect::KnownRules rules = detect::load_file_rules(file_, cluster_, known_);
+  detect::NamedRules limits = detect::read_limits(file_, cluster_);
   replica_.set_addresses(cluster);
   replica_.set_replicas(cluster.replicas);
-  watch(std::move(rules));
+  limits_ = std::move(limits);
+  watch();
 }
 
-void OpenReplica::watch(detect::KnownRules known) {
+void OpenReplica::watch() {
+  detect::KnownRules known = detect::known_rules(limits_, known_);
   detect::FileRules& all = known.rules;
   limit_problems_ = std::move(known.problems);
   for (std::uint32_t variable = 0; variable < detectors_.size(); ++variable) {
@@ -84,7 +87,7 @@ void OpenReplica::watch(detect::KnownRules known) {
     }
   }
   for (auto& [variable, rules] : all) {
-    variables_[variable].variable.set_limits(rules.limits());
+    variables_[variable].variable.set_limits(known.limits.at(variable));
     if (std::unique_ptr<detect::Detector>& detector = detectors_[variable]) {
       detector->set_rules(std::move(rules));
     } else {

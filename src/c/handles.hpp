@@ -59,7 +59,7 @@ class OpenReplica {
 
  private:
   void make_handles();
-  void watch(detect::KnownRules known);
+  void watch();
   [[nodiscard]] std::unique_ptr<detect::Detector> make_detector(std::uint32_t variable, detect::Rules rules);
   void stop_watching(std::uint32_t variable);
 
@@ -73,8 +73,10 @@ class OpenReplica {
   /// By variable, and null for one with no limits. They are replaced under `changing_`, while the replica stands still.
   std::vector<std::unique_ptr<detect::Detector>> detectors_;
   bool listens_ = false;
-  /// These two are under `changing_`. The first has the variables that have handles.
+  /// These three are under `changing_`. The first has the variables that have handles.
   std::vector<VariableSpec> known_;
+  /// As the file had them at the start or the last reload.
+  detect::NamedRules limits_;
   std::vector<std::string> limit_problems_;
   std::mutex changing_;
   /// Guards `first_taken_`, which goes round so that no source of events starves another.

@@ -60,3 +60,10 @@ def test_a_variable_is_added_while_the_first_witness_is_cut_off(own_network, up)
     cluster.run("variables", "add", "errors", "--keys", 8)
     subprocess.run(["nft", "delete table ip cut"], check=True)
     assert put(cluster.replicas[0], "errors", 7) == 200
+
+
+def test_calls_that_cannot_be_undone_refuse_options_in_a_body(up):
+    cluster = up(replicas=1)
+    assert cluster.replicas[0].call("/v1/declare?variable=errors&keys=8", '{"schema": "v2"}')[0] == 400
+    assert put(cluster.replicas[0], "errors", 7) == 404
+    assert cluster.witnesses[0].call("/v1/accept-loss", '{"dry_run": true}')[0] == 400

@@ -178,7 +178,10 @@ def test_c_flags_a_key_that_was_added_after_its_limit(library):
     c = ctypes.CDLL(str(next(Path(PROGRAM).parent.rglob("libtallycast.so.0"))))
     c.tallycast_open.restype = c.tallycast_find_variable.restype = ctypes.POINTER(ctypes.c_char)
     c.tallycast_is_over.restype = ctypes.c_bool
-    replica = c.tallycast_open(bytes(library.file), 1, None, 0)
+    own_file = library.file.with_name("own.toml")
+    own_file.write_text(library.file.read_text())
+    replica = c.tallycast_open(bytes(own_file), 1, None, 0)
+    own_file.unlink()  # Its limits were read at the start.
     try:
         assert not c.tallycast_find_variable(replica, b"errors")
         eventually(lambda: c.tallycast_declare(replica, b"errors", 8, None, 1000) == 0)

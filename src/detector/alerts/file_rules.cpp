@@ -36,9 +36,10 @@ std::vector<Key> read_keys(Section& section, std::uint32_t most) {
   return keys;
 }
 
-/// By the variable's name.
-std::map<std::string, Rules> read_limits(const std::filesystem::path& file, const Cluster& cluster) {
-  std::map<std::string, Rules> all;
+}  // namespace
+
+NamedRules read_limits(const std::filesystem::path& file, const Cluster& cluster) {
+  NamedRules all;
   Section top = Section::parse(file);
   for (Section& section : top.tables("limit")) {
     std::string name;
@@ -64,21 +65,23 @@ std::map<std::string, Rules> read_limits(const std::filesystem::path& file, cons
       rules.fallback = std::move(rule);
     }
   }
+  for (const auto& [name, rules] : all) {
+    naming_file(file, std::bind_front(&Rules::validate, &rules));
+  }
   return all;
 }
 
-}  // namespace
-
 FileRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster) {
-  return load_file_rules(file, cluster, cluster.variables).rules;
+  return known_rules(read_limits(file, cluster), cluster.variables).rules;
 }
 
-KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& cluster,
-                           std::span<const VariableSpec> known) {
+KnownRules known_rules(NamedRules all, std::span<const VariableSpec> known) {
   KnownRules loaded;
-  for (auto& [name, rules] : read_limits(file, cluster)) {
-    naming_file(file, std::bind_front(&Rules::validate, &rules));
+  for (auto& [name, rules] : all) {
     const std::optional<std::uint32_t> variable = position_of(known, name);
+    if (variable) {
+      loaded.rules.emplace(*variable, rules);
+    }
     const Key end{variable ? known[*variable].keys : 0};
     std::size_t unknown = 0;
     for (auto& list : rules.each) {
@@ -90,7 +93,7 @@ KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& clu
                       variable ? "all its keys in " : "", name));
     }
     if (variable) {
-      loaded.rules.emplace(*variable, std::move(rules));
+      loaded.limits.emplace(*variable, rules.limits());
     }
   }
   return loaded;
@@ -101,7 +104,7 @@ KnownRules load_file_rules(const std::filesystem::path& file, const Cluster& clu
 std::optional<RateQuery> load_limits(const std::filesystem::path& cluster_file, std::string_view variable) {
   const Cluster cluster = load_cluster(cluster_file);
   const std::array known{VariableSpec{std::string(variable), kMaxKeys}};
-  const detect::FileRules all = detect::load_file_rules(cluster_file, cluster, known).rules;
+  const detect::FileRules all = detect::known_rules(detect::read_limits(cluster_file, cluster), known).rules;
   if (all.empty() && !detect::position_of(cluster.variables, variable)) {
     throw Error(fmt::format("{} has no variable named {}", cluster_file.string(), variable));
   }

@@ -187,8 +187,15 @@ TotalsRequest parse_totals(const Request& request) {
   return totals;
 }
 
+void require_no_body(const Request& request) {
+  if (request.body.find_first_not_of("{} \t\r\n") != std::string::npos) {
+    malformed("this call takes no body, and only the parameters in its URL");
+  }
+}
+
 VariableSpec parse_declaration(const Request& request) {
   request.allow_only({"variable", "keys", "schema"});
+  require_no_body(request);
   const std::optional<std::string_view> name = single_value(request, "variable");
   const std::optional<unsigned> keys = ingest::parse_number(single_value(request, "keys").value_or(""));
   if (!name || !keys) {

@@ -48,5 +48,7 @@ TotalsRequest parse_totals(const Request& request);
 
 /// The query of /v1/declare.
 VariableSpec parse_declaration(const Request& request);
+/// For a call that cannot be undone, whose caller may have put options there. An empty object counts as none.
+void require_no_body(const Request& request);
 
 }  // namespace tallycast::service

@@ -14,7 +14,7 @@ namespace tallycast::service {
 class FileLimits {
  public:
   /// The settings and the node must outlive it. `use` gets the rules, one call at a time.
-  FileLimits(const Settings& settings, Node& node, std::function<void(const detect::FileRules&)> use)
+  FileLimits(const Settings& settings, Node& node, std::function<void(const detect::KnownRules&)> use)
       : settings_(&settings), node_(&node), use_(std::move(use)) {
     reload();
   }
@@ -26,10 +26,14 @@ class FileLimits {
   [[nodiscard]] NodeStatus status() const;
 
  private:
+  /// Under the lock.
+  void apply();
+
   const Settings* settings_;
   Node* node_;
-  std::function<void(const detect::FileRules&)> use_;
+  std::function<void(const detect::KnownRules&)> use_;
   mutable std::mutex mutex_;
+  detect::NamedRules limits_;
   std::vector<VariableSpec> known_;
   std::vector<std::string> problems_;
 };

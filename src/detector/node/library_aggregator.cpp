@@ -6,7 +6,7 @@ namespace tallycast::service {
 
 LibraryAggregator::LibraryAggregator(const Settings& settings, std::uint16_t id)
     : aggregator_(settings.cluster, id),
-      limits_(settings, aggregator_, std::bind_front(&LibraryAggregator::meter, this)) {}
+      limits_(settings, aggregator_, [this](const detect::KnownRules& known) { meter(known.rules); }) {}
 
 void LibraryAggregator::meter(const detect::FileRules& all) {
   std::erase_if(meters_, [&all](const auto& entry) { return !all.contains(entry.first); });

@@ -27,10 +27,10 @@ class LibraryReplica final : public NodeService {
   bool stop() override { return replica_.stop(std::chrono::seconds(10)); }
 
  private:
-  void signal_by(const detect::FileRules& all) {
+  void signal_by(const detect::KnownRules& known) {
     for (const VariableSpec& spec : replica_.variables()) {
       const Variable variable = replica_.variable(spec.name);
-      variable.set_limits(all.contains(variable.index()) ? all.at(variable.index()).limits() : Limits{});
+      variable.set_limits(known.limits.contains(variable.index()) ? known.limits.at(variable.index()) : Limits{});
     }
   }
 

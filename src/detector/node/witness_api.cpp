@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "detector/config/json.hpp"
+#include "detector/node/counts_request.hpp"
 #include "runtime/api/recovery.hpp"
 
 namespace tallycast::service {
@@ -37,6 +38,7 @@ class Preparation {
 
 Response accept_loss(Node& witness, const Request& request) {
   request.allow_only({"only"});
+  require_no_body(request);
   const std::vector<std::string_view> only = request.values("only");
   if (!only.empty() && only != std::vector<std::string_view>{"replicas"}) {
     return Response::error(http_status::kMalformed, "`only` must be `replicas`");

@@ -114,6 +114,7 @@ void Driver::start() {
     fast_->start();
   }
   loop_->start(urgency);
+  is_running_ = true;
   if (catalog_) {
     catalog_->start();
   }
@@ -134,6 +135,10 @@ void Driver::halt() {
     catalog_->stop();
   }
   loop_->halt();
+  loop_->call_out([this] {
+    is_running_ = false;
+    grow_as_asked();
+  });
   if (fast_) {
     fast_->halt();
   }
@@ -161,19 +166,38 @@ std::uint32_t Driver::variable_named(std::string_view name) const {
 }
 
 void Driver::take_variables(std::span<const VariableSpec> variables) {
-  loop_->call_out([&] {
-    // A witness can pass into another history, and an aggregator may have begun with another's list.
-    if (role_of(context().self) != Role::kReplica) {
-      variables_.clear();
-    }
-    variables_.resize(std::max(variables_.size(), variables.size()));
+  auto held = lock();
+  // A witness can pass into another history, and an aggregator may have begun with another's list.
+  if (role_of(context().self) != Role::kReplica) {
+    variables_.assign(variables.begin(), variables.end());
+    return;
+  }
+  if (std::ranges::mismatch(variables, variables_, std::less_equal(), &VariableSpec::keys, &VariableSpec::keys).in1 ==
+      variables.end()) {
+    return;
+  }
+  const auto take = [&] {
     for (std::uint32_t index = 0; index < variables.size(); ++index) {
+      variables_.resize(std::max<std::size_t>(variables_.size(), index + 1));
       if (variables[index].keys > variables_[index].keys) {
         variables_[index] = variables[index];
         grow(index, variables[index].keys);
       }
     }
-  });
+  };
+  std::future<void> taken = growths_.emplace_back(take).get_future();
+  const bool may_wait = held.owns_lock() && is_running_;
+  held = {};
+  may_wait ? wake() : loop_->call_out([this] { grow_as_asked(); });
+  taken.get();
+}
+
+void Driver::grow_as_asked() {
+  if (!growths_.empty()) [[unlikely]] {
+    for (std::packaged_task<void()>& growth : std::exchange(growths_, {})) {
+      growth();
+    }
+  }
 }
 
 void Driver::add_meter(RateMeter& meter) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <optional>
@@ -47,7 +48,7 @@ class Driver : protected Loop::Work {
   [[nodiscard]] std::vector<VariableSpec> variables() const;
   /// Throws Error if the node knows of none. It takes the lock only for one that was added.
   [[nodiscard]] std::uint32_t variable_named(std::string_view name) const;
-  /// Takes up whatever these have more than its own.
+  /// Takes up whatever these have more than its own. It waits for the first thread, which tells the observers.
   void take_variables(std::span<const VariableSpec> variables);
   /// Null unless it is a replica or an aggregator.
   [[nodiscard]] CatalogCopy* catalog() const { return catalog_.get(); }
@@ -62,6 +63,8 @@ class Driver : protected Loop::Work {
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] Loop& loop() { return *loop_; }
   void before_poll() override;
+  /// Under the lock: does what take_variables() waits for.
+  void grow_as_asked();
   /// Under the lock: the variable, which is one that the node has or the next, now has so many keys.
   virtual void grow(std::uint32_t /*variable*/, std::uint32_t /*keys*/) {}
 
@@ -79,8 +82,10 @@ class Driver : protected Loop::Work {
   std::map<std::uint8_t, RegisterClient> registers_;
   std::optional<FastThread> fast_;
   std::unique_ptr<CatalogCopy> catalog_;
-  /// Under the lock.
+  /// These three are under the lock.
   std::vector<VariableSpec> variables_;
+  std::vector<std::packaged_task<void()>> growths_;
+  bool is_running_ = false;
   /// Tells meters whether the driver still exists.
   std::shared_ptr<Driver*> self_ = std::make_shared<Driver*>(this);
 };

@@ -319,6 +319,7 @@ void ReplicaDriver::collect() {
 }
 
 void ReplicaDriver::before_poll() {
+  grow_as_asked();
   take_events();
   if (const std::optional<TickSource::Due> tick = ticks_.take_due()) {
     if (!stopping_) {

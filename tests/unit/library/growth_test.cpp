@@ -257,6 +257,29 @@ TEST_P(Growth, NewKeysAndVariablesAreMeteredBesideSums) {
 
 INSTANTIATE_TEST_SUITE_P(Shapes, Growth, testing::Values(Shape{Takes::kUpdates, 2}, Shape{Takes::kSums, 1}));
 
+TEST_F(Library, AnObserverHearsOfNewVariablesOnTheReplicasThreadAndByTheirNames) {
+  struct Looker : Observer {
+    void on_snapshot(Time /*now*/) override {
+      EXPECT_NE(std::this_thread::get_id(), caller);
+      const std::vector<VariableSpec> variables = replica->variables();
+      EXPECT_EQ(std::ranges::count(variables, "", &VariableSpec::name), 0);
+      seen = variables.size();
+    }
+    const Replica* replica = nullptr;
+    std::thread::id caller = std::this_thread::get_id();
+    std::atomic<std::size_t> seen = 0;
+  } looker;
+  Replica reader(cluster, 1);
+  looker.replica = &reader;
+  reader.observe(looker);
+  reader.start();
+  const auto writer = join(0);
+  ASSERT_TRUE(eventually([&] { return reader.caught_up(); }));
+  ASSERT_TRUE(writer->declare({"first", 1}, kPatience) && writer->declare({"second", 1}, kPatience));
+  ASSERT_TRUE(reader.refresh_variables(kPatience));
+  EXPECT_EQ(looker.seen, 3U);
+}
+
 TEST_F(Library, AnObserverSeesOnlyTheKeysThatItsReplicaHasLearnedOf) {
   struct Counter : Observer {
     void on_applied(const AppliedUpdate& update, Time /*now*/) override {
