@@ -343,7 +343,9 @@ def test_an_address_with_a_higher_limit_is_not_banned_for_an_ingress_that_lacks_
     flows = {to(NEIGHBOUR): 100_000}
     eventually(lambda: cluster.replicas[0].get("/v1/bans")["fresh"])
     with paused(cluster.witnesses), exporter.running(flows, 256):
-        ingress.start()
+        with paused(cluster.replicas[:3]):  # They would lend it the prefix.
+            ingress.start()
+            eventually(ingress.get, "/v1/status")
         eventually(lambda: NET in [alert["prefix"] for alert in cluster.replicas[0].alerts()])
         time.sleep(1)
         flows[to(LAST)] = 100_000
