@@ -1,6 +1,6 @@
 # 5008. `apply` aborts a replica that has no thread to spare
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It runs on and reports what it could not do, as it does when the actor's own thr
 ## Cause
 
 Read in the code. `Reloader::bring_in_line` (node/reloader.cpp) and `PrefixMap::run` catch only `Error`. `AttackTracker`, `AttackHistory`, `PacketStore`, `Inputs::use` and `ExporterOwners::start_if_needed` start threads with no guard.
+
+## Fix
+
+A thread that cannot start now fails the change as any other error does. The replica reports it, and takes the rest at the next reload. The thread for the exporters' owners is tried again by itself.
+
+## Test
+
+`tests/cluster/test_no_threads_slow.py`.
+
+## Cost
+
+None.

@@ -168,7 +168,13 @@ void ExporterOwners::poll() {
   }
   const Time now = Clock::now();
   const std::scoped_lock lock(mutex_);
-  start_if_needed();
+  try {
+    start_if_needed();
+  } catch (const std::system_error& error) {
+    ownership_.reset();
+    const std::scoped_lock reporting(report_mutex_);
+    cell_errors_.front() = fmt::format("this replica cannot start a thread ({})", error.what());
+  }
   inputs_->with_tally([&](ingest::Tally& tally) {
     for (const OwnerRecord& record : owned_) {
       for (const ingest::Address& sender : record.senders) {

@@ -208,6 +208,7 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
     between();
     if (tally_) {
       tally_->follow(table);
+      start_reading();
     }
     return;
   }
@@ -230,14 +231,20 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   if (starts_sparing) {
     tally_->spare_in(*spared_);
   }
-  if (!is_first) {
+  start_reading();
+}
+
+void Inputs::start_reading() {
+  if (has_started_) {
     return;
   }
+  // If the host has no thread to spare, the next reload tries again.
+  thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
+  has_started_ = true;
   // This pull skips the backlog, so whatever comes after the call is counted.
   pull();
   is_reading_ = true;
   publish();
-  thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
 }
 
 void Inputs::run(const std::stop_token& stop) {

@@ -86,6 +86,8 @@ class Inputs {
     std::size_t nth = 0;
   };
 
+  /// Under the lock. Does nothing once it has succeeded.
+  void start_reading();
   void run(const std::stop_token& stop);
   void pull();
   void publish();
@@ -146,6 +148,7 @@ class Inputs {
   std::string digest_;
   std::optional<ingest::Tally> tally_;
   Time next_note_;
+  bool has_started_ = false;
   bool is_reading_ = false;
   Time next_snapshot_;
 

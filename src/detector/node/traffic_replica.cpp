@@ -142,7 +142,7 @@ void TrafficReplica::poll() {
     const std::scoped_lock alone(changing_);
     try {
       activate();
-    } catch (const Error& error) {
+    } catch (const std::runtime_error& error) {
       // This does not end the replica, because it could then not say why, and each restart would take a new life.
       const std::scoped_lock lock(mutex_);
       refusal_ = error.what();
@@ -252,7 +252,7 @@ void TrafficReplica::follow_actors() {
   });
 }
 
-void TrafficReplica::reload(const Settings& next, Fit fit) {
+void TrafficReplica::reload(const Settings& next, Fit fit) try {
   HostRules host = HostRules::load(next.with(roster_->get()->cluster));
   const std::scoped_lock alone(changing_);
   Configuration configuration = Configuration::of(detection_.configuration()->table, std::move(host.rules), fit);
@@ -263,6 +263,8 @@ void TrafficReplica::reload(const Settings& next, Fit fit) {
   }
   const std::scoped_lock lock(mutex_);
   other_paths_ = std::move(host.other_paths);
+} catch (const std::system_error& error) {
+  throw Error(fmt::format("it cannot start a thread ({}), so raise its limit on tasks", error.what()));
 }
 
 void TrafficReplica::try_out(const Settings& next) const {
