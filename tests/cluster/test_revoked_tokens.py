@@ -195,3 +195,19 @@ def test_join_passes_over_a_witness_that_is_behind(site, tmp_path):
     start([behind, cluster.witnesses[1]])
     join(cluster, tmp_path / "host")
     assert "leaver" not in (tmp_path / "host/cluster.toml").read_text()
+
+
+def test_nodes_that_missed_a_revoking_by_reload_learn_of_it(site):
+    cluster, desk, token = site
+    other, (alone, away) = desk.copy("other"), cluster.switches
+    stop(cluster.nodes)
+    (alone.data_dir / "tokens").unlink(missing_ok=True)
+    desk.run("tokens", "remove", "leaver")
+    added = add_token(desk, "newcomer")
+    desk.push(cluster)
+    start([alone])
+    assert answer(alone, added) == 200
+    other.push(cluster)
+    assert alone.call("/v1/reload", "")[0] == 409
+    start([away])
+    assert not takers(cluster.switches, token)

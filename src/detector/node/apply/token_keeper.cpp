@@ -36,6 +36,13 @@ TokenKeeper::TokenKeeper(const Settings& settings, NodeName self, const Roster& 
   } catch (const Error& error) {
     log(self, fmt::format("its record of revoked tokens cannot be used: {}", error.what()));
   }
+  // An edit revokes what the revision lists, even if this node has never run by that.
+  if (settings.applied && settings.has_own_cluster) {
+    Section top = Section::parse(settings.file, settings.applied->cluster());
+    std::vector<TokenSpec> both = read_tokens(top);
+    std::ranges::copy(settings.accepted_tokens(), std::back_inserter(both));
+    tokens_.set(both);
+  }
   tokens_.set(settings.accepted_tokens(), settings.tokens_stamp);
 }
 
@@ -102,7 +109,7 @@ bool TokenKeeper::ask_others() {
       revisions_->take(borrow_revision(client, {&nodes[i], 1}, own, kCallLimit));
     }
     if (answers[i].ok() && revisions_->latest()->id() >= theirs) {
-      tokens_.learn(has_memory_ ? "" : body.value("memory", ""));
+      tokens_.learn(body.value("memory", ""));
       is_told = is_told || body.value("informed", false);
       witnesses += is_first_witness(nodes[i]) ? 1 : 0;
     }
