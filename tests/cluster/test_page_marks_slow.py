@@ -25,7 +25,8 @@ def test_bans_are_found_by_address_and_fit_the_window_and_a_doubt_about_one_stay
     sign_in(browser, cluster)
     eventually(lambda: "2001:db8::7/128" in browser.text("#bans"))
     assert browser.evaluate("document.querySelector('#bans').getBoundingClientRect().right <= innerWidth")
-    for typed, found in {"192.0.2.200": ["/25"], "192.0.2.7": [], "2001:0DB8:0:0:0:0:0:7": ["/128"]}.items():
+    searches = {"192.0.2.200": ["/25"], "192.0.2.7": [], "32.1.13.184": [], "2001:0DB8:0:0:0:0:0:7": ["/128"]}
+    for typed, found in searches.items():
         field = "document.querySelector('#ban-search')"
         browser.evaluate(f"Object.assign({field}, {{value: '{typed}'}}).dispatchEvent(new Event('input'))")
         assert [length for length in ("/25", "/128") if length in browser.text("#bans")] == found

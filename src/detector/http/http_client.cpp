@@ -54,11 +54,11 @@ Answer answer_of(const Reply& reply, const std::string& address, Time midway) {
   if (!body.is_object()) {
     return lost(fmt::format("{} answered {} without JSON", address, reply.status), http_status::kInternal);
   }
-  if (reply.status != http_status::kOk && reply.header(kOwnAnswerHeader).empty()) {
-    return lost(fmt::format("{} answered {} in a node's place: {:.200}", address, reply.status, to_text(body)),
-                reply.status);
+  const bool is_foreign = reply.status != http_status::kOk && reply.header(kOwnAnswerHeader).empty();
+  if (is_foreign && !body["error"].is_string()) {
+    body["error"] = fmt::format("{} answered {}", address, reply.status);
   }
-  return {reply.status, std::move(body), midway};
+  return {.status = reply.status, .body = std::move(body), .midway = midway, .is_lost = is_foreign};
 }
 
 }  // namespace

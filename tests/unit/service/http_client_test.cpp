@@ -58,6 +58,12 @@ TEST(HttpClient, ACallThatAProxyAnswersMayHaveArrived) {
   }
 }
 
+TEST(HttpClient, AnErrorOfAnEarlierReleaseKeepsItsFields) {
+  const Answer answer = ask("HTTP/1.1 401 Unauthorized\r\n\r\n{\"error\":\"a repeat\",\"run\":7}", "", 0, 0s, "token");
+  EXPECT_EQ(answer.error(), "a repeat");
+  EXPECT_EQ(answer.body.value("run", 0), 7);
+}
+
 TEST(HttpClient, AnAnswerThatIsCutShortOrIsNotHttpIsLost) {
   EXPECT_TRUE(ask("HTTP/1.1 200 OK\r\ncontent-length:  3\r\n\r\n{}", " ", 1, 0s, "token").ok());
   for (const char* text :

@@ -67,16 +67,16 @@ export function rateAxis(peak, unit) {
   return { y, grid: [0, 1, 2, 3, 4].flatMap((quarter) => level((quarter * ceiling) / 4)) };
 }
 
-// The leading bits of an address or prefix, as text. Null if it is neither.
+// The family and the leading bits of an address or prefix, as text. Null if it is neither.
 function bitsOf(prefix) {
   const [address, length] = prefix.split("/");
   const binary = (words, radix, width) => words.map((word) => parseInt(word, radix).toString(2).padStart(width, "0")).join("");
-  if (/^(\d{1,3}\.){3}\d{1,3}$/.test(address)) return binary(address.split("."), 10, 8).slice(0, length || 32);
+  if (/^(\d{1,3}\.){3}\d{1,3}$/.test(address)) return "4" + binary(address.split("."), 10, 8).slice(0, length || 32);
   const url = `http://[${address}]`;
   if (!URL.canParse(url)) return null;
   const halves = new URL(url).hostname.slice(1, -1).split("::");
   const [head, tail = ""] = halves.map((half) => binary(half.split(":").filter(Boolean), 16, 16));
-  return (head.padEnd(128 - tail.length, "0") + tail).slice(0, length || 128);
+  return "6" + (head.padEnd(128 - tail.length, "0") + tail).slice(0, length || 128);
 }
 
 export function overlap(...prefixes) {
