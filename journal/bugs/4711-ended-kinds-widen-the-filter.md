@@ -1,6 +1,6 @@
 # 4711. An attack that changes its port five times gets all UDP to the victim discarded
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a rule for port 11211, since the others had ended longer than `linger_m
 ## Cause
 
 Read in the code. A filter has no end of its own. `joined_filters` (policy/traffic_kind.cpp) only grows while the ban lasts, and gives way to the protocol at five.
+
+## Fix
+
+Each filter has the time at which its kind last carried a tenth of the limit. It goes once the flood has lasted for `linger_ms` without it. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.KindsThatEndedALingerAgoWidenNoRule` in tests/unit/service/stored_proofs_test.cpp. Also `ARuleGoesOnceTheFloodHasLastedForALingerWithoutItsKind` in tests/unit/service/inquiry_test.cpp.
+
+## Cost
+
+The board has a new version.

@@ -1,6 +1,6 @@
 # 4715. A lifted ban comes back as a diversion of the /24 when the group gets a new response
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no route. The /24 was diverted on the proof from before the unban. It s
 ## Cause
 
 Read in the code. `WantedBans` keeps the entry of a lifted ban, and `apply_rules` makes a new verdict of it. That names only the /24, so `ExemptionEnds::of` cannot see that its victim is exempt.
+
+## Fix
+
+A wish names its victim, and one that an exemption voided as a drop is void under any response. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ALiftedBanDoesNotReturnAsADiversion` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

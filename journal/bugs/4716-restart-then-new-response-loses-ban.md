@@ -1,6 +1,6 @@
 # 4716. After the actors have been restarted, a change of response lifts the bans in force
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected both /24s to be diverted, as they are without the restart. Both bans va
 ## Cause
 
 Read in the code. Only `WantedBans::apply_rules` can convert a ban, and its entries are in memory alone. The stored wishes are refused by `BanRules::upholds` and `Groups::choose`, and `end_forbidden_wishes` (bans/coordinator.cpp) ends them. New actors have no entries either.
+
+## Fix
+
+The plan derives the response from the stored victim and the present rules, whichever run proved the flood. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.NewRulesTurnABlackholeIntoADiversionButNeverTheReverse` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

@@ -1,6 +1,6 @@
 # 4717. Raising one limit lifts a ban that another, unchanged limit had proved
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the ban for the NTP flood to stay, as it does when the floods come in t
 ## Cause
 
 Read in the code. A prefix has one verdict with one `passed` and `proved`. `WantedBans::enter` (proof/wanted_bans.cpp) overwrites them, and `join_other_flood` keeps nothing of a second proof.
+
+## Fix
+
+A victim keeps a proof for each limit that it has passed, and for an earlier flood that was larger. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ALaterFloodErasesNoEarlierProof` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+Up to eight records for a victim at each actor.

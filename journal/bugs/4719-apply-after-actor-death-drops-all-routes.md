@@ -1,6 +1,6 @@
 # 4719. With a long `takeover_ms`, a change of prefixes just after one actor dies withdraws every route
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the route to stay. The router lost it after 15 s, although two actors a
 ## Cause
 
 Read in the code. `Crew::set_rules` (bans/crew.cpp) counts the dead actor as dissenting until `takeover_ms` has passed. It never sends what it upholds, so `Coordinator::may_act` is false, and `keep_routes` renews nothing. An `apply` changes the digest in the same way. With a shorter setting, no ban or order is acted on for that long.
+
+## Fix
+
+An actor that has been silent for 2 s no longer counts as dissenting, however long `takeover_ms` is.
+
+## Test
+
+`NewRulesDoNotWaitOutTheTakeoverOfADeadActor` in tests/unit/act/coordinator_test.cpp.
+
+## Cost
+
+With a long `takeover_ms`, a silent actor's stricter rules hold bans back for only 2 s.

@@ -1,6 +1,6 @@
 # 4720. Raising a limit lifts the blackholes that it caused, but not the diversions
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected both diversions to end, as a blackhole does. Both were in force 22 s la
 ## Cause
 
 Read in the code. For a diversion, `is_proved` in `rules_of` (actor/actor.cpp) asks only `Groups::choose`, and never holds the proof against the limits.
+
+## Fix
+
+A diversion's proof is held against the present limits like any other. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.RaisedLimitsEndDiversionsForGood` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

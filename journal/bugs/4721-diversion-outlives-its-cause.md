@@ -1,6 +1,6 @@
 # 4721. After one actor's restart, putting a host on the allow list no longer ends the diversion that it caused
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the diversion to end, as it does without the restart. It was in force 2
 ## Cause
 
 Read in the code. `WantedBans::verdicts` (proof/wanted_bans.cpp) replaces the victim by the announced prefix, so a stored wish cannot be judged again.
+
+## Fix
+
+A wish names its victim, so any actor sees that it is now allowed. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.AnAllowedVictimLosesItsDiversion` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

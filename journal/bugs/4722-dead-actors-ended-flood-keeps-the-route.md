@@ -1,6 +1,6 @@
 # 4722. After an actor dies, floods that have ended keep their routes, and a current flood gets none
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the route to go to the current flood. It had none after 25 s, and would
 ## Cause
 
 Read in the code. `lingers` is a stored flag that only the wish's own actor sets. `add` (bans/plan.cpp) needs it in every wish, and `end_old_wishes` sets it only once the wish is over.
+
+## Fix
+
+The leader marks the wishes of runs that are gone as lingering. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.AFloodThatOnlyADeadActorTookForCurrentGivesUpItsRoute` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+None.

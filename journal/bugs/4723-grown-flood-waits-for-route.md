@@ -1,6 +1,6 @@
 # 4723. A flood that starts small and grows is ranked by its first rate, and gets no route
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the route to go to the larger flood. The smaller still had it after 22 
 ## Cause
 
 Read in the code. `Inquiry::convict` and `WantedBans::enter` set `rate` once, at the proof. `add` (bans/plan.cpp) ranks by it.
+
+## Fix
+
+A flood is ranked by the most that has been proved of it. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.AFloodThatHasGrownGetsTheRoute` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+One that shrinks keeps its rank, since its own route may be hiding it.

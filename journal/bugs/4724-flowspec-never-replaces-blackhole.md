@@ -1,6 +1,6 @@
 # 4724. A victim stays blackholed after its group is changed to `response = "flowspec"`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected a Flowspec rule in place of the blackhole. After 25 s there was still o
 ## Cause
 
 Read in the code. `Inquiry::set_terms` proves the flood anew and chooses a filter. `joined_filters` in `WantedBans::enter` and `Coordinator::wish_for` then discards it, since an empty list means a blackhole, whatever caused that.
+
+## Fix
+
+A proof says whether filters were looked for. One that had no such search gives way to one that has filters. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.AFilterReplacesABlackholeOnceTheRulesWantOne` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

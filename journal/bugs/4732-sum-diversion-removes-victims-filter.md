@@ -1,6 +1,6 @@
 # 4732. An `on_sum` diversion withdraws the Flowspec rule of a /24 whose flood goes on
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the rule beside the four diversions. The rule was withdrawn. It showed 
 ## Cause
 
 Read in the code. `WantedBans::verdicts` (proof/wanted_bans.cpp) gives a prefix one verdict, and prefers the diversion. The plan could hold both.
+
+## Fix
+
+The sum and the victim have a proof each, and the plan holds the routes of both. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ARenamedGroupKeepsTheDiversionOfItsSumBesideItsFilters` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

@@ -1,6 +1,6 @@
 # 4734. A longer `linger_ms` prolongs a ban only if its actor has not been restarted
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the ban to last an hour, as it does without the restart. It ended after
 ## Cause
 
 Read in the code. `WantedBans::linger_end` uses the new rules, while `Coordinator::end_of` (bans/coordinator.cpp) never goes past the stored `until`.
+
+## Fix
+
+Under agreed rules, the leader prolongs the wishes of runs that are gone to the present linger. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ABanLastsForThePresentLingerFromItsFloodsLastSecond` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4736. After an actor's restart, an exempt address is said to be over its limit long after its flood
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `over_limit` to be false 20 s after the last packet. It was true. It sh
 ## Cause
 
 Read in the code. `Coordinator::exemptions` (bans/orders.cpp) trusts `lingers` if the wish's actor is alive, but a new run never sets that flag in the wishes of an earlier one.
+
+## Fix
+
+A wish names its run, and counts as current only while that run lives. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.AnExemptAddressIsNotOverItsLimitOnTheWordOfAnEarlierRun` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

@@ -1,6 +1,6 @@
 # 4746. After `actors` is changed, a new kind of flood on a victim with four rules is not dropped, and nothing says so
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the rules to widen, as they do with the same actor. After 22 s the rout
 ## Cause
 
 Read in the code. `Coordinator::wish_for` joins only the actor's own earlier filters. `add_filters` (bans/plan.cpp) drops a wish's filters whenever the union would pass four.
+
+## Fix
+
+A proof with a new kind takes over the filters of the victim's earlier proofs, whichever actor made them, and widens them if need be. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ANewActorWidensTheRulesThatHideOtherKinds` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4749. Turning the pipe on blackholes the present victims, although `flowspec` is set
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the rule again. The victim was blackholed. It showed in 2 of 2 runs.
 ## Cause
 
 Read in the code. `wants_filters` (proof/wanted_bans.cpp) is false with no pipe, so the filters are cleared, and `joined_filters` never lets them return (4724). Bans from before the pipe is first added have no filters either.
+
+## Fix
+
+Filters are chosen whether or not there is a pipe. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.FiltersAreChosenWhileThereIsNoPipe` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+With `flowspec` and no pipe, a host's ban now waits for packets, as it does with one.

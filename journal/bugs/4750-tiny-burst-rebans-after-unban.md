@@ -1,6 +1,6 @@
 # 4750. Under a host limit, a burst of 0.1 s bans an address again on the flood from before its unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no ban for 100 packets where 9,000 are allowed, as under a prefix's lim
 ## Cause
 
 Read in the code. `AlertBook::take_proof` (alerts/alert_book.cpp) moves `proof.from` up to the start of the new alert, although the meter's window holds the old flood.
+
+## Fix
+
+A proof's start is moved up to its alert's only if the alert's peak, over its length, could have passed the allowance. Otherwise it keeps the start of the meter's window, which the exemption voids.
+
+## Test
+
+`AHostsProofIsDatedByItsAlertOnlyIfThatHadTrafficEnough` in tests/unit/detect/alert_book_test.cpp.
+
+## Cost
+
+The peak is an upper bound, so a long and very uneven burst can still pass for a flood of its own.

@@ -1,6 +1,6 @@
 # 4751. Restarting the actors in turn lifts a ban from flow records before the next record is due
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the ban to last 50 s, as it does without the restart. It ended after 13
 ## Cause
 
 Read in the code. The wait for the next record is only in the inquiry (`Evidence::has_calmed`). The stored wish ends at the linger (`WantedBans::verdicts`).
+
+## Fix
+
+A wish holds the time by which its next report is due, and lasts until then. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ARestartLiftsNoBanBeforeTheNextReportIsDue` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version.

@@ -1,6 +1,6 @@
 # 4752. After an actor's restart, turning the actions off and on brings back a ban that could not be unbanned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected no route, as without the restart. The unban got 404, and the blackhole 
 ## Cause
 
 Read in the code. `Plan::for_watching` (bans/plan.cpp) refuses no wish, so `end_forbidden_wishes` leaves those of an earlier run on the board.
+
+## Fix
+
+Rules with no outputs refuse every wish, and the actors go on calling each other until all are ended. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.TurningTheActionsOffEndsThemForGood` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+None.

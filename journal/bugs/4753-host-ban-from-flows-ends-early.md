@@ -1,6 +1,6 @@
 # 4753. Under a host limit, a ban from flow records lasts for one interval and not two
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected 30 s, as under a prefix's limit. The ban ended after 19 s (just under 2
 ## Cause
 
 Read in the code. `AttackTracker::enter_proof` (node/attacks/attack_tracker.cpp) ends a host's flood with its alert, which waits for one interval and `hold_ms`.
+
+## Fix
+
+A host's proof has the interval of its counts, and lasts until the next report is due, by the same function as a prefix's.
+
+## Test
+
+`AProofOutlastsItsAlertUntilItsNextReportIsDue` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 4755. A restart as a flood ends takes up to an eighth of `linger_ms` off its ban
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected `ends` to be 600 s after the flood. It was 20 s earlier. It showed in 2
 ## Cause
 
 Read in the code. `Coordinator::is_news` (bans/coordinator.cpp) rewrites a wish only once its end has moved by an eighth, and a clean stop does not write the true one.
+
+## Fix
+
+A wish is renewed each second, so a restart takes about a second off. Past a hundred floods at once, it waits 10 ms for each of them, up to the old eighth, and a clean stop still does not write the true end. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ABanLastsForThePresentLingerFromItsFloodsLastSecond` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+More writes to the board while a flood goes on.

@@ -1,6 +1,6 @@
 # 4760. Raising `confirm_ms` lifts the ban of a flood that passes the new setting too
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the ban to stay, as the same flood is banned under 5000. It was lifted 
 ## Cause
 
 Read in the code. A wish keeps only the most that passed in one old period. `passes` (proof/wanted_bans.cpp) spreads that over the new one.
+
+## Fix
+
+A proof holds its flood's whole traffic as a time at the limit, and passes any `confirm_ms` up to that. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`OtherRulesJudgeABanByTheTrafficThatWasProved` in tests/unit/service/inquiry_test.cpp.
+
+## Cost
+
+The board has a new version.

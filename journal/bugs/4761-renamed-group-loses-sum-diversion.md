@@ -1,6 +1,6 @@
 # 4761. Renaming a group withdraws its `on_sum` diversion
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected the diversions to stay. All four were withdrawn. It showed in 2 of 2 ru
 ## Cause
 
 Read in the code. The entry of a sum holds only the group's name, and `WantedBans::apply_rules` (proof/wanted_bans.cpp) finds no such group.
+
+## Fix
+
+The proof of a sum holds the group's prefixes, by which the group is found under a new name. See [stored proofs](../stored-proofs.md).
+
+## Test
+
+`StoredProofs.ARenamedGroupKeepsTheDiversionOfItsSumBesideItsFilters` in tests/unit/service/stored_proofs_test.cpp.
+
+## Cost
+
+The board has a new version. A group whose name and prefixes both change in one step counts as another.

@@ -25,7 +25,6 @@ std::shared_ptr<const std::vector<Ban>> Actions::bans() const { return actor_->b
 std::optional<BanList> Actions::list() const { return actor_->list(); }
 bool Actions::is_in_touch() const { return actor_->is_in_touch(); }
 
-std::set<ingest::Prefix> Actions::unbanned() const { return actor_->unbanned(); }
 std::vector<Metric> Actions::metrics() const { return actor_->report().metrics(); }
 std::vector<std::string> Actions::problems() const { return actor_->report().problems(); }
 

@@ -65,8 +65,6 @@ class Actions {
   [[nodiscard]] std::optional<BanList> list() const;
   /// False while it hears neither most of the actors nor the witnesses.
   [[nodiscard]] bool is_in_touch() const;
-  /// Those whose floods are not banned because of an exemption.
-  [[nodiscard]] std::set<ingest::Prefix> unbanned() const;
   /// Names start with "action".
   [[nodiscard]] std::vector<Metric> metrics() const;
   /// What is wrong, or has failed in the last five minutes, and what to do about it.

@@ -3,15 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <random>
 #include <system_error>
 #include <utility>
 
-#include "detector/actor/alert_json.hpp"
+#include "detector/actor/rules_of.hpp"
 #include "detector/bans/old_orders.hpp"
 #include "detector/policy/unnamed_path.hpp"
-#include "detector/proof/wanted_bans.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -24,41 +22,6 @@ constexpr Duration kOverdue = std::chrono::seconds(5);
 std::uint64_t new_life() {
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>(1)(random);
-}
-
-Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
-  std::vector<std::string> names;
-  std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
-  const BanRules ban_rules{&settings->policy, &settings->config, settings->table.get(), settings->window};
-  return {settings->config,
-          settings->config.actors_in(settings->cluster),
-          [settings](const ingest::Prefix& prefix, const Handling& handling) {
-            return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table, handling);
-          },
-          [settings, names](const Verdict& verdict) {
-            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
-            json.update(findings_json(*verdict.findings));
-            return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-          },
-          [settings, ban_rules](const Record& wish) {
-            const ingest::Prefix& prefix = *wish.subject.target.prefix;
-            return wish.handling.diverts ? settings->policy.groups.choose(wish.handling.response, prefix)
-                                         : ban_rules.upholds(prefix, wish.passed, wish.proved);
-          },
-          settings->digest + settings->table->changes_digest(),
-          [settings, ban_rules](const Record& wish) { return ban_rules.wants_filters(*wish.subject.target.prefix); },
-          settings->table->is_confirmed(),
-          [settings](const ingest::Prefix& prefix, const Handling& handling) {
-            return !settings->table->is_confirmed() &&
-                   !why_forbidden(prefix, settings->policy, settings->config.exabgp, handling);
-          },
-          [settings](const ingest::Prefix& prefix, const Handling& handling) {
-            return why_forbidden(prefix, settings->policy, settings->config.exabgp, handling).has_value();
-          },
-          [settings, ban_rules](const ingest::Prefix& prefix) {
-            const Handling handling = ban_rules.handling_of(prefix);
-            return handling.diverts ? "" : handling.response;
-          }};
 }
 
 }  // namespace
@@ -155,11 +118,6 @@ std::shared_ptr<const std::vector<Ban>> Actions::Actor::bans() {
   const Lock lock(mutex_);
   return crew().is_actor() && may_act() ? std::make_shared<const std::vector<Ban>>(coordinator_.bans(Clock::now()))
                                         : nullptr;
-}
-
-std::set<ingest::Prefix> Actions::Actor::unbanned() {
-  const Lock lock(mutex_);
-  return coordinator_.unbanned(Clock::now());
 }
 
 Duration Actions::Actor::pace() const { return std::min(settings_->config.takeover / kStepsInTakeover, kLongestStep); }

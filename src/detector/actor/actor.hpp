@@ -34,7 +34,6 @@ class Actions::Actor {
   std::optional<std::string> exchange(Message message);
   std::shared_ptr<const std::vector<Ban>> bans();
   bool is_in_touch();
-  std::set<ingest::Prefix> unbanned();
   [[nodiscard]] const Report& report() const { return report_; }
 
  private:

@@ -212,7 +212,7 @@ bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Notification> n
   std::vector<Write> writes;
   writes.reserve(notifications.size());
   for (const Notification& notification : notifications) {
-    writes.push_back({notes.fd(), BoardFile::note(notification.record, notification.output, board(), id_)});
+    writes.push_back({notes.fd(), BoardFile::note(notification, board(), id_)});
   }
   // After a stall, another actor may have done the rest.
   std::vector<bool> done;

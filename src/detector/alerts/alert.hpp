@@ -44,12 +44,14 @@ struct HostProof {
   RateLimit passed;
   /// The most that surely passed within one period.
   Rate proved;
-  /// The start of the newest stretch of traffic that proves it, or of the flood if that is later.
+  /// The start of the newest stretch of traffic that proves it, or of the flood if that is later and large enough.
   Time from;
   Time last_over;
   /// If the flood goes on, it is proved again by then.
   Time renewed_by;
   bool is_first = true;
+  /// The longest interval of its counts.
+  Duration interval{};
 };
 
 struct Alert {

@@ -14,7 +14,7 @@
 
 namespace tallycast::act {
 
-/// A prefix, or else the sum of a group, which gives only JSON lines.
+/// A prefix, or else the sum of a group, which gives only JSON lines. The wish for a sum's diversion has kWholeSum too.
 struct Target {
   std::optional<ingest::Prefix> prefix;
   std::string group;

@@ -17,6 +17,7 @@
 #include "detector/bans/ban.hpp"
 #include "detector/bans/order_set.hpp"
 #include "detector/proof/evidence.hpp"
+#include "detector/proof/grounds.hpp"
 #include "tallycast/types.hpp"
 
 namespace tallycast::act {
@@ -24,7 +25,7 @@ namespace tallycast::act {
 /// The numbers are stored and sent. The old kinds are those of releases before 0.7.0, and no board holds them.
 enum class RecordKind : std::uint8_t {
   kOldOrder = 0,
-  /// A ban that one actor's evidence calls for.
+  /// A flood that one run of an actor has proved. The rules say what it calls for.
   kWish = 1,
   /// What the script was last told.
   kScript = 2,
@@ -43,6 +44,7 @@ struct Subject {
   /// For a wish: whose it is.
   std::uint16_t actor = 0;
   /// The digest of an output's path. The path itself is not shared, or a message could name a program.
+  /// For a wish, it is made of the actor's life and Verdict::slot. Releases up to 0.9.0 left that zero.
   std::uint64_t name = 0;
   friend auto operator<=>(const Subject&, const Subject&) = default;
 };
@@ -63,7 +65,7 @@ struct Record {
   std::optional<Time> last_over;
   /// A wish's Flowspec rules. Empty: a blackhole.
   std::vector<TrafficKind> filters;
-  /// A wish has one only if it diverts. An output was told of this one.
+  /// An output was told of this one. A wish has one only if release 0.9.0 or before made it for a diverted prefix.
   Handling handling;
   std::uint32_t packets_per_s = 0;
   /// A wish's traffic, and what that was proved to pass. Actors whose rules allow more do not count it.
@@ -72,6 +74,10 @@ struct Record {
   /// The traffic that was proved within one period of that, as a rate. Zero if it is not known.
   detect::Rate proved;
   bool lingers = false;
+  /// As in Verdict.
+  Grounds grounds;
+  FilterTimes filters_seen;
+  std::optional<Time> report_due;
   /// A wish's alert as JSON.
   std::string text;
   /// The actor at which the script has started and not finished, and how often it has been started.

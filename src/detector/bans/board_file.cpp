@@ -189,12 +189,13 @@ Descriptor BoardFile::open_for_notes() const try {
   return {};
 }
 
-std::string BoardFile::note(const Record& record, const std::filesystem::path& output, const Board& board,
-                            std::uint16_t actor) {
+std::string BoardFile::note(const Notification& action, const Board& board, std::uint16_t actor) {
+  const Record& record = action.record;
+  const std::filesystem::path& output = action.output;
+  const Target& cause = action.victim ? *action.victim : record.subject.target;
   std::vector records{record};
-  if (const Record* wish = board.find({RecordKind::kWish, record.subject.target, {}, actor})) {
-    records.push_back(*wish);
-  }
+  std::ranges::copy_if(board.of(RecordKind::kWish, cause), std::back_inserter(records),
+                       [actor](const Record& wish) { return wish.subject.actor == actor; });
   return fmt::format("\n{}",
                      line_for(std::move(records), output.empty() ? Outputs() : Outputs{{record.subject.name, output}}));
 }

@@ -8,6 +8,7 @@
 
 #include "detector/bans/file.hpp"
 #include "detector/bans/message.hpp"
+#include "detector/bans/notification.hpp"
 
 namespace tallycast::act {
 
@@ -36,10 +37,9 @@ class BoardFile {
   void append(Contents changes);
   /// For a write that must be made together with another: the file, or none if it cannot be opened, and the line that
   /// appends a record. Any thread may call them. The line is ahead of the rest of the file, so it also has the actor's
-  /// wish for the same target, without which its reader would undo the action.
+  /// wishes for the victim, without which its reader would undo the action.
   [[nodiscard]] Descriptor open_for_notes() const;
-  [[nodiscard]] static std::string note(const Record& record, const std::filesystem::path& output, const Board& board,
-                                        std::uint16_t actor);
+  [[nodiscard]] static std::string note(const Notification& action, const Board& board, std::uint16_t actor);
   void remove();
   /// Makes what was written outlast a loss of power.
   void sync();

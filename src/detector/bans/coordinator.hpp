@@ -25,8 +25,8 @@ namespace tallycast::act {
 /// that all of them uphold.
 class Coordinator {
  public:
-  /// With more, a step would take so long that the actor seemed dead. Floods that go on come before bans that
-  /// linger or are exempt. Then older wishes stay, and larger floods go first.
+  /// With wishes for more victims, a step would take so long that the actor seemed dead. Floods that go on come before
+  /// bans that linger or are exempt. Then older wishes stay, and larger floods go first.
   static constexpr std::size_t kMostWishes = 4096;
 
   struct Rules {
@@ -36,12 +36,9 @@ class Coordinator {
     std::function<std::optional<std::string>(const ingest::Prefix&, const Handling&)> veto;
     /// The JSON of a verdict's alert.
     std::function<std::string(const Verdict&)> describe;
-    /// Whether these rules uphold the proof of a wish.
-    Upholds is_proved = [](const Record&) { return true; };
+    Judge judge;
     /// Differs between actors whose rules or prefixes differ.
     std::string digest;
-    /// Whether they let a wish have Flowspec rules.
-    Upholds may_filter = [](const Record&) { return true; };
     /// False until it has read every shard's changes of prefixes.
     bool has_read_prefixes = true;
     /// Whether the veto rests only on prefixes whose changes this actor has yet to read.
@@ -70,7 +67,7 @@ class Coordinator {
   void restore(std::vector<Record> records, Outputs outputs, Time now);
   /// The whole set that this actor's evidence calls for.
   void want(std::vector<Verdict> verdicts);
-  /// How many of them are beyond kMostWishes, and wait for room.
+  /// How many victims are beyond kMostWishes, and wait for room.
   [[nodiscard]] std::size_t left_out() const { return left_out_; }
   /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
   std::vector<std::string> step(Time now);
@@ -130,8 +127,6 @@ class Coordinator {
   const Plan& plan(Time now);
   /// The plan's routes that no speaker has accepted, and those that wait for room.
   std::size_t missing_routes(Time now);
-  /// Those that have wishes which an exemption voids.
-  std::set<ingest::Prefix> unbanned(Time now);
   /// In order of prefix.
   std::vector<Ban> bans(Time now);
 
@@ -145,18 +140,26 @@ class Coordinator {
   void write(Record record, Time now);
   /// Learns which actors have other rules, and tells them what these uphold.
   void follow_rules(Time now);
+  [[nodiscard]] std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
+  [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
+
+  // In wishes.cpp.
   void state_wishes(Time now);
-  /// When these rules end a wish, which may be sooner than those under which it was made.
-  [[nodiscard]] Time end_of(const Record& wish) const;
-  void end_old_wishes(Time now);
+  void write_wish(Record wish, Time now);
+  /// When these rules end a wish's ban of the target, which may be sooner than those under which it was made.
+  [[nodiscard]] Time end_of(const Record& wish, const Target& target) const;
+  /// The run that made it is gone, or is no actor.
+  [[nodiscard]] bool is_left(const Record& wish, Time now) const;
+  void tend_wishes(Time now);
   [[nodiscard]] bool are_rules_agreed(Time now) const;
   void end_forbidden_wishes(Time now);
-  /// The oldest wish for the target that is not void, or null.
+  /// The oldest wish behind the target's ban in the latest plan, or null.
   [[nodiscard]] const Record* first_wish(const Target& target) const;
-  [[nodiscard]] std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
+  [[nodiscard]] Subject subject_of(const Verdict& verdict) const;
   [[nodiscard]] Record wish_for(const Verdict& verdict, Time now) const;
+  /// `old` is what the wish replaces, unless that is void.
+  void add_hidden_filters(const Record* old, Time now, Record& wish) const;
   [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
-  [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
 
   // In orders.cpp.
   CommandResult repeat(const Command& command, const OrderSet::Request& first, Time now);
@@ -224,8 +227,8 @@ class Coordinator {
   Crew crew_;
   std::vector<Verdict> verdicts_;
   std::size_t left_out_ = 0;
-  /// The targets of this life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
-  std::set<Target> wished_;
+  /// This life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
+  std::set<Subject> wished_;
   bool has_wishes_left_ = false;
   Crew::Dissent dissent_;
   /// What an actor that has read the prefixes last upheld, while this one has not.

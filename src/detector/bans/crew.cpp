@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMostRecordsInMessage = 200;
 /// However long the takeover time is, routes wait no longer for an actor that does not answer.
 constexpr Duration kLongestSettling = std::chrono::milliseconds(500);
+/// Nor do the rules of an actor that has fallen silent hold any ban back for longer than this.
+constexpr Duration kLongestDissent = std::chrono::seconds(2);
 /// Well below the time after which a caller gives up, and asks another actor.
 constexpr Duration kLongPause = std::chrono::seconds(1);
 /// Two steady clocks drift apart by less than one part in this many.
@@ -103,7 +105,7 @@ void Crew::set_rules(const std::string& rules, bool has_read_prefixes, const Ban
     peer.judged_here = peer.taken;
     const bool differs = !peer.standing.judges_like(own_);
     is_news = is_news || (differs && has_changed);
-    if (!differs || now - peer.heard >= takeover_ || std::ranges::count(actors_, id) == 0) {
+    if (!differs || now - peer.heard >= std::min(takeover_, kLongestDissent) || std::ranges::count(actors_, id) == 0) {
       peer.dissents_from.reset();
     } else if (!peer.dissents_from) {
       peer.dissents_from = board_->serial();
@@ -247,6 +249,13 @@ bool Crew::is_actor() const { return std::ranges::count(actors_, id_) != 0; }
 bool Crew::is_alive(std::uint16_t actor, Time now) const {
   const auto peer = peers_.find(actor);
   return actor == id_ || now - (peer == peers_.end() ? woke_ : std::max(woke_, peer->second.heard)) < takeover_;
+}
+
+std::optional<std::uint64_t> Crew::life_of(std::uint16_t actor) const {
+  if (actor == id_) {
+    return life_;
+  }
+  return peers_.contains(actor) ? std::optional(peers_.at(actor).life) : std::nullopt;
 }
 
 bool Crew::has(std::uint16_t actor, std::uint64_t serial) const {

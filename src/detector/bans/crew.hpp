@@ -47,6 +47,8 @@ class Crew {
   /// True for a moment after a long pause. A call that waited through it may have been answered by another actor.
   [[nodiscard]] bool is_deaf(Time now) const { return now < deaf_until_ || is_paused(now); }
   [[nodiscard]] bool is_alive(std::uint16_t actor, Time now) const;
+  /// That of the actor's latest run, if it has been heard.
+  [[nodiscard]] std::optional<std::uint64_t> life_of(std::uint16_t actor) const;
   /// Whether that actor has this board up to the serial.
   [[nodiscard]] bool has(std::uint16_t actor, std::uint64_t serial) const;
   /// Whether all that are alive have it up to the serial, and have told this one all that they knew then.

@@ -57,6 +57,47 @@ TrafficKind filter_in(const Json& json) {
           number_in<std::uint16_t>(json.size() > 4 ? json.at(4) : Json())};
 }
 
+Json json_of(const auto& prefixes) {
+  Json json = Json::array();
+  std::ranges::transform(prefixes, std::back_inserter(json), &ingest::Prefix::to_string);
+  return json;
+}
+
+template <typename Prefixes = std::set<ingest::Prefix>>
+Prefixes prefixes_in(const Json& json) {
+  Prefixes prefixes;
+  for (const Json& prefix : json) {
+    prefixes.insert(prefixes.end(), ingest::Prefix::parse(prefix.get<std::string>()));
+  }
+  return prefixes;
+}
+
+Json proof_json(const Record& wish) {
+  const auto& [volume, members, droppable, is_sifted] = wish.grounds;
+  Json seen = Json::array();
+  for (const auto& [filter, time] : wish.filters_seen) {
+    seen.push_back({filter_json(filter), time_json(time)});
+  }
+  return {{"volume", time_json(Time(volume))},
+          {"members", json_of(members)},
+          {"droppable", droppable ? json_of(*droppable) : Json()},
+          {"sifted", is_sifted},
+          {"seen", std::move(seen)},
+          {"due", time_json(wish.report_due)}};
+}
+
+void read_proof(const Json& json, Record& wish) {
+  using Prefixes = std::vector<ingest::Prefix>;
+  const Json& droppable = json.at("droppable");
+  wish.grounds = {time_in(json.at("volume")).time_since_epoch(), prefixes_in<Prefixes>(json.at("members")),
+                  droppable.is_null() ? std::nullopt : std::optional(prefixes_in<Prefixes>(droppable)),
+                  json.at("sifted")};
+  for (const Json& seen : json.at("seen")) {
+    wish.filters_seen[filter_in(seen.at(0))] = time_in(seen.at(1));
+  }
+  wish.report_due = time_in(json, "due");
+}
+
 Json record_json(const Record& record) {
   const auto& [kind, target, filter, actor, name] = record.subject;
   Json filters = Json::array();
@@ -84,6 +125,7 @@ Json record_json(const Record& record) {
             record.passed.kind}},
           {"proved", {record.proved.bits_per_s, record.proved.packets_per_s}},
           {"lingers", record.lingers},
+          {"proof", kind == RecordKind::kWish ? proof_json(record) : Json()},
           {"text", record.text},
           {"runner", number_json(record.runner)},
           {"runs", record.runs},
@@ -139,6 +181,10 @@ Record record_in(const Json& json) {
     record.subject.filter = filter_in(json.at("filter"));
   }
   std::ranges::transform(json.at("filters"), std::back_inserter(record.filters), filter_in);
+  record.grounds.is_sifted = !record.filters.empty();
+  if (const auto proof = json.find("proof"); proof != json.end() && !proof->is_null()) {
+    read_proof(*proof, record);
+  }
   return record;
 }
 
@@ -170,20 +216,6 @@ std::optional<std::string> take_packed_field(std::string_view name, std::string_
     return std::nullopt;
   }
   return unpacked(std::exchange(fields, fields.substr(end + 2)).substr(head.size(), end - head.size()));
-}
-
-Json json_of(const std::set<ingest::Prefix>& prefixes) {
-  Json json = Json::array();
-  std::ranges::transform(prefixes, std::back_inserter(json), &ingest::Prefix::to_string);
-  return json;
-}
-
-std::set<ingest::Prefix> prefixes_in(const Json& json) {
-  std::set<ingest::Prefix> prefixes;
-  for (const Json& prefix : json) {
-    prefixes.insert(ingest::Prefix::parse(prefix.get<std::string>()));
-  }
-  return prefixes;
 }
 
 }  // namespace
@@ -295,7 +327,10 @@ void shift(Record& record, Duration offset) {
   record.at += offset;
   record.began += offset;
   record.until += offset;
-  for (std::optional<Time>* time : {&record.last_over, &record.unseen_until}) {
+  for (auto& [filter, time] : record.filters_seen) {
+    time += offset;
+  }
+  for (std::optional<Time>* time : {&record.last_over, &record.unseen_until, &record.report_due}) {
     if (*time) {
       **time += offset;
     }

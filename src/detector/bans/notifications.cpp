@@ -305,6 +305,7 @@ void Coordinator::describe(Notification& notification, const Record* before) con
   const Plan::Item& ban = plan_.bans.at(notification.record.subject.target);
   notification.author = ban.ordered ? board_.orders().author_of(*ban.ordered) : Author{};
   notification.alert = ban.wish ? board_.find(*ban.wish)->text : "";
+  notification.victim = ban.wish ? std::optional(ban.wish->target) : std::nullopt;
 }
 
 void Coordinator::seal(Notification& notification, Time now) {

@@ -52,15 +52,12 @@ void Coordinator::complete_unban_of_all(Time now) {
     return;
   }
   std::vector<std::optional<Prefix>> missed;
-  const Plan& present = plan(now);
-  for (const Record& wish : board_.of(RecordKind::kWish)) {
-    const std::optional<Prefix>& prefix = wish.subject.target.prefix;
-    // Either test alone may rest on a wrong wall clock.
-    const bool was_banned = wish.on && wish.since < all->stamp && wish.began < all->given;
-    if (was_banned && prefix && wish.at < all->end() && !present.exempt.contains(wish.subject) && end_of(wish) >= now &&
-        present.upheld.contains(*prefix, wish.handling)) {
-      if (const Order* own = board_.orders().find(*prefix); own == nullptr || own->stamp < all->stamp) {
-        missed.push_back(prefix);
+  for (const auto& [target, ban] : plan(now).bans) {
+    const Record* const wish = target.prefix && ban.since < all->stamp ? first_wish(target) : nullptr;
+    // Either test of its start may rest on a wrong wall clock.
+    if (wish != nullptr && wish->since < all->stamp && wish->began < all->given && wish->at < all->end()) {
+      if (const Order* own = board_.orders().find(*target.prefix); own == nullptr || own->stamp < all->stamp) {
+        missed.push_back(target.prefix);
       }
     }
   }
@@ -86,7 +83,7 @@ bool Coordinator::follows_orders() const {
 
 void Coordinator::drop_old_orders(Time now) {
   Time oldest_proof = now - rules_.config.linger - kLatestProof;
-  for (const Subject& wish : plan(now).exempt) {
+  for (const auto& [wish, prefixes] : plan(now).exempt) {
     oldest_proof = std::min(oldest_proof, board_.find(wish)->at);
   }
   std::vector<Prefix> old;
@@ -161,9 +158,9 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
 
 std::vector<Exemption> Coordinator::exemptions(Time now) {
   std::set<Prefix> flooded;
-  for (const Subject& subject : plan(now).exempt) {
-    if (const Record& wish = *board_.find(subject); !wish.lingers && crew_.is_alive(subject.actor, now)) {
-      flooded.insert(*subject.target.prefix);
+  for (const auto& [subject, prefixes] : plan(now).exempt) {
+    if (const Record& wish = *board_.find(subject); !wish.lingers && !is_left(wish, now)) {
+      flooded.insert(prefixes.begin(), prefixes.end());
     }
   }
   std::vector<Exemption> exemptions;

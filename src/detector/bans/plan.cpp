@@ -1,6 +1,7 @@
 #include "detector/bans/plan.hpp"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -24,25 +25,53 @@ void add_filters(const std::vector<TrafficKind>& more, std::set<TrafficKind>& fi
   filters = all.size() > kMostFilters ? filters : all;
 }
 
-void add(const Record& record, const Plan::Basis& basis, Plan::Item& item) {
-  // An order decides the route. Otherwise a blackhole goes before a diversion.
-  const std::optional<ingest::Prefix>& prefix = record.subject.target.prefix;
-  if (!record.handling.diverts) {
-    add_filters(record.filters, item.filters);
-    if (prefix && !item.ordered && (record.filters.empty() || !basis.may_filter(record))) {
-      item.blackhole = true;
-      item.handling = {basis.dropping_response(*prefix)};
+/// What one wish asks for one target.
+struct Claim {
+  const Record* wish = nullptr;
+  Handling handling;
+  bool may_filter = false;
+  Time end;
+};
+
+/// Those of floods that go on come first. An order decides the route. Otherwise a blackhole goes before a diversion.
+void choose_routes(std::span<const Claim> claims, Plan::Item& item) {
+  for (const Claim& claim : claims) {
+    if (claim.may_filter) {
+      add_filters(claim.wish->filters, item.filters);
     }
-  } else if (!item.blackhole && !item.handling.diverts) {
-    item.handling = record.handling;
   }
-  item.since = std::min(item.since, record.since);
-  item.until = std::max(item.until, basis.end_of(record));
-  item.lingers = item.lingers && record.lingers;
-  item.size = std::max(item.size, share_of(record.rate(), record.passed.limit));
-  if (record.packets_per_s >= item.packets_per_s) {
-    item.packets_per_s = record.packets_per_s;
-    item.wish = record.subject;
+  if (item.ordered) {
+    return;
+  }
+  const auto drops_all = [&](const Claim& claim) {
+    // A flood that was proved before filters were wanted gives way to one that has some.
+    const bool needs_more = claim.wish->filters.empty() && (claim.wish->grounds.is_sifted || item.filters.empty());
+    return !claim.handling.diverts && (!claim.may_filter || needs_more);
+  };
+  auto decider = std::ranges::find_if(claims, drops_all);
+  item.blackhole = decider != claims.end();
+  if (!item.blackhole) {
+    decider = std::ranges::find_if(claims, [](const Claim& it) { return it.handling.diverts; });
+  }
+  item.handling = decider == claims.end() ? Handling{} : decider->handling;
+}
+
+void add_figures(std::span<const Claim> claims, Plan::Item& item) {
+  item.lingers = std::ranges::all_of(claims, [](const Claim& it) { return it.wish->lingers; });
+  const Record& first = *std::ranges::min(claims, {}, [](const Claim& it) { return it.wish->since; }).wish;
+  item.first_wish = first.subject;
+  item.since = std::min(item.since, first.since);
+  for (const Claim& claim : claims) {
+    const Record& wish = *claim.wish;
+    item.until = std::max(item.until, claim.end);
+    if (wish.lingers != item.lingers) {
+      continue;
+    }
+    item.size = std::max(item.size, share_of(highest(wish.rate(), wish.proved), wish.passed.limit));
+    if (!item.wish || wish.packets_per_s > item.packets_per_s) {
+      item.packets_per_s = wish.packets_per_s;
+      item.wish = wish.subject;
+    }
   }
 }
 
@@ -60,6 +89,15 @@ bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::B
   }
   (may_ban ? plan.agreed : plan.undecided).insert(prefix, handling);
   return may_ban;
+}
+
+void call_for_orders(const OrderSet& orders, const ExabgpConfig& exabgp, Time now, Plan& plan) {
+  for (const auto& [prefix, order] : orders.live()) {
+    if (order.bans_at(now)) {
+      plan.lasts_until = std::min(plan.lasts_until, order.ban_end().value_or(Time::max()));
+      std::ranges::copy(parts_of(prefix, order, exabgp), std::inserter(plan.called_for, plan.called_for.end()));
+    }
+  }
 }
 
 /// Several orders may meet in one route. The one that names that very prefix decides it, or else the earliest.
@@ -93,6 +131,64 @@ void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Cr
              .ordered_until = order.ban_end()},
             plan);
       }
+    }
+  }
+}
+
+using Claims = std::map<Target, std::vector<Claim>>;
+
+void add_claims(const Record& wish, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now, Plan& plan,
+                Claims& claims) {
+  const Measures measures = basis.judge(wish);
+  bool is_refused = true;
+  for (const Measure& measure : measures.all) {
+    const auto& [prefix, handling, may_filter] = measure;
+    const Time end = basis.end_of(wish, {prefix});
+    is_refused = is_refused && !basis.may_ban(prefix, handling) && !basis.is_undecided(prefix, handling);
+    if (end < now) {
+      continue;
+    }
+    plan.lasts_until = std::min(plan.lasts_until, end);
+    if (const Time exempt_until = plan.exemption_ends.for_wish(wish, measure); exempt_until != kLongAgo) {
+      Time& last = plan.exempt_until.try_emplace(wish.subject, exempt_until).first->second;
+      last = std::max(last, exempt_until);
+      if (wish.at <= exempt_until) {
+        plan.exempt[wish.subject].push_back(prefix);
+        continue;
+      }
+    }
+    plan.called_for.insert(prefix);
+    if (!judge(prefix, handling, basis, dissent, plan)) {
+      continue;
+    }
+    claims[{prefix}].push_back({&wish, handling, may_filter, end});
+    if (handling.diverts && !plan.diverted.contains(wish.subject)) {
+      plan.diverted[wish.subject] = *measures.droppable();
+    }
+  }
+  if (is_refused) {
+    plan.refused.push_back(wish.subject);
+  }
+}
+
+void add_wishes(const Board& board, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now, Plan& plan) {
+  Claims claims;
+  for (const Record& wish : board.of(RecordKind::kWish)) {
+    const Target& target = wish.subject.target;
+    const Time end = wish.on ? basis.end_of(wish, target) : kLongAgo;
+    if (end >= now && target.prefix) {
+      add_claims(wish, basis, dissent, now, plan, claims);
+    } else if (end >= now) {
+      plan.lasts_until = std::min(plan.lasts_until, end);
+      claims[target].push_back({.wish = &wish, .end = end});
+    }
+  }
+  for (auto& [target, all] : claims) {
+    std::ranges::stable_sort(all, {}, [](const Claim& it) { return it.wish->lingers; });
+    Plan::Item& item = plan.bans[target];
+    add_figures(all, item);
+    if (target.prefix) {
+      choose_routes(all, item);
     }
   }
 }
@@ -158,40 +254,28 @@ Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
   return end;
 }
 
+Time ExemptionEnds::for_wish(const Record& wish, const Measure& measure) const {
+  const bool was_drop = measure.handling.diverts && !wish.grounds.droppable && !wish.handling.diverts;
+  return std::max(of({measure.prefix}, measure.handling), was_drop ? of(wish.subject.target, {}) : kLongAgo);
+}
+
 Plan Plan::for_watching(const Board& board, const ExabgpConfig& exabgp, Time now) {
   Plan plan;
-  for (const auto& [prefix, order] : board.orders().live()) {
-    if (order.bans_at(now)) {
-      plan.lasts_until = std::min(plan.lasts_until, order.ban_end().value_or(Time::max()));
-      std::ranges::copy(parts_of(prefix, order, exabgp), std::inserter(plan.called_for, plan.called_for.end()));
+  call_for_orders(board.orders(), exabgp, now, plan);
+  for (const Record& wish : board.of(RecordKind::kWish)) {
+    if (wish.on) {
+      plan.refused.push_back(wish.subject);
     }
   }
   return plan;
 }
 
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
-  Plan plan = for_watching(board, *basis.exabgp, now);
+  Plan plan;
+  call_for_orders(board.orders(), *basis.exabgp, now, plan);
   plan.exemption_ends = ExemptionEnds(board.orders());
   add_bans_by_hand(board.orders(), basis, dissent, now, plan);
-  for (const Record& wish : board.of(RecordKind::kWish)) {
-    if (!wish.on || basis.end_of(wish) < now) {
-      continue;
-    }
-    plan.lasts_until = std::min(plan.lasts_until, basis.end_of(wish));
-    if (plan.exemption_ends.voids(wish)) {
-      plan.exempt.insert(plan.exempt.end(), wish.subject);
-      continue;
-    }
-    const std::optional<ingest::Prefix>& prefix = wish.subject.target.prefix;
-    if (prefix) {
-      plan.called_for.insert(*prefix);
-    }
-    if (!prefix || (basis.is_proved(wish) && judge(*prefix, wish.handling, basis, dissent, plan))) {
-      add(wish, basis, plan.bans[wish.subject.target]);
-    } else {
-      plan.refused.insert(*prefix);
-    }
-  }
+  add_wishes(board, basis, dissent, now, plan);
   for (const Route& route : basis.exabgp->pipe.empty() ? std::vector<Route>() : routes_in_line(plan.bans)) {
     const Handling& handling = plan.bans.at({route.prefix}).handling;
     TALLYCAST_ASSERT(plan.upheld.contains(route.prefix, route.filter ? Handling{} : handling));

@@ -12,11 +12,12 @@
 
 #include "detector/bans/crew.hpp"
 #include "detector/policy/config.hpp"
+#include "detector/proof/ban_rules.hpp"
 
 namespace tallycast::act {
 
-/// Whether this actor's rules uphold a wish for a prefix.
-using Upholds = std::function<bool(const Record&)>;
+/// What this actor's rules make of a wish that has a prefix.
+using Judge = std::function<Measures(const Record&)>;
 /// A question to those rules, about such a ban of a prefix.
 using Holds = std::function<bool(const ingest::Prefix&, const Handling&)>;
 
@@ -35,7 +36,8 @@ class ExemptionEnds {
   /// The last end among those that overlap the target, or kLongAgo.
   /// A diversion drops nothing, so only those that hold all of it count.
   [[nodiscard]] Time of(const Target& target, const Handling& handling) const;
-  [[nodiscard]] bool voids(const Record& wish) const { return wish.at <= of(wish.subject.target, wish.handling); }
+  /// The same for what a wish calls for. One that was lifted as a drop does not come back as a diversion.
+  [[nodiscard]] Time for_wish(const Record& wish, const Measure& measure) const;
 
  private:
   std::map<ingest::Prefix, Time> ends_;
@@ -48,11 +50,10 @@ struct Plan {
     Holds may_ban;
     /// Whether it may not only because this actor has yet to read the changes of prefixes.
     Holds is_undecided;
-    Upholds is_proved;
-    /// Whether a wish may have Flowspec rules, and when it ends.
-    Upholds may_filter;
-    std::function<Time(const Record&)> end_of;
-    /// The response that drops a prefix's traffic where its ban names none, or empty.
+    Judge judge;
+    /// When a wish's ban of this target ends.
+    std::function<Time(const Record&, const Target&)> end_of;
+    /// The response that drops a prefix's traffic where its order names none, or empty.
     std::function<std::string(const ingest::Prefix&)> dropping_response;
     const ExabgpConfig* exabgp = nullptr;
     bool withholds_bans_by_hand = false;
@@ -69,12 +70,14 @@ struct Plan {
     /// When the last of its wishes lapses, and when an order with a time ends.
     Time until;
     std::optional<Time> ordered_until;
-    /// Whether all of its wishes linger, and the largest rate among them as a multiple of the limit.
+    /// Whether all of its wishes linger, and the largest rate among the most current of them as a multiple of the
+    /// limit.
     bool lingers = true;
     double size = 0;
     std::uint32_t packets_per_s = 0;
-    /// The wish with the highest rate, if there is any.
+    /// The wish with the highest rate, and the oldest, if there is any.
     std::optional<Subject> wish;
+    std::optional<Subject> first_wish;
   };
 
   /// What the board calls for, what this actor's rules uphold of that, and what every actor's rules do.
@@ -83,8 +86,10 @@ struct Plan {
   BanSet agreed;
   /// The bans that this actor cannot judge yet. It upholds them for the others, but has no route.
   BanSet undecided;
-  /// The prefixes with a wish that is in no ban.
-  std::set<ingest::Prefix> refused;
+  /// The wishes of which this actor's rules uphold nothing.
+  std::vector<Subject> refused;
+  /// Those that lead to a diversion, each with its Grounds::droppable.
+  std::map<Subject, std::vector<ingest::Prefix>> diverted;
   std::map<Target, Item> bans;
   /// Each with its route_id().
   std::map<Route, std::uint64_t> routes;
@@ -93,12 +98,14 @@ struct Plan {
   /// The routes that wait for room, next in line first.
   std::vector<Route> waiting;
   ExemptionEnds exemption_ends;
-  /// The wishes that those void.
-  std::set<Subject> exempt;
+  /// The wishes that those void, each with the prefixes that it would ban.
+  std::map<Subject, std::vector<ingest::Prefix>> exempt;
+  /// For each wish that an exemption bears on, whether it is void or not, the last of their ends.
+  std::map<Subject, Time> exempt_until;
   /// When the first wish or ban by hand ends, and with it this plan.
   Time lasts_until = Time::max();
 
-  /// That of rules that name no outputs. It only knows which bans by hand are called for.
+  /// That of rules that name no outputs. It only knows which bans by hand are called for, and refuses every wish.
   static Plan for_watching(const Board& board, const ExabgpConfig& exabgp, Time now);
   static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };

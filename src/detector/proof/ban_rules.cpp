@@ -21,8 +21,7 @@ std::vector<std::pair<Prefix, std::string_view>> responses_in(const Prefix& pref
   return uniform_parts(groups.index(Group::Setting::kResponse), prefix, [&](const Prefix& part) {
     const Group* const group = groups.deciding(Group::Setting::kResponse, part);
     const std::string_view usual = exabgp.flowspec ? kFlowspec : kBlackhole;
-    const std::string_view name = group != nullptr ? *group->response : usual;
-    return name == kFlowspec && exabgp.pipe.empty() ? kBlackhole : name;
+    return group != nullptr ? std::string_view(*group->response) : usual;
   });
 }
 
@@ -80,11 +79,12 @@ void divert(const Prefix& prefix, const Handling& handling, const BanRules& rule
 /// The whole periods that it takes to cover a span.
 Duration periods_over(Duration span, Duration period) { return period * ((span + period - Duration(1)) / period); }
 
-/// The first two are as in Verdict.
-bool passes(const Allowance& passed, const detect::Rate& proved, const Allowance& allowance) {
+bool passes(const Proof& proof, const Allowance& allowance) {
+  const Allowance& passed = proof.passed;
+  const Allowance longest{passed.limit, std::max(passed.period, proof.grounds.volume), passed.kind};
   // One of the periods of these rules that cover the proved one has at least its even share of the traffic.
   const double share = Seconds(passed.period) / periods_over(passed.period, allowance.period);
-  return passed.covers(allowance) || (passed.counts_for(allowance) && exceeds(proved * share, allowance.limit));
+  return longest.covers(allowance) || (passed.counts_for(allowance) && exceeds(proof.proved * share, allowance.limit));
 }
 
 // A rule lets any burst pass that its window averages away.
@@ -100,10 +100,83 @@ Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefi
           .may_ban_prefix = rules.policy->bans_whole(prefix),
           .has_allowed_part = first_within(rules.policy->allow, prefix) != nullptr,
           .hold = rule.hold,
+          .linger = rules.config->linger,
           .of_part = [rules](const Prefix& part, const Allowance& wider) { return rules.own_terms(part, wider); }};
 }
 
+bool is_proved(const Proof& proof, const BanRules& rules) {
+  const Prefix& victim = proof.victim;
+  const auto passes_wider = [&](const Allowance& wider) {
+    return passes(proof, rules.own_terms(victim, wider).allowance);
+  };
+  const auto passes_target = [&](const TargetRule* rule) {
+    const Allowance allowance = allowance_of(rule->rule, rule->kind, rules);
+    return rule->is_for_hosts ? rule->takes_for_host(victim) && rules.is_one_host(victim) && passes(proof, allowance)
+                              : passes_wider(allowance);
+  };
+  // A ban of release 0.4.0 has no allowance. The prefix's limit goes by the address, since a restore may have taken
+  // away the tracked prefix that it is for.
+  return proof.passed == Allowance{} || passes_wider(allowance_of(rules.policy->rule_for(victim), 0, rules)) ||
+         std::ranges::any_of(rules.policy->targets.applying_to(victim), passes_target);
+}
+
+Measures measures_for(const Prefix& victim, const BanRules& rules) {
+  Measures measures{.refusal = why_not_whole(victim, rules)};
+  if (measures.refusal) {
+    return measures;
+  }
+  for (const auto& [part, name] : responses_in(victim, rules)) {
+    const Handling handling = handling_named(name, rules.config->exabgp);
+    // A victim that may not be dropped as a whole is not dropped in parts either.
+    if (std::optional<std::string> cause = why_not(handling.diverts ? part : victim, handling, rules)) {
+      measures.refusal = std::move(cause);
+    } else if (handling.diverts) {
+      divert(part, handling, rules, measures);
+    } else {
+      measures.all.push_back({part, handling, name == kFlowspec});
+    }
+  }
+  return measures;
+}
+
+/// The group whose sum it is, whatever that is called by now. Null if there is none that diverts.
+const Group* group_of(const Proof& proof, const Groups& groups) {
+  const std::vector<Prefix>& members = proof.grounds.members;
+  const auto diverts = [](const Group& group) { return !group.on_sum.empty() && group.alert_only != true; };
+  const auto was_member = [&](const Prefix& prefix) {
+    return std::ranges::any_of(members, [&](const Prefix& it) { return it.contains(prefix) || prefix.contains(it); });
+  };
+  if (const Group* named = groups.named(proof.group);
+      named != nullptr && diverts(*named) && std::ranges::any_of(named->prefixes, was_member)) {
+    return named;
+  }
+  const auto same = std::ranges::find_if(
+      groups, [&](const Group& it) { return diverts(it) && std::ranges::is_permutation(it.prefixes, members); });
+  return same == groups.end() ? nullptr : &*same;
+}
+
+Measures measures_for_sum(const Proof& proof, const BanRules& rules) {
+  Measures measures;
+  const Group* const group = group_of(proof, rules.policy->groups);
+  if (group != nullptr && passes(proof, allowance_of({.limit = group->sum_limit, .window = group->window}, 0, rules))) {
+    for (const Prefix& prefix : group->prefixes) {
+      divert(prefix, {group->on_sum, true}, rules, measures);
+    }
+  }
+  return measures;
+}
+
 }  // namespace
+
+std::optional<std::vector<Prefix>> Measures::droppable() const {
+  std::vector<Prefix> dropped;
+  for (const Measure& measure : all) {
+    if (!measure.handling.diverts) {
+      dropped.push_back(measure.prefix);
+    }
+  }
+  return dropped.size() == all.size() ? std::nullopt : std::optional(dropped);
+}
 
 Terms BanRules::terms_for(const Prefix& tracked) const {
   return terms_of(policy->rule_for(tracked), 0, tracked, *this);
@@ -142,51 +215,18 @@ bool BanRules::is_one_host(const Prefix& prefix) const {
           std::ranges::all_of(tracked_within(prefix, *table), [&](const Prefix& it) { return it == prefix; }));
 }
 
-bool BanRules::is_proved(const Prefix& victim, const Allowance& passed, const detect::Rate& proved) const {
-  const auto passes_wider = [&](const Allowance& wider) {
-    return passes(passed, proved, own_terms(victim, wider).allowance);
-  };
-  const auto passes_target = [&](const TargetRule* rule) {
-    const Allowance allowance = allowance_of(rule->rule, rule->kind, *this);
-    return rule->is_for_hosts ? rule->takes_for_host(victim) && is_one_host(victim) && passes(passed, proved, allowance)
-                              : passes_wider(allowance);
-  };
-  // A ban of release 0.4.0 has no allowance. The prefix's limit goes by the address, since a restore may have taken
-  // away the tracked prefix that it is for.
-  return passed == Allowance{} || passes_wider(allowance_of(policy->rule_for(victim), 0, *this)) ||
-         std::ranges::any_of(policy->targets.applying_to(victim), passes_target);
-}
-
-Measures BanRules::measures_for(const Prefix& victim) const {
-  Measures measures{.refusal = why_not_whole(victim, *this)};
-  if (measures.refusal) {
-    return measures;
+Measures BanRules::judge(const Proof& proof) const {
+  if (proof.victim == kWholeSum) {
+    return measures_for_sum(proof, *this);
   }
-  for (const auto& [part, name] : responses_in(victim, *this)) {
-    const Handling handling = handling_named(name, config->exabgp);
-    // A victim that may not be dropped as a whole is not dropped in parts either.
-    if (std::optional<std::string> cause = why_not(handling.diverts ? part : victim, handling, *this)) {
-      measures.refusal = std::move(cause);
-    } else if (handling.diverts) {
-      divert(part, handling, *this, measures);
-    } else {
-      measures.all.push_back({part, handling, name == kFlowspec});
-    }
+  Measures measures = is_proved(proof, *this) ? measures_for(proof.victim, *this) : Measures{};
+  if (const auto& droppable = proof.grounds.droppable) {
+    std::erase_if(measures.all, [&](const Measure& measure) {
+      const auto holds = [&](const Prefix& it) { return it.contains(measure.prefix); };
+      return !measure.handling.diverts && std::ranges::none_of(*droppable, holds);
+    });
   }
   return measures;
-}
-
-Measures BanRules::measures_for_sum(const Group& group) const {
-  Measures measures;
-  for (const Prefix& prefix : group.prefixes) {
-    divert(prefix, {group.on_sum, true}, *this, measures);
-  }
-  return measures;
-}
-
-bool BanRules::upholds(const Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const {
-  const std::vector<Measure> all = measures_for(prefix).all;
-  return all.size() == 1 && all[0].prefix == prefix && !all[0].handling.diverts && is_proved(prefix, passed, proved);
 }
 
 bool BanRules::wants_filters(const Prefix& prefix) const {

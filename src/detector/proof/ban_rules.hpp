@@ -24,6 +24,19 @@ struct Measures {
   std::vector<Measure> all;
   /// Why some or all of them had to be left out.
   std::optional<std::string> refusal;
+
+  /// For Grounds::droppable.
+  [[nodiscard]] std::optional<std::vector<ingest::Prefix>> droppable() const;
+};
+
+/// The parts of a Verdict that the rules judge.
+struct Proof {
+  ingest::Prefix victim;
+  Allowance passed;
+  detect::Rate proved;
+  Grounds grounds;
+  /// For a sum: the name that its group had.
+  std::string group;
 };
 
 /// The rules and prefixes in force. They must outlive its use, and that of the Terms which it gives. Until the table is
@@ -43,14 +56,9 @@ struct BanRules {
   /// Whether it is one address, or lies in one IPv6 host and holds no other.
   [[nodiscard]] bool is_one_host(const ingest::Prefix& prefix) const;
 
-  /// Whether traffic that was proved under any rules passes a limit of these. The last two are as in Verdict.
-  [[nodiscard]] bool is_proved(const ingest::Prefix& victim, const Allowance& passed, const detect::Rate& proved) const;
-  /// Each address of the victim gets the response of its own group.
-  [[nodiscard]] Measures measures_for(const ingest::Prefix& victim) const;
-  /// For a group that has `on_sum`.
-  [[nodiscard]] Measures measures_for_sum(const Group& group) const;
-  /// Whether that proof calls for dropping all of the prefix's traffic, or some kinds of it.
-  [[nodiscard]] bool upholds(const ingest::Prefix& prefix, const Allowance& passed, const detect::Rate& proved) const;
+  /// What a flood that was proved under any rules calls for under these. Each address of the victim gets the response
+  /// of its own group. A flood that passes none of their limits gets nothing, and no refusal.
+  [[nodiscard]] Measures judge(const Proof& proof) const;
 
   /// Whether any address of the prefix is to get filters.
   [[nodiscard]] bool wants_filters(const ingest::Prefix& prefix) const;

@@ -48,13 +48,12 @@ double chernoff(double seen, double allowed, double weight) {
                     : std::numeric_limits<double>::infinity();
 }
 
-/// How long it may be until the next traffic from the span's source is known.
+}  // namespace
+
 Duration lag_of(const Span& span) {
   const Duration length = span.end - span.begin;
   return length <= kLongestHold ? length : std::min(2 * length, kLongestLag);
 }
-
-}  // namespace
 
 Load Load::of(const ingest::Sample& sample) {
   const auto packets = static_cast<double>(sample.packets);

@@ -53,6 +53,9 @@ struct Span {
   static Span of(const ingest::Sample& sample) { return {sample.since, sample.time, Load::of(sample)}; }
 };
 
+/// How long it may be until the next traffic from the span's source is known.
+Duration lag_of(const Span& span);
+
 /// The traffic that a limit allows within any one period.
 struct Allowance {
   detect::Rate limit;

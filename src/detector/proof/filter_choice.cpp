@@ -22,6 +22,8 @@ constexpr double kMarginOfEstimate = 1.05;
 constexpr double kDeviationsOfEstimate = 3;
 constexpr std::size_t kMostPackets = 1024;
 constexpr std::size_t kMostSummed = 64;
+/// A kind with less than this share of the limit may be the victim's clients alone.
+constexpr double kShareOfLiveKind = 0.1;
 /// Fewer samples than this may all be of the victim's clients.
 constexpr std::size_t kSamplesForKind = 8;
 
@@ -140,8 +142,10 @@ std::optional<TrafficKind> majority_rule(std::span<const Packet> packets, const 
 
 }  // namespace
 
-FilterChoice::FilterChoice(const Allowance& allowance, std::span<const Sample> packets, Time now)
-    : allowance_(allowance), patience_(std::max(allowance.period, kLeastPatience) + usual_interval(packets)) {
+FilterChoice::FilterChoice(const Allowance& allowance, std::span<const Sample> packets, Time now, Duration linger)
+    : allowance_(allowance),
+      patience_(std::max(allowance.period, kLeastPatience) + usual_interval(packets)),
+      linger_(std::max(linger, 2 * patience_)) {
   std::ranges::for_each(packets, [this](const Sample& packet) { hear(packet); });
   rest_proved_ = now;
 }
@@ -156,7 +160,12 @@ std::optional<TrafficKind> FilterChoice::sole_rule() const {
 
 void FilterChoice::hear(const Sample& packet) {
   const TrafficKind kind = TrafficKind::of(packet.captured());
-  if (is_blackhole_ || std::ranges::any_of(filters_, [&](const TrafficKind& filter) { return filter.covers(kind); })) {
+  if (is_blackhole_) {
+    return;
+  }
+  if (const auto rule = std::ranges::find_if(filters_, [&](const TrafficKind& it) { return it.covers(kind); });
+      rule != filters_.end()) {
+    note_dropped(*rule, Span::of(packet));
     return;
   }
   rest_.add(Span::of(packet), allowance_.grain());
@@ -172,6 +181,18 @@ void FilterChoice::hear(const Sample& packet) {
       const auto heaviest = heaviest_first(sums, allowance_.limit);
       sums = {heaviest.begin(), heaviest.end()};
     }
+  }
+}
+
+void FilterChoice::note_dropped(const TrafficKind& rule, const Span& packet) {
+  Span& lately = dropped_.try_emplace(rule, Span{packet.end}).first->second;
+  if (packet.end - lately.begin > patience_) {
+    lately = {packet.end};
+  }
+  lately.load += packet.load;
+  const double least = kShareOfLiveKind * std::chrono::duration<double>(allowance_.period).count();
+  if (!seen_.contains(rule) || lately.load.seconds_at(allowance_.limit) > least) {
+    seen_[rule] = std::max(seen_[rule], packet.end + lag_of(packet));
   }
 }
 
@@ -211,6 +232,8 @@ void FilterChoice::review(Time now) {
       rule && (packets_.size() >= kSamplesForKind || now - *rest_proved_ >= kMostPatiences * patience_)) {
     drop(*rule);
   }
+  drop_ended_filters(filters_, seen_, now - linger_);
+  std::erase_if(dropped_, [this](const auto& it) { return !seen_.contains(it.first); });
   std::erase_if(packets_, [&](const Sample& packet) { return packet.time < now - kMostPatiences * patience_; });
   rest_.trim(allowance_, now);
   while (is_open() || rest_.proof_since(allowance_)) {

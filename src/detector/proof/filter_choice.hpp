@@ -10,6 +10,7 @@
 
 #include "detector/policy/traffic_kind.hpp"
 #include "detector/proof/evidence.hpp"
+#include "detector/proof/grounds.hpp"
 
 namespace tallycast::act {
 
@@ -22,7 +23,8 @@ class FilterChoice {
   static constexpr std::size_t kRungs = 7;
 
   /// `packets` are the victim's that have been heard so far, if any. Its traffic was proved at `now`.
-  FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now);
+  /// A rule goes once the flood has gone on for `linger` without its kind.
+  FilterChoice(const Allowance& allowance, std::span<const ingest::Sample> packets, Time now, Duration linger);
 
   /// Each later packet, once.
   void hear(const ingest::Sample& packet);
@@ -35,6 +37,7 @@ class FilterChoice {
   [[nodiscard]] bool is_open() const { return filters_.empty() && !is_blackhole_; }
   /// Empty for a blackhole, which is final.
   [[nodiscard]] const std::vector<TrafficKind>& filters() const { return filters_; }
+  [[nodiscard]] const FilterTimes& seen() const { return seen_; }
 
  private:
   /// If no rule is chosen yet, and all packets so far are of one kind: the narrowest rule for that.
@@ -43,11 +46,16 @@ class FilterChoice {
   [[nodiscard]] std::optional<TrafficKind> estimated_rule(Time now) const;
   /// A rule with no protocol is the blackhole.
   void drop(const TrafficKind& rule);
+  void note_dropped(const TrafficKind& rule, const Span& packet);
 
   Allowance allowance_;
   /// A kind that is well over the limit has been proved after this long.
   Duration patience_;
+  Duration linger_;
   std::vector<TrafficKind> filters_;
+  FilterTimes seen_;
+  /// What each rule has dropped lately.
+  std::map<TrafficKind, Span> dropped_;
   bool is_blackhole_ = false;
   /// The traffic that no rule drops: a sample of its recent packets, their sums, and since when those are a proof.
   std::vector<ingest::Sample> packets_;

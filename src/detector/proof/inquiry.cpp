@@ -21,6 +21,8 @@ constexpr Duration kLateAnswer = std::chrono::seconds(1);
 /// Samples older than this no longer describe the flood, unless there are hardly any others.
 constexpr Duration kSamplesLast = std::chrono::seconds(2);
 constexpr int kHoldsKept = 3;
+/// No period is as long.
+constexpr Seconds kMostVolume = std::chrono::hours(1);
 constexpr std::size_t kFewSamples = 64;
 /// Each record is described this often, or less often among many.
 constexpr Duration kRecordLasts = std::chrono::seconds(1);
@@ -365,15 +367,18 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
         .proved_from = lead.begin,
         .findings = std::make_shared<const Findings>(stretch.empty() ? Findings{} : describe(stretch, limit))};
     had_wide_conviction_ = had_wide_conviction_ || !is_one_address(prefix);
+    suspect.conviction->is_sifted = suspect.terms.flowspec;
     suspect.proof = {};
     suspect.choice.reset();
     // Among many victims, the packets of this one may be yet to come. Counts never have any.
     if (suspect.terms.flowspec && &suspect != &counts_) {
-      suspect.choice.emplace(suspect.terms.allowance, packets, looked_);
+      suspect.choice.emplace(suspect.terms.allowance, packets, looked_, terms_.linger);
     }
   }
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
+  conviction.report_due = conviction.last_over + suspect.flood->lag;
+  conviction.volume = std::chrono::duration_cast<Duration>(std::min(Seconds(suspect.flood->volume), kMostVolume));
   const auto& [begin, end, load] = suspect.flood->lead;
   suspect.proof.add({begin, end - Duration(1), load}, grain());
   suspect.proof.trim(suspect.terms.allowance, end);
@@ -383,6 +388,7 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   if (suspect.terms.flowspec && suspect.choice) {
     suspect.choice->review(looked_);
     conviction.filters = suspect.choice->filters();
+    conviction.filters_seen = suspect.choice->seen();
     in_a_hurry_ = in_a_hurry_ || suspect.choice->is_open();
   }
   if (!suspect.terms.flowspec || (suspect.choice && !suspect.choice->is_open() && conviction.filters.empty())) {

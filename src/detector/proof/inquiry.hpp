@@ -62,6 +62,8 @@ struct Terms {
   bool may_divert = false;
   /// For a host: its ban needs no packets.
   bool is_proved_by_meters = false;
+  /// How long a filter outlasts its kind of traffic.
+  Duration linger = std::chrono::seconds(60);
   /// It is given `allowance`.
   std::function<OwnTerms(const ingest::Prefix&, const Allowance&)> of_part =
       [](const ingest::Prefix& part, const Allowance& wider) { return OwnTerms{wider, part.length()}; };
@@ -86,6 +88,12 @@ struct Conviction {
   bool lasting = true;
   /// Of its own flood.
   std::shared_ptr<const Findings> findings;
+  /// As in Grounds.
+  Duration volume{};
+  bool is_sifted = false;
+  FilterTimes filters_seen;
+  /// A flood that is reported seldom may go on until then with no sign of it.
+  std::optional<Time> report_due;
 };
 
 class Inquiry {

@@ -10,12 +10,17 @@
 #include "detector/policy/config.hpp"
 #include "detector/policy/policy.hpp"
 #include "detector/proof/findings.hpp"
+#include "detector/proof/grounds.hpp"
 
 namespace tallycast::act {
 
-/// One ban that an actor's evidence calls for.
+/// An actor keeps this many proofs for one victim: for its several limits, and for earlier floods that were larger.
+inline constexpr unsigned kMostProofs = 8;
+
+/// One flood that an actor has proved.
 struct Verdict {
-  /// Empty for an alert on a group's sum, which `alert.rule` names and which gives only JSON lines.
+  /// The victim, or kWholeSum. Empty for an alert on a group's sum, which `alert.rule` names and which gives only JSON
+  /// lines.
   std::optional<ingest::Prefix> prefix;
   /// The kinds of traffic to drop, each with a Flowspec rule. Empty: all of it, with a blackhole.
   std::vector<TrafficKind> filters;
@@ -35,8 +40,12 @@ struct Verdict {
   detect::Alert alert;
   /// Of that alert, and never null.
   std::shared_ptr<const Findings> findings;
-  /// Set only for a diversion, whose prefix is what is announced.
-  Handling handling;
+  /// Which of the victim's proofs it is, below kMostProofs.
+  unsigned slot = 0;
+  Grounds grounds;
+  FilterTimes filters_seen;
+  /// As in Conviction.
+  std::optional<Time> report_due;
 };
 
 /// Why no output may cover the prefix, as in "it is wider than /24", or empty. It holds for every ban, whether by hand

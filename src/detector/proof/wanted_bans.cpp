@@ -16,6 +16,8 @@ constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
 constexpr Duration kRenewalsTold = std::chrono::milliseconds(500);
 /// Each change of what is proved rewrites a wish.
 constexpr double kGrowthTold = 1.25;
+/// Well over any that the rules allow.
+constexpr Duration kLongestPeriod = std::chrono::seconds(90);
 /// A blackhole hides its flood, so bans that compete for routes would take turns at once if they lingered sooner.
 constexpr Duration kLingersAfter = std::chrono::seconds(5);
 constexpr std::size_t kMostEntries = 65'536;
@@ -25,7 +27,11 @@ constexpr std::ptrdiff_t kLingerersKept = 8192;
 constexpr Duration kReviewForEntry = std::chrono::microseconds(10);
 constexpr std::ptrdiff_t kFewEntries = 1024;
 
-bool diverts(const Measure& measure) { return measure.handling.diverts; }
+/// Whether other rules could uphold a ban for the first traffic and not for the second.
+bool is_larger(const Verdict& one, const Verdict& other) {
+  return share_of(one.proved, other.proved) > kGrowthTold ||
+         std::min(one.grounds.volume, kLongestPeriod) > other.grounds.volume * kGrowthTold;
+}
 
 }  // namespace
 
@@ -33,49 +39,76 @@ void WantedBans::configure(const BanRules& rules) {
   rules_ = rules;
   // A ban that the earlier rules lifted or forbade does not come back for a flood that is over.
   std::erase_if(entries_, [this](const auto& named) {
-    const Entry& entry = named.second;
-    return rules_.config->watch_only() ||
-           (entry.measures.refusal && entry.measures.all.empty() && entry.lasts_until < last_reviewed_);
+    return rules_.config->watch_only() || (!named.second.is_wanted && named.second.lasts_until < last_reviewed_);
   });
-  for (auto next = entries_.begin(); next != entries_.end();) {
-    const std::vector<Measure> before = next->second.measures.all;
-    apply_rules(next->second);
-    const auto is_new_drop = [&](const Measure& it) { return !diverts(it) && std::ranges::count(before, it) == 0; };
-    // No filters were chosen for a diversion, so only the next look at its flood can say what to drop.
-    const bool needs_proof =
-        std::ranges::any_of(before, diverts) && std::ranges::any_of(next->second.measures.all, is_new_drop);
-    next = needs_proof ? entries_.erase(next) : std::next(next);
+  for (Entry& entry : std::views::values(entries_)) {
+    entry.is_of_old_rules = true;
+    apply_rules(entry);
   }
   has_news_ = true;
 }
 
 void WantedBans::apply_rules(Entry& entry) const {
-  const Verdict& verdict = entry.verdict;
-  if (verdict.prefix && verdict.prefix != kWholeSum) {
-    entry.measures = rules_.measures_for(*verdict.prefix);
+  Verdict& verdict = entry.verdict;
+  Grounds& grounds = verdict.grounds;
+  const Group* const group = rules_.policy->groups.named(verdict.alert.rule);
+  if (!verdict.prefix) {
+    entry.is_wanted = group != nullptr && group->alert_only != true;
     return;
   }
-  const Group* group = rules_.policy->groups.named(verdict.alert.rule);
-  if (group == nullptr || group->alert_only == true || (verdict.prefix && group->on_sum.empty())) {
-    entry.measures = {.refusal = ""};
-  } else {
-    entry.measures = verdict.prefix ? rules_.measures_for_sum(*group) : Measures{};
+  if (!entry.is_of_old_rules) {
+    grounds.droppable.reset();
+    grounds.members = verdict.prefix == kWholeSum && group != nullptr ? group->prefixes : grounds.members;
   }
+  const Measures measures =
+      rules_.judge({*verdict.prefix, verdict.passed, verdict.proved, grounds, verdict.alert.rule});
+  if (!entry.is_of_old_rules) {
+    grounds.droppable = measures.droppable();
+  }
+  entry.is_wanted = !measures.all.empty();
+  entry.refusal = measures.refusal;
 }
 
-void WantedBans::join_other_flood(const Conviction& conviction, Entry& entry, Time now) {
-  std::vector<TrafficKind>& filters = entry.verdict.filters;
-  has_news_ = std::exchange(filters, joined_filters(filters, conviction.filters)) != filters || has_news_;
-  entry.last_over = std::max(entry.last_over, conviction.last_over);
-  entry.others_last_until = conviction.lasting ? now + kLastsUnrenewed : now;
+WantedBans::Name WantedBans::name_for(const Conviction& conviction, const detect::Alert& alert, Time now) const {
+  const std::string group = conviction.prefix == kWholeSum ? alert.rule : "";
+  std::pair best(Time::max(), 0U);
+  for (unsigned slot = 0; slot < kMostProofs; ++slot) {
+    const auto found = entries_.find({conviction.prefix, group, slot});
+    if (found == entries_.end()) {
+      best = std::min(best, {Time::min(), slot});
+      continue;
+    }
+    const Entry& entry = found->second;
+    const detect::Alert& own = entry.verdict.alert;
+    const bool has_other_limit = (alert.of_target || own.of_target) && own.subject() != alert.subject();
+    if (!has_other_limit && entry.verdict.passed == conviction.passed && conviction.proved_from <= entry.lasts_until) {
+      return found->first;
+    }
+    best = std::min(best, {entry.lasts_until > now ? entry.lasts_until : entry.last_over, slot});
+  }
+  return {conviction.prefix, group, best.second};
+}
+
+void WantedBans::drop_outdone(const Name& name, Time now) {
+  const auto& [prefix, group, slot] = name;
+  const Entry& entry = entries_.at(name);
+  const auto end = entries_.lower_bound({prefix, group, kMostProofs});
+  for (auto next = entries_.lower_bound({prefix, group, 0}); next != end;) {
+    const Entry& other = next->second;
+    const Verdict& old = other.verdict;
+    const bool is_outdone = &other != &entry && entry.is_wanted && other.lasts_until <= now &&
+                            other.last_over <= entry.last_over && old.passed == entry.verdict.passed &&
+                            old.filters.empty() == entry.verdict.filters.empty() && !is_larger(old, entry.verdict);
+    next = is_outdone ? entries_.erase(next) : std::next(next);
+  }
 }
 
 void WantedBans::enter(const Conviction& conviction, const detect::Alert& alert,
                        std::shared_ptr<const Findings> findings, Time now) {
-  const Name name(conviction.prefix, conviction.prefix == kWholeSum ? alert.rule : "");
   if (rules_.config->watch_only()) {
     return;
   }
+  const Name name = name_for(conviction, alert, now);
   if (entries_.size() >= kMostEntries && !entries_.contains(name)) {
     full_until_ = now + kLastsUnrenewed;
     return;
@@ -83,42 +116,44 @@ void WantedBans::enter(const Conviction& conviction, const detect::Alert& alert,
   const auto [found, is_new] = entries_.try_emplace(name);
   Entry& entry = found->second;
   Verdict& verdict = entry.verdict;
-  const std::vector<TrafficKind> before = verdict.filters;
-  // An address may pass several limits at once. The verdict stays that of the first, for as long as its flood lasts.
-  const bool has_other_limit =
-      (alert.of_target || verdict.alert.of_target) && verdict.alert.subject() != alert.subject();
-  if (has_other_limit && now < entry.lasts_until && rules_.upholds(conviction.prefix, verdict.passed, verdict.proved)) {
-    join_other_flood(conviction, entry, now);
-    return;
+  const bool is_proved_anew =
+      is_new || conviction.proved_from > entry.lasts_until || verdict.passed != conviction.passed;
+  if (is_proved_anew) {
+    entry = {.verdict = {.prefix = conviction.prefix,
+                         .rate = conviction.rate,
+                         .passed = conviction.passed,
+                         .slot = std::get<unsigned>(name)},
+             .last_over = conviction.last_over};
   }
-  entry.others_last_until = has_other_limit ? Time{} : entry.others_last_until;
-  const bool is_another = is_new || conviction.proved_from > entry.lasts_until;
-  const bool has_own_filters =
-      is_new || ((is_another || verdict.alert.id != alert.id) && unbanned_.contains(conviction.prefix));
-  const bool is_proved_anew = is_another || verdict.passed != conviction.passed;
-  const bool has_grown = share_of(conviction.proved, verdict.proved) > kGrowthTold;
-  has_news_ = has_news_ || is_proved_anew || verdict.alert.id != alert.id;
-  verdict = {.prefix = conviction.prefix,
-             .filters = has_own_filters ? conviction.filters : joined_filters(before, conviction.filters),
-             .rate = is_proved_anew ? conviction.rate : verdict.rate,
-             .passed = conviction.passed,
-             .proved = is_proved_anew || has_grown ? conviction.proved : verdict.proved,
-             .proved_from = conviction.proved_from,
-             .alert = alert,
-             .findings = std::move(findings)};
+  const bool has_grown = is_proved_anew || share_of(conviction.proved, verdict.proved) > kGrowthTold;
+  const bool is_seen_again = entry.is_of_old_rules && conviction.last_over > entry.last_over;
+  has_news_ = has_news_ || is_proved_anew || is_seen_again || verdict.alert.id != alert.id ||
+              verdict.filters != conviction.filters;
+  if (has_grown || !conviction.lasting) {
+    verdict.proved = highest(verdict.proved, conviction.proved);
+  }
+  verdict.grounds.volume = std::max(verdict.grounds.volume, conviction.volume);
+  verdict.filters = conviction.filters;
+  verdict.filters_seen = conviction.filters_seen;
+  verdict.grounds.is_sifted = conviction.is_sifted;
+  verdict.proved_from = conviction.proved_from;
+  verdict.report_due = conviction.report_due;
+  verdict.alert = alert;
+  verdict.findings = std::move(findings);
   entry.last_over = std::max(entry.last_over, conviction.last_over);
-  entry.lasts_until = conviction.lasting ? now + kLastsUnrenewed : now;
-  if (is_new) {
+  entry.lasts_until = std::max(conviction.lasting ? now + kLastsUnrenewed : now, conviction.report_due.value_or(now));
+  entry.is_of_old_rules = entry.is_of_old_rules && !is_seen_again;
+  if (has_grown || is_seen_again) {
     apply_rules(entry);
   }
-  has_news_ = has_news_ || verdict.filters != before;
+  drop_outdone(name, now);
 }
 
 void WantedBans::enter_sum(const detect::Alert& alert, std::shared_ptr<const Findings> findings, Time now) {
   if (rules_.config->watch_only()) {
     return;
   }
-  Entry& entry = entries_[{std::nullopt, alert.rule}];
+  Entry& entry = entries_[{std::nullopt, alert.rule, 0}];
   has_news_ = has_news_ || entry.verdict.alert.id != alert.id;
   entry = {
       .verdict = {.rate = alert.rate, .proved_from = alert.started, .alert = alert, .findings = std::move(findings)},
@@ -153,7 +188,7 @@ std::optional<std::vector<Verdict>> WantedBans::review(Time now) {
     make_room(now);
   }
   const auto is_served = [&](const auto& named) {
-    return now >= std::max({linger_end(named.second), named.second.lasts_until, named.second.others_last_until});
+    return now >= std::max(linger_end(named.second), named.second.lasts_until);
   };
   has_news_ = std::erase_if(entries_, is_served) != 0 || has_news_;
   if (!std::exchange(has_news_, false) && (entries_.empty() || now - last_told_ < kRenewalsTold)) {
@@ -169,45 +204,14 @@ Time WantedBans::linger_end(const Entry& entry) const {
 }
 
 std::vector<Verdict> WantedBans::verdicts(Time now) const {
-  const auto dated = [&](const Entry& entry) {
-    Verdict verdict = entry.verdict;
-    verdict.until = std::max(linger_end(entry), now);
-    verdict.lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
-    return verdict;
-  };
-  // Several floods may call for one diversion.
-  std::map<Prefix, Verdict> diversions;
   std::vector<Verdict> all;
   for (const Entry& entry : std::views::values(entries_)) {
-    if (!entry.verdict.prefix && !entry.measures.refusal) {
-      all.push_back(dated(entry));
-    }
-    for (const Measure& measure : entry.measures.all) {
-      Verdict own = dated(entry);
-      own.prefix = measure.prefix;
-      own.filters.resize(measure.filters ? own.filters.size() : 0);
-      if (!diverts(measure)) {
-        // A part that is a victim by itself has its own verdict.
-        if (measure.prefix == entry.verdict.prefix || !entries_.contains({measure.prefix, ""})) {
-          all.push_back(std::move(own));
-        }
-        continue;
-      }
-      Verdict& joint = diversions.try_emplace(measure.prefix, own).first->second;
-      joint.handling = measure.handling;
-      joint.proved_from = std::max(joint.proved_from, own.proved_from);
-      joint.until = std::max(joint.until, own.until);
-      joint.lingers = joint.lingers && own.lingers;
+    if (entry.is_wanted) {
+      Verdict& verdict = all.emplace_back(entry.verdict);
+      verdict.until = std::max(linger_end(entry), now);
+      verdict.lingers = now > std::max(entry.last_over + kLingersAfter, entry.lasts_until);
     }
   }
-  // A prefix has one verdict. A blackhole goes before a diversion, and that before filters.
-  for (const Verdict& verdict : all) {
-    if (verdict.prefix && verdict.filters.empty()) {
-      diversions.erase(*verdict.prefix);
-    }
-  }
-  std::erase_if(all, [&](const Verdict& verdict) { return verdict.prefix && diversions.contains(*verdict.prefix); });
-  std::ranges::move(std::views::values(diversions), std::back_inserter(all));
   return all;
 }
 
@@ -216,11 +220,10 @@ std::string WantedBans::problem() const {
     return fmt::format("More than {} addresses are over their limits, and the rest are not banned.", kMostEntries);
   }
   for (const auto& [name, entry] : entries_) {
-    if (name.first && !entry.measures.refusal.value_or("").empty() && entry.lasts_until > last_told_) {
-      return name.second.empty()
-                 ? fmt::format("{} is over its limit, but is not banned, as {}.", name.first->to_string(),
-                               *entry.measures.refusal)
-                 : fmt::format("The sum of '{}' is over its limit, but {}.", name.second, *entry.measures.refusal);
+    if (const auto& [prefix, group, slot] = name; entry.refusal && entry.lasts_until > last_told_) {
+      return group.empty()
+                 ? fmt::format("{} is over its limit, but is not banned, as {}.", prefix->to_string(), *entry.refusal)
+                 : fmt::format("The sum of '{}' is over its limit, but {}.", group, *entry.refusal);
     }
   }
   return "";

@@ -1,12 +1,11 @@
-// Turns convictions into the bans that one actor wants, and keeps each for its linger. It has no I/O and no clock.
+// Keeps each flood that one actor has proved for its linger. It has no I/O and no clock.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "detector/proof/ban_rules.hpp"
@@ -17,9 +16,6 @@ class WantedBans {
  public:
   /// Call it first, and whenever the rules or the prefixes change. It drops the bans that they no longer allow.
   void configure(const BanRules& rules);
-
-  /// The filters that an operator has lifted from these prefixes do not come back with their next floods.
-  void set_unbanned(std::set<ingest::Prefix> unbanned) { unbanned_ = std::move(unbanned); }
 
   void enter(const Conviction& conviction, const detect::Alert& alert, std::shared_ptr<const Findings> findings,
              Time now);
@@ -39,14 +35,19 @@ class WantedBans {
     Time last_over;
     /// The flood counts as going on until then, so that no linger is too short for the next look to renew the ban.
     Time lasts_until;
-    /// The same for its floods under other alerts.
-    Time others_last_until;
-    Measures measures;
+    /// Whether the rules call for anything, and why not for all.
+    bool is_wanted = false;
+    std::optional<std::string> refusal;
+    /// Its flood has not been seen under the present rules.
+    bool is_of_old_rules = false;
   };
-  /// A prefix, or the name of a sum. The diversion of a sum has both.
-  using Name = std::pair<std::optional<ingest::Prefix>, std::string>;
+  /// A prefix, or the name of a sum. The diversion of a sum has both. Then comes Verdict::slot.
+  using Name = std::tuple<std::optional<ingest::Prefix>, std::string, unsigned>;
 
-  void join_other_flood(const Conviction& conviction, Entry& entry, Time now);
+  /// That of the conviction's flood, or else of a place for it.
+  [[nodiscard]] Name name_for(const Conviction& conviction, const detect::Alert& alert, Time now) const;
+  /// Drops the victim's other entries that this one makes needless.
+  void drop_outdone(const Name& name, Time now);
   void apply_rules(Entry& entry) const;
   [[nodiscard]] Time linger_end(const Entry& entry) const;
   [[nodiscard]] std::vector<Verdict> verdicts(Time now) const;
@@ -55,7 +56,6 @@ class WantedBans {
 
   BanRules rules_;
   std::map<Name, Entry> entries_;
-  std::set<ingest::Prefix> unbanned_;
   bool has_news_ = false;
   Time last_told_;
   Time last_reviewed_;

@@ -74,6 +74,10 @@ class World {
     at(id).restore(actors[id].disk.records, actors[id].outputs, clock(id));
   }
   void configure(std::uint16_t id) {
+    if (rules) {
+      at(id).configure(*rules, clock(id));
+      return;
+    }
     const auto is_unread = [unread = unread](const Prefix& prefix, const Handling& = {}) {
       return unread.contains(prefix);
     };
@@ -84,11 +88,16 @@ class World {
       return allowed.contains(prefix) && !how.diverts ? std::optional<std::string>("it is allowed") : std::nullopt;
     };
     const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
+    const auto judge = [allowance, flowspec = config.exabgp.flowspec, diverted = diverted](const Record& wish) {
+      const Prefix& prefix = *wish.subject.target.prefix;
+      const Measure measure =
+          diverted.contains(prefix) ? Measure{prefix, {"scrub", true}} : Measure{prefix, {}, flowspec};
+      return Measures{std::vector(wish.passed.covers(allowance) ? 1 : 0, measure)};
+    };
     at(id).configure(
-        {config, chosen, veto, [](const Verdict&) { return "{}"; },
-         [allowance](const Record& wish) { return wish.passed.covers(allowance); },
+        {config, chosen, veto, [](const Verdict&) { return "{}"; }, judge,
          fmt::format("{} {} {} {}", limit, allowed.size(), config.linger / 1ms, unread.size() + retired.size()),
-         [flowspec = config.exabgp.flowspec](const Record&) { return flowspec; }, unread.empty(), is_unread,
+         unread.empty(), is_unread,
          [allowed = allowed](const Prefix& prefix, const Handling& how) {
            return allowed.contains(prefix) && !how.diverts;
          }},
@@ -162,6 +171,9 @@ class World {
   std::vector<std::uint16_t> chosen{0, 1, 2};
   double limit = 1000;
   std::set<Prefix> allowed;
+  std::set<Prefix> diverted;
+  /// In place of all these.
+  std::optional<Coordinator::Rules> rules;
   /// Both are missing from its table. With any of the first, it has yet to read the changes of prefixes.
   std::set<Prefix> unread;
   std::set<Prefix> retired;

@@ -164,6 +164,19 @@ TEST(Coordinator, AReloadThatReachesTheActorsOneByOneInterruptsNoBan) {
   EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "bb");
 }
 
+TEST(Coordinator, NewRulesDoNotWaitOutTheTakeoverOfADeadActor) {
+  World world;
+  world.config.takeover = 40s;
+  world.reload();
+  world.ban(0, victim(1));
+  world.run(1s);
+  world.kill(2);
+  ++world.limit;
+  world.reload();
+  world.run(3s);
+  EXPECT_TRUE(world.at(0).may_act(world.clock(0)));
+}
+
 TEST(Coordinator, AtTheCapAFloodGoesBeforeLingeringBansAndSmallerFloods) {
   World world;
   world.config.exabgp.max_announcements = 2;

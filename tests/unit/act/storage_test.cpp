@@ -62,7 +62,7 @@ TEST(BoardFile, TheNoteOfAnActionHasTheWishThatItRestsOn) {
   board.merge(wish("10.0.0.1"));
   board.merge(wish("10.0.0.2"));
   const Record told{.subject = {RecordKind::kBanLine, {ingest::Prefix::parse("10.0.0.1")}}, .stamp = 8, .on = true};
-  std::ofstream(folder / "bans") << BoardFile::note(told, "", board, 0);
+  std::ofstream(folder / "bans") << BoardFile::note({told}, board, 0);
   EXPECT_THAT(describe(BoardFile(folder / "").read().records), ElementsAre("3 on 10.0.0.1/32", "1 on 10.0.0.1/32"));
 }
 

@@ -137,7 +137,7 @@ TEST(UnreadTable, AProofIsJudgedByTheRulesForItsAddress) {
   const Policy policy{.limit = {.packets_per_s = 1000}, .allow = {victim(2)}};
   const ActionConfig config;
   const auto upholds = [&](const ingest::PrefixTable& table, const Prefix& prefix, double passed) {
-    return BanRules{&policy, &config, &table}.upholds(prefix, {{.packets_per_s = passed}, config.confirm}, {});
+    return !BanRules{&policy, &config, &table}.judge({prefix, {{.packets_per_s = passed}, config.confirm}}).all.empty();
   };
   EXPECT_TRUE(upholds(unread, victim(1), 1000));
   EXPECT_FALSE(upholds(read, victim(1), 1000));

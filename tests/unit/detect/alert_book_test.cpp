@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/fast/signal/target.hpp"
+
 namespace tallycast::detect {
 namespace {
 
@@ -75,6 +77,25 @@ TEST_F(MeteredAlert, OrFromOneThatNoLongerHearsTheFloodsIngress) {
   }
   EXPECT_EQ(alert().metered.recent.front().packets, 4000);
   EXPECT_LE(alert().metered.count, 20U);
+}
+
+TEST(AlertBook, AHostsProofIsDatedByItsAlertOnlyIfThatHadTrafficEnough) {
+  const Rate limit{.packets_per_s = 300};
+  const RuleTable rules{{.targets = {{.rule = {.limit = limit}, .id = 1, .proof_id = 2}}, .confirm = 30s}, 20ms};
+  for (const double per_s : {1000.0, 100'000.0}) {
+    std::optional<HostProof> proof;
+    AlertBook book(16, nullptr, [&](const Alert& alert) { proof = alert.proof(); });
+    const auto list = [&](std::uint32_t id, Duration window, Rate rate, Time at) {
+      RatePeak peak{.limit = {limit, window}, .rate = rate, .proven = rate, .at = at, .last_over = at, .samples = 1};
+      peak.target = {.high = 1, .limit = id, .length = 64, .is_ipv6 = true};
+      peak.subject = subject_of(peak.target);
+      book.judge({.peaks = {peak}}, rules, at);
+    };
+    list(1, 20ms, {.packets_per_s = per_s}, kZero);
+    list(1, 20ms, {.packets_per_s = per_s}, kZero + 100ms);
+    list(2, 30s, limit * 1.1, kZero + 100ms);
+    EXPECT_EQ(proof.value().from > kZero - 1s, per_s > 1000) << per_s;
+  }
 }
 
 }  // namespace

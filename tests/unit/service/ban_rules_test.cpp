@@ -46,7 +46,7 @@ pps = 1000
 
   [[nodiscard]] BanRules rules() const { return {&file.policy, &file.actions, &table, file.window}; }
   [[nodiscard]] std::vector<std::string> measures(std::string_view victim) const {
-    const auto [all, refusal] = rules().measures_for(net(victim));
+    const auto [all, refusal] = rules().judge({net(victim)});
     std::vector<std::string> texts;
     std::ranges::transform(all, std::back_inserter(texts),
                            [](const Measure& it) { return it.prefix.to_string() + " " + response_of(it); });
@@ -138,7 +138,7 @@ TEST(BanRules, AnIpv6HostThatHoldsOthersIsNotBannedAsAWhole) {
                   group("resolver", {"2001:db8:0:1::53"}, "host_pps = 900000"));
   const TargetRule& rule = site.file.policy.targets.all().at(0);
   for (const char* const shared : {"2001:db8:0:1::/64", "2001:db8:0:2::/64", "2001:db8:0:3::/64"}) {
-    EXPECT_TRUE(site.rules().measures_for(net(shared)).all.empty()) << shared;
+    EXPECT_TRUE(site.rules().judge({net(shared)}).all.empty()) << shared;
     const Terms terms = site.rules().terms_for(rule, net(shared));
     EXPECT_TRUE(terms.may_ban && !terms.is_proved_by_meters) << "its packets name the victim";
   }
@@ -271,7 +271,7 @@ void expect_measures(const Site& site, const Model& model, const Prefix& victim)
   const auto is_off = [&](const Prefix& host) { return model.value(host, "ban_prefixes", "", "false") == "false"; };
   const bool may_ban = hosts.size() == 1 || std::ranges::none_of(hosts, is_off);
   const bool may_drop = may_ban && std::ranges::none_of(hosts, is_spared);
-  const Measures measures = site.rules().measures_for(victim);
+  const Measures measures = site.rules().judge({victim});
   for (const Prefix& host : hosts) {
     std::string found;
     for (const Measure& measure : measures.all) {

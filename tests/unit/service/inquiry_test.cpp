@@ -759,24 +759,18 @@ TEST(WantedBans, AProofRestsOnTheNewestTrafficThatSuffices) {
               testing::AllOf(testing::Gt(4s), testing::Lt(5500ms)));
 }
 
-TEST(WantedBans, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
-  for (const std::vector<TrafficKind>& first : {std::vector<TrafficKind>{{17, 53}}, std::vector<TrafficKind>()}) {
-    Scene scene;
-    scene.config.exabgp.flowspec = true;
-    scene.wanted_bans.configure({&scene.policy, &scene.config, &scene.table, scene.window});
-    const Prefix victim = Prefix::parse(kVictim);
-    const auto enter = [&](const std::vector<TrafficKind>& filters, Time now) {
-      // The next flood either follows a lull, or has an alert of its own.
-      const bool is_soon = !first.empty() && now > kZero;
-      const Conviction conviction{
-          .prefix = victim, .filters = filters, .proved_from = is_soon ? kZero : now, .last_over = now};
-      scene.wanted_bans.enter(conviction, {.id = is_soon ? 2U : 1U}, nullptr, now);
-    };
-    enter(first, kZero);
-    scene.wanted_bans.set_unbanned({victim});
-    enter({{17, 123}}, kZero + 10s);
-    EXPECT_THAT(scene.wanted_bans.review(kZero + 10s).value().at(0).filters, ElementsAre(TrafficKind{17, 123}));
+TEST(FilterChoice, ARuleGoesOnceTheFloodHasLastedForALingerWithoutItsKind) {
+  Scene scene;
+  scene.config.exabgp.flowspec = true;
+  scene.config.linger = 2s;
+  Duration start{};
+  for (const std::uint16_t port : {19, 123, 389, 1900, 11'211}) {
+    scene.flows.push_back({7, 7, 30'000, start, start + 3s});
+    scene.flows.back().kind.source_port = port;
+    start += 3s;
   }
+  scene.run(10ms, start);
+  EXPECT_THAT(scene.banned.at(kVictim).verdict.filters, ElementsAre(TrafficKind{17, 11'211}));
 }
 
 TEST(WantedBans, FloodsThatAreOverMakeRoomForTheNext) {
@@ -807,14 +801,15 @@ TEST(WantedBans, OtherRulesJudgeABanByTheTrafficThatWasProved) {
     scene.policy.limit = limit;
     scene.config.confirm = confirm;
     const Verdict& verdict = scene.banned.at(kVictim).verdict;
-    return BanRules{&scene.policy, &scene.config, &scene.table}.upholds(*verdict.prefix, verdict.passed,
-                                                                        verdict.proved);
+    const Proof proof{*verdict.prefix, verdict.passed, verdict.proved, verdict.grounds};
+    return !BanRules{&scene.policy, &scene.config, &scene.table}.judge(proof).all.empty();
   };
   EXPECT_FALSE(upheld(320'000, 250ms, kHighLimit));
   EXPECT_TRUE(upheld(320'000, 1s, kHighLimit));
   EXPECT_TRUE(upheld(16'000, 700ms, {.bits_per_s = 66e6, .packets_per_s = 10'000}));
   EXPECT_TRUE(upheld(100'000, 1s, {.packets_per_s = 10'000}, 3s));
   EXPECT_FALSE(upheld(16'000, 1s, {.packets_per_s = 10'000}, 3s));
+  EXPECT_TRUE(upheld(16'000, 3s, Scene().policy.limit, 3s));
 }
 
 TEST(Verdict, ABanMustLieWhollyInTrackedPrefixes) {

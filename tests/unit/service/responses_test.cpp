@@ -94,7 +94,10 @@ class Responses : public testing::Test {
     const std::vector<Verdict> all = wanted_bans.review(now).value();
     texts.reserve(all.size());
     for (const Verdict& verdict : all) {
-      texts.push_back(verdict.prefix->to_string() + (verdict.handling.diverts ? " " + verdict.handling.response : ""));
+      const Proof proof{*verdict.prefix, verdict.passed, verdict.proved, verdict.grounds, verdict.alert.rule};
+      for (const Measure& it : ban_rules.judge(proof).all) {
+        texts.push_back(it.prefix.to_string() + (it.handling.diverts ? " " + it.handling.response : ""));
+      }
     }
     return texts;
   }
@@ -106,16 +109,6 @@ class Responses : public testing::Test {
   WantedBans wanted_bans;
 };
 
-TEST_F(Responses, VictimsShareADiversionUntilTheLastOfThemHasLingered) {
-  load(acme("response = 'scrub'"), "allow = ['10.0.1.53']");
-  convict(net("10.0.1.7"));
-  convict(net("10.9.0.1"));
-  convict(net("10.0.1.8"), {.key = Key{0}}, kNow + 30s);
-  EXPECT_THAT(verdicts(kNow + 30s), ElementsAre("10.9.0.1/32", "10.0.1.0/24 scrub"));
-  EXPECT_THAT(verdicts(kNow + 89s), ElementsAre("10.0.1.0/24 scrub"));
-  EXPECT_THAT(verdicts(kNow + 91s), IsEmpty());
-}
-
 TEST_F(Responses, ASumDivertsOnlyWhatIsWhollyTrackedAndSaysSo) {
   load(acme("sum_pps = 1000\non_sum = 'scrub'"), "allow = ['10.0.2.0/24']");
   convict({}, {.rule = "acme"});
@@ -125,15 +118,8 @@ TEST_F(Responses, ASumDivertsOnlyWhatIsWhollyTrackedAndSaysSo) {
   EXPECT_THAT(verdicts(), IsEmpty());
 }
 
-TEST_F(Responses, NewRulesTurnABlackholeIntoADiversionButNeverTheReverse) {
-  load("");
-  convict(net("10.0.1.7"));
-  EXPECT_TRUE(ban_rules.upholds(net("10.0.1.7"), {}, {}));
-  load(acme("response = 'scrub'"));
-  EXPECT_THAT(verdicts(), ElementsAre("10.0.1.0/24 scrub"));
-  EXPECT_FALSE(ban_rules.upholds(net("10.0.1.7"), {}, {}));
+TEST_F(Responses, NoDiversionOutlastsTheKindOfItsResponse) {
   load("[[response]]\nname = 'old'");
-  EXPECT_THAT(verdicts(), IsEmpty());
   EXPECT_THAT(why_forbidden(net("10.0.1.0/24"), rules.policy, rules.actions.exabgp, {"old", true}),
               Optional(HasSubstr("now drops")));
 }
@@ -162,12 +148,8 @@ class Diversions : public testing::Test, public World {
   }
 
   void drop_by_hand_what_floods_divert() {
-    detector = [this](std::uint16_t id) {
-      Verdict verdict{
-          .prefix = low, .passed = actors.at(id).allowance, .proved_from = clock(id), .until = clock(id) + kLinger};
-      verdict.handling = {"scrub", true};
-      at(id).want({verdict});
-    };
+    floods = diverted = {low};
+    reload();
     ban(0, low);
     run(1s);
     ASSERT_TRUE(drops(0));
@@ -193,28 +175,6 @@ TEST_F(Diversions, OneByHandOutlastsEveryFolderAndIsLiftedAsItWasGiven) {
   run(5s);
   EXPECT_THAT(routes(2), IsEmpty());
   EXPECT_EQ(told[high].back(), 'u');
-}
-
-TEST_F(Diversions, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
-  detector = [this](std::uint16_t id) {
-    const Verdict host{
-        .prefix = victim(1), .passed = actors.at(id).allowance, .proved_from = clock(id), .until = clock(id) + kLinger};
-    Verdict around = host;
-    around.prefix = low;
-    around.handling = {"scrub", true};
-    at(id).want({host, around});
-  };
-  run(1s);
-  EXPECT_THAT(routes(1), ElementsAre(low, victim(1)));
-  unban(0, victim(1));
-  run(20s);
-  EXPECT_THAT(routes(1), ElementsAre(low));
-  unban(0, net("10.0.0.0/22"));
-  run(1s);
-  EXPECT_THAT(routes(1), IsEmpty());
-  unban(0, net("10.0.0.0/22"), 0s);
-  run(3s);
-  EXPECT_EQ(told[low], "bub");
 }
 
 TEST_F(Diversions, OneThatAnActorUpholdsKeepsUpNoBlackholeThatItForbids) {

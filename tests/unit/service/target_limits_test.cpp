@@ -98,7 +98,7 @@ class TargetLimits : public testing::Test {
     return ban_rules.terms_for(rules.policy.targets.all().at(position), Prefix::parse("10.0.0.7")).allowance;
   }
   [[nodiscard]] bool upholds(std::string_view prefix, const act::Allowance& passed) const {
-    return ban_rules.upholds(Prefix::parse(prefix), passed, passed.limit * 1.01);
+    return !ban_rules.judge({Prefix::parse(prefix), passed, passed.limit * 1.01}).all.empty();
   }
 
   RulesFile rules = parse(kRules);
@@ -201,7 +201,7 @@ TEST_F(TargetLimits, ABanStandsOnlyByALimitThatItsAddressHasForThatKind) {
   EXPECT_TRUE(upholds("10.0.2.1", {{.packets_per_s = 9000}, 1s}));
 }
 
-TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasOneSteadyBanUntilBothFloodsEnd) {
+TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasASteadyProofOfEachUntilItsFloodEnds) {
   rules.actions.linger = 0s;
   const auto enter = [&](std::uint32_t position, bool lasts, Time now) {
     const auto target =
@@ -212,10 +212,10 @@ TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasOneSteadyBanUntilBothFloodsEnd) 
     return wanted_bans.review(now);
   };
   EXPECT_EQ(enter(0, true, kNow).value().size(), 1);
-  EXPECT_FALSE(enter(3, true, kNow + 10ms));
+  EXPECT_EQ(enter(3, true, kNow + 10ms).value().size(), 2);
   EXPECT_FALSE(enter(0, true, kNow + 20ms));
-  EXPECT_FALSE(enter(0, false, kNow + 30ms));
-  EXPECT_EQ(enter(3, true, kNow + 40ms).value().at(0).passed, allowance(3));
+  EXPECT_EQ(enter(0, false, kNow + 30ms).value().at(0).passed, allowance(3));
+  EXPECT_FALSE(enter(3, true, kNow + 40ms));
   EXPECT_THAT(enter(3, false, kNow + 50ms).value(), IsEmpty());
 }
 

@@ -195,7 +195,6 @@ void AttackTracker::run() {
     tell_actions();
     const bool tidies = Clock::now() >= next_tidy || stopping;
     if (tidies) {
-      wanted_bans_.set_unbanned(actions_->unbanned());
       note_actions();
     }
     for (const std::uint64_t serial : std::exchange(changed_, {})) {
@@ -252,14 +251,17 @@ void AttackTracker::enter_proof(Case& attack, Time now) {
     return;
   }
   const bool lasts = attack.alert.active() && now < proof->renewed_by;
-  wanted_bans_.enter({.prefix = host,
-                      .rate = attack.alert.peak,
-                      .passed = terms.allowance,
-                      .proved = proof->proved,
-                      .proved_from = proof->from,
-                      .last_over = proof->last_over,
-                      .lasting = lasts},
-                     attack.alert, attack.findings(), now);
+  wanted_bans_.enter(
+      {.prefix = host,
+       .rate = attack.alert.peak,
+       .passed = terms.allowance,
+       .proved = proof->proved,
+       .proved_from = proof->from,
+       .last_over = proof->last_over,
+       .lasting = lasts,
+       .volume = proof->last_over - attack.alert.started,
+       .report_due = proof->last_over + act::lag_of({proof->last_over - proof->interval, proof->last_over})},
+      attack.alert, attack.findings(), now);
   attack.convicted.insert(host);
   attack.proof_entered = lasts ? std::optional(now) : std::nullopt;
 }

@@ -1,0 +1,53 @@
+#include "detector/actor/rules_of.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "detector/actor/alert_json.hpp"
+
+namespace tallycast::act {
+namespace {
+
+Measures judge(const Record& wish, const BanRules& rules) {
+  const auto& [prefix, group] = wish.subject.target;
+  // Release 0.9.0 kept only what it announced for a diversion, and not the victim.
+  if (wish.handling.diverts) {
+    return rules.policy->groups.choose(wish.handling.response, *prefix) ? Measures{{{*prefix, wish.handling}}}
+                                                                        : Measures{};
+  }
+  return rules.judge({*prefix, wish.passed, wish.proved, wish.grounds, group});
+}
+
+}  // namespace
+
+Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
+  std::vector<std::string> names;
+  std::ranges::transform(settings->cluster.replicas, std::back_inserter(names), &NodeSpec::name);
+  const BanRules ban_rules{&settings->policy, &settings->config, settings->table.get(), settings->window};
+  return {settings->config,
+          settings->config.actors_in(settings->cluster),
+          [settings](const ingest::Prefix& prefix, const Handling& handling) {
+            return why_never_banned(prefix, settings->policy, settings->config.exabgp, *settings->table, handling);
+          },
+          [settings, names](const Verdict& verdict) {
+            nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
+            json.update(findings_json(*verdict.findings));
+            return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+          },
+          [settings, ban_rules](const Record& wish) { return judge(wish, ban_rules); },
+          settings->digest + settings->table->changes_digest(),
+          settings->table->is_confirmed(),
+          [settings](const ingest::Prefix& prefix, const Handling& handling) {
+            return !settings->table->is_confirmed() &&
+                   !why_forbidden(prefix, settings->policy, settings->config.exabgp, handling);
+          },
+          [settings](const ingest::Prefix& prefix, const Handling& handling) {
+            return why_forbidden(prefix, settings->policy, settings->config.exabgp, handling).has_value();
+          },
+          [settings, ban_rules](const ingest::Prefix& prefix) {
+            const Handling handling = ban_rules.handling_of(prefix);
+            return handling.diverts ? "" : handling.response;
+          }};
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,127 @@
+// Actors in simulated time that go by a real rules file, and keep their proofs as a node does.
+#pragma once
+
+#include "detector/actor/rules_of.hpp"
+#include "detector/config/rules_file.hpp"
+#include "detector/proof/wanted_bans.hpp"
+#include "unit/act/actors.hpp"
+
+namespace tallycast::act {
+
+class RuledWorld : public World {
+ public:
+  struct Flood {
+    Prefix victim;
+    double packets_per_s = 3000;
+    std::uint16_t port = 123;
+    /// For a flood on a group's sum, in place of a victim.
+    std::string group;
+  };
+
+  RuledWorld() {
+    detector = [this](std::uint16_t id) { detect(id); };
+    load("");
+  }
+
+  /// `groups` and `detect` are parts of the file. Its response "scrub" diverts a /24.
+  void load(std::string_view groups, std::string_view detect = "pps = 1000") {
+    service::Settings node{.rules_file = "rules.toml"};
+    node.cluster.replicas.resize(3);
+    const std::string text = fmt::format(
+        "version = 1\n[detect]\n{}\n[actions]\nlinger_ms = {}\nactors = [{}]\n[actions.exabgp]\n{}\n[[response]]\n"
+        "name = 'scrub'\nannounce_length_v4 = 24\nnext_hop_v4 = '192.0.2.9'\n{}",
+        detect, linger / 1ms, fmt::join(chosen, ", "), acts ? "pipe = '/pipe'" : "", groups);
+    const service::RulesFile file = service::RulesFile::parse(node, text);
+    const auto before = std::exchange(
+        settings_, std::make_shared<const ActionSettings>(ActionSettings{
+                       file.actions, file.policy, table_of({"10.0.0.0/24", "10.0.1.0/24"}), node.cluster, text, 20ms}));
+    rules = rules_of(settings_);
+    rules->describe = [](const Verdict&) { return "{}"; };
+    reload();
+    std::ranges::for_each(wanted_, [this](WantedBans& it) { it.configure(ban_rules()); });
+  }
+  void restart(std::uint16_t id) {
+    start(id);
+    wanted_.at(id) = {};
+    wanted_.at(id).configure(ban_rules());
+    run(1s);
+  }
+  void restart_all() {
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      restart(id);
+    }
+  }
+  void flood(const Flood& one, Duration span = 1s) {
+    lasting.push_back(one);
+    run(span);
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      convict(id, one, false);
+    }
+    lasting.pop_back();
+  }
+
+  /// Each as "10.0.0.7/32", with "scrub", "port 123" or "udp" after it unless it is a blackhole.
+  std::set<std::string> announced(std::uint16_t id = 1) {
+    std::set<std::string> texts;
+    const Plan& plan = at(id).plan(clock(id));
+    for (const auto& [route, key] : plan.routes) {
+      std::string how = plan.bans.at({route.prefix}).handling.response;
+      if (route.filter) {
+        how = route.filter->source_port ? fmt::format("port {}", *route.filter->source_port) : "udp";
+      }
+      texts.insert(route.prefix.to_string() + (how.empty() ? "" : " " + how));
+    }
+    return texts;
+  }
+  std::set<std::string> announced_after(Duration span) {
+    run(span);
+    return announced();
+  }
+
+  Duration linger = 600s;
+  bool acts = true;
+  std::vector<Flood> lasting;
+
+ private:
+  [[nodiscard]] BanRules ban_rules() const {
+    return {&settings_->policy, &settings_->config, settings_->table.get(), settings_->window};
+  }
+
+  void convict(std::uint16_t id, const Flood& one, bool lasts) {
+    const Group* const group = settings_->policy.groups.named(one.group);
+    const OwnTerms terms = one.group.empty()
+                               ? ban_rules().own_terms(one.victim, ban_rules().terms_for(one.victim).allowance)
+                               : OwnTerms{{group == nullptr ? detect::Rate{} : group->sum_limit, 1s}};
+    const detect::Rate rate{.packets_per_s = one.packets_per_s};
+    if (exceeds(rate, terms.allowance.limit) && std::ranges::count(chosen, id) != 0) {
+      wanted_.at(id).enter({.prefix = one.victim,
+                            .filters = std::vector(terms.flowspec ? 1 : 0, TrafficKind{17, one.port}),
+                            .rate = rate,
+                            .passed = terms.allowance,
+                            .proved = rate,
+                            .proved_from = clock(id),
+                            .last_over = clock(id),
+                            .lasting = lasts,
+                            .is_sifted = terms.flowspec},
+                           {.rule = one.group}, nullptr, clock(id));
+    }
+  }
+
+  void detect(std::uint16_t id) {
+    for (const Flood& one : lasting) {
+      convict(id, one, true);
+    }
+    if (std::optional<std::vector<Verdict>> verdicts = wanted_.at(id).review(clock(id))) {
+      at(id).want(std::move(*verdicts));
+    }
+  }
+
+  std::shared_ptr<const ActionSettings> settings_;
+  std::array<WantedBans, 3> wanted_;
+};
+
+inline std::string group(std::string_view name, std::string_view prefix, std::string_view terms) {
+  return fmt::format("[[group]]\nname = '{}'\nprefixes = ['{}']\n{}\n", name, prefix, terms);
+}
+
+}  // namespace tallycast::act

@@ -1,0 +1,240 @@
+// Random groups, limits, floods, orders, changes of rules and restarts. The routes must be those of a simple model.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "unit/service/ruled_world.hpp"
+
+namespace tallycast::act {
+namespace {
+
+/// One thing happens at the start of each round, and the routes are checked at its end. No time below ends near either.
+constexpr Duration kRound = 10s;
+constexpr Duration kLingerOfModel = 44s;
+constexpr Duration kShortOrder = 25s;
+
+Prefix net_of(const Prefix& prefix) { return {prefix.address(), 24}; }
+
+/// What promise P11 and the manual say, with no actors, slots or stamps.
+struct Model {
+  struct Group {
+    Prefix prefix;
+    unsigned limit = 0;
+    std::string response;
+  };
+  struct Flood {
+    Prefix host;
+    unsigned rate = 0;
+    Duration time{};
+    bool has_filter = false;
+    bool was_diverted = false;
+  };
+  struct Ban {
+    bool diverts = false;
+    Duration end{};
+  };
+
+  /// Those of the narrowest groups that have them.
+  [[nodiscard]] Group terms_of(const Prefix& host) const {
+    Group terms{host, 1000, "blackhole"};
+    for (const Group& it : groups) {
+      terms.limit = it.prefix.contains(host) && it.limit != 0 ? it.limit : terms.limit;
+      terms.response = it.prefix.contains(host) && !it.response.empty() ? it.response : terms.response;
+    }
+    return terms;
+  }
+
+  [[nodiscard]] bool is_void(const Flood& flood) const {
+    const auto voids = [&](const Prefix& it) { return exemptions.contains(it) && exemptions.at(it) > flood.time; };
+    return voids(net_of(flood.host)) || (!flood.was_diverted && voids(flood.host));
+  }
+
+  /// What has run out, and what the rules forbid, is gone for good.
+  void settle() {
+    std::erase_if(bans, [this](const auto& it) {
+      return it.second.end < now || (!it.second.diverts && allowed && it.first.contains(*allowed));
+    });
+    std::erase_if(floods, [this](const Flood& it) {
+      const Group terms = terms_of(it.host);
+      return it.time + kLingerOfModel < now || it.host == allowed || it.rate <= terms.limit ||
+             (it.was_diverted && terms.response != "scrub");
+    });
+    for (Flood& flood : floods) {
+      flood.was_diverted = flood.was_diverted || (terms_of(flood.host).response == "scrub" && !is_void(flood));
+    }
+  }
+
+  [[nodiscard]] std::set<std::string> routes() const {
+    std::map<Prefix, std::string> whole;
+    std::set<std::string> texts;
+    const auto has_filter = [this](const Prefix& host) {
+      return std::ranges::any_of(floods,
+                                 [&](const Flood& it) { return it.host == host && it.has_filter && !is_void(it); });
+    };
+    for (const Flood& flood : floods) {
+      const std::string response = terms_of(flood.host).response;
+      if (is_void(flood)) {
+        continue;
+      }
+      if (response == "flowspec" && has_filter(flood.host)) {
+        texts.insert(flood.host.to_string() + " port 123");
+      } else {
+        whole[response == "scrub" ? net_of(flood.host) : flood.host] = response == "scrub" ? " scrub" : "";
+      }
+    }
+    // The order for a /24 comes last, and so decides its route.
+    for (const auto& [prefix, ban] : std::views::reverse(bans)) {
+      whole[ban.diverts ? net_of(prefix) : prefix] = ban.diverts ? " scrub" : "";
+    }
+    for (const auto& [prefix, how] : whole) {
+      texts.erase(prefix.to_string() + " port 123");
+      texts.insert(prefix.to_string() + how);
+    }
+    return texts;
+  }
+
+  /// These two are false if the order is refused.
+  bool ban(const Prefix& prefix, const Ban& order) {
+    if (!order.diverts && allowed && prefix.contains(*allowed)) {
+      return false;
+    }
+    bans[prefix] = order;
+    if (exemptions.contains(prefix)) {
+      exemptions[prefix] = std::min(exemptions[prefix], now);
+    }
+    return true;
+  }
+
+  bool unban(const Prefix& prefix, Duration lasts) {
+    if (!exemptions.contains(prefix) || exemptions[prefix] <= now) {
+      const auto is_its = [&](const std::string& route) { return route.starts_with(prefix.to_string()); };
+      if (!bans.contains(prefix) && std::ranges::none_of(routes(), is_its)) {
+        return false;
+      }
+      std::erase_if(
+          bans, [&](const auto& it) { return it.first == prefix || (it.second.diverts && prefix.contains(it.first)); });
+    }
+    exemptions[prefix] = now + lasts;
+    return true;
+  }
+
+  Duration now{};
+  /// The widest come first.
+  std::vector<Group> groups;
+  std::optional<Prefix> allowed;
+  std::vector<Flood> floods;
+  std::map<Prefix, Ban> bans;
+  std::map<Prefix, Duration> exemptions;
+};
+
+class Story {
+ public:
+  explicit Story(unsigned seed) : random_(seed) {
+    world_.linger = kLingerOfModel;
+    change_rules();
+    world_.run(kGrace);
+  }
+
+  void take_round() {
+    const Time end = world_.clock(0) + kRound;
+    const auto event =
+        pick<void (Story::*)()>({&Story::flood, &Story::flood, &Story::flood, &Story::ban, &Story::unban, &Story::unban,
+                                 &Story::change_rules, &Story::change_rules, &Story::restart});
+    (this->*event)();
+    model_.settle();
+    world_.run(end - world_.clock(0));
+    model_.now += kRound;
+    model_.settle();
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      ASSERT_EQ(world_.announced(id), model_.routes()) << log_;
+    }
+  }
+
+ private:
+  template <typename Value>
+  Value pick(const std::vector<Value>& values) {
+    return values.at(random_() % values.size());
+  }
+  Prefix host() { return victim(pick<unsigned>({7, 200, 256 + 7})); }
+  Prefix host_or_net() { return random_() % 3 == 0 ? net_of(host()) : host(); }
+  void note(const std::string& text) { log_ += fmt::format("{} s: {}\n", model_.now / 1s, text); }
+
+  void flood() {
+    const Prefix target = host();
+    const auto rate = pick<unsigned>({3000, 9000});
+    const std::string response = model_.terms_of(target).response;
+    note(fmt::format("flood {} at {}", target.to_string(), rate));
+    world_.flood({target, static_cast<double>(rate)});
+    model_.floods.push_back({target, rate, model_.now, response == "flowspec", response == "scrub"});
+  }
+
+  void give(const Command& command, bool is_taken) {
+    note(fmt::format("{} {} for {} s {}", command.ban ? "ban" : "unban", command.prefix->to_string(),
+                     *command.lasts / 1s, command.response));
+    const auto id = pick<std::uint16_t>({0, 1, 2});
+    const CommandResult result = world_.at(id).carry_out(command, true, world_.clock(id));
+    EXPECT_EQ(result.outcome == CommandResult::Outcome::kDone, is_taken) << log_ << result.cause;
+  }
+
+  void ban() {
+    const Command command{true, host_or_net(), log_, pick<Duration>({kShortOrder, 1h}),
+                          pick<std::string>({"", "scrub"})};
+    give(command, model_.ban(*command.prefix, {!command.response.empty(), model_.now + *command.lasts}));
+  }
+
+  void unban() {
+    const Command command{false, host_or_net(), log_, pick<Duration>({0s, kShortOrder})};
+    give(command, model_.unban(*command.prefix, *command.lasts));
+  }
+
+  void change_rules() {
+    model_.groups.clear();
+    std::vector<std::string> texts;
+    for (const Prefix& prefix : prefixes({"10.0.0.0/23", "10.0.0.0/24", "10.0.1.0/24"})) {
+      const Model::Group terms{prefix, pick<unsigned>({0, 1000, 5000}),
+                               pick<std::string>({"", "blackhole", "flowspec", "scrub"})};
+      const std::string limit = terms.limit == 0 ? "" : fmt::format("pps = {}\n", terms.limit);
+      const std::string response = terms.response.empty() ? "" : fmt::format("response = '{}'", terms.response);
+      model_.groups.push_back(terms);
+      texts.push_back(group(fmt::format("g{}", random_()), prefix.to_string(), "hold_ms = 1000\n" + limit + response));
+    }
+    std::ranges::shuffle(texts, random_);
+    model_.allowed = random_() % 4 == 0 ? std::optional(host()) : std::nullopt;
+    const std::string allow = model_.allowed ? fmt::format("allow = ['{}']", model_.allowed->to_string()) : "";
+    const std::string groups = fmt::to_string(fmt::join(texts, ""));
+    note(allow + "\n" + groups);
+    world_.load(groups, "pps = 1000\n" + allow);
+  }
+
+  void restart() {
+    note("restart");
+    for (std::uint16_t id = 0; id < 3; ++id) {
+      if (random_() % 3 == 0) {
+        world_.actors.at(id).disk = {};
+      }
+      if (random_() % 4 != 0) {
+        world_.restart(id);
+      }
+    }
+  }
+
+  std::mt19937 random_;
+  RuledWorld world_;
+  Model model_;
+  std::string log_;
+};
+
+TEST(Bans, UnderRandomRulesFloodsOrdersAndRestartsTheRoutesAreThoseOfTheModel) {
+  // --gtest_random_seed chooses another batch of seeds.
+  const unsigned count = seeds_or(10);
+  for (unsigned seed = GTEST_FLAG_GET(random_seed) * count, left = count; left != 0; ++seed, --left) {
+    SCOPED_TRACE(seed);
+    Story story(seed);
+    for (int round = 0; round < 30; ++round) {
+      ASSERT_NO_FATAL_FAILURE(story.take_round());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tallycast::act

@@ -1,0 +1,267 @@
+// The routes follow from the stored proofs, the orders and the present rules, whichever actors have restarted.
+#include <gmock/gmock.h>
+
+#include "unit/service/ruled_world.hpp"
+
+namespace tallycast::act {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+std::string acme(std::string_view terms) { return group("acme", "10.0.0.0/24", terms); }
+
+class StoredProofs : public testing::Test, public RuledWorld {};
+
+TEST_F(StoredProofs, NewRulesTurnABlackholeIntoADiversionButNeverTheReverse) {
+  for (const bool restarts : {false, true}) {
+    flood({victim(7)});
+    restarts ? restart_all() : void();
+    load(acme("response = 'scrub'"));
+    EXPECT_THAT(announced_after(2s), ElementsAre("10.0.0.0/24 scrub"));
+    load("");
+    EXPECT_THAT(announced_after(2s), IsEmpty());
+  }
+}
+
+TEST_F(StoredProofs, AFloodThatGoesOnIsDroppedOnceItIsNoLongerDiverted) {
+  load(acme("response = 'scrub'"));
+  lasting = {{victim(7)}};
+  run(2s);
+  load("");
+  EXPECT_THAT(announced_after(2s), ElementsAre("10.0.0.7/32"));
+}
+
+TEST_F(StoredProofs, VictimsShareADiversionUntilTheLastOfThemHasLingered) {
+  linger = 60s;
+  load(acme("response = 'scrub'"), "pps = 1000\nallow = ['10.0.0.53']");
+  flood({victim(7)});
+  const Time started = at(1).bans(clock(1)).at(0).started.value();
+  run(29s);
+  flood({victim(8)});
+  EXPECT_THAT(announced_after(59s), ElementsAre("10.0.0.0/24 scrub"));
+  EXPECT_EQ(at(1).bans(clock(1)).at(0).started, started);
+  EXPECT_THAT(announced_after(2s), IsEmpty());
+}
+
+TEST_F(StoredProofs, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
+  load(acme("response = 'scrub'"));
+  lasting = {{victim(7)}};
+  ban(0, victim(7));
+  run(1s);
+  unban(0, victim(7));
+  EXPECT_THAT(announced_after(20s), ElementsAre("10.0.0.0/24 scrub"));
+  unban(0, Prefix::parse("10.0.0.0/22"));
+  EXPECT_THAT(announced_after(1s), IsEmpty());
+  unban(0, Prefix::parse("10.0.0.0/22"), 0s);
+  EXPECT_THAT(announced_after(1s), ElementsAre("10.0.0.0/24 scrub"));
+}
+
+TEST_F(StoredProofs, ALiftedBanDoesNotReturnAsADiversion) {
+  flood({victim(7)});
+  unban(0, victim(7));
+  load(acme("response = 'scrub'"));
+  EXPECT_THAT(announced_after(5s), IsEmpty());
+}
+
+TEST_F(StoredProofs, ALaterFloodErasesNoEarlierProof) {
+  flood({victim(7), 9000});
+  run(10s);
+  flood({victim(7), 3000});
+  restart_all();
+  load("", "pps = 5000");
+  EXPECT_THAT(announced_after(2s), ElementsAre("10.0.0.7/32"));
+}
+
+TEST_F(StoredProofs, RaisedLimitsEndDiversionsForGood) {
+  const auto load_with = [this](unsigned pps) {
+    load(acme("response = 'scrub'") + group("sum", "10.0.1.0/24", fmt::format("sum_pps = {}\non_sum = 'scrub'", pps)),
+         fmt::format("pps = {}", pps));
+  };
+  load_with(1000);
+  flood({victim(7)});
+  flood({.group = "sum"});
+  EXPECT_THAT(announced_after(10s), SizeIs(2));
+  for (const unsigned pps : {100'000U, 1000U}) {
+    load_with(pps);
+    EXPECT_THAT(announced_after(2s), IsEmpty());
+  }
+}
+
+TEST_F(StoredProofs, AnAllowedVictimLosesItsDiversion) {
+  load(acme("response = 'scrub'"));
+  flood({victim(7)});
+  restart(2);
+  load(acme("response = 'scrub'"), "pps = 1000\nallow = ['10.0.0.7']");
+  EXPECT_THAT(announced_after(1s), IsEmpty());
+}
+
+TEST_F(StoredProofs, ARenamedGroupKeepsTheDiversionOfItsSumBesideItsFilters) {
+  const std::string terms = "sum_pps = 1000\non_sum = 'scrub'\nresponse = 'flowspec'\nban_prefixes = true";
+  load(acme(terms));
+  flood({Prefix::parse("10.0.0.0/24")});
+  flood({.group = "acme"});
+  load(group("acme-ltd", "10.0.0.0/24", terms));
+  EXPECT_THAT(announced_after(5s), ElementsAre("10.0.0.0/24 port 123", "10.0.0.0/24 scrub"));
+}
+
+TEST_F(StoredProofs, TurningTheActionsOffEndsThemForGood) {
+  flood({victim(7)});
+  restart(2);
+  for (const bool is_on : {false, true}) {
+    acts = is_on;
+    load("");
+    EXPECT_THAT(announced_after(2s), IsEmpty());
+  }
+}
+
+TEST_F(StoredProofs, AFilterReplacesABlackholeOnceTheRulesWantOne) {
+  lasting = {{victim(7)}};
+  run(1s);
+  restart(2);
+  load(acme("response = 'flowspec'"));
+  EXPECT_THAT(announced_after(1s), ElementsAre("10.0.0.7/32 port 123"));
+}
+
+TEST_F(StoredProofs, FiltersAreChosenWhileThereIsNoPipe) {
+  const Policy policy;
+  ActionConfig lines_only{.json_lines = "/lines"};
+  lines_only.exabgp.flowspec = true;
+  EXPECT_TRUE((BanRules{&policy, &lines_only}.wants_filters(victim(7))));
+}
+
+TEST_F(StoredProofs, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
+  load(acme("response = 'flowspec'"));
+  flood({victim(7), 3000, 53});
+  unban(0, victim(7), 0s);
+  run(2 * kStep);
+  flood({victim(7)});
+  EXPECT_THAT(announced(), ElementsAre("10.0.0.7/32 port 123"));
+}
+
+TEST_F(StoredProofs, ANewActorWidensTheRulesThatHideOtherKinds) {
+  chosen = {0};
+  load(acme("response = 'flowspec'"));
+  for (const std::uint16_t port : {19, 123, 389, 1900}) {
+    flood({victim(7), 3000, port});
+    run(1s);
+  }
+  EXPECT_THAT(announced(0), SizeIs(4));
+  chosen = {1};
+  load(acme("response = 'flowspec'"));
+  run(1s);
+  flood({victim(7), 3000, 11'211});
+  EXPECT_THAT(announced(), ElementsAre("10.0.0.7/32 udp"));
+}
+
+TEST_F(StoredProofs, KindsThatEndedALingerAgoWidenNoRule) {
+  linger = 4s;
+  load(acme("response = 'flowspec'"));
+  for (const std::uint16_t port : {19, 123, 389, 1900, 11'211}) {
+    lasting = {{victim(7), 3000, port}};
+    run(10s);
+  }
+  EXPECT_THAT(announced(), ElementsAre("10.0.0.7/32 port 11211"));
+}
+
+TEST_F(StoredProofs, AFloodThatOnlyADeadActorTookForCurrentGivesUpItsRoute) {
+  rules->config.exabgp.max_announcements = 1;
+  reload();
+  lasting = {{victim(7), 8000}};
+  run(2s);
+  kill(2);
+  lasting = {{victim(8)}};
+  EXPECT_THAT(announced_after(10s), ElementsAre("10.0.0.8/32"));
+}
+
+TEST_F(StoredProofs, AFloodThatHasGrownGetsTheRoute) {
+  rules->config.exabgp.max_announcements = 1;
+  reload();
+  lasting = {{victim(7)}, {victim(8), 1500}};
+  EXPECT_THAT(announced_after(2s), ElementsAre("10.0.0.7/32"));
+  lasting[1].packets_per_s = 12'000;
+  EXPECT_THAT(announced_after(2s), ElementsAre("10.0.0.8/32"));
+}
+
+TEST_F(StoredProofs, ABanLastsForThePresentLingerFromItsFloodsLastSecond) {
+  lasting = {{victim(7)}};
+  run(21s);
+  lasting.clear();
+  const Time end = clock(1);
+  restart_all();
+  for (const Duration span : {600s, 3600s}) {
+    linger = span;
+    load("");
+    run(1s);
+    EXPECT_LT(std::chrono::abs(at(1).bans(clock(1)).at(0).ends.value() - end - span), 2s);
+  }
+}
+
+TEST_F(StoredProofs, AnExemptAddressIsNotOverItsLimitOnTheWordOfAnEarlierRun) {
+  lasting = {{victim(7)}};
+  run(1s);
+  unban(0, victim(7));
+  EXPECT_TRUE(at(0).exemptions(clock(0)).at(0).is_over_limit);
+  lasting.clear();
+  restart(2);
+  run(10s);
+  EXPECT_FALSE(at(0).exemptions(clock(0)).at(0).is_over_limit);
+}
+
+TEST_F(StoredProofs, ARestartLiftsNoBanBeforeTheNextReportIsDue) {
+  linger = 10s;
+  load("");
+  run(1s);
+  at(0).want(
+      {{.prefix = victim(7), .proved_from = clock(0), .until = clock(0) + linger, .report_due = clock(0) + 50s}});
+  run(1s);
+  restart_all();
+  EXPECT_THAT(announced_after(45s), SizeIs(1));
+  EXPECT_THAT(announced_after(5s), IsEmpty());
+}
+
+TEST_F(StoredProofs, ThoseOfRelease090StayInForceUntilTheirEnds) {
+  linger = 20s;
+  load(acme("response = 'flowspec'") + group("other", "10.0.1.0/24", "response = 'scrub'"));
+  const auto wish = [this](const Prefix& prefix, std::vector<TrafficKind> kinds, const Handling& handling) {
+    return Record{.subject = {RecordKind::kWish, {prefix}},
+                  .stamp = 1,
+                  .on = true,
+                  .until = clock(0) + linger + kGrace,
+                  .last_over = clock(0),
+                  .filters = std::move(kinds),
+                  .handling = handling,
+                  .passed = {{.packets_per_s = 1000}, 1s}};
+  };
+  actors[0].disk.records = {wish(victim(7), {}, {}), wish(victim(8), {{17, 123}}, {}),
+                            wish(Prefix::parse("10.0.1.0/24"), {}, {"scrub", true})};
+  restart(0);
+  EXPECT_THAT(announced_after(18s), ElementsAre("10.0.0.7/32", "10.0.0.8/32 port 123", "10.0.1.0/24 scrub"));
+  EXPECT_THAT(announced_after(5s), IsEmpty());
+}
+
+TEST(WantedBans, AProofOutlastsItsAlertUntilItsNextReportIsDue) {
+  const Policy policy;
+  const ActionConfig config{.json_lines = "/lines", .linger = 15s};
+  const auto table = table_of({"10.0.0.0/24"});
+  const Time now(100s);
+  WantedBans wanted;
+  wanted.configure({&policy, &config, table.get()});
+  wanted.enter({.prefix = victim(7), .last_over = now, .lasting = false, .report_due = now + 30s}, {}, nullptr, now);
+  EXPECT_THAT(wanted.review(now + 29s).value(), SizeIs(1));
+  EXPECT_THAT(wanted.review(now + 31s).value(), IsEmpty());
+}
+
+TEST(Message, ItCarriesAllOfAProof) {
+  Record wish{.subject = {RecordKind::kWish, {kWholeSum, "acme"}, {}, 2, UINT64_MAX}};
+  wish.grounds = {5s, prefixes({"10.0.0.0/24"}), prefixes({}), true};
+  wish.filters_seen = {{{17, 123}, Time(7s)}};
+  wish.report_due = Time(9s);
+  const Record heard = decode(encode({.records = {wish}})).records.at(0);
+  EXPECT_EQ(std::tie(heard.subject, heard.grounds, heard.filters_seen, heard.report_due),
+            std::tie(wish.subject, wish.grounds, wish.filters_seen, wish.report_due));
+}
+
+}  // namespace
+}  // namespace tallycast::act
