@@ -1,6 +1,6 @@
 # 6024. After a failed reload of ExaBGP, bans are listed as blackholed with no route, and lifted blackholes stay
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ ExaBGP 4.2 fails in that reload, and forgets its configured neighbors. Their ses
 ## Test
 
 `tests/open/cases/connectors/failed_exabgp_reload_fakes_routes.py`
+
+## Fix
+
+Announcements and withdrawals are checked against the list for every neighbour that has a session and has ever had a listed route. A route that is missing twice is no longer accepted, and `status` advises a restart.
+
+## Test
+
+`CommandsThatAreAcknowledgedAndNotCarriedOutAreReported` in tests/unit/act/speaker_test.cpp.
+
+## Cost
+
+The bridge asks for one more list after the last withdrawal.

@@ -1,6 +1,6 @@
 # 6025. After the pipe gets another path, a blackhole stays at the router after its unban, with no report
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ The outside check of clients and connectors, run by a model.
 ## Test
 
 `tests/open/cases/connectors/moved_pipe_strands_route.py`
+
+## Fix
+
+A route that equals a ban's counts as that ban's (bug 4758), so the new bridge takes it over and withdraws it later. A ban that ends between the two reloads never reaches the new bridge, and by the code its route still stays. That would need a bequest that is named by ExaBGP's process, and that outlasts the end of the bridge's input.
+
+## Test
+
+`OnlyAnOperatorsRouteThatEqualsTheBansCountsAsIts` in tests/unit/act/speaker_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6030. An unban withdraws an operator's route that differs from the ban's by a well-known community
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ The outside check of clients and connectors, run by a model.
 ## Test
 
 `tests/open/cases/connectors/well_known_community_route_withdrawn.py`
+
+## Fix
+
+Well-known communities are compared too, by the names under which ExaBGP lists them.
+
+## Test
+
+`AnOperatorsBlackholeWithOtherAttributesIsNoBan` in tests/unit/act/speaker_test.cpp.
+
+## Cost
+
+None.

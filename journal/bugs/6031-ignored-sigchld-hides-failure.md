@@ -1,6 +1,6 @@
 # 6031. An actor whose parent ignores SIGCHLD takes every failed script for a success
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ A node does not reset SIGCHLD, so the kernel reaps its scripts. `Scripts::reap` 
 ## Test
 
 `tests/open/cases/connectors/ignored_sigchld_hides_failure.py`
+
+## Fix
+
+An actor sets SIGCHLD to its default before it runs any script.
+
+## Test
+
+`AFailureIsSeenThoughTheParentIgnoredSigchld` in tests/unit/act/notifier_test.cpp.
+
+## Cost
+
+None.

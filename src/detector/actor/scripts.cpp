@@ -13,6 +13,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <tuple>
 #include <utility>
 
 #include "detector/bans/file.hpp"
@@ -118,6 +119,11 @@ void end_watchdog(pid_t watchdog) {
 }
 
 }  // namespace
+
+Scripts::Scripts(std::function<void(const std::string&)> on_failure) : on_failure_(std::move(on_failure)) {
+  // A parent may have left it ignored, and the kernel would then discard the scripts' exit statuses.
+  std::ignore = std::signal(SIGCHLD, SIG_DFL);
+}
 
 Scripts::~Scripts() {
   for (const Running& running : running_) {

@@ -30,7 +30,7 @@ struct ScriptRun {
 class Scripts {
  public:
   /// `on_failure` gets the cause when a script cannot start, fails or times out.
-  explicit Scripts(std::function<void(const std::string&)> on_failure) : on_failure_(std::move(on_failure)) {}
+  explicit Scripts(std::function<void(const std::string&)> on_failure);
   Scripts(const Scripts&) = delete;
   Scripts& operator=(const Scripts&) = delete;
   Scripts(Scripts&&) = delete;

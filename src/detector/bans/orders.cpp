@@ -113,7 +113,7 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
     return {.exempt_until = exempt_until(*command.prefix, now)};
   }
   return {kDone, bans(now).empty() ? "" : "there have been new bans since this request was carried out",
-          is_exempt(order, now) ? std::optional(order->end()) : std::nullopt};
+          order != nullptr && order->exempts_at(now) ? std::optional(order->end()) : std::nullopt};
 }
 
 std::vector<Prefix> Coordinator::announced_for(const Prefix& ordered, Time now) const {

@@ -257,7 +257,12 @@ std::optional<std::string> Speaker::selector_for(const Lease& lease) const {
              : std::optional(absl::StrJoin(selectors, " , ") + " ");
 }
 
+bool Speaker::is_checked(const std::string& neighbour) const {
+  return refreshers_.contains(neighbour) || (ever_listed_.contains(neighbour) && has_session(neighbour));
+}
+
 // ExaBGP 4.2 never ends a route refresh of an empty table, and holds back every later change until the session ends.
+// After a reload that has failed, it does so until it restarts.
 bool Speaker::is_held_back(const Lease& lease, const std::string& neighbour) {
   return lease.misses.contains(neighbour) && lease.misses.at(neighbour) > 1;
 }
@@ -275,7 +280,7 @@ void Speaker::compare_with_list() {
     const bool is_wanted = !lease.inherited;
     auto misses = std::exchange(lease.misses, {});
     for (const auto& session : sessions_) {
-      if (is_wanted && lease.answer == Receipt::kAccepted && refreshers_.contains(session.first) && lacks_it(session)) {
+      if (is_wanted && lease.answer == Receipt::kAccepted && is_checked(session.first) && lacks_it(session)) {
         lease.misses[session.first] = misses[session.first] + (lease.due ? 0 : 1);
       }
     }
@@ -287,18 +292,17 @@ void Speaker::compare_with_list() {
 void Speaker::check_withdrawals() {
   for (auto next = leases_.begin(); next != leases_.end();) {
     Lease& lease = next->second;
-    const bool is_checked = std::exchange(lease.seems_gone, false) && !lease.due;
-    if (is_checked) {
+    const bool is_judged = std::exchange(lease.seems_gone, false) && !lease.due;
+    if (is_judged) {
       auto misses = std::exchange(lease.misses, {});
       for (const Held& held : listed(lease)) {
-        if (refreshers_.contains(held.neighbour) && may_take_routes(held.neighbour) &&
-            lease.given.contains(held.effect)) {
+        if (is_checked(held.neighbour) && may_take_routes(held.neighbour) && lease.given.contains(held.effect)) {
           lease.misses[held.neighbour] = misses[held.neighbour] + 1;
           lease.due = true;
         }
       }
     }
-    next = is_checked && !lease.due ? leases_.erase(next) : std::next(next);
+    next = is_judged && !lease.due ? leases_.erase(next) : std::next(next);
   }
 }
 
@@ -485,6 +489,9 @@ void Speaker::end_round() {
   if (round.listed) {
     listed_ = std::move(*round.listed);
     has_new_list_ = true;
+    for (const Held& held : listed_ | std::views::values | std::views::join) {
+      ever_listed_.insert(held.neighbour);
+    }
   }
   if (round.sessions) {
     resolve_ranges(*round.sessions);
@@ -544,7 +551,8 @@ void Speaker::settle(std::uint64_t id, const Round& round) {
     lease.was_accepted = true;
   } else if (round.has_error && round.routes.size() > 1) {
     lease.suspect = lease.due = true;
-  } else if (lease.withdrawn && !round.has_error && !refreshers_.empty()) {
+  } else if (lease.withdrawn && !round.has_error &&
+             (!refreshers_.empty() || (acknowledges_ && !ever_listed_.empty()))) {
     lease.seems_gone = true;
     lease.end = Time::max();
     lease.answer = Receipt::kNone;

@@ -122,6 +122,8 @@ class Speaker {
   [[nodiscard]] std::set<std::string> taken_at(const Lease& lease) const;
   /// What to put before its announcement to spare those. Absent if one of them has a session, or no other has.
   [[nodiscard]] std::optional<std::string> selector_for(const Lease& lease) const;
+  /// Whether the list shows what ExaBGP has really done for it.
+  [[nodiscard]] bool is_checked(const std::string& neighbour) const;
   /// It has said `done` for the route, and has not changed that neighbour's table.
   [[nodiscard]] static bool is_held_back(const Lease& lease, const std::string& neighbour);
   void add_router_notes(const std::set<std::string>& wanted, std::vector<std::string>& notes) const;
@@ -162,6 +164,8 @@ class Speaker {
   /// The neighbours that may be sent an older route after the one that is listed.
   std::set<std::string> unsettled_;
   Routes listed_;
+  /// The neighbours that have had a route in some list.
+  std::set<std::string> ever_listed_;
   /// When the list came.
   std::optional<Time> listed_at_;
   bool has_new_list_ = false;

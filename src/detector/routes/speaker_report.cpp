@@ -55,10 +55,10 @@ void Speaker::add_router_notes(const std::set<std::string>& wanted, std::vector<
   const auto all = std::views::values(leases_);
   for (const auto& [neighbour, families] : sessions_) {
     if (std::ranges::any_of(all, [&, &name = neighbour](const Lease& it) { return is_held_back(it, name); })) {
-      notes.push_back(
-          fmt::format("ExaBGP holds routes back from the router {}, as it does after a route refresh. "
-                      "Take route-refresh out of its file, and restart it",
-                      neighbour));
+      notes.push_back(fmt::format(
+          "ExaBGP holds routes back from the router {}, as it does after a route refresh or a failed reload. "
+          "Take any route-refresh out of its file, and restart it",
+          neighbour));
     } else if (unsettled_.contains(neighbour) && refreshers_.contains(neighbour) && has_session(neighbour)) {
       notes.push_back(
           fmt::format("the router {} may hold a ban's old route in place of the one that ExaBGP lists. "

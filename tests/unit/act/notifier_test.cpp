@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "unit/act/support.hpp"
@@ -71,6 +72,16 @@ TEST_F(Notifying, AScriptMayPrintAnyAmountThoughNobodyReadsIt) {
   EXPECT_EQ(finish_scripts(), 1U);
   EXPECT_THAT(notifier.scripts().take_output(),
               ElementsAre(HasSubstr("ban: out"), HasSubstr("ban: error"), testing::SizeIs(testing::Lt(20'000))));
+}
+
+TEST(Scripts, AFailureIsSeenThoughTheParentIgnoredSigchld) {
+  std::ignore = std::signal(SIGCHLD, SIG_IGN);
+  std::string cause;
+  Scripts scripts([&](const std::string& it) { cause = it; });
+  ASSERT_TRUE(
+      scripts.start({{"/bin/false"}, {RecordKind::kScript, {ingest::Prefix::parse("10.0.0.1")}}}, Clock::now()));
+  EXPECT_TRUE(eventually([&] { return !scripts.reap(Clock::now()).empty(); }));
+  EXPECT_THAT(cause, HasSubstr("exited with status 1"));
 }
 
 TEST(WriteTogether, AWriteThatHangsKeepsNoOtherFileOpen) {

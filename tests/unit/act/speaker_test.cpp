@@ -174,6 +174,17 @@ TEST_F(Speaking, NoRouterIsProbedWithARouteOfAFamilyThatItLacks) {
   EXPECT_THAT(commands, testing::Contains(testing::StartsWith("neighbor 192.0.2.9 announce route 10.0.0.1")));
 }
 
+TEST_F(Speaking, CommandsThatAreAcknowledgedAndNotCarriedOutAreReported) {
+  announce("10.0.0.1");
+  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
+  run(kLease);
+  announce("10.0.0.2");
+  run(10s);
+  EXPECT_EQ(receipt("10.0.0.2"), Receipt::kRefused);
+  EXPECT_THAT(speaker.note(now),
+              testing::AllOf(HasSubstr("withdraw the route for 10.0.0.1"), HasSubstr("failed reload")));
+}
+
 TEST_F(Speaking, AnInheritedRouteIsOnlyWithdrawnUnlessAnActorRenewsIt) {
   for (const char* prefix : {"10.0.0.1", "10.0.0.2"}) {
     speaker.inherit(announce_command(blackhole(prefix), usual()), now);
@@ -401,6 +412,7 @@ TEST(Listing, AnOperatorsBlackholeWithOtherAttributesIsNoBan) {
       listing_of(announce_command(blackhole("10.0.0.1"), {usual().next_hops, {"65535:65281", "9:1", "10:1"}})).effect;
   EXPECT_EQ(effect("community [ 10:1 9:1 no-export ]"), own);
   EXPECT_NE(effect("community [ 10:1 no-export ]"), own);
+  EXPECT_NE(effect("community [ 10:1 9:1 blackhole ]"), own);
   EXPECT_NE(effect("med 5 community [ 10:1 9:1 no-export ]"), own);
 }
 

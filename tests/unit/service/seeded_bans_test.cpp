@@ -196,7 +196,8 @@ class Story {
       const std::string limit = terms.limit == 0 ? "" : fmt::format("pps = {}\n", terms.limit);
       const std::string response = terms.response.empty() ? "" : fmt::format("response = '{}'", terms.response);
       model_.groups.push_back(terms);
-      texts.push_back(group(fmt::format("g{}", random_()), prefix.to_string(), "hold_ms = 1000\n" + limit + response));
+      texts.push_back(group(fmt::format("g{}", random_()), prefix.to_string(),
+                            fmt::format("hold_ms = 1000\n{}{}", limit, response)));
     }
     std::ranges::shuffle(texts, random_);
     model_.allowed = random_() % 4 == 0 ? std::optional(host()) : std::nullopt;
