@@ -5,7 +5,7 @@
 Outside checks of 0.9.0 found five ways in which a command gave up saved counts that the operator had not agreed to lose (4202 to 4204, 4208 and 4209), and five in which it guessed from its own host
 (4201, 4216, 4217, 4227 and 4230). The tests had hidden them, since all their nodes shared one folder and one address. Two habits lay behind them. A command acted on every shard, and it took a failed question for a harmless answer.
 
-The options below were walked through the bugs' triggers on paper. Only the chosen ones were built, and nothing was timed.
+The options below were walked through the bugs' triggers on paper. Unless a row says so, only the chosen ones were built, and nothing was timed.
 
 ## Which shards accept a loss
 
@@ -22,7 +22,8 @@ The options below were walked through the bugs' triggers on paper. Only the chos
 | Those that are not ready. | After a power cut a sound shard may only be waiting for replicas. |
 | Those that have lost their folders, or all if none has. | A run that is killed near its end leaves no shard lost, so the next takes all back. |
 | A note beside the cluster file remembers the choice. | It is missing on another host, and after a run that did end. |
-| **Those that have lost their folders, or whose history was restored alone from this backup.** | Chosen. The history's name for its backup carries that, so no format changes. |
+| Those that have lost their folders, and those that were restored alone from this backup. | Built first. An outside check then lost a second shard, and its rescue took the first back again (6061). |
+| **Those that have lost their folders, or else those of the last run that spared some.** | Chosen. The history's name for its backup carries that, so no format changes. |
 
 ## Old folders in a reshard
 

@@ -1,6 +1,6 @@
 # 6045. A backup from a replica lacks changes of prefixes that were saved before its stated time
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,6 +17,14 @@ The outside check of the operator's tools, run by a model.
 
 `find_sources` in src/cli/backup.cpp ranks and dates replicas by their totals alone. `BackupApi::cut_with_cache` notices an old copy of the prefixes only if an unknown key has a total. This was read in the code.
 
+## Fix
+
+Each replica says how far its copies of the prefixes and variables have got. The backup takes the totals from the most current replica, and each copy from the one that has the most. It states no time after the last read of the prefixes by any of them.
+
 ## Test
 
-`tests/open/cases/operator/rescue_backup_takes_old_prefixes.py`
+`test_a_backup_from_replicas_has_the_latest_totals_and_the_latest_changes` in tests/cluster/test_hosted_rescues.py.
+
+## Cost
+
+Such a backup may fetch up to three cuts, and states a time up to half a second earlier.

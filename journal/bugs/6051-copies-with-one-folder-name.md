@@ -1,6 +1,6 @@
 # 6051. `restore` cannot take the witnesses' archives if their folders have one name
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,6 +17,14 @@ The outside check of the operator's tools, run by a model.
 
 `unpack` in src/cli/restore.cpp unpacks all archives into one scratch folder, so equal names overwrite each other. This was read in the code.
 
+## Fix
+
+Each archive is unpacked into a scratch folder of its own. Plain copies that share a name go under their hosts' addresses, for `restore` and for `--folders`, and both refuse one copy that would stand for several witnesses.
+
 ## Test
 
-`tests/open/cases/operator/copies_with_one_folder_name.py`
+`test_folders_that_have_one_name_on_every_host_can_be_restored_and_resharded` in tests/cluster/test_hosted_rebuilds.py.
+
+## Cost
+
+None.

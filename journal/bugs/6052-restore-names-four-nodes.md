@@ -1,6 +1,6 @@
 # 6052. `restore` names only four of the replicas that must be restarted
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,6 +17,14 @@ The outside check of the operator's tools, run by a model.
 
 `Restore::run` in src/cli/restore.cpp prints them with `service::list`, which stops at four. This was read in the code.
 
+## Fix
+
+The command's lists leave nobody out.
+
 ## Test
 
-`tests/open/cases/operator/restore_names_four_nodes.py`
+`test_every_replica_that_misses_a_restore_is_named` in tests/cluster/test_hosted_restores.py.
+
+## Cost
+
+None.

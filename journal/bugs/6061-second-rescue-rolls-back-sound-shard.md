@@ -1,6 +1,6 @@
 # 6061. Rescuing a second shard from the same backup also takes the first one back
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 always took all shards back. This is a gap in the fix of bug 4203.
 
 `Folders::need_restore` in src/cli/restore.cpp counts `were_chosen` for as long as the restored history lasts, even when another shard is the lost one. By the code, all copies of folders share the label "an unknown time, in part", so different copies match too.
 
+## Fix
+
+While any shard is lost, only the lost ones go back. With none lost, the command repeats only the latest run that spared some shards, which it knows by the one generation that a run gives to all its histories.
+
 ## Test
 
-`tests/open/cases/recovery/second_rescue_rolls_back_sound_shard.py`.
+`test_the_rescue_of_a_second_shard_spares_the_first_that_was_rescued` in tests/cluster/test_partial_restores.py.
+
+## Cost
+
+None.

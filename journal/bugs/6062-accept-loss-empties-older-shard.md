@@ -1,6 +1,6 @@
 # 6062. Against witnesses of 0.9.0, `accept-loss` empties a shard and says that nothing was changed
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ The command of 0.9.0 also emptied the shard, but did not deny it. The false repo
 
 `accept_in` in src/cli/found.cpp relies on `?only=replicas`, which a witness of 0.9.0 ignores. Its answer has no `waits_for`, so `accepted` is not looked at. `restore` refuses witnesses of an earlier release, and this command does not.
 
+## Fix
+
+Excusing replicas has a path of its own, `/v1/excuse-replicas`, which release 0.9.0 refuses. An acceptance that does not say what it gave up is reported as a loss of updates.
+
 ## Test
 
-`tests/open/cases/recovery/accept_loss_empties_older_shard.py`, with `TALLYCAST_0_9` naming the program of release 0.9.0.
+`test_excusing_replicas_in_one_shard_gives_nothing_up_in_another` in tests/cluster/test_hosted_losses.py calls the new path. Only the first case runs release 0.9.0.
+
+## Cost
+
+With several shards, witnesses of 0.9.0 can be excused only by naming their shard.

@@ -1,6 +1,6 @@
 # 6064. With stopped witnesses, restoring a damaged shard takes the sound shard back too
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 always took all shards back. This is a gap in the fix of bug 4203.
 
 For a stopped witness, `Restore::add_witness` in src/cli/restore.cpp asks `history_in`, which reads only the checkpoint's first record. So no shard seems lost, and `choose_shards` takes all.
 
+## Fix
+
+The command opens a copy of each stopped witness's folder as that witness would, and takes its verdict.
+
 ## Test
 
-`tests/open/cases/recovery/damaged_shard_rolls_back_sound_one.py`.
+`test_damage_is_seen_in_the_folders_of_stopped_witnesses` in tests/cluster/test_partial_restores.py.
+
+## Cost
+
+It needs temporary room for one folder, and the time to read each. Folders that are whole but old still show only to running nodes, and `status` then gives the command with `--shard`.

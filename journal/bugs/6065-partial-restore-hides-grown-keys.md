@@ -1,6 +1,6 @@
 # 6065. Restoring only the first shard takes the grown keys of another away
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 had no restore of one shard. This came with the fix of bug 4203.
 
 The list of variables is a cell of shard 0, and goes back with it. `Restore::run` in src/cli/restore.cpp does not keep the sizes that the other shards' totals need, as `grow_to_held` does in a reshard.
 
+## Fix
+
+When the first shard goes back and the last does not, the restored list of variables gets the sizes that running nodes know, and at least those that the last shard's totals need.
+
 ## Test
 
-`tests/open/cases/recovery/partial_restore_hides_grown_keys.py`.
+`test_the_last_shard_keeps_the_keys_that_a_variable_has_gained` in tests/cluster/test_partial_restores.py.
+
+## Cost
+
+Such a restore reads the last shard's totals too. If no node remembers a variable's size, it ends at its last key that has a total.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "cli/stopped.hpp"
@@ -30,6 +31,10 @@ struct Source {
   std::int64_t saved_ms = 0;
   /// As any of the nodes says.
   bool may_follow_loss = false;
+  /// A replica has only copies of some cells. This says how far each has got, by the start of its cells' names.
+  std::map<std::string, std::uint64_t> copies;
+  /// They have all changes from before this.
+  std::int64_t copied_ms = 0;
 };
 /// Those of one shard, the most recent first. They are all witnesses, or all replicas.
 using Sources = std::vector<Source>;
@@ -49,12 +54,15 @@ Sources find_sources(const service::Client& client, Role role, std::uint8_t shar
   const std::vector<service::Answer> answers = client.ask_all(nodes, call_of(calls::kHoldings, Json::object(), 2s));
   const bool may_follow_loss =
       std::ranges::any_of(answers, [](const auto& answer) { return answer.body.value("may_follow_loss", false); });
+  const auto date_of = [asked_ms](const Json& age) {
+    return age.is_null() ? 0 : asked_ms - age.get<std::int64_t>() - 1;
+  };
   Sources sources;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     for (const Json& held : answers[index].body.value("shards", Json::array())) {
       if (const Json& age = held.at("age_ms"); held.at("shard") == shard) {
-        const std::int64_t saved_ms = age.is_null() ? 0 : asked_ms - age.get<std::int64_t>() - 1;
-        sources.push_back({nodes[index], held.at("history"), saved_ms, may_follow_loss});
+        sources.push_back({nodes[index], held.at("history"), date_of(age), may_follow_loss,
+                           held.value("cells", Json::object()), date_of(held.value("cells_age_ms", age))});
       }
     }
   }
@@ -100,6 +108,23 @@ Cut fetch(const service::Client& client, const Source& source, std::uint8_t shar
   return cut;
 }
 
+/// The replica with the latest totals may have missed a change of the prefixes or variables that another has.
+void take_latest_copies(const service::Client& client, std::uint8_t shard, const Sources& sources, const Source& giver,
+                        Cut& cut) {
+  for (const auto& copy : giver.copies) {
+    const auto progress = [&copy](const Source& source) {
+      return source.copies.contains(copy.first) ? source.copies.at(copy.first) : 0;
+    };
+    const auto is_of_copy = [&copy](const Cut::NamedCell& cell) { return cell.text_of_name().starts_with(copy.first); };
+    if (const Source& best = *std::ranges::max_element(sources, {}, progress); progress(best) > copy.second) {
+      const Cut other = fetch(client, best, shard, false, true);
+      std::erase_if(cut.cells, is_of_copy);
+      std::ranges::copy_if(other.cells, std::back_inserter(cut.cells), is_of_copy);
+    }
+  }
+  cut.saved_ms = std::min(cut.saved_ms, std::ranges::max_element(sources, {}, &Source::copied_ms)->copied_ms);
+}
+
 Sources choose_sources(const service::Client& client, std::uint8_t shard, std::int64_t began_ms) {
   Sources sources = find_sources(client, Role::kWitness, shard);
   for (const Time limit = Clock::now() + kProofPatience;
@@ -110,21 +135,23 @@ Sources choose_sources(const service::Client& client, std::uint8_t shard, std::i
   return sources.size() >= 2 && sources.front().saved_ms != 0 ? sources : find_sources(client, Role::kReplica, shard);
 }
 
-Cut take_cut(const service::Client& client, std::uint8_t shard, Sources sources) {
+Cut take_cut(const service::Client& client, std::uint8_t shard, const Sources& sources) {
   const Cluster& cluster = client.cluster();
   const bool from_register = !sources.empty() && sources.front().node.role == Role::kWitness;
   require_one_history(sources, cluster);
-  sources.resize(std::min(sources.size(), kMostAttempts));
   const std::string what = cluster.shards > 1 ? fmt::format("the totals of shard {}", shard) : "the totals";
   std::string causes;
   // After a loss a total may have no prefix anywhere. A node that has them all still goes first.
   for (const bool takes_nameless : {false, true}) {
-    for (const Source& source : sources) {
+    for (const Source& source : std::span(sources).first(std::min(sources.size(), kMostAttempts))) {
       if (takes_nameless && (from_register || !source.may_follow_loss)) {
         continue;
       }
       try {
         Cut cut = fetch(client, source, shard, from_register, takes_nameless);
+        if (!from_register) {
+          take_latest_copies(client, shard, sources, source, cut);
+        }
         fmt::print("Took {} from {}{}.{}\n", what, source.node.to_string(),
                    from_register ? "" : ", with no orders and no owners of exporters, as two witnesses are not ready",
                    takes_nameless ? " Some may belong to no prefix that it knows, as after `accept-loss`." : "");
@@ -160,7 +187,7 @@ std::vector<Cut> take_every_history(const Cluster& cluster, std::uint8_t shard) 
     rest.erase(rest.begin(), others.begin());
     // A total with no prefix is better than none.
     std::ranges::for_each(sources, [](Source& source) { source.may_follow_loss = true; });
-    cuts.push_back(take_cut(client, shard, std::move(sources)));
+    cuts.push_back(take_cut(client, shard, sources));
   }
   return cuts;
 }

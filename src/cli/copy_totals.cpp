@@ -23,24 +23,29 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kKeysAtOnce = 16'384;
 constexpr Duration kPause = 2ms;
 
+Cluster on_loopback(const Cluster& of, process::Ports& ports) {
+  Cluster cluster{.key = make_cluster_key(),
+                  .switches = {{.address = ports.take_address()}},
+                  .replicas = {{.address = ports.take_address()}},
+                  .variables = of.variables,
+                  .shards = of.shards,
+                  .name = of.name,
+                  .identity = of.identity};
+  cluster.tuning.counters_start = of.tuning.counters_start;
+  // The one replica here has no mark, and may start long after the first witness.
+  cluster.tuning.max_silent_share = 1;
+  cluster.tuning.witness_retain_bytes = cluster.tuning.replica_retain_bytes;
+  for (const NodeSpec& witness : of.witnesses) {
+    cluster.witnesses.push_back({.address = ports.take_address(), .data_dir = witness.data_dir});
+  }
+  return cluster;
+}
+
 /// Runs the real protocol on loopback over some witnesses' folders, so that they are judged and merged as at any start.
 class Workshop {
  public:
   explicit Workshop(const Cluster& of) : ends_(of.shards) {
-    Cluster cluster{.key = make_cluster_key(),
-                    .switches = {{.address = ports_.take_address()}},
-                    .replicas = {{.address = ports_.take_address()}},
-                    .variables = of.variables,
-                    .shards = of.shards,
-                    .name = of.name,
-                    .identity = of.identity};
-    cluster.tuning.counters_start = of.tuning.counters_start;
-    // The one replica here has no mark, and may start long after the first witness.
-    cluster.tuning.max_silent_share = 1;
-    cluster.tuning.witness_retain_bytes = cluster.tuning.replica_retain_bytes;
-    for (const NodeSpec& witness : of.witnesses) {
-      cluster.witnesses.push_back({.address = ports_.take_address(), .data_dir = witness.data_dir});
-    }
+    const Cluster cluster = on_loopback(of, ports_);
     nodes_.push_back(std::make_unique<Node>(cluster, Role::kSwitch, 0));
     for (std::size_t id = 0; id < cluster.witnesses.size(); ++id) {
       nodes_.push_back(std::make_unique<Node>(cluster, Role::kWitness, id));
@@ -201,6 +206,17 @@ std::uint64_t copy_totals(const Cluster& from, const MovePlan& plan, const MakeT
     throw Error("the new folders hold totals that the old ones do not");
   }
   return held;
+}
+
+WitnessStanding open_alone(const Cluster& cluster, std::uint16_t witness) {
+  process::Ports ports;
+  const Cluster local = on_loopback(cluster, ports);
+  try {
+    return standing_of(Node(local, Role::kWitness, witness));
+  } catch (const Error& refusal) {
+    fmt::print("The folder of witness {} counts as lost: {}.\n", witness, refusal.what());
+    return {.is_lost = true};
+  }
 }
 
 Backup read_folders(const Cluster& cluster) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "runtime/api/recovery.hpp"
 #include "runtime/disk/backup.hpp"
 #include "runtime/disk/lineage.hpp"
 #include "tallycast/cluster.hpp"
@@ -17,6 +18,8 @@ inline constexpr Duration kCopyPatience = std::chrono::seconds(120);
 
 /// What the witnesses' folders hold. It writes to them, and throws as copy_totals().
 Backup read_folders(const Cluster& cluster);
+/// What one witness makes of its folder, with no word from the others. It may write to it.
+WitnessStanding open_alone(const Cluster& cluster, std::uint16_t witness);
 
 /// What a total of an old variable becomes in the new one of that name, if anything. No two may get the same key.
 using Move = std::function<std::optional<Entry>(const VariableSpec&, Entry)>;

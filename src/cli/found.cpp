@@ -116,13 +116,13 @@ struct Acceptance {
 /// Prints what the shard's witnesses will do.
 void accept_in(const service::Settings& settings, std::size_t shard, bool may_give_up, Acceptance& outcome) {
   const Witnesses witnesses(settings, shard * kWitnesses, kWitnesses);
-  const std::vector<Answer> answers =
-      witnesses.ask({.path = "/v1/accept-loss",
-                     .query = may_give_up ? service::Query{} : service::Query{{"only", "replicas"}},
-                     .method = service::Method::kPost});
+  const std::vector<Answer> answers = witnesses.ask(
+      {.path = may_give_up ? "/v1/accept-loss" : "/v1/excuse-replicas", .method = service::Method::kPost});
   const auto says = [&answers](std::string_view wait, bool accepted) {
     return std::ranges::any_of(answers, [&](const Answer& answer) {
-      return answer.body.value("waits_for", "") == wait && answer.body.at("accepted") == accepted;
+      // Release 0.9.0 does not say what it has accepted.
+      return answer.body.value("waits_for", accepted ? "updates" : "") == wait &&
+             answer.body.value("accepted", false) == accepted;
     });
   };
   const std::string name = settings.cluster.shards > 1 ? fmt::format("Shard {}", shard) : "The cluster";

@@ -1,6 +1,5 @@
 #include "cli/restore.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,11 +7,13 @@
 
 #include "cli/backup.hpp"
 #include "cli/copy_totals.hpp"
+#include "cli/folder_copies.hpp"
 #include "cli/restored_revision.hpp"
 #include "cli/stopped.hpp"
 #include "detector/http/http_client.hpp"
 #include "detector/node/backup_api.hpp"
-#include "process/child.hpp"
+#include "protocol/exact/ledger/outlet.hpp"
+#include "runtime/api/catalog.hpp"
 #include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
@@ -30,41 +31,6 @@ constexpr Duration kCallLimit = 3s;
 /// For a witness that an earlier, killed run of this command has just told to start again.
 constexpr Duration kRestartPatience = 10s;
 
-/// Copies a witness's folder to `scratch`. It may be in an archive, as the guide of releases before 0.7.0 left it.
-fs::path unpack(const fs::path& from, const Cluster& cluster, std::size_t witness, const fs::path& scratch) {
-  const fs::path name = (cluster.witnesses[witness].data_dir / "").parent_path().filename();
-  const fs::path archive = from / fmt::format("witness@{}.tar", witness);
-  const auto command = exists(archive)
-                           ? std::vector<std::string>{"/usr/bin/env", "tar", "-xf", absolute(archive), "-C", scratch}
-                           : std::vector<std::string>{"/usr/bin/env", "cp", "-RLp", absolute(from / name), scratch};
-  if ((!exists(archive) && !exists(from / name)) || process::Child(command).wait(1h) != 0 ||
-      !exists(scratch / name / "checkpoint")) {
-    throw Error(fmt::format(
-        "neither {} nor {} is a whole copy of the folder of witness {}. If the cluster has been resharded or "
-        "renumbered since, first give all nodes its files from the time of the backup",
-        (from / name).string(), archive.string(), witness));
-  }
-  permissions(scratch / name, fs::perms::owner_all);
-  return scratch / name;
-}
-
-/// Opening a folder writes to it, so that is done to copies. Nothing in them says when they were made.
-Backup read_copies(const fs::path& from, Cluster cluster) {
-  std::string scratch = fs::temp_directory_path() / "tallycast-restore-XXXXXX";
-  checked(::mkdtemp(scratch.data()) == nullptr ? -1 : 0, "cannot make " + scratch);
-  const absl::Cleanup tidy = [&scratch] {
-    std::error_code ignored;
-    fs::remove_all(scratch, ignored);
-  };
-  for (std::size_t witness = 0; witness < cluster.witnesses.size(); ++witness) {
-    cluster.witnesses[witness].data_dir = unpack(from, cluster, witness, scratch);
-    for (const fs::directory_entry& file : fs::directory_iterator(cluster.witnesses[witness].data_dir)) {
-      permissions(file, fs::perms::owner_write, fs::perm_options::add);
-    }
-  }
-  return read_folders(cluster);
-}
-
 /// What the running nodes hold, in as many backups as any shard has histories. `fallback` fills the shards that no node
 /// holds.
 std::vector<Backup> take_held(const Cluster& cluster, const Backup& fallback) {
@@ -79,14 +45,48 @@ std::vector<Backup> take_held(const Cluster& cluster, const Backup& fallback) {
   return held;
 }
 
+std::vector<VariableSpec> variables_of(const Cut& first, const Cluster& cluster) {
+  const auto cell = std::ranges::find(first.cells, kCatalogName, &Cut::NamedCell::text_of_name);
+  return cell == first.cells.end() ? cluster.variables
+                                   : variables_in(std::string(cell->value.begin(), cell->value.end()));
+}
+
+/// The list of variables goes back with the first shard, but the keys that they have gained lie in the last.
+void keep_growth(Cut& first, const Cluster& cluster, bool is_last_stopped) {
+  std::vector<VariableSpec> variables = variables_of(first, cluster);
+  const auto need = [&](std::size_t variable, std::uint32_t keys) {
+    variables.at(variable).keys = std::max(variables.at(variable).keys, keys);
+  };
+  for (const Cut& held : take_every_history(cluster, 0)) {
+    const std::vector<VariableSpec> known = variables_of(held, cluster);
+    for (std::size_t variable = 0; variable < cluster.variables.size(); ++variable) {
+      need(variable, known.at(variable).keys);
+    }
+  }
+  const auto last = static_cast<std::uint8_t>(cluster.shards - 1);
+  const Layout layout(cluster.variables, last, cluster.shards);
+  for (Cut& kept :
+       is_last_stopped ? std::vector{read_stopped_shard(cluster, last)} : take_every_history(cluster, last)) {
+    Recount{.added = std::move(kept.totals)}.for_each(layout, [&](std::uint32_t variable, Key key, Counts /*counts*/) {
+      need(variable, layout.range_of(variable).begin + raw(key) + 1);
+    });
+  }
+  if (variables != variables_of(first, cluster)) {
+    std::erase_if(first.cells, [](const Cut::NamedCell& cell) { return cell.text_of_name() == kCatalogName; });
+    first.add_cell(kCatalogName, 1, catalog_of(variables));
+  }
+}
+
 /// What the folders of one shard's witnesses show.
 struct Folders {
   std::size_t lost = 0;
   bool know_of_loss = false;
-  /// An earlier run chose this shard for the same backup, and left others alone.
-  bool were_chosen = false;
+  /// That of its history, if an earlier run restored it from the same backup and left other shards alone.
+  std::uint64_t rescue_generation = 0;
+  std::size_t stopped = 0;
 
-  [[nodiscard]] bool need_restore() const { return lost >= 2 || know_of_loss || were_chosen; }
+  /// Only the shards that rank highest go back. With none lost, this run repeats the last that spared some.
+  [[nodiscard]] std::uint64_t rank() const { return lost >= 2 || know_of_loss ? UINT64_MAX : rescue_generation; }
 };
 
 /// Every run begins histories of its own, so it does not matter how far an earlier one got.
@@ -109,10 +109,15 @@ class Restore {
       held.push_back(hold_folder(witness.in(*cluster_).data_dir));
     }
     keep_unsaved(home);
+    if (shards_.contains(0) && !shards_.contains(cluster_->shards - 1)) {
+      keep_growth(backup_.front(), *cluster_, folders_.back().stopped == kWitnesses);
+    }
     // No witness changes until all have the backup on their disks.
     const std::string label = name_of_backup(shards_.size() < cluster_->shards);
+    const std::uint64_t generation = draw_history(History::Origin::kRestored, generation_).generation;
     for (const unsigned shard : shards_) {
-      History history = draw_history(History::Origin::kRestored, generation_);
+      History history = draw_history(History::Origin::kRestored, 0);
+      history.generation = generation;
       history.backup.assign(label.begin(), label.end());
       histories_[shard] = history.id;
       stage(shard, checkpoint_of(backup_[shard], history, cluster_->tuning));
@@ -137,17 +142,24 @@ class Restore {
           fmt::join(shards_, " and shard "));
     }
     if (!stopped_.empty()) {
-      fmt::print("Now start {}.\n", service::list(stopped_, *cluster_));
+      fmt::print("Now start {}.\n", all_of(stopped_));
     }
     if (!silent.empty()) {
       fmt::print("No answer came from {}. Restart any of those that runs, or the witnesses will refuse it.\n",
-                 service::list(silent, *cluster_));
+                 all_of(silent));
     }
   }
 
  private:
   static service::Call call_of(const char* path, const Json& body, Duration timeout) {
     return {.path = path, .method = service::Method::kPost, .body = service::to_text(body), .timeout = timeout};
+  }
+
+  /// The operator must see to each, so none is left out.
+  [[nodiscard]] std::string all_of(std::span<const NodeName> nodes) const {
+    std::vector<std::string> names;
+    std::ranges::transform(nodes, std::back_inserter(names), [this](NodeName node) { return node.in_full(*cluster_); });
+    return fmt::to_string(fmt::join(names, ", "));
   }
 
   void require_all(std::span<const NodeName> nodes, std::span<const Answer> answers, std::string_view outcome) const {
@@ -192,7 +204,7 @@ class Restore {
   void add_witness(NodeName witness, const Answer& answer) {
     const std::size_t shard = witness.shard_in(*cluster_).value_or(0);
     Folders& folders = folders_[shard];
-    std::string restored_from;
+    HistoryStatus history;
     if (answer.ok()) {
       const Json& folder = answer.body.contains("folder")
                                ? answer.body.at("folder")
@@ -201,15 +213,18 @@ class Restore {
       folders.lost += folder.at("is_lost") ? 1 : 0;
       folders.know_of_loss = folders.know_of_loss || folder.at("knows_of_loss");
       histories_[shard] = folder.at("history");
-      restored_from = folder.at("backup");
+      history = {.generation = folder.at("generation"), .backup = folder.at("backup")};
     } else if (!is_left_alone(witness)) {
-      const std::optional<History> history = history_in(witness.in(*cluster_).data_dir);
+      const WitnessStanding standing = judge_stopped_witness(*cluster_, witness.id);
       stopped_.push_back(witness);
-      folders.lost += history ? 0 : 1;
-      generation_ = std::max(generation_, history.value_or(History{}).generation);
-      restored_from = history.value_or(History{}).describe().backup;
+      folders.lost += standing.is_lost ? 1 : 0;
+      history = standing.history.describe();
     }
-    folders.were_chosen = folders.were_chosen || restored_from == name_of_backup(true);
+    generation_ = std::max(generation_, history.generation);
+    folders.stopped += !answer.ok() && is_stopped_here(witness.in(*cluster_)) ? 1 : 0;
+    if (history.backup == name_of_backup(true)) {
+      folders.rescue_generation = std::max(folders.rescue_generation, history.generation);
+    }
     are_all_ready_ = are_all_ready_ && !answer.body.value("shards", Json::array()).empty();
   }
 
@@ -224,9 +239,9 @@ class Restore {
 
   void choose_shards() {
     if (shards_.empty()) {
-      const bool is_rescue = std::ranges::any_of(folders_, &Folders::need_restore);
+      const std::uint64_t highest = std::ranges::max_element(folders_, {}, &Folders::rank)->rank();
       for (unsigned shard = 0; shard < folders_.size(); ++shard) {
-        if (!is_rescue || folders_[shard].need_restore()) {
+        if (folders_[shard].rank() == highest) {
           shards_.insert(shard);
         }
       }
@@ -316,8 +331,8 @@ class Restore {
   }
 
   [[noreturn]] void fail(std::span<const NodeName> witnesses) const {
-    throw Error(fmt::format("{} did not start from the backup. See `tallycast status`, and run this again",
-                            service::list(witnesses, *cluster_)));
+    throw Error(
+        fmt::format("{} did not start from the backup. See `tallycast status`, and run this again", all_of(witnesses)));
   }
 
   const Cluster* cluster_;

@@ -1,5 +1,6 @@
 """A cluster as docs/deploy.md sets it up: an operator's folder, and a folder and an address for each host."""
 
+import secrets
 import shutil
 import signal
 import ssl
@@ -101,10 +102,11 @@ class Site:
     def dropping(self, *matches):
         """Drops the packets that match, in the words of nftables."""
         rules = "".join(f"{match} drop;" for match in matches)
-        table = f"table ip cut {{ chain in {{ type filter hook input priority 0; {rules} }}; }}"
+        name = f"cut{secrets.token_hex(4)}"
+        table = f"table ip {name} {{ chain in {{ type filter hook input priority 0; {rules} }}; }}"
         subprocess.run([need("nft"), table], check=True)
         yield
-        subprocess.run(["nft", "delete table ip cut"], check=True)
+        subprocess.run(["nft", f"delete table ip {name}"], check=True)
 
     def cut_off(self, node):
         return self.dropping(f"ip daddr {urlsplit(node.url).hostname} th dport {self.port(node)}")

@@ -26,6 +26,7 @@ def test_excusing_replicas_in_one_shard_gives_nothing_up_in_another(hosted):
     assert "Shard 0 goes on" in done.stdout and "accept-loss --shard 1" in done.stderr
     await_ready(sound)
     assert "nothing was changed" in site.run("accept-loss", status=1).stderr
+    assert lost[0].call("/v1/excuse-replicas", "") == (200, {"accepted": False, "waits_for": "folders"})
     assert "no shard 2" in site.run("accept-loss", "--shard", 2, status=1).stderr
     time.sleep(3)
     await_problem(lost, "accept-loss --shard 1")

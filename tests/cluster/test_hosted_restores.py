@@ -103,3 +103,11 @@ def test_the_prefixes_that_a_backup_lacks_are_all_listed_though_one_shard_answer
     assert set(listed.read_text().split()) < added
     start(late)
     eventually(lambda: set(listed.read_text().split()) == added)
+
+
+def test_every_replica_that_misses_a_restore_is_named(hosted, tmp_path):
+    site = hosted(hosts=6)
+    site.run("backup", tmp_path / "backup")
+    for replica in site.replicas:
+        replica.stop()
+    assert ", ".join(f"replica {number}" for number in range(6)) in site.run("restore", tmp_path / "backup").stdout

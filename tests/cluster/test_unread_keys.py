@@ -76,7 +76,7 @@ def test_an_accepted_loss_ends_no_ban_and_no_count_at_an_added_prefix(up, output
         for witness in lost:
             witness.start()
         eventually(lambda: all("accept-loss" in problems(witness) for witness in lost))
-        cluster.run("accept-loss", "--shard", 0)
+        cluster.run("accept-loss", *(("--shard", 0) if shards > 1 else ()))
         eventually(lambda: "refuse this node" in problems(ingress))
         with flooding(sample, added[1]) as second:
             eventually(lambda: len(bans(other)) == 2)

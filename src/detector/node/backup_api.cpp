@@ -16,6 +16,15 @@ namespace {
 /// For each call to the register. It outlasts a witness's restart, and a few round trips of the longest.
 constexpr Duration kRegisterLimit = std::chrono::seconds(10);
 
+/// It grows with every change of the list of variables, but for those that the prefixes make.
+std::uint64_t declared_keys(const Node& node, bool has_prefixes) {
+  std::uint64_t keys = 0;
+  for (const VariableSpec& variable : followed_variables(node)) {
+    keys += has_prefixes && variable.name == kTrafficVariable ? 0 : variable.keys;
+  }
+  return keys;
+}
+
 }  // namespace
 
 std::string part_to_text(Bytes file, std::size_t offset) {
@@ -56,7 +65,15 @@ Json BackupApi::holdings(const Json& /*call*/) {
   Json shards = Json::array();
   for (std::uint8_t shard = 0; shard < cluster_->shards; ++shard) {
     if (const std::optional<Holding> held = holding_of(service_->node(), shard)) {
-      shards.push_back({{"shard", shard}, {"history", held->history}, {"age_ms", milliseconds_json(held->age)}});
+      Json& one = shards.emplace_back(
+          Json{{"shard", shard}, {"history", held->history}, {"age_ms", milliseconds_json(held->age)}});
+      one["cells"][std::string(kCatalogName)] =
+          shard == 0 ? declared_keys(service_->node(), service_->prefixes() != nullptr) : 0;
+      if (const PrefixMap* const prefixes = service_->prefixes()) {
+        const auto [version, age] = prefixes->last_read(shard);
+        one["cells"][kPrefixesName] = version;
+        one["cells_age_ms"] = milliseconds_json(age);
+      }
     }
   }
   Json answer{{"shards", shards},
@@ -68,6 +85,7 @@ Json BackupApi::holdings(const Json& /*call*/) {
     answer["unix_s"] = std::chrono::system_clock::now().time_since_epoch() / std::chrono::seconds(1);
     answer["folder"] = {{"history", standing.history.id},
                         {"backup", standing.history.describe().backup},
+                        {"generation", standing.history.generation},
                         {"is_lost", standing.is_lost},
                         {"knows_of_loss", standing.waits_for > WitnessStanding::Wait::kReplicas}};
   }

@@ -278,6 +278,7 @@ bool PrefixMap::is_confirmed(std::uint8_t shard, const PrefixTable& table) const
 }
 
 bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
+  const Time began = Clock::now();
   const auto before = state();
   std::optional<CellLog> log = fetch(shard, limit);
   if (!log) {
@@ -294,7 +295,17 @@ bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
     }
   }
   adopt(std::move(logs));
+  const std::scoped_lock lock(mutex_);
+  read_at_[shard] = began;
   return true;
+}
+
+std::pair<std::uint64_t, std::optional<Duration>> PrefixMap::last_read(std::uint8_t shard) const {
+  const std::scoped_lock lock(mutex_);
+  const Shard& held = state_->shards.at(shard);
+  const auto read = read_at_.find(shard);
+  return {held.is_confirmed ? held.log.head().version : 0,
+          read == read_at_.end() ? std::nullopt : std::optional<Duration>(Clock::now() - read->second)};
 }
 
 void PrefixMap::read_from(const Replica& replica, Duration limit) {

@@ -104,6 +104,8 @@ class PrefixMap {
   [[nodiscard]] std::string cache() const;
   /// Waits a moment for the cache to be in the folder.
   void await_stored() const { kept_->cache.await(); }
+  /// The version of the shard's log, and how long ago that was known to be the latest, if it ever was.
+  [[nodiscard]] std::pair<std::uint64_t, std::optional<Duration>> last_read(std::uint8_t shard) const;
   /// For a backup. Throws Error unless the shard is confirmed.
   [[nodiscard]] CellLog::Cells cells(std::uint8_t shard) const;
 
@@ -168,6 +170,8 @@ class PrefixMap {
   std::shared_ptr<const State> state_;
   /// By shard: why it could not be followed the last time.
   std::vector<std::string> failures_;
+  /// By shard: when the last read began that was answered.
+  std::map<std::uint8_t, Time> read_at_;
   mutable std::condition_variable_any resting_;
   mutable std::uint64_t hurried_ = 0;
   std::vector<std::jthread> followers_;

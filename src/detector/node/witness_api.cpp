@@ -36,16 +36,12 @@ class Preparation {
   std::string founding_;
 };
 
-Response accept_loss(Node& witness, const Request& request) {
-  request.allow_only({"only"});
+Response go_on(Node& witness, bool may_give_up, const Request& request) {
+  request.allow_only({});
   require_no_body(request);
-  const std::vector<std::string_view> only = request.values("only");
-  if (!only.empty() && only != std::vector<std::string_view>{"replicas"}) {
-    return Response::error(http_status::kMalformed, "`only` must be `replicas`");
-  }
   constexpr std::array kWaits{"nothing", "replicas", "updates", "folders"};
   const WitnessStanding::Wait wait = standing_of(witness).waits_for;
-  const bool gives_up = only.empty() && wait > WitnessStanding::Wait::kReplicas;
+  const bool gives_up = may_give_up && wait > WitnessStanding::Wait::kReplicas;
   const bool accepted = gives_up ? witness.accept_loss() : excuse_replicas(witness);
   return Response::json({{"accepted", accepted}, {"waits_for", kWaits.at(raw(wait))}});
 }
@@ -53,7 +49,8 @@ Response accept_loss(Node& witness, const Request& request) {
 }  // namespace
 
 Routes witness_routes(const Cluster& cluster, std::uint16_t id, Node& witness) {
-  return {{"/v1/accept-loss", {Method::kPost, std::bind_front(accept_loss, std::ref(witness))}},
+  return {{"/v1/accept-loss", {Method::kPost, std::bind_front(go_on, std::ref(witness), true)}},
+          {"/v1/excuse-replicas", {Method::kPost, std::bind_front(go_on, std::ref(witness), false)}},
           {"/v1/found",
            {Method::kPost, std::bind_front(&Preparation::answer, std::make_shared<Preparation>(cluster, id))}}};
 }

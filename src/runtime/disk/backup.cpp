@@ -106,16 +106,6 @@ History draw_history(History::Origin origin, std::uint64_t highest_generation) {
           .origin = origin};
 }
 
-std::optional<History> history_in(const fs::path& folder) {
-  std::array<char, 4096> head{};
-  std::ifstream file(folder / "checkpoint", std::ios::binary);
-  const Buffer bytes(head.begin(), head.begin() + file.read(head.data(), head.size()).gcount());
-  Bytes rest = bytes;
-  const std::optional<Record> record = take_record(rest);
-  const std::optional<Format> format = record ? parse<Format>(record->payload) : std::nullopt;
-  return format ? std::optional(format->history) : std::nullopt;
-}
-
 Buffer checkpoint_of(const Cut& cut, const History& history, const Tuning& tuning) {
   Buffer file;
   append_record(file, RecordType::kFormat,

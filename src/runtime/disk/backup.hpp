@@ -19,6 +19,7 @@ struct Cut {
     std::vector<char> name;
     std::uint64_t version = 0;
     Buffer value;
+    [[nodiscard]] std::string_view text_of_name() const { return {name.data(), name.size()}; }
     static void fields(auto& io, auto& m) { io(m.name, m.version, m.value); }
   };
 
@@ -49,8 +50,6 @@ Backup read_backup(const std::filesystem::path& file, const Cluster& of);
 
 /// A history with a new id, which begins now, and is later than that generation.
 History draw_history(History::Origin origin, std::uint64_t highest_generation);
-/// The history that a stopped witness's checkpoint names. Nothing if the folder has none that can be read.
-std::optional<History> history_in(const std::filesystem::path& folder);
 
 /// The first checkpoint of a history that begins from the cut. It serves all three witnesses.
 Buffer checkpoint_of(const Cut& cut, const History& history, const Tuning& tuning);
