@@ -1,6 +1,6 @@
 # 4229. Before an upgrade, `check` refuses good rules, and advises taking a customer's prefix out
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The files should pass, since every node starts with them. `check` exits with 1: 
 ## Cause
 
 `known_prefixes` in src/detector/node/prefix_api.cpp cannot reach nodes that have no TLS, and silently falls back to the first list. `check` treats that as the whole truth.
+
+## Fix
+
+If the cluster may have run, and no node or folder says which prefixes it has, `check` does not refuse a rule for a prefix that it does not know. It says that those rules are not checked.
+
+## Test
+
+`test_check_refuses_no_rule_for_a_prefix_that_a_stopped_cluster_may_have_added` in tests/cluster/test_hosted_rebuilds.py.
+
+## Cost
+
+A mistyped prefix then passes. The nodes start with such a rule, and report it.

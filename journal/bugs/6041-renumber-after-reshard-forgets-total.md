@@ -1,6 +1,6 @@
 # 6041. After an upgrade, `reshard` and then `renumber` erase a tracked prefix and its saved total
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,6 +17,14 @@ The outside check of the operator's tools, run by a model.
 
 `require_whole_import` in src/cli/renumber.cpp guards retired prefixes only if that very command imported the change file. `reshard` has already imported the old copy, with no such guard. This was read in the code.
 
+## Fix
+
+A rebuild that has imported the change file leaves an empty file `imported` in its new folders, and passes it on while no witness has run on them. `renumber` then refuses as it does after its own import.
+
 ## Test
 
-`tests/open/cases/operator/renumber_after_reshard_forgets_total.py`
+`test_a_reshard_does_not_let_a_renumbering_forget_a_tracked_prefix` in tests/cluster/test_rebuilt_imports.py.
+
+## Cost
+
+None.

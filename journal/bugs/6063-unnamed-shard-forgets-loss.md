@@ -1,6 +1,6 @@
 # 6063. After a reshard of old folders, accepting one shard's loss lets the others forget theirs
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 never noticed the old folders. This is a gap in the fix of bug 420
 
 `ReplicaDriver::resume` works the objection out from the old cluster's marks at each start, and does not store it. The marks of shard 0's new history overwrite those in the same file, with an empty mark for shard 1.
 
+## Fix
+
+The objection becomes the mark of each shard that has none, so the write that replaces the old cluster's marks carries it on. Until that write the file is untouched, so undoing the reshard still finds the old marks. A mark of a history that began after the rebuild no longer objects.
+
 ## Test
 
-`tests/open/cases/recovery/unnamed_shard_forgets_loss.py`.
+`test_the_replicas_expose_a_reshard_of_old_folders` in tests/cluster/test_hosted_rebuilds.py.
+
+## Cost
+
+None.

@@ -21,6 +21,7 @@
 #include "detector/prefixes/prefix_file.hpp"
 #include "protocol/fast/signal/view.hpp"
 #include "runtime/config/host_port.hpp"
+#include "runtime/disk/founding.hpp"
 #include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
@@ -133,6 +134,27 @@ bool runs_here(const NodeSpec& node) {
   return node.address.starts_with("127.") || exists(node.data_dir, absent);
 }
 
+/// Throws Error unless the rules fit the prefixes, or may fit those that a cluster which is out of reach has added.
+service::Configuration fit_rules(const Settings& settings) {
+  auto files = service::Configuration::of(service::known_prefixes(settings), service::RulesFile::load(settings));
+  if (files.misfit.empty()) {
+    return files;
+  }
+  const auto is_unused = [](const NodeSpec& witness) {
+    std::error_code unreadable;
+    return exists(witness.data_dir / kFoundingFile, unreadable);
+  };
+  const Cluster& cluster = settings.cluster;
+  if (cluster.identity.empty() || std::ranges::any_of(cluster.witnesses, is_unused) ||
+      !service::local_prefixes(cluster).empty() || !running_followers(settings).empty()) {
+    throw Error(files.misfit);
+  }
+  fmt::print(stderr,
+             "Warning: no node says which prefixes have been added, so the rules that name others than those "
+             "of the first list are not checked. Run this again while the cluster runs.\n");
+  return files;
+}
+
 }  // namespace
 
 int check(const std::filesystem::path& cluster) {
@@ -147,7 +169,7 @@ int check(const std::filesystem::path& cluster) {
   if (const auto advice = advice_on_meters(settings.cluster)) {
     fmt::print(stderr, "Warning: {}\n", *advice);
   }
-  const service::Configuration files = service::Configuration::load(settings, service::known_prefixes(settings));
+  const service::Configuration files = fit_rules(settings);
   const ingest::PrefixTable& table = *files.table;
   const service::RulesFile& rules = files.rules;
   const Cluster& nodes = settings.cluster;

@@ -8,6 +8,7 @@
 
 #include "cli/applied_files.hpp"
 #include "cli/deployment.hpp"
+#include "cli/gathered.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/node/apply/token_keeper.hpp"
@@ -34,6 +35,9 @@ fs::path scratch_of(const fs::path& folder) { return folder.string() + ".rebuild
 /// Lists the files that a folder was built with. Each start of a witness adds a log to them.
 constexpr std::string_view kAsBuilt = "as-built";
 
+/// An empty file. See Rebuild::note_import().
+constexpr std::string_view kImported = "imported";
+
 std::string files_in(const fs::path& folder) {
   std::set<std::string> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
@@ -41,6 +45,10 @@ std::string files_in(const fs::path& folder) {
   }
   names.erase(std::string(kAsBuilt));
   return fmt::format("{}\n", fmt::join(names, "\n"));
+}
+
+bool is_as_built(const fs::path& folder) {
+  return exists(folder / kAsBuilt) && read_text_file(folder / kAsBuilt) == files_in(folder);
 }
 
 /// The new folders stay where the copies are gathered, under the names that the next copies will have.
@@ -54,7 +62,7 @@ void refuse_leftover(const fs::path& folder, bool not_started) {
                       entry.path().string()));
     }
   }
-  if (!not_started && exists(folder / kAsBuilt) && read_text_file(folder / kAsBuilt) == files_in(folder)) {
+  if (!not_started && is_as_built(folder)) {
     throw Error(
         fmt::format("no witness has run on {} since an earlier command made it. Copy the witnesses' own folders "
                     "into an empty folder, and name that with --folders. If the cluster has not run since that "
@@ -76,6 +84,10 @@ fs::path place_to_keep(const std::string& name, std::string_view text) {
 Lineage lineage_after(const Cluster& old, const Ancestor& parent) {
   constexpr std::size_t kMostAncestors = 4;
   Lineage lineage = Lineage::read(old.lineage).value();
+  // A restore or an accepted loss has answered whatever the earlier ones would show.
+  if (std::ranges::min_element(parent.shards, {}, &Ancestor::Shard::generation)->generation > lineage.generation) {
+    lineage.ancestors.clear();
+  }
   lineage.ancestors.insert(lineage.ancestors.begin(), parent);
   lineage.ancestors.resize(std::min(lineage.ancestors.size(), kMostAncestors));
   const std::uint64_t highest = std::ranges::max_element(parent.shards, {}, &Ancestor::Shard::generation)->generation;
@@ -109,8 +121,7 @@ Rebuild::~Rebuild() {
 }
 
 fs::path Rebuild::folder_of(const NodeSpec& witness) const {
-  const fs::path folder = (witness.data_dir / "").parent_path();
-  return options_.folders.empty() ? folder : options_.folders / folder.filename();
+  return options_.folders.empty() ? (witness.data_dir / "").parent_path() : copy_in(options_.folders, witness);
 }
 
 Cluster Rebuild::load_up_to_date() const {
@@ -145,6 +156,9 @@ fs::path Rebuild::make_scratch(const fs::path& beside) {
 
 void Rebuild::lock_witnesses() {
   for (const NodeSpec& witness : old_.witnesses) {
+    if (!options_.folders.empty()) {
+      require_own_copy(options_.folders, witness, old_);
+    }
     if (!exists(folder_of(witness) / "checkpoint")) {
       throw Error(
           fmt::format("{} is not the folder of a witness that has run. If the witnesses are on other hosts, "
@@ -182,6 +196,13 @@ void Rebuild::write_draft() {
     // A command that was killed while it put its folders in place has left the rest of them.
     std::ranges::for_each(next_.witnesses, [this](const NodeSpec& it) { fs::remove_all(scratch_of(folder_of(it))); });
   }
+}
+
+bool Rebuild::note_import(bool has_imported) {
+  const auto is_unused_since = [](const Folder& folder) {
+    return exists(folder.path() / kImported) && is_as_built(folder.path());
+  };
+  return is_import_new_ = has_imported || std::ranges::any_of(witnesses_, is_unused_since);
 }
 
 void Rebuild::keep_variables_of(const Replica& source) {
@@ -247,6 +268,9 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
           copy_file(old.path() / name, built / name, fs::copy_options::skip_existing);
         }
       }
+    }
+    if (is_import_new_) {
+      replace_file(built / kImported, "");
     }
     replace_file(built / kAsBuilt, files_in(built));
     for (const fs::directory_entry& entry : fs::directory_iterator(built)) {

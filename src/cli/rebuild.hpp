@@ -43,6 +43,10 @@ class Rebuild {
   /// while it ran.
   void keep_variables_of(const Replica& source);
 
+  /// Call it in the plan, with whether this command has taken an old file of prefix changes over. Returns whether any
+  /// has since the cluster last ran.
+  bool note_import(bool has_imported);
+
   /// Fills the new folders, and returns how many keys had a total.
   std::uint64_t build(const MovePlan& plan, const Fill& fill);
   /// Replaces the cluster file, and keeps the old one under its name, `kept_suffix` and a number if that is taken.
@@ -69,6 +73,7 @@ class Rebuild {
   ClusterDocument document_;
   Cluster next_;
   std::deque<Folder> witnesses_;
+  bool is_import_new_ = false;
   /// Made once the witnesses' locks make them this command's.
   std::vector<std::filesystem::path> scratch_;
 };

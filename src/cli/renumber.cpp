@@ -45,12 +45,12 @@ unsigned next_numbering(const PrefixTable& table, const std::filesystem::path& h
 }
 
 /// Until the replicas of an upgraded cluster have started, another host may have a later change file than this one.
-void require_whole_import(const service::PrefixMap& map, const PrefixTable& next) {
+void require_whole_import(const service::PrefixMap& map, const PrefixTable& next, bool is_import_new) {
   const auto is_forgotten = [&next](const ingest::KeyRecord& record) {
     return record.state == ingest::KeyRecord::State::kRetired && !next.find(record.prefix);
   };
   if (map.table()->nameless_keys() > 0 ||
-      (map.has_imported() && std::ranges::any_of(map.table()->records(), is_forgotten))) {
+      (is_import_new && std::ranges::any_of(map.table()->records(), is_forgotten))) {
     throw Error(
         "some totals would be forgotten whose prefixes a later copy of the file of prefix changes may track. Start the "
         "cluster once, with a replica that has the latest. To forget them, give --trust-change-file");
@@ -100,10 +100,11 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
   PrefixList list;
   const auto plan = [&](const Replica& source) {
     map.read_from(source, kCopyPatience);
+    const bool is_import_new = rebuild.note_import(map.has_imported());
     list = new_list(*map.table(), added);
     const PrefixTable next(list, spare_keys, numbering);
     if (!options.trust_change_file) {
-      require_whole_import(map, next);
+      require_whole_import(map, next, is_import_new);
     }
     // A rule may name only prefixes that are about to be forgotten.
     std::ignore = service::RulesFile::load(settings).compile(next);
@@ -114,7 +115,7 @@ int renumber(const std::filesystem::path& cluster_file, const PrefixList& added,
     document.set_variable({std::string(ingest::kClaimsVariable), 0});
     document.set_service_file("prefix_file", prefix_file_name(numbering));
     document.set_service_file("changes_file", "");
-    return move_by_prefix(*map.table(), next, !map.has_imported());
+    return move_by_prefix(*map.table(), next, !is_import_new);
   };
   rebuild.build(plan, [](const Replica&) {});
   const std::filesystem::path prefix_file = home / prefix_file_name(numbering);

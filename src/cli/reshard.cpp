@@ -19,6 +19,7 @@ std::uint64_t build_with_same_keys(Rebuild& rebuild, const service::Settings& se
     if (prefixes) {
       // That takes the claims of an old cluster into its registers.
       prefixes->read_from(source, kCopyPatience);
+      rebuild.note_import(prefixes->has_imported());
     }
     rebuild.keep_variables_of(source);
     change(source.variables());

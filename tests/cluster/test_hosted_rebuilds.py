@@ -1,12 +1,13 @@
 """Founding, resharding and renumbering a cluster whose hosts share nothing."""
 
+import re
 import shutil
 import subprocess
 import tomllib
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, run
-from hosted import HIGH, LOW, await_problem, await_ready, hosted, own_network, start  # noqa: F401
+from harness import PATIENCE_S, PROGRAM, eventually, run
+from hosted import HIGH, LOW, address, await_problem, await_ready, hosted, own_network, start  # noqa: F401
 from test_backup import save
 
 # ruff: noqa: F811
@@ -75,7 +76,17 @@ def test_the_replicas_expose_a_reshard_of_old_folders(hosted):
     assert site.replicas[0].read([HIGH])[0] == 503
     for replica in site.replicas:
         replica.stop()
-    site.run("accept-loss", "--shard", 0, "--shard", 1)
+    site.run("accept-loss", "--shard", 0)
+    await_ready(site.witnesses[:3])
+    start(site.replicas)
+    for replica in site.replicas:
+        eventually(replica.save, {LOW: (0, 0)})
+    site.stop()
+    start(site.nodes)
+    await_problem(site.witnesses[3:], "was given old folders")
+    for replica in site.replicas:
+        replica.stop()
+    site.run("accept-loss", "--shard", 1)
     await_ready(site.witnesses)
     start(site.replicas)
     site.await_totals(TOTALS)
@@ -94,3 +105,39 @@ def test_a_replica_that_missed_two_reshards_stops_nobody(hosted):
     await_ready(site.nodes)
     save(site, {LOW: (1, 1)})
     site.await_totals({**TOTALS, LOW: (11, 2)})
+
+
+def test_folders_that_have_one_name_on_every_host_can_be_restored_and_resharded(hosted, tmp_path):
+    site = hosted(founded=False)
+    site.file.write_text(re.sub(r"data/witness-\d", "data/witness", site.file.read_text()))
+    site.push()
+    site.list_nodes()
+    site.found()
+    save(site, TOTALS)
+    site.stop()
+    for witness in site.witnesses:
+        shutil.make_archive(tmp_path / f"archives/witness@{witness.id}", "tar", witness.data_dir.parent, "witness")
+        shutil.rmtree(witness.data_dir)
+    start(site.nodes)
+    site.run("restore", tmp_path / "archives")
+    site.await_totals(TOTALS)
+    site.stop()
+
+    gathered = tmp_path / "gathered"
+    shutil.copytree(site.witnesses[0].data_dir, gathered / "witness")
+    reshard = ("reshard", "--shards", 2, "--folders", gathered)
+    for command in (("restore", gathered), reshard):
+        assert "under its host's address" in site.run(*command, status=1).stderr
+    for witness in site.witnesses:
+        shutil.copytree(witness.data_dir, gathered / address(witness.id + 1) / "witness")
+    assert "totals of 2 keys" in site.run(*reshard).stdout
+
+
+def test_check_refuses_no_rule_for_a_prefix_that_a_stopped_cluster_may_have_added(hosted):
+    site = hosted()
+    with (site.dir / "rules.toml").open("a") as rules:
+        rules.write('\n[[group]]\nname = "customer"\nprefixes = ["10.9.0.0/24"]\npps = 5000\n')
+    assert "holds no tracked prefix" in site.run("check", status=1).stderr
+    site.run("prefixes", "add", "10.9.0.0/24")
+    site.stop()
+    assert "no node says which prefixes" in site.run("check").stderr

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "protocol/base/timers.hpp"
@@ -86,6 +87,11 @@ MarkFile::MarkFile(const std::filesystem::path& folder, const Copy& latest)
 ReplicaMark MarkFile::mark(std::uint8_t shard) const {
   const std::scoped_lock lock(mutex_);
   return marks_.at(shard);
+}
+
+void MarkFile::presume(const ReplicaMark& mark) {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::replace(marks_, ClusterId{}, mark, &ReplicaMark::history);
 }
 
 void MarkFile::store(std::uint8_t shard, const ReplicaMark& mark) {

@@ -17,6 +17,8 @@ class MarkFile {
   MarkFile(const Cluster& cluster, std::uint16_t replica, const Digest& layout);
 
   [[nodiscard]] ReplicaMark mark(std::uint8_t shard) const;
+  /// Gives each shard that has no mark this one. The file stays as it is until the next store().
+  void presume(const ReplicaMark& mark);
   /// Returns at once.
   void store(std::uint8_t shard, const ReplicaMark& mark);
   /// Waits a moment for the last write, and makes no more.

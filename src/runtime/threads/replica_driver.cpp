@@ -59,10 +59,9 @@ std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
     const std::uint16_t id = index_of(context().self);
     const auto objection = Lineage::read(cluster.lineage).value_or(Lineage{}).objection(cluster, id);
     MarkFile& file = mark_file_.emplace(cluster, id, context().layout.digest());
+    file.presume(objection.value_or(ReplicaMark{}));
     for (Context& context : shards) {
-      const ReplicaMark own = file.mark(context.shard());
-      const ReplicaMark kept = own.history == ClusterId{} ? objection.value_or(own) : own;
-      context.marks.resume(kept, [this, &file, shard = context.shard()](const ReplicaMark& mark) {
+      context.marks.resume(file.mark(context.shard()), [this, &file, shard = context.shard()](const ReplicaMark& mark) {
         // Storing takes a lock.
         const auto store = [&file, shard, mark] { file.store(shard, mark); };
         fast().publishes() ? void(fast().leave_for_first(store)) : store();
