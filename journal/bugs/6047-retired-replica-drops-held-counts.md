@@ -1,6 +1,6 @@
 # 6047. Retiring an ingress while one shard is down drops its held counts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,6 +17,14 @@ The outside check of the operator's tools, run by a model.
 
 `run_node` in src/detector/node/node_service.cpp gives a retirement the same limited wait as SIGTERM. `apply` needs only shard 0, and `try_out` does not ask whether the replica can save. This was read in the code.
 
+## Fix
+
+A retired replica waits for as long as it takes to save its counts. A signal or a restore ends that wait after 10 s. `apply` also refuses to retire a running replica that holds counts which it cannot save, since the guide's next step is to switch it off.
+
 ## Test
 
-`tests/open/cases/operator/retired_replica_drops_held_counts.py`
+`test_a_retired_replica_keeps_its_counts_while_a_shard_is_down` in tests/cluster/test_retirement_slow.py.
+
+## Cost
+
+A replica that will never save again must be stopped by hand.

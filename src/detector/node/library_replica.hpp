@@ -24,7 +24,7 @@ class LibraryReplica final : public NodeService {
   [[nodiscard]] NodeReport report() const override { return {limits_.status()}; }
   void poll() override { limits_.poll(); }
   void reload(const Settings& /*next*/, Fit /*fit*/) override { limits_.reload(); }
-  bool stop() override { return replica_.stop(std::chrono::seconds(10)); }
+  bool stop(Duration limit) override { return replica_.stop(limit); }
 
  private:
   void signal_by(const detect::KnownRules& known) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "detector/http/certificates.hpp"
 #include "detector/http/http_server.hpp"
@@ -31,6 +32,9 @@ namespace {
 /// scripts and files, and one whose disk hangs would wait for ever.
 constexpr Duration kRestartLimit = std::chrono::seconds(15);
 constexpr Duration kExitLimit = std::chrono::seconds(45);
+
+constexpr Duration kStopLimit = std::chrono::seconds(10);
+constexpr const char* kUnsaved = "stopped before its last counts were saved; check the switches and witnesses";
 
 /// A switch, leaf or witness.
 class PlainNode final : public NodeService {
@@ -121,9 +125,21 @@ class RunningNode {
     return true;
   }
 
-  bool stop() {
+  /// Nobody waits for a retired replica, so it outlasts any outage, until a signal or a restore ends it.
+  bool stop(const Signals& signals) {
     revisions_->stop();
-    return node_->stop();
+    if (!name_.in(roster_.get()->cluster).retired) {
+      return node_->stop(kStopLimit);
+    }
+    std::future<bool> saved = std::async(std::launch::async, [this] { return node_->stop(std::chrono::years(1)); });
+    const auto has_ended = [&saved](Duration wait) { return saved.wait_for(wait) == std::future_status::ready; };
+    while (!has_ended(kReadyPace) && !is_restored() && signals.wait({}).value_or(SIGHUP) == SIGHUP) {
+    }
+    if (!has_ended(kStopLimit)) {
+      log(name_, kUnsaved);
+      std::_Exit(1);
+    }
+    return saved.get();
   }
   [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
 
@@ -315,7 +331,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     settings = settings.at(revisions.emplace(settings, name).latest());
     node.emplace(settings, *revisions, name, options);
   }
-  const bool clean = asked && node->stop();
+  const bool clean = asked && node->stop(signals);
   const std::jthread watchdog = start_watchdog(kExitLimit, [name, clean] {
     log(name, "a disk or a script does not answer, so stopping without it");
     std::_Exit(clean ? 0 : 1);
@@ -326,7 +342,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     return 1;
   }
   back_off.clear();
-  log(name, clean ? "stopped" : "stopped before its last counts were saved; check the switches and witnesses");
+  log(name, clean ? "stopped" : kUnsaved);
   return clean ? 0 : 1;
 }
 

@@ -38,8 +38,8 @@ class NodeService {
   virtual void try_out(const Settings& /*next*/) const {}
   /// Null at a node that knows nothing of prefixes.
   [[nodiscard]] virtual const PrefixMap* prefixes() const { return nullptr; }
-  /// False if counts may have been lost.
-  virtual bool stop() { return true; }
+  /// False if counts may have been lost. It gives up when a wait of `limit` has saved nothing.
+  virtual bool stop(Duration /*limit*/) { return true; }
 };
 
 struct NodeOptions {

@@ -16,7 +16,6 @@
 namespace tallycast::service {
 namespace {
 
-constexpr auto kStopLimit = std::chrono::seconds(10);
 constexpr auto kRefusalShown = std::chrono::seconds(3);
 
 /// `init --topics` counts only the topics of the listed prefixes, and gives the spare keys further ones.
@@ -273,15 +272,20 @@ void TrafficReplica::try_out(const Settings& next) const {
     throw Error(host.other_paths);
   }
   inputs_.try_out(next);
+  // The operator's next step is to switch it off.
+  if (next.cluster.replicas.at(id_).retired && !freshness().fresh && replica_.status().metric("held_keys") > 0) {
+    throw Error(
+        "it holds counts that it cannot save yet. Retire it once every shard saves, or stop it to give them up");
+  }
 }
 
-bool TrafficReplica::stop() {
+bool TrafficReplica::stop(Duration limit) {
   std::this_thread::sleep_for(owners_.releases_from() - Clock::now());
   std::unique_lock alone(changing_);
   inputs_.stop();
   alone.unlock();
-  const bool has_counted_all = owners_.stop(kStopLimit);
-  return replica_.stop(kStopLimit) && has_counted_all;
+  const bool has_counted_all = owners_.stop(limit);
+  return replica_.stop(limit) && has_counted_all;
 }
 
 void TrafficReplica::note_refusal() {

@@ -39,7 +39,7 @@ class TrafficReplica final : public NodeService {
   void poll() override;
   void reload(const Settings& next, Fit fit) override;
   void try_out(const Settings& next) const override;
-  bool stop() override;
+  bool stop(Duration limit) override;
 
  private:
   TrafficReplica(const Settings& settings, const Roster& roster, RevisionFollower& revisions, std::uint16_t id,

@@ -1,0 +1,31 @@
+"""Retiring an ingress while it cannot save."""
+
+import signal
+import time
+
+import pytest
+from harness import PATIENCE_S, V6, eventually
+from test_keys import paused, problems
+from test_rules import exporting
+
+LONGER_THAN_A_STOP_S = 23
+
+
+@pytest.mark.parametrize("end", ["the witnesses return", "it is stopped"])
+def test_a_retired_replica_keeps_its_counts_while_a_shard_is_down(up, end):
+    cluster = up("--shards", 2, "--spare-keys", 0)
+    ingress, *others = cluster.replicas
+    with exporting(cluster, 10) as sample, paused(cluster.witnesses[4:]):
+        eventually(lambda: ingress.publish({V6: (0, 0)})[0] == 503)
+        sample(V6)
+        eventually(ingress.metric, "held_keys")
+        cluster.run("ingress", "retire", 0, "--no-reload")
+        ingress.send(signal.SIGHUP)
+        eventually(lambda: "is stopping" in problems(ingress))
+        if end == "it is stopped":
+            ingress.send(signal.SIGTERM)
+            assert ingress.process.wait(PATIENCE_S) == 1
+            return
+        time.sleep(LONGER_THAN_A_STOP_S)
+    assert ingress.process.wait(PATIENCE_S) == 0
+    cluster.await_totals({V6: (15_000, 10)}, others)
