@@ -59,6 +59,8 @@ needs(FETCH_BEFORE_SEAL "(unalarmed|durable)" UPDATES=1 FAULTS=1 SEALING GONE)
 needs(FENCE_AT_BOTH "(unalarmed|durable)" UPDATES=1 FAULTS=1 SEALING GONE)
 needs(ACTIVE_PARTNER "(unalarmed|durable)" UPDATES=1 FAULTS=1 SEALING GONE)
 needs(RETURN_THROUGH_BOTH "(unalarmed|durable)" UPDATES=1 FAULTS=1 SEALING LATE)
+model_test(seal_and_sick_disk holds UPDATES=1 FAULTS=1 SEALING SICK)
+needs(TRIAL unbroken UPDATES=1 FAULTS=0 SEALING SICK)
 
 set(model identity)
 model_test(folders holds FAULTS=3)

@@ -22,6 +22,7 @@
  *   SEALING    once, at any moment, witness 0 fences witness 2, which may be running. The other two may then seal.
  *   LATE       the first restart is that of witness 1, once witness 0 has sealed
  *   GONE       witness 2 runs on, but never hears of the fence or helps a recovery
+ *   SICK       once, at any moment, the disk of witness 2 stops taking writes for good. It still answers and restarts.
  *   NO_...     switches one rule off, and the search must then fail
  */
 
@@ -36,6 +37,9 @@
 #endif
 #ifndef GONE
 #define GONE false
+#endif
+#ifndef SICK
+#define SICK false
 #endif
 #define ALL ((1 << UPDATES) - 1)
 #ifdef SEALING
@@ -93,6 +97,8 @@ byte backup_of = NOBODY;
 byte damaged = NOBODY;     /* the one witness whose disk went back and that has not recovered since */
 byte faults;
 byte fence;                /* the life that witness 2 has been given, if any */
+bool sick;                 /* the disk of witness 2 takes no writes */
+byte last_sound_life;      /* the highest life that witness 2 chose before that */
 byte saved;                /* updates that are acknowledged, or in some node's totals */
 bool old_life_saved;       /* the old life acknowledged its update */
 bool successor_skipped;    /* the new life named an end that lies before that update */
@@ -102,6 +108,7 @@ byte a, b, d, i, n, u;     /* scratch, zero between steps */
 #define MEMORY(w) witness[w].memory
 #define DISK(w) witness[w].disk
 #define IS_ACTIVE(w) (witness[w].phase == ACTIVE)
+#define CAN_WRITE(w) (!sick || w != ABSENT)
 #define BODIES(w) (MEMORY(w).have & ~MEMORY(w).folded)
 
 #ifdef NO_BOTH_PEERS
@@ -257,7 +264,7 @@ inline send_receipts() {
 
 /* ---- The properties, checked after every step for each pair of witnesses ---- */
 
-bool unalarmed = true, durable = true, fresh = true, mergeable = true, ordered = true;
+bool unalarmed = true, durable = true, fresh = true, mergeable = true, ordered = true, unbroken = true;
 
 inline check() {
   for (a : 0 .. 2) {
@@ -271,6 +278,9 @@ inline check() {
     /* P1 and P6. Sums cannot be merged, so one of the two must be able to take the other's snapshot. */
     mergeable = COVERS(DISK(a).have, DISK(b).folded) || COVERS(DISK(b).have, DISK(a).folded);
     assert(mergeable);
+    /* A witness that cannot write voids no seal, since the other two could then recover neither with it nor alone. */
+    unbroken = !sick || MEMORY(a).lives[ABSENT] <= MAX(fence, last_sound_life);
+    assert(unbroken);
 #if !defined(NO_BOTH_PEERS) && !defined(NO_MERGING)
     /* P10. With one disk lost, no witness finds a loss, which would make it wait for every replica. */
     unalarmed = !HAS_MERGED(a) || COVERS(MEMORY(a).have, witness[a].claimed);
@@ -392,6 +402,7 @@ inline learn(w, p) {
   :: ROUND_DONE(w) ->
      /* A real life also has random bits. Without them, two lives with one counter are the worse for safety. */
      MEMORY(w).lives[w] = LIFE_AFTER(MEMORY(w).lives[w]);
+     last_sound_life = (SICK && !sick && w == ABSENT -> MAX(last_sound_life, MEMORY(w).lives[w]) : last_sound_life);
      witness[w].claimed = saved;
      witness[w].replied = 0;
      witness[w].phase = ANNOUNCING
@@ -520,6 +531,7 @@ inline learn_alone(w, p) {
 #endif
 #define OUTLIVING \
   :: STEP(!fence && IS_ACTIVE(0), raise_fence(0)) \
+  :: STEP(SICK && !sick, printf("the disk of witness 2 takes no more writes\n"); sick = true) \
   SEALS(0, 1) SEALS(1, 0) HEARS(0) HEARS(1) HEARS(2) RETURNS
 #else
 #define ANSWERS(p, w) true
@@ -612,9 +624,16 @@ inline rescue(w, update) {
 #define TRIMS(w, p)
 #endif
 
+/* A witness tries its disk before it chooses a life. */
+#ifdef NO_TRIAL
+#define MAY_LEARN(w) true
+#else
+#define MAY_LEARN(w) (CAN_WRITE(w) || !witness[w].replied)
+#endif
+
 #define WITH_PEER(w, p) \
-  :: STEP(WAITS_FOR(w, p, LEARNING), learn(w, p)) \
-  :: STEP(WAITS_FOR(w, p, ANNOUNCING) && ANSWERS(p, w), announce(w, p)) \
+  :: STEP(WAITS_FOR(w, p, LEARNING) && MAY_LEARN(w), learn(w, p)) \
+  :: STEP(WAITS_FOR(w, p, ANNOUNCING) && ANSWERS(p, w) && CAN_WRITE(p), announce(w, p)) \
   TRIMS(w, p)
 
 #ifdef NO_WHOLE_VECTOR
@@ -627,8 +646,8 @@ inline rescue(w, update) {
 /* An update can arrive at any time, from its publisher or as a repair. */
 #define ACTIONS(w, p, q) \
   WITH_UPDATE(w, 0) WITH_UPDATE(w, 1) WITH_PEER(w, p) WITH_PEER(w, q) MISSES(w) \
-  :: STEP(UNSYNCED(w), sync(w)) \
-  :: STEP(HAS_MERGED(w), activate(w)) \
+  :: STEP(UNSYNCED(w) && CAN_WRITE(w), sync(w)) \
+  :: STEP(HAS_MERGED(w) && CAN_WRITE(w), activate(w)) \
   :: STEP(!CALM && faults < FAULTS && IN_TURN(w, FAULTS - 1) && backup_of == NOBODY, take_backup(w)) \
   :: STEP(CAN_FAIL(w), restart(w); faults++) \
   :: STEP(CAN_LOSE_DISK(w), lose_disk(w); restart(w); faults++) \
