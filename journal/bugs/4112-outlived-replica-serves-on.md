@@ -1,6 +1,6 @@
 # 4112. A replica that missed a restore stays ready, and serves the abandoned totals
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ A refusal, or (100, 1). After 10 s it gives (1000, 10) marked stale, and `/ready
 ## Cause
 
 `ReplicaMachine::caught_up`, `KeeperMachine::caught_up` and `ReplicaMachine::status` do not look at `Context::is_outlived`.
+
+## Fix
+
+A replica whose history two witnesses have left counts as not caught up, so it refuses reads and is not ready. It does not exit, since the witnesses may yet get their old folders back.
+
+## Test
+
+`AbandonedHistory.ItsReplicasGiveNoTotalsAndAreNotReady`, with updates and with sums.
+
+## Cost
+
+Its totals cannot be read until it is restarted.

@@ -1,6 +1,6 @@
 # 4123. With a strict `max_silent_share`, one dead ingress stops all saving after a power cut
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Saving resumes. The witnesses wait for the fifth replica or for `accept-loss`, a
 ## Cause
 
 `LostUpdates::has_heard_enough` uses the rule for fresh answers, with no cap at one half.
+
+## Fix
+
+Half of the listed replicas are always enough. That is the guard which the default setting gives, and a mark that comes later still proves a loss.
+
+## Test
+
+`PowerCut.HalfOfTheReplicasSufficeHoweverFewMayBeSilent`
+
+## Cost
+
+A strict `max_silent_share` no longer makes the witnesses hear more marks before they save.

@@ -148,6 +148,43 @@ TEST_P(HistoryRules, AHolderThatStallsInAFetchIsNotGivenUp) {
   expect_all_saved();
 }
 
+TEST(AbandonedHistory, ItsReplicasGiveNoTotalsAndAreNotReady) {
+  for (const Plan& plan : {small_plan(2), with_sums(small_plan(2), 1)}) {
+    Script sim(plan);
+    sim.publish(kR0);
+    sim.hosts.kill(kR0);
+    sim.hosts.process(kR1).pause(true);
+    for (const NodeId witness : kAllWitnesses) {
+      sim.hosts.kill(witness);
+      sim.hosts.folder(witness) = {};
+      sim.hosts.start(witness);
+    }
+    sim.run_for(1s);
+    ASSERT_TRUE(sim.hosts.process(kW0).accept_loss());
+    // The new history owes nothing of the old one.
+    sim.world.histories[0].saved.clear();
+    ASSERT_TRUE(sim.run_until([&] { return sim.ready(kW0) && sim.ready(kW1); }, 10s));
+    sim.hosts.process(kR1).pause(false);
+    sim.run_for(1s);
+    EXPECT_FALSE(sim.ready(kR1));
+    EXPECT_FALSE(sim.hosts.replica(kR1).ask());
+  }
+}
+
+TEST(PowerCut, HalfOfTheReplicasSufficeHoweverFewMayBeSilent) {
+  Plan plan = small_plan(4);
+  plan.cluster.tuning.max_silent_share = 0.1;
+  Script sim(std::move(plan));
+  std::ranges::for_each(sim.hosts.nodes(), [&](NodeId node) { sim.hosts.kill(node); });
+  for (const NodeId node : {kS0, kS1, kW0, kW1, kW2, kR0}) {
+    sim.hosts.start(node);
+  }
+  sim.run_for(2s);
+  EXPECT_FALSE(sim.ready(kW0));
+  sim.hosts.start(kR1);
+  EXPECT_TRUE(sim.run_until([&] { return sim.ready(kW0) && sim.ready(kR0); }, 2s));
+}
+
 TEST_P(HistoryRules, AnAcceptanceThatIsCutShortAtAnyPointLosesNothing) {
   lose_two_folders();
   ASSERT_TRUE(accept_loss());

@@ -65,7 +65,8 @@ Time KeeperMachine::poll(Time now) {
 
 bool KeeperMachine::caught_up() const {
   const PublisherNews::State state = publisher_state();
-  return sums_ && sums_->caught_up() && !state.is_superseded && (state.is_registered || !context_->marks.is_in_doubt());
+  return sums_ && sums_->caught_up() && !state.is_superseded && !state.is_outlived &&
+         (state.is_registered || !context_->marks.is_in_doubt());
 }
 
 NodeStatus KeeperMachine::status(Time now) const {

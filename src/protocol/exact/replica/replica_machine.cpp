@@ -101,7 +101,7 @@ MarkKeeper& ReplicaMachine::marks() {
 
 bool ReplicaMachine::caught_up() const {
   return (subscriber_ ? subscriber_->caught_up() : board_ != nullptr && board_->keeper.get().caught_up) &&
-         !publisher_.superseded() && !context_->marks.is_in_doubt();
+         !publisher_.superseded() && !context_->is_outlived() && !context_->marks.is_in_doubt();
 }
 
 RepairServer& ReplicaMachine::repair_server() {
@@ -201,7 +201,7 @@ void ReplicaMachine::on_published(NodeId from, const Published& question, Time n
     questioned_at_ = now;
     const bool takes_all =
         subscriber_ ? !subscriber_->follower().ledger.partial() : board_ != nullptr && board_->keeper.get().takes_all;
-    const bool has_totals = takes_all && caught_up() && !context_->is_outlived();
+    const bool has_totals = takes_all && caught_up();
     const Mark made = publisher_.life() != Life{} ? publisher_.extent().first : Mark{};
     context_->send(from, Published{question.token, marks().mark(), made, has_totals});
   }
@@ -327,12 +327,16 @@ NodeStatus ReplicaMachine::status(Time now) const {
   NodeStatus status = context_->status(now);
   status.run = raw(publisher_.life());
   status.failed = publisher_.superseded();
-  status.ready = publisher_.life() != Life{} && ((!subscriber_ && !takes_sums(*context_)) || caught_up());
+  status.ready = publisher_.life() != Life{} && !context_->is_outlived() &&
+                 ((!subscriber_ && !takes_sums(*context_)) || caught_up());
   if (status.failed) {
     status.problems.emplace_back("A later run of this replica has taken over, so this one has stopped. Run only one.");
     return status;
   }
   link_.add_problems(status.problems, now);
+  if (context_->is_outlived()) {
+    return status;
+  }
   if (!status.ready) {
     status.problems.emplace_back("Still registering or catching up. Both need two witnesses that have recovered.");
   } else if (subscriber_ && subscriber_->follower().is_behind(now)) {

@@ -145,7 +145,10 @@ std::vector<std::uint16_t> LostUpdates::unheard() const {
 }
 
 bool LostUpdates::has_heard_enough() const {
-  return excused_ || has_enough_publishers(context_->cluster, {.silent_publishers = unheard()});
+  const std::vector<std::uint16_t> silent = unheard();
+  const auto listed = std::ranges::count(context_->cluster.replicas, false, &NodeSpec::retired);
+  return excused_ || 2 * std::ssize(silent) <= listed ||
+         has_enough_publishers(context_->cluster, {.silent_publishers = silent});
 }
 
 bool LostUpdates::waits() const {

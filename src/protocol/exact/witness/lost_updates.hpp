@@ -14,9 +14,9 @@
 
 namespace tallycast {
 
-/// Old folders look whole, so witnesses that recover together first hear the marks of as many replicas as a fresh
-/// answer needs. A mark that they do not cover proves a loss, then or later. So do two folders that are empty,
-/// damaged or older than their own receipts.
+/// Old folders look whole, so witnesses that recover together first hear the marks of half of the replicas, or of as
+/// few as a fresh answer needs. A mark that they do not cover proves a loss, then or later. So do two folders that are
+/// empty, damaged or older than their own receipts.
 ///
 /// The only copy of a saved update may then be in the totals of a running node. Totals cannot be merged, so that copy
 /// is of use only while nothing else has been saved. A witness that knows of a loss therefore does not recover until
