@@ -1,6 +1,6 @@
 # 4109. A witness with a full disk breaks the seal each time that it is started
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ The two healthy witnesses save. Nothing is saved in 30 s, however often the full
 ## Cause
 
 `WitnessMachine::learn` announces a new life, which voids the seal, before the witness has written anything. It then fails at its first write.
+
+## Fix
+
+Before it chooses a life, a witness syncs a scratch file and reserves room for a checkpoint. See [sick-witnesses.md](../sick-witnesses.md).
+
+## Test
+
+`SealRules.AStartOnASickDiskLeavesTheSeal`, the mutant `disk_untried`, the model's `needs_trial`, `Disks.AnEmptyWriteLeavesNoFileAndFailsWithoutRoomForACheckpoint` and `tests/cluster/test_sick_witness_slow.py`.
+
+## Cost
+
+Each recovery has one more sync.

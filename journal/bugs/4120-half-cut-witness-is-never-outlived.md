@@ -1,6 +1,6 @@
 # 4120. Beside a witness that cannot recover over a cut link, one clean restart stops all saving
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Witnesses 0 and 1 save, as they do if witness 2 stays dead. Nothing is saved in 
 ## Cause
 
 As in 4108. Witness 2 never leaves the phase Learning, in which `WitnessMachine::poll` logs no lives. It still answers witness 0, so `Seal::misses_third` stays false there.
+
+## Fix
+
+An answer from a witness that is still learning, or whose merge has lost a witness, no longer keeps it from being missed. See [sick-witnesses.md](../sick-witnesses.md).
+
+## Test
+
+`SealRules.OneThatStartsBehindACutLinkIsOutlived`, `OneWhoseRecoveryLosesALinkIsOutlived` and the mutant `any_answer_is_fit`. `ASlowRecoveryIsNotFenced` guards the other side.
+
+## Cost
+
+None is known.

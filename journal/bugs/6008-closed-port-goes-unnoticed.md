@@ -1,6 +1,6 @@
 # 6008. On separate hosts a dead witness is not outlived in 3 s, so a restart that the manual allows stops all saving
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -17,6 +17,15 @@ Expected: saving goes on. Got: nothing saved in 15 s. It showed in 2 of 2 runs, 
 
 `WitnessDriver::before_poll` needs an ICMP answer to its own `PortProbe`. Linux sends each host about one such answer a second. The vectors that the same witness sends to the closed port all the time use those up, so the probe hardly ever gets one. The witnesses then wait as for a silent host. Loopback has no such limit. The probe was read in the code, and the control confirms the limit.
 
+## Fix
+
+The probe now connects to the witness's HTTP port, if that has the witness's IP address, since a host refuses connections without any limit. Reading the errors of the witness's own socket was considered, but a switch on the same host would still use the answers up.
+A witness in a program of its own, with no `http`, is still probed by UDP, and may take 11 s to be outlived.
+
 ## Test
 
-`tests/open/cases/core/closed_port_goes_unnoticed.py`
+`test_a_dead_witness_is_outlived_early_though_its_host_refuses_no_datagram` in `tests/cluster/test_sick_witness_slow.py`.
+
+## Cost
+
+A witness that lists `http` but does not serve it is fenced after 2 s of silence, and not 10 s.

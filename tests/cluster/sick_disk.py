@@ -4,7 +4,7 @@ import subprocess
 
 from harness import need
 
-SOUND, HUNG, FAILING, FOLDER_FAILING = b"-", b"h", b"e", b"d"
+SOUND, HUNG, FAILING, FOLDER_FAILING, FULL = b"-", b"h", b"e", b"d", b"f"
 
 SOURCE = r"""
 #define _GNU_SOURCE
@@ -25,19 +25,24 @@ __attribute__((constructor)) static void begin(void) {
   state = mmap(NULL, 1, PROT_READ, MAP_SHARED, open(getenv("SICK_STATE"), O_RDONLY | O_CLOEXEC), 0);
 }
 
-static int fails(int fd) {
+static int fails(int fd, int writes) {
   if (*state == '-') return 0;
   char link[40], path[4096] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
   if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, folder, strlen(folder))) return 0;
   while (*state == 'h') usleep(2000);
-  errno = EIO;
-  return *state == 'e' || (*state == 'd' && !strcmp(path, folder));
+  errno = *state == 'f' ? ENOSPC : EIO;
+  return (*state == 'f' && writes) || *state == 'e' || (*state == 'd' && !strcmp(path, folder));
 }
 
-ssize_t write(int fd, const void* bytes, size_t size) { return fails(fd) ? -1 : syscall(SYS_write, fd, bytes, size); }
-int fsync(int fd) { return fails(fd) ? -1 : syscall(SYS_fsync, fd); }
-int fdatasync(int fd) { return fails(fd) ? -1 : syscall(SYS_fdatasync, fd); }
+ssize_t write(int fd, const void* bytes, size_t size) {
+  return fails(fd, 1) ? -1 : syscall(SYS_write, fd, bytes, size);
+}
+ssize_t pwrite(int fd, const void* bytes, size_t size, off_t at) {
+  return fails(fd, 1) ? -1 : syscall(SYS_pwrite64, fd, bytes, size, at);
+}
+int fsync(int fd) { return fails(fd, 0) ? -1 : syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { return fails(fd, 0) ? -1 : syscall(SYS_fdatasync, fd); }
 """
 
 
@@ -51,7 +56,8 @@ class SickDisk:
             subprocess.run(command, input=SOURCE, text=True, check=True)
         self.state.write_bytes(SOUND)
         named = {"LD_PRELOAD": library, "SICK_FOLDER": node.data_dir.resolve(), "SICK_STATE": self.state}
-        node.restart(environment={name: str(path) for name, path in named.items()})
+        self.environment = {name: str(path) for name, path in named.items()}
+        node.restart(environment=self.environment)
 
     def become(self, state):
         with open(self.state, "r+b") as file:

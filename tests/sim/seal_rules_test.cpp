@@ -40,6 +40,14 @@ class SealRules : public testing::TestWithParam<std::uint64_t> {
     sim.publish(kR0);
     demand("saving", [this] { return sim.saved(kR0); });
   }
+  void restart_each_survivor() {
+    for (const Fate fate : {Fate::kKept, Fate::kOld, Fate::kEmpty, Fate::kCorrupt}) {
+      for (const NodeId witness : {kW0, kW1}) {
+        sim.restart(witness, fate);
+        save();
+      }
+    }
+  }
   /// Whatever was saved on this witness and witness 2 is now only on the second, which is out of reach.
   void lose_disk(NodeId witness) {
     sim.crash(witness, Fate::kEmpty);
@@ -75,17 +83,24 @@ TEST(SealedWitnesses, KeepShorterLogs) {
   EXPECT_GE(checkpoints_in(10s), usual + 2);
 }
 
+TEST(SealedWitnesses, GoOnBesideASickOneInSeededRuns) {
+  // --gtest_random_seed chooses others.
+  const auto first = static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed));
+  for (std::uint64_t seed = first; seed < first + 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Script sim(draw_old_folders_plan(seed, 0));
+    outlive_a_witness(sim, true);
+    sim.await_recovery();
+    sim.await_convergence(true);
+  }
+}
+
 TEST_P(SealRules, EitherSurvivorRestartsWithAnyDisk) {
   sim.hosts.back_up(kW0);
   sim.hosts.back_up(kW1);
   seal();
   EXPECT_THAT(problems(kW0), testing::Contains(testing::HasSubstr("either may restart")));
-  for (const Fate fate : {Fate::kKept, Fate::kOld, Fate::kEmpty, Fate::kCorrupt}) {
-    for (const NodeId witness : {kW0, kW1}) {
-      sim.restart(witness, fate);
-      save();
-    }
-  }
+  restart_each_survivor();
   sim.finish();
   EXPECT_EQ(sim.total(kR0).packets, 8);
 }
@@ -132,6 +147,68 @@ TEST_P(SealRules, OneThatIsCutOffIsOutlivedAndHelpsNoMore) {
   sim.hosts.start(kW1);
   save();
   sim.finish();
+}
+
+TEST_P(SealRules, OneWhoseDiskHangsIsOutlived) {
+  sim.stall(kW2, 1h);
+  await_seal(11s);
+  EXPECT_THAT(problems(kW0), testing::Contains(testing::StartsWith("Witness 2 answers but cannot save")));
+  sim.run_for(1s);
+  EXPECT_THAT(problems(kW2), testing::Contains(testing::StartsWith("The disk is stalled")));
+  restart_each_survivor();
+  sim.stall(kW2, 0s);
+  demand("its return", [this] { return sim.ready(kW2); });
+  sim.finish();
+}
+
+TEST_P(SealRules, AfterABriefStallItCanTakeThePlaceOfASurvivor) {
+  sim.stall(kW2, 12s);
+  sim.run_for(9s);
+  sim.hosts.kill(kW1);
+  sim.run_for(3s);
+  save();
+}
+
+TEST_P(SealRules, AStartOnASickDiskLeavesTheSeal) {
+  seal();
+  for (const bool is_full : {true, false}) {
+    sim.hosts.start(kW2);
+    sim.hosts.process(kW2).disk()->full = is_full;
+    sim.stall(kW2, is_full ? 0h : 1h);
+    sim.run_for(100ms);
+    restart_each_survivor();
+    sim.hosts.kill(kW2);
+  }
+  sim.finish();
+}
+
+TEST_P(SealRules, OneThatStartsBehindACutLinkIsOutlived) {
+  sim.fabric.drop(between(kW1, kW2));
+  sim.restart(kW2, Fate::kKept);
+  await_seal(11s);
+  restart_each_survivor();
+  sim.finish();
+}
+
+TEST_P(SealRules, OneWhoseRecoveryLosesALinkIsOutlived) {
+  sim.fabric.drop(of_kind({Kind::kCellReply}) & to({kW2}));
+  sim.restart(kW2, Fate::kKept);
+  sim.fabric.lift_all();
+  sim.fabric.drop(between(kW1, kW2));
+  await_seal(12s);
+  restart_each_survivor();
+  sim.finish();
+}
+
+TEST_P(SealRules, ASlowRecoveryIsNotFenced) {
+  sim.fabric.drop(of_kind({Kind::kCellReply}) & to({kW2}));
+  sim.restart(kW2, Fate::kKept);
+  const Life life = sim.life(kW2);
+  sim.run_for(12s);
+  ASSERT_FALSE(sim.ready(kW2));
+  sim.fabric.lift_all();
+  demand("the recovery", [this] { return sim.ready(kW2); });
+  EXPECT_EQ(sim.life(kW2), life);
 }
 
 TEST_P(SealRules, AfterABriefCutItCanTakeThePlaceOfASurvivor) {

@@ -83,7 +83,7 @@ class Disk {
   /// records. Appends go to a new one.
   /// Returns false if the device could not read all of a file, or if the last segment has been deleted.
   virtual bool read(const std::function<void(Bytes file, Ending ending)>& take) = 0;
-  /// Appends and syncs. Only while not syncing().
+  /// Appends and syncs. Only while not syncing(). An empty write leaves no log, and only tries the disk and its room.
   virtual void append(LogWrite write) = 0;
   [[nodiscard]] virtual bool syncing() const = 0;
   /// The room that the appends to this segment take, which is more than their records.

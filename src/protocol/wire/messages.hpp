@@ -241,7 +241,7 @@ struct WitnessState {
   /// It has recovered, so its word counts.
   bool active = false;
   WitnessLives lives{};
-  /// None while the sender's latest life is not its own.
+  /// None while the sender's latest life is not its own. Its own is left out while it is stuck, and should be missed.
   WitnessLives lives_on_disk{};
   /// It has not recovered since its folder was emptied or damaged.
   bool lost = false;

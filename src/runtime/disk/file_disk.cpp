@@ -26,6 +26,8 @@ constexpr const char* kNewCheckpoint = "checkpoint.new";
 constexpr const char* kLastLog = "last-log";
 /// The file of a segment that a checkpoint has replaced, until the next segment takes it. It is never read.
 constexpr const char* kSpare = "spare-log";
+/// Exists only for a moment, while the disk is tried.
+constexpr const char* kTrial = "trial";
 /// The largest sector of common devices, which is also an alignment that direct writes accept.
 constexpr std::size_t kBlock = 4096;
 /// A larger write, as after a stall, goes in pieces. Touching fresh memory for it would prolong the stall.
@@ -80,6 +82,24 @@ void write_at(const Descriptor& file, Bytes bytes, std::uint64_t offset) {
 }
 
 void sync_data(const Descriptor& file) { checked(TEMP_FAILURE_RETRY(fdatasync(file.fd())), "cannot sync"); }
+
+off_t size_or_zero(const std::filesystem::path& file) {
+  struct stat found{};
+  return stat(file.c_str(), &found) == 0 ? found.st_size : 0;
+}
+
+/// Throws unless a write is synced, and there is room for a second checkpoint, with which every recovery ends.
+void try_out(const Folder& folder) {
+  const Descriptor file = folder.open(kTrial, O_WRONLY | O_CREAT | O_TRUNC);
+  std::filesystem::remove(folder.path() / kTrial);
+  const off_t room = size_or_zero(folder.path() / kCheckpoint) - size_or_zero(folder.path() / kNewCheckpoint);
+  const int cause = room > 0 ? posix_fallocate(file.fd(), 0, room) : 0;
+  if (cause == ENOSPC || cause == EDQUOT || cause == EFBIG) {
+    throw std::system_error(cause, std::generic_category(), "cannot write");
+  }
+  write_at(file, Buffer(kBlock), 0);
+  sync_data(file);
+}
 
 }  // namespace
 
@@ -246,7 +266,7 @@ bool FileDisk::read(const std::function<void(Bytes file, Ending ending)>& take) 
 
 void FileDisk::append(LogWrite write) {
   const LogPlace place{segment_, segment_bytes_};
-  segment_bytes_ += framed_size(size_of(write), kBlock);
+  segment_bytes_ += size_of(write) > 0 ? framed_size(size_of(write), kBlock) : 0;
   log_writer_.start([this, write = std::move(write), place] { run_and_check([&] { write_log(write, place); }); });
 }
 
@@ -273,6 +293,10 @@ void FileDisk::write_log(const LogWrite& write, LogPlace place) {
   if (std::exchange(reopens_, false)) {
     folder_.emplace(path_);
     sync_ancestors(path_);
+  }
+  if (size_of(write) == 0) {
+    try_out(*folder_);
+    return;
   }
   if (place.offset == 0) {
     open_segment(place.segment);

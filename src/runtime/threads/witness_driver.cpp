@@ -1,10 +1,22 @@
 #include "runtime/threads/witness_driver.hpp"
 
+#include "runtime/config/host_port.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/os/test_hooks.hpp"
 #include "runtime/os/thread.hpp"
 
 namespace tallycast {
+namespace {
+
+/// Where the node serves HTTP, if that has the IP address of its datagrams.
+std::optional<sockaddr_in> http_beside(const NodeSpec& node) try {
+  const HostPort http = HostPort::parse(node.http);
+  return http.host == HostPort::parse(node.address).host ? std::optional(http.socket_address()) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;  // Only the program needs one.
+}
+
+}  // namespace
 
 WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
     : Driver(cluster, Role::kWitness, id),
@@ -19,7 +31,6 @@ WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
   }
 }
 
-/// A host answers only about one probe a second.
 void WitnessDriver::before_poll() {
   Driver::before_poll();
   const std::optional<std::size_t> silent = machine_.silent_witness();
@@ -32,7 +43,13 @@ void WitnessDriver::before_poll() {
   if (probe_ && probe_->outcome({}) == ECONNREFUSED) {
     machine_.on_port_closed(*silent);
   }
-  probe_.emplace(socket().address_of(node_id(Role::kWitness, *silent), context().shard()), SOCK_DGRAM);
+  // A host refuses every connection to a closed port. Of datagrams it refuses only about one a second from each other
+  // host, and the nodes' own traffic uses those up.
+  if (const std::optional<sockaddr_in> http = http_beside(context().cluster.witnesses.at(*silent))) {
+    probe_.emplace(*http, SOCK_STREAM);
+  } else {
+    probe_.emplace(socket().address_of(node_id(Role::kWitness, *silent), context().shard()), SOCK_DGRAM);
+  }
   probe_due_ = Clock::now() + timers::kLongestRoundTrip;
 }
 

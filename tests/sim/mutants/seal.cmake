@@ -3,6 +3,8 @@ mutant(fenced_at_once AfterABriefCutItCanTakeThePlaceOfASurvivor liveness exact/
 mutant(fenced_by_one AWitnessThatOneOtherHearsIsNotFenced liveness exact/witness/seal.cpp
        "peer.misses_third && misses_third(witness)" "misses_third(witness)")
 mutant(own_deafness_counts AnOutageOfTheWholeNetworkIsNobodysSilence liveness exact/witness/seal.cpp "has_paused ? now" "false ? now")
+mutant(any_answer_is_fit OneThatStartsBehindACutLinkIsOutlived liveness exact/witness/seal.cpp "is_fit(witness, state)" "true")
+mutant(stall_untold OneWhoseDiskHangsIsOutlived liveness exact/witness/witness_machine.cpp "is_stuck_ ?" "false ?")
 
 # What a seal needs.
 mutant(sealed_without_fetching NoneSealsBeforeItHasAllThatTheOtherHas P5 exact/witness/seal.cpp "peer.owed->covered()" "true")
@@ -26,6 +28,7 @@ mutant(checkpoint_drops_seal BothRestartWhenBothDisksHaveTheSeal liveness exact/
        "append_seal(file, image_seal_);" "")
 
 # The third's return.
+mutant(disk_untried AStartOnASickDiskLeavesTheSeal liveness exact/witness/witness_machine.cpp "!log_.try_disk(now)" "false")
 mutant(seal_outlasts_return TheThirdsReturnVoidsTheSeal P5 exact/witness/seal.cpp
        "lives_->all().at(closed_->witness) == closed_->life" "true")
 edit(seal_outlasts_return exact/witness/seal.cpp " && peers_[witness].sealed == fence_beside(witness)" "")

@@ -82,6 +82,15 @@ void SimulatedDisk::append(LogWrite write) {
     throw Violation("P6", "a witness appends during a sync");
   }
   const std::size_t bytes = size_of(write);
+  if (bytes == 0) {
+    // Only a sick disk takes any time over a trial.
+    blocks_.clear();
+    syncing_ = full || scheduler_->now() < stalled_until;
+    if (syncing_) {
+      when_written(plan_->longest_sync, [this] { syncing_ = false; });
+    }
+    return;
+  }
   blocks_.resize(framed_size(bytes, kBlock));
   // So little that many writes come in pieces.
   std::array<std::uint8_t, 32 * kBlock> room{};
@@ -149,7 +158,7 @@ SimulatedDisk::Tear SimulatedDisk::draw_tear() {
 
 void SimulatedDisk::crash(const Tear& tear) {
   crashed_ = true;
-  if (!std::exchange(syncing_, false)) {
+  if (!std::exchange(syncing_, false) || blocks_.empty()) {
     return;
   }
   Buffer& file = file_for_write();

@@ -49,6 +49,27 @@ void restart_survivors(Simulation& simulation, NodeId lost) {
   }
 }
 
+void spoil_disk(Simulation& simulation, NodeId witness) {
+  SimulatedDisk& disk = *simulation.hosts.process(witness).disk();
+  disk.full = simulation.world.dice.chance(0.3);
+  disk.stalled_until = disk.full ? Time{} : kNever;
+  simulation.world.tell("the disk of {} {}", name_of(witness), disk.full ? "is full" : "hangs");
+}
+
+/// It runs on, but cannot write or cannot recover.
+void sicken(Simulation& simulation, NodeId witness) {
+  World& world = simulation.world;
+  if (world.dice.chance(0.7)) {
+    spoil_disk(simulation, witness);
+    return;
+  }
+  const NodeId peer = peers_of(witness).at(world.dice.below(2));
+  world.tell("{} cannot hear {}", name_of(witness), name_of(peer));
+  world.fabric.drop([=](const Packet& packet) { return packet.from == peer && packet.to == witness; });
+  simulation.hosts.kill(witness);
+  simulation.hosts.start(witness);
+}
+
 /// A firewall that rejects makes a running witness's port look closed.
 void strike(Simulation& simulation, Time end) {
   World& world = simulation.world;
@@ -91,7 +112,7 @@ bool is_outlived(const Simulation& simulation, NodeId witness) {
   });
 }
 
-void outlive_a_witness(Simulation& simulation) {
+void outlive_a_witness(Simulation& simulation, bool is_sick) {
   World& world = simulation.world;
   Hosts& hosts = simulation.hosts;
   const NodeId lost = draw_witness(world);
@@ -100,8 +121,10 @@ void outlive_a_witness(Simulation& simulation) {
   world.fabric.weather = {.loss = world.dice.pick({0.0, 0.3}), .loss_burst = 3};
   simulation.run_for(world.dice.between(0ms, 50ms));
   world.fabric.weather = {};
-  const bool is_killed = world.dice.chance(0.9);
-  if (is_killed) {
+  const bool is_killed = !is_sick && world.dice.chance(0.9);
+  if (is_sick) {
+    sicken(simulation, lost);
+  } else if (is_killed) {
     hosts.kill(lost);
   } else {
     const std::size_t way = world.dice.below(3);
@@ -116,6 +139,11 @@ void outlive_a_witness(Simulation& simulation) {
     if (const NodeId replica = replica_id(world.dice.below(world.plan.topics.size())); world.dice.chance(0.3)) {
       hosts.kill(replica);
       hosts.start(replica);
+    }
+    if (is_sick && world.dice.chance(0.5)) {
+      hosts.kill(lost);
+      hosts.start(lost);
+      spoil_disk(simulation, lost);
     }
     simulation.run_for(world.dice.between(0ms, 30ms));
     restart_survivors(simulation, lost);

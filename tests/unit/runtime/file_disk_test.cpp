@@ -88,6 +88,17 @@ TEST_F(Disks, EachStartReadsTheSegmentsInOrderAndAppendsToANewOne) {
   }
 }
 
+TEST_F(Disks, AnEmptyWriteLeavesNoFileAndFailsWithoutRoomForACheckpoint) {
+  append({});
+  EXPECT_FALSE(disk->syncing());
+  EXPECT_TRUE(is_empty(folder));
+  append({1});
+  checkpoint(Buffer(2 * kRoom));
+  const FileSizeLimit limit(kRoom);
+  append({});
+  EXPECT_THAT(disk->failure(), HasSubstr("The disk failed"));
+}
+
 TEST_F(Disks, AWriteThatIsLongerThanItsBufferComesBackWhole) {
   LogWrite write{.first = {1}, .last = Buffer(10'000, 2)};
   Buffer expected = write.first;

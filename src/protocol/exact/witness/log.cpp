@@ -48,6 +48,14 @@ FolderContents Log::replay(Time now) {
   return found;
 }
 
+bool Log::try_disk(Time now) {
+  if (!disk_->syncing() && !std::exchange(is_trying_, true)) {
+    written_at_ = now;
+    disk_->append({});
+  }
+  return !disk_->syncing() && std::exchange(is_trying_, false);
+}
+
 void Log::start_file(Buffer& file) const {
   const std::string& name = context_->cluster.name;
   const Format format{kDiskVersion,
@@ -123,14 +131,14 @@ Time Log::poll(bool may_checkpoint, std::vector<Stream*>& synced, Time now) {
   if (may_checkpoint) {
     advance_checkpoint(now);
   }
-  if (sync_) {
+  if (syncing) {
     return kNever;
   }
   if (!has_work()) {
     synced_until_ = awaits_checkpoint_ ? synced_until_ : now;
     if (now >= closing_due_) {
       sync_.emplace(Sync{now, lives_on_disk_});
-      write();
+      write(now);
       closing_due_ = kNever;
     }
     return closing_due_;
@@ -170,7 +178,7 @@ void Log::begin_sync(Time now) {
       append_seal(pending_.last, seal_logged_);
     }
   }
-  write();
+  write(now);
   sync_due_ = now + kSyncInterval;
   closing_due_ = now + kCloseAfter;
 }
@@ -205,7 +213,8 @@ void Log::log_trim() {
   append_record(pending_.last, RecordType::kTrim, serialize(marks));
 }
 
-void Log::write() {
+void Log::write(Time now) {
+  written_at_ = now;
   if (std::exchange(cluster_logged_, context_->cluster_id) != context_->cluster_id || disk_->segment_bytes() == 0) {
     start_file(pending_.first);
   }

@@ -22,6 +22,9 @@ class Log {
   /// See read_folder(). Nothing is written until the first poll, by which the context must know its cluster.
   FolderContents replay(Time now);
 
+  /// Makes a write that leaves no log. Call it until it returns true, which says that the write has been synced.
+  bool try_disk(Time now);
+
   /// For the update that the ledger has kept last.
   void on_applied(Stream& stream);
   /// The ledger holds something that the log may not. Nothing more counts as on disk until the next checkpoint.
@@ -40,6 +43,8 @@ class Log {
   [[nodiscard]] const WitnessLives& lives_on_disk() const { return lives_on_disk_; }
   /// Everything applied before this time is on disk.
   [[nodiscard]] Time synced_until() const { return synced_until_; }
+  /// How long the write under way has taken. Zero if there is none.
+  [[nodiscard]] Duration writing_for(Time now) const { return disk_->syncing() ? now - written_at_ : Duration{}; }
   /// So many bodies await trimming that only what another witness sends may be added to them.
   [[nodiscard]] bool untrimmed() const;
   /// Bodies leave the ring before they are trimmed, and there is ample room to keep them a little longer.
@@ -61,7 +66,7 @@ class Log {
   [[nodiscard]] bool has_work() const;
   void begin_sync(Time now);
   void log_trim();
-  void write();
+  void write(Time now);
   void end_sync(std::vector<Stream*>& synced);
   void begin_segment();
   void start_afresh();
@@ -93,6 +98,9 @@ class Log {
   std::optional<Sync> sync_;
   /// How far the sync under way takes each stream.
   std::vector<std::pair<Stream*, std::uint64_t>> marks_;
+  bool is_trying_ = false;
+  /// When the last write began.
+  Time written_at_ = kLongAgo;
   Time sync_due_ = kLongAgo;
   Time synced_until_ = kLongAgo;
   Time closing_due_ = kNever;

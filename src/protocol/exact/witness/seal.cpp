@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A process that is gone must recover from both others anyway, so a fence costs it nothing. But one that is only cut
-/// off can no longer take the place of either survivor, so it gets this long to come back.
+/// off or stalled can no longer take the place of either survivor, so it gets this long to come back.
 constexpr Duration kCutOff = 10s;
 
 /// It has no random bits, so both survivors choose the same, and a process that takes the same count outranks it.
@@ -66,6 +66,7 @@ void Seal::close_with(std::size_t partner) {
 void Seal::on_vector(std::size_t witness, const WitnessState& state, const Target& lacking, bool is_active, Time now) {
   Peer& peer = peers_.at(witness);
   const bool has_paused = now - std::exchange(peer.heard, now) > timers::kLongestRoundTrip;
+  peer.fit_at = is_fit(witness, state) ? now : peer.fit_at;
   peer.counts = state.active && state.lives[witness] == lives_->all()[witness];
   peer.steady_since = peer.counts ? std::min(has_paused ? now : peer.steady_since, now) : kNever;
   peer.misses_third = state.misses_third && state.lives == lives_->all();
@@ -88,17 +89,17 @@ void Seal::on_new_life(std::size_t witness) {
   }
 }
 
-std::optional<Duration> Seal::silence_beside(std::size_t partner) const {
+std::optional<Duration> Seal::time_beside(std::size_t partner, Time Peer::* since) const {
   const Peer& peer = peers_.at(partner);
   if (peer.steady_since == kNever) {
     return std::nullopt;
   }
-  return peer.heard - std::max(peer.steady_since, peers_.at(third_to(partner)).heard);
+  return peer.heard - std::max(peer.steady_since, peers_.at(third_to(partner)).*since);
 }
 
 std::optional<std::size_t> Seal::silent() const {
   for (const std::size_t witness : others()) {
-    if (silence_beside(witness) > timers::kLongestRoundTrip && !fence_beside(witness)) {
+    if (time_beside(witness, &Peer::heard) > timers::kLongestRoundTrip && !fence_beside(witness)) {
       return third_to(witness);
     }
   }
@@ -106,8 +107,8 @@ std::optional<std::size_t> Seal::silent() const {
 }
 
 bool Seal::misses_third(std::size_t partner) const {
-  const std::optional<Duration> silence = silence_beside(partner);
-  return silence && (*silence > kCutOff || peers_.at(third_to(partner)).is_closed);
+  const std::optional<Duration> absence = time_beside(partner, &Peer::fit_at);
+  return absence && (*absence > kCutOff || peers_.at(third_to(partner)).is_closed);
 }
 
 std::optional<Fence> Seal::poll() {

@@ -22,6 +22,11 @@ class Seal {
   /// A life for a process, which is never a fence.
   static Life next_life(Life earlier, std::uint64_t random) { return Life{raw(life_after(earlier, random)) | 1U}; }
 
+  /// Whether the witness that says this of itself can save, or is on its way there. Any other is as good as gone.
+  static bool is_fit(std::size_t witness, const WitnessState& state) {
+    return state.lives_on_disk.at(witness) != Life{};
+  }
+
   /// Takes what a whole folder of that history had.
   void resume(const std::optional<Fence>& fence, ClusterId history);
   /// The fence behind which the ledger and the cells hold everything, while it stands.
@@ -55,6 +60,8 @@ class Seal {
  private:
   struct Peer {
     Time heard = kLongAgo;
+    /// When it last answered and was fit.
+    Time fit_at = kLongAgo;
     /// Its last answer came from its latest life, which has recovered.
     bool counts = false;
     /// Such answers have come since then, with no gap and no new life. Otherwise the third's silence means nothing.
@@ -72,8 +79,8 @@ class Seal {
   [[nodiscard]] std::size_t third_to(std::size_t partner) const { return kWitnesses - self_ - partner; }
   /// The third's latest life, if that is a fence.
   [[nodiscard]] std::optional<Fence> fence_beside(std::size_t partner) const;
-  /// For how long the third has been silent while `partner` was heard. Nothing unless that counts.
-  [[nodiscard]] std::optional<Duration> silence_beside(std::size_t partner) const;
+  /// For how long `partner` has been heard since that time of the third's. Nothing unless that counts.
+  [[nodiscard]] std::optional<Duration> time_beside(std::size_t partner, Time Peer::* since) const;
 
   const Context* context_;
   const KnownLives* lives_;

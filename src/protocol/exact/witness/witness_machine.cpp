@@ -145,14 +145,21 @@ void WitnessMachine::tell_outlived(NodeId node, Time now) {
   }
 }
 
+bool WitnessMachine::hears_all_needed(Time now) const {
+  return all_needed([now](const Other& other) { return now - other.heard < kUnheard; });
+}
+
+bool WitnessMachine::is_stuck(Time now) const {
+  return log_.writing_for(now) >= kDiskStalled || (phase_ == Phase::kMerging && !hears_all_needed(now));
+}
+
 /// Only a witness that has recovered can drop bodies, and only by another's word. They would otherwise pile up for as
 /// long as the other two go on saving.
 bool WitnessMachine::is_full(Time now) const {
   if (ledger().retained.pinned_bytes() == 0 || lost_.is_known()) {
     return false;
   }
-  const auto answers = [now](const Other& other) { return now - other.heard < kUnheard; };
-  return log_.untrimmed() || (phase_ < Phase::kStoring && !all_needed(answers));
+  return log_.untrimmed() || (phase_ < Phase::kStoring && !hears_all_needed(now));
 }
 
 /// A full witness takes, and asks for, only the updates without which it cannot recover or cannot drop what it has.
@@ -222,9 +229,11 @@ WitnessState WitnessMachine::describe_self(NodeId to, const VectorRequest& reque
   admit(of, request.announce);
   // The disk of a process that has been replaced says nothing of its successor's, which may be sealed.
   const bool is_outranked = lives_.all()[self_] != life_;
+  WitnessLives on_disk = is_outranked ? WitnessLives{} : log_.lives_on_disk();
+  on_disk[self_] = is_stuck_ ? Life{} : on_disk[self_];
   return {phase_ == Phase::kActive,
           lives_.all(),
-          is_outranked ? WitnessLives{} : log_.lives_on_disk(),
+          on_disk,
           identity_.is_lost(),
           lost_.last_chance.fetch(),
           lost_.is_proved() && lost_.waits(),
@@ -244,7 +253,11 @@ void WitnessMachine::on_vector(NodeId from, const PeerVector& vector, Target tar
 void WitnessMachine::on_witness_vector(NodeId from, const PeerVector& vector, Target target, Time now) {
   const bool counts = admit(index_of(from), vector.witness.lives) && vector.witness.active;
   Other& other = others_.at(index_of(from));
-  if (now - std::exchange(other.heard, now) > kUnheard || !counts || phase_ != Phase::kActive) {
+  const bool was_unheard = now - std::exchange(other.heard, now) > kUnheard;
+  if (was_unheard || Seal::is_fit(index_of(from), vector.witness)) {
+    other.unfit_since = now;
+  }
+  if (was_unheard || !counts || phase_ != Phase::kActive) {
     other.level_at = now;
   }
   other.answered = true;
@@ -381,6 +394,10 @@ Time WitnessMachine::learn(Time now) {
   if (const std::optional<Time> due = lost_.hold_up(has_past && !recovers_alone, now)) {
     return *due;
   }
+  // A new life voids the other two's seal, and neither could then restart unless this disk logged it.
+  if (!log_.try_disk(now)) {
+    return kNever;
+  }
   life_ = Seal::next_life(lives_.all()[self_], context_->random());
   admit(self_, life_);
   phase_ = Phase::kMerging;
@@ -509,6 +526,7 @@ Time WitnessMachine::poll(Time now) {
   if (phase_ != Phase::kLearning || (life_ != Life{} && !identity_.is_lost())) {
     next = std::min(next, log_.poll(phase_ >= Phase::kStoring, synced_, now));
   }
+  is_stuck_ = is_stuck(now);
   if (phase_ == Phase::kActive && log_.rewrites()) {
     phase_ = Phase::kStoring;
     merged_at_ = now;
@@ -567,17 +585,7 @@ NodeStatus WitnessMachine::status(Time now) const {
   return status;
 }
 
-void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
-  constexpr std::string_view kStalled = "The disk is stalled, so this witness acknowledges nothing. Check the device.";
-  constexpr std::string_view kBehind =
-      "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
-      "bandwidth.";
-  // It has stopped listening, so the silence of others means nothing.
-  if (is_overwhelmed()) {
-    status.problems.emplace_back(log_.overwhelmed() ? kStalled : kBehind);
-    return;
-  }
-  link_.add_problems(status.problems, now);
+void WitnessMachine::add_problems_of_others(NodeStatus& status, Time now) const {
   std::string_view outlook = status.ready ? "no other witness can restart yet" : "this one cannot recover without it";
   if (const std::optional<std::size_t> partner = status.ready ? seal_.partner() : voucher_;
       partner && now - others_[*partner].heard <= kUnheard && (is_sealed() || !status.ready)) {
@@ -589,8 +597,26 @@ void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
           "Witness {} does not answer, and {}. If it runs, check the way to it. Otherwise start it again, with an "
           "empty folder if its disk is lost.",
           context_->id_of(node_id(Role::kWitness, witness)), outlook));
+    } else if (phase_ != Phase::kLearning && others_[witness].heard - others_[witness].unfit_since > kUnheard) {
+      status.problems.push_back(
+          fmt::format("Witness {} answers but cannot save, and {}. Its own status gives the cause.",
+                      context_->id_of(node_id(Role::kWitness, witness)), outlook));
     }
   }
+}
+
+void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
+  constexpr std::string_view kStalled = "The disk is stalled, so this witness acknowledges nothing. Check the device.";
+  constexpr std::string_view kBehind =
+      "This witness has fallen behind the stream and is catching up. If that lasts, give it more processor time or "
+      "bandwidth.";
+  // It has stopped listening, so the silence of others means nothing.
+  if (is_overwhelmed()) {
+    status.problems.emplace_back(log_.overwhelmed() ? kStalled : kBehind);
+    return;
+  }
+  link_.add_problems(status.problems, now);
+  add_problems_of_others(status, now);
   const bool stalled = now - log_.synced_until() >= kDiskStalled;
   const auto is_level = [now](const Other& other) {
     return now - other.heard > kUnheard || now - other.level_at < kLagging;
@@ -601,7 +627,7 @@ void WitnessMachine::add_problems(NodeStatus& status, Time now) const {
   } else if (status.ready && (ledger().is_clogged() || log_.untrimmed() ||
                               (stalled && (log_.awaits_checkpoint() || context_->backlogged)))) {
     status.problems.emplace_back(kBehind);
-  } else if (status.ready && stalled) {
+  } else if (status.ready ? stalled : log_.writing_for(now) >= kDiskStalled) {
     status.problems.emplace_back(kStalled);
   } else if (status.ready && (!both(is_level) || follower_.is_behind(now))) {
     status.problems.push_back(

@@ -61,7 +61,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// A witness cannot tell that its disk is old, so every start goes through all of these with both other witnesses,
   /// or with one that vouches for it.
   enum class Phase : std::uint8_t {
-    /// Asking them for its earlier lives, and waiting if two disks are lost.
+    /// Asking them for its earlier lives, waiting if two disks are lost, and trying its own disk.
     kLearning,
     /// Getting its new life on to their disks, and then all that they have into its ledger.
     kMerging,
@@ -73,6 +73,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
     /// When its vector last came, and when its last word on the cluster's identity did.
     Time heard = kLongAgo;
     Time greeted = kLongAgo;
+    /// Since then it has gone on answering, and has never been fit, as in Seal.
+    Time unfit_since = kLongAgo;
     bool answered = false;
     bool active = false;
     bool lost = false;
@@ -118,6 +120,9 @@ class WitnessMachine final : public Machine, private Follower::Host {
   [[nodiscard]] bool heeds_signs() const { return phase_ == Phase::kLearning || phase_ == Phase::kActive; }
   /// Its disk or its second thread is so far behind that taking more would exhaust memory.
   [[nodiscard]] bool is_overwhelmed() const { return log_.overwhelmed() || (server_ && server_->is_overwhelmed()); }
+  [[nodiscard]] bool hears_all_needed(Time now) const;
+  /// Its disk is stalled, or its recovery has lost a witness that it needs.
+  [[nodiscard]] bool is_stuck(Time now) const;
   [[nodiscard]] bool is_full(Time now) const;
   void narrow_intake(Time now);
   [[nodiscard]] bool is_needed(Bytes datagram) const;
@@ -128,6 +133,7 @@ class WitnessMachine final : public Machine, private Follower::Host {
   Time learn(Time now);
   void merge(Time now);
   void add_problems(NodeStatus& status, Time now) const;
+  void add_problems_of_others(NodeStatus& status, Time now) const;
   void trim(Time now);
   Time serve(Time now);
   /// As in BlockDigest.
@@ -157,6 +163,8 @@ class WitnessMachine final : public Machine, private Follower::Host {
   /// Making it replays the log, which calls on_applied().
   IdentityCheck identity_;
   bool failed_ = false;
+  /// At the last poll.
+  bool is_stuck_ = false;
   /// The history to which `others_` and `lost_` belong.
   ClusterId history_{};
   std::uint64_t accepted_at_s_ = 0;
