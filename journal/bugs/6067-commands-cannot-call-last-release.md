@@ -1,6 +1,6 @@
 # 6067. The new `backup`, `apply` and `prefixes` cannot call any node of 0.9.0
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ A signed call learns the node's run from a first answer of 401. `answer_of` in s
 ## Test
 
 `tests/open/cases/recovery/commands_cannot_call_last_release.py`, with `TALLYCAST_0_9` naming the program of release 0.9.0.
+
+## Fix
+
+An error without the header keeps its body, and is only marked as proving no refusal. The script passed while the wire format was still 7.
+
+## Test
+
+`HttpClient.AnErrorOfAnEarlierReleaseKeepsItsFields`.
+
+## Cost
+
+None.
