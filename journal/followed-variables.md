@@ -21,6 +21,7 @@ A node also took the memory for a key only when its count was already saved, so 
 Callers still see a variable only after they ask, since a program may mirror the totals in an array. `variables add` and `/v1/declare` also have the running replicas read the change before they answer.
 
 A stored list may be from before a restore, which can give an added variable's place to another. A replica cannot take counts back, so until the witnesses answer it takes only the grown keys of the cluster file's variables.
+That seemed harmless by itself, but left one replica with keys that the others denied (bug 6066). It now gives those keys back to the witnesses.
 An added variable lies in the first shard, so it could not be saved meanwhile anyway. An aggregator takes the whole list, and replaces it when the witnesses answer.
 
 ## Memory

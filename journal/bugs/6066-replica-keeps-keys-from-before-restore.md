@@ -1,6 +1,6 @@
 # 6066. After a restore, one replica saves counts at keys that the others say do not exist
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Release 0.9.0 passes. The fix of bug 4117 caused it.
 ## Test
 
 `tests/open/cases/recovery/replica_keeps_keys_from_before_restore.py`.
+
+## Fix
+
+A replica that has gone by its stored keys gives them back to the witnesses once they answer. It may have saved counts there in another shard by then, so taking the keys away again would hide those.
+
+## Test
+
+`Growth.StoredKeysThatAReplicaHasUsedSinceARestoreReachTheOthers` in `tests/unit/library/growth_test.cpp`.
+
+## Cost
+
+A growth can outlast a restore. Its keys then have only what was saved since.

@@ -37,6 +37,22 @@ std::vector<VariableSpec> variables_in(const Cell& cell, const Node& node) {
   return cell.value.empty() ? cluster_of(node).variables : tallycast::variables_in(cell.value);
 }
 
+bool is_aggregator(const Node& node) {
+  return role_of(std::as_const(driver_of(node)).context().self) == Role::kAggregator;
+}
+
+/// Returns whether any of `variables` had fewer keys.
+bool take_growth(std::span<VariableSpec> variables, std::span<const VariableSpec> grown) {
+  bool has_grown = false;
+  for (std::size_t index = 0; index < std::min(variables.size(), grown.size()); ++index) {
+    if (grown[index].keys > variables[index].keys) {
+      variables[index] = grown[index];
+      has_grown = true;
+    }
+  }
+  return has_grown;
+}
+
 /// A witness has no callers to hide it from.
 void note(const Node& node, const Cell& cell) {
   CatalogCopy* const copy = driver_of(node).catalog();
@@ -59,21 +75,18 @@ bool require_room(const Node& node, std::span<const VariableSpec> before, std::s
                   Time deadline) {
   require_room_here(node, after);
   const Cluster& cluster = cluster_of(node);
-  for (const Context& context : driver_of(node).exact_lane().contexts()) {
+  return std::ranges::all_of(driver_of(node).exact_lane().contexts(), [&](const Context& context) {
     const std::uint32_t keys = keys_in(context.shard(), after, cluster);
     if (keys == keys_in(context.shard(), before, cluster)) {
-      continue;
+      return true;
     }
     const auto fits =
         driver_of(node).register_client(context.shard()).has_room(kCatalogName, keys, deadline - Clock::now());
-    if (!fits) {
-      return false;
-    }
-    if (!*fits) {
+    if (!fits.value_or(true)) {
       throw Error(fmt::format("a witness lacks the memory for the {} keys that it would have in all", keys));
     }
-  }
-  return true;
+    return fits.has_value();
+  });
 }
 
 void add_held(std::vector<VariableSpec>& variables, const Node& node, std::uint8_t shard) {
@@ -145,23 +158,34 @@ std::vector<VariableSpec> followed_variables(const Node& node) {
   }
   const std::optional<Cell> confirmed = copy->confirmed();
   std::vector<VariableSpec> followed = variables_in(confirmed.value_or(Cell{.value = copy->presumed()}), node);
-  if (role_of(std::as_const(driver_of(node)).context().self) == Role::kAggregator) {
+  if (is_aggregator(node)) {
     return followed;
   }
   // After a restore an added variable's place may be another's, and a replica could not take its counts back.
   own.resize(std::max(own.size(), confirmed ? followed.size() : 0));
-  for (std::size_t index = 0; index < std::min(own.size(), followed.size()); ++index) {
-    if (followed[index].keys > own[index].keys) {
-      own[index] = followed[index];
-    }
-  }
+  take_growth(own, followed);
   return own;
 }
 
 void take_followed_variables(const Node& node) {
-  if (driver_of(node).catalog() != nullptr) {
-    driver_of(node).take_variables(followed_variables(node));
+  CatalogCopy* const copy = driver_of(node).catalog();
+  if (copy == nullptr) {
+    return;
   }
+  // A replica may now save counts at keys that a restore has taken from the list, so it gives those back.
+  if (!copy->confirmed() && !copy->presumed().empty() && !is_aggregator(node)) {
+    std::vector<VariableSpec> grown = variables_in(copy->presumed());
+    grown.resize(cluster_of(node).variables.size());
+    copy->owe([founded = cluster_of(node).variables, grown](const Cell& cell) -> std::optional<std::string> {
+      std::vector<VariableSpec> all = cell.value.empty() ? founded : tallycast::variables_in(cell.value);
+      if (!take_growth(all, grown)) {
+        return std::nullopt;
+      }
+      validate_variables(all);
+      return catalog_of(all);
+    });
+  }
+  driver_of(node).take_variables(followed_variables(node));
 }
 
 bool follow_variables(const Node& node, Duration limit) {
@@ -197,6 +221,7 @@ void grow_to_held(const Node& node) {
   driver_of(node).take_variables(variables);
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): the node learns of variables.
 bool Node::declare(const VariableSpec& variable, Duration limit) {
   if (std::max(variable.name.size(), variable.schema.size()) > kLongestText) {
     throw Error(fmt::format("a variable's name and schema may each have at most {} bytes", kLongestText));
@@ -234,6 +259,7 @@ bool Node::declare(const VariableSpec& variable, Duration limit) {
   return cell && was_answered;
 }
 
+// NOLINTNEXTLINE(readability-make-member-function-const): the node learns of variables.
 bool Node::refresh_variables(Duration limit) {
   const bool was_answered = follow_variables(*this, limit);
   take_followed_variables(*this);

@@ -57,13 +57,30 @@ void CatalogCopy::stop() {
 }
 
 void CatalogCopy::follow(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    if (const std::optional<Cell> cell = witnesses_->read(kCatalogName, confirmed().value_or(Cell{}), kReadLimit)) {
+    const Cell known = confirmed_.value_or(Cell{});
+    const ControlRegister::Change owed = owed_;
+    lock.unlock();
+    if (const std::optional<Cell> cell = fetch(known, owed)) {
       note(*cell);
     }
-    std::unique_lock lock(mutex_);
+    lock.lock();
     resting_.wait_for(lock, stop, kFollowEvery, [] { return false; });
   }
+}
+
+std::optional<Cell> CatalogCopy::fetch(const Cell& known, const ControlRegister::Change& owed) try {
+  return owed ? witnesses_->update(kCatalogName, known, owed, kReadLimit)
+              : witnesses_->read(kCatalogName, known, kReadLimit);
+} catch (const Error&) {
+  // The change would pass a limit.
+  return witnesses_->read(kCatalogName, known, kReadLimit);
+}
+
+void CatalogCopy::owe(ControlRegister::Change change) {
+  const std::scoped_lock lock(mutex_);
+  owed_ = std::move(change);
 }
 
 void CatalogCopy::note(const Cell& cell) {

@@ -34,10 +34,13 @@ class CatalogCopy {
   [[nodiscard]] std::optional<Cell> confirmed() const;
   /// The value that an earlier run stored, or none. A restore may have ended its history since.
   [[nodiscard]] const std::string& presumed() const { return presumed_; }
+  /// From now on each read also makes this change, if it is still needed.
+  void owe(ControlRegister::Change change);
   [[nodiscard]] const FileKeeper& file() const { return file_; }
 
  private:
   void follow(const std::stop_token& stop);
+  std::optional<Cell> fetch(const Cell& known, const ControlRegister::Change& owed);
 
   ControlRegister* witnesses_;
   Digest owner_;
@@ -46,6 +49,7 @@ class CatalogCopy {
 
   mutable std::mutex mutex_;
   std::optional<Cell> confirmed_;
+  ControlRegister::Change owed_;
   std::condition_variable_any resting_;
   std::jthread follower_;
 };

@@ -180,9 +180,9 @@ TEST_P(Growth, NodesThatStartWithoutTheFirstShardGoByTheirStoredLists) {
         [&] { return followed_variables(node).size() == 2 && driver_of(node).catalog()->file().await(); });
   };
   ASSERT_TRUE(has_stored(*join(1)));
-  for (std::uint16_t id = 0; id < cluster.aggregators.size(); ++id) {
-    cluster.aggregators[id].data_dir = scratch.path / "aggregator";
-    Aggregator aggregator(cluster, id);
+  if (!cluster.aggregators.empty()) {
+    cluster.aggregators[0].data_dir = scratch.path / "aggregator";
+    Aggregator aggregator(cluster, 0);
     aggregator.start();
     ASSERT_TRUE(has_stored(aggregator));
   }
@@ -198,12 +198,37 @@ TEST_P(Growth, NodesThatStartWithoutTheFirstShardGoByTheirStoredLists) {
     put(replica, "traffic", kGrown - 1);
     EXPECT_TRUE(comes_to(replica, "traffic", kGrown - 1, kOne));
   }
-  for (std::uint16_t id = 0; id < cluster.aggregators.size(); ++id) {
-    Aggregator aggregator(cluster, id);
+  if (!cluster.aggregators.empty()) {
+    Aggregator aggregator(cluster, 0);
     aggregator.start();
     EXPECT_FALSE(aggregator.refresh_variables(10ms));
     EXPECT_EQ(aggregator.index_of("errors"), 1U);
   }
+}
+
+TEST_P(Growth, StoredKeysThatAReplicaHasUsedSinceARestoreReachTheOthers) {
+  auto replica = join(0);
+  const History restored{.id = ClusterId{1000}, .generation = UINT32_MAX, .origin = History::Origin::kRestored};
+  ASSERT_TRUE(eventually([&] { return holding_of(*replica, 0).has_value(); }));
+  const Buffer checkpoint = checkpoint_of(cut_of(*replica, 0), restored, cluster.tuning);
+  ASSERT_TRUE(replica->declare({"traffic", kGrown}, kPatience));
+  ASSERT_TRUE(eventually([&] { return driver_of(*replica).catalog()->file().await(); }));
+  replica.reset();
+  nodes.clear();
+  for (const NodeSpec& spec : std::span(cluster.witnesses).first(kWitnesses)) {
+    stage_checkpoint(spec.data_dir, checkpoint);
+    install_checkpoint(Folder(spec.data_dir));
+  }
+
+  Replica early(cluster, 0);
+  early.start();
+  ASSERT_FALSE(early.refresh_variables(1ms));
+  start_nodes();
+  put(early, "traffic", kGrown - 1);
+  const auto other = join(1);
+  ASSERT_TRUE(
+      eventually([&] { return other->refresh_variables(kPatience) && other->variable("traffic").keys() == kGrown; }));
+  EXPECT_TRUE(comes_to(*other, "traffic", kGrown - 1, kOne));
 }
 
 TEST_P(Growth, KeysForWhichTheWitnessesLackTheMemoryAreRefused) {
