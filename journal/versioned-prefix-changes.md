@@ -21,6 +21,11 @@ The command first learns each shard's history and version, and sends them with t
 That alone leaves a hole. An `add` that finds its prefix tracked would write nothing, and an earlier `retire` could still land after it. So a shard that has any of the named prefixes gets a new version, even with no records.
 A later `apply` names only a difference, so a call to apply also gives up its prefixes once it sees a later revision.
 
+## Rules and tables
+
+Rules and prefixes are in different cells, and each change is checked against the other's. So two could pass each other (bug 6048), and two tables could each win a different shard (6043).
+After `apply` has saved its rules, it therefore *fences* each shard: it writes a new version with no records. A change of prefixes reads the rules after the version at which it will write. So it has either seen the new rules, or it loses to the fence, or it came before the fence, where `apply` sees it.
+
 ## Cost
 
-`prefixes add` and `retire` send their list twice, and one that changes nothing costs a write to the register. Nothing stored changes its format.
+Each `apply` writes once to every shard, and waits 2 s for one that is down, after its rules are saved. `prefixes add` and `retire` send their list twice, and one that changes nothing costs a write to the register. Nothing stored changes its format.

@@ -1,6 +1,6 @@
 # 4111. A node with a hung disk goes on accepting a revoked token
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Hang replica 2's disk. Add a token and apply. Remove it and apply.
 ## Cause
 
 `RevisionFollower::take` in `detector/node/apply/follower.cpp` calls `keep` while it holds `taking_`, so no later revision gets in.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the copy, after the revision is in force. `apply` and `status` name a node whose write has not ended after 5 s.
+
+## Test
+
+`test_a_token_is_revoked_beside_a_sick_disk_and_stays_so` in `tests/cluster/test_sick_folders_slow.py`.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

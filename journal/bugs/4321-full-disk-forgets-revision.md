@@ -1,6 +1,6 @@
 # 4321. A node whose disk was full never stores the revision, and takes the revoked token after a restart
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should refuse the token. `apply` had said "8 of 8 nodes have", and `status` h
 ## Cause
 
 `RevisionFollower::keep` only logs a failure. It is never tried again, and is no problem in the node's report.
+
+## Fix
+
+[A thread of its own](../background-copies.md) writes the copy, and tries again twice a second. `apply` and `status` name the node until it succeeds.
+
+## Test
+
+`test_a_token_is_revoked_beside_a_sick_disk_and_stays_so` in `tests/cluster/test_sick_folders_slow.py`.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

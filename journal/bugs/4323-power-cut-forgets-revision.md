@@ -1,6 +1,6 @@
 # 4323. After a power cut a node goes back to the revision before, because its folder was not synced
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ It should start at revision 2. It started at revision 1, and took the token. Wit
 ## Cause
 
 `replace_file` (src/runtime/config/cluster_file_io.cpp) renames, and does not sync the folder. `FolderNote::write`, `PrefixMap::keep` and `join` rely on it too.
+
+## Fix
+
+`replace_file` syncs the folder after the rename, for all its callers. `apply` waits for that at each node.
+
+## Test
+
+`test_a_token_is_revoked_beside_a_sick_disk_and_stays_so` in `tests/cluster/test_sick_folders_slow.py`, in the case where only the folder's sync fails.
+
+## Cost
+
+See [the design](../background-copies.md#cost).

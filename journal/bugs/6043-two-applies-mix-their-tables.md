@@ -1,6 +1,6 @@
 # 6043. Two runs of `apply --prefixes` both exit with 0, and leave untracked a customer who is in both tables
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ The outside check of the operator's tools, run by a model.
 ## Test
 
 `tests/open/cases/operator/two_applies_mix_their_tables.py`
+
+## Fix
+
+After it has saved the rules, `apply` [gives every shard's prefixes a new version](../versioned-prefix-changes.md#rules-and-tables), in order and only from the version that it planned by. So one of two rivals stops at the first shard, and exits with 3.
+
+## Test
+
+`test_two_tables_that_are_applied_together_are_not_mixed` in `tests/cluster/test_rival_changes_slow.py`.
+
+## Cost
+
+See [the design](../versioned-prefix-changes.md#cost).

@@ -1,6 +1,6 @@
 # 6044. `apply --prefixes` lifts the bans that are confirmed while it runs
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -20,3 +20,16 @@ The outside check of the operator's tools, run by a model.
 ## Test
 
 `tests/open/cases/operator/apply_lifts_new_ban.py`
+
+## Fix
+
+Once the actors have the new table, `apply` reads the bans again, takes back the changes that any of them rests on, and lists those. So every ban by hand is in force when the command ends.
+Such a ban is still out of force between the two changes, and a ban that a flood earned in that moment is not seen. Closing that needs the actors to know of a retirement before it is made.
+
+## Test
+
+`test_bans_that_are_confirmed_meanwhile_keep_their_prefixes` in `tests/cluster/test_rival_changes_slow.py`.
+
+## Cost
+
+`apply --prefixes` waits for the actors once more, and a suspended ban now holds its prefix too.

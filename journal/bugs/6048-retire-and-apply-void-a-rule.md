@@ -1,6 +1,6 @@
 # 6048. `apply` and `prefixes retire` both succeed, and a customer's limit is void
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,3 +20,15 @@ The outside check of the operator's tools, run by a model.
 ## Test
 
 `tests/open/cases/operator/retire_and_apply_void_a_rule.py`
+
+## Fix
+
+After it has saved the rules, `apply` [gives every shard's prefixes a new version](../versioned-prefix-changes.md#rules-and-tables). A retirement that was checked against the old rules must then be checked again. If it came first, `apply` finds that the rules do not fit, and exits with 1 or 3.
+
+## Test
+
+`test_a_retirement_that_began_under_earlier_rules_must_begin_again` in `tests/cluster/test_rival_changes_slow.py`. A first test raced the two commands 25 times, and passed without the fix too.
+
+## Cost
+
+See [the design](../versioned-prefix-changes.md#cost).

@@ -1,6 +1,6 @@
 # 6068. `apply` takes another `counters_start`, and after the restart that it asks for no witness starts
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Only `require_fit` in folder_reader.cpp compares the value, with that of the fol
 ## Test
 
 `tests/open/cases/recovery/applied_counters_start_stops_witnesses.py`.
+
+## Fix
+
+A nonzero `counters_start` enters the digest of the variables, which `apply` and `reload` refuse to change.
+
+## Test
+
+`test_counters_start_is_not_applied` in `tests/cluster/test_rival_changes_slow.py`.
+
+## Cost
+
+None.

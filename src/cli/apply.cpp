@@ -78,14 +78,17 @@ std::vector<NodeName> answering(std::span<const NodeName> all, std::span<const A
   return nodes;
 }
 
+void print_summary(const char* heading, const Json& summary) {
+  const auto count = summary.at("count").get<std::size_t>();
+  const auto first = summary.at("first").get<std::vector<std::string>>();
+  fmt::print("Prefixes {}: {}{}\n", heading, grouped(count),
+             count == 0 ? "" : fmt::format(" ({}{})", fmt::join(first, ", "), count > first.size() ? ", ..." : ""));
+}
+
 void print_prefixes(const Json& plan) {
-  for (const auto& [field, heading] :
-       {std::pair{"added", "to add"}, {"retired", "to retire"}, {"put_off", "left as they are for a ban"}}) {
-    const auto count = plan.at(field).at("count").get<std::size_t>();
-    const auto first = plan.at(field).at("first").get<std::vector<std::string>>();
-    fmt::print("Prefixes {}: {}{}\n", heading, grouped(count),
-               count == 0 ? "" : fmt::format(" ({}{})", fmt::join(first, ", "), count > first.size() ? ", ..." : ""));
-  }
+  print_summary("to add", plan.at("added"));
+  print_summary("to retire", plan.at("retired"));
+  print_summary("left as they are for a ban", plan.at("put_off"));
   fmt::print("Spare keys: {}\n", grouped(plan.at("room")));
 }
 
@@ -166,6 +169,9 @@ class Change {
                     {.path = calls::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
     if (!answer.ok()) {
       return report_failure(answer);
+    }
+    if (const Json& taken_back = answer.body.at("taken_back"); taken_back.at("count") != 0) {
+      print_summary("put back for a ban that came meanwhile", taken_back);
     }
     try {
       service::FolderNote{next_.id(), next_.digest(), settings_.cluster.name}.write(settings_.file);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <thread>
 
 #include "detector/node/prefix_api.hpp"
 
@@ -14,7 +13,6 @@ namespace {
 using service::Settings;
 
 constexpr auto kChangeLimit = std::chrono::seconds(60);
-constexpr auto kFollowLimit = std::chrono::seconds(10);
 constexpr int kInTouchMs = 1000;
 /// The exit status when a change may or may not have been made.
 constexpr int kOutcomeUnknown = 3;
@@ -50,17 +48,20 @@ std::vector<service::NodeName> running_followers(const Settings& settings) {
 }
 
 service::Answer send_change(const Settings& settings, std::span<const service::NodeName> running, service::Call call) {
+  // Those that give way at once, as for want of a topic, are not counted.
   constexpr std::size_t kMostTries = 3;
+  const Time counted_from = Clock::now() + std::chrono::seconds(2);
   call.method = service::Method::kPost;
   call.timeout = kChangeLimit;
-  service::Answer answer{
-      .body = {
-          {"error", "no replica of this cluster is running with these variables and shards; see `tallycast status`"}}};
+  service::Answer answer{.body = {{"error",
+                                   "no replica of this cluster is running with these variables and shards and this "
+                                   "counters_start; see `tallycast status`"}}};
   bool may_have_changed = false;
   std::size_t tries = 0;
   for (const service::NodeName node : running) {
-    if (node.role == Role::kReplica && tries++ < kMostTries) {
+    if (node.role == Role::kReplica && tries < kMostTries) {
       answer = service::Client(settings.cluster).ask(node, call);
+      tries += Clock::now() > counted_from ? 1 : 0;
       if (answer.status != 0 && answer.status < service::http_status::kInternal) {
         break;
       }
@@ -70,21 +71,6 @@ service::Answer send_change(const Settings& settings, std::span<const service::N
   }
   answer.is_lost = may_have_changed;
   return answer;
-}
-
-std::vector<service::NodeName> await_followers(const Settings& settings, std::vector<service::NodeName> behind,
-                                               std::size_t changes) {
-  for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
-    const auto answers = service::Client(settings.cluster).ask_all(behind, {.path = "/v1/status"});
-    const std::vector<service::NodeName> asked = std::exchange(behind, {});
-    for (std::size_t i = 0; i < asked.size(); ++i) {
-      if (answers[i].body.value("prefix_changes", std::size_t{0}) < changes) {
-        behind.push_back(asked[i]);
-      }
-    }
-  }
-  return behind;
 }
 
 int report_failure(const service::Answer& answer) {

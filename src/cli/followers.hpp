@@ -20,8 +20,4 @@ service::Answer send_change(const service::Settings& settings, std::span<const s
 /// Throws Error if nothing was changed. Otherwise it says that the outcome is unknown, and returns the exit status.
 int report_failure(const service::Answer& answer);
 
-/// Returns those that still lack some of so many changes of prefixes when the time is up.
-std::vector<service::NodeName> await_followers(const service::Settings& settings, std::vector<service::NodeName> behind,
-                                               std::size_t changes);
-
 }  // namespace tallycast::cli

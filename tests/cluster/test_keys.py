@@ -165,7 +165,10 @@ def test_a_retired_prefix_returns_without_a_spare_key(up):
 def change_at(replica, changes):
     """As the command does it, but at this replica."""
     status, answer = replica.call("/v1/peer/prefixes", changes)
-    while "base" in answer:
+    # It needs one more try for each write of a rival. Each of the five makes three at most.
+    for _ in range(1 + 5 * 3):
+        if "base" not in answer:
+            break
         status, answer = replica.call(f"/v1/peer/prefixes?base={answer['base']}", changes)
     return status, answer
 

@@ -2,14 +2,42 @@
 
 import signal
 
+import pytest
 from harness import eventually
-from sick_disk import FAILING, HUNG, SOUND, SickDisk
+from sick_disk import FAILING, FOLDER_FAILING, HUNG, SOUND, SickDisk
 
 NEW = ["203.0.113.0/25", "203.0.113.128/25"]
 
 
 def unkept(node, name):
     return any(f"{name} is not kept up" in problem for problem in node.get("/v1/status")["problems"])
+
+
+@pytest.mark.parametrize("sickness", [HUNG, FAILING, FOLDER_FAILING])
+def test_a_token_is_revoked_beside_a_sick_disk_and_stays_so(up, tmp_path, sickness):
+    cluster = up(replicas=2)
+    sick = cluster.replicas[0]
+    disk = SickDisk(sick, tmp_path)
+    token = {"Authorization": "Bearer " + cluster.run("tokens", "add", "leaver", "--role", "read").stdout.strip()}
+    cluster.run("apply")
+    disk.become(sickness)
+    cluster.run("tokens", "add", "other", "--role", "read")
+    cluster.run("apply")
+    assert sick.call("/v1/status", headers=token)[0] == 200
+    old_files = {file: file.read_bytes() for file in cluster.dir.glob("*.toml*")}
+    cluster.run("tokens", "remove", "leaver")
+    assert "applied is not kept up" in cluster.run("apply").stdout
+    assert sick.call("/v1/status", headers=token)[0] == 401 and unkept(sick, "applied")
+
+    disk.become(SOUND)
+    copy = (cluster.replicas[1].data_dir / "applied").read_bytes
+    eventually(lambda: not unkept(sick, "applied") and (sick.data_dir / "applied").read_bytes() == copy())
+    for node in cluster.nodes:
+        node.stop()
+    for file, contents in old_files.items():
+        file.write_bytes(contents)
+    sick.start()
+    assert eventually(sick.call, "/v1/status", None, token)[0] == 401
 
 
 def test_a_replica_with_a_hung_disk_makes_and_follows_changes_of_prefixes_and_a_restore(up, tmp_path):

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "detector/prefixes/lines.hpp"
 #include "detector/prefixes/text.hpp"
@@ -15,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* kCachePath = "/v1/peer/prefixes/cache";
 constexpr Duration kChangeLimit = 3s;
+constexpr Duration kFollowLimit = 10s;
 /// A silent node must not hold up another's start for long.
 constexpr Duration kLendLimit = 300ms;
 constexpr std::size_t kMostLenders = 8;
@@ -112,6 +114,20 @@ std::vector<NodeName> followers_of(const Cluster& cluster) {
   std::vector<NodeName> nodes = names_of(cluster, Role::kReplica);
   std::ranges::copy(names_of(cluster, Role::kAggregator), std::back_inserter(nodes));
   return nodes;
+}
+
+std::vector<NodeName> await_followers(const Settings& settings, std::vector<NodeName> behind, std::size_t changes) {
+  for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    const auto answers = Client(settings.cluster).ask_all(behind, {.path = "/v1/status"});
+    const std::vector<NodeName> asked = std::exchange(behind, {});
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (answers[i].body.value("prefix_changes", std::size_t{0}) < changes) {
+        behind.push_back(asked[i]);
+      }
+    }
+  }
+  return behind;
 }
 
 std::string starting_prefixes(const Cluster& cluster, NodeName self) {

@@ -26,6 +26,8 @@ std::string unescaped(const Json& text);
 
 /// The replicas and aggregators, which follow the prefix changes.
 std::vector<NodeName> followers_of(const Cluster& cluster);
+/// Returns those that still lack some of so many changes of prefixes when the time is up.
+std::vector<NodeName> await_followers(const Settings& settings, std::vector<NodeName> behind, std::size_t changes);
 
 /// The cache for a node to start from: its own, and what a running node has beyond that.
 std::string starting_prefixes(const Cluster& cluster, NodeName self);

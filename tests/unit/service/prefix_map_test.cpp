@@ -27,10 +27,11 @@ Changes adding(std::uint32_t first, std::uint32_t count = 1) {
 
 void allow(const ingest::PrefixTable& /*before*/, const ingest::PrefixTable& /*after*/) {}
 
-/// As the command does it.
-PrefixMap::Outcome::Kind change(PrefixMap& map, const Changes& changes, const PrefixMap::Check& check = allow) {
+/// As the command does it, but it tries again only once for each of its `rivals`.
+PrefixMap::Outcome::Kind change(PrefixMap& map, const Changes& changes, const PrefixMap::Check& check = allow,
+                                int rivals = 0) {
   PrefixMap::Outcome outcome = map.change(changes, {}, check, kLimit);
-  while (outcome.kind == kOutdated) {
+  for (int tries = 0; outcome.kind == kOutdated && tries <= rivals; ++tries) {
     outcome = map.change(changes, map.version(), check, kLimit);
   }
   return outcome.kind;
@@ -64,8 +65,12 @@ class PrefixMaps : public testing::Test {
 TEST_F(PrefixMaps, RivalsForOneKeyGetAKeyEach) {
   const auto one = node();
   const auto other = node();
-  const auto get_in_between = [&](const auto&, const auto&) { EXPECT_EQ(change(*other, adding(2)), kDone); };
-  EXPECT_EQ(change(*one, adding(1, 2), get_in_between), kDone);
+  const auto get_in_between = [&](const auto&, const auto&) {
+    if (!other->table()->find(nth(2))) {
+      EXPECT_EQ(change(*other, adding(2)), kDone);
+    }
+  };
+  EXPECT_EQ(change(*one, adding(1, 2), get_in_between, 1), kDone);
   ASSERT_TRUE(follow(*other));
   EXPECT_EQ(other->table()->find(nth(2)), Key{1});
   EXPECT_EQ(other->table()->find(nth(1)), Key{2});
@@ -132,7 +137,7 @@ TEST_F(PrefixMaps, TheCacheHoldsForEachShardUntilItsWitnessesAnswer) {
   registers[0].restore(backup);
   ASSERT_EQ(change(*node(), adding(7)), kDone);
 
-  auto late = node(cache);
+  const auto late = node(cache);
   EXPECT_EQ(late->table()->prefix_of(Key{1}), nth(1));
   EXPECT_FALSE(late->table()->is_confirmed(Key{1}));
   registers[1].set_link(Link::kDown);
@@ -142,9 +147,9 @@ TEST_F(PrefixMaps, TheCacheHoldsForEachShardUntilItsWitnessesAnswer) {
   EXPECT_EQ(late->table()->prefix_of(Key{2}), nth(2));
   EXPECT_FALSE(late->table()->is_confirmed(Key{2}));
   EXPECT_THROW(std::ignore = late->cells(1), Error);
-  const PrefixMap::Table last = std::exchange(late, nullptr)->table();
+  late->await_stored();
   EXPECT_EQ(read_text_file(folder / "lost-prefixes.txt"), "0.0.1.0/24\n");
-  EXPECT_EQ(node(cached_prefixes(folder))->table()->records(), last->records());
+  EXPECT_EQ(node(cached_prefixes(folder))->table()->records(), late->table()->records());
 }
 
 TEST_F(PrefixMaps, AChangeEndsThoughTheRegisterHasGoneBackInItsHistory) {

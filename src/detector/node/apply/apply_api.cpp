@@ -21,6 +21,9 @@ using enum PrefixChange::Kind;
 constexpr Duration kCallLimit = 3s;
 /// The largest revision needs this long across an ocean.
 constexpr Duration kWriteLimit = 15s;
+/// A change of rules alone does without a shard that is down.
+constexpr Duration kFenceLimit = 2s;
+constexpr int kMostRivals = 10;
 constexpr std::size_t kMostExamples = 10;
 constexpr const char* kOvertaken = "another change has been applied meanwhile";
 
@@ -32,11 +35,15 @@ struct Plan {
   /// The version of the prefixes that it was made from, and the one that the command saw.
   PrefixMap::Version planned_by;
   PrefixMap::Version base;
+  PrefixMap::Table table;
+  std::optional<RulesFile> rules;
+  bool has_list = false;
 };
 
 HttpError no_witnesses() { return {http_status::kUnavailable, "two witnesses must answer; see `tallycast status`"}; }
 
-std::vector<ingest::Prefix> bans_in_force(const ApplyApi& api) {
+/// A new ban by hand counts as suspended until every actor has upheld it.
+std::vector<ingest::Prefix> listed_bans(const ApplyApi& api) {
   const Answer answer = Client(api.roster->get()->cluster)
                             .ask({Role::kReplica, api.replica->status().id}, {.path = "/v1/bans", .timeout = 20s});
   if (!answer.ok()) {
@@ -44,8 +51,10 @@ std::vector<ingest::Prefix> bans_in_force(const ApplyApi& api) {
                     fmt::format("the bans, whose prefixes must stay, are not known: {}", answer.error()));
   }
   std::vector<ingest::Prefix> bans;
-  for (const Json& ban : answer.body.at("bans")) {
-    bans.push_back(ingest::Prefix::parse(ban.at("prefix").get<std::string>()));
+  for (const char* list : {"bans", "suspended"}) {
+    for (const Json& ban : answer.body.at(list)) {
+      bans.push_back(ingest::Prefix::parse(ban.at("prefix").get<std::string>()));
+    }
   }
   return bans;
 }
@@ -74,11 +83,14 @@ Plan make_plan(const ApplyApi& api, const Request& request) {
     plan.changes = changes_to(ingest::PrefixList::unpack(packed, call->prefixes.size()), *now);
   }
   if (!plan.changes.empty() && !rules.actions.watch_only()) {
-    plan.put_off = put_off_for(bans_in_force(api), *now, plan.changes);
+    plan.put_off = put_off_for(listed_bans(api), *now, plan.changes);
   }
   const Configuration next = Configuration::of(api.prefixes->table_after(plan.changes), rules, Fit::kWhole);
   next.require_fit(*now, *next.table);
   plan.room = next.table->room();
+  plan.table = now;
+  plan.rules = rules;
+  plan.has_list = !call->prefixes.empty();
   return plan;
 }
 
@@ -105,6 +117,80 @@ Response describe(const ApplyApi& api, const Plan& plan) {
                          {"room", plan.room}});
 }
 
+/// A change of prefixes that was checked against the earlier rules is then either in the table or refused. Returns the
+/// version that the plan's own changes can name, or nothing if another change has come first.
+std::optional<PrefixMap::Version> fence_prefixes(PrefixMap& prefixes, const Plan& plan) {
+  PrefixMap::Version base = plan.planned_by;
+  for (std::uint8_t shard = 0; shard < static_cast<std::uint8_t>(base.size()); ++shard) {
+    if (plan.has_list && prefixes.fence(shard, base, kCallLimit) != Swap::Outcome::kDone) {
+      return std::nullopt;
+    }
+    for (int tries = 0; !plan.has_list && tries < kMostRivals; ++tries) {
+      base = prefixes.version();
+      if (prefixes.fence(shard, base, kFenceLimit) != Swap::Outcome::kConflict ||
+          !prefixes.follow(shard, kFenceLimit)) {
+        break;
+      }
+    }
+  }
+  return base;
+}
+
+void make_changes(const ApplyApi& api, const Plan& plan, std::span<const PrefixChange> changes,
+                  const PrefixMap::Version& base) {
+  const auto require_latest = [&](const auto&, const auto&) {
+    if (api.follower->latest()->id() > plan.revision.id()) {
+      throw Error(kOvertaken);
+    }
+  };
+  if (const PrefixMap::Outcome outcome = api.prefixes->change(changes, base, require_latest, kCallLimit);
+      outcome.kind != PrefixMap::Outcome::Kind::kDone) {
+    throw Error(outcome.cause);
+  }
+}
+
+/// An actor confirms bans by the old prefixes until it has the new. Takes back the changes that those bans rest on, and
+/// returns them.
+std::vector<PrefixChange> take_back_for_late_bans(const ApplyApi& api, const Plan& plan) {
+  const Cluster cluster = api.roster->get()->cluster;
+  const PrefixMap::Version base = api.prefixes->version();
+  std::vector<NodeName> actors;
+  for (const std::uint16_t id : plan.rules.value().actions.actors_in(cluster)) {
+    if (Client(cluster).ask({Role::kReplica, id}, {.path = "/v1/status"}).ok()) {
+      actors.push_back({Role::kReplica, id});
+    }
+  }
+  await_followers(api.settings->with(cluster), actors, api.prefixes->table()->changes());
+  std::vector<PrefixChange> rest = plan.changes;
+  std::vector<PrefixChange> late = put_off_for(listed_bans(api), *plan.table, rest);
+  std::vector<PrefixChange> inverse = late;
+  for (PrefixChange& change : inverse) {
+    change.kind = change.kind == kAdd ? kRetire : kAdd;
+  }
+  make_changes(api, plan, inverse, base);
+  return late;
+}
+
+/// Once the witnesses have the revision, no failure means that nothing was changed.
+Response finish(const ApplyApi& api, const Plan& plan) try {
+  const std::optional<PrefixMap::Version> base = fence_prefixes(*api.prefixes, plan);
+  api.follower->take(plan.revision);
+  if (!base) {
+    throw Error("the prefixes have been changed meanwhile, or two witnesses do not answer");
+  }
+  std::vector<PrefixChange> taken_back;
+  if (const PrefixMap::Table table = api.prefixes->table(); !plan.has_list && table != plan.table) {
+    std::ignore = Configuration::of(table, plan.rules.value(), Fit::kWhole);
+  } else if (!plan.changes.empty()) {
+    make_changes(api, plan, plan.changes, *base);
+    taken_back = plan.rules.value().actions.watch_only() ? taken_back : take_back_for_late_bans(api, plan);
+    api.prefixes->await_stored();
+  }
+  return Response::json({{"prefix_changes", api.prefixes->table()->changes()}, {"taken_back", summary_of(taken_back)}});
+} catch (const std::runtime_error& error) {
+  return Response::error(http_status::kTimedOut, error.what());
+}
+
 // The rules go first. While one names a prefix that is not tracked yet, it bans no host that it would not afterwards.
 Response commit(const ApplyApi& api, const Plan& plan) {
   if (!plan.changes.empty() && plan.planned_by != plan.base) {
@@ -127,18 +213,7 @@ Response commit(const ApplyApi& api, const Plan& plan) {
     const bool has_lost = Revision::decode(cell->value).id().number == revision.id().number;
     return Response::error(has_lost ? http_status::kConflict : http_status::kTimedOut, kOvertaken);
   }
-  api.follower->take(revision);
-  const auto require_latest = [&](const auto&, const auto&) {
-    if (api.follower->latest()->id() > revision.id()) {
-      throw Error(kOvertaken);
-    }
-  };
-  const PrefixMap::Outcome outcome = api.prefixes->change(plan.changes, plan.base, require_latest, kCallLimit);
-  if (outcome.kind != PrefixMap::Outcome::Kind::kDone) {
-    return Response::error(http_status::kTimedOut, outcome.cause);
-  }
-  api.prefixes->await_stored();
-  return Response::json({{"prefix_changes", api.prefixes->table()->changes()}});
+  return finish(api, plan);
 }
 
 }  // namespace
@@ -156,8 +231,12 @@ Route refusing_errors(std::function<Response(const Request&)> handle) {
 void ApplyApi::add_to(Routes& routes) const {
   routes[apply_calls::kPlan] =
       refusing_errors([api = *this](const Request& request) { return describe(api, make_plan(api, request)); });
-  routes[apply_calls::kCommit] =
-      refusing_errors([api = *this](const Request& request) { return commit(api, make_plan(api, request)); });
+  routes[apply_calls::kCommit] = refusing_errors([api = *this](const Request& request) {
+    const Plan plan = make_plan(api, request);
+    // A large table takes seconds to judge.
+    const bool has_moved = api.prefixes->follow(0, kCallLimit) && api.prefixes->table() != plan.table;
+    return has_moved ? commit(api, make_plan(api, request)) : commit(api, plan);
+  });
 }
 
 }  // namespace tallycast::service
