@@ -522,25 +522,74 @@ PrefixMap::Table PrefixMap::table_after(std::span<const ingest::PrefixChange> ch
   return std::make_shared<const PrefixTable>(now->table->with(records));
 }
 
-PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Version& base,
-                                     const Check& check, Duration limit) {
-  using enum Outcome::Kind;
-  const std::scoped_lock alone(changing_);
+struct PrefixMap::Changing {
+  [[nodiscard]] Outcome done() const { return {Outcome::Kind::kDone, "", changed}; }
+  [[nodiscard]] Outcome failed(Outcome::Kind kind, std::string cause) const {
+    return {may_have_changed ? Outcome::Kind::kUnknown : kind, std::move(cause)};
+  }
+  [[nodiscard]] Outcome outdated() const {
+    return {Outcome::Kind::kOutdated, "the prefixes have been changed meanwhile", may_have_changed ? changed : 0};
+  }
+
+  std::span<const ingest::PrefixChange> changes;
+  Version base;
+  Check check;
+  Duration limit;
   std::size_t changed = 0;
   bool may_have_changed = false;
-  const auto fail = [&](Outcome::Kind kind, std::string cause) {
-    return Outcome{may_have_changed ? kUnknown : kind, std::move(cause)};
-  };
-  const auto outdated = [&] {
-    return Outcome{kOutdated, "the prefixes have been changed meanwhile", may_have_changed ? changed : 0};
-  };
+  unsigned unanswered = 0;
+};
+
+std::optional<PrefixMap::Outcome> PrefixMap::change_a_shard(Changing& call, const State& now) {
+  using enum Outcome::Kind;
+  std::vector<KeyRecord> records = now.table->plan(call.changes);
+  if (call.base.size() != ranges_.size()) {
+    return call.outdated();
+  }
+  // A shard whose prefixes are as wanted gets a new version too, or an earlier call could still change them.
+  const std::optional<std::uint8_t> next = records.empty()
+                                               ? unmoved_shard(call.changes, now, call.base)
+                                               : shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
+  if (!next) {
+    return call.done();
+  }
+  const std::uint8_t shard = *next;
+  if (version_of(now)[shard] != call.base[shard]) {
+    return call.outdated();
+  }
+  if (!records.empty()) {
+    // Any rules that come after these are followed by a fence.
+    host_.follow_rules(2 * kFollowEvery);
+    call.check(*now.table, now.table->with(records));
+    require_room(now, records);
+  }
+  call.changed = std::max(call.changed, records.size());
+  const auto is_elsewhere = [&](const KeyRecord& record) { return !ingest::holds(ranges_[shard], record.key); };
+  const bool is_last = std::erase_if(records, is_elsewhere) == 0;
+  if (std::string failure = host_.may_follow_loss() ? set_origins(*now.table, records) : ""; !failure.empty()) {
+    return call.failed(kUnavailable, std::move(failure));
+  }
+  // Even a conflict may be with this very attempt.
+  call.may_have_changed = call.changed > 0;
+  const Swap::Outcome outcome = commit(now, shard, records, call.limit);
+  if (outcome == Swap::Outcome::kDone && is_last && !unmoved_shard(call.changes, *state(), call.base)) {
+    return call.done();
+  }
+  if (outcome == Swap::Outcome::kUnknown && ++call.unanswered > 1) {
+    return call.failed(kUnknown, silence_of(shard, ranges_.size()));
+  }
+  return std::nullopt;
+}
+
+PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> changes, const Version& base,
+                                     const Check& check, Duration limit) {
+  const std::scoped_lock alone(changing_);
+  Changing call{changes, base, check, limit};
   try {
     std::shared_ptr<const State> planned_by;
-    Time news_due;
-    // Each round makes the changes of one shard, by a plan that is made afresh.
-    for (unsigned unanswered = 0;;) {
+    for (Time news_due;;) {
       if (const std::optional<std::uint8_t> silent = follow_shards_of(changes, limit)) {
-        return fail(kUnavailable, silence_of(*silent, ranges_.size()));
+        return call.failed(Outcome::Kind::kUnavailable, silence_of(*silent, ranges_.size()));
       }
       const auto now = state();
       if (std::exchange(planned_by, now) != now) {
@@ -548,49 +597,16 @@ PrefixMap::Outcome PrefixMap::change(std::span<const ingest::PrefixChange> chang
       } else if (Clock::now() > news_due) {
         throw Error("the witnesses lack prefix changes that this replica has. Check that their folders are not old");
       }
-      std::vector<KeyRecord> records = now->table->plan(changes);
-      if (base.size() != ranges_.size()) {
-        return outdated();
-      }
-      // A shard whose prefixes are as wanted gets a new version too, or an earlier call could still change them.
-      const std::optional<std::uint8_t> next =
-          records.empty() ? unmoved_shard(changes, *now, base)
-                          : shard_in(ranges_, std::ranges::min(records, {}, &KeyRecord::key).key);
-      if (!next) {
-        return {kDone, "", changed};
-      }
-      const std::uint8_t shard = *next;
-      if (version_of(*now)[shard] != base[shard]) {
-        return outdated();
-      }
-      if (!records.empty()) {
-        check(*now->table, now->table->with(records));
-        require_room(*now, records);
-      }
-      changed = std::max(changed, records.size());
-      const bool is_last = std::erase_if(records, [&](const KeyRecord& record) {
-                             return !ingest::holds(ranges_[shard], record.key);
-                           }) == 0;
-      if (std::string failure = host_.may_follow_loss() ? set_origins(*now->table, records) : ""; !failure.empty()) {
-        return fail(kUnavailable, std::move(failure));
-      }
-      // Even a conflict may be with this very attempt.
-      may_have_changed = changed > 0;
-      const Swap::Outcome outcome = commit(*now, shard, records, limit);
-      if (outcome == Swap::Outcome::kDone && is_last && !unmoved_shard(changes, *state(), base)) {
-        return {kDone, "", changed};
-      }
-      if (outcome == Swap::Outcome::kUnknown && ++unanswered > 1) {
-        return fail(kUnknown, silence_of(shard, ranges_.size()));
+      if (std::optional<Outcome> outcome = change_a_shard(call, *now)) {
+        return *std::move(outcome);
       }
     }
   } catch (const Error& error) {
-    return fail(kRefused, error.what());
+    return call.failed(Outcome::Kind::kRefused, error.what());
   }
 }
 
 Swap::Outcome PrefixMap::fence(std::uint8_t shard, Version& base, Duration limit) {
-  const std::scoped_lock alone(changing_);
   const auto now = state();
   if (version_of(*now)[shard] != base.at(shard)) {
     return Swap::Outcome::kConflict;

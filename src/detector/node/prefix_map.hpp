@@ -103,7 +103,10 @@ class PrefixMap {
   [[nodiscard]] bool has_imported() const { return has_imported_; }
   [[nodiscard]] std::string cache() const;
   /// Waits a moment for the cache to be in the folder.
-  void await_stored() const { kept_->cache.await(); }
+  void await_stored() const {
+    kept_->cache.await();
+    kept_->lost_list.await();
+  }
   /// The version of the shard's log, and how long ago that was known to be the latest, if it ever was.
   [[nodiscard]] std::pair<std::uint64_t, std::optional<Duration>> last_read(std::uint8_t shard) const;
   /// For a backup. Throws Error unless the shard is confirmed.
@@ -120,6 +123,8 @@ class PrefixMap {
     std::vector<Shard> shards;
     Table table;
   };
+  /// A call of change(), and how far it has come.
+  struct Changing;
   struct Kept {
     explicit Kept(const std::filesystem::path& folder);
     FileKeeper cache;
@@ -150,6 +155,8 @@ class PrefixMap {
   /// Appends the records, which lie in the shard, if its log is still that of `planned_by`.
   Swap::Outcome commit(const State& planned_by, std::uint8_t shard, std::vector<ingest::KeyRecord> records,
                        Duration limit);
+  /// Plans the changes afresh, and makes those of one shard. Nothing if the call needs another round.
+  std::optional<Outcome> change_a_shard(Changing& call, const State& now);
   void run(std::uint8_t shard, const std::stop_token& stop);
 
   const Settings* settings_;
