@@ -19,7 +19,7 @@ Each wrote the same record, so each had the effects of the others. The outside c
 
 ## The design
 
-`parts_of` derives an order's prefixes from the present rules, and the plan, the lists and the answers all use it. Where orders meet in one
+`Order::parts` derives an order's prefixes from the length that it holds, and the plan, the lists and the answers all use it. Where orders meet in one
 route, the one that names that prefix decides the response, or else the earliest, and the other is told so.
 
 An exemption remembers the stamp of the unban behind it. Moving its end keeps that stamp and lifts nothing. A ban that takes an exemption's
@@ -27,8 +27,16 @@ place remembers when that ended, so the floods that it voided stay void. A reque
 
 Lists still have one row for each announced prefix, since programs and scripts go by that. `ordered` names the typed prefix where it differs.
 
+## Wrong guesses
+
+The first form caused seven bugs, 6081 to 6087, which the outside check of the fixes found. Each actor divided an order by its own rules, so actors with different
+lengths agreed on no route. The order now holds its length, and the leader changes that once all actors have the same rules. An unban also marked only the copies that
+its actor knew. The merge now applies every unban to every earlier diversion, as it does an unban of all.
+
+Going back to orders that are filed under their routes, each with a list of the others that share it, was not built. Two actors that took orders for one route at once would lose one of them.
+
 ## The cost
 
-The orders have version 3, which 0.9.0 refuses. Each ban takes twelve more bytes, and each request four. Orders of 0.9.0 stay filed under their routes, and work as they did.
+The orders have version 3, which 0.9.0 refuses. Each ban takes 17 more bytes, and each request four. Orders of 0.9.0 stay filed under their routes, and keep their length.
 
 An address has one order, so its blackhole by hand now replaces its own diversion by hand, with a warning. Before, the two had different keys.

@@ -19,7 +19,7 @@ Read in the code. `Coordinator::ban` (bans/orders.cpp) stores the announced pref
 
 ## Fix
 
-The plan derives an order's routes from the present rules. See [orders as given](../orders-as-given.md).
+An order holds its length, and the leader gives it the new one once every actor has that. See [orders as given](../orders-as-given.md).
 
 ## Test
 
@@ -27,4 +27,4 @@ The plan derives an order's routes from the present rules. See [orders as given]
 
 ## Cost
 
-An order of 0.9.0 counts as one for each prefix that it announced.
+An order of 0.9.0 keeps its length.

@@ -1,6 +1,6 @@
 # 6081. An earlier order at a cut-off actor undoes a later, confirmed unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. The unban and the diversion now have different keys, so `Order
 ## Test
 
 `tests/open/cases/orders/earlier_order_undoes_unban_of_part.py`.
+
+## Fix
+
+Each merge applies every unban to the earlier diversions that announce something within its prefix. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.AnUnbanOutlastsAnEarlierDiversionAtAnActorThatWasCutOff` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+An unconfirmed order that turns up only after the unban's record has gone, which is a linger and a minute after the exemption's end, still takes effect.

@@ -1,6 +1,6 @@
 # 6082. Diverting a host leaves its /24 exempt, so floods there are not banned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. `Coordinator::ban` ends the exemption of a part only if `prefi
 ## Test
 
 `tests/open/cases/orders/host_diversion_leaves_prefix_exempt.py`.
+
+## Fix
+
+A diversion ends the exemption of each prefix that it announces, whether that is wider or narrower.
+
+## Test
+
+`NamedOrders.AWidenedDiversionEndsTheExemptionsOfItsRouteAndItsHost` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6083. Diverting an exempt host silently ends its exemption, and it is blackholed again
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. The diversion now takes the key of the host's exemption. `Coor
 ## Test
 
 `tests/open/cases/orders/diverting_exempt_host_blackholes_it.py`.
+
+## Fix
+
+The answer says that the host's exemption has ended.
+
+## Test
+
+`NamedOrders.AWidenedDiversionEndsTheExemptionsOfItsRouteAndItsHost` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+To divert a host and keep its exemption, name the announced prefix.

@@ -1,6 +1,6 @@
 # 6084. A diversion by hand loses every route while one actor has another `announce_length`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. Each actor derives the parts from its own rules (`parts_of`). 
 ## Test
 
 `tests/open/cases/orders/other_length_withdraws_diversion.py`.
+
+## Fix
+
+An order holds its length, and the leader changes that only once every actor has the same rules. See [orders as given](../orders-as-given.md).
+
+## Test
+
+`NamedOrders.ADiversionKeepsItsLengthUntilEveryActorHasTheNewOne` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+While an actor is down, diversions by hand keep their old length.

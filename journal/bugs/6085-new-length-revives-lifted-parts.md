@@ -1,6 +1,6 @@
 # 6085. A new `announce_length` diverts prefixes again that were unbanned
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. `parts_of` in bans/plan.cpp leaves a part out only if one lift
 ## Test
 
 `tests/open/cases/orders/new_length_revives_lifted_parts.py`.
+
+## Fix
+
+An order keeps its old length if a prefix of the new one would cover a lifted part.
+
+## Test
+
+`NamedOrders.NoNewLengthCoversALiftedPart` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

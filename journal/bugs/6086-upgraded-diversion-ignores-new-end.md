@@ -1,6 +1,6 @@
 # 6086. After an upgrade, a new end for a diversion is confirmed, and the diversion never ends
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. Orders of 0.9.0 stay filed under their /24s. The new order has
 ## Test
 
 `tests/open/cases/orders/upgraded_diversion_ignores_new_end.py`. It needs the program of 0.9.0 in `TALLYCAST_OLD`.
+
+## Fix
+
+A new diversion replaces the orders of 0.9.0 for the prefixes that it is divided into. An old order for the prefix around a host may be a neighbour's, so it stays, and the answer says that the route lasts longer.
+
+## Test
+
+`NamedOrders.ADiversionOfRelease090CanBeRetriedAndReplaced` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+To shorten a host's diversion from 0.9.0, name the announced prefix.

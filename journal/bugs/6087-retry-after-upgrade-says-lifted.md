@@ -1,6 +1,6 @@
 # 6087. After an upgrade, a retried diversion is said to be lifted while it stands
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. `Coordinator::repeat` and `shortfall` look for the order under
 ## Test
 
 `tests/open/cases/orders/retry_after_upgrade_says_lifted.py`. It needs the program of 0.9.0 in `TALLYCAST_OLD`.
+
+## Fix
+
+A retry finds its orders by their request, wherever they are filed.
+
+## Test
+
+`NamedOrders.ADiversionOfRelease090CanBeRetriedAndReplaced` in tests/unit/act/named_orders_test.cpp.
+
+## Cost
+
+None.

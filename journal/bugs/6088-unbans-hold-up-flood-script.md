@@ -1,6 +1,6 @@
 # 6088. A flood's ban script waits for the unban scripts of all lifted bans by hand
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -23,3 +23,15 @@ Read in the code. `Coordinator::scripts` sorts by `by_hand` and `banned_since`. 
 ## Test
 
 `tests/open/cases/orders/unbans_hold_up_flood_script.py`.
+
+## Fix
+
+A flood's ban script goes before unban scripts too.
+
+## Test
+
+`AFloodsScriptGoesBeforeThoseOfOrders` in tests/unit/act/notifications_test.cpp.
+
+## Cost
+
+An unban script waits for the scripts of new floods.

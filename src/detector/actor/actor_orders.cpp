@@ -63,11 +63,15 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
   if (!command.prefix) {
     return result;
   }
-  if (const Order* order = board().orders().find(*command.prefix);
-      command.ban && order != nullptr && !order->handling.response.empty()) {
-    result.announced = coordinator_.announced_for(*command.prefix, Clock::now());
+  std::string lack;
+  for (const ingest::Prefix& prefix : coordinator_.filed_under(command)) {
+    if (const Order* order = board().orders().find(prefix);
+        command.ban && order != nullptr && !order->handling.response.empty()) {
+      std::ranges::copy(coordinator_.announced_for(prefix, Clock::now()), std::back_inserter(result.announced));
+    }
+    lack = lack.empty() ? shortfall(lock, prefix, command.ban) : lack;
   }
-  if (const std::string lack = shortfall(lock, *command.prefix, command.ban); !lack.empty()) {
+  if (!lack.empty()) {
     result.cause += (result.cause.empty() ? "" : ", and ") + lack;
   }
   return result;

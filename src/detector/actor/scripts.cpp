@@ -143,7 +143,8 @@ std::set<Subject> Scripts::running() const {
 
 bool Scripts::start(ScriptRun run, Time now) {
   try {
-    Descriptor output(checked(::memfd_create("output", MFD_CLOEXEC), "cannot prepare a script's output"));
+    Descriptor output(
+        checked(::memfd_create("output", MFD_CLOEXEC | MFD_ALLOW_SEALING), "cannot prepare a script's output"));
     ::fcntl(output.fd(), F_SETFL, O_APPEND);
     const pid_t pid = spawn_script(run, output);
     const pid_t watchdog = spawn_watchdog(pid, run.script.timeout, output);
@@ -180,6 +181,8 @@ std::vector<std::pair<Subject, bool>> Scripts::reap(Time now) {
       return false;
     }
     end_watchdog(running.watchdog);
+    // Nobody would free what a child that it has left behind prints.
+    ::fcntl(running.output.fd(), F_ADD_SEALS, F_SEAL_GROW);
     for (const std::string& line : lines_in(running.output)) {
       output_.push_back(fmt::format("{}: {}", describe(running.run), line));
     }

@@ -106,6 +106,7 @@ std::vector<std::string> Coordinator::step(Time now) {
     return {};
   }
   drop_old_orders(now);
+  follow_lengths(now);
   return lift_forbidden(now);
 }
 
@@ -169,8 +170,7 @@ const Plan& Coordinator::plan(Time now) {
                             rules_.dropping_response,
                             &rules_.config.exabgp,
                             lacks_orders()};
-    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, rules_.config.exabgp, now)
-                                       : Plan::of(board_, basis, dissent_, now);
+    plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, now) : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;
 }

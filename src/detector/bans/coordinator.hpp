@@ -75,6 +75,8 @@ class Coordinator {
   /// A second attempt, with the same request, changes nothing and ends as the first did. `knows_all` says that the
   /// board has every order that was confirmed before the command came.
   CommandResult carry_out(const Command& command, bool knows_all, Time now);
+  /// The command's prefix, unless release 0.9.0 has filed that very request under what it announced.
+  [[nodiscard]] std::vector<ingest::Prefix> filed_under(const Command& command) const;
   /// What the ban by hand of this prefix announces. Empty if there is none.
   [[nodiscard]] std::vector<ingest::Prefix> announced_for(const ingest::Prefix& ordered, Time now) const;
   /// Those of them whose routes are out, and have been accepted by no speaker.
@@ -173,15 +175,16 @@ class Coordinator {
   /// A refusal, unless there is room for a prefix's exemption. Null is a prefix that has no order.
   [[nodiscard]] std::optional<CommandResult> lack_of_room(const Order& exemption, const Order* old, Time now) const;
   [[nodiscard]] std::optional<Time> exempt_until(const ingest::Prefix& prefix, Time now) const;
-  /// The prefixes of the diversions by hand that announce something within this one.
-  [[nodiscard]] std::vector<ingest::Prefix> diversions_into(const ingest::Prefix& prefix) const;
+  /// Whether a diversion by hand announces something within the prefix.
+  [[nodiscard]] bool is_diverted_into(const ingest::Prefix& prefix) const;
+  /// Ends the exemptions of a new diversion's prefixes, and the orders that release 0.9.0 made of the same one.
+  std::string clear_parts(const ingest::Prefix& ordered, Time now);
   /// Adds the order for each prefix, under an id of its own.
   void give(const std::vector<std::optional<ingest::Prefix>>& prefixes, Order order);
 
   // In order_upkeep.cpp.
   void drop_orders(const std::vector<ingest::Prefix>& prefixes);
-  /// Lifts what the ban of `ordered` announces within `part`, and the order itself if that is all.
-  void lift_part(const ingest::Prefix& ordered, const ingest::Prefix& part);
+  void follow_lengths(Time now);
   void complete_unban_of_all(Time now);
   void settle_restore(Time now);
   void drop_old_orders(Time now);

@@ -378,8 +378,9 @@ std::vector<Notification> Coordinator::scripts(const std::set<Subject>& running,
   std::vector<Notification> owed =
       running.size() < kMostScripts ? notifications(RecordKind::kScript, now) : std::vector<Notification>();
   // A flood cannot wait for a queue of orders.
-  std::ranges::stable_sort(
-      owed, {}, [](const Notification& it) { return std::tuple(it.record.runs != 0, it.by_hand, it.banned_since); });
+  std::ranges::stable_sort(owed, {}, [](const Notification& it) {
+    return std::tuple(it.record.runs != 0, it.by_hand || !it.record.on, it.banned_since);
+  });
   auto retries = static_cast<std::size_t>(std::ranges::count_if(running, [this](const Subject& it) {
     const Record* const told = board_.find(it);
     return told != nullptr && told->runs > 1;

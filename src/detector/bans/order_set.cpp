@@ -1,10 +1,13 @@
 #include "detector/bans/order_set.hpp"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 #include <utility>
 
 #include "detector/bans/stored.hpp"
+#include "detector/policy/config.hpp"
+#include "detector/policy/prefix_search.hpp"
 #include "protocol/base/invariant.hpp"
 
 namespace tallycast::act {
@@ -48,7 +51,7 @@ struct StoredOrder {
       io(self.response, order.handling.diverts);
     }
     if (Version >= 3 && order.is_ban()) {
-      io(self.after_exemption_ns, self.lifted_parts);
+      io(self.after_exemption_ns, self.lifted_parts, order.length, order.length_changes);
     }
   }
 };
@@ -74,11 +77,18 @@ struct StoredSet {
 
 }  // namespace
 
+std::vector<Prefix> Order::parts(const Prefix& ordered) const {
+  std::vector all = length == 0 ? std::vector{ordered}
+                                : Response{.lengths = {length, length}}.announced_for(ordered, kMostAnnouncements);
+  std::erase_if(all, [this](const Prefix& it) { return longest_around(lifted_parts, it) != nullptr; });
+  return all;
+}
+
 void OrderSet::add(const std::optional<Prefix>& prefix, Order order) {
   TALLYCAST_ASSERT(!has_seen(order.id));
   seen_[order.id.run] = order.id.number;
   if (prefix) {
-    live_.insert_or_assign(*prefix, std::move(order));
+    apply_unban(*prefix, live_.insert_or_assign(*prefix, std::move(order)).first->second);
   } else {
     unban_of_all_ = std::move(order);
     apply_unban_of_all();
@@ -88,6 +98,13 @@ void OrderSet::add(const std::optional<Prefix>& prefix, Order order) {
 void OrderSet::add(std::vector<Request> requests) {
   std::ranges::sort(requests);
   merge_requests(requests);
+}
+
+void OrderSet::set_lengths(const std::map<Prefix, unsigned>& lengths) {
+  for (const auto& [prefix, length] : lengths) {
+    live_.at(prefix).length = static_cast<std::uint8_t>(length);
+    ++live_.at(prefix).length_changes;
+  }
 }
 
 void OrderSet::change_kind(Order::Kind from, Order::Kind to) {
@@ -113,6 +130,43 @@ bool OrderSet::is_suspended(const Order& order) const {
 void OrderSet::apply_unban_of_all() {
   const std::uint64_t stamp = unban_of_all_ ? unban_of_all_->stamp : 0;
   std::erase_if(live_, [stamp](const auto& it) { return it.second.is_ban() && it.second.stamp < stamp; });
+}
+
+void OrderSet::apply_unban(const Prefix& prefix, const Order& unban) {
+  // A late attempt at a request lifts nothing that was ordered after the first.
+  const Request* const first = request(unban.request);
+  const std::uint64_t stamp = std::min(unban.unbanned_at(), first == nullptr ? UINT64_MAX : first->stamp);
+  const auto lift = [&](const Prefix& ordered, Order& order) {
+    const unsigned length = order.length == 0 ? ordered.length() : order.length;
+    if (order.is_ban() && order.handling.diverts && order.stamp < stamp && prefix.length() <= length) {
+      order.lifted_parts.insert(prefix);
+    }
+  };
+  for (unsigned length = 0; stamp != 0 && length < prefix.length(); ++length) {
+    if (const auto outer = live_.find({prefix.address(), length}); outer != live_.end()) {
+      lift(outer->first, outer->second);
+    }
+  }
+  for (auto inner = live_.upper_bound(prefix); stamp != 0 && inner != live_.end() && prefix.contains(inner->first);
+       ++inner) {
+    lift(inner->first, inner->second);
+  }
+}
+
+void OrderSet::apply_unbans() {
+  // By family. Most exemptions are of hosts, and so hold no diversion's prefix.
+  std::array<unsigned, 2> longest{};
+  for (const auto& [prefix, order] : live_) {
+    unsigned& length = longest.at(raw(prefix.family()));
+    if (order.is_ban() && order.handling.diverts) {
+      length = std::max<unsigned>(length, order.length == 0 ? prefix.length() : order.length);
+    }
+  }
+  for (const auto& [prefix, order] : live_) {
+    if (!order.is_ban() && prefix.length() <= longest.at(raw(prefix.family()))) {
+      apply_unban(prefix, order);
+    }
+  }
 }
 
 void OrderSet::merge_requests(const std::vector<Request>& more) {
@@ -152,6 +206,8 @@ std::optional<Order> OrderSet::survivor(const Order* own, const OrderSet& other,
     order.kind = std::min(own->kind, theirs->kind);
     for (const Order* copy : {own, theirs}) {
       order.lifted_parts.insert(copy->lifted_parts.begin(), copy->lifted_parts.end());
+      std::tie(order.length_changes, order.length) =
+          std::max(std::pair(order.length_changes, order.length), std::pair(copy->length_changes, copy->length));
     }
     return order;
   }
@@ -189,6 +245,7 @@ bool OrderSet::merge(const OrderSet& other) {
   }
   merged.requests_ = requests_;
   merged.merge_requests(other.requests_);
+  merged.apply_unbans();
   merged.is_upgraded_ = is_upgraded_ || other.is_upgraded_;
   merged.restored_ = std::max(restored_, other.restored_);
   merged.settled_ = std::max(settled_, other.settled_);
@@ -283,7 +340,7 @@ OrderSet OrderSet::of_stored(auto stored) {
        stored.orders) {
     order.handling.response.assign(response.begin(), response.end());
     is_sound = is_sound && set.has_seen(order.id) && order.kind <= Order::Kind::kExemption &&
-               order.dating <= Order::Dating::kFromRegister;
+               order.dating <= Order::Dating::kFromRegister && order.length <= prefix.address.width();
     order.given = Time(Duration(std::clamp(given_ns, -kMostNanoseconds, kMostNanoseconds)));
     order.lasts = Duration(std::clamp<std::int64_t>(lasts_ns, 0, kMostNanoseconds));
     if (after_exemption_ns >= 0) {

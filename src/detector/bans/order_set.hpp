@@ -68,7 +68,13 @@ struct Order {
   std::optional<Duration> after_exemption;
   /// The parts of a diversion that have been lifted. Copies of one order join theirs.
   std::set<ingest::Prefix> lifted_parts;
+  /// The length of the prefixes that a diversion announces, and how often new rules have changed it. The copy with more
+  /// changes stands. It is zero for an order of release 0.9.0 or before, which is filed under one announced prefix.
+  std::uint8_t length = 0;
+  std::uint32_t length_changes = 0;
 
+  /// The prefixes that it bans, in order, if it is filed under `ordered`.
+  [[nodiscard]] std::vector<ingest::Prefix> parts(const ingest::Prefix& ordered) const;
   [[nodiscard]] bool is_ban() const { return kind != Kind::kExemption; }
   [[nodiscard]] Time end() const { return given + lasts; }
   [[nodiscard]] std::optional<Time> ban_end() const {
@@ -107,6 +113,7 @@ class OrderSet {
   };
 
   /// Replaces the prefix's order. With no prefix it is an unban of all, and lifts every ban with an earlier stamp.
+  /// An unban also lifts what earlier diversions announce within its prefix.
   /// A run's orders must be added by rising number.
   void add(const std::optional<ingest::Prefix>& prefix, Order order);
   void add(std::vector<Request> requests);
@@ -114,6 +121,7 @@ class OrderSet {
   void lift_part(const ingest::Prefix& prefix, const ingest::Prefix& part) {
     live_.at(prefix).lifted_parts.insert(part);
   }
+  void set_lengths(const std::map<ingest::Prefix, unsigned>& lengths);
   /// For a copy from a backup. `stamp` is above that of every order from before the restore. Until settle_restore(), no
   /// such ban is in force even if a folder has it too, since that folder may have missed its unban.
   void suspend_bans(std::uint64_t stamp);
@@ -153,6 +161,9 @@ class OrderSet {
   static OrderSet of_stored(auto stored);
   void change_kind(Order::Kind from, Order::Kind to);
   void apply_unban_of_all();
+  /// Lifts what the diversions announce within the prefixes of later unbans.
+  void apply_unbans();
+  void apply_unban(const ingest::Prefix& prefix, const Order& unban);
   void merge_requests(const std::vector<Request>& more);
   /// Whether this copy, which has `own` for the same prefix, knows that the order's request is undone, or the order
   /// over.

@@ -22,11 +22,12 @@ void Coordinator::drop_orders(const std::vector<Prefix>& prefixes) {
   }
   board_.change_orders([&](OrderSet& orders) {
     for (const Prefix& prefix : prefixes) {
-      // The exemption that a ban ended takes its place again, with a stamp that overrules no later order.
+      // The exemption that a ban ended takes its place again, with stamps that overrule no other order.
       if (const Order& old = *orders.find(prefix); old.after_exemption) {
         orders.add(prefix, {.kind = Order::Kind::kExemption,
                             .id = {life_, ++orders_given_},
                             .stamp = old.stamp,
+                            .since = 1,
                             .given = *old.exemption_end(),
                             .dating = old.dating});
       } else {
@@ -36,12 +37,29 @@ void Coordinator::drop_orders(const std::vector<Prefix>& prefixes) {
   });
 }
 
-void Coordinator::lift_part(const Prefix& ordered, const Prefix& part) {
-  const auto is_lifted = [&](const Prefix& it) { return part.contains(it); };
-  if (std::ranges::all_of(parts_of(ordered, *board_.orders().find(ordered), rules_.config.exabgp), is_lifted)) {
-    drop_orders({ordered});
-  } else {
-    board_.change_orders([&](OrderSet& orders) { orders.lift_part(ordered, part); });
+// Each actor's own rules must not decide it, or actors with different lengths would agree on no route.
+void Coordinator::follow_lengths(Time now) {
+  if (!crew_.is_unanimous(now)) {
+    return;
+  }
+  std::map<Prefix, unsigned> lengths;
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    const Response* const response =
+        order.length == 0 ? nullptr : rules_.config.exabgp.response(order.handling.response);
+    if (response == nullptr || response->lengths.at(raw(prefix.family())).value_or(prefix.length()) == order.length) {
+      continue;
+    }
+    const auto is_unfit = [&, &ban = order](const Prefix& part) {
+      const bool is_lifted = longest_around(ban.lifted_parts, part) != nullptr;
+      return !is_lifted && (first_within(ban.lifted_parts, part) != nullptr || rules_.veto(part, ban.handling));
+    };
+    if (const auto parts = response->announced_for(prefix, kMostAnnouncements);
+        !parts.empty() && std::ranges::none_of(parts, is_unfit)) {
+      lengths[prefix] = parts.front().length();
+    }
+  }
+  if (!lengths.empty()) {
+    board_.change_orders([&](OrderSet& orders) { orders.set_lengths(lengths); });
   }
 }
 
@@ -88,10 +106,11 @@ void Coordinator::drop_old_orders(Time now) {
   }
   std::vector<Prefix> old;
   for (const auto& [prefix, order] : board_.orders().live()) {
+    const bool is_lifted = !order.lifted_parts.empty() && order.parts(prefix).empty();
     // A wall clock that is ahead must not end it for the actors that know better.
     const Time end = order.dating == Order::Dating::kSteadyClocks ? order.end() : born_ + order.lasts;
     if (const Time later = std::max(end, order.end());
-        order.is_ban() ? order.ban_end() && later < now : later < oldest_proof) {
+        order.is_ban() ? (order.ban_end() && later < now) || is_lifted : later < oldest_proof) {
       old.push_back(prefix);
     }
   }
@@ -112,7 +131,7 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
       continue;
     }
     const bool is_from_register = order.dating == Order::Dating::kFromRegister;
-    for (const Prefix& part : parts_of(prefix, order, rules_.config.exabgp)) {
+    for (const Prefix& part : order.parts(prefix)) {
       if (upheld.contains(part, order.handling)) {
         if (is_from_register) {
           once_upheld_.insert(part);
@@ -124,8 +143,10 @@ std::vector<std::string> Coordinator::lift_forbidden(Time now) {
       }
     }
   }
-  for (const auto& [prefix, part] : forbidden) {
-    lift_part(prefix, part);
+  if (!forbidden.empty()) {
+    board_.change_orders([&](OrderSet& orders) {
+      std::ranges::for_each(forbidden, [&](const auto& it) { orders.lift_part(it.first, it.second); });
+    });
   }
   return sentences;
 }
@@ -138,7 +159,7 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
       continue;
     }
     const bool is_restored = board_.orders().is_suspended(order);
-    for (const Prefix& part : parts_of(prefix, order, rules_.config.exabgp)) {
+    for (const Prefix& part : order.parts(prefix)) {
       const bool is_allowed = (lacks_orders() ? present.upheld : present.agreed).contains(part, order.handling);
       if (is_restored || (!is_allowed && !present.undecided.contains(part, order.handling))) {
         bans.push_back({{.prefix = part,

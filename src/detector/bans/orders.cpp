@@ -36,11 +36,11 @@ std::uint32_t terms_of(Duration lasts, const std::string& response) {
 }
 
 /// How many of kMostBansByHand the orders for other prefixes take.
-std::size_t others_by_hand(const OrderSet& orders, const Prefix& prefix, const ExabgpConfig& exabgp) {
+std::size_t others_by_hand(const OrderSet& orders, const Prefix& prefix) {
   std::size_t count = 0;
   for (const auto& [ordered, other] : orders.live()) {
     if (other.is_ban() && ordered != prefix) {
-      count += other.handling.diverts ? parts_of(ordered, other, exabgp).size() + other.lifted_parts.size() : 1;
+      count += other.handling.diverts ? other.parts(ordered).size() + other.lifted_parts.size() : 1;
     }
   }
   return count;
@@ -99,7 +99,7 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
     return {kRefused,
             "this request was carried out, and then undone under the same text. A new order needs a new text"};
   }
-  const Order* order = command.prefix ? orders.find(*command.prefix) : orders.last_unban_of_all();
+  const Order* order = command.prefix ? orders.find(filed_under(command).front()) : orders.last_unban_of_all();
   const bool is_old = first.terms == 0 && order != nullptr && order->request == first.digest;
   if (const std::uint32_t terms = is_old ? terms_of(order->lasts, order->handling.response) : first.terms;
       terms != 0 && terms != terms_of(length_of(command), command.response)) {
@@ -118,7 +118,7 @@ CommandResult Coordinator::repeat(const Command& command, const OrderSet::Reques
 
 std::vector<Prefix> Coordinator::announced_for(const Prefix& ordered, Time now) const {
   const Order* const order = board_.orders().find(ordered);
-  return is_banned(order, now) ? parts_of(ordered, *order, rules_.config.exabgp) : std::vector<Prefix>();
+  return is_banned(order, now) ? order->parts(ordered) : std::vector<Prefix>();
 }
 
 std::vector<Prefix> Coordinator::unconfirmed_for(const Prefix& ordered, Time now) {
@@ -128,16 +128,24 @@ std::vector<Prefix> Coordinator::unconfirmed_for(const Prefix& ordered, Time now
   return parts;
 }
 
-std::vector<Prefix> Coordinator::diversions_into(const Prefix& prefix) const {
+std::vector<Prefix> Coordinator::filed_under(const Command& command) const {
   std::vector<Prefix> found;
-  const auto is_inside = [&](const Prefix& part) { return prefix.contains(part); };
-  for (const auto& [ordered, order] : board_.orders().live()) {
-    if (order.is_ban() && order.handling.diverts && (ordered.contains(prefix) || prefix.contains(ordered)) &&
-        std::ranges::any_of(parts_of(ordered, order, rules_.config.exabgp), is_inside)) {
-      found.push_back(ordered);
+  const std::uint64_t digest = digest_of(command);
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (order.request == digest) {
+      found.push_back(prefix);
     }
   }
-  return found;
+  return found.empty() ? std::vector{*command.prefix} : found;
+}
+
+bool Coordinator::is_diverted_into(const Prefix& prefix) const {
+  const auto is_inside = [&](const Prefix& part) { return prefix.contains(part); };
+  return std::ranges::any_of(board_.orders().live(), [&](const auto& it) {
+    const auto& [ordered, order] = it;
+    return order.is_ban() && order.handling.diverts && (ordered.contains(prefix) || prefix.contains(ordered)) &&
+           std::ranges::any_of(order.parts(ordered), is_inside);
+  });
 }
 
 std::optional<Time> Coordinator::exempt_until(const Prefix& prefix, Time now) const {
@@ -149,8 +157,7 @@ bool Coordinator::stands(const Command& command) const {
   const OrderSet& orders = board_.orders();
   if (command.prefix) {
     const Order* order = orders.find(*command.prefix);
-    return order != nullptr && order->request == digest_of(command) &&
-           (order->unbanned_at() != order->stamp || command.amends || diversions_into(*command.prefix).empty());
+    return order != nullptr && order->request == digest_of(command);
   }
   return std::ranges::none_of(std::views::values(orders.live()),
                               [&](const Order& it) { return command.ban ? orders.is_suspended(it) : it.is_ban(); });
@@ -198,11 +205,12 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
     return refuse(prefix, "its response would need more routes than max_announcements");
   }
   const OrderSet& orders = board_.orders();
-  if (others_by_hand(orders, prefix, exabgp) + parts.size() > kMostBansByHand) {
+  if (others_by_hand(orders, prefix) + parts.size() > kMostBansByHand) {
     return refuse(prefix, fmt::format("there are {} bans by hand already", kMostBansByHand));
   }
   Order order = order_for(command, now);
   order.handling = {command.response, response.diverts};
+  order.length = static_cast<std::uint8_t>(response.diverts ? parts.front().length() : 0);
   for (const Prefix& part : parts) {
     if (const std::optional<std::string> cause = rules_.veto(part, order.handling)) {
       return rules_.is_undecided(part, order.handling)
@@ -222,14 +230,28 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
     order.earlier_stamp = old->stamp;
     order.since = old->since;
     result.cause = what_it_replaced(order, *old);
+  } else if (is_exempt(old, now) && !prefix.contains(parts.front())) {
+    result.cause = "its exemption has ended, so a flood gets it banned by itself too";
   }
   give({prefix}, std::move(order));
-  for (const Prefix& part : parts) {
-    if (prefix.contains(part) && is_exempt(orders.find(part), now)) {
+  const std::string cleared = clear_parts(prefix, now);
+  return result.cause.empty() ? CommandResult{kDone, cleared} : result;
+}
+
+std::string Coordinator::clear_parts(const Prefix& ordered, Time now) {
+  const OrderSet& orders = board_.orders();
+  const Order order = *orders.find(ordered);
+  std::string replaced;
+  for (const Prefix& part : order.parts(ordered)) {
+    const Order* const old = part == ordered ? nullptr : orders.find(part);
+    if (is_exempt(old, now)) {
       move_exemption({.prefix = part, .lasts = Duration::zero()}, now);
+    } else if (old != nullptr && old->is_ban() && old->length == 0 && old->handling.diverts && ordered.contains(part)) {
+      replaced = std::max(replaced, what_it_replaced(order, *old));
+      drop_orders({part});
     }
   }
-  return result;
+  return replaced;
 }
 
 CommandResult Coordinator::resume(const Command& command, Time now) {
@@ -251,9 +273,8 @@ CommandResult Coordinator::unban(const Command& command, bool knows_all, Time no
   if (command.lasts && is_exempt(old, now)) {
     return move_exemption(command, now);
   }
-  const std::vector<Prefix> diversions = diversions_into(prefix);
   // An actor with other rules may enforce a ban that this one does not.
-  const bool has_ban = is_banned(old, now) || plan_.called_for.contains(prefix) || !diversions.empty() ||
+  const bool has_ban = is_banned(old, now) || plan_.called_for.contains(prefix) || is_diverted_into(prefix) ||
                        first_within(plan_.upheld.diversions, prefix) != nullptr;
   const bool gives_up =
       !has_ban && std::ranges::any_of(board_.of(RecordKind::kScript, {prefix}), [](const Record& told) {
@@ -277,9 +298,6 @@ CommandResult Coordinator::unban(const Command& command, bool knows_all, Time no
   }
   if (const std::optional<CommandResult> refusal = lack_of_room(order, old, now)) {
     return *refusal;
-  }
-  for (const Prefix& ordered : diversions) {
-    lift_part(ordered, prefix);
   }
   give({prefix}, std::move(order));
   return {kDone, gives_up ? "its unban script has failed, and is now run for the last time" : "",
@@ -374,6 +392,9 @@ std::optional<std::string> Coordinator::shortfall(const Prefix& prefix, bool ban
     if (item->second.ordered != prefix && item->second.handling != handling) {
       return fmt::format("{} has the response of the order for {}, as long as that stands", name,
                          item->second.ordered->to_string());
+    }
+    if (const auto end = board_.orders().find(prefix)->ban_end(); end && item->second.ordered_until != end) {
+      return name + " stays banned for longer, by another order";
     }
     if (!present.routes.contains({part}) && !exabgp.pipe.empty()) {
       return fmt::format("{} has no route until there is room, as max_announcements is {}", name,

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "detector/bans/exabgp.hpp"
-#include "detector/policy/prefix_search.hpp"
 #include "detector/proof/findings.hpp"
 #include "protocol/base/invariant.hpp"
 
@@ -91,11 +90,11 @@ bool judge(const ingest::Prefix& prefix, const Handling& handling, const Plan::B
   return may_ban;
 }
 
-void call_for_orders(const OrderSet& orders, const ExabgpConfig& exabgp, Time now, Plan& plan) {
+void call_for_orders(const OrderSet& orders, Time now, Plan& plan) {
   for (const auto& [prefix, order] : orders.live()) {
     if (order.bans_at(now)) {
       plan.lasts_until = std::min(plan.lasts_until, order.ban_end().value_or(Time::max()));
-      std::ranges::copy(parts_of(prefix, order, exabgp), std::inserter(plan.called_for, plan.called_for.end()));
+      std::ranges::copy(order.parts(prefix), std::inserter(plan.called_for, plan.called_for.end()));
     }
   }
 }
@@ -118,7 +117,7 @@ void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Cr
     if (!order.bans_at(now)) {
       continue;
     }
-    for (const ingest::Prefix& part : parts_of(prefix, order, *basis.exabgp)) {
+    for (const ingest::Prefix& part : order.parts(prefix)) {
       // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
       if (judge(part, order.handling, basis, dissent, plan) && orders.is_in_force(order) &&
           !basis.withholds_bans_by_hand) {
@@ -216,17 +215,6 @@ std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
 
 }  // namespace
 
-std::vector<ingest::Prefix> parts_of(const ingest::Prefix& ordered, const Order& ban, const ExabgpConfig& exabgp) {
-  const Response* const response = ban.handling.diverts ? exabgp.response(ban.handling.response) : nullptr;
-  std::vector parts = response == nullptr ? std::vector{ordered} : response->announced_for(ordered, kMostAnnouncements);
-  // New rules may divide it into more routes than there can be, and the order must not lapse for that.
-  if (parts.empty()) {
-    return {ordered};
-  }
-  std::erase_if(parts, [&](const ingest::Prefix& it) { return longest_around(ban.lifted_parts, it) != nullptr; });
-  return parts;
-}
-
 ExemptionEnds::ExemptionEnds(const OrderSet& orders) {
   for (const auto& [prefix, order] : orders.live()) {
     if (const std::optional<Time> end = order.exemption_end()) {
@@ -259,9 +247,9 @@ Time ExemptionEnds::for_wish(const Record& wish, const Measure& measure) const {
   return std::max(of({measure.prefix}, measure.handling), was_drop ? of(wish.subject.target, {}) : kLongAgo);
 }
 
-Plan Plan::for_watching(const Board& board, const ExabgpConfig& exabgp, Time now) {
+Plan Plan::for_watching(const Board& board, Time now) {
   Plan plan;
-  call_for_orders(board.orders(), exabgp, now, plan);
+  call_for_orders(board.orders(), now, plan);
   for (const Record& wish : board.of(RecordKind::kWish)) {
     if (wish.on) {
       plan.refused.push_back(wish.subject);
@@ -272,7 +260,7 @@ Plan Plan::for_watching(const Board& board, const ExabgpConfig& exabgp, Time now
 
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
   Plan plan;
-  call_for_orders(board.orders(), *basis.exabgp, now, plan);
+  call_for_orders(board.orders(), now, plan);
   plan.exemption_ends = ExemptionEnds(board.orders());
   add_bans_by_hand(board.orders(), basis, dissent, now, plan);
   add_wishes(board, basis, dissent, now, plan);

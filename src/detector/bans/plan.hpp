@@ -24,9 +24,6 @@ using Holds = std::function<bool(const ingest::Prefix&, const Handling&)>;
 /// How long a wish outlasts its verdict's time, so that a restarted actor can prove the flood again.
 inline constexpr Duration kGrace = std::chrono::seconds(3);
 
-/// The prefixes that a ban by hand of `ordered` is for, in order. Its response may widen or divide that.
-std::vector<ingest::Prefix> parts_of(const ingest::Prefix& ordered, const Order& ban, const ExabgpConfig& exabgp);
-
 /// When the exemptions end, those that have ended included.
 class ExemptionEnds {
  public:
@@ -106,7 +103,7 @@ struct Plan {
   Time lasts_until = Time::max();
 
   /// That of rules that name no outputs. It only knows which bans by hand are called for, and refuses every wish.
-  static Plan for_watching(const Board& board, const ExabgpConfig& exabgp, Time now);
+  static Plan for_watching(const Board& board, Time now);
   static Plan of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now);
 };
 

@@ -131,6 +131,65 @@ TEST_F(NamedOrders, ADiversionFollowsTheLengthOfItsResponse) {
   EXPECT_THAT(routes_after(1s), ElementsAre(net(0)));
 }
 
+TEST_F(NamedOrders, AnUnbanOutlastsAnEarlierDiversionAtAnActorThatWasCutOff) {
+  world.actors[1].cut_off = true;
+  world.actors[1].link = MemoryRegister::Link::kDown;
+  for (const std::uint16_t id : {0, 1}) {
+    world.ban(id, net(4, 23), {}, "scrub");
+    world.ban(id, victim(7), {}, "scrub");
+    world.run(1s);
+  }
+  world.unban(0, net(5));
+  world.unban(0, net(0));
+  world.heal();
+  EXPECT_THAT(routes_after(2s), ElementsAre(net(4)));
+}
+
+TEST_F(NamedOrders, AWidenedDiversionEndsTheExemptionsOfItsRouteAndItsHost) {
+  world.ban(0, victim(7), {}, "scrub");
+  world.unban(0, net(0));
+  world.ban(0, victim(7));
+  world.unban(0, victim(7));
+  EXPECT_THAT(world.ban(0, victim(7), {}, "scrub"), HasSubstr("its exemption has ended"));
+  EXPECT_THAT(exemptions(), IsEmpty());
+}
+
+TEST_F(NamedOrders, ADiversionKeepsItsLengthUntilEveryActorHasTheNewOne) {
+  world.ban(0, net(4, 22), {}, "scrub");
+  world.run(1s);
+  world.config.exabgp.responses["scrub"].lengths = {23};
+  ++world.limit;
+  world.configure(0);
+  EXPECT_THAT(routes_after(2s), SizeIs(4));
+  world.reload();
+  EXPECT_THAT(routes_after(2s), SizeIs(2));
+}
+
+TEST_F(NamedOrders, NoNewLengthCoversALiftedPart) {
+  world.ban(0, net(4, 22), {}, "scrub");
+  world.unban(0, net(4));
+  world.unban(0, net(5));
+  announce_as(23);
+  EXPECT_THAT(routes_after(2s), ElementsAre(net(6), net(7)));
+}
+
+TEST_F(NamedOrders, ADiversionOfRelease090CanBeRetriedAndReplaced) {
+  const std::uint64_t request = name_of("ban 10.0.4.0/23 ticket");
+  OrderSet old;
+  for (const unsigned number : {4U, 5U}) {
+    old.add(net(number), {.id = {99, number}, .request = request, .stamp = 1, .handling = {"scrub", true}});
+  }
+  old.add({{.digest = request, .stamp = 2}});
+  world.at(0).board().merge(old);
+  Command retry{true, net(4, 23), "ticket", {}, "scrub"};
+  EXPECT_EQ(carry_out(retry).outcome, CommandResult::Outcome::kDone);
+  EXPECT_THAT(world.at(0).filed_under(retry), ElementsAre(net(4), net(5)));
+  retry.lasts = 2s;
+  EXPECT_EQ(carry_out(retry).outcome, CommandResult::Outcome::kRefused);
+  EXPECT_THAT(world.ban(0, net(4, 23), 2s, "scrub"), HasSubstr("which had no end"));
+  EXPECT_THAT(routes_after(3s), IsEmpty());
+}
+
 TEST_F(NamedOrders, ADiversionIsConfirmedOnlyWithAllItsRoutes) {
   world.ban(0, net(4, 23), {}, "scrub");
   world.at(0).crew().set_speaker(true, {route_id({net(5)})});

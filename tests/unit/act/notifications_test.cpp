@@ -87,6 +87,11 @@ TEST(Notifications, AFloodsScriptGoesBeforeThoseOfOrders) {
   world.floods = {victim(999)};
   world.run(4 * kStep);
   EXPECT_EQ(world.told[victim(999)], "b");
+  world.run(5s);
+  world.unban(0, std::nullopt);
+  world.floods = {victim(998)};
+  world.run(4 * kStep);
+  EXPECT_EQ(world.told[victim(998)], "b");
 }
 
 TEST(Notifications, FourSlowScriptsHoldUpNoRetry) {

@@ -252,8 +252,8 @@ TEST(OrderSet, ItPassesOnTheFieldsOfLaterReleasesAndRefusesDamage) {
   ++bytes[0];
   EXPECT_THAT([&] { OrderSet::decode(bytes); }, testing::ThrowsMessage<Error>(HasSubstr("version 4")));
 
-  // Version 2 lacks each ban's last twelve bytes, and version 1 five more.
-  for (const auto& [version, lacking] : {std::pair('\2', 12), {'\1', 17}}) {
+  // Version 2 lacks each ban's last 17 bytes, and version 1 five more.
+  for (const auto& [version, lacking] : {std::pair('\2', 17), {'\1', 22}}) {
     bytes[0] = version;
     EXPECT_EQ(OrderSet::decode(bytes.substr(0, bytes.size() - lacking)), orders);
   }

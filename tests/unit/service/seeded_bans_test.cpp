@@ -99,8 +99,8 @@ struct Model {
       return false;
     }
     bans[prefix] = order;
-    if (exemptions.contains(prefix)) {
-      exemptions[prefix] = std::min(exemptions[prefix], now);
+    for (auto& [exempt, end] : exemptions) {
+      end = exempt == prefix || (order.diverts && exempt == net_of(prefix)) ? std::min(end, now) : end;
     }
     return true;
   }
