@@ -16,3 +16,9 @@ There should be no alert. Replicas raised one for that prefix. It showed in 3 of
 ## Cause
 
 `commit` in apply_api.cpp uses the new rules before it retires prefixes. That order suits added prefixes, but a prefix that is to go is judged by the default limit in between.
+
+## Options so far
+
+None has been built. Retiring first would have the old rules judge the traffic that falls to an enclosing prefix, and breaks the promised order. Putting the leaving prefixes on the `allow` list
+would lift bans in narrower prefixes that stay. The likeliest is for the revision to list the leaving prefixes, whose keys then have no limit. That needs a new format, and an end in time,
+since a command that dies between the two steps would otherwise leave them unwatched.

@@ -1,6 +1,6 @@
 # 4806. A refused `tallycast_reload` still changes addresses, and the replica stops saving
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,3 +16,15 @@ Expected ERROR and a replica that works as before. Got ERROR, and then REFUSED f
 ## Cause
 
 Read in the code. `OpenReplica::reload` (src/c/handles.cpp) calls `set_addresses` before `set_replicas` has checked its list, and undoes nothing.
+
+## Fix
+
+The reload first builds the list of nodes that it would leave, and checks that.
+
+## Test
+
+`CApi.ARefusedReloadChangesNoAddress` in tests/unit/library/c_api_test.cpp.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6049. Aggregators that were added by the guide store no revision, and accept a revoked token
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,6 +17,14 @@ The outside check of the operator's tools, run by a model.
 
 The tables under "Add aggregators" in docs/deploy.md have no `data_dir`. `RevisionFollower::keep` then stores nothing, and `check` and `apply` pass the file. This was read in the code.
 
+## Fix
+
+A node with no folder counts as one with an empty folder at each start, and [takes no token](../stamped-files.md) until another has informed it. The guide's aggregators now have a folder.
+
 ## Test
 
-`tests/open/cases/operator/guides_aggregators_keep_no_revision.py`
+`test_a_node_with_no_folder_takes_no_token_until_another_answers` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+Such a node serves only signed calls while it is alone.

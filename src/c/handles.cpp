@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/base/node_lists.hpp"
+
 namespace tallycast::c {
 namespace {
 
@@ -17,6 +19,23 @@ void note_earlier_flags(detect::Detector& detector, KeyNews& news) {
   }
 }
 
+/// Throws Error if a running node could take the new addresses, but then not the new replicas.
+Cluster with_nodes_of(Cluster running, const Cluster& wanted) {
+  for (const Role role : kAllRoles) {
+    std::vector<NodeSpec>& nodes = nodes_of(running, role);
+    for (std::size_t id = 0; id < std::min(nodes.size(), wanted.nodes(role).size()); ++id) {
+      nodes[id].address = wanted.nodes(role)[id].address;
+      nodes[id].http = wanted.nodes(role)[id].http;
+    }
+  }
+  if (!extends(wanted.replicas, running.replicas)) {
+    throw Error("a running node can take only new addresses, names, retirements, and more replicas at the end");
+  }
+  running.replicas = wanted.replicas;
+  running.validate();
+  return running;
+}
+
 }  // namespace
 
 OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path& file, const Cluster& cluster,
@@ -24,6 +43,7 @@ OpenReplica::OpenReplica(tallycast_replica& handle, const std::filesystem::path&
     : handle_(&handle),
       file_(std::filesystem::absolute(file)),
       cluster_(cluster),
+      running_(cluster),
       detectors_(kMaxVariables),
       limits_(detect::read_limits(file_, cluster)),
       replica_(cluster, id, options) {
@@ -71,8 +91,10 @@ void OpenReplica::reload() {
   const std::scoped_lock held(changing_);
   const Cluster cluster = load_cluster(file_);
   detect::NamedRules limits = detect::read_limits(file_, cluster_);
+  Cluster next = with_nodes_of(running_, cluster);
   replica_.set_addresses(cluster);
   replica_.set_replicas(cluster.replicas);
+  running_ = std::move(next);
   limits_ = std::move(limits);
   watch();
 }

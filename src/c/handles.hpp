@@ -67,6 +67,8 @@ class OpenReplica {
   std::filesystem::path file_;
   /// As it was at the start.
   Cluster cluster_;
+  /// With the nodes of the last reload. It is under `changing_`.
+  Cluster running_;
   Bell bell_;
   /// It grows under both `changing_` and `taking_`.
   std::deque<tallycast_variable> variables_;

@@ -140,12 +140,22 @@ def test_a_node_with_an_empty_folder_takes_no_token_until_another_answers(site):
         assert answer(node, token) == 401
 
 
+def test_a_node_with_no_folder_takes_no_token_until_another_answers(site):
+    cluster, desk, token = site
+    revoke(desk)
+    stop(cluster.nodes)
+    cluster.file.write_text(cluster.file.read_text().replace('data_dir = "switch-0"', ""))
+    cluster.switches[0].start()
+    assert answer(cluster.switches[0], token) == 503
+
+
 def test_a_newer_file_outranks_an_old_folder(site, tmp_path):
     cluster, desk, token = site
     switch = cluster.switches[0]
     shutil.copytree(switch.data_dir, tmp_path / "old")
     revoke(desk)
     shutil.copy(desk.file, cluster.dir)
+    (cluster.dir / "cluster.toml.applied").unlink()
     stop(cluster.nodes, loses_folders=True)
     shutil.copytree(tmp_path / "old", switch.data_dir)
     switch.start()

@@ -131,6 +131,21 @@ TEST_F(CApi, AReloadTakesInRetiredAndAddedReplicas) {
   tallycast_close(replica, 0);
 }
 
+TEST_F(CApi, ARefusedReloadChangesNoAddress) {
+  save_cluster(cluster, file);
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  Cluster outdated = cluster;
+  outdated.replicas.pop_back();
+  for (NodeSpec& witness : outdated.witnesses) {
+    witness.address.replace(0, witness.address.find(':'), "127.0.0.3");
+  }
+  save_cluster(outdated, file);
+  EXPECT_EQ(tallycast_reload(replica), TALLYCAST_ERROR);
+  start_nodes();
+  EXPECT_TRUE(eventually([&] { return tallycast_ready(replica); }));
+  tallycast_close(replica, 0);
+}
+
 TEST_F(CApi, ReplicasThatWereAddedAndDiedAreMissedBeforeAnyReload) {
   Cluster earlier = cluster;
   earlier.replicas.resize(1);
