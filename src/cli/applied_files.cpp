@@ -61,11 +61,11 @@ void stamp_file(const fs::path& file, service::FileStamp stamp, std::string_view
   replace_file(weakly_canonical(file), text);
 }
 
-std::string with_host_parts(std::string_view text, std::string_view own) {
-  toml::table root = toml::parse(text);
-  toml::table own_root = toml::parse(own);
+std::string with_host_parts(std::string_view source, std::string_view model) {
+  toml::table root = toml::parse(source);
+  toml::table model_root = toml::parse(model);
   const View to(root);
-  const View from(own_root);
+  const View from(model_root);
   for (const char* const key : {"identity", "key_file", "other_key_file"}) {
     copy_key(from, to, key);
   }

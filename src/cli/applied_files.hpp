@@ -13,9 +13,9 @@ namespace tallycast::cli {
 /// Puts the stamp on the file as it is now, and follows a link. Throws Error.
 void stamp_file(const std::filesystem::path& file, service::FileStamp stamp, std::string_view cluster_name);
 
-/// A cluster file or rules file `text`, with all that no revision changes as `own` has it: keys, paths and captures.
+/// A cluster file or rules file, with all that no revision changes as `model` has it: keys, paths and captures.
 /// It has no comments.
-std::string with_host_parts(std::string_view text, std::string_view own);
+std::string with_host_parts(std::string_view source, std::string_view model);
 
 /// A cluster file, with the addresses that its nodes have in `cluster`. It has no comments.
 std::string with_addresses(std::string_view text, const Cluster& cluster);

@@ -17,7 +17,7 @@ def moved(node, folder, url, *more):
     return Node({**entry, "data_dir": folder / node.data_dir.name, "log": folder / "moved.log"}, node.token)
 
 
-def test_a_restore_keeps_a_revoking_that_only_the_operators_files_have(site, tmp_path):
+def test_a_restore_keeps_a_revoking_that_only_the_operators_files_have(site, tmp_path):  # noqa: F811
     cluster, desk, token = site
     desk.run("backup", tmp_path / "backup")
     revoke(desk)
@@ -28,7 +28,7 @@ def test_a_restore_keeps_a_revoking_that_only_the_operators_files_have(site, tmp
     assert not takers(cluster.nodes, token)
 
 
-def test_a_switch_gives_back_the_revision_that_a_restore_lost(site, tmp_path):
+def test_a_switch_gives_back_the_revision_that_a_restore_lost(site, tmp_path):  # noqa: F811
     cluster, desk, token = site
     desk.run("backup", tmp_path / "backup")
     revoke(desk)
@@ -80,7 +80,9 @@ def test_an_added_replica_starts_from_older_files_and_a_restore_from_those_finds
     eventually(added.save, {A: (1, 1)})
 
 
-def test_a_resharding_from_older_files_keeps_the_tokens_and_rules_even_without_its_first_shard(site, resume):
+def test_a_resharding_from_older_files_keeps_the_tokens_and_rules_even_without_its_first_shard(
+    site, resume  # noqa: F811
+):
     cluster, desk, token = site
     desk.rules.write_text(rules())
     revoke(desk)
@@ -95,7 +97,7 @@ def test_a_resharding_from_older_files_keeps_the_tokens_and_rules_even_without_i
     assert not takers(resume(cluster.dir).nodes, token)
 
 
-def test_undoing_a_resharding_brings_no_token_back_and_voids_no_later_change(site, resume):
+def test_undoing_a_resharding_brings_no_token_back_and_voids_no_later_change(site, resume):  # noqa: F811
     cluster, _, token = site
     cluster.stop()
     cluster.run("reshard", "--shards", 2)
@@ -113,7 +115,7 @@ def test_undoing_a_resharding_brings_no_token_back_and_voids_no_later_change(sit
     await_flag(cluster.replicas[0], A)
 
 
-def test_the_options_of_up_replace_applied_rules_and_nothing_else(site):
+def test_the_options_of_up_replace_applied_rules_and_nothing_else(site):  # noqa: F811
     cluster, desk, token = site
     revoke(desk)
     cluster.stop()

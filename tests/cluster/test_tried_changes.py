@@ -44,7 +44,7 @@ def test_a_replica_that_was_away_outlives_a_missing_input_even_with_the_applied_
 
 
 def test_a_replica_that_is_no_actor_needs_no_rules_file(hosted):  # noqa: F811
-    site = hosted(hosts=4)
+    site = hosted(hosts=4)  # noqa: F811
     (site.dir / "rules.toml").write_text(rules(LOGGED))
     site.push()
     site.run("apply")
@@ -54,7 +54,7 @@ def test_a_replica_that_is_no_actor_needs_no_rules_file(hosted):  # noqa: F811
 
 
 def test_an_actor_whose_host_lacks_the_path_leaves_the_lead_to_the_next(hosted):  # noqa: F811
-    site = hosted()
+    site = hosted()  # noqa: F811
     first, lines = site.replicas[0], site.home(2) / "actions.jsonl"
     first.stop(signal.SIGTERM)
     (site.dir / "rules.toml").write_text(rules(LOGGED))
@@ -82,7 +82,7 @@ def test_reload_names_a_witness_that_is_silent_but_not_stopped(up):
 
 
 def test_apply_passes_over_replicas_that_are_cut_off(hosted):  # noqa: F811
-    site = hosted(hosts=4)
+    site = hosted(hosts=4)  # noqa: F811
     cut = [f"ip daddr {node.url[8:].partition(':')[0]} udp dport {site.port(node)}" for node in site.replicas[:3]]
     with site.dropping(*cut):
         for replica in site.replicas[:3]:

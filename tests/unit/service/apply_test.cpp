@@ -45,7 +45,9 @@ TEST(FileStamp, ReplacesAnEarlierOneAndCountsOnlyWholeAndForItsCluster) {
   EXPECT_EQ(read("x = 1\n" + text, "c").revision, (RevisionId{7, 3}));
   EXPECT_EQ(read(text, "c").epoch, 2U);
   EXPECT_EQ(read(text, "other").revision, RevisionId{});
-  EXPECT_EQ(read(std::string(text).replace(text.find("7.3"), 3, "9.3"), "c").revision, RevisionId{});
+  std::string raised = text;
+  raised[text.find("7.3")] = '9';
+  EXPECT_EQ(read(raised, "c").revision, RevisionId{});
   EXPECT_FALSE(FileStamp::of(unstamped(text), "c"));
 }
 
@@ -72,15 +74,20 @@ TEST(RevokedTokens, ComeBackOnlyInALaterEpoch) {
 }
 
 TEST(RevokedTokens, AVeryLongListIsReadPromptly) {
-  std::string text;
-  for (int number = 0; number < 30'000; ++number) {
-    text += fmt::format("[[token]]\nname = 't{0}'\nrole = 'read'\nsha256 = '{0:064}'\n", number);
-  }
-  const std::clock_t began = std::clock();
-  Section top = Section::parse("cluster.toml", text);
-  const std::clock_t parsed = std::clock();
-  EXPECT_EQ(Tokens(read_tokens(top)).accepted().size(), 30'000U);
-  EXPECT_LT(std::clock() - parsed, 15 * (parsed - began));
+  const auto time_for = [](std::size_t count, int times) {
+    std::string text;
+    for (std::size_t number = 0; number < count; ++number) {
+      text += fmt::format("[[token]]\nname = 't{0}'\nrole = 'read'\nsha256 = '{0:064}'\n", number);
+    }
+    Section top = Section::parse("cluster.toml", text);
+    const std::clock_t began = std::clock();
+    for (int turn = 0; turn < times; ++turn) {
+      EXPECT_EQ(read_tokens(top).size(), count);
+    }
+    return std::clock() - began;
+  };
+  // Comparing every pair would make this ratio about 60.
+  EXPECT_LT(time_for(30'000, 1), 12 * time_for(500, 60));
 }
 
 TEST(Agreement, TellsEqualNumbersOfTwoHistoriesApart) {
