@@ -1,0 +1,1 @@
+../config/site_rig.py
