@@ -90,6 +90,9 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [late-acknowledgments](late-acknowledgments.md) | A publisher doubts its way sooner, repeats are bounded, and the window no longer misreads resends. |
 | [storms](storms.md) | Five feedback loops in repair were broken. **Partly replaced** by standby-leaf, which removed its promises between neighbours. |
 | [overload](overload.md) | A node that is behind holds its timers, and publishers lengthened their ticks. **Partly replaced** by heavy-first, which removed the longer ticks. |
+| [sick-witnesses](sick-witnesses.md) | A witness that cannot write counts as missing, so the other two go on. |
+| [giving-data-up](giving-data-up.md) | Only an explicit act that names its shards gives saved data up. |
+| [background-copies](background-copies.md) | A node takes a change first, and stores its copy in the background. |
 
 ## Speed
 
@@ -137,6 +140,10 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [orders-in-the-register](orders-in-the-register.md) | Only the register confirms an order, and an unban is an exemption for a stated time. |
 | [true-records](true-records.md) | Bans rest on whole intervals, and each victim has a record of its whole attack. |
 | [history](history.md) | Past attacks can be searched, and keep their rates and packets on bounded disk. |
+| [terms-by-address](terms-by-address.md) | An address's limits and response come from one place. |
+| [doubt-and-neighbours](doubt-and-neighbours.md) | Doubt about a host never counts against its neighbours. |
+| [stored-proofs](stored-proofs.md) | Actors store proofs, and derive the bans from them. |
+| [orders-as-given](orders-as-given.md) | An order is kept under the prefix that was typed. |
 
 ## The program
 
@@ -150,6 +157,9 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [safe-guest](safe-guest.md) | The library takes no signals and fails cleanly after a fork. Clocks, captures and routes are trusted only on evidence. |
 | [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
+| [stamped-files](stamped-files.md) | Each file names its revision, and nodes remember revoked tokens. |
+| [followed-variables](followed-variables.md) | Every replica follows the list of variables. |
+| [versioned-prefix-changes](versioned-prefix-changes.md) | A change of prefixes names the version that its command saw. |
 
 ## Evidence
 
