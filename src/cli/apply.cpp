@@ -18,6 +18,7 @@
 #include "detector/node/apply/apply_api.hpp"
 #include "detector/node/prefix_api.hpp"
 #include "detector/prefixes/prefix_file.hpp"
+#include "runtime/disk/lineage.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -101,6 +102,7 @@ class Change {
         prefixes_(options.prefixes.empty() ? "" : ingest::read_prefix_file(options.prefixes).pack()) {
     settings_.require_detector();
     refuse_clashes(settings_);
+    std::ignore = Lineage::read(settings_.cluster.lineage);
     const Revision draft = settings_.as_revision();
     std::ignore = service::RulesFile::parse(settings_, draft.rules());
     // A dead host keeps both surveys waiting, so they run side by side.
@@ -230,12 +232,14 @@ class Change {
     }
   }
 
-  /// A node that still runs where it was must have its say.
+  /// A node that is being moved or retired, and still runs, must have its say.
   void try_out_at_old_addresses(const std::string& cluster_text) {
     const Cluster before = settings_.with(std::make_shared<const Revision>(present_.id(), cluster_text, "")).cluster;
-    std::vector<NodeName> moved = service::names_of(settings_.cluster);
+    std::vector<NodeName> moved = service::names_of(before);
     std::erase_if(moved, [&](NodeName node) {
-      return node.id >= before.nodes(node.role).size() || node.in(before).http == node.in(settings_.cluster).http;
+      const Cluster& after = settings_.cluster;
+      return node.id >= after.nodes(node.role).size() ||
+             (node.in(before).http == node.in(after).http && !node.in(after).retired);
     });
     try_out(before, answering(moved, statuses_of(before, moved)));
   }

@@ -22,6 +22,7 @@
 #include "protocol/fast/signal/view.hpp"
 #include "runtime/config/host_port.hpp"
 #include "runtime/disk/founding.hpp"
+#include "runtime/disk/lineage.hpp"
 #include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
@@ -160,6 +161,7 @@ service::Configuration fit_rules(const Settings& settings) {
 int check(const std::filesystem::path& cluster) {
   const Settings settings = Settings::load(cluster);
   std::ignore = settings.own_token();
+  std::ignore = Lineage::read(settings.cluster.lineage);
   refuse_clashes(settings);
   require_own_folders(settings.cluster);
   if (!settings.detects()) {

@@ -83,7 +83,7 @@ fs::path place_to_keep(const std::string& name, std::string_view text) {
 /// Throws Error if the folder of a replica on this host shows that the parent's folders are old.
 Lineage lineage_after(const Cluster& old, const Ancestor& parent) {
   constexpr std::size_t kMostAncestors = 4;
-  Lineage lineage = Lineage::read(old.lineage).value();
+  Lineage lineage = Lineage::read(old.lineage);
   // A restore or an accepted loss has answered whatever the earlier ones would show.
   if (std::ranges::min_element(parent.shards, {}, &Ancestor::Shard::generation)->generation > lineage.generation) {
     lineage.ancestors.clear();

@@ -104,7 +104,7 @@ PRCTL, PR_SET_PDEATHSIG = ctypes.CDLL(None).prctl, 1
 
 
 def set_apart():
-    """For a child that may be paused. The kernel resumes the tests' process group when the shell that began it exits."""
+    """For a child that may be paused. The kernel resumes the tests' process group when its shell exits."""
     os.setpgid(0, 0)
     PRCTL(PR_SET_PDEATHSIG, signal.SIGKILL)
 

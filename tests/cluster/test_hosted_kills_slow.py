@@ -9,8 +9,6 @@ from harness import PROGRAM
 from hosted import HIGH, LOW, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
 from test_backup import save
 
-# ruff: noqa: F811
-
 TURNS = int(os.environ.get("TALLYCAST_KILLS", 4))
 
 
@@ -28,7 +26,7 @@ def kill_a_restore(site, backup, witness, turn):
 
 
 @pytest.mark.parametrize("scope", ["every shard", "the lost shard"])
-def test_a_restore_that_is_run_again_takes_the_same_shards_back(hosted, tmp_path, scope):
+def test_a_restore_that_is_run_again_takes_the_same_shards_back(hosted, tmp_path, scope):  # noqa: F811
     site = hosted("--shards", 2)
     for turn in range(1, TURNS + 1):
         backup = tmp_path / f"backup-{turn}"

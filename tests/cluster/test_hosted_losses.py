@@ -5,14 +5,11 @@ import signal
 import time
 
 import pytest
-from harness import eventually
 from hosted import HIGH, LOW, await_problem, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
 from test_backup import save
 
-# ruff: noqa: F811
 
-
-def test_excusing_replicas_in_one_shard_gives_nothing_up_in_another(hosted):
+def test_excusing_replicas_in_one_shard_gives_nothing_up_in_another(hosted):  # noqa: F811
     site = hosted("--shards", 2)
     save(site, {LOW: (10, 1), HIGH: (1000, 1)})
     site.stop(signal.SIGKILL)
@@ -36,7 +33,7 @@ def test_excusing_replicas_in_one_shard_gives_nothing_up_in_another(hosted):
     site.await_totals({LOW: (10, 1), HIGH: (0, 0)})
 
 
-def test_the_rescue_of_one_shard_leaves_the_others_alone_however_often_it_runs(hosted, tmp_path):
+def test_the_rescue_of_one_shard_leaves_the_others_alone_however_often_it_runs(hosted, tmp_path):  # noqa: F811
     site = hosted("--shards", 2)
     save(site, {LOW: (10, 1), HIGH: (20, 1)})
     site.await_totals({HIGH: (20, 1)})
@@ -53,7 +50,7 @@ def test_the_rescue_of_one_shard_leaves_the_others_alone_however_often_it_runs(h
     site.await_totals({LOW: (10, 1), HIGH: (21, 2)})
 
 
-def test_retiring_a_dead_replica_does_not_end_the_wait_for_its_updates(hosted):
+def test_retiring_a_dead_replica_does_not_end_the_wait_for_its_updates(hosted):  # noqa: F811
     site = hosted()
     publisher, *others = site.replicas
     *hidden, third = site.witnesses
@@ -80,7 +77,7 @@ def test_retiring_a_dead_replica_does_not_end_the_wait_for_its_updates(hosted):
     site.await_totals({LOW: (1010, 2)}, others)
 
 
-def test_a_restore_keeps_the_totals_of_each_history_that_a_replica_holds(hosted, tmp_path):
+def test_a_restore_keeps_the_totals_of_each_history_that_a_replica_holds(hosted, tmp_path):  # noqa: F811
     site = hosted()
     absent = site.replicas[2]
     save(site, {LOW: (10, 1)})
@@ -98,7 +95,7 @@ def test_a_restore_keeps_the_totals_of_each_history_that_a_replica_holds(hosted,
     site.await_totals({LOW: (1010, 2)})
 
 
-def test_a_restore_stops_while_the_only_holder_of_the_totals_is_paused(hosted, tmp_path):
+def test_a_restore_stops_while_the_only_holder_of_the_totals_is_paused(hosted, tmp_path):  # noqa: F811
     site = hosted()
     holder, *others = site.replicas
     site.run("backup", tmp_path / "old")
@@ -123,7 +120,7 @@ def test_a_restore_stops_while_the_only_holder_of_the_totals_is_paused(hosted, t
     ],
     ids=["all topics", "sums of one segment", "a shard each"],
 )
-def test_replicas_that_list_their_topics_stand_in_for_lost_witnesses(hosted, tmp_path, options, topics):
+def test_replicas_that_list_their_topics_stand_in_for_lost_witnesses(hosted, tmp_path, options, topics):  # noqa: F811
     site = hosted(*options)
     totals = {LOW: (10, 1), HIGH: (20, 1)}
     save(site, totals)

@@ -10,13 +10,11 @@ from harness import PATIENCE_S, PROGRAM, eventually, run
 from hosted import HIGH, LOW, address, await_problem, await_ready, hosted, own_network, start  # noqa: F401
 from test_backup import save
 
-# ruff: noqa: F811
-
 TOTALS = {LOW: (10, 1), HIGH: (20, 1)}
 
 
 @pytest.mark.parametrize("order", ["in turn", "at once"])
-def test_every_host_may_run_found(hosted, order):
+def test_every_host_may_run_found(hosted, order):  # noqa: F811
     site = hosted(founded=False)
     start(site.nodes)
     files = [site.home(host) / "cluster.toml" for host in (2, 1, 3)]
@@ -30,7 +28,7 @@ def test_every_host_may_run_found(hosted, order):
     await_ready(site.nodes)
 
 
-def test_each_rebuild_keeps_the_totals(hosted):
+def test_each_rebuild_keeps_the_totals(hosted):  # noqa: F811
     site = hosted()
     save(site, TOTALS)
     for command in ("reshard --shards 2", "prefixes renumber", "variables add errors --keys 8 --topics 2"):
@@ -41,7 +39,7 @@ def test_each_rebuild_keeps_the_totals(hosted):
         await_ready(site.nodes)
 
 
-def test_no_assumption_lets_a_running_cluster_be_rebuilt(hosted, monkeypatch):
+def test_no_assumption_lets_a_running_cluster_be_rebuilt(hosted, monkeypatch):  # noqa: F811
     site = hosted()
     monkeypatch.setenv("TALLYCAST_TOKEN", "the-token-of-another-cluster")
     command = ("reshard", "--shards", 2, "--assume-stopped")
@@ -51,7 +49,7 @@ def test_no_assumption_lets_a_running_cluster_be_rebuilt(hosted, monkeypatch):
     assert "witness 0 may still run" in site.rebuild(*command, status=1).stderr
 
 
-def test_the_replicas_expose_a_reshard_of_old_folders(hosted):
+def test_the_replicas_expose_a_reshard_of_old_folders(hosted):  # noqa: F811
     site = hosted()
     save(site, TOTALS)
     site.stop()
@@ -92,7 +90,7 @@ def test_the_replicas_expose_a_reshard_of_old_folders(hosted):
     site.await_totals(TOTALS)
 
 
-def test_a_replica_that_missed_two_reshards_stops_nobody(hosted):
+def test_a_replica_that_missed_two_reshards_stops_nobody(hosted):  # noqa: F811
     site = hosted(hosts=4)
     site.replicas[3].save(TOTALS)
     site.hosts.remove(4)
@@ -107,7 +105,7 @@ def test_a_replica_that_missed_two_reshards_stops_nobody(hosted):
     site.await_totals({**TOTALS, LOW: (11, 2)})
 
 
-def test_folders_that_have_one_name_on_every_host_can_be_restored_and_resharded(hosted, tmp_path):
+def test_folders_that_have_one_name_on_every_host_can_be_restored_and_resharded(hosted, tmp_path):  # noqa: F811
     site = hosted(founded=False)
     site.file.write_text(re.sub(r"data/witness-\d", "data/witness", site.file.read_text()))
     site.push()
@@ -133,7 +131,7 @@ def test_folders_that_have_one_name_on_every_host_can_be_restored_and_resharded(
     assert "totals of 2 keys" in site.run(*reshard).stdout
 
 
-def test_check_refuses_no_rule_for_a_prefix_that_a_stopped_cluster_may_have_added(hosted):
+def test_check_refuses_no_rule_for_a_prefix_that_a_stopped_cluster_may_have_added(hosted):  # noqa: F811
     site = hosted()
     with (site.dir / "rules.toml").open("a") as rules:
         rules.write('\n[[group]]\nname = "customer"\nprefixes = ["10.9.0.0/24"]\npps = 5000\n')

@@ -5,10 +5,8 @@ import json
 from harness import eventually
 from hosted import LOW, address, hosted, lose_folders, own_network, start  # noqa: F401
 
-# ruff: noqa: F811
 
-
-def test_a_backup_from_replicas_has_the_latest_totals_and_the_latest_changes(hosted, tmp_path):
+def test_a_backup_from_replicas_has_the_latest_totals_and_the_latest_changes(hosted, tmp_path):  # noqa: F811
     site, added = hosted("--replicas", f"{address(1)},{address(2)}"), "10.9.0.0/24"
     informed, current = site.replicas
     cell_replies = f"ip daddr {address(2)} udp dport {site.port(current)} @th,232,8 33"

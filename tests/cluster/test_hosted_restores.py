@@ -10,8 +10,6 @@ from hosted import LOW, address, await_problem, await_ready, hosted, own_network
 from test_backup import save
 from test_founding import preloading
 
-# ruff: noqa: F811
-
 CLOCK_AN_HOUR_BEHIND = """
 #include <sys/syscall.h>
 #include <time.h>
@@ -22,7 +20,7 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
 }"""
 
 
-def test_a_hung_disk_vouches_for_no_backup(hosted, tmp_path):
+def test_a_hung_disk_vouches_for_no_backup(hosted, tmp_path):  # noqa: F811
     hung = tmp_path / "hung"
     sick = preloading(
         tmp_path, f'int fdatasync(int fd) {{ while (!access("{hung}", 0)) usleep(9000); return fsync(fd); }}'
@@ -43,7 +41,7 @@ def test_a_hung_disk_vouches_for_no_backup(hosted, tmp_path):
     site.await_totals({LOW: (1500, 1)})
 
 
-def test_a_restore_from_a_host_whose_clock_is_behind_begins_a_later_history(hosted, tmp_path):
+def test_a_restore_from_a_host_whose_clock_is_behind_begins_a_later_history(hosted, tmp_path):  # noqa: F811
     behind = preloading(tmp_path, CLOCK_AN_HOUR_BEHIND)
     site = hosted()
     save(site, {LOW: (10, 1)})
@@ -58,7 +56,7 @@ def test_a_restore_from_a_host_whose_clock_is_behind_begins_a_later_history(host
     site.await_totals({LOW: (10, 1)})
 
 
-def test_a_dead_witness_is_not_on_this_host_because_its_address_can_be_bound(hosted, tmp_path):
+def test_a_dead_witness_is_not_on_this_host_because_its_address_can_be_bound(hosted, tmp_path):  # noqa: F811
     site = hosted()
     site.run("backup", tmp_path / "backup")
     save(site, {LOW: (10, 1)})
@@ -70,7 +68,7 @@ def test_a_dead_witness_is_not_on_this_host_because_its_address_can_be_bound(hos
     site.await_totals({LOW: (10, 1)}, site.replicas[:2])
 
 
-def test_copies_of_folders_are_not_dated_by_their_files(hosted, tmp_path):
+def test_copies_of_folders_are_not_dated_by_their_files(hosted, tmp_path):  # noqa: F811
     site = hosted()
     save(site, {LOW: (10, 1)})
     site.stop()
@@ -85,7 +83,7 @@ def test_copies_of_folders_are_not_dated_by_their_files(hosted, tmp_path):
     site.await_totals({LOW: (10, 1)})
 
 
-def test_the_prefixes_that_a_backup_lacks_are_all_listed_though_one_shard_answers_late(hosted, tmp_path):
+def test_the_prefixes_that_a_backup_lacks_are_all_listed_though_one_shard_answers_late(hosted, tmp_path):  # noqa: F811
     site = hosted("--shards", 2, "--spare-keys", 100)
     added = {f"10.8.{third}.0/24" for third in range(40)}
     replica, late = site.replicas[0], site.witnesses[4:]
@@ -105,7 +103,7 @@ def test_the_prefixes_that_a_backup_lacks_are_all_listed_though_one_shard_answer
     eventually(lambda: set(listed.read_text().split()) == added)
 
 
-def test_every_replica_that_misses_a_restore_is_named(hosted, tmp_path):
+def test_every_replica_that_misses_a_restore_is_named(hosted, tmp_path):  # noqa: F811
     site = hosted(hosts=6)
     site.run("backup", tmp_path / "backup")
     for replica in site.replicas:

@@ -11,10 +11,8 @@ from harness import V6, A, eventually
 from hosted import HIGH, LOW, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
 from test_backup import save
 
-# ruff: noqa: F811
 
-
-def test_the_rescue_of_a_second_shard_spares_the_first_that_was_rescued(hosted, tmp_path):
+def test_the_rescue_of_a_second_shard_spares_the_first_that_was_rescued(hosted, tmp_path):  # noqa: F811
     site = hosted("--shards", 2)
     site.run("backup", tmp_path / "backup")
     for lost in (site.witnesses[3:], site.witnesses[:3]):
@@ -40,7 +38,7 @@ def test_damage_is_seen_in_the_folders_of_stopped_witnesses(up, resume, tmp_path
 
 
 @pytest.mark.parametrize("running", ["every node", "the witnesses", "nothing"])
-def test_the_last_shard_keeps_the_keys_that_a_variable_has_gained(hosted, tmp_path, running):
+def test_the_last_shard_keeps_the_keys_that_a_variable_has_gained(hosted, tmp_path, running):  # noqa: F811
     site = hosted("--shards", 2, founded=False)
     text = re.sub(r'name = "traffic"\nkeys = \d+', 'name = "v"\nkeys = 10', site.file.read_text())
     site.file.write_text(re.sub(r"(schema|prefix_file|rules_file) = .*\n", "", text).replace('"data/', f'"{tmp_path}/'))

@@ -20,6 +20,7 @@ def test_a_retired_replica_keeps_its_counts_while_a_shard_is_down(up, end):
         sample(V6)
         eventually(ingress.metric, "held_keys")
         cluster.run("ingress", "retire", 0, "--no-reload")
+        assert "cannot save yet" in cluster.run("apply", status=1).stderr
         ingress.send(signal.SIGHUP)
         eventually(lambda: "is stopping" in problems(ingress))
         if end == "it is stopped":

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "runtime/config/cluster_file_section.hpp"
-#include "runtime/disk/lineage.hpp"
 
 namespace tallycast {
 namespace {
@@ -172,9 +171,6 @@ Cluster read_cluster(Section& top, KeyFiles& keys) {
   Cluster cluster;
   top.read("name", cluster.name);
   top.read("lineage", cluster.lineage);
-  if (!Lineage::read(cluster.lineage)) {
-    top.fail("lineage", "is damaged, or is from a later release; copy this line from another host");
-  }
   top.read("identity", cluster.identity);
   if (top.has("identity") && cluster.identity.empty()) {
     top.fail("identity", "is empty; a cluster that has never run has no such line");

@@ -20,9 +20,9 @@ bool covers(const Ancestor::Shard& shard, const ReplicaMark& mark) {
 
 }  // namespace
 
-std::optional<Lineage> Lineage::read(const std::string& text) {
+Lineage Lineage::read(const std::string& text) {
   if (text.empty()) {
-    return Lineage{};
+    return {};
   }
   // The record's own length and checksum judge what comes of this.
   const Buffer coded(text.begin(), text.end());
@@ -31,7 +31,11 @@ std::optional<Lineage> Lineage::read(const std::string& text) {
   Bytes rest = bytes;
   const std::optional<Record> record = take_record(rest);
   const std::optional<Lineage> lineage = record ? parse<Lineage>(record->payload) : std::nullopt;
-  return lineage && lineage->version == kVersion ? lineage : std::nullopt;
+  if (!lineage || lineage->version != kVersion) {
+    throw Error(
+        "the cluster file's `lineage` is damaged, or is from a later release; copy that line from another host");
+  }
+  return *lineage;
 }
 
 std::string Lineage::text() const {

@@ -38,8 +38,8 @@ struct Lineage {
   /// The latest first. One stop may have several commands, and the marks are from before them all.
   std::vector<Ancestor> ancestors;
 
-  /// From Cluster::lineage. Nothing if it is malformed.
-  static std::optional<Lineage> read(const std::string& text);
+  /// From Cluster::lineage. Throws Error if it is malformed.
+  static Lineage read(const std::string& text);
   [[nodiscard]] std::string text() const;
   /// If the replica's folder remembers something saved that the ancestors' folders lacked: a mark that proves a loss to
   /// any shard of `cluster`, until an operator has begun a later history.

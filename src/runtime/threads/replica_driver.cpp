@@ -57,7 +57,7 @@ std::vector<Context*> ReplicaDriver::resume(const Cluster& cluster) {
   std::deque<Context>& shards = fast().publishes() ? fast().shards() : contexts();
   if (!spec().data_dir.empty()) {
     const std::uint16_t id = index_of(context().self);
-    const auto objection = Lineage::read(cluster.lineage).value_or(Lineage{}).objection(cluster, id);
+    const auto objection = Lineage::read(cluster.lineage).objection(cluster, id);
     MarkFile& file = mark_file_.emplace(cluster, id, context().layout.digest());
     file.presume(objection.value_or(ReplicaMark{}));
     for (Context& context : shards) {
