@@ -25,6 +25,9 @@ The outside check of the operator's tools, run by a model.
 
 After it has saved the rules, `apply` [gives every shard's prefixes a new version](../versioned-prefix-changes.md#rules-and-tables). A retirement that was checked against the old rules must then be checked again. If it came first, `apply` finds that the rules do not fit, and exits with 1 or 3.
 
+With only that, the first script once broke off at a refused `apply`. Its output was not kept, but an earlier one had probably exited with 3 and left no note of its saved revision.
+Such a command now writes that note. A change of rules also fences the first shard before it saves, so that one of the two is nearly always refused whole.
+
 ## Test
 
 `test_a_retirement_that_began_under_earlier_rules_must_begin_again` in `tests/cluster/test_rival_changes_slow.py`. A first test raced the two commands 25 times, and passed without the fix too.

@@ -169,10 +169,10 @@ class Change {
     const Answer answer =
         send_change(settings_, followers_,
                     {.path = calls::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
-    if (!answer.ok()) {
+    if (!answer.ok() && !answer.body.value("has_revision", false)) {
       return report_failure(answer);
     }
-    if (const Json& taken_back = answer.body.at("taken_back"); taken_back.at("count") != 0) {
+    if (const Json taken_back = answer.body.value("taken_back", Json::object()); taken_back.value("count", 0) != 0) {
       print_summary("put back for a ban that came meanwhile", taken_back);
     }
     try {
@@ -182,6 +182,10 @@ class Change {
     } catch (const Error& error) {
       fmt::print(stderr, "Warning: edits of these files may take effect only by `apply --overwrite`: {}\n",
                  error.what());
+    }
+    if (!answer.ok()) {
+      std::ignore = spread(0);
+      return report_failure(answer);
     }
     return spread(prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>()) ? 0 : kNotInForce;
   }

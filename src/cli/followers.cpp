@@ -57,11 +57,13 @@ service::Answer send_change(const Settings& settings, std::span<const service::N
                                    "no replica of this cluster is running with these variables and shards and this "
                                    "counters_start; see `tallycast status`"}}};
   bool may_have_changed = false;
+  bool has_revision = false;
   std::size_t tries = 0;
   for (const service::NodeName node : running) {
     if (node.role == Role::kReplica && tries < kMostTries) {
       answer = service::Client(settings.cluster).ask(node, call);
       tries += Clock::now() > counted_from ? 1 : 0;
+      has_revision = has_revision || answer.body.value("has_revision", false);
       if (answer.status != 0 && answer.status < service::http_status::kInternal) {
         break;
       }
@@ -70,6 +72,7 @@ service::Answer send_change(const Settings& settings, std::span<const service::N
     }
   }
   answer.is_lost = may_have_changed;
+  answer.body["has_revision"] = has_revision;
   return answer;
 }
 

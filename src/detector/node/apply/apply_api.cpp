@@ -188,7 +188,9 @@ Response finish(const ApplyApi& api, const Plan& plan) try {
   }
   return Response::json({{"prefix_changes", api.prefixes->table()->changes()}, {"taken_back", summary_of(taken_back)}});
 } catch (const std::runtime_error& error) {
-  return Response::error(http_status::kTimedOut, error.what());
+  Response failure = Response::json({{"error", error.what()}, {"has_revision", true}});
+  failure.status = http_status::kTimedOut;
+  return failure;
 }
 
 // The rules go first. While one names a prefix that is not tracked yet, it bans no host that it would not afterwards.
@@ -233,7 +235,10 @@ void ApplyApi::add_to(Routes& routes) const {
       refusing_errors([api = *this](const Request& request) { return describe(api, make_plan(api, request)); });
   routes[apply_calls::kCommit] = refusing_errors([api = *this](const Request& request) {
     const Plan plan = make_plan(api, request);
-    // A large table takes seconds to judge.
+    // A large table takes seconds to judge. A change that is being judged too had better begin again than win later.
+    if (PrefixMap::Version base = plan.planned_by; !plan.has_list) {
+      api.prefixes->fence(0, base, kFenceLimit);
+    }
     const bool has_moved = api.prefixes->follow(0, kCallLimit) && api.prefixes->table() != plan.table;
     return has_moved ? commit(api, make_plan(api, request)) : commit(api, plan);
   });
