@@ -432,7 +432,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 3037 | [False flags and unproved bans after all three folders were lost](3037-false-flags-after-three-empty-folders.md) | open |
 | 4001 | [A flag comes late through two opposite queues](4001-flag-comes-late-through-two-opposite-queues.md) | open |
 | 4002 | [Moving an input to an overlapping interface loses traffic](4002-moving-input-to-overlapping-interface-loses-traffic.md) | open |
-| 4003 | [A node with an empty folder accepts a revoked token](4003-node-with-empty-folder-accepts-revoked-token.md) | open |
+| 4003 | [A node with an empty folder accepts a revoked token](4003-node-with-empty-folder-accepts-revoked-token.md) | fixed |
 | 4004 | [A ban was once lifted under load](4004-ban-once-lifted-under-load.md) | open |
 | 4005 | [Bans outlast their traffic, or lapse during it](4005-bans-outlast-their-traffic-or-lapse-during-it.md) | open |
 | 4006 | [Stale answers go unnamed under extreme load](4006-stale-answers-go-unnamed-under-extreme-load.md) | open |
@@ -475,11 +475,11 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4105 | [A backup from a replica drops added variables, which then read as a fresh zero](4105-backup-from-replica-drops-variables.md) | fixed |
 | 4106 | [After two lost folders a variable vanishes in silence, and the next new one has its totals](4106-new-variable-inherits-lost-one.md) | fixed |
 | 4107 | [One count to a large variable aborts the witnesses, and again at every start](4107-growth-kills-every-witness.md) | partly fixed |
-| 4108 | [Beside a witness with a hung disk, one clean restart stops all saving](4108-stalled-witness-is-never-outlived.md) | open |
-| 4109 | [A witness with a full disk breaks the seal each time that it is started](4109-full-witness-breaks-the-seal.md) | open |
+| 4108 | [Beside a witness with a hung disk, one clean restart stops all saving](4108-stalled-witness-is-never-outlived.md) | fixed |
+| 4109 | [A witness with a full disk breaks the seal each time that it is started](4109-full-witness-breaks-the-seal.md) | fixed |
 | 4110 | [A replica with a hung disk stops taking changes of prefixes, and says that all is well](4110-hung-disk-stops-following.md) | fixed |
-| 4111 | [A node with a hung disk goes on accepting a revoked token](4111-hung-disk-keeps-revoked-token.md) | open |
-| 4112 | [A replica that missed a restore stays ready, and serves the abandoned totals](4112-outlived-replica-serves-on.md) | open |
+| 4111 | [A node with a hung disk goes on accepting a revoked token](4111-hung-disk-keeps-revoked-token.md) | fixed |
+| 4112 | [A replica that missed a restore stays ready, and serves the abandoned totals](4112-outlived-replica-serves-on.md) | fixed |
 | 4113 | [While the witnesses cannot hear each other, a restarted replica that takes sums saves nothing](4113-witnesses-apart-sums-restart.md) | open |
 | 4114 | [While the witnesses cannot hear each other, one that has missed an update never counts again](4114-witnesses-apart-after-loss.md) | open |
 | 4115 | [While the witnesses cannot hear each other, saving stops after a fixed amount of data](4115-witnesses-apart-fill-up.md) | open |
@@ -487,39 +487,39 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4117 | [With the first shard down, grown keys of another shard cannot be used](4117-grown-keys-need-first-shard.md) | fixed |
 | 4118 | [One replica's hung disk holds up `prefixes add` for a minute](4118-hung-disk-blocks-prefix-changes.md) | fixed |
 | 4119 | [`backup` refuses replicas that list all topics, and `accept-loss` then gives their totals up](4119-backup-refuses-listed-topics.md) | fixed |
-| 4120 | [Beside a witness that cannot recover over a cut link, one clean restart stops all saving](4120-half-cut-witness-is-never-outlived.md) | open |
+| 4120 | [Beside a witness that cannot recover over a cut link, one clean restart stops all saving](4120-half-cut-witness-is-never-outlived.md) | fixed |
 | 4121 | [A replica with a hung disk stops for good in a restore, without exiting](4121-hung-disk-misses-restore.md) | fixed |
 | 4122 | [With all folders lost, `accept-loss` sends the operator to `backup`, which refuses too](4122-backup-and-accept-loss-both-refuse.md) | fixed |
-| 4123 | [With a strict `max_silent_share`, one dead ingress stops all saving after a power cut](4123-strict-share-blocks-start.md) | open |
+| 4123 | [With a strict `max_silent_share`, one dead ingress stops all saving after a power cut](4123-strict-share-blocks-start.md) | fixed |
 | 4201 | [`reshard`, `prefixes renumber` and `variables add --topics` fail on every cluster that is on several hosts](4201-reshard-refuses-several-hosts.md) | fixed |
 | 4202 | [`accept-loss` for one shard also empties another, and does not say so](4202-accept-loss-hits-every-shard.md) | fixed |
 | 4203 | [The manual's rescue of one lost shard drops saved counts in the sound shards](4203-one-lost-shard-rolls-back-the-others.md) | fixed |
 | 4204 | [Retiring dead replicas gives their saved counts up, with no `accept-loss`](4204-retiring-dead-replica-drops-saved-counts.md) | fixed |
 | 4205 | [An added variable vanishes, and the next one gets its totals](4205-new-variable-inherits-totals.md) | same as 4106 |
-| 4206 | [`reshard` from a folder that is behind brings back revoked tokens and retired replicas](4206-reshard-brings-back-revoked-token.md) | open |
-| 4207 | [After a reshard is undone, `apply` reports success and changes nothing](4207-undone-reshard-ignores-apply.md) | open |
+| 4206 | [`reshard` from a folder that is behind brings back revoked tokens and retired replicas](4206-reshard-brings-back-revoked-token.md) | fixed |
+| 4207 | [After a reshard is undone, `apply` reports success and changes nothing](4207-undone-reshard-ignores-apply.md) | fixed |
 | 4208 | [`reshard` turns old folders, which a start would refuse, into fresh totals](4208-reshard-takes-old-folders.md) | fixed |
 | 4209 | [`restore` goes on when it fails to keep the running nodes' totals](4209-restore-destroys-only-copy.md) | fixed |
 | 4210 | [A backup from a replica loses an added variable that another running replica knows](4210-rescue-backup-loses-variable.md) | same as 4105 |
 | 4211 | [An interrupted `prefixes add` is finished later, and undoes a later `prefixes retire`](4211-interrupted-add-undoes-retire.md) | fixed |
-| 4212 | [Finishing the add of one replica undoes the later retirement of another](4212-apply-undoes-retire.md) | open |
-| 4213 | [`restore` on a host neither restarts nor names a replica that `apply` added](4213-restore-forgets-added-replica.md) | open |
+| 4212 | [Finishing the add of one replica undoes the later retirement of another](4212-apply-undoes-retire.md) | fixed |
+| 4213 | [`restore` on a host neither restarts nor names a replica that `apply` added](4213-restore-forgets-added-replica.md) | fixed |
 | 4214 | [A second `found` leaves a new cluster waiting for ever](4214-second-found-spoils-the-first.md) | fixed |
-| 4215 | [After two hosts were replaced, the third never recovers from a lost disk](4215-lost-disk-after-replaced-hosts.md) | open |
+| 4215 | [After two hosts were replaced, the third never recovers from a lost disk](4215-lost-disk-after-replaced-hosts.md) | fixed |
 | 4216 | [`restore` from a host whose clock is behind exits with 0, and the cluster never starts](4216-restore-with-clock-behind-hangs.md) | fixed |
 | 4217 | [With `ip_nonlocal_bind`, `restore` takes a dead remote witness for a local one, and stops the cluster](4217-restore-takes-remote-witness-for-local.md) | fixed |
-| 4218 | [`join` writes an old revision, although a witness that it was given has the latest](4218-join-takes-old-revision.md) | open |
-| 4219 | [`up` says that it has replaced the limits, and runs with the old ones](4219-up-ignores-its-options.md) | open |
+| 4218 | [`join` writes an old revision, although a witness that it was given has the latest](4218-join-takes-old-revision.md) | fixed |
+| 4219 | [`up` says that it has replaced the limits, and runs with the old ones](4219-up-ignores-its-options.md) | fixed |
 | 4220 | [A variable with a name in Latin-1 cannot grow, and blocks every reshard for good](4220-latin1-variable-blocks-reshard.md) | fixed |
 | 4221 | [`variables add` passes the limit of 2^26 keys, and `reshard` then refuses the cluster](4221-variables-pass-the-key-limit.md) | partly fixed |
 | 4222 | [A failed `init --rules` cannot be run again](4222-init-cannot-run-again.md) | fixed |
 | 4223 | [`init --shards` refuses lists of witnesses that the manual allows](4223-init-refuses-two-witness-hosts.md) | fixed |
-| 4224 | [A restore onto new hosts exits with 0, and then no node can run](4224-restore-on-new-hosts-breaks-cluster.md) | open |
-| 4225 | [After a reshard, nodes go back to their hosts' first rules, and ban an allowed address](4225-reshard-falls-back-to-old-rules.md) | open |
+| 4224 | [A restore onto new hosts exits with 0, and then no node can run](4224-restore-on-new-hosts-breaks-cluster.md) | fixed |
+| 4225 | [After a reshard, nodes go back to their hosts' first rules, and ban an allowed address](4225-reshard-falls-back-to-old-rules.md) | fixed |
 | 4226 | [A replica that missed two reshards stops all saving when it returns](4226-replica-from-before-reshard-stops-saving.md) | fixed |
 | 4227 | [`reshard --assume-stopped` takes nodes that answer 401 for stopped](4227-reshard-takes-refusing-node-for-stopped.md) | fixed |
 | 4228 | [After a restore, `lost-prefixes.txt` lacks some of the lost prefixes](4228-restore-forgets-lost-prefixes.md) | fixed |
-| 4229 | [Before an upgrade, `check` refuses good rules, and advises taking a customer's prefix out](4229-check-refuses-good-rules-before-upgrade.md) | open |
+| 4229 | [Before an upgrade, `check` refuses good rules, and advises taking a customer's prefix out](4229-check-refuses-good-rules-before-upgrade.md) | fixed |
 | 4230 | [`restore` of copied folders claims counts that it has not restored](4230-restore-of-copies-states-wrong-time.md) | fixed |
 | 4231 | [`variables add` fails for as long as witness 0 is cut off from the others](4231-variables-add-stops-at-one-witness.md) | fixed |
 | 4232 | [`init --data-dir` with a name in Latin-1 puts the data in another folder](4232-latin1-data-dir-is-changed.md) | fixed |
@@ -529,44 +529,44 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4304 | [After a resharding is undone, `apply` says that all nodes have the change, and none uses it](4304-undone-reshard-voids-applies.md) | same as 4207 |
 | 4305 | [`reshard` from an older copy of the cluster file brings revoked tokens back](4305-reshard-revives-token.md) | same as 4206 |
 | 4306 | [An unrelated `apply` silently brings back a token that was revoked while the witnesses were down](4306-apply-undoes-emergency-edit.md) | same as 4212 |
-| 4307 | [An `apply` that shows "cluster.toml: no change" sends all nodes to the witnesses' old addresses](4307-apply-moves-witnesses-back.md) | open |
-| 4308 | [Copying an older cluster file to the hosts brings revoked tokens back, under the new revision's number](4308-old-files-pushed-revive-token.md) | open |
-| 4309 | [`restore` brings back a revoked token that no cluster file lists](4309-restore-revives-token.md) | open |
-| 4310 | [`reload` says that all nodes use these files while one host still takes a revoked token](4310-reload-blind-to-tokens.md) | open |
-| 4311 | [The first `apply` gives a running replica another address, and all that it counts is lost](4311-running-replica-is-moved.md) | open |
+| 4307 | [An `apply` that shows "cluster.toml: no change" sends all nodes to the witnesses' old addresses](4307-apply-moves-witnesses-back.md) | fixed |
+| 4308 | [Copying an older cluster file to the hosts brings revoked tokens back, under the new revision's number](4308-old-files-pushed-revive-token.md) | fixed |
+| 4309 | [`restore` brings back a revoked token that no cluster file lists](4309-restore-revives-token.md) | fixed |
+| 4310 | [`reload` says that all nodes use these files while one host still takes a revoked token](4310-reload-blind-to-tokens.md) | fixed |
+| 4311 | [The first `apply` gives a running replica another address, and all that it counts is lost](4311-running-replica-is-moved.md) | fixed |
 | 4312 | [After a resharding, nodes start with the rules from `init`, and the actors lift a ban by hand](4312-reshard-forgets-applied-rules.md) | same as 4225 |
-| 4313 | [An actor that was down when actions were turned on swallows confirmed unbans](4313-away-actor-blocks-unban.md) | open |
+| 4313 | [An actor that was down when actions were turned on swallows confirmed unbans](4313-away-actor-blocks-unban.md) | fixed |
 | 4314 | [`apply --prefixes` flags a customer who is over the limit neither before nor after the change](4314-leaving-customer-is-flagged.md) | open |
-| 4315 | [A replica runs by other limits under the same revision, flags nothing, and `status` finds nothing](4315-status-blind-to-rules.md) | open |
-| 4316 | [While a restart is pending, `apply` exits with 0 and no replica takes the new limits](4316-pending-restart-blocks-changes.md) | open |
-| 4317 | [A new `http` port for the actors stops all orders at once, and each actor bans by itself](4317-new-http-port-splits-actors.md) | open |
-| 4318 | [`status` calls a dead replica ready, and exits with 0](4318-status-takes-one-node-for-another.md) | open |
-| 4319 | [`apply --dry-run` says "no change" for a change that lifts every ban](4319-difference-hides-empty-list.md) | open |
-| 4320 | [A node whose host lacks a named file reports the new revision, and keeps the revoked token](4320-missing-path-keeps-token.md) | open |
-| 4321 | [A node whose disk was full never stores the revision, and takes the revoked token after a restart](4321-full-disk-forgets-revision.md) | open |
+| 4315 | [A replica runs by other limits under the same revision, flags nothing, and `status` finds nothing](4315-status-blind-to-rules.md) | fixed |
+| 4316 | [While a restart is pending, `apply` exits with 0 and no replica takes the new limits](4316-pending-restart-blocks-changes.md) | fixed |
+| 4317 | [A new `http` port for the actors stops all orders at once, and each actor bans by itself](4317-new-http-port-splits-actors.md) | fixed |
+| 4318 | [`status` calls a dead replica ready, and exits with 0](4318-status-takes-one-node-for-another.md) | fixed |
+| 4319 | [`apply --dry-run` says "no change" for a change that lifts every ban](4319-difference-hides-empty-list.md) | fixed |
+| 4320 | [A node whose host lacks a named file reports the new revision, and keeps the revoked token](4320-missing-path-keeps-token.md) | fixed |
+| 4321 | [A node whose disk was full never stores the revision, and takes the revoked token after a restart](4321-full-disk-forgets-revision.md) | fixed |
 | 4322 | [A replica with a stalled disk takes no revision, and saves publishes from a revoked token](4322-stalled-disk-keeps-token.md) | same as 4111 |
-| 4323 | [After a power cut a node goes back to the revision before, because its folder was not synced](4323-power-cut-forgets-revision.md) | open |
-| 4324 | [A node with an old folder takes a revoked token, though its host's file does not list it](4324-old-folder-beats-copied-file.md) | open |
-| 4325 | [After a restore, a switch's later revision never reaches the others](4325-switch-never-gives-revision-back.md) | open |
-| 4326 | [`status` takes two different revisions for one if they have the same number](4326-status-confuses-equal-numbers.md) | open |
-| 4327 | [`join` gives a new host a `token_file` that has since been replaced](4327-join-hands-out-old-token.md) | open |
-| 4328 | [`reload` exits with 0 though it missed a witness, which keeps a revoked token](4328-reload-excuses-silent-witness.md) | open |
+| 4323 | [After a power cut a node goes back to the revision before, because its folder was not synced](4323-power-cut-forgets-revision.md) | fixed |
+| 4324 | [A node with an old folder takes a revoked token, though its host's file does not list it](4324-old-folder-beats-copied-file.md) | fixed |
+| 4325 | [After a restore, a switch's later revision never reaches the others](4325-switch-never-gives-revision-back.md) | fixed |
+| 4326 | [`status` takes two different revisions for one if they have the same number](4326-status-confuses-equal-numbers.md) | fixed |
+| 4327 | [`join` gives a new host a `token_file` that has since been replaced](4327-join-hands-out-old-token.md) | fixed |
+| 4328 | [`reload` exits with 0 though it missed a witness, which keeps a revoked token](4328-reload-excuses-silent-witness.md) | fixed |
 | 4329 | [`join` writes an old revision, with a revoked token and old paths](4329-join-takes-old-revision.md) | same as 4218 |
-| 4330 | [A call that began before its token was revoked is carried out long after](4330-open-call-outlives-token.md) | open |
-| 4331 | [Revoking a runaway client's token does not free its connections, so all other tokens stay locked out](4331-revoked-token-keeps-connections.md) | open |
+| 4330 | [A call that began before its token was revoked is carried out long after](4330-open-call-outlives-token.md) | fixed |
+| 4331 | [Revoking a runaway client's token does not free its connections, so all other tokens stay locked out](4331-revoked-token-keeps-connections.md) | fixed |
 | 4332 | [`reshard` always fails if the witnesses are on several hosts](4332-reshard-fails-on-several-hosts.md) | same as 4201 |
-| 4333 | [After one replica's `data_dir` is corrected, no ingress can be added until every node has restarted](4333-other-hosts-folder-blocks-ingress.md) | open |
-| 4334 | [After a replica with a new leaf is applied, a lost witness cannot be replaced](4334-new-leaf-voids-new-addresses.md) | open |
-| 4335 | [A replica that was away exits over a missing interface, if the folder was copied after `apply`](4335-away-replica-exits-on-input.md) | open |
-| 4336 | [`apply` fails while the first three replicas are cut off, though others and all witnesses are well](4336-apply-tries-three-replicas.md) | open |
-| 4337 | [`apply` gives a running witness an `http` port that is in use, and it cannot start again](4337-taken-http-port-is-applied.md) | open |
-| 4338 | [`check` and `apply` pass cluster files from which a node refuses to start](4338-check-passes-bad-nodes.md) | open |
+| 4333 | [After one replica's `data_dir` is corrected, no ingress can be added until every node has restarted](4333-other-hosts-folder-blocks-ingress.md) | fixed |
+| 4334 | [After a replica with a new leaf is applied, a lost witness cannot be replaced](4334-new-leaf-voids-new-addresses.md) | fixed |
+| 4335 | [A replica that was away exits over a missing interface, if the folder was copied after `apply`](4335-away-replica-exits-on-input.md) | fixed |
+| 4336 | [`apply` fails while the first three replicas are cut off, though others and all witnesses are well](4336-apply-tries-three-replicas.md) | fixed |
+| 4337 | [`apply` gives a running witness an `http` port that is in use, and it cannot start again](4337-taken-http-port-is-applied.md) | fixed |
+| 4338 | [`check` and `apply` pass cluster files from which a node refuses to start](4338-check-passes-bad-nodes.md) | fixed |
 | 4339 | [`up --threshold-pps` says that it replaces the rules, and the old limit stays](4339-up-ignores-its-options.md) | same as 4219 |
-| 4340 | [A replica that `apply` adds cannot start on a host that already has the cluster's files](4340-added-node-cannot-start.md) | open |
-| 4341 | [The first `apply`, from an older copy, brings back a token that a reload had revoked](4341-first-apply-undoes-reload.md) | open |
+| 4340 | [A replica that `apply` adds cannot start on a host that already has the cluster's files](4340-added-node-cannot-start.md) | fixed |
+| 4341 | [The first `apply`, from an older copy, brings back a token that a reload had revoked](4341-first-apply-undoes-reload.md) | fixed |
 | 4342 | [`restore` from an older copy neither restarts nor names a replica that was added since](4342-restore-misses-added-replica.md) | same as 4213 |
-| 4343 | [A replica that is no actor blocks every `apply`, and cannot start, if its host's outdated rules file is gone](4343-unused-rules-file-stops-replica.md) | open |
-| 4344 | [A ban that is tried on a rehearsal of a restore is carried out by the real cluster](4344-rehearsed-restore-bans-for-real.md) | open |
+| 4343 | [A replica that is no actor blocks every `apply`, and cannot start, if its host's outdated rules file is gone](4343-unused-rules-file-stops-replica.md) | fixed |
+| 4344 | [A ban that is tried on a rehearsal of a restore is carried out by the real cluster](4344-rehearsed-restore-bans-for-real.md) | fixed |
 | 4401 | [After a restore, a router has two owners for good, and harmless traffic is flagged and banned](4401-restore-splits-router.md) | open |
 | 4402 | [The `--force` that `status` advises gives a router two owners for good](4402-advised-force-splits-router.md) | open |
 | 4403 | [A router that has been up for 49.7 days gets two owners, and counts twice for good](4403-uptime-wrap-two-owners.md) | open |
@@ -697,20 +697,20 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4708 | [Ending an exemption lifts the diversions by hand inside it](4708-ending-exemption-lifts-diversion.md) | fixed |
 | 4709 | [The ban of an IPv6 /64 blackholes other hosts that lie inside it and have no flood](4709-ipv6-host-ban-covers-other-host.md) | fixed |
 | 4710 | [A group with `response = "flowspec"` is blackholed when the flood passes its prefix's limit](4710-flowspec-response-ignored-under-prefix-limit.md) | fixed |
-| 4711 | [An attack that changes its port five times gets all UDP to the victim discarded](4711-ended-kinds-widen-the-filter.md) | open |
+| 4711 | [An attack that changes its port five times gets all UDP to the victim discarded](4711-ended-kinds-widen-the-filter.md) | fixed |
 | 4712 | [Ending an exemption silently gives up a failing unban script, so the customer stays blocked](4712-ending-exemption-gives-up-unban-script.md) | fixed |
 | 4713 | [A ban by hand for 2 s brings back an automatic ban that was lifted, for the rest of its linger](4713-timed-ban-revives-lifted-ban.md) | fixed |
 | 4714 | [Part of a diversion comes back after its confirmed unban](4714-unban-misses-suspended-part.md) | fixed |
-| 4715 | [A lifted ban comes back as a diversion of the /24 when the group gets a new response](4715-new-response-revives-lifted-ban.md) | open |
-| 4716 | [After the actors have been restarted, a change of response lifts the bans in force](4716-restart-then-new-response-loses-ban.md) | open |
-| 4717 | [Raising one limit lifts a ban that another, unchanged limit had proved](4717-later-flood-erases-first-proof.md) | open |
+| 4715 | [A lifted ban comes back as a diversion of the /24 when the group gets a new response](4715-new-response-revives-lifted-ban.md) | fixed |
+| 4716 | [After the actors have been restarted, a change of response lifts the bans in force](4716-restart-then-new-response-loses-ban.md) | fixed |
+| 4717 | [Raising one limit lifts a ban that another, unchanged limit had proved](4717-later-flood-erases-first-proof.md) | fixed |
 | 4718 | [Under a long `window_ms`, a victim at 1.5 times its allowance is flagged and never banned](4718-long-window-victim-never-banned.md) | fixed |
-| 4719 | [With a long `takeover_ms`, a change of prefixes just after one actor dies withdraws every route](4719-apply-after-actor-death-drops-all-routes.md) | open |
-| 4720 | [Raising a limit lifts the blackholes that it caused, but not the diversions](4720-raised-limit-keeps-diversion.md) | open |
-| 4721 | [After one actor's restart, putting a host on the allow list no longer ends the diversion that it caused](4721-diversion-outlives-its-cause.md) | open |
-| 4722 | [After an actor dies, floods that have ended keep their routes, and a current flood gets none](4722-dead-actors-ended-flood-keeps-the-route.md) | open |
-| 4723 | [A flood that starts small and grows is ranked by its first rate, and gets no route](4723-grown-flood-waits-for-route.md) | open |
-| 4724 | [A victim stays blackholed after its group is changed to `response = "flowspec"`](4724-flowspec-never-replaces-blackhole.md) | open |
+| 4719 | [With a long `takeover_ms`, a change of prefixes just after one actor dies withdraws every route](4719-apply-after-actor-death-drops-all-routes.md) | fixed |
+| 4720 | [Raising a limit lifts the blackholes that it caused, but not the diversions](4720-raised-limit-keeps-diversion.md) | fixed |
+| 4721 | [After one actor's restart, putting a host on the allow list no longer ends the diversion that it caused](4721-diversion-outlives-its-cause.md) | fixed |
+| 4722 | [After an actor dies, floods that have ended keep their routes, and a current flood gets none](4722-dead-actors-ended-flood-keeps-the-route.md) | fixed |
+| 4723 | [A flood that starts small and grows is ranked by its first rate, and gets no route](4723-grown-flood-waits-for-route.md) | fixed |
+| 4724 | [A victim stays blackholed after its group is changed to `response = "flowspec"`](4724-flowspec-never-replaces-blackhole.md) | fixed |
 | 4725 | [A member of an `alert_only` group is blackholed, if an earlier group has the same prefix](4725-alert-only-lost-to-earlier-group.md) | fixed |
 | 4726 | [With `api.ack` off, a route for a dead IPv6 session makes the list deny the live router's IPv4 routes](4726-other-session-hides-route.md) | fixed |
 | 4727 | [A route of yours to a dead neighbor keeps a diversion from the live router](4727-dead-session-vetoes-live-router.md) | fixed |
@@ -718,11 +718,11 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4729 | [Diverting an exempt /22 by hand leaves it exempt, so its victims are not banned](4729-diversion-by-hand-leaves-exemption.md) | fixed |
 | 4730 | [A spread flood is not diverted if its prefix is wider than `shortest_v4`, or holds an allowed address](4730-wide-flood-never-diverted.md) | fixed |
 | 4731 | [A suspended ban is shown as made by "an operator" and lasting until unbanned, whatever it was](4731-suspended-ban-hides-its-terms.md) | fixed |
-| 4732 | [An `on_sum` diversion withdraws the Flowspec rule of a /24 whose flood goes on](4732-sum-diversion-removes-victims-filter.md) | open |
+| 4732 | [An `on_sum` diversion withdraws the Flowspec rule of a /24 whose flood goes on](4732-sum-diversion-removes-victims-filter.md) | fixed |
 | 4733 | [Giving up a failing unban script cuts an exemption of 30 days to ten minutes](4733-giving-up-script-cuts-exemption.md) | fixed |
-| 4734 | [A longer `linger_ms` prolongs a ban only if its actor has not been restarted](4734-restart-changes-length-of-ban.md) | open |
+| 4734 | [A longer `linger_ms` prolongs a ban only if its actor has not been restarted](4734-restart-changes-length-of-ban.md) | fixed |
 | 4735 | [After a full disk, a ban's JSON line is glued to a torn one and cannot be read](4735-full-disk-tears-json-line.md) | fixed |
-| 4736 | [After an actor's restart, an exempt address is said to be over its limit long after its flood](4736-exemption-over-limit-after-restart.md) | open |
+| 4736 | [After an actor's restart, an exempt address is said to be over its limit long after its flood](4736-exemption-over-limit-after-restart.md) | fixed |
 | 4737 | [`allow` and `bannable` do not hold for a prefix that they list in two halves](4737-halves-are-not-a-whole.md) | fixed |
 | 4738 | [The JSON lines lack the author and reason of orders that meet an automatic ban](4738-order-author-missing-from-lines.md) | fixed |
 | 4739 | [`actions_in_force` counts an alert on a sum as a ban](4739-sum-alert-counts-as-ban.md) | fixed |
@@ -731,38 +731,38 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4742 | [Renaming a group turns its victims' Flowspec rules into blackholes](4742-renamed-group-blackholes-victim.md) | fixed |
 | 4743 | [A victim is blackholed although both of its groups ask for Flowspec](4743-nested-flowspec-groups-blackhole.md) | fixed |
 | 4744 | [When hundreds of hosts in one prefix are flooded, many are blackholed in spite of `flowspec`](4744-many-victims-blackholed-despite-flowspec.md) | fixed |
-| 4745 | [An actor that was down when actions were turned on says that nothing is banned, and refuses the unban](4745-returning-actor-denies-bans.md) | open |
-| 4746 | [After `actors` is changed, a new kind of flood on a victim with four rules is not dropped, and nothing says so](4746-new-actors-filter-is-left-out.md) | open |
+| 4745 | [An actor that was down when actions were turned on says that nothing is banned, and refuses the unban](4745-returning-actor-denies-bans.md) | fixed |
+| 4746 | [After `actors` is changed, a new kind of flood on a victim with four rules is not dropped, and nothing says so](4746-new-actors-filter-is-left-out.md) | fixed |
 | 4747 | [With a `host_pps`, a published flood on a tracked address is never banned](4747-published-flood-unbanned-with-host-limit.md) | fixed |
 | 4748 | [`unban --all` exempts addresses that were not banned, so their floods get through](4748-unban-all-exempts-what-was-not-banned.md) | fixed |
-| 4749 | [Turning the pipe on blackholes the present victims, although `flowspec` is set](4749-turning-pipe-on-blackholes-flowspec-victims.md) | open |
-| 4750 | [Under a host limit, a burst of 0.1 s bans an address again on the flood from before its unban](4750-tiny-burst-rebans-after-unban.md) | open |
-| 4751 | [Restarting the actors in turn lifts a ban from flow records before the next record is due](4751-restart-ends-ban-from-flows.md) | open |
-| 4752 | [After an actor's restart, turning the actions off and on brings back a ban that could not be unbanned](4752-turning-actions-on-revives-ban.md) | open |
-| 4753 | [Under a host limit, a ban from flow records lasts for one interval and not two](4753-host-ban-from-flows-ends-early.md) | open |
+| 4749 | [Turning the pipe on blackholes the present victims, although `flowspec` is set](4749-turning-pipe-on-blackholes-flowspec-victims.md) | fixed |
+| 4750 | [Under a host limit, a burst of 0.1 s bans an address again on the flood from before its unban](4750-tiny-burst-rebans-after-unban.md) | fixed |
+| 4751 | [Restarting the actors in turn lifts a ban from flow records before the next record is due](4751-restart-ends-ban-from-flows.md) | fixed |
+| 4752 | [After an actor's restart, turning the actions off and on brings back a ban that could not be unbanned](4752-turning-actions-on-revives-ban.md) | fixed |
+| 4753 | [Under a host limit, a ban from flow records lasts for one interval and not two](4753-host-ban-from-flows-ends-early.md) | fixed |
 | 4754 | [A new `announce_length` changes automatic diversions, but not those by hand](4754-diversion-by-hand-keeps-old-length.md) | fixed |
-| 4755 | [A restart as a flood ends takes up to an eighth of `linger_ms` off its ban](4755-listed-end-lags-and-restart-keeps-it.md) | open |
+| 4755 | [A restart as a flood ends takes up to an eighth of `linger_ms` off its ban](4755-listed-end-lags-and-restart-keeps-it.md) | partly fixed |
 | 4756 | [`exempt_until` is wrong for an address inside a wider exemption](4756-inner-exemption-end-is-wrong.md) | fixed |
 | 4757 | [`status` says that an exempt host with no traffic is over its limit](4757-host-exemption-blamed-for-carpet.md) | fixed |
 | 4758 | [A route that equals the ban's own is reported as a refusal, and the list says that there is no blackhole](4758-identical-own-route-reads-as-refused.md) | fixed |
 | 4759 | [A failed script is not run again while four others run, although eight may](4759-slow-scripts-hold-back-retry.md) | fixed |
-| 4760 | [Raising `confirm_ms` lifts the ban of a flood that passes the new setting too](4760-longer-confirm-lifts-proved-ban.md) | open |
-| 4761 | [Renaming a group withdraws its `on_sum` diversion](4761-renamed-group-loses-sum-diversion.md) | open |
+| 4760 | [Raising `confirm_ms` lifts the ban of a flood that passes the new setting too](4760-longer-confirm-lifts-proved-ban.md) | fixed |
+| 4761 | [Renaming a group withdraws its `on_sum` diversion](4761-renamed-group-loses-sum-diversion.md) | fixed |
 | 4762 | [A diversion by hand that lacks some of its routes is confirmed with no warning](4762-partial-diversion-gives-no-warning.md) | fixed |
 | 4763 | [While two witnesses are down, a plain `unban` cuts an exemption of 30 days to ten minutes](4763-unban-without-witnesses-cuts-exemption.md) | fixed |
 | 4801 | [Raising `counters_start` and restarting wipes the saved totals, and the answers are fresh](4801-raised-counters-start-drops-totals.md) | same as 4101 |
 | 4802 | [A replica with a lower `counters_start` gets OK for publishes that no total ever has](4802-other-counters-start-loses-saved.md) | same as 4102 |
 | 4803 | [Behind a gateway, a saved publish is called "never applied", so the advised retry doubles it](4803-gateway-error-called-never-applied.md) | fixed |
-| 4804 | [`tallycast_refresh_variables` flags a key that is at a tenth of its limit](4804-refresh-flags-exempt-key.md) | open |
-| 4805 | [`tallycast_declare` gives ERROR after it has added the variable, and the variable's limit is not applied](4805-declare-error-after-change.md) | open |
-| 4806 | [A refused `tallycast_reload` still changes addresses, and the replica stops saving](4806-failed-reload-moves-addresses.md) | open |
+| 4804 | [`tallycast_refresh_variables` flags a key that is at a tenth of its limit](4804-refresh-flags-exempt-key.md) | fixed |
+| 4805 | [`tallycast_declare` gives ERROR after it has added the variable, and the variable's limit is not applied](4805-declare-error-after-change.md) | fixed |
+| 4806 | [A refused `tallycast_reload` still changes addresses, and the replica stops saving](4806-failed-reload-moves-addresses.md) | fixed |
 | 4807 | [An aggregator that restarts while two witnesses are down flags nothing in an added variable](4807-restarted-aggregator-drops-added-limit.md) | fixed |
 | 4808 | [Grown keys of a healthy shard cannot be read or published while the first shard is down](4808-grown-keys-need-first-shard.md) | same as 4117 |
 | 4809 | [The replica that serves a library's thin clients reports no freshness, so `TallycastStale` cannot fire](4809-library-replica-hides-staleness.md) | open |
-| 4810 | [During a refresh, an observer is shown variables that have no name](4810-refresh-shows-nameless-variables.md) | open |
+| 4810 | [During a refresh, an observer is shown variables that have no name](4810-refresh-shows-nameless-variables.md) | fixed |
 | 4811 | [`tallycast_last_in_rates` is false for an unknown publish whose counts have raised a flag](4811-unknown-publish-denies-rates.md) | open |
-| 4812 | [`declare` calls observers on the caller's thread](4812-declare-calls-observer-on-own-thread.md) | open |
-| 4813 | [`/v1/accept-loss` ignores unknown parameters, and `/v1/declare` ignores its body](4813-accept-loss-ignores-parameters.md) | open |
+| 4812 | [`declare` calls observers on the caller's thread](4812-declare-calls-observer-on-own-thread.md) | fixed |
+| 4813 | [`/v1/accept-loss` ignores unknown parameters, and `/v1/declare` ignores its body](4813-accept-loss-ignores-parameters.md) | fixed |
 | 4814 | [A library's aggregator never reports that traffic is missing from its rates](4814-library-aggregator-reports-nothing.md) | open |
 | 4815 | [With over 128 busy variables at an ingress, other replicas miss a flood and report nothing](4815-many-variables-hide-flood.md) | open |
 | 4816 | [The replica that serves a library's thin clients refuses a flood's publishes, and nobody reports it](4816-busy-replica-refuses-unreported.md) | open |
@@ -819,52 +819,81 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 5005 | [An actor that cannot read its history at one start erases it, and all its packets](5005-unreadable-history-is-erased.md) | fixed |
 | 5006 | [One flipped bit at one actor makes the sound leader refuse every ban and unban](5006-flipped-bit-fails-all-orders.md) | fixed |
 | 5007 | [While the file of JSON lines is stalled, a killed actor cannot start again](5007-stalled-lines-keep-ports.md) | fixed |
-| 5008 | [`apply` aborts a replica that has no thread to spare](5008-no-thread-at-apply-kills-replica.md) | open |
+| 5008 | [`apply` aborts a replica that has no thread to spare](5008-no-thread-at-apply-kills-replica.md) | fixed |
 | 5009 | [With a hung disk, SIGTERM leaves a replica half stopped for ever](5009-hung-disk-ignores-sigterm.md) | fixed |
 | 5010 | [After a moment with a full disk, a replica's list of exporters is gone until its owners next change](5010-full-disk-never-stores-owners.md) | fixed |
 | 5011 | [A prefix that was added while a replica's disk was full is never stored there, and nothing reports it](5011-full-disk-never-stores-prefixes.md) | fixed |
 | 5012 | [One flipped bit at one actor makes the list of attacks fail at every replica](5012-flipped-bit-hides-all-attacks.md) | fixed |
 | 5013 | [One flipped bit in the history keeps a replica from ever being ready or banning](5013-flipped-bit-in-history-blocks-replica.md) | fixed |
 | 5014 | [In a cluster that only watches, an actor's hung disk is never reported, and its attacks are lost](5014-hung-history-is-not-reported.md) | fixed |
-| 5015 | [Each kill during a rewrite leaves a whole copy of the history for ever](5015-killed-writes-leave-drafts.md) | open |
+| 5015 | [Each kill during a rewrite leaves a whole copy of the history for ever](5015-killed-writes-leave-drafts.md) | fixed |
 | 5016 | [A large rules file is refused with "rename one of the groups", and no group is named](5016-group-names-collide.md) | open |
 | 5017 | [A ban that comes and goes while the file of JSON lines is stalled never gets a line](5017-lines-lost-after-sick-disk.md) | fixed |
 | 5018 | [A stalled log at the leader stops every ban script that prints](5018-stalled-log-stops-scripts.md) | fixed |
 | 5019 | [With TLS, a burst of calls at one replica leaves the actor locked after the burst has ended](5019-resting-connections-lock-actor.md) | open |
 | 5020 | [Nine slow readers of the history take 512 MiB of a replica's memory, and each further one takes more](5020-history-readers-exhaust-memory.md) | open |
 | 5021 | [After a restart, an actor stores no attack unless its disk has room for a second copy of the history](5021-half-full-disk-keeps-no-attack.md) | fixed |
-| 5022 | [A cluster file with very many tokens takes quadratic time to read](5022-many-tokens-stall-every-load.md) | open |
+| 5022 | [A cluster file with very many tokens takes quadratic time to read](5022-many-tokens-stall-every-load.md) | fixed |
 | 5023 | [A stream of bans by hand starves the JSON lines, and most of those bans are never logged](5023-many-orders-starve-lines.md) | fixed |
 | 5024 | [During a stream of bans by hand, a flood's ban script does not run, and nothing reports it](5024-many-orders-hold-up-flood-script.md) | fixed |
 | 6001 | [After a rolling restart, fresh answers lack all flow records that wait for a template, and name nobody](6001-uncounted-records-are-not-named.md) | open |
 | 6002 | [When a router turns to another replica, fresh answers lack 3 s of its traffic, and name nobody](6002-handover-is-not-named.md) | open |
-| 6003 | [When one shard dies, publishes to a healthy shard are refused for over a second](6003-dead-shard-blocks-other-publishes.md) | open |
+| 6003 | [When one shard dies, publishes to a healthy shard are refused for over a second](6003-dead-shard-blocks-other-publishes.md) | fixed |
 | 6004 | [A replica whose two leaves are cut from the switches flags nothing, though it hears the switches itself](6004-blind-behind-deaf-leaves.md) | open |
 | 6005 | [A replica that lists topics of a dead shard flags no flood in a healthy one after a restart](6005-listed-topic-in-dead-shard.md) | open |
 | 6006 | [With the switches and witnesses down, replicas that list the same topic keep different totals](6006-listed-topics-do-not-converge.md) | open |
 | 6007 | [With the first tier of leaves dead, nothing is acknowledged, and `status` says that traffic takes another path](6007-second-tier-without-first.md) | open |
-| 6008 | [On separate hosts a dead witness is not outlived in 3 s, so a restart that the manual allows stops all saving](6008-closed-port-goes-unnoticed.md) | open |
+| 6008 | [On separate hosts a dead witness is not outlived in 3 s, so a restart that the manual allows stops all saving](6008-closed-port-goes-unnoticed.md) | partly fixed |
 | 6009 | [A cut-off replica that takes sums names no silent publisher, and under a raised bound its answers stay fresh](6009-sums-name-nobody-without-witnesses.md) | open |
 | 6021 | [sFlow traffic that leaves by its port of arrival counts twice, and a harmless host is banned](6021-hairpin-counts-twice.md) | open |
 | 6022 | [IPFIX options that waited for their template replace a later rate, and a harmless host is banned](6022-waiting-options-restore-old-rate.md) | open |
 | 6023 | [A duplicated IPFIX datagram brings an old sampling rate back, and a harmless host is banned](6023-late-options-restore-old-rate.md) | open |
-| 6024 | [After a failed reload of ExaBGP, bans are listed as blackholed with no route, and lifted blackholes stay](6024-failed-exabgp-reload-fakes-routes.md) | open |
-| 6025 | [After the pipe gets another path, a blackhole stays at the router after its unban, with no report](6025-moved-pipe-strands-route.md) | open |
+| 6024 | [After a failed reload of ExaBGP, bans are listed as blackholed with no route, and lifted blackholes stay](6024-failed-exabgp-reload-fakes-routes.md) | fixed |
+| 6025 | [After the pipe gets another path, a blackhole stays at the router after its unban, with no report](6025-moved-pipe-strands-route.md) | partly fixed |
 | 6026 | [On an interface, IPv6 options hide a flood from a limit on its kind, and detection is full](6026-long-ipv6-headers-evade-limit.md) | open |
 | 6027 | [With over 128 IPFIX domains at one exporter no flood is flagged, and detection is full](6027-many-domains-hide-flood.md) | open |
 | 6028 | [After an IPFIX router's clock is set forward, a flood of 1,000 times the limit is missed with no report](6028-clock-step-hides-flood.md) | open |
 | 6029 | [Applying the advised sampling setting does not count the flow records that waited for a rate](6029-applied-sampling-skips-waiting.md) | open |
-| 6030 | [An unban withdraws an operator's route that differs from the ban's by a well-known community](6030-well-known-community-route-withdrawn.md) | open |
-| 6031 | [An actor whose parent ignores SIGCHLD takes every failed script for a success](6031-ignored-sigchld-hides-failure.md) | open |
-| 6041 | [After an upgrade, `reshard` and then `renumber` erase a tracked prefix and its saved total](6041-renumber-after-reshard-forgets-total.md) | open |
-| 6042 | [After an upgrade, a late ingress undoes confirmed changes of prefixes](6042-late-change-file-undoes-add.md) | open |
-| 6043 | [Two runs of `apply --prefixes` both exit with 0, and leave untracked a customer who is in both tables](6043-two-applies-mix-their-tables.md) | open |
-| 6044 | [`apply --prefixes` lifts the bans that are confirmed while it runs](6044-apply-lifts-new-ban.md) | open |
-| 6045 | [A backup from a replica lacks changes of prefixes that were saved before its stated time](6045-rescue-backup-takes-old-prefixes.md) | open |
-| 6046 | [A restore stops counting a prefix that was added again, and `lost-prefixes.txt` lacks it](6046-restore-omits-readded-prefix.md) | open |
-| 6047 | [Retiring an ingress while one shard is down drops its held counts](6047-retired-replica-drops-held-counts.md) | open |
-| 6048 | [`apply` and `prefixes retire` both succeed, and a customer's limit is void](6048-retire-and-apply-void-a-rule.md) | open |
-| 6049 | [Aggregators that were added by the guide store no revision, and accept a revoked token](6049-guides-aggregators-keep-no-revision.md) | open |
-| 6050 | [After a restore, `prefixes add` keeps failing if the first replica lists its topics](6050-no-prefix-added-after-restore.md) | open |
-| 6051 | [`restore` cannot take the witnesses' archives if their folders have one name](6051-copies-with-one-folder-name.md) | open |
-| 6052 | [`restore` names only four of the replicas that must be restarted](6052-restore-names-four-nodes.md) | open |
+| 6030 | [An unban withdraws an operator's route that differs from the ban's by a well-known community](6030-well-known-community-route-withdrawn.md) | fixed |
+| 6031 | [An actor whose parent ignores SIGCHLD takes every failed script for a success](6031-ignored-sigchld-hides-failure.md) | fixed |
+| 6041 | [After an upgrade, `reshard` and then `renumber` erase a tracked prefix and its saved total](6041-renumber-after-reshard-forgets-total.md) | fixed |
+| 6042 | [After an upgrade, a late ingress undoes confirmed changes of prefixes](6042-late-change-file-undoes-add.md) | fixed |
+| 6043 | [Two runs of `apply --prefixes` both exit with 0, and leave untracked a customer who is in both tables](6043-two-applies-mix-their-tables.md) | fixed |
+| 6044 | [`apply --prefixes` lifts the bans that are confirmed while it runs](6044-apply-lifts-new-ban.md) | partly fixed |
+| 6045 | [A backup from a replica lacks changes of prefixes that were saved before its stated time](6045-rescue-backup-takes-old-prefixes.md) | fixed |
+| 6046 | [A restore stops counting a prefix that was added again, and `lost-prefixes.txt` lacks it](6046-restore-omits-readded-prefix.md) | fixed |
+| 6047 | [Retiring an ingress while one shard is down drops its held counts](6047-retired-replica-drops-held-counts.md) | fixed |
+| 6048 | [`apply` and `prefixes retire` both succeed, and a customer's limit is void](6048-retire-and-apply-void-a-rule.md) | fixed |
+| 6049 | [Aggregators that were added by the guide store no revision, and accept a revoked token](6049-guides-aggregators-keep-no-revision.md) | fixed |
+| 6050 | [After a restore, `prefixes add` keeps failing if the first replica lists its topics](6050-no-prefix-added-after-restore.md) | fixed |
+| 6051 | [`restore` cannot take the witnesses' archives if their folders have one name](6051-copies-with-one-folder-name.md) | fixed |
+| 6052 | [`restore` names only four of the replicas that must be restarted](6052-restore-names-four-nodes.md) | fixed |
+| 6061 | [Rescuing a second shard from the same backup also takes the first one back](6061-second-rescue-rolls-back-sound-shard.md) | fixed |
+| 6062 | [Against witnesses of 0.9.0, `accept-loss` empties a shard and says that nothing was changed](6062-accept-loss-empties-older-shard.md) | fixed |
+| 6063 | [After a reshard of old folders, accepting one shard's loss lets the others forget theirs](6063-unnamed-shard-forgets-loss.md) | fixed |
+| 6064 | [With stopped witnesses, restoring a damaged shard takes the sound shard back too](6064-damaged-shard-rolls-back-sound-one.md) | fixed |
+| 6065 | [Restoring only the first shard takes the grown keys of another away](6065-partial-restore-hides-grown-keys.md) | fixed |
+| 6066 | [After a restore, one replica saves counts at keys that the others say do not exist](6066-replica-keeps-keys-from-before-restore.md) | fixed |
+| 6067 | [The new `backup`, `apply` and `prefixes` cannot call any node of 0.9.0](6067-commands-cannot-call-last-release.md) | fixed |
+| 6068 | [`apply` takes another `counters_start`, and after the restart that it asks for no witness starts](6068-applied-counters-start-stops-witnesses.md) | fixed |
+| 6081 | [An earlier order at a cut-off actor undoes a later, confirmed unban](6081-earlier-order-undoes-unban-of-part.md) | fixed |
+| 6082 | [Diverting a host leaves its /24 exempt, so floods there are not banned](6082-host-diversion-leaves-prefix-exempt.md) | fixed |
+| 6083 | [Diverting an exempt host silently ends its exemption, and it is blackholed again](6083-diverting-exempt-host-blackholes-it.md) | fixed |
+| 6084 | [A diversion by hand loses every route while one actor has another `announce_length`](6084-other-length-withdraws-diversion.md) | fixed |
+| 6085 | [A new `announce_length` diverts prefixes again that were unbanned](6085-new-length-revives-lifted-parts.md) | fixed |
+| 6086 | [After an upgrade, a new end for a diversion is confirmed, and the diversion never ends](6086-upgraded-diversion-ignores-new-end.md) | partly fixed |
+| 6087 | [After an upgrade, a retried diversion is said to be lifted while it stands](6087-retry-after-upgrade-says-lifted.md) | fixed |
+| 6088 | [A flood's ban script waits for the unban scripts of all lifted bans by hand](6088-unbans-hold-up-flood-script.md) | fixed |
+| 6221 | [In a rolling upgrade, the first nodes answer every token with 503](6221-upgraded-nodes-refuse-tokens.md) | open |
+| 6222 | [A restore that moves one ingress brings back a token that the hosts' files had revoked](6222-restore-with-new-host-revives-token.md) | open |
+| 6223 | [After a restore onto a new host, no edit can revoke a token, and the next `apply` is refused](6223-restore-outdates-own-folder.md) | open |
+| 6224 | [A restore from an unedited older copy moves a stopped replica back to its former host, and it cannot start](6224-restore-moves-stopped-node-back.md) | open |
+| 6225 | [An edit of `http` alone is passed over, so witnesses whose ports are taken cannot start](6225-edited-http-port-is-ignored.md) | open |
+| 6226 | [After an upgrade no node starts, if the applied file leaves a witness's `data_dir` to its host](6226-old-revision-stops-upgraded-nodes.md) | open |
+| 6227 | [One restart from an older file revokes a good token, and the refusal spreads to a node that loses its folder](6227-old-file-revokes-good-token.md) | open |
+| 6228 | [A node with an empty folder takes a revoked token, if its file is from before `found`](6228-unfounded-file-skips-token-check.md) | open |
+| 6229 | [After an upgrade, nodes do not remember a token that a reload removed, and an older file brings it back](6229-upgraded-cluster-forgets-revocation.md) | open |
+| 6230 | [A node that was down during a revocation by reload takes the token, though all that it asks have revoked it](6230-away-node-ignores-revocation.md) | open |
+| 6231 | [Once `apply` has brought one token back, a reload brings back any other that was revoked before](6231-one-revival-unlocks-other-tokens.md) | open |
+| 6232 | [An upgrade brings back the limits of an undone resharding, and a flood is not flagged](6232-upgrade-revives-abandoned-rules.md) | open |
+| 6233 | [After a resharding is undone, no edit can revoke a token while the witnesses are down](6233-undone-reshard-voids-edits.md) | open |
