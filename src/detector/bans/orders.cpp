@@ -65,7 +65,8 @@ CommandResult Coordinator::carry_out(const Command& command, bool knows_all, Tim
   if (const OrderSet::Request* first = board_.orders().request(digest_of(command))) {
     return repeat(command, *first, now);
   }
-  if (!command.ban) {
+  // A plan takes time in proportion to all orders, and most commands need none.
+  if (!command.ban && (!command.prefix || !is_banned(board_.orders().find(*command.prefix), now))) {
     plan(now);
   }
   // An order would make actors that only watch call each other from then on.
@@ -149,7 +150,12 @@ bool Coordinator::is_diverted_into(const Prefix& prefix) const {
 }
 
 std::optional<Time> Coordinator::exempt_until(const Prefix& prefix, Time now) const {
-  const Time end = ExemptionEnds(board_.orders()).of({prefix}, {.diverts = true});
+  Time end = now;
+  for (unsigned length = 0; length <= prefix.length(); ++length) {
+    if (const Order* order = board_.orders().find({prefix.address(), length}); order != nullptr && !order->is_ban()) {
+      end = std::max(end, order->end());
+    }
+  }
   return end > now ? std::optional(end) : std::nullopt;
 }
 
