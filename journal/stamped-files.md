@@ -32,6 +32,9 @@ These were reasoned about, by walking each find's steps through them. Only the c
 Two guesses were wrong. The stamps alone seemed to be enough, until the steps of 4341 were walked through: with no revision there is no stamp. And the first record of removed tokens
 had no revision in it, so a node that started from an older stored revision would have revoked, for good, every token that was added since.
 
+An outside check of the first version found nine regressions, 6221 to 6227, 6232 and 6233. Three came from what 0.9.0 had stored, and three from making a revision at a restore too readily.
+One showed that a single node cannot tell a removal from a host that was rolled back, so now most of the nodes that it asks decide.
+
 ## Cost
 
 - `apply` writes a line into both of the operator's files.
@@ -45,4 +48,5 @@ had no revision in it, so a node that started from an older stored revision woul
 - A rules file from before the first `apply`, copied alone beside a current cluster file and note, passes for an edit. So does an unedited copy of the latest revision that replaces an edit
   of the rules. `status` names the nodes in the first case, and in the second only while some still have the edit.
 - A node that was away during a revocation, and starts with its old folder and old files while it can reach nobody, takes the token. It cannot be told from one that missed nothing.
+- A witness whose file is from before `found` takes its tokens at once, even with an empty folder.
 - A token's role is not remembered, only its removal.

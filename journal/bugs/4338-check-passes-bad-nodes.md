@@ -19,7 +19,7 @@ These two rules are checked only when a node is built, and not in `Cluster::vali
 
 ## Fix
 
-Both rules are checked when the cluster file is read.
+The address is checked when the cluster file is read, and the folder by `check` and `apply`.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 6221. In a rolling upgrade, the first nodes answer every token with 503
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4003.
 
 `TokenKeeper` takes a folder with no `tokens` and no `applied` for an empty one, and nodes of 0.9.0 do not serve /v1/peer/tokens.
 
+## Fix
+
+A node of 0.9.0 that answers that it has no such call counts as an informant. The starting node has borrowed its revision already.
+
 ## Test
 
-`tests/open/cases/revisions/upgraded_nodes_refuse_tokens.py`
+Only the script that found it, `upgraded_nodes_refuse_tokens.py`, which needs the program of 0.9.0.
+
+## Cost
+
+None.

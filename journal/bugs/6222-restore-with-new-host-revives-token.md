@@ -1,6 +1,6 @@
 # 6222. A restore that moves one ingress brings back a token that the hosts' files had revoked
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4224: 0.9.0 passes.
 
 `settle_revision` in src/cli/restored_revision.cpp gives the backup's old texts a new generation, which outranks the hosts' stamps. It does not ask what the nodes run by.
 
+## Fix
+
+Before it makes a revision, `restore` fetches the files that the nodes run by, and refuses to undo a later one. It also makes none for a node that does not run at its new address.
+
 ## Test
 
-`tests/open/cases/revisions/restore_with_new_host_revives_token.py`
+`test_a_restore_moves_only_running_nodes_and_undoes_no_later_file` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+The operator must restore with the hosts' files.

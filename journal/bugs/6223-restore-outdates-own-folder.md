@@ -1,6 +1,6 @@
 # 6223. After a restore onto a new host, no edit can revoke a token, and the next `apply` is refused
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4224: 0.9.0 passes.
 
 `settle_revision` in src/cli/restored_revision.cpp makes a revision, and `restore` neither stamps the operator's files with it nor writes the note.
 
+## Fix
+
+After a restore that made a revision, the command's cluster file follows it. The rules and the note do too, if the rules are the same.
+
 ## Test
 
-`tests/open/cases/revisions/restore_outdates_own_folder.py`
+`test_the_folder_that_moved_a_node_in_a_restore_stays_up_to_date` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

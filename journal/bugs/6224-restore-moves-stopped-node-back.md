@@ -1,6 +1,6 @@
 # 6224. A restore from an unedited older copy moves a stopped replica back to its former host, and it cannot start
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4224: 0.9.0 passes.
 
 `move_nodes` in src/cli/restored_revision.cpp takes any other address of a silent node for a move, even in a file whose stamp and note show it to be an unedited older revision.
 
+## Fix
+
+Unless witnesses have moved, a node moves only if it answers at the address in the command's file. The command names the others.
+
 ## Test
 
-`tests/open/cases/revisions/restore_moves_stopped_node_back.py`
+`test_a_restore_moves_only_running_nodes_and_undoes_no_later_file` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+A moved node that has not been started needs an `apply` afterwards.

@@ -1,6 +1,6 @@
 # 6225. An edit of `http` alone is passed over, so witnesses whose ports are taken cannot start
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4308: 0.9.0 passes.
 
 `differs_from` in src/detector/config/settings.cpp compares `ClusterDigests`, which leave `http` out.
 
+## Fix
+
+The comparison covers the whole cluster, as `cluster_text` writes it.
+
 ## Test
 
-`tests/open/cases/revisions/edited_http_port_is_ignored.py`
+`test_an_edit_of_http_alone_counts` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+None.

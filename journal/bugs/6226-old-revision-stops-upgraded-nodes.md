@@ -1,6 +1,6 @@
 # 6226. After an upgrade no node starts, if the applied file leaves a witness's `data_dir` to its host
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4338.
 
 `Settings::with_text` runs the new rule of `check_addresses` on the stored revision, whose folders are never used. `Start::find` sets `latest` before that throws, so the node keeps a revision that it cannot use.
 
+## Fix
+
+The rule is now one of `check` and `apply`, and no longer of reading a file.
+
 ## Test
 
-`tests/open/cases/revisions/old_revision_stops_upgraded_nodes.py`
+`test_a_revision_may_leave_a_witnesss_folder_to_its_host` in tests/cluster/test_unstamped_revisions.py.
+
+## Cost
+
+None.

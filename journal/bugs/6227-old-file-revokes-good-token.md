@@ -1,6 +1,6 @@
 # 6227. One restart from an older file revokes a good token, and the refusal spreads to a node that loses its folder
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fixes for 4341 and 4003: 0.9.0 passes.
 
 `Tokens::set` takes an older file with an equal stamp for a removal. `Tokens::learn` takes one node's word against that of all others.
 
+## Fix
+
+Most of the nodes that are asked decide whether a token is revoked, and a tie revokes it. A node asks at its start, and when its file lists a token that it holds revoked. Only a node that already serves tokens can vouch for one.
+
 ## Test
 
-`tests/open/cases/revisions/old_file_revokes_good_token.py`
+`test_a_host_that_was_rolled_back_revokes_nothing` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+Such a reload can take a second longer. A removal that reached only a few nodes is undone there by an older file.

@@ -1,6 +1,6 @@
 # 6228. A node with an empty folder takes a revoked token, if its file is from before `found`
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 has it too. It is a gap in the fix for 4003.
 
 `TokenKeeper` starts as informed whenever the host's file has no identity, whatever the node's role.
 
+## Fix
+
+Only a witness takes tokens at once from a file with no identity.
+
 ## Test
 
-`tests/open/cases/revisions/unfounded_file_skips_token_check.py`
+`test_a_file_from_before_the_founding_excuses_no_empty_folder` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+None.

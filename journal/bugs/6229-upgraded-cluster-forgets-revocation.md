@@ -1,6 +1,6 @@
 # 6229. After an upgrade, nodes do not remember a token that a reload removed, and an older file brings it back
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 remembers no removal. It is a gap in the fix for 4308.
 
 `Tokens::set` records the token with the revision's id. The edited file has no stamp, so its id is zero, and it passes for a text from before the token was added.
 
+## Fix
+
+A file that is in force counts as no older than the latest revision.
+
 ## Test
 
-`tests/open/cases/revisions/upgraded_cluster_forgets_revocation.py`
+`test_an_unstamped_edit_of_it_revokes_a_token_for_good` in tests/cluster/test_unstamped_revisions.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6230. A node that was down during a revocation by reload takes the token, though all that it asks have revoked it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 has it too. It is a gap in the fix for 4003.
 
 `TokenKeeper::ask_others` drops the other nodes' revocations if the node has a record of its own.
 
+## Fix
+
+A starting node takes the others' revocations whether or not it has a record of its own.
+
 ## Test
 
-`tests/open/cases/revisions/away_node_ignores_revocation.py`
+`test_nodes_that_missed_a_revoking_by_reload_learn_of_it` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6231. Once `apply` has brought one token back, a reload brings back any other that was revoked before
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 has it too. It is a gap in the fix for 4308.
 
 `Tokens::set` leaves a revoked token at its old epoch while later revisions omit it, so any file of the new epoch revives it.
 
+## Fix
+
+A revoked token's epoch rises with each text that omits it.
+
 ## Test
 
-`tests/open/cases/revisions/one_revival_unlocks_other_tokens.py`
+`test_bringing_one_token_back_unlocks_no_other` in tests/cluster/test_revoked_tokens.py.
+
+## Cost
+
+None.

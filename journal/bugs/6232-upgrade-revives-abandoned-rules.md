@@ -1,6 +1,6 @@
 # 6232. An upgrade brings back the limits of an undone resharding, and a flood is not flagged
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4225: a restart with 0.9.0 passes.
 
 `is_of` in src/detector/node/apply/follower.cpp now takes a stored revision of any name with the same identity. Release 0.9.0 had passed over that file, and left it in the folders.
 
+## Fix
+
+A stored revision of another name holds only if it has a stamp, or the host's file names it.
+
 ## Test
 
-`tests/open/cases/revisions/upgrade_revives_abandoned_rules.py`
+`test_one_that_an_undone_resharding_left_behind_stays_unused` in tests/cluster/test_unstamped_revisions.py.
+
+## Cost
+
+None.

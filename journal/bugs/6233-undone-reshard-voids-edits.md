@@ -1,6 +1,6 @@
 # 6233. After a resharding is undone, no edit can revoke a token while the witnesses are down
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from the fix for 4207: 0.9.0 passes.
 
 Nodes keep the abandoned history's revision. The file that is put back has an earlier stamp, so `Settings::has_seen` passes over every edit of it until the next `apply`.
 
+## Fix
+
+Under a revision of another name, a node takes only the tokens that both it and the host's file list.
+
 ## Test
 
-`tests/open/cases/revisions/undone_reshard_voids_edits.py`
+`test_an_edit_revokes_a_token_after_a_resharding_was_undone` in tests/cluster/test_kept_revisions.py.
+
+## Cost
+
+Undoing a resharding drops the tokens that were added since, and only `apply` then adds one.

@@ -64,6 +64,8 @@ void refuse_clashes(const service::Settings& settings) {
     }
     if (!node.data_dir.empty()) {
       places.take_folder(node, name.to_string());
+    } else if (name.role == Role::kWitness && settings.detects()) {
+      throw Error(fmt::format("{} needs a data_dir", name.to_string()));
     }
   }
   for (const service::InputSpec& input : settings.inputs) {

@@ -363,8 +363,9 @@ int restore(const fs::path& cluster_file, const fs::path& from, const NamedShard
     throw Error(fmt::format("{} has no identity; use the file that `tallycast found` changed", cluster_file.string()));
   }
   Backup backup = is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster);
-  const Cluster restored = settle_revision(files, backup);
-  Restore(restored, std::move(backup), shards).run(absolute(cluster_file).parent_path());
+  const Settlement settled = settle_revision(files, backup);
+  Restore(settled.cluster, std::move(backup), shards).run(absolute(cluster_file).parent_path());
+  settled.note_in(files);
   return 0;
 }
 

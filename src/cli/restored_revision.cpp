@@ -6,6 +6,7 @@
 
 #include "cli/applied_files.hpp"
 #include "cli/difference.hpp"
+#include "cli/own_files.hpp"
 #include "detector/config/cell_log.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/node/apply/follower.hpp"
@@ -50,31 +51,57 @@ bool move_nodes(Cluster& applied, const Cluster& listed, bool is_in_force) {
         "backup. Add each to the file",
         service::list(unlisted, applied)));
   }
-  std::vector<service::Answer> answers =
-      service::Client(applied).ask_all(moved, {.path = "/v1/status", .timeout = kCallLimit});
-  if (is_elsewhere) {
-    if (std::ranges::any_of(answers, &service::Answer::ok) && moved != service::names_of(applied)) {
+  const service::Call status{.path = "/v1/status", .timeout = kCallLimit};
+  if (!is_elsewhere) {
+    // The file may be merely old, unless the node runs where it says.
+    const std::vector<service::Answer> answers = service::Client(listed).ask_all(moved, status);
+    const std::vector<NodeName> asked = std::exchange(moved, {});
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (answers[i].ok()) {
+        moved.push_back(asked[i]);
+      } else {
+        fmt::print("{} does not run at {}, so the applied address {} stays. `tallycast apply` moves it.\n",
+                   asked[i].to_string(), asked[i].in(listed).address, asked[i].in(applied).address);
+      }
+    }
+  } else if (moved != service::names_of(applied) &&
+             std::ranges::any_of(service::Client(applied).ask_all(moved, status), &service::Answer::ok)) {
+    throw Error(
+        "nothing was changed, because the cluster file moves nodes that still run. Stop those, or for a rehearsal "
+        "give every node another address");
+  }
+  for (const NodeName name : moved) {
+    NodeSpec& node = nodes_of(applied, name.role)[name.id];
+    node.address = name.in(listed).address;
+    node.http = name.in(listed).http;
+  }
+  return !moved.empty();
+}
+
+/// A new revision outranks the hosts' files, which may be all that is left of a later change.
+void refuse_undoing(const Settings& files, const Revision& latest, const Revision& settled) {
+  const std::vector<NodeName> nodes = service::names_of(files.cluster);
+  const auto statuses = service::Client(files.cluster).ask_all(nodes, {.path = "/v1/status", .timeout = kCallLimit});
+  for (OwnFiles& own : OwnFiles::fetch(files.cluster, nodes, statuses, {})) {
+    for (std::string* const text : {&own.cluster, &own.rules}) {
+      const auto stamp = service::FileStamp::of(*text, files.cluster.name);
+      if (!stamp || stamp->revision < std::max(latest.id(), files.tokens_stamp.revision)) {
+        text->clear();
+      }
+    }
+    if (own.is_undone(latest, settled)) {
       throw Error(
-          "nothing was changed, because the cluster file moves nodes that still run. Stop those, or for a rehearsal "
-          "give every node another address");
-    }
-    answers.assign(moved.size(), {});
-  }
-  // Otherwise a node that runs where the revision has it shows that the file is merely old.
-  for (std::size_t i = 0; i < moved.size(); ++i) {
-    if (NodeSpec& node = nodes_of(applied, moved[i].role)[moved[i].id]; !answers[i].ok()) {
-      node.address = moved[i].in(listed).address;
-      node.http = moved[i].in(listed).http;
+          fmt::format("nothing was changed, because {} has later files than these. Restore with a copy of those",
+                      service::list(own.nodes, files.cluster)));
     }
   }
-  return !std::ranges::all_of(answers, &service::Answer::ok);
 }
 
 }  // namespace
 
-Cluster settle_revision(const Settings& files, Backup& backup) {
+Settlement settle_revision(const Settings& files, Backup& backup) {
   if (!files.detects()) {
-    return files.cluster;
+    return {files.cluster};
   }
   Cut& cut = backup.front();
   Cut::NamedCell* const cell = applied_cell(cut);
@@ -91,6 +118,7 @@ Cluster settle_revision(const Settings& files, Backup& backup) {
   const bool is_own = is_later || next.has_own_cluster;
   next.cluster = is_own ? files.cluster : moved;
   Revision settled = *latest;
+  std::shared_ptr<const Revision> made;
   if (has_moved || is_later) {
     const std::string cluster = is_own ? files.host.cluster : with_addresses(latest->cluster(), next.cluster);
     const std::string rules = next.has_own_rules ? files.as_revision().rules() : latest->rules();
@@ -102,6 +130,10 @@ Cluster settle_revision(const Settings& files, Backup& backup) {
       stamp.revision = {std::max(unix_s, stamp.revision.generation + 1), stamp.revision.number + 1};
     }
     settled = {stamp.revision, stamp.put_on(cluster, next.cluster.name), stamp.put_on(rules, next.cluster.name)};
+    if (stamp.revision != files.tokens_stamp.revision) {
+      refuse_undoing(files, *latest, settled);
+      made = std::make_shared<const Revision>(settled);
+    }
     fmt::print("The cluster will run by revision {}, which takes account of {}.\n", stamp.revision.number,
                files.file.string());
     if (latest->id().number != 0) {
@@ -114,7 +146,20 @@ Cluster settle_revision(const Settings& files, Backup& backup) {
   } else if (settled.id().number != 0) {
     cut.add_cell(service::kAppliedName, 1, settled.bytes());
   }
-  return next.cluster;
+  return {next.cluster, made};
+}
+
+void Settlement::note_in(const Settings& files) const try {
+  if (made) {
+    const std::string& name = files.cluster.name;
+    bring_up_to_date(files.file, made);
+    if (files.host.rules && difference(*files.host.rules, made->rules()).empty()) {
+      stamp_file(files.rules_file, files.with(made).tokens_stamp, name);
+      service::FolderNote{made->id(), made->digest(), name}.write(files.file);
+    }
+  }
+} catch (const Error& error) {
+  fmt::print(stderr, "Warning: edits of these files will take effect only by `apply --overwrite`: {}\n", error.what());
 }
 
 }  // namespace tallycast::cli

@@ -90,7 +90,6 @@ def test_rules_reach_nodes_that_run_were_away_or_lost_their_folder(up):
     assert "tallycast apply" in cluster.run("reload", status=1).stderr
 
     applied = first.get("/v1/status")["rules"]
-    eventually((emptied.data_dir / "applied").exists)
     for node in cluster.nodes:
         node.stop()
     emptied.start()

@@ -138,3 +138,65 @@ def test_a_node_that_knows_only_dead_addresses_is_given_the_revision(up):
     cluster.nodes.append(moved(switch, old.dir, switch.url))
     start(cluster.nodes[-1:])
     eventually(lambda: revision(switch) == 1 and switch.ready())
+
+
+def move_in(desk, node):
+    address = node.url.removeprefix("http://")
+    desk.file.write_text(desk.file.read_text().replace(address, address.replace(".1:", ".3:")))
+    return moved(node, desk.dir, node.url.replace(".1:", ".3:"))
+
+
+def test_a_restore_moves_only_running_nodes_and_undoes_no_later_file(site, tmp_path):  # noqa: F811
+    cluster, desk, token = site
+    desk.run("backup", tmp_path / "backup")
+    kept = desk.copy("kept")
+    revoke(desk)
+    desk.push(cluster)
+    switch = cluster.switches[1]
+    others = [node for node in cluster.nodes if node is not switch]
+    stop(cluster.nodes, loses_folders=True)
+    cluster.nodes.append(move_in(kept, switch))
+    start([*others, cluster.nodes[-1]])
+    assert "later files" in kept.run("restore", tmp_path / "backup", status=1).stderr
+    cluster.nodes[-1].stop()
+    assert "applied address" in kept.run("restore", tmp_path / "backup").stdout
+    eventually(lambda: {revision(node) for node in others} == {1})
+    start([switch])
+    assert not takers([*others, switch], token)
+
+
+def test_the_folder_that_moved_a_node_in_a_restore_stays_up_to_date(site, tmp_path):  # noqa: F811
+    cluster, desk, token = site
+    desk.run("backup", tmp_path / "backup")
+    stop(cluster.nodes, loses_folders=True)
+    cluster.witnesses[2].url = move_in(desk, cluster.witnesses[2]).url
+    desk.push(cluster)
+    start(cluster.nodes)
+    desk.run("restore", tmp_path / "backup")
+    eventually(lambda: {revision(node) for node in cluster.nodes} == {2})
+    desk.run("tokens", "remove", "leaver")
+    eventually(desk.run, "apply", "--dry-run")
+    desk.push(cluster)
+    desk.run("reload")
+    assert not takers(cluster.nodes, token)
+
+
+def test_an_edit_revokes_a_token_after_a_resharding_was_undone(site, resume):  # noqa: F811
+    cluster, _, token = site
+    cluster.stop()
+    cluster.run("reshard", "--shards", 2)
+    resharded = resume(cluster.dir)
+    resharded.run("apply")
+    resharded.stop()
+    shutil.copy(f"{cluster.file}.before-reshard", cluster.file)
+    cluster.run("tokens", "remove", "leaver")
+    start(cluster.switches)
+    assert not takers(cluster.switches, token)
+
+
+def test_an_edit_of_http_alone_counts(site):  # noqa: F811
+    cluster = site[0]
+    switch = cluster.switches[1]
+    old, switch.url = f'http = "{switch.url[7:]}"', switch.url.replace(".1:", ".3:")
+    cluster.file.write_text(cluster.file.read_text().replace(old, old.replace(".1:", ".3:")))
+    switch.restart()

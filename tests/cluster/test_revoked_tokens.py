@@ -1,6 +1,7 @@
 """A revoked token stays revoked, whatever old file, folder or backup turns up."""
 
 import json
+import re
 import shutil
 import signal
 
@@ -221,3 +222,42 @@ def test_nodes_that_missed_a_revoking_by_reload_learn_of_it(site):
     assert alone.call("/v1/reload", "")[0] == 409
     start([away])
     assert not takers(cluster.switches, token)
+
+
+def test_a_host_that_was_rolled_back_revokes_nothing(up):
+    cluster = up(replicas=1)
+    older = cluster.file.read_text()
+    token = add_token(cluster)
+    right = cluster.file.read_text()
+    cluster.run("reload")
+    cluster.file.write_text(older)
+    cluster.replicas[0].restart()
+    cluster.file.write_text(right)
+    stop(cluster.switches[:1], loses_folders=True)
+    start(cluster.switches[:1])
+    cluster.run("reload")
+    assert len(takers(cluster.nodes, token)) == len(cluster.nodes)
+
+
+def test_a_file_from_before_the_founding_excuses_no_empty_folder(site):
+    cluster, desk, token = site
+    revoke(desk)
+    stop(cluster.nodes, loses_folders=True)
+    cluster.file.write_text(re.sub(r"(?m)^identity = .*", "", cluster.file.read_text()))
+    cluster.replicas[0].start()
+    assert answer(cluster.replicas[0], token) == 503
+
+
+def test_bringing_one_token_back_unlocks_no_other(site):
+    cluster, desk, token = site
+    add_token(desk, "mistake")
+    desk.run("apply")
+    leaver, mistake = ("[[token]]" + table for table in desk.file.read_text().split("[[token]]")[-2:])
+    desk.run("tokens", "remove", "mistake")
+    revoke(desk)
+    desk.append(mistake)
+    desk.run("apply")
+    desk.append(leaver)
+    desk.push(cluster)
+    desk.run("reload", status=1)
+    assert not takers(cluster.nodes, token)

@@ -143,11 +143,6 @@ void check_addresses(Section& top, bool needs_http) {
       if (read_address(node, "address").starts_with("0.0.0.0:")) {
         node.fail("address", "must be one at which the other nodes reach this one");
       }
-      if (std::string folder; role == Role::kWitness && needs_http) {
-        if (node.require("data_dir", folder); folder.empty()) {
-          node.fail("data_dir", "must not be empty");
-        }
-      }
       if (needs_http || node.has("http")) {
         read_address(node, "http");
       }
@@ -179,11 +174,19 @@ Settings with_tokens_of(Settings settings, Section& top) {
   return settings;
 }
 
+/// Neither of two files with different names is an edit of the other, so each can revoke a token.
+Settings with_shared_tokens(const Settings& own, Section& top) {
+  std::set<std::string_view> listed;
+  std::ranges::for_each(own.tokens, [&](const TokenSpec& token) { listed.insert(token.sha256); });
+  Settings next = with_tokens_of(own, top);
+  std::erase_if(next.tokens, [&](const TokenSpec& token) { return !listed.contains(token.sha256); });
+  return next;
+}
+
 /// Whether the host's cluster file would have a node do anything that the revision's would not.
 bool differs_from(const Settings& own, const std::shared_ptr<const Revision>& revision) try {
   const auto effect = [](const Settings& one) {
-    const ClusterDigests digests = ClusterDigests::of(one.cluster);
-    return std::tuple(digests.nodes, digests.settings, one.accepted_tokens(), one.input_digests());
+    return std::tuple(cluster_text(one.cluster, {}), one.accepted_tokens(), one.input_digests());
   };
   return effect(own) != effect(own.with_text(Section::parse(own.file, revision->cluster())));
 } catch (const Error&) {
@@ -265,6 +268,7 @@ Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
   const bool is_edited = is_current && has_own_cluster && differs_from(*this, latest);
   Settings next = is_edited ? *this : with(latest);
   next.applied = latest;
+  next.tokens_stamp.revision = std::max(next.tokens_stamp.revision, latest->id());
   // A resharding leaves the rules as they are, with the earlier name in their stamp.
   const auto are_rules_current = [&](const std::string& name) {
     if (const std::optional<FileStamp> stamp = FileStamp::of(host.rules.value_or(""), name)) {
@@ -283,7 +287,7 @@ Settings Settings::with(std::shared_ptr<const Revision> revision) const {
   std::string name;
   Section top = Section::parse(file, revision->cluster());
   top.read("name", name);
-  Settings next = name == cluster.name ? with_text(top) : with_tokens_of(*this, top);
+  Settings next = name == cluster.name ? with_text(top) : with_shared_tokens(*this, top);
   next.tokens_stamp = {revision->id(), FileStamp::of(revision->cluster(), name).value_or(FileStamp{}).epoch};
   next.applied = std::move(revision);
   next.has_own_cluster = false;

@@ -91,7 +91,7 @@ void Tokens::set(const std::vector<TokenSpec>& specs, FileStamp stamp) {
   for (auto& [sha256, fate] : fates_) {
     const bool is_listed = listed_.contains(sha256);
     // A text from before a token was added does not revoke it.
-    if (fate.is_revoked ? is_listed && stamp.epoch > fate.stamp.epoch : stamp.revision >= fate.stamp.revision) {
+    if (fate.is_revoked ? !is_listed || stamp.epoch > fate.stamp.epoch : stamp.revision >= fate.stamp.revision) {
       fate = {!is_listed, {stamp.revision, std::max(stamp.epoch, fate.stamp.epoch)}};
     }
   }
@@ -165,11 +165,30 @@ void Tokens::recall(std::string_view memory) {
   fates_.merge(fates_in(memory));
 }
 
+// With the memories of several nodes, one after another, most of them decide. So a host that was rolled back to a file
+// from before a token was added revokes it nowhere, and takes it again with the right file.
 void Tokens::learn(std::string_view memory) {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [sha256, theirs] : fates_in(memory)) {
-    if (theirs.is_revoked && theirs.stamp.epoch >= fates_[sha256].stamp.epoch) {
-      fates_[sha256] = theirs;
+  struct Votes {
+    int lead_of_revoked = 0;
+    FileStamp stamp;
+  };
+  std::map<std::string, Votes> votes;
+  std::istringstream lines{std::string(memory)};
+  for (std::string line; std::getline(lines, line);) {
+    for (const auto& [sha256, theirs] : fates_in(line)) {
+      const auto own = fates_.find(sha256);
+      if (own == fates_.end() || theirs.stamp.epoch >= own->second.stamp.epoch) {
+        Votes& sum = votes[sha256];
+        sum.lead_of_revoked += theirs.is_revoked ? 1 : -1;
+        sum.stamp = {std::max(sum.stamp.revision, theirs.stamp.revision),
+                     std::max(sum.stamp.epoch, theirs.stamp.epoch)};
+      }
+    }
+  }
+  for (const auto& [sha256, sum] : votes) {
+    if (sum.lead_of_revoked >= 0 || listed_.contains(sha256)) {
+      fates_[sha256] = {sum.lead_of_revoked >= 0, sum.stamp};
     }
   }
 }

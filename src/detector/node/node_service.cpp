@@ -195,6 +195,7 @@ class RunningNode {
       return Response::error(http_status::kConflict, error.what());
     }
     const NodeReport now = report();
+    revisions_->copy().await();
     tokens_.copy().await();
     return with_standing(to_json(now.digests, now.loaded));
   }

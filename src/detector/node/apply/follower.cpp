@@ -35,11 +35,13 @@ struct Copy {
   static void fields(auto& io, auto& m) { io(m.cluster_name, m.revision); }
 };
 
-/// A resharding gives a cluster another name, and it may be undone. Its revisions hold throughout.
+/// A resharding gives a cluster another name, and it may be undone. Its revisions hold throughout, except
+/// those that release 0.9.0 left behind, which have no stamp.
 bool is_of(const Settings& files, std::string_view cluster_name, const Revision& revision) {
   const std::string& identity = files.cluster.identity;
   return cluster_name == files.cluster.name || files.tokens_stamp.revision == revision.id() ||
-         (!identity.empty() && top_value(revision.cluster(), "identity") == identity);
+         (FileStamp::of(revision.cluster(), cluster_name) && !identity.empty() &&
+          top_value(revision.cluster(), "identity") == identity);
 }
 
 Call lend_call(RevisionId after, Duration limit) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <condition_variable>
+#include <sstream>
 
 #include "detector/config/log.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -18,6 +19,29 @@ constexpr std::string_view kFormat = "tokens 1";
 constexpr Duration kCallLimit = 1s;
 constexpr Duration kAskEvery = 500ms;
 
+bool is_first_witness(NodeName node) { return node.role == Role::kWitness && node.id < kWitnesses; }
+
+std::vector<NodeName> informants(const Cluster& cluster, NodeName self, std::size_t turn) {
+  std::vector<NodeName> nodes = some_others(cluster, self, turn);
+  std::erase_if(nodes, is_first_witness);
+  std::ranges::copy_if(names_of(cluster, Role::kWitness), std::back_inserter(nodes), is_first_witness);
+  std::erase(nodes, self);
+  return nodes;
+}
+
+/// A node that has not heard the others since its own start vouches for no token.
+std::string memories_in(std::span<const Answer> answers) {
+  std::string all;
+  for (const Answer& answer : answers) {
+    std::istringstream lines(answer.body.value("memory", ""));
+    for (std::string line; std::getline(lines, line);) {
+      const bool is_revoked = line.find(" 1 ") == line.find(' ');
+      all += is_revoked || answer.body.value("serving", false) ? line + '\n' : "";
+    }
+  }
+  return all;
+}
+
 }  // namespace
 
 TokenKeeper::TokenKeeper(const Settings& settings, NodeName self, const Roster& roster, RevisionFollower& revisions)
@@ -30,7 +54,7 @@ TokenKeeper::TokenKeeper(const Settings& settings, NodeName self, const Roster& 
             "after a restart an old cluster file could bring a revoked token back"),
       has_memory_(revisions.had_copy()),
       // `found` needs a token, and the other nodes of a library's cluster may serve no HTTP.
-      is_informed_(settings.cluster.identity.empty() || !settings.detects()) {
+      is_informed_((settings.cluster.identity.empty() && self.role == Role::kWitness) || !settings.detects()) {
   try {
     recall(settings.cluster);
   } catch (const Error& error) {
@@ -80,6 +104,12 @@ std::jthread TokenKeeper::start() {
 
 void TokenKeeper::set(const Settings& settings) {
   tokens_.set(settings.accepted_tokens(), settings.tokens_stamp);
+  if (!tokens_.refused().empty()) {
+    const auto known = roster_->get();
+    tokens_.learn(
+        memories_in(Client(known->cluster)
+                        .ask_all(informants(known->cluster, self_, 0), {.path = kMemoryPath, .timeout = kCallLimit})));
+  }
   store();
 }
 
@@ -94,11 +124,7 @@ void TokenKeeper::store() {
 bool TokenKeeper::ask_others() {
   const auto known = roster_->get();
   const Client client(known->cluster);
-  const auto is_first_witness = [](NodeName node) { return node.role == Role::kWitness && node.id < kWitnesses; };
-  std::vector<NodeName> nodes = some_others(known->cluster, self_, turn_++);
-  std::erase_if(nodes, is_first_witness);
-  std::ranges::copy_if(names_of(known->cluster, Role::kWitness), std::back_inserter(nodes), is_first_witness);
-  std::erase(nodes, self_);
+  const std::vector<NodeName> nodes = informants(known->cluster, self_, turn_++);
   const std::vector<Answer> answers = client.ask_all(nodes, {.path = kMemoryPath, .timeout = kCallLimit});
   std::size_t witnesses = is_first_witness(self_) ? 1 : 0;
   bool is_told = has_memory_ || revisions_->is_current();
@@ -108,12 +134,14 @@ bool TokenKeeper::ask_others() {
     if (const RevisionId own = revisions_->latest()->id(); theirs > own) {
       revisions_->take(borrow_revision(client, {&nodes[i], 1}, own, kCallLimit));
     }
+    // Release 0.9.0 has no such call, and knows nothing beyond its revision, which a starting node borrows.
+    is_told = is_told || answers[i].status == http_status::kNotFound;
     if (answers[i].ok() && revisions_->latest()->id() >= theirs) {
-      tokens_.learn(body.value("memory", ""));
       is_told = is_told || body.value("informed", false);
       witnesses += is_first_witness(nodes[i]) ? 1 : 0;
     }
   }
+  tokens_.learn(memories_in(answers));
   is_informed_ = is_told || witnesses >= 2;
   store();
   return is_informed_;
@@ -122,7 +150,7 @@ bool TokenKeeper::ask_others() {
 void TokenKeeper::add_to(Routes& routes) const {
   routes[kMemoryPath].handle = [this](const Request&) {
     // In this order, so that the rest is no older than the first.
-    Json answer{{"informed", has_memory_ || is_informed_}};
+    Json answer{{"informed", has_memory_ || is_informed_}, {"serving", is_informed_.load()}};
     answer["revision"] = revisions_->latest()->id().to_string();
     answer["memory"] = tokens_.memory();
     return Response::json(answer);
