@@ -37,7 +37,9 @@ std::vector<service::NodeName> running_followers(const Settings& settings) {
   std::vector<service::NodeName> running;
   for (const bool ready : {true, false}) {
     for (const std::size_t i : order) {
-      const bool is_refused = ready && nodes[i].role == Role::kReplica && service::generation_of(answers[i]) < latest;
+      // One that is starting has no history yet. One that a restore has left behind is not ready either.
+      const std::uint64_t generation = service::generation_of(answers[i]);
+      const bool is_refused = (ready || generation != 0) && nodes[i].role == Role::kReplica && generation < latest;
       if (!is_refused && answers[i].body.value("variables", "") == variables &&
           answers[i].body.value("ready", false) == ready) {
         running.push_back(nodes[i]);
