@@ -12,7 +12,7 @@ Its kind is "hang". Saving needs a switch and two witnesses, and comes back afte
 
 The disks of witnesses 2 and 1 hang, a second apart. After 13 s that of witness 2 works again.
 
-Witnesses 0 and 2 should save. They saved nothing in 25 s, until the last disk worked too. It showed in the one run that was made, and not with the trigger left out.
+Witnesses 0 and 2 should save. They saved nothing in 25 s, until the last disk worked too. It showed in 2 of 2 runs, and not with the trigger left out.
 
 It is a regression from fe510edb: 0.9.0 passes. The manual says that an outlived witness returns only while both others run. But here the two never outlived it, and could not save.
 
