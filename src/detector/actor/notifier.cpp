@@ -66,10 +66,11 @@ std::string Notifier::line_for(const Notification& notification) const {
 bool Notifier::append(const Notification& notification, const Write& note) {
   try {
     const Descriptor file = open_to_append(notification.output);
-    std::array writes{Write{.fd = file.fd(),
-                            .text = (ends_in_half_line(notification.output) ? "\n" : "") + line_for(notification),
-                            .vital = true},
-                      note};
+    std::array writes{
+        Write{.fd = file.fd(),
+              .text = fmt::format("{}{}", ends_in_half_line(notification.output) ? "\n" : "", line_for(notification)),
+              .vital = true},
+        note};
     write_together(writes);
     if (writes[0].error != 0) {
       fail("cannot write to " + notification.output.string(), writes[0].error);

@@ -33,7 +33,8 @@ LineCheck take_checksum(std::string& line) {
   if (!line.ends_with(ending_for({line.data(), fields}))) {
     return LineCheck::kDamaged;
   }
-  line.replace(fields, kEndingBytes, "}");
+  line.resize(fields);
+  line.push_back('}');
   return LineCheck::kSound;
 }
 
