@@ -1,0 +1,1 @@
+../bans/ban_site.py
