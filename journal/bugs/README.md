@@ -884,16 +884,26 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6086 | [After an upgrade, a new end for a diversion is confirmed, and the diversion never ends](6086-upgraded-diversion-ignores-new-end.md) | partly fixed |
 | 6087 | [After an upgrade, a retried diversion is said to be lifted while it stands](6087-retry-after-upgrade-says-lifted.md) | fixed |
 | 6088 | [A flood's ban script waits for the unban scripts of all lifted bans by hand](6088-unbans-hold-up-flood-script.md) | fixed |
-| 6221 | [In a rolling upgrade, the first nodes answer every token with 503](6221-upgraded-nodes-refuse-tokens.md) | open |
-| 6222 | [A restore that moves one ingress brings back a token that the hosts' files had revoked](6222-restore-with-new-host-revives-token.md) | open |
-| 6223 | [After a restore onto a new host, no edit can revoke a token, and the next `apply` is refused](6223-restore-outdates-own-folder.md) | open |
-| 6224 | [A restore from an unedited older copy moves a stopped replica back to its former host, and it cannot start](6224-restore-moves-stopped-node-back.md) | open |
-| 6225 | [An edit of `http` alone is passed over, so witnesses whose ports are taken cannot start](6225-edited-http-port-is-ignored.md) | open |
-| 6226 | [After an upgrade no node starts, if the applied file leaves a witness's `data_dir` to its host](6226-old-revision-stops-upgraded-nodes.md) | open |
-| 6227 | [One restart from an older file revokes a good token, and the refusal spreads to a node that loses its folder](6227-old-file-revokes-good-token.md) | open |
-| 6228 | [A node with an empty folder takes a revoked token, if its file is from before `found`](6228-unfounded-file-skips-token-check.md) | open |
-| 6229 | [After an upgrade, nodes do not remember a token that a reload removed, and an older file brings it back](6229-upgraded-cluster-forgets-revocation.md) | open |
-| 6230 | [A node that was down during a revocation by reload takes the token, though all that it asks have revoked it](6230-away-node-ignores-revocation.md) | open |
-| 6231 | [Once `apply` has brought one token back, a reload brings back any other that was revoked before](6231-one-revival-unlocks-other-tokens.md) | open |
-| 6232 | [An upgrade brings back the limits of an undone resharding, and a flood is not flagged](6232-upgrade-revives-abandoned-rules.md) | open |
-| 6233 | [After a resharding is undone, no edit can revoke a token while the witnesses are down](6233-undone-reshard-voids-edits.md) | open |
+| 6221 | [In a rolling upgrade, the first nodes answer every token with 503](6221-upgraded-nodes-refuse-tokens.md) | fixed |
+| 6222 | [A restore that moves one ingress brings back a token that the hosts' files had revoked](6222-restore-with-new-host-revives-token.md) | fixed |
+| 6223 | [After a restore onto a new host, no edit can revoke a token, and the next `apply` is refused](6223-restore-outdates-own-folder.md) | fixed |
+| 6224 | [A restore from an unedited older copy moves a stopped replica back to its former host, and it cannot start](6224-restore-moves-stopped-node-back.md) | fixed |
+| 6225 | [An edit of `http` alone is passed over, so witnesses whose ports are taken cannot start](6225-edited-http-port-is-ignored.md) | fixed |
+| 6226 | [After an upgrade no node starts, if the applied file leaves a witness's `data_dir` to its host](6226-old-revision-stops-upgraded-nodes.md) | fixed |
+| 6227 | [One restart from an older file revokes a good token, and the refusal spreads to a node that loses its folder](6227-old-file-revokes-good-token.md) | fixed |
+| 6228 | [A node with an empty folder takes a revoked token, if its file is from before `found`](6228-unfounded-file-skips-token-check.md) | fixed |
+| 6229 | [After an upgrade, nodes do not remember a token that a reload removed, and an older file brings it back](6229-upgraded-cluster-forgets-revocation.md) | fixed |
+| 6230 | [A node that was down during a revocation by reload takes the token, though all that it asks have revoked it](6230-away-node-ignores-revocation.md) | fixed |
+| 6231 | [Once `apply` has brought one token back, a reload brings back any other that was revoked before](6231-one-revival-unlocks-other-tokens.md) | fixed |
+| 6232 | [An upgrade brings back the limits of an undone resharding, and a flood is not flagged](6232-upgrade-revives-abandoned-rules.md) | fixed |
+| 6233 | [After a resharding is undone, no edit can revoke a token while the witnesses are down](6233-undone-reshard-voids-edits.md) | fixed |
+| 6241 | [A diverted carpet keeps another customer's flood from being banned](6241-diverted-carpet-crowds-out-flood.md) | open |
+| 6242 | [A wider announced length brings back a flood's diversion that was unbanned](6242-wider-length-revives-unbanned-diversion.md) | open |
+| 6243 | [A ban from flow records that a higher limit lifted comes back with the old limit](6243-lifted-ban-from-flows-returns.md) | open |
+| 6261 | [Two sound witnesses save nothing, after one with a hung disk has helped to fence one of them](6261-hung-witness-fences-another.md) | open |
+| 6262 | [`apply` retires a replica that holds counts, though the manual says that it refuses](6262-apply-retires-replica-with-unsaved-counts.md) | open |
+| 6263 | [A retired replica that waits to save goes on taking a revoked token](6263-retired-replica-keeps-revoked-token.md) | open |
+| 6264 | [A retired replica that waits to save does not stop after a restore](6264-retired-replica-outlasts-restore.md) | open |
+| 6265 | [With a clock that is behind, `reshard` turns folders from before a restore into fresh totals](6265-slow-clock-hides-reshard-of-old-folders.md) | open |
+| 6266 | [Restoring shard 0 before the replicas start makes grown keys of shard 1 answer 404](6266-restore-before-replicas-hides-grown-keys.md) | open |
+| 6267 | [`accept-loss --shard 0` makes grown keys of shard 1 answer 404](6267-accepted-loss-hides-grown-keys.md) | open |

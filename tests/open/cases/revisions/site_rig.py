@@ -1,1 +1,0 @@
-../config/site_rig.py
