@@ -22,7 +22,7 @@ Release 0.9.0 never noticed the old folders. This is a gap in the fix of bug 420
 
 ## Fix
 
-The objection becomes the mark of each shard that has none, so the write that replaces the old cluster's marks carries it on. Until that write the file is untouched, so undoing the reshard still finds the old marks. A mark of a history that began after the rebuild no longer objects.
+The objection becomes the mark of each shard that has none, so the write that replaces the old cluster's marks carries it on. Until that write the file is untouched, so undoing the reshard still finds the old marks.
 
 ## Test
 

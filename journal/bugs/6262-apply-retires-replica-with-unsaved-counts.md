@@ -1,6 +1,6 @@
 # 6262. `apply` retires a replica that holds counts, though the manual says that it refuses
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a gap in the fix for 6047. Release 0.9.0 has no such refusal.
 
 `Change` in src/cli/apply.cpp asks only `names_of` the new file, which leaves retired replicas out. So the check in `TrafficReplica::try_out` is never reached. This was read in the code.
 
+## Fix
+
+`apply` now asks each replica that it is about to retire. The check had seen the fix for [6047](6047-retired-replica-drops-held-counts.md) before that part of it was in.
+
 ## Test
 
-`tests/open/cases/seal/apply_retires_replica_with_unsaved_counts.py`
+`test_a_retired_replica_keeps_its_counts_while_a_shard_is_down` in tests/cluster/test_retirement_slow.py.
+
+## Cost
+
+A dead host that is being retired costs `apply` one more timeout.

@@ -1,6 +1,6 @@
 # 6263. A retired replica that waits to save goes on taking a revoked token
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from 9afbc128: 0.9.0 passes, since its replica exits.
 
 `RunningNode::stop` stops following revisions, and then serves HTTP for as long as the outage lasts. This was read in the code.
 
+## Fix
+
+A retired replica closes its HTTP port once it has waited for 10 s, which is no longer than any stopping replica serves.
+
 ## Test
 
-`tests/open/cases/seal/retired_replica_keeps_revoked_token.py`
+`test_a_retired_replica_keeps_its_counts_while_a_shard_is_down` in tests/cluster/test_retirement_slow.py.
+
+## Cost
+
+From then on only its log says why it still runs.

@@ -1,6 +1,6 @@
 # 6264. A retired replica that waits to save does not stop after a restore
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from 9afbc128: 0.9.0 passes.
 
 `RunningNode::stop` waits to be told of a restore, but `Restore::find_nodes` leaves retired replicas out. Being outlived does not end the wait. This was read in the code.
 
+## Fix
+
+The wait ends 10 s after the witnesses of any shard have told the replica that they have left its history.
+
 ## Test
 
-`tests/open/cases/seal/retired_replica_outlasts_restore.py`
+`test_a_restore_ends_the_wait_of_a_retired_replica` in tests/cluster/test_retirement_slow.py.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # 6265. With a clock that is behind, `reshard` turns folders from before a restore into fresh totals
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ Release 0.9.0 has it too (4208). By the code, 70b2a919 has opened this case agai
 
 `Lineage::objection` now passes over a mark whose generation is above the rebuild's, which comes from the command's clock. This was read in the code.
 
+## Fix
+
+The exception is taken out again, so a mark of any later history objects.
+
 ## Test
 
-`tests/open/cases/seal/slow_clock_hides_reshard_of_old_folders.py`
+`test_a_slow_clock_does_not_let_folders_from_before_a_restore_be_resharded` in tests/cluster/test_hosted_restores.py.
+
+## Cost
+
+An operator who undoes a reshard, restores the old cluster, and then goes back to the resharded one must run `accept-loss` or `restore` there.

@@ -5,7 +5,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness import PATIENCE_S, PROGRAM, eventually
+from harness import PATIENCE_S, PROGRAM, A, eventually
 from hosted import LOW, address, await_problem, await_ready, hosted, own_network, start  # noqa: F401
 from test_backup import save
 from test_founding import preloading
@@ -109,3 +109,19 @@ def test_every_replica_that_misses_a_restore_is_named(hosted, tmp_path):  # noqa
     for replica in site.replicas:
         replica.stop()
     assert ", ".join(f"replica {number}" for number in range(6)) in site.run("restore", tmp_path / "backup").stdout
+
+
+def test_a_slow_clock_does_not_let_folders_from_before_a_restore_be_resharded(up, tmp_path):
+    behind = preloading(tmp_path, CLOCK_AN_HOUR_BEHIND)
+    cluster = up(replicas=1)
+    cluster.run("backup", tmp_path / "backup")
+    for _ in range(2):
+        cluster.run("restore", tmp_path / "backup")
+    save(cluster, {A: (1, 1)})
+    cluster.stop()
+    for witness in cluster.witnesses:
+        old = (witness.data_dir / "before-restore-1").rename(tmp_path / "old")
+        shutil.rmtree(witness.data_dir)
+        old.rename(witness.data_dir)
+    command = [PROGRAM, "reshard", "--shards", "2", "--cluster", cluster.file]
+    assert "folders are old" in subprocess.run(command, env=behind, capture_output=True, text=True).stderr

@@ -24,6 +24,7 @@
 #include "detector/node/watchdog.hpp"
 #include "detector/node/witness_api.hpp"
 #include "runtime/disk/founding.hpp"
+#include "runtime/threads/replica_driver.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -35,6 +36,16 @@ constexpr Duration kExitLimit = std::chrono::seconds(45);
 
 constexpr Duration kStopLimit = std::chrono::seconds(10);
 constexpr const char* kUnsaved = "stopped before its last counts were saved; check the switches and witnesses";
+
+/// Whether the witnesses of any shard have left the replica's history. No command tells a retired one so.
+bool is_outlived(const Node& replica) {
+  auto& driver = dynamic_cast<ReplicaDriver&>(driver_of(replica));
+  const auto held = driver.lock();
+  return std::ranges::any_of(driver.exact_lane().contexts(), [&driver](const Context& shard) {
+    const KeeperMachine* const keeper = driver.totals().keeper(shard.shard());
+    return shard.is_outlived() || (keeper != nullptr && keeper->publisher_state().is_outlived);
+  });
+}
 
 /// A switch, leaf or witness.
 class PlainNode final : public NodeService {
@@ -88,7 +99,7 @@ class RunningNode {
         tokens_(settings, name, roster_, revisions),
         reloader_(settings, name, roster_, tokens_, *node_),
         backups_(settings.cluster, name, *node_),
-        server_(spec_->http) {
+        server_(std::in_place, spec_->http) {
     node_->start();
     TestHooks::impair(node_->node(), options.impairment);
     if (settings.detects()) {
@@ -98,7 +109,7 @@ class RunningNode {
     log(name, fmt::format("started on {}, with {} on {}", spec_->address, uses_tls(spec_->http) ? "HTTPS" : "HTTP",
                           spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
-    server_.serve(settings, name, tokens_.tokens(), routes(settings));
+    server_->serve(settings, name, tokens_.tokens(), routes(settings));
   }
 
   /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
@@ -133,7 +144,12 @@ class RunningNode {
     }
     std::future<bool> saved = std::async(std::launch::async, [this] { return node_->stop(std::chrono::years(1)); });
     const auto has_ended = [&saved](Duration wait) { return saved.wait_for(wait) == std::future_status::ready; };
-    while (!has_ended(kReadyPace) && !is_restored() && signals.wait({}).value_or(SIGHUP) == SIGHUP) {
+    const Time serves_until = Clock::now() + kStopLimit;
+    while (!has_ended(kReadyPace) && !is_outlived(node_->node()) && signals.wait({}).value_or(SIGHUP) == SIGHUP) {
+      // It hears of no more revocations.
+      if (Clock::now() > serves_until) {
+        server_.reset();
+      }
     }
     if (!has_ended(kStopLimit)) {
       log(name_, kUnsaved);
@@ -282,7 +298,7 @@ class RunningNode {
   SharedRun<Response> surveys_{[this] { return Response::json(survey(Client(roster_.get()->cluster))); }};
   bool has_told_of_priority_ = false;
   /// Last, because its threads use the rest.
-  HttpServer server_;
+  std::optional<HttpServer> server_;
 };
 
 }  // namespace

@@ -52,9 +52,7 @@ std::optional<ReplicaMark> Lineage::objection(const Cluster& cluster, std::uint1
     old.shards = static_cast<std::uint8_t>(ancestor.shards.size());
     const MarkFile file(old, replica, ancestor.layout);
     for (std::uint8_t shard = 0; shard < old.shards; ++shard) {
-      // A history that began after the rebuild, while that was undone, says nothing of the folders that it read.
-      if (const ReplicaMark mark = file.mark(shard);
-          mark.generation <= generation && !covers(ancestor.shards[shard], mark)) {
+      if (const ReplicaMark mark = file.mark(shard); !covers(ancestor.shards[shard], mark)) {
         return ReplicaMark{.history = mark.history, .generation = generation};
       }
     }
