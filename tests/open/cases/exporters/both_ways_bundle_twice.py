@@ -5,7 +5,8 @@ Result: all traffic counts twice, and 70% of the limit is flagged.
 """
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, Router, Stream, until, verdict
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, Router, Stream, until, verdict
 
 cluster = Cluster().begin(1, rules="[detect]\npps = 3000")
 arrivals, departures = Router(cluster, [(S1, 0)]), Router(cluster, [(S1, 0)], part=1)

@@ -7,7 +7,8 @@ Result: the drops are put down to the ARP frames, which were not dropped. Nothin
 import struct
 import time
 
-from routers import CONTROL, MACS, VICTIM, Cluster, Stream, ip, mirror, udp, verdict
+from inputs_site import CONTROL, MACS, ip, mirror
+from routers import VICTIM, Cluster, Stream, udp, verdict
 
 cluster = Cluster()
 tap = mirror()

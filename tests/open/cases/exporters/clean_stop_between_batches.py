@@ -6,7 +6,8 @@ Result: the stopped replica stays the owner, and no later batch is counted.
 """
 import time
 
-from routers import CONTROL, S1, Cluster, FlowRouter, give_up
+from inputs_site import CONTROL
+from routers import S1, Cluster, FlowRouter, give_up
 
 cluster = Cluster().begin(3, "ipfix")
 router = FlowRouter(cluster, [(S1, 0)])

@@ -7,7 +7,8 @@ Result: the new owner takes it for a restarted router, and counts all that both 
 """
 import time
 
-from routers import CONTROL, S1, Cluster, FlowRouter, Stream
+from inputs_site import CONTROL
+from routers import S1, Cluster, FlowRouter, Stream
 
 cluster = Cluster().begin(kind="ipfix")
 ways = [FlowRouter(cluster, [(S1, 0)]), FlowRouter(cluster, [])]

@@ -5,7 +5,8 @@ Result: nothing is reported.
 """
 import time
 
-from routers import CONTROL, VICTIM, Cluster, Stream, ip, mirror, udp, until, verdict
+from inputs_site import CONTROL, ip, mirror
+from routers import VICTIM, Cluster, Stream, udp, until, verdict
 
 cluster = Cluster()
 taps = [mirror(f"mirror{i}") for i in range(2)]

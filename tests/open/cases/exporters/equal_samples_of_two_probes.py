@@ -6,7 +6,8 @@ Result: one probe's samples pass for copies of the other's. Half of the flood co
 """
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, Router, Stream, until, verdict
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, Router, Stream, until, verdict
 
 cluster = Cluster().begin(1, rules="[detect]\npps = 3000")
 probes = [Router(cluster, [(S1, 0)], part=i) for i in range(2)]

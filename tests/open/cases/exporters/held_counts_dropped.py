@@ -6,7 +6,8 @@ Result: the first replica throws away what only it has had, and after that nobod
 """
 import time
 
-from routers import CONTROL, S1, S2, VICTIM, Cluster, Router, listeners
+from inputs_site import CONTROL
+from routers import S1, S2, VICTIM, Cluster, Router, listeners
 
 cluster = Cluster().begin(3, inputs=listeners([1, 2]))
 steady = [Router(cluster, [(S2, i)], agent=f"10.255.1.{i}").start(20, VICTIM) for i in (1, 2)]

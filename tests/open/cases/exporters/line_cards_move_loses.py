@@ -6,7 +6,8 @@ Result: all that both sent in the three seconds after it turned is in no total.
 """
 import time
 
-from routers import CONTROL, S1, Cluster, Router
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router
 
 cluster = Cluster().begin()
 cards = [Router(cluster, [(S1, 0)], uptime=100_000 - (0 if CONTROL else 600 * i), part=i).start() for i in range(2)]

@@ -5,7 +5,8 @@ Result: for a while both replicas own them, and traffic counts twice.
 """
 import time
 
-from routers import CONTROL, S1, S2, Cluster, Router
+from inputs_site import CONTROL
+from routers import S1, S2, Cluster, Router
 
 cluster = Cluster().begin()
 cards = [

@@ -6,7 +6,8 @@ Result: the owner erases the order. The command says that the exporter "will mov
 import signal
 import time
 
-from routers import AGENT, CONTROL, S1, Cluster, Router, until, verdict
+from inputs_site import CONTROL
+from routers import AGENT, S1, Cluster, Router, until, verdict
 
 cluster = Cluster().begin()
 router = Router(cluster, [(S1, 0)]).start()

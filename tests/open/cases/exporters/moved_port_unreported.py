@@ -5,7 +5,8 @@ Result: that port is not counted, its flood is not flagged, and for a minute not
 """
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, Router, until, verdict
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, Router, until, verdict
 
 cluster = Cluster().begin(rules="[detect]\npps = 100")
 old, new = Router(cluster, [(S1, 0)]), Router(cluster, [(S1, 1)])

@@ -7,7 +7,8 @@ Result: both replicas count it. The totals are doubled, and 70% of the limit is 
 import shutil
 import time
 
-from routers import AGENT, CONTROL, S1, VICTIM, Cluster, Router, give_up, until, verdict
+from inputs_site import CONTROL
+from routers import AGENT, S1, VICTIM, Cluster, Router, give_up, until, verdict
 
 cluster = Cluster().begin(rules="[detect]\npps = 1000")
 router = Router(cluster, [(S1, 0)]).start()

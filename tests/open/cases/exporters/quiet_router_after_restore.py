@@ -9,7 +9,8 @@ import shutil
 import signal
 import time
 
-from routers import CONTROL, Cluster, FlowRouter, give_up, until
+from inputs_site import CONTROL
+from routers import Cluster, FlowRouter, give_up, until
 
 cluster = Cluster().begin(2, "ipfix")
 routers = [FlowRouter(cluster, [(f"127.0.1.{i + 1}", 0)]) for i in range(4)]

@@ -5,7 +5,8 @@ Result: the owner keeps the exporter for 3 s. A flood of 2 s is not flagged, and
 """
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, Router, listeners, until, verdict
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, Router, listeners, until, verdict
 
 cluster = Cluster().begin(rules="[detect]\npps = 100")
 router = Router(cluster, [(S1, 0)]).start()

@@ -8,7 +8,8 @@ import shutil
 import signal
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, Router, listeners
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, Router, listeners
 
 cluster = Cluster().begin()
 router = Router(cluster, [(S1, 1)]).start()

@@ -5,7 +5,8 @@ Result: a few records from around the restarts count twice, or are in no total.
 """
 import time
 
-from routers import CONTROL, S1, Cluster, FlowRouter, Stream
+from inputs_site import CONTROL
+from routers import S1, Cluster, FlowRouter, Stream
 
 cluster = Cluster().begin(kind="ipfix")
 cards = [FlowRouter(cluster, [(S1, 0)], part=i) for i in range(30)]

@@ -7,7 +7,8 @@ Result: the dead replica is the owner again, and nothing is counted after the re
 import signal
 import time
 
-from routers import AGENT, CONTROL, S1, VICTIM, Cluster, Router, give_up, listeners, until
+from inputs_site import CONTROL
+from routers import AGENT, S1, VICTIM, Cluster, Router, give_up, listeners, until
 
 cluster = Cluster().begin(3, inputs=listeners([1, 2]))
 router = Router(cluster, [(S1, 2)]).start()

@@ -5,7 +5,8 @@ Result: both replicas own the router for good. 70% of the limit is flagged and b
 """
 import time
 
-from routers import CONTROL, S1, S2, VICTIM, Cluster, Router, give_up, until, verdict
+from inputs_site import CONTROL
+from routers import S1, S2, VICTIM, Cluster, Router, give_up, until, verdict
 
 cluster = Cluster().begin(rules='[detect]\npps = 1000\n[actions]\njson_lines = "bans.jsonl"\nactors = [0]')
 router = Router(cluster, [(S1, 1)]).start()

@@ -8,7 +8,8 @@ import shutil
 import signal
 import time
 
-from routers import CONTROL, S1, Cluster, Router, give_up, until
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router, give_up, until
 
 cluster = Cluster().begin()
 routers = [Router(cluster, [(S1, i % 2)], agent=f"10.255.0.{i + 1}").start(10) for i in range(8)]

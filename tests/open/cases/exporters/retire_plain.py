@@ -6,7 +6,8 @@ Result: another replica takes the exporter before the owner has listed what it c
 """
 import time
 
-from routers import CONTROL, S1, Cluster, Router
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router
 
 cluster = Cluster().begin(5)
 routers = [Router(cluster, [(S1, 4 - i % 3)], agent=f"10.255.0.{i + 1}").start(30) for i in range(12)]

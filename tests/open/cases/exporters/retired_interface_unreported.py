@@ -5,7 +5,8 @@ Result: nobody reads the interface. `apply` and `check` accept that, and `status
 """
 import time
 
-from routers import CONTROL, VICTIM, Cluster, Stream, mirror, udp, until, verdict
+from inputs_site import CONTROL, mirror
+from routers import VICTIM, Cluster, Stream, udp, until, verdict
 
 cluster = Cluster()
 tap = mirror()

@@ -6,7 +6,8 @@ Result: what it sent just after it turned is in no total.
 """
 import time
 
-from routers import CONTROL, S1, Cluster, Router
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router
 
 cluster = Cluster().begin()
 router = Router(cluster, [(S1, 0)]).start()

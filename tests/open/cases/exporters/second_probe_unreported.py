@@ -5,7 +5,8 @@ Result: the second probe is never counted, its flood is not flagged, and nothing
 """
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, Router, until, verdict
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, Router, until, verdict
 
 cluster = Cluster().begin(rules="[detect]\npps = 100")
 first, second = Router(cluster, [(S1, 0)]), Router(cluster, [(S1, 1)], part=1)

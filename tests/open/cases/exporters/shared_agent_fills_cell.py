@@ -5,7 +5,8 @@ Result: the shared address fills its cell, and that keeps the other routers from
 """
 import time
 
-from routers import AGENT, CONTROL, S1, VICTIM, Cluster, Router
+from inputs_site import CONTROL
+from routers import AGENT, S1, VICTIM, Cluster, Router
 
 cluster = Cluster().begin()
 for i in range(1500):

@@ -6,7 +6,8 @@ Result: the replica exits with 0, and those 2 s are in no total.
 """
 import time
 
-from routers import CONTROL, S1, Cluster, Router, verdict
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router, verdict
 
 cluster = Cluster().begin()
 router = Router(cluster, [(S1, 0)]).start()

@@ -8,7 +8,8 @@ import signal
 import threading
 import time
 
-from routers import CONTROL, S1, Cluster, Router, listeners, verdict
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router, listeners, verdict
 
 cluster = Cluster().begin(3, inputs=listeners(range(2)))
 router = Router(cluster, [(S1, 0)]).start()

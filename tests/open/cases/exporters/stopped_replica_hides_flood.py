@@ -5,7 +5,8 @@ Result: the owner releases the exporter in every pause and takes it back after e
 """
 import time
 
-from routers import CONTROL, S1, VICTIM, Cluster, FlowRouter, listeners, until, verdict
+from inputs_site import CONTROL
+from routers import S1, VICTIM, Cluster, FlowRouter, listeners, until, verdict
 
 cluster = Cluster().begin(3, inputs=listeners(range(2), "ipfix"), rules="[detect]\npps = 1000")
 router = FlowRouter(cluster, [(S1, 0)])

@@ -5,7 +5,8 @@ Result: the owner releases the silent exporter to the stopped replica, and then 
 """
 import time
 
-from routers import CONTROL, S1, Cluster, Router, listeners, verdict
+from inputs_site import CONTROL
+from routers import S1, Cluster, Router, listeners, verdict
 
 cluster = Cluster().begin(3, inputs=listeners(range(2)).replace("sflow =", f'exporters = ["{S1}"]\nsflow ='))
 router = Router(cluster, [(S1, 0)]).start()

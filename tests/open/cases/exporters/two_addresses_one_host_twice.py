@@ -5,7 +5,8 @@ Result: all packets count twice for good, and nothing is reported.
 """
 import time
 
-from routers import CONTROL, VICTIM, Cluster, Stream, ip, mirror, udp
+from inputs_site import CONTROL, ip, mirror
+from routers import VICTIM, Cluster, Stream, udp
 
 cluster = Cluster()
 tap = mirror()

@@ -6,7 +6,8 @@ Result: both replicas own it, and all of its traffic counts twice for good, with
 """
 import time
 
-from routers import AGENT, CONTROL, S1, S2, Cluster, Router
+from inputs_site import CONTROL
+from routers import AGENT, S1, S2, Cluster, Router
 
 cluster = Cluster().begin()
 router = Router(cluster, [(S1, 0), (S2, 1)], agent=AGENT if CONTROL else "0.0.0.0").start()

@@ -6,7 +6,8 @@ Result: both replicas own it, and all of its traffic counts twice for good.
 """
 import time
 
-from routers import CONTROL, S1, S2, Cluster, Router
+from inputs_site import CONTROL
+from routers import S1, S2, Cluster, Router
 
 cluster = Cluster().begin()
 router = Router(cluster, [(S1, 0)], uptime=100_000 if CONTROL else 2**32 / 1000 - 2).start()
