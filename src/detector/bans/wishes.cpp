@@ -1,6 +1,7 @@
 // The coordinator's dealings with wishes: it writes those of its own run, and tends those that no run answers for.
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -17,6 +18,8 @@ constexpr Duration kRenewalForWish = std::chrono::milliseconds(10);
 constexpr Duration kClockSpread = std::chrono::seconds(1);
 /// In one step, which must stay well within a takeover time.
 constexpr std::size_t kMostWishesWritten = 512;
+/// More would add no route, but would take the room and the time of other bans.
+constexpr std::size_t kWishesForDiversion = 256;
 
 Target target_of(const Verdict& verdict) {
   return {verdict.prefix, verdict.prefix.value_or(kWholeSum) == kWholeSum ? verdict.alert.rule : ""};
@@ -40,23 +43,69 @@ void carry_filters(const Record& earlier, Time since, Record& wish) {
   }
 }
 
+/// Whether a verdict is not exempt, whether its flood goes on, whether it has a wish, and its rate.
+using Rank = std::tuple<bool, bool, bool, double>;
+/// The verdicts that call only for diversions, under each prefix that they divert.
+using Sharers = std::map<ingest::Prefix, std::vector<std::pair<Rank, const Verdict*>>>;
+
+/// Those that no diversion needs. Each keeps the highest in rank, and the two that decide its size and its end.
+std::set<const Verdict*> spare_among(Sharers sharers) {
+  std::set<const Verdict*> spare;
+  std::vector<const Verdict*> needed;
+  const auto size = [](const Verdict* it) { return share_of(highest(it->rate, it->proved), it->passed.limit); };
+  const auto end = [](const Verdict* it) { return std::max(it->until, it->report_due.value_or(kLongAgo)); };
+  for (auto& [prefix, ranked] : sharers) {
+    std::ranges::stable_sort(ranked, std::greater(), [](const auto& it) { return it.first; });
+    const auto all = std::views::values(ranked);
+    std::ranges::copy(all | std::views::take(kWishesForDiversion), std::back_inserter(needed));
+    std::ranges::copy(all | std::views::drop(kWishesForDiversion), std::inserter(spare, spare.end()));
+    needed.push_back(std::ranges::max(all, {}, size));
+    needed.push_back(std::ranges::max(all, {}, end));
+  }
+  for (const Verdict* verdict : needed) {
+    spare.erase(verdict);
+  }
+  return spare;
+}
+
 }  // namespace
 
 void Coordinator::want(std::vector<Verdict> verdicts) {
-  verdicts_ = std::move(verdicts);
+  const auto rank_of = [this](const Verdict& it) {
+    const Subject subject = subject_of(it);
+    const bool counts = it.proved_from > plan_.exemption_ends.of(subject.target, {});
+    return Rank(counts, !it.lingers, wished_.contains(subject), it.rate.bits_per_s);
+  };
+  Sharers sharers;
+  for (const Verdict& it : verdicts) {
+    if (verdicts.size() <= kWishesForDiversion || !it.prefix || !it.grounds.droppable) {
+      continue;
+    }
+    const Measures measures =
+        rules_.judge({.subject = subject_of(it), .passed = it.passed, .proved = it.proved, .grounds = it.grounds});
+    if (std::ranges::all_of(measures.all, [](const Measure& measure) { return measure.handling.diverts; })) {
+      for (const Measure& measure : measures.all) {
+        sharers[measure.prefix].emplace_back(rank_of(it), &it);
+      }
+    }
+  }
+  const std::set<const Verdict*> spare = spare_among(std::move(sharers));
+  verdicts_.clear();
+  for (Verdict& it : verdicts) {
+    if (!spare.contains(&it)) {
+      verdicts_.push_back(std::move(it));
+    }
+  }
   // New bans do not wait for the renewals of others.
   std::ranges::stable_partition(verdicts_, [this](const Verdict& it) { return !wished_.contains(subject_of(it)); });
   left_out_ = 0;
   if (verdicts_.size() <= kMostWishes) {
     return;
   }
-  using Rank = std::tuple<bool, bool, bool, double>;
   std::map<Target, Rank> ranks;
   for (const Verdict& it : verdicts_) {
-    const Subject subject = subject_of(it);
-    const bool counts = it.proved_from > plan_.exemption_ends.of(subject.target, {});
-    Rank& rank = ranks[subject.target];
-    rank = std::max(rank, Rank(counts, !it.lingers, wished_.contains(subject), it.rate.bits_per_s));
+    Rank& rank = ranks[target_of(it)];
+    rank = std::max(rank, rank_of(it));
   }
   left_out_ = ranks.size() - std::min(ranks.size(), kMostWishes);
   std::vector<std::pair<Target, Rank>> last(ranks.begin(), ranks.end());

@@ -45,7 +45,57 @@ TEST_F(StoredProofs, VictimsShareADiversionUntilTheLastOfThemHasLingered) {
   EXPECT_THAT(announced_after(2s), IsEmpty());
 }
 
+TEST_F(StoredProofs, TheVictimsOfOneDiversionLeaveRoomForOtherBans) {
+  const Prefix carpet = Prefix::parse("10.0.0.0/19");
+  const Prefix other = victim(9999);
+  rules->judge = [=](const Record& wish) {
+    const Prefix& host = *wish.subject.target.prefix;
+    return Measures{{carpet.contains(host) ? Measure{carpet, {"scrub", true}} : Measure{host}}};
+  };
+  rules->veto = [](const Prefix&, const Handling&) { return std::optional<std::string>(); };
+  reload();
+  run(1s);
+  const auto flood_on = [this](const Prefix& host) {
+    return Verdict{.prefix = host,
+                   .rate = {.packets_per_s = 2000},
+                   .passed = {{.packets_per_s = 1000}, 1s},
+                   .proved_from = clock(0),
+                   .until = clock(0) + linger};
+  };
+  std::vector<Verdict> verdicts;
+  for (unsigned number = 0; number < Coordinator::kMostWishes + 512; ++number) {
+    verdicts.emplace_back(flood_on(victim(number))).grounds.droppable.emplace();
+  }
+  at(0).want(verdicts);
+  run(10s);
+  verdicts[4000].rate.packets_per_s = 9000;
+  verdicts[4001].until = clock(0) + linger;
+  verdicts.push_back(flood_on(other));
+  at(0).want(verdicts);
+  run(1s);
+  EXPECT_THAT(routes(1), ElementsAre(carpet, other));
+  EXPECT_EQ(at(0).left_out(), 0U);
+  const Plan::Item& diversion = at(0).plan(clock(0)).bans.at({carpet});
+  EXPECT_EQ(diversion.packets_per_s, 9000U);
+  EXPECT_GE(diversion.until, verdicts[4001].until);
+}
+
 TEST_F(StoredProofs, TheUnbanOfAHostLeavesTheDiversionAroundIt) {
+  load(acme("sum_pps = 1000\non_sum = 'scrub'"));
+  rules->config.script.path = "/notify";
+  reload();
+  lasting = {{victim(7)}, {.group = "acme"}};
+  EXPECT_THAT(announced_after(1s), ElementsAre("10.0.0.0/24 scrub", "10.0.0.7/32"));
+  unban(0, victim(7));
+  EXPECT_THAT(announced_after(20s), ElementsAre("10.0.0.0/24 scrub"));
+  unban(0, Prefix::parse("10.0.0.0/22"));
+  EXPECT_THAT(announced_after(1s), IsEmpty());
+  unban(0, Prefix::parse("10.0.0.0/22"), 0s);
+  run(3s);
+  EXPECT_EQ(told[Prefix::parse("10.0.0.0/24")], "bub");
+}
+
+TEST_F(StoredProofs, TheUnbanOfABanByHandLeavesTheDiversionAroundIt) {
   load(acme("response = 'scrub'"));
   lasting = {{victim(7)}};
   ban(0, victim(7));
@@ -138,6 +188,55 @@ TEST_F(StoredProofs, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
   run(2 * kStep);
   flood({victim(7)});
   EXPECT_THAT(announced(), ElementsAre("10.0.0.7/32 port 123"));
+}
+
+/// The second flood either follows a lull, or has an alert of its own whose proof at first starts with the first's.
+void expect_only_own_filters(const std::vector<TrafficKind>& first, bool has_own_alert) {
+  SCOPED_TRACE(fmt::format("{} filters, own alert: {}", first.size(), has_own_alert));
+  World world;
+  world.config.exabgp.flowspec = true;
+  world.config.linger = 600s;
+  world.reload();
+  const Policy policy{.limit = {.packets_per_s = world.limit}};
+  const auto table = table_of({"10.0.0.0/24"});
+  WantedBans wanted;
+  wanted.configure({&policy, &world.config, table.get()});
+  world.detector = [](std::uint16_t) {};
+  const auto prove = [&](const std::vector<TrafficKind>& kinds, Time from, unsigned alert) {
+    const Time now = world.clock(0);
+    wanted.enter({.prefix = victim(7),
+                  .filters = kinds,
+                  .passed = world.actors[0].allowance,
+                  .proved_from = from,
+                  .last_over = now,
+                  .is_sifted = true},
+                 {.id = alert}, nullptr, now);
+    const std::vector<Verdict> verdicts = wanted.review(now).value();
+    EXPECT_EQ(verdicts.at(verdicts.size() - 1).filters, kinds);
+    world.at(0).want(verdicts);
+    world.run(1s);
+  };
+  const auto filters = [&] { return world.at(1).plan(world.clock(1)).bans.at({victim(7)}).filters; };
+  const auto is_blackhole = [&] { return world.at(1).plan(world.clock(1)).bans.at({victim(7)}).blackhole; };
+  const Time start = world.clock(0);
+  prove(first, start, 1);
+  EXPECT_EQ(is_blackhole(), first.empty());
+  world.unban(0, victim(7), 0s);
+  world.run(9s);
+  if (has_own_alert) {
+    prove({{17, 123}}, start, 2);
+    EXPECT_THAT(world.routes(1), IsEmpty());
+  }
+  prove({{17, 123}}, world.clock(0), has_own_alert ? 2 : 1);
+  EXPECT_FALSE(is_blackhole());
+  EXPECT_THAT(filters(), ElementsAre(TrafficKind{17, 123}));
+}
+
+TEST(WantedBans, TheFloodAfterAnUnbannedOneHasOnlyItsOwnFilters) {
+  for (const bool has_own_alert : {false, true}) {
+    expect_only_own_filters({{17, 53}}, has_own_alert);
+    expect_only_own_filters({}, has_own_alert);
+  }
 }
 
 TEST_F(StoredProofs, ANewActorWidensTheRulesThatHideOtherKinds) {
