@@ -1,6 +1,6 @@
 # 6261. Two sound witnesses save nothing, after one with a hung disk has helped to fence one of them
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,6 +20,14 @@ It is a regression from fe510edb: 0.9.0 passes. The manual says that an outlived
 
 `Seal::misses_third` and `Peer::counts` do not ask whether the survivors are fit. So a stuck witness raises a fence that it cannot store, and the third can return only through its disk. This was read in the code.
 
+## Fix
+
+A witness misses the third only while its partner's last answer was fit, and a fence needs the word of both. Starting the 10 s afresh at each stall was rejected: beside a disk that stalls now and then, a silent witness would never be outlived.
+
 ## Test
 
-`tests/open/cases/seal/hung_witness_fences_another.py`
+`SealRules.OneWhoseDiskHangsHelpsToFenceNoOther` and the mutant `stuck_partner_fences`.
+
+## Cost
+
+A fence waits while a survivor's disk is stalled. A disk that hangs in the last 500 ms before the fence is noticed too late, as is one that hangs after it.

@@ -169,6 +169,16 @@ TEST_P(SealRules, AfterABriefStallItCanTakeThePlaceOfASurvivor) {
   save();
 }
 
+TEST_P(SealRules, OneWhoseDiskHangsHelpsToFenceNoOther) {
+  sim.stall(kW2, 13s);
+  sim.run_for(1s);
+  sim.stall(kW1, 1h);
+  sim.run_for(12s);
+  save();
+  demand("the seal", [this] { return is_outlived(sim, kW1); }, 11s);
+  sim.finish();
+}
+
 TEST_P(SealRules, AStartOnASickDiskLeavesTheSeal) {
   seal();
   for (const bool is_full : {true, false}) {

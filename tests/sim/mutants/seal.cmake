@@ -5,6 +5,7 @@ mutant(fenced_by_one AWitnessThatOneOtherHearsIsNotFenced liveness exact/witness
 mutant(own_deafness_counts AnOutageOfTheWholeNetworkIsNobodysSilence liveness exact/witness/seal.cpp "has_paused ? now" "false ? now")
 mutant(any_answer_is_fit OneThatStartsBehindACutLinkIsOutlived liveness exact/witness/seal.cpp "is_fit(witness, state)" "true")
 mutant(stall_untold OneWhoseDiskHangsIsOutlived liveness exact/witness/witness_machine.cpp "is_stuck_ ?" "false ?")
+mutant(stuck_partner_fences OneWhoseDiskHangsHelpsToFenceNoOther liveness exact/witness/seal.cpp "is_partner_fit &&" "")
 
 # What a seal needs.
 mutant(sealed_without_fetching NoneSealsBeforeItHasAllThatTheOtherHas P5 exact/witness/seal.cpp "peer.owed->covered()" "true")

@@ -108,7 +108,9 @@ std::optional<std::size_t> Seal::silent() const {
 
 bool Seal::misses_third(std::size_t partner) const {
   const std::optional<Duration> absence = time_beside(partner, &Peer::fit_at);
-  return absence && (*absence > kCutOff || peers_.at(third_to(partner)).is_closed);
+  // A partner that is stuck could neither save nor let the third return. Each needs the other's word for a fence.
+  const bool is_partner_fit = peers_.at(partner).fit_at == peers_.at(partner).heard;
+  return is_partner_fit && absence && (*absence > kCutOff || peers_.at(third_to(partner)).is_closed);
 }
 
 std::optional<Fence> Seal::poll() {
