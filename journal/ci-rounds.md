@@ -40,3 +40,16 @@ For 0.5.0 the three builds' cluster tests ran together once more, beside other w
 | A shard that is down | `status` had no problem yet when the first call was refused. | It waits for the problem. |
 
 The builds now take turns, which adds about 15 minutes. The same run found a data race between a reader and the first thread, five compiler warnings, and a trigger file linted as a script.
+
+## A third of the cores for each build
+
+By 0.9.0 a whole run took 58 minutes, and three releases in a row had no clean one beforehand. While the builds took turns, eight tests at a time left most cores idle.
+
+| option | result |
+| --- | --- |
+| All three builds on all cores | This had failed for 0.5.0, as above. |
+| A third of the cores for each, with a test for every two cores | Chosen. A sanitized cluster cannot starve another build's, and every test must pass on two cores anyway. The longest tests start first. |
+| Lint at idle priority beside the cluster tests | Not tried, for the same reason as before. |
+| Skip clang-tidy where the tool, checks, flags and every included file are unchanged | Chosen. It helps only a second run on one machine. One small file took 12 s, and then 3 s, with the other linters included. |
+
+We had guessed that the cluster tests were most of the time. But on a busy machine, clang-tidy had done only about a quarter of its 688 files after 17 minutes, and the release program alone takes 50 minutes of CPU to build.

@@ -1,1 +1,0 @@
-../bans/ban_site.py
