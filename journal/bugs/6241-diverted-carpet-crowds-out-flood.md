@@ -1,6 +1,6 @@
 # 6241. A diverted carpet keeps another customer's flood from being banned
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -21,3 +21,15 @@ Wishes are now per victim, so those of one diversion fill `kMostWishes`. `Coordi
 ## Test
 
 tests/open/cases/proofs/diverted_carpet_crowds_out_flood.py
+
+## Fix
+
+An actor stores the proofs of only 256 victims of one diversion, and of its largest and its longest-lasting. Sixteen such diversions at once still fill the board, so the bug stays open for that case.
+
+## Test
+
+`StoredProofs.TheVictimsOfOneDiversionLeaveRoomForOtherBans` fails without the fix. The script passed twice.
+
+## Cost
+
+The other victims' proofs are only in memory, so a restart loses them.

@@ -897,13 +897,13 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6231 | [Once `apply` has brought one token back, a reload brings back any other that was revoked before](6231-one-revival-unlocks-other-tokens.md) | fixed |
 | 6232 | [An upgrade brings back the limits of an undone resharding, and a flood is not flagged](6232-upgrade-revives-abandoned-rules.md) | fixed |
 | 6233 | [After a resharding is undone, no edit can revoke a token while the witnesses are down](6233-undone-reshard-voids-edits.md) | fixed |
-| 6241 | [A diverted carpet keeps another customer's flood from being banned](6241-diverted-carpet-crowds-out-flood.md) | open |
+| 6241 | [A diverted carpet keeps another customer's flood from being banned](6241-diverted-carpet-crowds-out-flood.md) | partly fixed |
 | 6242 | [A wider announced length brings back a flood's diversion that was unbanned](6242-wider-length-revives-unbanned-diversion.md) | open |
 | 6243 | [A ban from flow records that a higher limit lifted comes back with the old limit](6243-lifted-ban-from-flows-returns.md) | open |
-| 6261 | [Two sound witnesses save nothing, after one with a hung disk has helped to fence one of them](6261-hung-witness-fences-another.md) | open |
-| 6262 | [`apply` retires a replica that holds counts, though the manual says that it refuses](6262-apply-retires-replica-with-unsaved-counts.md) | open |
-| 6263 | [A retired replica that waits to save goes on taking a revoked token](6263-retired-replica-keeps-revoked-token.md) | open |
-| 6264 | [A retired replica that waits to save does not stop after a restore](6264-retired-replica-outlasts-restore.md) | open |
-| 6265 | [With a clock that is behind, `reshard` turns folders from before a restore into fresh totals](6265-slow-clock-hides-reshard-of-old-folders.md) | open |
+| 6261 | [Two sound witnesses save nothing, after one with a hung disk has helped to fence one of them](6261-hung-witness-fences-another.md) | fixed |
+| 6262 | [`apply` retires a replica that holds counts, though the manual says that it refuses](6262-apply-retires-replica-with-unsaved-counts.md) | fixed |
+| 6263 | [A retired replica that waits to save goes on taking a revoked token](6263-retired-replica-keeps-revoked-token.md) | fixed |
+| 6264 | [A retired replica that waits to save does not stop after a restore](6264-retired-replica-outlasts-restore.md) | fixed |
+| 6265 | [With a clock that is behind, `reshard` turns folders from before a restore into fresh totals](6265-slow-clock-hides-reshard-of-old-folders.md) | fixed |
 | 6266 | [Restoring shard 0 before the replicas start makes grown keys of shard 1 answer 404](6266-restore-before-replicas-hides-grown-keys.md) | open |
 | 6267 | [`accept-loss --shard 0` makes grown keys of shard 1 answer 404](6267-accepted-loss-hides-grown-keys.md) | open |
