@@ -35,7 +35,7 @@ add_test(NAME history.operations
          COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/operations.py --tallycast $<TARGET_FILE:tallycast> --replicas 3
                  --rate 100 --faults saved_then_disks_lost,restore_missed,two_old_all_killed)
 set_tests_properties(history.faults history.links history.detection history.sums history.shards history.operations
-                     history.witnesses PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 COST 100)
+                     history.witnesses PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 COST 100 PROCESSORS 2)
 
 add_executable(history_client embedded/api.cpp embedded/main.cpp)
 tallycast_defaults(history_client)
@@ -47,5 +47,5 @@ if(NOT TALLYCAST_SANITIZE)
     COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/library.py --tallycast $<TARGET_FILE:tallycast> --client
             $<TARGET_FILE:history_client> --no-deadlines --replicas 3 --seconds 0 --faults
             replicas_restarted,two_disks_lost,spray_on_narrow_links)
-  set_tests_properties(history.library PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 COST 100)
+  set_tests_properties(history.library PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 600 COST 100 PROCESSORS 2)
 endif()
