@@ -41,14 +41,15 @@ For 0.5.0 the three builds' cluster tests ran together once more, beside other w
 
 The builds now take turns, which adds about 15 minutes. The same run found a data race between a reader and the first thread, five compiler warnings, and a trigger file linted as a script.
 
-## A third of the cores for each build
+## A third of the cores for each build was too little
 
 By 0.9.0 a whole run took 58 minutes, and three releases in a row had no clean one beforehand. While the builds took turns, eight tests at a time left most cores idle.
 
 | option | result |
 | --- | --- |
 | All three builds on all cores | This had failed for 0.5.0, as above. |
-| A third of the cores for each, with a test for every two cores | Chosen. A sanitized cluster cannot starve another build's, and every test must pass on two cores anyway. The longest tests start first. |
+| A third of the cores for each, with a test for every two cores | Built, and taken out. It kept the machine about 85% busy, and within four minutes a stall had failed `cluster.blindness`. A slip first put all three builds on one third, where eight recorded runs failed at a load of 700; those were not traced. |
+| Start the longest tests first, and give each recorded run two places | Chosen. Its gain was not measured. |
 | Lint at idle priority beside the cluster tests | Not tried, for the same reason as before. |
 | Skip clang-tidy where the tool, checks, flags and every included file are unchanged | Chosen. It helps only a second run on one machine. One small file took 12 s, and then 3 s, with the other linters included. |
 
