@@ -54,3 +54,7 @@ By 0.9.0 a whole run took 58 minutes, and three releases in a row had no clean o
 | Skip clang-tidy where the tool, checks, flags and every included file are unchanged | Chosen. It helps only a second run on one machine. One small file took 12 s, and then 3 s, with the other linters included. |
 
 We had guessed that the cluster tests were most of the time. But on a busy machine, clang-tidy had done only about a quarter of its 688 files after 17 minutes, and the release program alone takes 50 minutes of CPU to build.
+
+On their thirds, four files failed under the thread sanitizer: `history.sums`, `cluster.actors`, `cluster.evidence` and `cluster.blindness`. In a repeat of the actors' failure, nodes stood still for over a second, where a takeover needs half of one.
+`test_a_silent_ingress_weakens_detection_at_the_others` also had a race of its own. It took the first report of any silent ingress for that of the replica which it had killed. It now waits for that replica's name, and keeps every assertion. Another model read the change, and found it as strict.
+Why a healthy replica was called silent for a moment in that test was not traced; a stall is the likely cause.

@@ -89,6 +89,8 @@ def test_a_silent_ingress_weakens_detection_at_the_others(up, tmp_path, options)
     cluster = up(*options, rules=rules())
     replica = cluster.replicas[0]
     cluster.replicas[2].stop()
+    # As a cluster starts, another ingress can be late for a moment.
+    eventually(lambda: "heard in time from replica 2," in " ".join(replica.get("/v1/status")["problems"]))
     eventually(lambda: detection(replica)["causes"] == ["silent_ingress"])
     assert re.search("replica 2.*carry 2.3 kpps", " ".join(replica.get("/v1/status")["problems"]))
     page = eventually(lambda: "silent_ingress" in (text := replica.get("/metrics")) and text)
