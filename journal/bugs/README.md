@@ -884,6 +884,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6086 | [After an upgrade, a new end for a diversion is confirmed, and the diversion never ends](6086-upgraded-diversion-ignores-new-end.md) | partly fixed |
 | 6087 | [After an upgrade, a retried diversion is said to be lifted while it stands](6087-retry-after-upgrade-says-lifted.md) | fixed |
 | 6088 | [A flood's ban script waits for the unban scripts of all lifted bans by hand](6088-unbans-hold-up-flood-script.md) | fixed |
+| 6121 | [Some revocations and edits can still be undone by an old file](6121-some-revocations-are-forgotten.md) | open |
 | 6221 | [In a rolling upgrade, the first nodes answer every token with 503](6221-upgraded-nodes-refuse-tokens.md) | fixed |
 | 6222 | [A restore that moves one ingress brings back a token that the hosts' files had revoked](6222-restore-with-new-host-revives-token.md) | fixed |
 | 6223 | [After a restore onto a new host, no edit can revoke a token, and the next `apply` is refused](6223-restore-outdates-own-folder.md) | fixed |
