@@ -128,7 +128,7 @@ class Variable:
         self.client._call("publish", {"variable": self.name, **times}, json.dumps({"counts": items}))
 
     def read(self, keys: Iterable[int], require_fresh: bool = False) -> Reading:
-        """Reads up to 16,384 keys. With `require_fresh`, stale totals raise Unavailable."""
+        """Reads 0 to 16,384 keys. With `require_fresh`, stale totals raise Unavailable."""
         return _reading_of(self.client._call("totals", self._query(keys, require_fresh)))
 
     def follow(self, keys: Iterable[int], require_fresh: bool = False) -> Iterator[Reading]:

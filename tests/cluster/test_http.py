@@ -14,12 +14,13 @@ import pytest
 from harness import A, B, PREFIXES, V6, eventually, launch
 from test_rules import rules
 
+ONCE = "198.18.7.0/24"
 LONG = [f"2001:1db8:aaaa:bbbb:cccc:dddd:eeee:{0x1000 + i:x}/128" for i in range(1000)]
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    running = launch(tmp_path_factory.mktemp("http"), "--topics", 4, prefixes=[*PREFIXES, *LONG])
+    running = launch(tmp_path_factory.mktemp("http"), "--topics", 4, prefixes=[*PREFIXES, ONCE, *LONG])
     yield running
     running.stop()
 
@@ -30,6 +31,20 @@ def test_a_publish_is_acknowledged_with_its_stamp_and_reaches_every_replica(clus
     cluster.await_totals({A: (1500, 1)})
     status, body = eventually(lambda: (answer := cluster.replicas[1].read([A], require="fresh"))[0] == 200 and answer)
     assert body["fresh"] is True and 0 <= body["age_ms"] <= 20
+
+
+@pytest.mark.parametrize("header", ["Idempotency-Key", "idempotency-key", "X-Idempotency-Key"])
+def test_a_publish_that_asks_to_be_counted_once_is_refused_and_never_counted(cluster, header):
+    prefix, replica = ONCE, cluster.replicas[0]
+    before = eventually(lambda: replica.fresh() and replica.totals([prefix]))[prefix][1]
+    body = json.dumps({"counts": [{"prefix": prefix, "bytes": 0, "packets": 1000}]})
+    headers = {**replica.headers("/v1/publish"), header: '"8e03978e"'}
+    for node in (replica, replica, cluster.replicas[1]):
+        status, answer = node.call("/v1/publish", body, headers)
+        assert status == 400 and "would take effect twice" in answer["error"]
+    assert replica.call("/v1/status", headers=headers)[0] == 200
+    replica.save({prefix: (0, 1)})
+    cluster.await_totals({prefix: (0, before + 1)})
 
 
 def test_counts_are_exact_in_64_bits(cluster):

@@ -153,9 +153,13 @@ def test_python_follows_a_variable_over_a_restore(up, tmp_path):
         assert next(readings).totals[7] == (0, 0)
         insist(errors.publish, {7: tallycast.Counts(packets=1)})
         assert next(readings).totals[7].packets == 1
+        for nothing in ([], range(0)):
+            reading = insist(errors.read, nothing, True)
+            assert reading.totals == {} and reading.fresh and reading.age_ms >= 0
         for cause, call in {
             "schema": lambda: writer.declare(errors.name, 64),
             "detector's": lambda: writer.variable("traffic").publish({0: (1, 1)}),
+            "no variable": lambda: writer.variable("absent").read([]),
             "whole number": lambda: errors.publish({-1: (1, 1)}),
         }.items():
             with pytest.raises(tallycast.Error, match=cause):

@@ -159,8 +159,8 @@ TokenRole role_for(std::string_view path, Method method) {
 }
 
 /// For a caller that may use this node at all. `route` is null if there is none.
-std::optional<Response> refusal_of(const Route* route, std::string_view path, std::string_view method,
-                                   const Caller& caller) {
+std::optional<Response> refusal_of(MHD_Connection* connection, const Route* route, std::string_view path,
+                                   std::string_view method, const Caller& caller) {
   if (route == nullptr) {
     return Response::error(http_status::kNotFound, fmt::format("no call {} here", ingest::quote(path)));
   }
@@ -171,6 +171,16 @@ std::optional<Response> refusal_of(const Route* route, std::string_view path, st
     return Response::error(http_status::kForbidden, fmt::format("{} needs the role {}, and the token '{}' has {}", path,
                                                                 kTokenRoleNames.at(raw(needed)), caller.name,
                                                                 kTokenRoleNames.at(raw(caller.role))));
+  }
+  // Clients and gateways take either header as leave to repeat a call. See journal/idempotency-keys.md.
+  for (const char* name : {"Idempotency-Key", "X-Idempotency-Key"}) {
+    if (route->method == Method::kPost && MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name) != nullptr) {
+      return Response::error(
+          http_status::kMalformed,
+          fmt::format("refused, and never applied: nodes keep no {}, so a repeat would take effect twice; leave the "
+                      "header out, and repeat only a call that was refused",
+                      name));
+    }
   }
   return std::nullopt;
 }
@@ -331,7 +341,8 @@ class HttpServer::Daemon {
       if (route != routes_.end() && route->second.on_turned_away) {
         route->second.on_turned_away();
       }
-    } else if (call->refusal = refusal_of(call->route, path, method, caller.value_or(Caller{})); !call->refusal) {
+    } else if (call->refusal = refusal_of(connection, call->route, path, method, caller.value_or(Caller{}));
+               !call->refusal) {
       call->most_body_bytes = call->signature ? kMaxSignedBodyBytes : kMaxBodyBytes;
       call->credentials = needs_token && !call->signature ? std::string(credentials) : "";
       call->role = role_for(path, call->route->method);

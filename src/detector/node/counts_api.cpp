@@ -256,9 +256,10 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request)
     }
   }
   fmt::memory_buffer totals;
+  totals.push_back('[');
   for (auto key = asked.keys.begin(); const Counts& total : reading.even_if_stale()) {
     fmt::format_to(fmt::appender(totals), FMT_COMPILE(R"({}{{"key":{},"bytes":{},"packets":{}}})"),
-                   totals.size() == 0 ? '[' : ',', raw(*key++), total.bytes, total.packets);
+                   totals.size() == 1 ? "" : ",", raw(*key++), total.bytes, total.packets);
   }
   totals.push_back(']');
   return answer(asked, reading, fmt::to_string(totals), version_of(reading));

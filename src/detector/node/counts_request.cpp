@@ -95,10 +95,10 @@ auto parse_items(std::string_view body, const auto& parse) {
   return counts;
 }
 
-/// As "3,7,100-199".
-std::vector<Key> parse_keys(std::string_view list) {
+/// As "3,7,100-199". An empty list asks for the freshness alone.
+std::vector<Key> parse_keys(std::optional<std::string_view> list) {
   std::vector<Key> keys;
-  for (const auto part : std::views::split(list, ',')) {
+  for (const auto part : std::views::split(list.value_or(""), ',')) {
     const std::string_view text(part.begin(), part.end());
     const std::size_t dash = text.find('-');
     const std::optional<unsigned> first = ingest::parse_number(text.substr(0, dash));
@@ -112,8 +112,8 @@ std::vector<Key> parse_keys(std::string_view list) {
       keys.push_back(Key{key});
     }
   }
-  if (keys.empty()) {
-    malformed(fmt::format("name 1 to {} keys, as keys=3,7,100-199", kMaxReadKeys));
+  if (keys.empty() && list != "") {
+    malformed(fmt::format("name up to {} keys, as keys=3,7,100-199", kMaxReadKeys));
   }
   return keys;
 }
@@ -175,7 +175,7 @@ TotalsRequest parse_totals(const Request& request) {
                        .local = is_set(request, "source", "local")};
   if (single_value(request, "variable")) {
     request.allow_only({"variable", "keys", "after", "require", "source"});
-    totals.keys = parse_keys(single_value(request, "keys").value_or(""));
+    totals.keys = parse_keys(single_value(request, "keys"));
     return totals;
   }
   request.allow_only({"prefix", "require", "source"});

@@ -145,7 +145,7 @@ Variable variable_with(Replica& replica, std::string_view name, std::span<const 
     const auto found = std::ranges::find(known, name, &VariableSpec::name);
     return found == known.end() ? 0 : found->keys;
   };
-  const std::uint32_t highest = raw(std::ranges::max(keys));
+  const std::uint32_t highest = keys.empty() ? 0 : raw(std::ranges::max(keys));
   if (highest < size()) {
     return replica.variable(name);
   }
