@@ -12,6 +12,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <tuple>
 #include <utility>
 
 #include "detector/http/certificates.hpp"
@@ -80,13 +81,19 @@ SSL_CTX* trust_in_authorities(const std::string& text) {
 
 Channel::Channel(Descriptor socket) : socket_(std::move(socket)), tls_(nullptr, SSL_free) {}
 
-std::unique_ptr<Channel> Channel::connect(const HostPort& server, Duration timeout) {
+std::unique_ptr<Channel> Channel::connect(const HostPort& server, Duration timeout, in_addr source) {
   auto channel =
       std::make_unique<Channel>(Descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)));
   channel->begin_call(timeout);
   const int socket = channel->socket_.fd();
   const sockaddr_in address = server.socket_address();
   const int on = 1;
+  if (socket >= 0 && source.s_addr != INADDR_ANY) {
+    // Choosing the port at once would make all servers share one range. If the host has lost the address, any will do.
+    ::setsockopt(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+    const sockaddr_in own{.sin_family = AF_INET, .sin_addr = source};
+    std::ignore = ::bind(socket, reinterpret_cast<const sockaddr*>(&own), sizeof own);
+  }
   int error = 0;
   socklen_t size = sizeof error;
   const bool is_connected =

@@ -31,8 +31,8 @@ class Channel {
   enum class Handshake : std::uint8_t { kDone, kFailed, kStranger };
 
   explicit Channel(Descriptor socket);
-  /// Null if that fails. Otherwise a call has begun.
-  static std::unique_ptr<Channel> connect(const HostPort& server, Duration timeout);
+  /// Null if that fails. Otherwise a call has begun. The kernel chooses the source if it is INADDR_ANY.
+  static std::unique_ptr<Channel> connect(const HostPort& server, Duration timeout, in_addr source = {});
 
   /// From now on it fails after a silence of `timeout`, or when it has taken twice that beyond what its bytes need on a
   /// very narrow link.

@@ -7,6 +7,7 @@
 
 #include "detector/bans/json_input.hpp"
 #include "detector/http/call_signature.hpp"
+#include "detector/http/call_source.hpp"
 #include "detector/http/certificates.hpp"
 #include "detector/http/channel.hpp"
 #include "detector/http/http_exchange.hpp"
@@ -119,7 +120,8 @@ Answer Client::send(NodeName node, const Call& call, const std::optional<CallNon
   const Callee callee{.address = address,
                       .trust = uses_tls(address) ? trust_in(*cluster_) : nullptr,
                       .authorization = signature ? signature->text() : "Bearer " + token_,
-                      .most_bytes = signature ? kLongestForNode : kLongestForOperator};
+                      .most_bytes = signature ? kLongestForNode : kLongestForOperator,
+                      .source = source_of_call(*cluster_, address)};
   Reply reply = make_call(callee, call);
   if (reply.outcome != Reply::Outcome::kAnswered) {
     return failure(reply.outcome, address);

@@ -99,7 +99,7 @@ Reply make_call(const Callee& callee, const Call& call) {
   const bool is_secure = callee.trust != nullptr;
   std::unique_ptr<Channel> channel = is_secure ? Channel::rested(server, callee.trust) : nullptr;
   if (!channel) {
-    channel = Channel::connect(server, call.timeout);
+    channel = Channel::connect(server, call.timeout, callee.source);
     if (!channel) {
       return {kUnreachable};
     }

@@ -1,6 +1,7 @@
 // A client's side of one HTTP/1.1 call, within limits of time and size. It knows only as much HTTP as nodes speak.
 #pragma once
 
+#include <netinet/in.h>
 #include <openssl/types.h>
 
 #include <cstddef>
@@ -36,6 +37,8 @@ struct Callee {
   std::string authorization;
   /// For the body of its reply.
   std::size_t most_bytes = 0;
+  /// Where a new connection leaves from.
+  in_addr source{};
 };
 
 Reply make_call(const Callee& callee, const Call& call);

@@ -15,6 +15,7 @@
 #include <nlohmann/json.hpp>
 
 #include "detector/http/call_signature.hpp"
+#include "detector/http/call_source.hpp"
 #include "detector/http/certificates.hpp"
 #include "detector/http/channel.hpp"
 #include "detector/http/turns.hpp"
@@ -396,6 +397,7 @@ class HttpServer::Daemon {
 HttpServer::HttpServer(std::string_view address) : socket_(listen_on(address)) {}
 
 void HttpServer::serve(const Settings& settings, NodeName self, const Tokens& tokens, Routes routes) {
+  call_as(self.in(settings.cluster));
   // The daemon closes its own copy of the socket.
   daemon_ = std::make_unique<Daemon>(checked(::fcntl(socket_.fd(), F_DUPFD_CLOEXEC, 0), "cannot start the HTTP server"),
                                      settings, self, tokens, std::move(routes));
