@@ -7,7 +7,7 @@
 
 #include "cli/text_output.hpp"
 #include "detector/alerts/advice.hpp"
-#include "detector/node/configuration.hpp"
+#include "detector/config/configuration.hpp"
 #include "detector/node/prefix_api.hpp"
 
 namespace tallycast::cli {

@@ -12,10 +12,10 @@
 #include "cli/exporters.hpp"
 #include "cli/running.hpp"
 #include "cli/text_output.hpp"
+#include "detector/attacks/attack_search.hpp"
+#include "detector/attacks/attacks_api.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/unparsed_answer.hpp"
-#include "detector/node/attacks/attack_search.hpp"
-#include "detector/node/attacks/attacks_api.hpp"
 #include "detector/node/reports/health.hpp"
 #include "runtime/config/cluster_file.hpp"
 

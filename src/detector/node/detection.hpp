@@ -6,11 +6,11 @@
 #include <mutex>
 
 #include "detector/alerts/detector.hpp"
+#include "detector/attacks/attacks_api.hpp"
+#include "detector/config/configuration.hpp"
 #include "detector/http/http.hpp"
 #include "detector/http/turns.hpp"
 #include "detector/node/apply/transition.hpp"
-#include "detector/node/attacks/attacks_api.hpp"
-#include "detector/node/configuration.hpp"
 #include "detector/node/reports/flood_board.hpp"
 #include "detector/node/reports/node_report.hpp"
 

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "detector/node/configuration.hpp"
+#include "detector/config/configuration.hpp"
 #include "detector/node/reports/node_report.hpp"
 #include "tallycast/replica.hpp"
 

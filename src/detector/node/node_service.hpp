@@ -3,10 +3,10 @@
 
 #include <filesystem>
 
+#include "detector/config/configuration.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/config/settings.hpp"
 #include "detector/http/http.hpp"
-#include "detector/node/configuration.hpp"
 #include "detector/node/reports/node_report.hpp"
 #include "runtime/os/test_hooks.hpp"
 #include "tallycast/replica.hpp"

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "detector/config/host_rules.hpp"
 #include "detector/config/log.hpp"
-#include "detector/node/apply/host_rules.hpp"
 #include "detector/node/apply/node_change.hpp"
 
 namespace tallycast::service {

@@ -1,7 +1,7 @@
 #include "detector/node/traffic_aggregator.hpp"
 
+#include "detector/config/host_rules.hpp"
 #include "detector/config/log.hpp"
-#include "detector/node/apply/host_rules.hpp"
 #include "runtime/api/control_register.hpp"
 
 namespace tallycast::service {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "detector/attacks/history_api.hpp"
 #include "detector/config/log.hpp"
 #include "detector/node/apply/apply_api.hpp"
-#include "detector/node/attacks/history_api.hpp"
 #include "detector/node/page.hpp"
 #include "detector/node/variables_api.hpp"
 #include "protocol/wire/layout.hpp"

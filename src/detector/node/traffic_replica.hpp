@@ -7,9 +7,9 @@
 #include <string>
 
 #include "detector/actor/actions.hpp"
+#include "detector/config/host_rules.hpp"
 #include "detector/node/apply/ban_basis.hpp"
 #include "detector/node/apply/follower.hpp"
-#include "detector/node/apply/host_rules.hpp"
 #include "detector/node/counts_api.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/exporter_owners.hpp"

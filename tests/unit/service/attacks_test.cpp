@@ -7,9 +7,9 @@
 #include <fstream>
 #include <thread>
 
-#include "detector/node/attacks/agenda.hpp"
-#include "detector/node/attacks/attack_history.hpp"
-#include "detector/node/attacks/attack_merge.hpp"
+#include "detector/attacks/agenda.hpp"
+#include "detector/attacks/attack_history.hpp"
+#include "detector/attacks/attack_merge.hpp"
 #include "detector/node/reports/flood_board.hpp"
 #include "runtime/config/cluster_file.hpp"
 

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "../ingest/flow_router.hpp"
+#include "detector/attacks/sample_exchange.hpp"
 #include "detector/inputs/ipfix/ipfix_decoder.hpp"
 #include "detector/inputs/target_counter.hpp"
-#include "detector/node/attacks/sample_exchange.hpp"
 #include "detector/proof/filter_choice.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
 

@@ -4,9 +4,9 @@
 #include <fstream>
 #include <thread>
 
-#include "detector/node/attacks/attack_search.hpp"
-#include "detector/node/attacks/packet_store.hpp"
-#include "detector/node/attacks/pcap_file.hpp"
+#include "detector/attacks/attack_search.hpp"
+#include "detector/attacks/packet_store.hpp"
+#include "detector/attacks/pcap_file.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "detector/node/attacks/sample_exchange.hpp"
+#include "detector/attacks/sample_exchange.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -1,8 +1,8 @@
 // What the history says of some traffic, in simulated time.
 #include <gmock/gmock.h>
 
-#include "detector/node/attacks/attack_merge.hpp"
-#include "detector/node/attacks/pcap_file.hpp"
+#include "detector/attacks/attack_merge.hpp"
+#include "detector/attacks/pcap_file.hpp"
 #include "unit/service/scene.hpp"
 
 namespace tallycast::act {

@@ -6,8 +6,8 @@
 #include <random>
 #include <ranges>
 
-#include "detector/node/attacks/case_record.hpp"
-#include "detector/node/attacks/sample_poller.hpp"
+#include "detector/attacks/case_record.hpp"
+#include "detector/attacks/sample_poller.hpp"
 #include "detector/proof/wanted_bans.hpp"
 
 namespace tallycast::act {

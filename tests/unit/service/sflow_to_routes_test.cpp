@@ -7,9 +7,9 @@
 #include <deque>
 #include <random>
 
+#include "detector/attacks/sample_exchange.hpp"
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 #include "detector/inputs/sflow/sflow_exporter.hpp"
-#include "detector/node/attacks/sample_exchange.hpp"
 #include "detector/proof/wanted_bans.hpp"
 #include "unit/act/actors.hpp"
 #include "unit/detect/rig.hpp"

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
+#include "detector/attacks/sample_exchange.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/inputs/tally.hpp"
-#include "detector/node/attacks/sample_exchange.hpp"
 #include "detector/proof/wanted_bans.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
 

@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "detector/config/host_rules.hpp"
 #include "detector/node/apply/ban_basis.hpp"
-#include "detector/node/apply/host_rules.hpp"
 #include "detector/node/apply/table_difference.hpp"
 #include "unit/act/support.hpp"
 

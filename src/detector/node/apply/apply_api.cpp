@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "detector/config/configuration.hpp"
 #include "detector/node/apply/table_difference.hpp"
-#include "detector/node/configuration.hpp"
 #include "detector/node/prefix_api.hpp"
 #include "runtime/api/control_register.hpp"
 

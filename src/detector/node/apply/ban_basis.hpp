@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "detector/node/configuration.hpp"
+#include "detector/config/configuration.hpp"
 
 namespace tallycast::service {
 

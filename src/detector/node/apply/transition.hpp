@@ -7,7 +7,7 @@
 #include <memory>
 #include <mutex>
 
-#include "detector/node/configuration.hpp"
+#include "detector/config/configuration.hpp"
 #include "tallycast/node.hpp"
 
 namespace tallycast::service {

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/attack_tracker.hpp"
+#include "detector/attacks/attack_tracker.hpp"
 
 #include <poll.h>
 #include <sys/eventfd.h>

@@ -7,8 +7,8 @@
 #include <span>
 #include <string>
 
+#include "detector/attacks/attack_history.hpp"
 #include "detector/bans/ban.hpp"
-#include "detector/node/attacks/attack_history.hpp"
 
 namespace tallycast::service {
 

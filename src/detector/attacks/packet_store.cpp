@@ -1,4 +1,4 @@
-#include "detector/node/attacks/packet_store.hpp"
+#include "detector/attacks/packet_store.hpp"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/sample_poller.hpp"
+#include "detector/attacks/sample_poller.hpp"
 
 #include <algorithm>
 #include <cmath>

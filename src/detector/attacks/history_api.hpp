@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "detector/node/attacks/history_keeper.hpp"
-#include "detector/node/configuration.hpp"
+#include "detector/attacks/history_keeper.hpp"
+#include "detector/config/configuration.hpp"
 
 namespace tallycast::service {
 

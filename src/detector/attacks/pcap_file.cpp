@@ -1,4 +1,4 @@
-#include "detector/node/attacks/pcap_file.hpp"
+#include "detector/attacks/pcap_file.hpp"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/attack_merge.hpp"
+#include "detector/attacks/attack_merge.hpp"
 
 #include <algorithm>
 #include <functional>
@@ -7,7 +7,7 @@
 #include <ranges>
 #include <utility>
 
-#include "detector/node/attacks/attack_parts.hpp"
+#include "detector/attacks/attack_parts.hpp"
 
 namespace tallycast::service {
 namespace {

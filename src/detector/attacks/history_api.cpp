@@ -1,13 +1,13 @@
-#include "detector/node/attacks/history_api.hpp"
+#include "detector/attacks/history_api.hpp"
 
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "detector/attacks/attack_merge.hpp"
+#include "detector/attacks/pcap_file.hpp"
 #include "detector/http/unparsed_answer.hpp"
-#include "detector/node/attacks/attack_merge.hpp"
-#include "detector/node/attacks/pcap_file.hpp"
 #include "detector/prefixes/text.hpp"
 
 namespace tallycast::service {

@@ -16,10 +16,10 @@
 #include <thread>
 #include <vector>
 
-#include "detector/node/attacks/attack_parts.hpp"
-#include "detector/node/attacks/attack_search.hpp"
-#include "detector/node/attacks/history_file.hpp"
-#include "detector/node/attacks/packet_store.hpp"
+#include "detector/attacks/attack_parts.hpp"
+#include "detector/attacks/attack_search.hpp"
+#include "detector/attacks/history_file.hpp"
+#include "detector/attacks/packet_store.hpp"
 
 namespace tallycast::service {
 

@@ -1,8 +1,8 @@
-#include "detector/node/configuration.hpp"
+#include "detector/config/configuration.hpp"
 
 #include <fmt/format.h>
 
-#include "detector/node/apply/host_rules.hpp"
+#include "detector/config/host_rules.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
 namespace tallycast::service {

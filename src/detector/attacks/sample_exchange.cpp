@@ -1,4 +1,4 @@
-#include "detector/node/attacks/sample_exchange.hpp"
+#include "detector/attacks/sample_exchange.hpp"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/escaping.h>

@@ -12,8 +12,8 @@
 #include <thread>
 #include <vector>
 
+#include "detector/attacks/attack_history.hpp"
 #include "detector/http/peers.hpp"
-#include "detector/node/attacks/attack_history.hpp"
 
 namespace tallycast::service {
 

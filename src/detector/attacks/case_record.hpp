@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "detector/node/attacks/action_notes.hpp"
+#include "detector/attacks/action_notes.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 #include "detector/proof/inquiry.hpp"
 

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/history_keeper.hpp"
+#include "detector/attacks/history_keeper.hpp"
 
 #include <absl/strings/numbers.h>
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "detector/node/attacks/attack_tracker.hpp"
+#include "detector/attacks/attack_tracker.hpp"
 
 namespace tallycast::service {
 

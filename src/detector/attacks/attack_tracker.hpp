@@ -16,11 +16,11 @@
 #include <vector>
 
 #include "detector/actor/actions.hpp"
-#include "detector/node/attacks/agenda.hpp"
-#include "detector/node/attacks/case_record.hpp"
-#include "detector/node/attacks/history_keeper.hpp"
-#include "detector/node/attacks/sample_poller.hpp"
-#include "detector/node/configuration.hpp"
+#include "detector/attacks/agenda.hpp"
+#include "detector/attacks/case_record.hpp"
+#include "detector/attacks/history_keeper.hpp"
+#include "detector/attacks/sample_poller.hpp"
+#include "detector/config/configuration.hpp"
 #include "detector/proof/wanted_bans.hpp"
 #include "runtime/os/descriptor.hpp"
 

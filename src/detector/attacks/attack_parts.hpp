@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "detector/node/attacks/attack_entry.hpp"
+#include "detector/attacks/attack_entry.hpp"
 
 namespace tallycast::service {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "detector/node/attacks/attack_parts.hpp"
+#include "detector/attacks/attack_parts.hpp"
 #include "detector/packets/sampler.hpp"
 
 namespace tallycast::service {

@@ -1,4 +1,4 @@
-#include "detector/node/apply/host_rules.hpp"
+#include "detector/config/host_rules.hpp"
 
 #include <fmt/format.h>
 

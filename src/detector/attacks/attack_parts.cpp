@@ -1,4 +1,4 @@
-#include "detector/node/attacks/attack_parts.hpp"
+#include "detector/attacks/attack_parts.hpp"
 
 #include <algorithm>
 #include <cmath>

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/history_file.hpp"
+#include "detector/attacks/history_file.hpp"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/action_notes.hpp"
+#include "detector/attacks/action_notes.hpp"
 
 #include <algorithm>
 

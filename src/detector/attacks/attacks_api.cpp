@@ -1,4 +1,4 @@
-#include "detector/node/attacks/attacks_api.hpp"
+#include "detector/attacks/attacks_api.hpp"
 
 #include <absl/strings/ascii.h>
 
@@ -7,10 +7,10 @@
 #include <thread>
 
 #include "detector/actor/alert_json.hpp"
+#include "detector/attacks/history_api.hpp"
 #include "detector/bans/json_input.hpp"
 #include "detector/config/log.hpp"
 #include "detector/http/unparsed_answer.hpp"
-#include "detector/node/attacks/history_api.hpp"
 
 namespace tallycast::service {
 namespace {

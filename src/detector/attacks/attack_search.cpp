@@ -1,10 +1,10 @@
-#include "detector/node/attacks/attack_search.hpp"
+#include "detector/attacks/attack_search.hpp"
 
 #include <absl/time/time.h>
 
 #include <algorithm>
 
-#include "detector/node/attacks/attack_entry.hpp"
+#include "detector/attacks/attack_entry.hpp"
 #include "detector/policy/prefix_search.hpp"
 #include "detector/prefixes/text.hpp"
 

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/agenda.hpp"
+#include "detector/attacks/agenda.hpp"
 
 #include <algorithm>
 #include <limits>

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "detector/node/attacks/sample_exchange.hpp"
+#include "detector/attacks/sample_exchange.hpp"
 #include "detector/proof/inquiry.hpp"
 
 namespace tallycast::service {

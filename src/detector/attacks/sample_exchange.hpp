@@ -15,8 +15,8 @@
 #include <string>
 #include <vector>
 
+#include "detector/config/configuration.hpp"
 #include "detector/http/peers.hpp"
-#include "detector/node/configuration.hpp"
 #include "detector/packets/sampler.hpp"
 #include "detector/proof/inquiry.hpp"
 

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/attack_history.hpp"
+#include "detector/attacks/attack_history.hpp"
 
 #include <algorithm>
 #include <optional>

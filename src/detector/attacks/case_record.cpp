@@ -1,10 +1,10 @@
-#include "detector/node/attacks/case_record.hpp"
+#include "detector/attacks/case_record.hpp"
 
 #include <algorithm>
 #include <ranges>
 
 #include "detector/actor/alert_json.hpp"
-#include "detector/node/attacks/pcap_file.hpp"
+#include "detector/attacks/pcap_file.hpp"
 
 namespace tallycast::service {
 namespace {

@@ -1,4 +1,4 @@
-#include "detector/node/attacks/attack_entry.hpp"
+#include "detector/attacks/attack_entry.hpp"
 
 #include <absl/time/time.h>
 
