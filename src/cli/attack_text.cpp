@@ -57,11 +57,15 @@ std::string lasted(const Json& attack) {
                                      : fmt::format("{:.1f} s", attack.at("duration_ms").get<double>() / 1000);
 }
 
-/// A row for each of the parts, with its share if it has one.
+/// Such as " (97%)", if it has a share.
+std::string share_in(const Json& part) {
+  return part.value("share", Json()).is_number() ? fmt::format(" ({:.0f}%)", 100 * part.value("share", 0.0)) : "";
+}
+
+/// A row for each of the parts.
 void add_rows(Rows& rows, std::string title, const Json& parts, std::string (*describe)(const Json&)) {
   for (const Json& part : parts) {
-    const std::string share = part.contains("share") ? fmt::format(" ({:.0f}%)", 100 * part.value("share", 0.0)) : "";
-    rows.push_back({std::exchange(title, ""), describe(part) + share});
+    rows.push_back({std::exchange(title, ""), describe(part) + share_in(part)});
   }
 }
 
@@ -119,8 +123,7 @@ std::string describe_findings(const Json& alert) {
   }
   const Json& victim = alert.at("victims").at(0);
   const Json& kind = alert.at("kinds").at(0);
-  return fmt::format("{} ({:.0f}%), {} ({:.0f}%)", victim.at("address").get<std::string>(),
-                     100 * victim.at("share").get<double>(), describe_kind(kind), 100 * kind.at("share").get<double>());
+  return fmt::format("{}{}, {}{}", victim.value("address", ""), share_in(victim), describe_kind(kind), share_in(kind));
 }
 
 std::string with_limit(const std::string& name, const Json& alert) {

@@ -45,6 +45,18 @@ void add_new_actions(Json& entry, const Json& actions) {
   }
 }
 
+void mend_shares(Json& entry) {
+  for (const char* list : {"victims", "kinds"}) {
+    for (Json& part : entry.at(list)) {
+      if (part.contains("address") && part["address"] == entry.value("victim", Json())) {
+        part["share"] = part["share"].is_null() ? Json(1.0) : part["share"];
+      } else if (part.value("share", Json()).is_null()) {
+        part.erase("share");
+      }
+    }
+  }
+}
+
 void check_entry(const Json& entry) {
   for (const char* field : {"/prefix", "/rule", "/sum", "/started", "/ended", "/duration_ms", "/victims", "/kinds",
                             "/actions", "/peak/bits_per_s", "/peak/packets_per_s"}) {

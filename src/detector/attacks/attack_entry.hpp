@@ -39,6 +39,8 @@ std::string subject_of_entry(const Json& entry);
 void interrupt(Json& entry, WallTime closed);
 /// Adds to its field "actions" those that it lacks.
 void add_new_actions(Json& entry, const Json& actions);
+/// Release 0.9.2 stored null shares once an attack's limit was gone. They are left out, but for a victim's own.
+void mend_shares(Json& entry);
 /// Throws a Json::exception if it lacks something that readers rely on.
 void check_entry(const Json& entry);
 

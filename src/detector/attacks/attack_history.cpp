@@ -56,6 +56,7 @@ bool AttackHistory::load() try {
     attack.emplace("victim", nullptr);
     attack.emplace("rates", nullptr);
     interrupt(attack, wall_time_in(attack.value("updated", Json())));
+    mend_shares(attack);
     check_entry(attack);
     Entry entry(attack);
     const std::scoped_lock lock(mutex_);
@@ -116,6 +117,7 @@ void AttackHistory::copy(std::span<Json> entries, WallTime now) {
   }
   for (Json& attack : entries) {
     interrupt(attack, now + kTimeToFlag);
+    mend_shares(attack);
     check_entry(attack);
     const std::pair kind(subject_of_entry(attack), attack.value(kExplained, false));
     const Stretch stretch = Stretch::of(attack);

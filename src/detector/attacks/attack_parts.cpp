@@ -65,7 +65,7 @@ Json joined_list(std::span<const AttackPart> parts, const char* name, std::size_
   double known = 0;
   for (const AttackPart& part : parts) {
     Json list = part.report->value(name, Json::array());
-    known += list.empty() ? 0 : part.share;
+    known += list.empty() || !list.front().contains("share") ? 0 : part.share;
     for (Json& item : list) {
       const double share = item.value("share", 0.0);
       item.erase("share");
@@ -76,7 +76,9 @@ Json joined_list(std::span<const AttackPart> parts, const char* name, std::size_
   std::ranges::stable_sort(largest, std::greater(), &std::pair<Json, double>::second);
   Json list = Json::array();
   for (auto& [item, share] : std::views::take(largest, static_cast<std::ptrdiff_t>(most))) {
-    item["share"] = std::round(1000 * share / known) / 1000;
+    if (share > 0) {
+      item["share"] = std::round(1000 * share / known) / 1000;
+    }
     list.push_back(std::move(item));
   }
   return list;

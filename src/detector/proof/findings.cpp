@@ -70,6 +70,11 @@ Span passage_of(const Sample& sample) { return {sample.since, sample.time - samp
 
 bool is_dated_flow(const Sample& sample) { return is_flow(sample) && sample.time - sample.since < kLongestInterval; }
 
+/// New rules may have taken the limit away, and traffic must still weigh something.
+detect::Rate weighing_by(const detect::Rate& limit) {
+  return limit != detect::Rate{} ? limit : detect::Rate{.packets_per_s = 1};
+}
+
 /// The limit in the one unit in which the samples are further over it.
 detect::Rate tighter_unit(std::span<const Sample> samples, const detect::Rate& limit) {
   const Load load = load_of(samples);
@@ -192,9 +197,7 @@ void thin(std::vector<Sample>& samples, std::size_t most, const detect::Rate& li
   }
   static thread_local std::minstd_rand random(std::random_device{}());
   const auto chance = [] { return std::uniform_real_distribution<>()(random); };
-  const auto weight_of = [unit = limit != detect::Rate{} ? limit : detect::Rate{.packets_per_s = 1}](const Sample& it) {
-    return Load::of(it).seconds_at(unit);
-  };
+  const auto weight_of = [unit = weighing_by(limit)](const Sample& it) { return Load::of(it).seconds_at(unit); };
   std::ranges::stable_sort(samples, {}, &Sample::time);
   double step = 0;
   for (const Sample& sample : samples) {
@@ -369,8 +372,9 @@ std::optional<detect::Rate> rate_of(std::span<const Sample> flood, Time heard_un
   return highest(least, early.packets_per_s < late.packets_per_s ? early : late);
 }
 
-Findings describe(std::span<const Sample> flood, const detect::Rate& limit, const std::set<Address>& victims,
+Findings describe(std::span<const Sample> flood, const detect::Rate& by, const std::set<Address>& victims,
                   const UsualTraffic& usual) {
+  const detect::Rate limit = weighing_by(by);
   const std::optional<std::vector<Sample>> cut = with_flows_cut(flood, limit);
   flood = cut ? std::span(*cut) : flood;
   const Span span = span_of(flood);

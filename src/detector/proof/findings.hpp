@@ -75,7 +75,7 @@ Span span_of(std::span<const ingest::Sample> flood);
 std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time heard_until);
 /// Where no `victims` are known, it names the busiest addresses, but for those that kept their usual traffic
 /// while that of the others rose.
-Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& limit,
+Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& by,
                   const std::set<ingest::Address>& victims = {}, const UsualTraffic& usual = {});
 /// Whether the busiest address, from the start of its own flood until `known`, is over the limit by itself.
 bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);

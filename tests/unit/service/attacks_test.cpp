@@ -290,6 +290,25 @@ TEST(AttackHistory, TheRecordsOfVersion4AreListedAsTheyWereStored) {
   EXPECT_THAT(listed(found_in(AttackHistory(folder))), ElementsAre(stored[2], stored[1]));
 }
 
+TEST(AttackHistory, ARecordThatWasStoredWithNullSharesOpensWithItsPackets) {
+  const std::filesystem::path folder = testing::TempDir() + fmt::format("null-shares-{}", ::getpid());
+  copy(TALLYCAST_SOURCE_DIR "/tests/fixtures/attacks-5", folder, std::filesystem::copy_options::recursive);
+  {
+    const AttackHistory history(folder);
+    const std::vector<Json> list = listed(found_in(history));
+    ASSERT_EQ(list.size(), 1U);
+    EXPECT_EQ(list[0].at("victims"), Json::parse(R"([{"address": "198.18.7.7", "share": 1.0}])"));
+    EXPECT_EQ(list[0].at("kinds"),
+              Json::parse(R"([{"protocol": "udp", "source_port": 123, "tcp_flags": null, "fragment": false}])"));
+    EXPECT_GT(history.packets().read(list[0].at("sample")).size(), 10'000U);
+    EXPECT_EQ(history.problem(), "");
+
+    const Json later = with(list[0], {{"started", to_utc(Stretch::of(list[0]).to)}, {"rates", nullptr}});
+    EXPECT_EQ(record_of(std::vector{list[0], later}).at("kinds"), list[0].at("kinds"));
+  }
+  remove_all(folder);
+}
+
 TEST(AttackHistory, PartsAroundRestartsAddUpToTheWholeAttack) {
   const auto through = [](int replica) { return Json::array({{{"replica", replica}, {"share", 1}}}); };
   const Json first =
