@@ -1,0 +1,571 @@
+#include "detector/attacks/attack_tracker.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "detector/actor/alert_json.hpp"
+#include "detector/policy/prefix_search.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+/// Two more ticks of a flood tell its victim from a busy neighbour.
+constexpr Duration kFirstLook = milliseconds(20);
+/// An ingress keeps its samples for little over a second.
+constexpr Duration kLateFirstLook = milliseconds(750);
+constexpr std::size_t kCrowd = 32;
+/// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
+constexpr Duration kSteadyInterval = milliseconds(100);
+constexpr Duration kLongestInterval = seconds(1);
+constexpr Duration kIdleInterval = milliseconds(400);
+/// Long enough for the last of the actors to act on a short alert.
+constexpr Duration kOpenAfterEnd = seconds(4);
+constexpr Duration kUndecidedTooLong = seconds(2);
+/// How far apart two replicas' alerts for one attack may start.
+constexpr Duration kFlagSpread = seconds(1);
+/// The samples that are kept for all attacks together, and the least and most for one.
+constexpr std::size_t kRoomForAll = 131'072;
+constexpr std::size_t kLeastRoom = 128;
+constexpr std::size_t kMostRoom = 2048;
+/// A case whose alert has ended waits this long for a look, and among this many. Its packets are soon gone anyway.
+constexpr Duration kWaitAfterEnd = seconds(1);
+constexpr std::size_t kMostEnded = 16'384;
+/// A busy ingress may take three calls to give a flood's packets. Among up to so many cases, each waits for that.
+constexpr Duration kWaitForPackets = seconds(10);
+constexpr std::size_t kMostWaiting = 1024;
+constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
+constexpr Duration kBacklogShown = seconds(10);
+constexpr std::size_t kMostRefreshed = 1024;
+constexpr std::size_t kMostKnown = 65'536;
+/// No period is as long.
+constexpr double kMostVolumeSeconds = 3600;
+
+/// The JSON line of a sum's alert waits for this much of its traffic to show a victim, until kUndecidedTooLong.
+constexpr Duration kWaitForVictim = milliseconds(300);
+
+/// Empty if the rules have no such sum.
+std::optional<act::Terms> terms_for_sum(const RulesFile& rules, const std::string& name) {
+  const act::Group* group = rules.policy.groups.named(name);
+  if (group == nullptr || !group->limits_sum()) {
+    return std::nullopt;
+  }
+  const Duration window = group->window.value_or(rules.window);
+  return act::Terms{.allowance = {group->sum_limit, std::max(rules.actions.confirm, window)},
+                    .window = window,
+                    .hold = group->hold.value_or(rules.policy.hold),
+                    .may_divert = !group->on_sum.empty() && !rules.actions.watch_only()};
+}
+
+Duration steady_interval(const act::Terms& terms, int calls) {
+  return terms.may_ban || terms.may_divert ? std::min(kSteadyInterval * calls, kLongestInterval) : kLongestInterval;
+}
+
+}  // namespace
+
+AttackTracker::AttackTracker(Host host, act::Actions& actions, HistoryKeeper& keeper)
+    : host_(std::move(host)),
+      actions_(&actions),
+      keeper_(&keeper),
+      poller_(host_.sources),
+      wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
+      thread_([this] { run(); }) {}
+
+AttackTracker::~AttackTracker() {
+  stopping_ = true;
+  ::eventfd_write(wake_.fd(), 1);
+  thread_.join();
+  const std::unique_ptr<Mail> unread(mail_.exchange(nullptr));
+}
+
+void AttackTracker::on_alert(const detect::Alert& alert) {
+  std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
+  mail = mail ? std::move(mail) : std::make_unique<Mail>();
+  // The detector bounds the active alerts. Only one that has come and gone unread may be dropped.
+  if (mail->size() >= kMostKnown && !alert.active() && mail->erase(alert.id) != 0) {
+    ++passed_over_;
+  } else {
+    mail->insert_or_assign(alert.id, alert);
+  }
+  mail_ = mail.release();
+  if (const std::optional<detect::HostProof> proof = alert.proof(); proof && proof->is_first) {
+    hurries_ = true;
+  }
+  ::eventfd_write(wake_.fd(), 1);
+}
+
+std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
+  return inquiry ? inquiry->findings() : std::make_shared<const act::Findings>();
+}
+
+void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
+  const std::size_t fresh = sums.count - std::min(sums_taken, sums.count);
+  sums_taken += fresh;
+  const bool is_evidence = inquiry && inquiry->wants_counts() && inquiry->terms().may_be_published;
+  for (const DatedSum& sum : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
+    const act::Span span{sum.from, sum.to, act::Load::exactly(sum.packets, sum.bits)};
+    meter(span);
+    if (is_evidence) {
+      inquiry->count(span);
+    }
+  }
+}
+
+void AttackTracker::run() {
+  Time next_refresh;
+  Time next_tidy;
+  const auto tell_actions = [this] {
+    if (std::optional<std::vector<act::Verdict>> verdicts = wanted_bans_.review(Clock::now())) {
+      actions_->want(std::move(*verdicts));
+    }
+  };
+  for (bool stopping = false; !stopping;) {
+    const bool is_idle = cases_.empty() && wanted_bans_.empty() && unstudied_ == 0;
+    const Time wake =
+        std::min(Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
+    pollfd woken{wake_.fd(), POLLIN};
+    ::poll(&woken, 1,
+           static_cast<int>(std::chrono::ceil<milliseconds>(std::max(wake - Clock::now(), Duration())).count()));
+    eventfd_t wakes = 0;
+    ::eventfd_read(wake_.fd(), &wakes);
+    stopping = stopping_;
+    hurries_ = false;
+    const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
+    follow_configuration();
+    for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
+      take(alert);
+    }
+    if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
+      refresh();
+      next_refresh = Clock::now() + kLongestInterval;
+    }
+    tell_actions();
+    if (const std::vector<std::uint64_t> due = agenda_.take(Clock::now(), kMostKeysInCall); !due.empty() && !stopping) {
+      study(due);
+    }
+    shed(Clock::now());
+    tell_actions();
+    for (const std::uint64_t serial : std::exchange(changed_, {})) {
+      Case& attack = cases_.at(serial);
+      attack.record.write(attack, archive(), Clock::now());
+    }
+    if (Clock::now() >= next_tidy || stopping) {
+      note_actions();
+      tidy(Clock::now());
+      next_tidy = Clock::now() + kFirstLook + kTidyingForCase * std::ssize(cases_);
+    }
+  }
+}
+
+// The detector reports only starts and ends, and the peak may come between them.
+void AttackTracker::refresh() {
+  for (const detect::Alert& alert : host_.active_alerts(kMostRefreshed)) {
+    // This list may be older than the mail, and must not take an end back.
+    if (const auto serial = serials_.find(alert.id);
+        serial != serials_.end() && cases_.at(serial->second).alert.active()) {
+      take(alert);
+    }
+  }
+}
+
+act::BanRules AttackTracker::ban_rules() const {
+  const RulesFile& rules = configuration_->rules;
+  return {&rules.policy, &rules.actions, configuration_->table.get(), rules.window};
+}
+
+void AttackTracker::follow_configuration() {
+  if (auto latest = host_.configuration(); latest != configuration_) {
+    configuration_ = std::move(latest);
+    wanted_bans_.configure(ban_rules());
+    for (Case& attack : std::views::values(cases_)) {
+      apply_terms(attack);
+    }
+  }
+}
+
+const act::TargetRule* AttackTracker::rule_of_target(const detect::Alert& alert) const {
+  return configuration_->rules.policy.targets.find(alert.target().limit);
+}
+
+void AttackTracker::enter_proof(Case& attack, Time now) {
+  attack.proof_due.reset();
+  const std::optional<detect::HostProof> proof = attack.alert.proof();
+  const act::TargetRule* const rule = rule_of_target(attack.alert);
+  if (!proof || rule == nullptr) {
+    return;
+  }
+  const ingest::Prefix host = ingest::prefix_of(attack.alert.target());
+  const act::Terms terms = ban_rules().terms_for(*rule, host);
+  if (!terms.may_ban || !terms.is_proved_by_meters ||
+      RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
+    return;
+  }
+  act::Conviction conviction =
+      act::conviction_by(*proof, host_.metered(attack.latest_alert), attack.alert.active(), now);
+  conviction.prefix = host;
+  conviction.rate = attack.alert.peak;
+  conviction.passed = terms.allowance;
+  const act::Load flood = attack.rates.flood(terms.allowance.limit).value_or(act::Span{}).load;
+  const std::chrono::duration<double> volume(std::min(flood.seconds_at(terms.allowance.limit), kMostVolumeSeconds));
+  conviction.volume = std::max(proof->last_over - attack.alert.started, std::chrono::duration_cast<Duration>(volume));
+  if (attack.inquiry && host.length() < host.address().width()) {
+    for (const ingest::Address& address : std::views::keys(attack.inquiry->records())) {
+      conviction.addresses.emplace_back(address, address.width());
+    }
+  }
+  wanted_bans_.enter(conviction, attack.alert, attack.findings(), now);
+  attack.convicted.insert(host);
+  if (conviction.lasting) {
+    attack.proof_due = std::min(now + kLongestInterval, act::given_up_at(conviction));
+  }
+}
+
+void AttackTracker::apply_terms(Case& attack) {
+  const detect::Alert& alert = attack.alert;
+  // An alert may come before the change file that names its key.
+  const std::optional<ingest::Prefix> tracked = act::prefix_of(alert, *configuration_->table);
+  std::optional<act::Terms> terms = alert.is_sum() ? terms_for_sum(configuration_->rules, alert.rule) : std::nullopt;
+  if (const act::TargetRule* const rule = rule_of_target(alert)) {
+    terms = ban_rules().terms_for(*rule, ingest::prefix_of(alert.target()));
+    terms->may_ban = terms->may_ban && !terms->is_proved_by_meters;
+  } else if (tracked && alert.key && !alert.of_target) {
+    terms = ban_rules().terms_for(*tracked);
+    terms->may_ban = terms->may_ban && !configuration_->table->retired(*alert.key);
+  } else if (!terms && attack.inquiry) {
+    // Its limit is gone, and so are the rules that its terms referred to.
+    const act::Terms& last = attack.inquiry->terms();
+    terms = {.allowance = last.allowance, .window = last.window, .hold = last.hold};
+  }
+  if (terms) {
+    terms->exempt_until = [this](const ingest::Prefix& prefix) { return actions_->exemption_end(prefix); };
+  }
+  if (terms && attack.inquiry) {
+    attack.inquiry->set_terms(*terms);
+  } else if (terms) {
+    attack.inquiry.emplace(tracked, *terms, alert);
+    // Its packets only describe it, so in a crowd they wait for the bans, and are then fetched for many at once.
+    const bool can_wait = alert.is_host() && !terms->may_ban && cases_.size() > kCrowd;
+    attack.interval = can_wait ? kLongestInterval : attack.interval;
+    schedule(attack, alert.started + (can_wait ? kLateFirstLook : kFirstLook));
+  }
+}
+
+void AttackTracker::schedule(Case& attack, Time due) {
+  if (!attack.closed) {
+    attack.slot = {attack.slot.stage, due, attack.interval / 2, share_of(attack.alert.peak, attack.alert.limit)};
+    agenda_.put(attack.serial, attack.slot);
+  }
+}
+
+void AttackTracker::close(Case& attack, Time now) {
+  attack.closed = attack.closed.value_or(now);
+  if (attack.inquiry) {
+    attack.inquiry->finish();
+    keep_victims(attack, now);
+  }
+  agenda_.remove(attack.serial);
+  changed_.insert(attack.serial);
+}
+
+void AttackTracker::take(const detect::Alert& alert) {
+  const auto serial = serials_.find(alert.id);
+  Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
+  attack.alert.peak = highest(attack.alert.peak, alert.peak);
+  attack.take_sums(alert.metered);
+  attack.alert.rule = alert.rule;
+  attack.alert.limit = alert.limit;
+  attack.alert.ingresses = alert.ingresses;
+  attack.alert.ended = alert.ended;
+  attack.alert.last_over = alert.last_over;
+  changed_.insert(attack.serial);
+  if (alert.ended && attack.inquiry) {
+    attack.inquiry->flagged(alert.last_over.value_or(alert.started));
+    attack.interval = std::min(attack.interval, kSteadyInterval / 2);
+    schedule(attack, std::min(attack.slot.due, Clock::now()));
+    ended_.emplace_back(Clock::now(), attack.serial);
+  } else if (alert.ended) {
+    close(attack, *alert.ended);
+  }
+  attack.has_sum_to_enter = alert.is_sum();
+  const auto last_proved = [](const detect::Alert& of) { return of.proof().value_or(detect::HostProof{}).last_over; };
+  const bool has_new_proof = last_proved(alert) > last_proved(attack.alert);
+  attack.alert.of_target = has_new_proof ? alert.of_target : attack.alert.of_target;
+  if (has_new_proof || (alert.ended && attack.proof_due)) {
+    enter_proof(attack, Clock::now());
+  }
+  const std::scoped_lock lock(mutex_);
+  known_[{alert.subject(), alert.id}] = {alert.started, alert.ended, attack.findings(), attack.is_partial};
+  known_order_.emplace(alert.id, alert.subject());
+  if (known_order_.size() > kMostKnown) {
+    const auto [id, subject] = known_order_.extract(known_order_.begin()).value();
+    known_.erase({subject, id});
+  }
+}
+
+void AttackTracker::enter_sum(Case& attack, Time now) {
+  const auto has_waited = [&] {
+    const Time heard = attack.inquiry ? std::min(now, poller_.laggard(attack.notes, attack.alert).heard_until) : now;
+    return heard > attack.alert.started + kWaitForVictim || now > attack.alert.started + kUndecidedTooLong;
+  };
+  if (attack.has_sum_to_enter && (attack.closed || !attack.findings()->victims.empty() || has_waited())) {
+    attack.has_sum_to_enter = false;
+    wanted_bans_.enter_sum(attack.alert, attack.findings(), now);
+  }
+}
+
+// Sparse samples may end an alert in the middle of a flood. The tracker weighs all of them, and knows better.
+AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
+  const auto next = known_.upper_bound({alert.subject(), UINT64_MAX});
+  const bool has_past = next != known_.begin() && std::prev(next)->first.first == alert.subject();
+  if (auto before = has_past ? serials_.find(std::prev(next)->first.second) : serials_.end();
+      before != serials_.end()) {
+    Case& attack = cases_.at(before->second);
+    if (!attack.closed && attack.inquiry && !attack.inquiry->is_calm() && attack.alert.ended &&
+        attack.looked >= *attack.alert.ended) {
+      serials_.erase(before);
+      serials_[attack.latest_alert = alert.id] = attack.serial;
+      attack.sums_taken = 0;
+      attack.inquiry->flagged(alert.started);
+      schedule(attack, Clock::now());
+      return attack;
+    }
+    close(attack, Clock::now());
+  }
+  const std::uint64_t serial = serials_[alert.id] = keeper_->history().next_serial();
+  Case& attack = cases_[serial] = {{.alert = alert, .serial = serial}, alert.id};
+  attack.notes = SamplePoller::Notes(has_past ? std::prev(next)->second.ended.value_or(alert.started) : started_);
+  apply_terms(attack);
+  return attack;
+}
+
+void AttackTracker::shed(Time now) {
+  for (; !ended_.empty() && (now - ended_.front().first > kWaitAfterEnd || ended_.size() > kMostEnded);
+       ended_.pop_front()) {
+    const auto found = cases_.find(ended_.front().second);
+    if (found == cases_.end()) {
+      continue;
+    }
+    Case& attack = found->second;
+    if (!attack.closed && attack.alert.ended && attack.looked < *attack.alert.ended &&
+        attack.slot.stage != Agenda::Stage::kProved) {
+      passed_over_ += attack.slot.stage == Agenda::Stage::kNew ? 1 : 0;
+      close(attack, now);
+    }
+  }
+}
+
+void AttackTracker::study(std::span<const std::uint64_t> serials) {
+  const Time now = Clock::now();
+  const auto file_of = [](Case& attack) {
+    return SamplePoller::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
+  };
+  std::vector<SamplePoller::File> files;
+  for (const std::uint64_t serial : serials) {
+    Case& attack = cases_.at(serial);
+    if (attack.inquiry->wants_counts() || cases_.size() > kMostRefreshed) {
+      attack.take_sums(host_.metered(attack.latest_alert));
+    }
+    files.push_back(file_of(attack));
+  }
+  poller_.look(
+      files,
+      [&](std::uint64_t serial) {
+        const auto found = cases_.find(serial);
+        return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
+      },
+      hurries_);
+  const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
+  for (const std::uint64_t serial : serials) {
+    Case& attack = cases_.at(serial);
+    conclude(attack, {now, poller_.laggard(attack.notes, attack.alert).heard_until, room});
+  }
+}
+
+// An ingress that has yet to reload counts an added prefix's traffic for the one around it, whose limit may be lower.
+bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect::Alert& alert) const {
+  if (alert.of_target) {
+    return std::ranges::count(configuration_->rules.policy.targets.applying_to(prefix), rule_of_target(alert)) == 0;
+  }
+  return prefix.length() == prefix.address().width() &&
+         configuration_->table->longest_match(prefix.address()) != alert.key;
+}
+
+void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
+  act::Inquiry& inquiry = *attack.inquiry;
+  attack.is_partial = look.now - look.heard_until > kUndecidedTooLong;
+  std::vector<act::Conviction> convictions = inquiry.judge(look);
+  std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
+  bool has_news = keep_victims(attack, look.now);
+  for (const act::Conviction& conviction : convictions) {
+    has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
+    attack.last_proved =
+        std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
+  }
+  const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
+  if ((has_news || is_early || (inquiry.is_calm() && attack.examined < inquiry.last_over()) ||
+       look.now - attack.examined >= kLongestInterval) &&
+      (has_news || !poller_.lacks_most(attack.notes, attack.alert))) {
+    keep_findings(attack, look.now);
+  }
+  inquiry.make_room(look);
+  for (const act::Conviction& conviction : convictions) {
+    wanted_bans_.enter(conviction, attack.record.alert_for(conviction.prefix, attack), conviction.findings,
+                       Clock::now());
+  }
+  // However many attacks go on, looking at them again takes only a part of the time.
+  const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
+  const Duration steady = steady_interval(inquiry.terms(), calls);
+  attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
+  attack.looked = look.now;
+  using enum Agenda::Stage;
+  const bool is_proved = std::ranges::any_of(convictions, &act::Conviction::lasting);
+  attack.slot.stage = is_proved ? kProved : kUndecided;
+  if (inquiry.is_calm() || !(is_proved || inquiry.has_suspect())) {
+    attack.slot.stage = kCalm;
+  }
+  // A reload may have put the prefix on the allow list, and its traffic then has no limit to fall under.
+  const bool is_allowed = inquiry.tracked()
+                              ? act::longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
+                              : !terms_for_sum(configuration_->rules, attack.alert.rule);
+  const bool is_lifted = attack.alert.of_target && rule_of_target(attack.alert) == nullptr;
+  const bool waits = attack.alert.ended > look.now - kWaitForPackets && cases_.size() <= kMostWaiting &&
+                     poller_.awaits_packets(attack.notes, attack.alert);
+  if (attack.alert.ended && ((inquiry.is_calm() && !waits) || is_allowed || is_lifted)) {
+    close(attack, look.now);
+  }
+  schedule(attack, look.now + attack.interval);
+}
+
+void AttackTracker::keep_findings(Case& attack, Time now) {
+  attack.examined = now;
+  if (!CaseRecord::examine(attack, archive())) {
+    return;
+  }
+  changed_.insert(attack.serial);
+  const std::scoped_lock lock(mutex_);
+  if (const auto known = known_.find({attack.alert.subject(), attack.latest_alert}); known != known_.end()) {
+    known->second.findings = attack.findings();
+    known->second.is_partial = attack.is_partial;
+  }
+}
+
+bool AttackTracker::keep_victims(Case& attack, Time now) {
+  const bool has_new_victim = attack.record.take_victims(attack, archive(), now);
+  if (attack.record.has_news()) {
+    changed_.insert(attack.serial);
+  }
+  return has_new_victim;
+}
+
+Archive AttackTracker::archive() {
+  const auto roster = host_.sources.peers.roster->get();
+  return {&keeper_->history(),      &action_notes_, configuration_->table.get(), &configuration_->rules.policy.groups,
+          {roster, &roster->names}, keeper_->id(),  keeper_->to_wall()};
+}
+
+std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) const {
+  if (!attack.inquiry || !attack.inquiry->tracked()) {
+    return "";
+  }
+  const ingest::Prefix& tracked = *attack.inquiry->tracked();
+  if (tracked.length() == 0 && !configuration_->rules.actions.watch_only()) {
+    return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
+                       tracked.to_string());
+  }
+  if (!attack.closed && attack.inquiry->terms().may_ban && attack.notes.is_crowded()) {
+    return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
+                       tracked.to_string());
+  }
+  if (!attack.alert.active() || attack.looked - attack.alert.started < kUndecidedTooLong / 2 ||
+      now - attack.alert.started < kUndecidedTooLong) {
+    return "";
+  }
+  const act::Terms& terms = attack.inquiry->terms();
+  const std::string prefix = tracked.to_string();
+  const SamplePoller::Laggard laggard = poller_.laggard(attack.notes, attack.alert);
+  if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
+      (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
+    return fmt::format("The attack on {} may have victims that are not known, as {} does not answer over HTTP.", prefix,
+                       laggard.name.to_string());
+  }
+  const Time unbanned_since =
+      attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
+  // The alert of a short burst has ended by then.
+  const Duration patience = terms.allowance.period + terms.hold;
+  if (!terms.may_ban || now - unbanned_since < kUndecidedTooLong + patience) {
+    return "";
+  }
+  return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
+                     prefix,
+                     attack.inquiry->wants_counts() ? "" : " To ban a flood that is spread over it, set ban_prefixes.");
+}
+
+void AttackTracker::tidy(Time now) {
+  std::string undecided;
+  for (auto next = cases_.begin(); next != cases_.end();) {
+    Case& attack = next->second;
+    enter_sum(attack, now);
+    if (attack.proof_due && now >= *attack.proof_due) {
+      enter_proof(attack, now);
+    }
+    undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
+    if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd)) {
+      serials_.erase(attack.latest_alert);
+      next = cases_.erase(next);
+    } else {
+      ++next;
+    }
+  }
+  std::vector problems{backlog_problem(now), undecided, wanted_bans_.problem()};
+  const std::scoped_lock lock(mutex_);
+  problems_.swap(problems);
+}
+
+std::string AttackTracker::backlog_problem(Time now) {
+  if (const std::uint64_t more = passed_over_.exchange(0); more != 0) {
+    unstudied_ += more;
+    last_unstudied_ = now;
+  }
+  unstudied_ = now - last_unstudied_ > kBacklogShown ? 0 : unstudied_;
+  if (unstudied_ == 0 && now - agenda_.next_due().value_or(now) < kUndecidedTooLong) {
+    return "";
+  }
+  return fmt::format(
+      "There are more attacks than this actor can study, so victims are found and banned late. {} ended before it "
+      "could look at them.",
+      unstudied_);
+}
+
+void AttackTracker::note_actions() {
+  if (const auto bans = action_notes_.empty() ? nullptr : actions_->bans()) {
+    action_notes_.note(*bans, configuration_->rules.policy.groups, keeper_->history(), Clock::now());
+  }
+}
+
+std::optional<AttackTracker::Known> AttackTracker::known(Subject subject, Time started, Time last_over) const {
+  const std::scoped_lock lock(mutex_);
+  for (auto it = known_.lower_bound({subject, 0}); it != known_.end() && it->first.first == subject; ++it) {
+    // An earlier attack's findings must not pass for those of one that this actor has yet to flag.
+    if (started < it->second.ended.value_or(Time::max()) &&
+        it->second.started < std::max(started + kFlagSpread, last_over)) {
+      return it->second;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> AttackTracker::problems() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector problems = problems_;
+  problems.push_back(keeper_->history().problem());
+  std::erase(problems, "");
+  return problems;
+}
+
+}  // namespace tallycast::service

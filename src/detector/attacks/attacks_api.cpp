@@ -1,0 +1,290 @@
+#include "detector/attacks/attacks_api.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "detector/actor/alert_json.hpp"
+#include "detector/attacks/history_api.hpp"
+#include "detector/bans/json_input.hpp"
+#include "detector/config/log.hpp"
+#include "detector/http/unparsed_answer.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+/// An actor that has only just stopped must not hold a list of alerts up for long.
+constexpr Duration kFindingsTimeout = std::chrono::milliseconds(250);
+constexpr Duration kListTimeout = std::chrono::seconds(2);
+constexpr Duration kOrderTimeout = std::chrono::seconds(4);
+/// An actor that has just started or woken takes up to this long to be able to answer.
+constexpr Duration kSettlingLimit = std::chrono::seconds(3);
+constexpr Duration kRetryPause = std::chrono::milliseconds(50);
+constexpr std::size_t kLongestRequest = 100;
+constexpr std::size_t kMostValuesInOrder = 16;
+constexpr std::size_t kMostFindings = 4096;
+
+/// The field that stands in place of a prefix.
+const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
+
+/// The field that stands beside a prefix for Command::amends.
+const char* amending(bool ban) { return ban ? "suspended" : "exempt"; }
+
+/// Takes its fields out of `body`. Only a node, which passes an order on, may say who gave that.
+void read_author(const Request& request, Json& body, act::Author& author) {
+  author.name = request.caller;
+  if (request.caller == kKeyHolder && body.contains("by") && body["by"].is_string()) {
+    author.name = body["by"];
+    body.erase("by");
+  }
+  if (body.contains("reason") && body["reason"].is_string()) {
+    author.reason = body["reason"];
+    body.erase("reason");
+  }
+  if (author.reason.size() > act::kLongestReason || std::ranges::any_of(author.reason, absl::ascii_iscntrl)) {
+    throw HttpError(http_status::kMalformed,
+                    fmt::format("a reason is one line of up to {} bytes", act::kLongestReason));
+  }
+}
+
+/// From a body such as {"prefix": "192.0.2.7"} or {"all": true}. It may also have "request", "reason" and "for_ms", and
+/// a ban of a prefix "response".
+act::Command command_in(const Request& request, bool ban) {
+  request.allow_only({});
+  Json body = act::parse_json_or_null<Json>(request.body, kMostValuesInOrder);
+  act::Command command{.ban = ban, .request = new_request_id()};
+  if (body.contains("request") && body["request"].is_string()) {
+    command.request = body["request"];
+    body.erase("request");
+  }
+  if (command.request.empty() || command.request.size() > kLongestRequest) {
+    throw HttpError(http_status::kMalformed, fmt::format("a request is a text of 1 to {} bytes", kLongestRequest));
+  }
+  read_author(request, body, command.author);
+  if (body.contains("prefix") && body.value(amending(ban), Json()) == true) {
+    command.amends = true;
+    body.erase(amending(ban));
+  }
+  const bool bans_prefix = ban && body.contains("prefix") && !command.amends;
+  if (bans_prefix && body.contains("response") && body["response"].is_string()) {
+    command.response = body["response"];
+    body.erase("response");
+  }
+  if ((bans_prefix || !ban) && body.contains("for_ms")) {
+    constexpr std::uint64_t kMostMs = act::kLongestOrder / milliseconds(1);
+    const unsigned least_ms = ban ? 1 : 0;
+    if (const Json& ms = body["for_ms"]; !ms.is_number_unsigned() || ms < least_ms || ms > kMostMs) {
+      throw HttpError(http_status::kMalformed,
+                      fmt::format("for_ms must be a whole number from {} to {}", least_ms, kMostMs));
+    }
+    command.lasts = milliseconds(body["for_ms"].get<std::int64_t>());
+    body.erase("for_ms");
+  }
+  if (body.size() == 1 && body.contains("prefix") && body["prefix"].is_string()) {
+    command.prefix = parse_prefix(body["prefix"].get<std::string>());
+  } else if (body != Json{{all_of(ban), true}}) {
+    throw HttpError(http_status::kMalformed,
+                    fmt::format(R"(the body must be like {{"prefix": "192.0.2.7"}} or {{"{}": true}})", all_of(ban)));
+  }
+  return command;
+}
+
+Json subject_of(const act::Command& command) {
+  return command.prefix ? Json{{"prefix", command.prefix->to_string()}} : Json{{all_of(command.ban), true}};
+}
+
+Response carry_out(const Actor& at, const act::Command& command) {
+  // In the order of CommandResult::Outcome.
+  constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
+                                 http_status::kUnavailable, http_status::kTimedOut};
+  const auto [outcome, cause, exempt_until, announced] = at.actions->carry_out(command);
+  log(at.name, fmt::format("{} of {} by {}, reason {:?}: {}", command.ban ? "ban" : "unban",
+                           command.prefix ? command.prefix->to_string() : all_of(command.ban), command.author.name,
+                           command.author.reason, outcome == act::CommandResult::Outcome::kDone ? "done" : cause));
+  Json answer = subject_of(command);
+  answer["banned"] = command.ban;
+  if (!command.ban) {
+    answer["exempt_until"] = exempt_until ? Json(act::wall_time(*exempt_until)) : Json();
+  }
+  for (const ingest::Prefix& prefix : announced) {
+    answer["announced"].push_back(prefix.to_string());
+  }
+  if (!cause.empty()) {
+    answer["warning"] = cause;
+  }
+  return outcome == act::CommandResult::Outcome::kDone ? Response::json(answer)
+                                                       : Response::error(kStatuses.at(raw(outcome)), cause);
+}
+
+Response exchange(const Actor& at, const Request& request) try {
+  if (std::optional<std::string> answer = at.actions->exchange(request.body)) {
+    return {http_status::kOk, std::move(*answer), kUnparsedType};
+  }
+  throw HttpError(http_status::kUnavailable, "it is not an actor at work");
+} catch (const Error& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
+Response list_bans(const act::Actions& actions) {
+  const auto bans = actions.list();
+  if (!bans) {
+    throw HttpError(http_status::kUnavailable, "it is no actor, or has yet to hear from the others");
+  }
+  return Response::json(act::bans_json(*bans));
+}
+
+Response list_findings(const AttackTracker& tracker, const Request& request) try {
+  const Time now = Clock::now();
+  const auto time_of = [now](std::uint64_t age_us) {
+    return now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
+  };
+  Json list = Json::array();
+  for (const auto& [subject, started, last_over] :
+       act::parse_json<Json>(request.body).get<std::vector<std::array<std::uint64_t, 3>>>()) {
+    const auto known = tracker.known(Subject{subject}, time_of(started), time_of(last_over));
+    list.push_back(known && !known->findings->victims.empty() ? act::findings_json(*known->findings) : Json::object());
+    if (!list.back().empty() && known->is_partial) {
+      list.back()[kPartial] = true;
+    }
+  }
+  return Response::json({{"findings", std::move(list)}});
+} catch (const Json::exception& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
+Response relay(const Answer& answer) { return Response::json(answer.body, answer.status); }
+
+}  // namespace
+
+std::string new_request_id() {
+  std::random_device random;
+  return fmt::format("{:016x}", std::uniform_int_distribution<std::uint64_t>()(random));
+}
+
+act::Actions::Call call_to_actors(Peers peers) {
+  return [peers = std::move(peers)](std::uint16_t replica, const std::string& text) {
+    const Answer answer =
+        peers.ask({Role::kReplica, replica}, {.path = "/v1/peer/board", .method = Method::kPost, .body = text});
+    return answer.ok() ? std::optional(answer.body.value(kUnparsedField, "")) : std::nullopt;
+  };
+}
+
+std::vector<NodeName> AttacksApi::all_actors() const {
+  std::vector<NodeName> names;
+  for (const std::uint16_t id : configuration_()->rules.actions.actors_in(peers_.roster->get()->cluster)) {
+    names.push_back({Role::kReplica, id});
+  }
+  return names;
+}
+
+Answer AttacksApi::ask_actors(const Call& call) const {
+  std::string cause = "the cluster has none";
+  std::string lost;
+  std::optional<Answer> stale;
+  const Time deadline = Clock::now() + kSettlingLimit;
+  for (bool may_settle = true; may_settle && Clock::now() < deadline; std::this_thread::sleep_for(kRetryPause)) {
+    may_settle = false;
+    // One that is silent may only be cut off from the switches, which actors do not need.
+    std::vector<NodeName> names = actors();
+    std::ranges::copy_if(all_actors(), std::back_inserter(names), [heard = names](NodeName name) {
+      return std::ranges::count(heard, name.id, &NodeName::id) == 0;
+    });
+    for (const NodeName actor : names) {
+      Answer answer = peers_.ask(actor, call);
+      if (answer.ok() && !answer.body.value("fresh", true)) {
+        stale = std::move(answer);
+        continue;
+      }
+      if (answer.status != 0 && answer.status != http_status::kUnavailable) {
+        return answer;
+      }
+      may_settle = may_settle || answer.status != 0;
+      cause = fmt::format("{}: {}", actor.to_string(), answer.error());
+      lost = answer.is_lost ? cause : lost;
+    }
+    if (stale) {
+      return *stale;
+    }
+  }
+  if (call.method == Method::kPost && !lost.empty()) {
+    throw HttpError(http_status::kTimedOut, fmt::format("{}; {}", kOutcomeUnknown, lost));
+  }
+  throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
+}
+
+std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) const {
+  std::vector<Json> found(alerts.size(), Json::object());
+  for (const NodeName actor : actors()) {
+    std::vector<std::size_t> places;
+    Json body = Json::array();
+    for (std::size_t i = 0; i < std::min(alerts.size(), kMostFindings); ++i) {
+      if (found[i].empty() || found[i].contains(kPartial)) {
+        const Time now = Clock::now();
+        places.push_back(i);
+        body.push_back({raw(alerts[i].subject()), (now - alerts[i].started) / microseconds(1),
+                        (now - std::min(alerts[i].last_over.value_or(now), now)) / microseconds(1)});
+      }
+    }
+    if (places.empty()) {
+      break;
+    }
+    Answer answer = peers_.ask(
+        actor,
+        {.path = "/v1/peer/findings", .method = Method::kPost, .body = to_text(body), .timeout = kFindingsTimeout});
+    for (std::size_t i = 0; answer.ok() && i < places.size(); ++i) {
+      if (Json& findings = answer.body.at("findings").at(i); !findings.empty()) {
+        found[places[i]] = std::move(findings);
+      }
+    }
+  }
+  std::ranges::for_each(found, [](Json& findings) { findings.erase(kPartial); });
+  return found;
+}
+
+void AttacksApi::add_to(Routes& routes) const {
+  add_history_routes(routes, peers_, configuration_);
+  routes["/v1/bans"].handle = [this](const Request& request) {
+    request.allow_only({});
+    return relay(ask_actors({.path = "/v1/peer/bans", .timeout = kListTimeout}));
+  };
+  for (const std::string verb : {"ban", "unban"}) {
+    routes["/v1/" + verb] = {
+        Method::kPost, [this, verb](const Request& request) {
+          const act::Command command = command_in(request, verb == "ban");
+          Json body = subject_of(command);
+          body.update({{"request", command.request}, {"by", command.author.name}, {"reason", command.author.reason}});
+          if (command.lasts) {
+            body["for_ms"] = *command.lasts / milliseconds(1);
+          }
+          if (command.amends) {
+            body[amending(command.ban)] = true;
+          }
+          if (!command.response.empty()) {
+            body["response"] = command.response;
+          }
+          return relay(ask_actors(
+              {.path = "/v1/peer/" + verb, .method = Method::kPost, .body = to_text(body), .timeout = kOrderTimeout}));
+        }};
+  }
+}
+
+void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
+  const auto add = [&](const std::string& name, Method method, Response (*handle)(const Actor&, const Request&)) {
+    routes["/v1/peer/" + name] = {method, [actor, handle](const Request& request) { return handle(actor(), request); }};
+  };
+  add("ban", Method::kPost,
+      [](const Actor& at, const Request& request) { return carry_out(at, command_in(request, true)); });
+  add("unban", Method::kPost,
+      [](const Actor& at, const Request& request) { return carry_out(at, command_in(request, false)); });
+  add("board", Method::kPost, exchange);
+  add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
+  add("findings", Method::kPost,
+      [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
+}
+
+}  // namespace tallycast::service
