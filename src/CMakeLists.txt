@@ -28,7 +28,7 @@ target_link_libraries(tallycast_shared PRIVATE tallycast_library fmt::fmt)
 target_link_options(tallycast_shared PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/c/c_api.map)
 
 if(TALLYCAST_PROGRAM)
-  foreach(module process testing detector cli)
+  foreach(module process testing detector heap cli)
     add_subdirectory(${module})
   endforeach()
 endif()

@@ -216,6 +216,22 @@ TEST_P(FleetRules, AReplicaThatStarvesWithoutRealTimeTakesItBackForAWhile) {
   EXPECT_TRUE(ticker.gives_way());
 }
 
+TEST_P(FleetRules, AReplicaWhoseTicksWaitForACoreKeepsRealTimeBehindAQueue) {
+  Fleet sim(1);
+  sim.service.trust_all(kNever);
+  const auto& ticker = dynamic_cast<const Ticker&>(sim.hosts.replica(kR0).thread(Thread::Lane::kFast).machine());
+  sim.fabric.queueing = [](const Packet& one) { return std::optional(from({kR0})(one) ? 15ms : 0ms); };
+  for (int spell = 0; spell < 20; ++spell) {
+    sim.hosts.process(kR0).pause(true);
+    sim.run_for(15ms);
+    sim.hosts.process(kR0).pause(false);
+    sim.run_for(85ms);
+    require(!ticker.gives_way(), "it gave up real time on a full host");
+  }
+  sim.run_for(timers::kFastSilence);
+  EXPECT_TRUE(ticker.gives_way());
+}
+
 TEST_P(FleetRules, ALongPathIsProbedOnlyWhileItMayBeAQueue) {
   Plan plan = small_plan(2);
   plan.seed = GetParam();

@@ -125,13 +125,15 @@ bool Ticker::dozes() const {
 }
 
 /// Where other threads fill the cores in real time, one that has given it up gets none, and its ingress falls silent.
+/// A tick that waits even in real time shows that beforehand.
 void Ticker::note_wait(Time now) {
   has_queued_ = now - due_ > kLongestWaitForCore && context_->metrics.real_time_refused == 0;
   if (gives_way() && now - due_ > timers::kFastSilence) {
-    starved_at_ = now;
-  } else if (starved_at_ && now - *starved_at_ > timers::kLossKept) {
-    starved_at_.reset();
+    keeps_real_time_until_ = now + timers::kLossKept;
+  } else if (!gives_way() && now - due_ > kLongestWaitForCore) {
+    keeps_real_time_until_ = std::max(keeps_real_time_until_, now + timers::kFastSilence);
   }
+  keeps_real_time_ = now < keeps_real_time_until_;
 }
 
 Time Ticker::poll(Time now) {

@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <memory>
-#include <optional>
 
 #include "protocol/fast/ingress/division.hpp"
 #include "protocol/fast/ingress/signaller.hpp"
@@ -50,7 +49,7 @@ class Ticker final : public Machine {
 
   [[nodiscard]] FastLane& lane() { return lane_; }
   /// Whether the thread should do without real time, since it may be starving what carries its traffic.
-  [[nodiscard]] bool gives_way() const { return lane_.is_behind_queue() && !starved_at_; }
+  [[nodiscard]] bool gives_way() const { return lane_.is_behind_queue() && !keeps_real_time_; }
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
@@ -99,8 +98,9 @@ class Ticker final : public Machine {
   bool is_silent_ = false;
   /// This tick had to wait for a core, though it runs in real time.
   bool has_queued_ = false;
-  /// When a tick last got no core because the thread had given way, if that was lately.
-  std::optional<Time> starved_at_;
+  /// Ticks have lately waited for a core.
+  bool keeps_real_time_ = false;
+  Time keeps_real_time_until_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/wire/subscription.hpp"
+#include "runtime/os/real_time_heap.hpp"
 #include "runtime/os/scheduling.hpp"
 #include "runtime/os/thread.hpp"
 
@@ -175,6 +176,7 @@ void Egress::send_fast(Sender& sender) {
 
 void Egress::run(Sender& sender, const std::stop_token& stop) {
   prefer_this_thread(port_senders_ == 0 ? Urgency::kSwitch : Urgency::kRealTimeFirst);
+  const real_time_heap::Membership heap;
   const auto has_work = [&sender] {
     return !std::ranges::all_of(sender.fast, &EgressQueue::empty) ||
            !std::ranges::all_of(sender.exact, &EgressQueue::empty);

@@ -124,21 +124,21 @@ Time FastThread::take_input(const Receiver::Wakening& wakening, Time due) {
   bool unfinished = false;
   // A thread that wakes late may have been stopped since it looked.
   if (!wakening.empty.test(raw(Queue::kFast)) || now - kMostReceiving > due) {
-    unfinished = receive(Queue::kFast, now + kMostReceiving);
+    unfinished = receive(Queue::kFast, now);
     now = Clock::now();
     // More has most likely come meanwhile.
     unfinished = unfinished || now - wakening.at > kMostReceiving;
   }
   // A turn that is only for a rise touches nothing else. Any other runs timers, which need all input first.
   if (ticker_ != nullptr && (now >= due || wakening.is_roused || !is_dozing_)) {
-    unfinished = receive(Queue::kCanWait, now + kMostReceiving) || unfinished;
+    unfinished = receive(Queue::kCanWait, now) || unfinished;
     now = Clock::now();
   }
   if (wakening.is_roused) {
     const std::size_t waiting = std::min(from_first_.size(), kMostFromFirst);
     now = Clock::now();
     if (from_first_.take(waiting, now,
-                         [&](const Delivery& one) { deliver({one.from, one.bytes, one.segment}, now); })) {
+                         [&](const Delivery& one) { deliver({one.from, one.bytes, one.segment}, now, now); })) {
       wake();
     }
     if (ticker_ != nullptr) {
@@ -157,20 +157,22 @@ void FastThread::note_backlog(bool unfinished) {
   }
 }
 
-bool FastThread::receive(Queue queue, Time limit) {
+bool FastThread::receive(Queue queue, Time began) {
+  Time& emptied = emptied_.at(raw(queue));
   bool wakes_first = false;
   bool has_more = true;
   Time looked = kLongAgo;
   const auto take = [&](const Delivery& delivery, Time now) {
-    wakes_first = deliver(delivery, looked = now) || wakes_first;
+    wakes_first = deliver(delivery, emptied, looked = now) || wakes_first;
   };
   // Trains are then received one by one, each where the last that was passed on ends.
   const bool may_bring_pages = publishes_ && queue == Queue::kCanWait;
-  while (has_more && looked < limit) {
+  while (has_more && looked < began + kMostReceiving) {
     const Time before = looked;
     has_more = receiver_.receive(queue, take, may_bring_pages ? passed_.room() : std::span<std::uint8_t>());
     looked = has_more && (!may_bring_pages || looked == before) ? Clock::now() : looked;
   }
+  emptied = has_more ? emptied : began;
   if (wakes_first) {
     lag_.on_wake_up(looked);
     first_->wake();
@@ -178,14 +180,15 @@ bool FastThread::receive(Queue queue, Time limit) {
   return has_more;
 }
 
-bool FastThread::deliver(const Delivery& delivery, Time now) {
+bool FastThread::deliver(const Delivery& delivery, Time not_before, Time now) {
   if (!delivery.from) {
     context_.refuse_stranger(delivery.bytes, now);
     return false;
   }
   const NodeId from = *delivery.from;
   // The wait is measured on the wall clock, which may step. No proof rests on when a frame that can wait came.
-  const Time came = std::max(latest_, now - delivery.waited);
+  const Time arrived = std::max(not_before, now - delivery.waited);
+  const Time came = std::max(latest_, arrived);
   context_.waited = delivery.waited;
   Bytes passed;
   bool can_wait = true;
@@ -198,8 +201,9 @@ bool FastThread::deliver(const Delivery& delivery, Time now) {
     ++context_.metrics.datagrams_received;
     context_.metrics.bytes_received += datagram.size() + kNetworkOverhead;
     if (Frame::is_for_fast_lane(datagram)) {
-      // A flag is not dated back, but a round trip ends when its answer came.
-      machine_->receive(from, datagram, Frame(datagram).kind() == Kind::kFastWelcome ? came : now);
+      // A flag is not dated back, but a round trip ends when its answer came, even if that was before the last turn.
+      // Otherwise a wait for a core would pass for a queue on the path.
+      machine_->receive(from, datagram, Frame(datagram).kind() == Kind::kFastWelcome ? arrived : now);
     } else {
       machine_->receive(from, datagram, latest_ = came);
     }
@@ -359,18 +363,18 @@ RateCallback FastThread::on_first_thread(RateCallback callback) {
 }
 
 NodeStatus FastThread::status() {
-  NodeStatus status;
+  const std::scoped_lock alone(status_callers_);
   run([&] {
     const Time now = Clock::now();
     context_.metrics.dropped_receive = receiver_.overflows();
-    status = machine_->status(now);
+    status_ = machine_->status(now);
     if (now - report_dropped_ <= timers::kRecurrence) {
-      status.weaken("reports_dropped",
-                    "The application's observers are too slow, so reports of rates are dropped before they get them. "
-                    "Keep their calls short, or take the reports on the fast thread.");
+      status_.weaken("reports_dropped",
+                     "The application's observers are too slow, so reports of rates are dropped before they get them. "
+                     "Keep their calls short, or take the reports on the fast thread.");
     }
   });
-  return status;
+  return status_;
 }
 
 }  // namespace tallycast

@@ -1,6 +1,7 @@
 // The real-time thread of a replica or an aggregator.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <functional>
@@ -82,9 +83,9 @@ class FastThread final : private Network {
   /// Returns the time for the turn's poll.
   Time take_input(const Receiver::Wakening& wakening, Time due);
   /// Returns true if it had to leave some.
-  bool receive(Queue queue, Time limit);
+  bool receive(Queue queue, Time began);
   /// Returns whether the first thread should wake for what it has been passed.
-  bool deliver(const Delivery& delivery, Time now);
+  bool deliver(const Delivery& delivery, Time not_before, Time now);
   void note_backlog(bool unfinished);
   /// Returns whether there was one.
   bool obey_order();
@@ -103,6 +104,8 @@ class FastThread final : private Network {
   bool is_dozing_ = false;
   /// When it last polled the machine, or the latest time since then that it has given a frame of the exact lane.
   Time latest_ = kLongAgo;
+  /// All that waits in each queue has come since.
+  std::array<Time, kQueues> emptied_{};
   /// Null at an aggregator.
   Ticker* ticker_ = nullptr;
   FastLane* lane_ = nullptr;
@@ -113,6 +116,9 @@ class FastThread final : private Network {
   /// When a report last found the first thread's queue full.
   Time report_dropped_ = kLongAgo;
   std::vector<SharedShortfall> shortfalls_;
+  /// Callers get a copy. One that freed this thread's memory would hold the lock of its heap, maybe without a core.
+  NodeStatus status_;
+  std::mutex status_callers_;
 
   /// Held by the one caller of run() or exclusively() whose turn it is, and while the thread starts or ends.
   std::mutex callers_;

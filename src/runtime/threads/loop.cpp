@@ -7,6 +7,7 @@
 
 #include "protocol/base/prefetch.hpp"
 #include "protocol/control/proposer.hpp"
+#include "runtime/os/real_time_heap.hpp"
 #include "runtime/os/thread.hpp"
 #include "runtime/threads/fast_thread.hpp"
 
@@ -43,6 +44,10 @@ void Loop::start(Urgency urgency) {
       if (!prefer_this_thread(urgency)) {
         const auto held = lock();
         metrics().real_time_refused = 1;
+      }
+      std::optional<real_time_heap::Membership> heap;
+      if (urgency <= Urgency::kRealTime) {
+        heap.emplace();
       }
       if (fast_ != nullptr && fast_->publishes()) {
         let_short_work_pass();

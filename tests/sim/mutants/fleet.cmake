@@ -22,3 +22,5 @@ mutant(pause_is_a_queue OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRe
        "asked >= queued_since_")
 mutant(long_paths_always_probed ALongPathIsProbedOnlyWhileItMayBeAQueue P10 fast/lane/link.cpp "< kQueueLasts" "< 9 * kQueueLasts")
 mutant(never_wary ALeafLeavesOneThatKeepsPausingOnceAndThenOnlyIfItDies P10 fabric/link/leaf_choice.cpp "now + kWariness" "now - kWariness")
+mutant(gives_way_on_a_full_host AReplicaWhoseTicksWaitForACoreKeepsRealTimeBehindAQueue P10 nodes/ticker.cpp
+       "!gives_way() && now" "false && now")

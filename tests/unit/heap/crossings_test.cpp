@@ -1,0 +1,35 @@
+// A program that embeds the library keeps the C library's heaps, so there no memory may pass to or from a fast thread.
+#include "runtime/os/real_time_heap.hpp"
+#include "unit/library/fixture.hpp"
+
+namespace tallycast {
+namespace {
+
+class Crossings : public Unstarted, public testing::WithParamInterface<Takes> {};
+
+TEST_P(Crossings, NoneComeOfAddingPublishingReadingOrAskingForTheStatus) {
+  cluster.aggregators.resize(1);
+  cluster = rig::on_loopback(cluster, ports, scratch.path);
+  cluster.replicas[0].takes = GetParam();
+  start_nodes();
+  const auto replica = join(0);
+  Adder& adder = replica->variable("traffic").make_adder();
+  const auto use = [&] {
+    for (std::uint32_t round = 0; round < 20; ++round) {
+      adder.add(Key{round}, {100, 1});
+      save(*replica, round, {100, 1});
+      EXPECT_TRUE(eventually([&] { return total(*replica, round).packets > 0; }));
+      EXPECT_TRUE(replica->status().ready);
+    }
+  };
+  use();
+  const real_time_heap::Crossings before = real_time_heap::crossings();
+  use();
+  EXPECT_EQ(real_time_heap::crossings().from_real_time, before.from_real_time);
+  EXPECT_EQ(real_time_heap::crossings().to_real_time, before.to_real_time);
+}
+
+INSTANTIATE_TEST_SUITE_P(Either, Crossings, testing::Values(Takes::kUpdates, Takes::kSums));
+
+}  // namespace
+}  // namespace tallycast
