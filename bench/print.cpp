@@ -33,10 +33,10 @@ nlohmann::ordered_json figure_as_json(std::optional<double> value) {
 std::string report_as_text(const Report& report, bool verbose) {
   std::string text;
   for (const auto& [name, value] : report.labels) {
-    text += value.empty() ? "" : fmt::format("{:<22} {}\n", name, value);
+    text += value.empty() ? "" : fmt::format("{:<24} {}\n", name, value);
   }
   for (const std::string_view name : kFigures) {
-    text += fmt::format("{:<22} {}\n", name, figure_as_text(report.get(name)));
+    text += fmt::format("{:<24} {}\n", name, figure_as_text(report.get(name)));
   }
   if (verbose || !report.problems.empty()) {
     for (const std::string& line : report.details) {

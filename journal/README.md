@@ -45,6 +45,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [starved-by-copies](starved-by-copies.md) | Any signal shows a meter that its leaves live, so a backlog no longer doubles its load. |
 | [one-pipeline](one-pipeline.md) | One thread serves both lanes of a switch in shared batches, and only a rise waits for none. |
 | [fewer-sends](fewer-sends.md) | A digest rides with the pages, and a switch passes one copy of each rise. |
+| [real-time-heap](real-time-heap.md) | Threads in real time have a heap with no lock, and a wait for a core does not pass for a queue. |
 | [address-space-lock](address-space-lock.md) | The fast thread keeps a reserve in its heap, since growing it could wait a second for a starved thread. |
 | [cell-meter](cell-meter.md) | The meter sums whole bins in one cache line for each key, and misses its aim for speed. |
 | [intervals](intervals.md) | A count has a stated interval, and proves a rate only in spans that hold all of it. |
@@ -181,6 +182,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
+| [maps](maps.md) | One pure function gives what lies between two nodes, to the benchmark, its judge and the simulator. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
 | [contradictions](contradictions.md) | Where two pages of the manual differ, the larger promise stands, and a shortfall is a bug. |

@@ -98,8 +98,10 @@ void Judge::add_costs(Report& report) const {
   Sum subscribers;
   std::map<Role, Sum> roles;
   std::vector<std::string> complaints;
+  double long_haul_bytes = 0;
   for (const LifeEvidence& life : evidence_.lives) {
     all.add(life, length);
+    long_haul_bytes += static_cast<double>(life.long_haul_bytes);
     roles[life.node.role].add(life, length);
     if (life.node.role == Role::kReplica && subscription_of(cluster, life.node.id) == typical) {
       subscribers.add(life, length);
@@ -138,6 +140,7 @@ void Judge::add_costs(Report& report) const {
   const double lost = bytes_lost(cluster, roles, all);
   report.set("repair_ratio", lost > 0 ? all.metric("repair_bytes_received") / lost : 0);
   report.set("datagrams_lost", all.metric("impaired_datagrams"));
+  report.set("long_haul_mbit", long_haul_bytes * 8 / 1e6 / seconds);
   report.set("evictions", all.metric("evictions"));
 }
 

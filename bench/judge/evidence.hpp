@@ -93,6 +93,13 @@ struct Flag {
   Duration at{};
 };
 
+/// A weakness of detection that a node's monitor found, as it would have shown it.
+struct Admission {
+  Duration at{};
+  /// It ends in a zero.
+  std::array<char, 32> cause{};
+};
+
 /// What a process used within the measured time.
 struct Usage {
   Duration elapsed{};
@@ -114,6 +121,8 @@ struct LifeSummary {
   bool drained = false;
   /// Updates with entries that it applied in time.
   std::uint64_t deliveries = 0;
+  /// What it was sent from other regions within the measured time, with headers.
+  std::uint64_t long_haul_bytes = 0;
   Duration last_change = Duration::min();
   Duration last_publish = Duration::min();
   Usage usage;
@@ -150,6 +159,7 @@ struct LifeEvidence : LifeSummary {
   /// Those of the subscriber's own memory, which may be behind the others.
   std::vector<Read> local_reads;
   std::vector<Flag> flags;
+  std::vector<Admission> admissions;
   /// Each time that it began to serve, after its start or a heal.
   std::vector<Duration> served;
   /// Its vector at the end, and just before work ceased to count.

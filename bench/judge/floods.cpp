@@ -4,16 +4,19 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "bench/judge/judge.hpp"
+#include "bench/judge/reach.hpp"
 
 namespace tallycast::bench {
 namespace {
 
-/// How long after an outage floods are still excused, and how long a subscriber must stay up to owe a flag.
-constexpr Duration kGrace = std::chrono::milliseconds(200);
 /// A flag that is later than this is a miss.
 constexpr Duration kLatestFlag = std::chrono::seconds(1);
+/// A weakness must show within this time.
+constexpr Duration kLatestAdmission = std::chrono::seconds(2);
 
 /// For each subscriber, when it first flagged each key.
 using FirstFlags = std::map<std::uint16_t, absl::flat_hash_map<Key, Duration>>;
@@ -31,62 +34,211 @@ FirstFlags first_flags(const Scenario& scenario, const Evidence& evidence) {
   return first;
 }
 
-/// How long after its last packet a flood can still rightly be flagged, if nothing is slow.
-Duration afterglow(const Scenario& scenario) {
-  return scenario.detect.window + (2 * (scenario.network.delay + scenario.network.jitter));
+/// What a flag may spend on the way, if nothing is slow.
+Duration travel(const Scenario& scenario) {
+  return longest_hop(scenario) + scenario.network.delay + scenario.network.jitter;
 }
 
-// A fault that strikes an ingress after a whole window of the flood has been sent excuses nothing.
-bool excused(const Attack& attack, const Scenario& scenario, const Timeline& timeline) {
-  const Duration sent_by = std::min(attack.end, attack.begin + scenario.detect.window + (3 * kTick));
-  unsigned left = 0;
-  for (std::uint16_t replica = 0; replica < attack.replicas; ++replica) {
-    if (attack.enters_by(replica) && !timeline.muted({Role::kReplica, replica}, attack.begin, sent_by)) {
-      ++left;
-    }
-  }
-  return timeline.blind(ShardKeys(scenario.cluster).of(attack.key), attack.begin - kGrace, attack.end) ||
-         attack.strength * left <= attack.ingresses;
-}
+/// How long after its last packet a flood can still rightly be flagged.
+Duration afterglow(const Scenario& scenario) { return scenario.detect.window + travel(scenario); }
 
-struct Slowest {
+struct Owed {
   std::uint16_t replica = 0;
   /// kNever if it missed the flood.
   Duration flagged{};
+  /// As Reach::light_to.
+  Duration light{};
 };
 
-/// Among the subscribers that take the key and were up until they flagged it. If none was, then among those that had
-/// been working for a while, since slow totals excuse no flood. Empty if there was none of those either.
-std::optional<Slowest> slowest_flag(const Attack& attack, const Scenario& scenario, const FirstFlags& first,
-                                    const Timeline& timeline) {
-  const Duration owed_by = attack.end + kGrace + (2 * (scenario.network.delay + scenario.network.jitter));
-  std::optional<Slowest> of_the_up;
-  std::optional<Slowest> of_the_working;
-  for (const auto& [replica, flags] : first) {
-    const auto found = flags.find(attack.key);
-    const Duration flagged = found != flags.end() ? found->second : kNever;
-    const NodeId node{Role::kReplica, replica};
-    const Duration until = std::min(flagged, owed_by);
-    const bool up = !timeline.down(node, attack.begin, until);
-    std::optional<Slowest>& slowest = up ? of_the_up : of_the_working;
-    if (detects_key(scenario, replica, attack.key) && (!slowest || flagged > slowest->flagged) &&
-        (up || !timeline.stopped(node, attack.begin - kGrace, until))) {
-      slowest = {replica, flagged};
+/// Judges the floods one by one, and keeps their times.
+class FloodJudge {
+ public:
+  FloodJudge(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline)
+      : scenario_(&scenario),
+        timeline_(&timeline),
+        atlas_(scenario),
+        travel_(travel(scenario)),
+        first_(first_flags(scenario, evidence)) {
+    for (const LifeEvidence& life : evidence.lives) {
+      for (const Admission& admission : life.admissions) {
+        admitted_[life.node].insert(admission.at);
+      }
     }
   }
-  return of_the_up ? of_the_up : of_the_working;
+
+  void judge(const Attack& attack) {
+    const Reach reach(attack, *scenario_, atlas_, *timeline_);
+    const std::size_t shard = ShardKeys(scenario_->cluster).of(attack.key);
+    const bool is_excused = reach.is_muted() || timeline_->blind(shard, attack.begin - kGrace, attack.end);
+    const std::vector<Owed> owed = is_excused ? std::vector<Owed>() : owed_flags(attack, reach);
+    if (owed.empty()) {
+      excuses_.push_back(attack.begin);
+      return;
+    }
+    ++judged_;
+    const Owed slowest = std::ranges::max(owed, {}, &Owed::flagged);
+    const auto describe = [&](const Owed& it) {
+      return fmt::format("key {} from {:.4f} s, at replica {}", raw(attack.key), to_seconds(attack.begin), it.replica);
+    };
+    const Duration latest = attack.begin + scenario_->detect.window + travel_ + kLatestFlag;
+    if (slowest.flagged > latest) {
+      missed.push_back(describe(slowest) +
+                       (slowest.flagged != kNever ? fmt::format(", until {:.4f} s", to_seconds(slowest.flagged)) : ""));
+    }
+    const auto silent = std::ranges::find_if(
+        owed, [&](const Owed& it) { return it.flagged > latest && !has_admitted(it.replica, attack.begin); });
+    if (silent != owed.end()) {
+      unreported_.push_back(describe(*silent));
+    }
+    if (slowest.flagged != kNever) {
+      times_.push_back(to_ms(slowest.flagged - attack.begin));
+      by_time_.emplace(times_.back(), fmt::format("{:.1f} ms for {}", times_.back(), describe(slowest)));
+      time_on_map(attack, owed, reach.only_region());
+      time_spread(attack, owed);
+      ++times_last_[slowest.replica];
+    }
+  }
+
+  void add_to(Report& report) {
+    report.count("floods_judged", judged_);
+    report.count("floods_excused", excuses_.size());
+    if (!excuses_.empty()) {
+      report.details.push_back("excused floods: " + when(excuses_));
+    }
+    for (const auto& [name, share] : {std::pair("p50", 0.5), std::pair("p99", 0.99), std::pair("worst", 1.0)}) {
+      report.set(fmt::format("flag_{}_ms", name), percentile(times_, share));
+      report.set(fmt::format("flag_over_light_{}_ms", name), percentile(over_light_, share));
+    }
+    report.set("flag_in_region_p99_ms", percentile(in_region_, 0.99));
+    report.count("unreported_misses", unreported_.size());
+    report.explain("missed with no weakness shown", unreported_);
+    std::vector<std::string> slow;
+    std::ranges::copy(std::views::values(by_time_), std::back_inserter(slow));
+    report.explain("slowest flags", slow);
+    explain_spread(report);
+  }
+
+  /// One line for each.
+  std::vector<std::string> missed;
+
+ private:
+  /// Of the subscribers that take the key and were up until they flagged it. If none was, then of those that had been
+  /// working for a while, since slow totals excuse no flood.
+  [[nodiscard]] std::vector<Owed> owed_flags(const Attack& attack, const Reach& reach) const {
+    std::vector<Owed> of_the_up;
+    std::vector<Owed> of_the_working;
+    for (const auto& [replica, flags] : first_) {
+      const std::optional<Duration> light = reach.light_to(replica);
+      if (!light || !detects_key(*scenario_, replica, attack.key)) {
+        continue;
+      }
+      const auto found = flags.find(attack.key);
+      const Owed owed{replica, found != flags.end() ? found->second : kNever, *light};
+      const NodeId node{Role::kReplica, replica};
+      const Duration until = std::min(owed.flagged, attack.end + kGrace + travel_);
+      if (!timeline_->down(node, attack.begin, until)) {
+        of_the_up.push_back(owed);
+      } else if (!timeline_->stopped(node, attack.begin - kGrace, until)) {
+        of_the_working.push_back(owed);
+      }
+    }
+    return of_the_up.empty() ? of_the_working : of_the_up;
+  }
+
+  void time_on_map(const Attack& attack, const std::vector<Owed>& owed, std::optional<std::uint8_t> region) {
+    Duration over_light = Duration::min();
+    Duration in_region = Duration::min();
+    for (const auto& [replica, flagged, light] : owed) {
+      over_light = std::max(over_light, flagged - light);
+      in_region = atlas_.place({Role::kReplica, replica}).region == region ? std::max(in_region, flagged) : in_region;
+    }
+    over_light_.push_back(to_ms(over_light - attack.begin));
+    if (in_region != Duration::min()) {
+      in_region_.push_back(to_ms(in_region - attack.begin));
+    }
+  }
+
+  void time_spread(const Attack& attack, const std::vector<Owed>& owed) {
+    std::vector<double> times;
+    std::ranges::transform(owed, std::back_inserter(times),
+                           [&](const Owed& it) { return to_ms(it.flagged - attack.begin); });
+    for (auto& [share, reached] : spread_) {
+      reached.push_back(*percentile(times, share));
+    }
+  }
+
+  /// When each share of the subscribers had flagged a flood, and whether the same ones are always last.
+  void explain_spread(Report& report) {
+    if (times_.empty()) {
+      return;
+    }
+    for (auto& [share, reached] : spread_) {
+      report.details.push_back(fmt::format("flagged by {} of the subscribers: p50 {:.2f} ms, p99 {:.2f} ms",
+                                           share > 0 ? fmt::format("{:.0f}%", share * 100) : "the first",
+                                           *percentile(reached, 0.5), *percentile(reached, 0.99)));
+    }
+    const auto often = std::ranges::max_element(times_last_, {}, [](const auto& it) { return it.second; });
+    report.details.push_back(
+        fmt::format("last to flag: {} different subscribers, and most often replica {}, for {} floods",
+                    times_last_.size(), often->first, often->second));
+  }
+
+  [[nodiscard]] bool has_admitted(std::uint16_t replica, Duration since) const {
+    const auto times = admitted_.find({Role::kReplica, replica});
+    if (times == admitted_.end()) {
+      return false;
+    }
+    const auto first = times->second.lower_bound(since);
+    return first != times->second.end() && *first <= since + travel_ + kLatestAdmission;
+  }
+
+  const Scenario* scenario_;
+  const Timeline* timeline_;
+  Atlas atlas_;
+  Duration travel_;
+  FirstFlags first_;
+  std::map<NodeId, std::set<Duration>> admitted_;
+  std::size_t judged_ = 0;
+  std::vector<Duration> excuses_;
+  std::vector<std::string> unreported_;
+  std::vector<double> times_;
+  std::vector<double> over_light_;
+  std::vector<double> in_region_;
+  std::map<double, std::vector<double>> spread_{{0, {}}, {0.5, {}}, {0.9, {}}, {1, {}}};
+  std::map<std::uint16_t, std::size_t> times_last_;
+  std::multimap<double, std::string, std::greater<>> by_time_;
+};
+
+/// One line for each cause that nodes showed during the traffic.
+std::vector<std::string> weaknesses(const Scenario& scenario, const Evidence& evidence) {
+  std::map<std::string, std::pair<std::set<NodeId>, std::vector<Duration>>> causes;
+  for (const LifeEvidence& life : evidence.lives) {
+    for (const auto& [at, cause] : life.admissions) {
+      if (at >= Duration{} && at <= scenario.length) {
+        causes[cause.data()].first.insert(life.node);
+        causes[cause.data()].second.push_back(at);
+      }
+    }
+  }
+  std::vector<std::string> lines;
+  lines.reserve(causes.size());
+  for (const auto& [cause, seen] : causes) {
+    lines.push_back(fmt::format("{} at {} nodes, {}", cause, seen.first.size(), when(seen.second)));
+  }
+  return lines;
 }
 
 /// One line for each hot key that some life did not flag in time, though nothing hid the key from it for a while.
 std::vector<std::string> missed_hot_keys(const Scenario& scenario, const Evidence& evidence, const Timeline& timeline,
                                          const Truth& truth) {
   std::map<Key, NodeId> missed;
+  const Duration glow = afterglow(scenario);
   for (const LifeEvidence& life : evidence.lives) {
     if (life.node.role != Role::kReplica || truth.hot.empty()) {
       continue;
     }
     const auto seen_for = [&](Duration length) {
-      return timeline.first_clear_view(life.node, std::max(life.born, Duration{}), afterglow(scenario) + length);
+      return timeline.first_clear_view(life.node, std::max(life.born, Duration{}), glow + length);
     };
     const bool owes_flags = seen_for(kGrace) <= std::min(life.died, scenario.length);
     const Duration latest = seen_for(kLatestFlag);
@@ -112,13 +264,14 @@ std::vector<std::string> false_flags(const Brief& brief, const Evidence& evidenc
   for (const Attack& attack : brief.attacks) {
     attacks[attack.key] = &attack;
   }
+  const Duration glow = afterglow(brief.scenario);
   absl::flat_hash_set<Key> reported;
   std::vector<std::string> lines;
   for (const LifeEvidence& life : evidence.lives) {
     absl::flat_hash_set<Key> flagged;
     for (const auto& [key, at] : life.flags) {
       const Attack* attack = attacks[key];
-      const Duration allowed = afterglow(brief.scenario) + (flagged.insert(key).second ? kLatestFlag : kGrace);
+      const Duration allowed = glow + (flagged.insert(key).second ? kLatestFlag : kGrace);
       const Duration latest = at + brief.clock_error;
       const bool has_cause = (truth.warm.contains(key) && latest >= Duration{}) ||
                              (attack != nullptr && !attack->must_not_be_flagged() &&
@@ -139,53 +292,21 @@ std::vector<std::string> false_flags(const Brief& brief, const Evidence& evidenc
 
 void Judge::judge_floods(Report& report) const {
   const Scenario& scenario = brief_.scenario;
-  const FirstFlags first = first_flags(scenario, evidence_);
-  std::vector<std::string> missed;
-  std::vector<double> times;
-  std::multimap<double, std::string, std::greater<>> by_time;
-  std::size_t judged = 0;
-  std::vector<Duration> excuses;
+  FloodJudge floods(scenario, evidence_, timeline_);
   for (const Attack& attack : brief_.attacks) {
-    if (!attack.must_be_flagged() || truth_.warm.contains(attack.key)) {
-      continue;
+    if (attack.must_be_flagged() && !truth_.warm.contains(attack.key)) {
+      floods.judge(attack);
     }
-    const auto slowest =
-        excused(attack, scenario, timeline_) ? std::nullopt : slowest_flag(attack, scenario, first, timeline_);
-    if (!slowest) {
-      excuses.push_back(attack.begin);
-      continue;
-    }
-    ++judged;
-    const std::string what =
-        fmt::format("key {} from {:.4f} s, at replica {}", raw(attack.key), to_seconds(attack.begin), slowest->replica);
-    if (slowest->flagged > attack.begin + afterglow(scenario) + kLatestFlag) {
-      missed.push_back(
-          slowest->flagged == kNever ? what : fmt::format("{}, until {:.4f} s", what, to_seconds(slowest->flagged)));
-    }
-    if (slowest->flagged != kNever) {
-      times.push_back(to_ms(slowest->flagged - attack.begin));
-      by_time.emplace(times.back(), fmt::format("{:.1f} ms for {}", times.back(), what));
-    }
-  }
-  report.count("floods_judged", judged);
-  report.count("floods_excused", excuses.size());
-  if (!excuses.empty()) {
-    report.details.push_back("excused floods: " + when(excuses));
   }
   report.count("hot_prefixes", truth_.hot.size());
-  report.set("flag_p50_ms", percentile(times, 0.5));
-  report.set("flag_p99_ms", percentile(times, 0.99));
-  report.set("flag_worst_ms", percentile(times, 1));
-
-  std::ranges::move(missed_hot_keys(scenario, evidence_, timeline_, truth_), std::back_inserter(missed));
+  std::ranges::move(missed_hot_keys(scenario, evidence_, timeline_, truth_), std::back_inserter(floods.missed));
   const std::vector<std::string> wrongly = false_flags(brief_, evidence_, truth_);
-  report.count("missed_floods", missed.size());
+  report.count("missed_floods", floods.missed.size());
   report.count("false_flags", wrongly.size());
-  report.explain("missed", missed);
+  report.explain("missed", floods.missed);
   report.explain("false flag", wrongly);
-  std::vector<std::string> slow;
-  std::ranges::transform(by_time, std::back_inserter(slow), [](const auto& it) { return it.second; });
-  report.explain("slowest flags", slow);
+  floods.add_to(report);
+  report.explain("weakness", weaknesses(scenario, evidence_));
 }
 
 }  // namespace tallycast::bench

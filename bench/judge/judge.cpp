@@ -30,7 +30,7 @@ Report Judge::report(std::span<const Comparison> comparisons) const {
   add_costs(report);
   report.count("faults_injected", brief_.faults.size());
   report.set("clock_error_ms", to_ms(brief_.clock_error));
-  for (const char* name : {"wrong_totals", "false_fresh", "missed_floods", "false_flags"}) {
+  for (const char* name : {"wrong_totals", "false_fresh", "missed_floods", "false_flags", "unreported_misses"}) {
     report.hold_to({{name, true, 0}});
   }
   report.hold_to(brief_.scenario.expect);

@@ -109,6 +109,7 @@ class Examiner {
     };
     // Between machines, nobody knows what the network lost.
     lossless_ = network.loss + network.reorder == 0 && network.jitter == Duration{} &&
+                std::ranges::all_of(brief.scenario.paths, [](const LongPath& path) { return path.loss == 0; }) &&
                 brief.clock_error == Duration{} && std::ranges::none_of(evidence.lives, overflowed);
   }
 

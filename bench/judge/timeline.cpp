@@ -47,10 +47,20 @@ std::vector<Interval> together(std::span<const Interval> intervals, std::size_t 
 }
 
 Timeline::Timeline(const Brief& brief, const Evidence& evidence) : blind_(brief.scenario.cluster.shards) {
-  add_spells(evidence);
+  const Atlas atlas(brief.scenario);
+  std::ranges::copy_if(nodes_of(brief.scenario.cluster), std::inserter(stranded_, stranded_.end()),
+                       [&](NodeId node) { return atlas.is_stranded(node); });
+  Served served;
+  for (const LifeEvidence& life : evidence.lives) {
+    served[life.node].insert(life.served.begin(), life.served.end());
+  }
+  add_spells(evidence, served);
   for (const Fault& fault : brief.faults) {
-    if (fault.harm == Harm::kThrottle) {
+    if (fault.harm == Harm::kThrottle || fault.harm == Harm::kCut || fault.harm == Harm::kLengthen) {
       disturbed_.push_back({fault.begin, fault.end.value_or(kNever)});
+    }
+    if (fault.harm == Harm::kCut) {
+      add_cut(fault, served);
     }
     if (fault.end && (fault.harm == Harm::kThrottle || fault.harm == Harm::kPause)) {
       reliefs_.push_back(*fault.end);
@@ -66,11 +76,23 @@ Timeline::Timeline(const Brief& brief, const Evidence& evidence) : blind_(brief.
   }
 }
 
-void Timeline::add_spells(const Evidence& evidence) {
-  std::map<NodeId, std::set<Duration>> served;
-  for (const LifeEvidence& life : evidence.lives) {
-    served[life.node].insert(life.served.begin(), life.served.end());
+void Timeline::add_cut(const Fault& cut, Served& served) {
+  cuts_.push_back({cut.begin, cut.end.value_or(kNever)});
+  if (!cut.end) {
+    return;
   }
+  reliefs_.push_back(*cut.end);
+  for (const NodeId node : cut.nodes) {
+    const auto first = served[node].lower_bound(*cut.end);
+    const Duration up = first != served[node].end() ? *first : kNever;
+    // One that is struck meanwhile is timed from the end of that fault.
+    if (!overlaps(faulted_, node, *cut.end, up) && !stranded_.contains(node)) {
+      catch_ups_.push_back({node, *cut.end, up == kNever ? kNever : up - *cut.end});
+    }
+  }
+}
+
+void Timeline::add_spells(const Evidence& evidence, Served& served) {
   std::vector<Spell> spells = evidence.spells;
   std::ranges::sort(spells, {}, [](const Spell& spell) { return std::pair(spell.node, spell.begin); });
   // A node that is struck again before it has served is still starting when that fault ends.
@@ -118,7 +140,7 @@ bool Timeline::muted(NodeId node, Duration begin, Duration end) const { return o
 
 bool Timeline::faulted_for_good(NodeId node) const {
   const auto found = faulted_.find(node);
-  return found != faulted_.end() && found->second.back().end == kNever;
+  return stranded_.contains(node) || (found != faulted_.end() && found->second.back().end == kNever);
 }
 
 bool Timeline::blind(std::size_t shard, Duration begin, Duration end) const {
@@ -128,6 +150,7 @@ bool Timeline::blind(std::size_t shard, Duration begin, Duration end) const {
 Duration Timeline::first_clear_view(NodeId subscriber, Duration from, Duration length) const {
   std::vector<Interval> hindrances = down_.contains(subscriber) ? down_.at(subscriber) : std::vector<Interval>();
   std::ranges::copy(std::views::join(blind_), std::back_inserter(hindrances));
+  std::ranges::copy(cuts_, std::back_inserter(hindrances));
   for (const auto& [node, intervals] : muted_) {
     if (node.role == Role::kReplica) {
       std::ranges::copy(intervals, std::back_inserter(hindrances));

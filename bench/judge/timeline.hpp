@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -34,9 +35,10 @@ class Timeline {
   [[nodiscard]] bool faulted_for_good(NodeId node) const;
   /// Whether the shard had at any time no working switch, or aggregators and none that worked.
   [[nodiscard]] bool blind(std::size_t shard, Duration begin, Duration end) const;
-  /// The end of the first `length` after `from` in which the subscriber was up, no replica muted and no shard blind.
+  /// The end of the first `length` after `from` in which the subscriber was up, no replica muted, no shard blind, and
+  /// no region cut off.
   [[nodiscard]] Duration first_clear_view(NodeId subscriber, Duration from, Duration length) const;
-  /// When a pause or a throttle ended, or faults ceased to hold all switches, all aggregators or two witnesses.
+  /// When a pause, a throttle or a cut ended, or faults ceased to hold all switches, all aggregators or two witnesses.
   [[nodiscard]] const std::vector<Duration>& reliefs() const { return reliefs_; }
   /// Whether faults that never end keep the shard's totals from coming to rest.
   [[nodiscard]] bool ends_in_outage(std::size_t shard) const { return ends_in_outage_[shard]; }
@@ -48,7 +50,11 @@ class Timeline {
  private:
   using Intervals = std::map<NodeId, std::vector<Interval>>;
 
-  void add_spells(const Evidence& evidence);
+  /// By node, each time that it began to serve.
+  using Served = std::map<NodeId, std::set<Duration>>;
+
+  void add_spells(const Evidence& evidence, Served& served);
+  void add_cut(const Fault& cut, Served& served);
   void add_outages(std::size_t shard, Role role, std::size_t too_many);
 
   Intervals faulted_;
@@ -56,6 +62,9 @@ class Timeline {
   Intervals muted_;
   Intervals down_;
   std::vector<Interval> disturbed_;
+  std::vector<Interval> cuts_;
+  /// Cuts that never heal keep these from the witnesses.
+  std::set<NodeId> stranded_;
   /// By shard.
   std::vector<std::vector<Interval>> blind_;
   std::vector<Duration> reliefs_;

@@ -63,13 +63,18 @@ void Deployed::detect(Aggregator& aggregator) {
   detection_->detector().attach(aggregator);
 }
 
-void Deployed::start_monitor() {
+void Deployed::start_monitor(Record& record) {
   // The monitor would log what the record has anyway, and hide the output of a node that crashes.
   std::cerr.rdbuf(nullptr);
-  monitor_.emplace(name_, [this] {
+  monitor_.emplace(name_, [this, &record] {
     service::NodeReport report{.status = node_->status()};
     if (detection_) {
       detection_->add_to(report);
+    }
+    for (const Weakness& weakness : report.status.weaknesses) {
+      Admission admission{.at = record.now()};
+      weakness.cause.copy(admission.cause.data(), admission.cause.size() - 1);
+      record.admissions.push(admission);
     }
     return report;
   });

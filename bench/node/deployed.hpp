@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "bench/workload/roles.hpp"
+#include "bench/node/record.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/reports/monitor.hpp"
 #include "tallycast/aggregator.hpp"
@@ -25,8 +25,8 @@ class Deployed {
   /// Call at most one of these, before the node starts. `on_flag` is called the moment that an alert on a key starts.
   void detect(Replica& replica, const std::function<void(Key)>& on_flag);
   void detect(Aggregator& aggregator);
-  /// Call it once the node has started.
-  void start_monitor();
+  /// Call it once the node has started. The record gets each weakness that the monitor finds.
+  void start_monitor(Record& record);
 
  private:
   [[nodiscard]] service::Configuration configuration() const;

@@ -1,5 +1,7 @@
 #include "bench/node/harness.hpp"
 
+#include "bench/node/network.hpp"
+
 namespace tallycast::bench {
 
 ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
@@ -20,9 +22,9 @@ ReplicaHarness::ReplicaHarness(const Scenario& scenario, const Cluster& cluster,
     reader_.emplace(scenario, variable_, record);
     replica_.observe(arrivals_);
   }
-  TestHooks::impair(replica_, impairment_of(scenario, record.orders.node));
+  surround(replica_, scenario, record);
   replica_.start();
-  deployed_.start_monitor();
+  deployed_.start_monitor(record);
 }
 
 ReplicaHarness::~ReplicaHarness() { replica_.stop(Duration{}); }
@@ -43,9 +45,9 @@ bool ReplicaHarness::serving(Duration healed) const {
 AggregatorHarness::AggregatorHarness(const Scenario& scenario, const Cluster& cluster, Record& record)
     : aggregator_(cluster, record.orders.node.id), deployed_(scenario, cluster, aggregator_, record.orders.node) {
   deployed_.detect(aggregator_);
-  TestHooks::impair(aggregator_, impairment_of(scenario, record.orders.node));
+  surround(aggregator_, scenario, record);
   aggregator_.start();
-  deployed_.start_monitor();
+  deployed_.start_monitor(record);
 }
 
 }  // namespace tallycast::bench

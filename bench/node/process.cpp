@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "bench/node/harness.hpp"
+#include "bench/node/network.hpp"
 #include "bench/node/record.hpp"
 #include "runtime/os/scheduling.hpp"
 
@@ -137,11 +138,11 @@ class Attendant {
       node_ = &aggregator_.emplace(scenario, cluster, record).node();
     } else {
       node_ = &other_.emplace(cluster, node.role, node.id);
-      TestHooks::impair(*node_, impairment_of(scenario, node));
+      surround(*node_, scenario, record);
       if (node.role == Role::kWitness) {
         TestHooks::watch_sums(*node_, std::bind_front(&Arrivals::on_witnessed, &arrivals_.emplace(scenario, record)));
       }
-      deployed_.emplace(scenario, cluster, *node_, node).start_monitor();
+      deployed_.emplace(scenario, cluster, *node_, node).start_monitor(record);
     }
     // All subscribers together read about 8,500 times a second at most, and out of step with the ticks.
     read_interval_ = std::max(microseconds(20'370), microseconds(117) * scenario.cluster.subscribers + microseconds(7));

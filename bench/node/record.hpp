@@ -115,6 +115,7 @@ struct Record {
   /// The generator has ended.
   std::atomic<bool> fed_all;
   std::atomic<std::uint64_t> deliveries;
+  std::atomic<std::uint64_t> long_haul_bytes;
   std::atomic<Duration> last_change;
   std::atomic<Duration> last_publish;
   /// By the last fresh answer, every update that was saved before this time had to be applied.
@@ -132,6 +133,7 @@ struct Record {
   Log<UpdateId, 1U << 20U> positions;
   Log<UpdateId, 1U << 20U> timely_positions;
   Log<Flag, 1U << 22U> flags;
+  Log<Admission, 1U << 21U> admissions;
   Log<Read, 1U << 23U> reads;
   Log<Read, 1U << 17U> local_reads;
   Log<Applied, 1U << 20U> samples;

@@ -13,6 +13,14 @@ constexpr std::size_t kLeastWordsRead = 512;
 
 static_assert(std::bit_width(kMaxKeys - 1) + kTapeByteBits + kTapePacketBits <= 64);
 
+/// As much of an attack as one of its ingresses needs.
+struct TapedAttack {
+  Duration begin{};
+  Duration end{};
+  double bytes_per_s = 0;
+  Key key{};
+};
+
 /// Counts too large for one word take several.
 void pack(Entry entry, std::vector<std::uint64_t>& words) {
   while (entry.counts != Counts{}) {
@@ -28,8 +36,12 @@ void pack(Entry entry, std::vector<std::uint64_t>& words) {
 
 void record_tape(MemoryFile& file, Traffic& traffic, std::span<const Attack> attacks, std::uint16_t replica,
                  std::uint32_t ticks) {
-  std::vector<Attack> own;
-  std::ranges::copy_if(attacks, std::back_inserter(own), [&](const Attack& it) { return it.enters_by(replica); });
+  std::vector<TapedAttack> own;
+  for (const Attack& attack : attacks) {
+    if (attack.enters_by(replica)) {
+      own.push_back({attack.begin, attack.end, attack.bytes_per_s, attack.key});
+    }
+  }
   const std::uint64_t index_bytes = (ticks + 1) * sizeof(std::uint64_t);
   file.write(index_bytes, std::span(own));
   std::vector<std::uint64_t> offsets{index_bytes + std::span(own).size_bytes()};
@@ -48,12 +60,12 @@ void record_tape(MemoryFile& file, Traffic& traffic, std::span<const Attack> att
 Tape::Tape(const std::string& path, std::uint32_t ticks) : file_(path, MemoryFile::Access::kRead), offsets_(ticks + 1) {
   file_.read(0, std::span(offsets_));
   const std::uint64_t index_bytes = std::span(offsets_).size_bytes();
-  std::vector<Attack> attacks((offsets_.front() - index_bytes) / sizeof(Attack));
+  std::vector<TapedAttack> attacks((offsets_.front() - index_bytes) / sizeof(TapedAttack));
   file_.read(index_bytes, std::span(attacks));
-  const auto course = [](const Attack& it) { return std::tie(it.begin, it.end, it.bytes_per_s); };
-  for (const Attack& attack : attacks) {
+  const auto course = [](const auto& it) { return std::tie(it.begin, it.end, it.bytes_per_s); };
+  for (const TapedAttack& attack : attacks) {
     if (waves_.empty() || course(waves_.back().attack) != course(attack)) {
-      waves_.push_back({attack});
+      waves_.push_back({{.begin = attack.begin, .end = attack.end, .bytes_per_s = attack.bytes_per_s}});
     }
     waves_.back().keys.push_back(attack.key);
   }

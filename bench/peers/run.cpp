@@ -55,7 +55,8 @@ bench::Brief make_brief(const Options& options) {
   const auto strikes_a_server = [](const bench::FaultSpec& fault) {
     return fault.role == Role::kSwitch && (fault.harm == bench::Harm::kKill || fault.harm == bench::Harm::kPause);
   };
-  if (impaired || scenario.cluster.partial_subscribers > 0 || !std::ranges::all_of(scenario.faults, strikes_a_server)) {
+  if (impaired || !scenario.regions.empty() || scenario.cluster.partial_subscribers > 0 ||
+      !std::ranges::all_of(scenario.faults, strikes_a_server)) {
     throw Error(options.scenario.string() +
                 ": brokers are not run with an impaired network, partial subscribers, or faults other than a kill or a "
                 "pause of a switch");

@@ -66,8 +66,7 @@ void Fleet::start() {
     check_interrupt();
     member.start();
   }
-  const Impairment& network = brief_.scenario.network;
-  const Time deadline = Clock::now() + kReadyLimit + (30 * (network.delay + network.jitter));
+  const Time deadline = Clock::now() + kReadyLimit + (30 * longest_hop(brief_.scenario));
   for (std::vector<std::string> waiting{""}; !waiting.empty(); sleep_until(Clock::now() + kPoll)) {
     if (Clock::now() > deadline) {
       const std::size_t count = waiting.size();

@@ -45,10 +45,12 @@ bool copy_record(Record& record, LifeEvidence& life) {
   copy(record.reads, life.reads);
   copy(record.local_reads, life.local_reads);
   copy(record.flags, life.flags);
+  copy(record.admissions, life.admissions);
   copy(record.served, life.served);
   copy(record.positions, life.positions);
   copy(record.timely_positions, life.timely_positions);
   life.deliveries = record.deliveries;
+  life.long_haul_bytes = record.long_haul_bytes;
   life.last_change = record.last_change;
   life.last_publish = record.last_publish;
   life.usage = record.usage;
@@ -74,7 +76,7 @@ void copy_journal(const MemoryFile& journal, std::size_t shard, Stream& stream) 
 
 Member::Member(NodeId node, Stage& stage) : node_(node), stage_(&stage), folder_(stage.folder / folder_name(node)) {}
 
-bool Member::live() { return life_ && !faulted() && !life_->child->wait(); }
+bool Member::live() { return life_ && !faulted() && !life_->child->wait() && !stage_->atlas.is_stranded(node_); }
 
 bool Member::subscribes() const {
   return node_.role == Role::kReplica &&
@@ -145,6 +147,10 @@ void Member::ask(Task task) {
 
 void Member::strike(const Fault& fault) {
   const Harm harm = fault.harm;
+  // Each node has the times of the cuts.
+  if (harm == Harm::kCut) {
+    return;
+  }
   if (harm == Harm::kThrottle) {
     throttles_.insert(fault.datagrams_per_s);
     give_orders();
@@ -172,6 +178,13 @@ void Member::strike(const Fault& fault) {
 }
 
 void Member::lift(const Fault& fault) {
+  if (fault.harm == Harm::kCut) {
+    if (life_ && !faulted()) {
+      record().orders.healed = stage_->now();
+      give_orders();
+    }
+    return;
+  }
   if (fault.harm == Harm::kThrottle) {
     throttles_.erase(throttles_.find(fault.datagrams_per_s));
     give_orders();

@@ -20,6 +20,7 @@ namespace tallycast::bench {
 struct Stage {
   const Brief* brief = nullptr;
   std::filesystem::path folder;
+  Atlas atlas{brief->scenario};
   Time start = Clock::now() + std::chrono::hours(24 * 365);
   /// The start on each replica's own clock.
   std::vector<Time> publisher_starts;
@@ -37,7 +38,7 @@ class Member {
   [[nodiscard]] NodeId node() const { return node_; }
   [[nodiscard]] MemoryFile& tape() { return tape_; }
   [[nodiscard]] NodeFolder& folder() { return folder_; }
-  /// Whether it runs, under no fault.
+  /// Whether it runs, under no fault, and is not cut off from the witnesses for good.
   [[nodiscard]] bool live();
   [[nodiscard]] bool subscribes() const;
   /// Only while it has a process.

@@ -61,7 +61,8 @@ class Packing {
   void operator()(Stream& it) { all(it.life, it.first_number, it.updates, it.last_entries, it.holds); }
   void operator()(LifeEvidence& it) {
     all(static_cast<LifeSummary&>(it), it.feeds, it.streams, it.samples, it.sightings, it.latecomers, it.reads,
-        it.local_reads, it.flags, it.served, it.positions, it.timely_positions, it.metrics, it.complaints);
+        it.local_reads, it.flags, it.admissions, it.served, it.positions, it.timely_positions, it.metrics,
+        it.complaints);
   }
   void operator()(Evidence& it) { all(it.lives, it.spells, it.problems, it.output); }
   void operator()(Report& it) { all(it.labels, it.figures, it.problems, it.details); }

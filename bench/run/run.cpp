@@ -78,7 +78,7 @@ double run_traffic(const Brief& brief, const Options& options, Duration clock_of
 /// Waits until the totals have stopped changing. After a fault that never ends, some counts may never be saved.
 /// Returns false if it gave up.
 bool wait_for_rest(const Brief& brief, Hosts& hosts, Fleet& fleet) {
-  const Duration slack = 4 * (brief.scenario.network.delay + brief.scenario.network.jitter);
+  const Duration slack = 4 * longest_hop(brief.scenario);
   const bool lasting_fault = std::ranges::any_of(brief.faults, [](const Fault& fault) { return !fault.end; });
   const auto at_rest = [&](const Rest& rest) {
     return rest.drained ? rest.quiet > kQuiet + slack : lasting_fault && rest.quiet > 4 * kQuiet + slack;
@@ -149,6 +149,10 @@ void add_labels(const Scenario& scenario, const Options& options, const Tuning& 
       {"folders", std::ranges::any_of(hosts, &HostFacts::folders_in_memory) ? "memory" : "disk"},
       {"priorities", fmt::to_string(fmt::join(priorities, "; "))},
       {"overrides", describe_overrides(options)}};
+  if (!scenario.regions.empty()) {
+    report.labels.emplace_back(
+        "map", fmt::format("{} regions, whose delays each receiver makes in its own threads", scenario.regions.size()));
+  }
   if (cluster.meters_added) {
     report.labels.emplace_back("meters", "aggregators were added to meter, and the subscribers take every update");
   }

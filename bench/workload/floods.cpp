@@ -31,7 +31,7 @@ std::vector<Key> pick_victims(const Scenario& scenario, const Traffic& traffic, 
 
 }  // namespace
 
-bool Attack::enters_by(std::uint16_t replica) const { return shuffled(replica, replicas, salt) < ingresses; }
+bool Attack::enters_by(std::uint16_t replica) const { return is_drawn(replica, ingresses, pool, replicas, salt); }
 
 Counts Attack::between(Duration from, Duration to) const {
   const auto bytes_by = [this](Duration time) {
@@ -67,6 +67,7 @@ std::vector<Attack> plan_attacks(const Scenario& scenario, const Traffic& traffi
   std::vector<Attack> attacks;
   for (const FloodSpec& flood : scenario.floods) {
     const double rate = gbps_to_bytes_per_s(scenario.detect.threshold_gbps) * flood.times_threshold;
+    const Pool pool = pool_of(scenario, flood.regions);
     const double filled = std::min(1.0, to_seconds(flood.length) / to_seconds(scenario.detect.window));
     for (const Duration begin : repeats(flood.at, flood.every, flood.length, scenario.length)) {
       if (attacks.size() + flood.prefixes > scenario.cluster.prefixes) {
@@ -80,7 +81,8 @@ std::vector<Attack> plan_attacks(const Scenario& scenario, const Traffic& traffi
                       .replicas = scenario.cluster.replicas,
                       .salt = random(),
                       .bytes_per_s = rate / flood.ingresses,
-                      .strength = flood.times_threshold * filled});
+                      .strength = flood.times_threshold * filled,
+                      .pool = pool});
     }
   }
   std::ranges::stable_sort(attacks, {}, &Attack::begin);

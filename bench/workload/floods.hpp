@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "bench/workload/scenario.hpp"
+#include "bench/workload/atlas.hpp"
 #include "bench/workload/traffic.hpp"
 
 namespace tallycast::bench {
@@ -22,6 +22,8 @@ struct Attack {
   double bytes_per_s = 0;
   /// The multiple of the threshold that it reaches over one window.
   double strength = 0;
+  /// The replicas that its ingresses are chosen from.
+  Pool pool;
 
   [[nodiscard]] bool enters_by(std::uint16_t replica) const;
   /// What one ingress sees between two times. Neighbouring spans add up exactly.

@@ -9,7 +9,18 @@
 namespace tallycast::bench {
 
 /// Keeps the draws for different purposes apart.
-enum class Purpose : std::uint8_t { kTraffic, kRanking, kFloods, kFaults, kTopics, kNetwork, kReads, kSprays, kClocks };
+enum class Purpose : std::uint8_t {
+  kTraffic,
+  kRanking,
+  kFloods,
+  kFaults,
+  kTopics,
+  kNetwork,
+  kReads,
+  kSprays,
+  kClocks,
+  kRegions
+};
 
 /// The SplitMix64 generator.
 class Random {

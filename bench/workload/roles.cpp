@@ -23,7 +23,7 @@ bool is_chosen(std::uint32_t item, std::uint32_t chosen, std::uint32_t all) {
 /// Deals the nodes that faults strike.
 class Dealer {
  public:
-  explicit Dealer(const Scenario& scenario) : all_(nodes_of(scenario.cluster)) {
+  explicit Dealer(const Scenario& scenario) : scenario_(&scenario), all_(nodes_of(scenario.cluster)) {
     for (const NodeId node : all_) {
       decks_[node.role].push_back(node);
     }
@@ -37,21 +37,33 @@ class Dealer {
   }
 
   void deal(const FaultSpec& spec, Fault& fault) {
-    fault.nodes = spec.role ? draw(decks_[*spec.role], spec.count, fault.begin) : all_;
-    for (const NodeId node : fault.nodes) {
-      busy_until_[node] = std::max(busy_until_[node], fault.end.value_or(Duration::max()));
+    const auto is_eligible = [&](NodeId node) {
+      return (!spec.region || place_of(*scenario_, node).region == spec.region) &&
+             (!spec.is_core || (node.role != Role::kReplica && node.role != Role::kLeaf));
+    };
+    if (spec.role) {
+      fault.nodes = draw(decks_[*spec.role], spec.count, fault.begin, is_eligible);
+    } else if (spec.harm != Harm::kLengthen) {
+      std::ranges::copy_if(all_, std::back_inserter(fault.nodes), is_eligible);
+    }
+    if (spec.harm != Harm::kCut) {
+      for (const NodeId node : fault.nodes) {
+        busy_until_[node] = std::max(busy_until_[node], fault.end.value_or(Duration::max()));
+      }
     }
   }
 
  private:
-  std::vector<NodeId> draw(std::vector<NodeId>& deck, std::size_t count, Duration now) {
+  std::vector<NodeId> draw(std::vector<NodeId>& deck, std::size_t count, Duration now, const auto& is_eligible) {
     std::ranges::stable_partition(deck, [&](NodeId node) { return busy_until_[node] <= now; });
-    const auto last = deck.begin() + static_cast<std::ptrdiff_t>(std::min(count, deck.size()));
+    const std::size_t eligible = deck.size() - std::ranges::stable_partition(deck, is_eligible).size();
+    const auto last = deck.begin() + static_cast<std::ptrdiff_t>(std::min(count, eligible));
     std::vector<NodeId> drawn(deck.begin(), last);
     std::ranges::rotate(deck, last);
     return drawn;
   }
 
+  const Scenario* scenario_;
   std::vector<NodeId> all_;
   std::map<Role, std::vector<NodeId>> decks_;
   std::map<NodeId, Duration> busy_until_;
@@ -166,7 +178,7 @@ std::vector<Fault> plan_faults(const Scenario& scenario) {
     dealer.deal(*spec, faults.back());
   }
   // An option may have taken away all the nodes of a role.
-  std::erase_if(faults, [](const Fault& fault) { return fault.nodes.empty(); });
+  std::erase_if(faults, [](const Fault& fault) { return fault.nodes.empty() && fault.harm != Harm::kLengthen; });
   return faults;
 }
 

@@ -67,6 +67,7 @@ struct Fault {
   std::optional<Duration> end;
   Harm harm = Harm::kKill;
   Disk disk = Disk::kKept;
+  /// For a cut, those of its region, which count as up. A lengthening has none.
   std::vector<NodeId> nodes;
   /// Only for a throttle.
   double datagrams_per_s = 0;

@@ -4,17 +4,22 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <numeric>
+#include <set>
 #include <span>
 
+#include "bench/workload/atlas.hpp"
 #include "bench/workload/figures.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 
 namespace tallycast::bench {
 namespace {
 
-constexpr std::array<std::string_view, 6> kHarms{"kill", "pause", "isolate", "deafen", "mute", "throttle"};
+constexpr std::array<std::string_view, 8> kHarms{"kill", "pause",    "isolate", "deafen",
+                                                 "mute", "throttle", "cut",     "lengthen"};
 constexpr std::array<std::string_view, 3> kDisks{"kept", "empty", "old"};
-constexpr std::array<std::string_view, 6> kRoles{"switch", "leaf", "witness", "replica", "aggregator", "all"};
+constexpr std::array<std::string_view, 7> kRoles{"switch", "leaf", "witness", "replica", "aggregator", "all", "core"};
 constexpr double kShortestFlood = 1e-6;
 constexpr double kShortestRepeat = 1e-3;
 constexpr double kMaxGbps = 100'000;
@@ -120,51 +125,169 @@ Detection read_detection(Section& in) {
   return out;
 }
 
-FloodSpec read_flood(Section& in, const ClusterShape& cluster) {
+Region read_region(Section& in, const std::vector<Region>& earlier) {
+  Region out;
+  in.read("name", out.name);
+  out.replicas = whole<std::uint16_t>(in, "replicas", 0, kMaxReplicas).value_or(0);
+  out.switches = whole<std::uint16_t>(in, "switches", 0, kMaxSwitches).value_or(0);
+  out.aggregators = whole<std::uint16_t>(in, "aggregators", 0, kMaxAggregators).value_or(0);
+  out.witnesses = whole<std::uint16_t>(in, "witnesses", 0, kWitnesses).value_or(0);
+  out.delay = span(in, "delay_ms", 0, 10'000).value_or(Duration{});
+  finish(in, {"name"});
+  if (std::ranges::count(earlier, out.name, &Region::name) > 0 || earlier.size() == kMostRegions) {
+    in.fail("name", fmt::format("must differ from the other regions', of which there can be {}", kMostRegions));
+  }
+  return out;
+}
+
+std::uint8_t region_named(const Section& in, std::string_view key, const std::string& name, const Scenario& scenario) {
+  const auto found = std::ranges::find(scenario.regions, name, &Region::name);
+  if (found == scenario.regions.end()) {
+    in.fail(key, fmt::format("names \"{}\", which is no [[region]]", name));
+  }
+  return static_cast<std::uint8_t>(found - scenario.regions.begin());
+}
+
+std::optional<std::uint8_t> one_region(Section& in, std::string_view key, const Scenario& scenario) {
+  std::optional<std::string> name;
+  in.read(key, name);
+  return name ? std::optional(region_named(in, key, *name, scenario)) : std::nullopt;
+}
+
+/// In order, and each once.
+std::vector<std::uint8_t> some_regions(Section& in, std::string_view key, const Scenario& scenario) {
+  std::vector<std::string> names;
+  in.read(key, names);
+  std::set<std::uint8_t> regions;
+  for (const std::string& name : names) {
+    regions.insert(region_named(in, key, name, scenario));
+  }
+  return {regions.begin(), regions.end()};
+}
+
+void read_map(const Section& top, std::vector<Section>& regions, std::vector<Section>& paths, Scenario& out) {
+  for (Section& region : regions) {
+    out.regions.push_back(read_region(region, out.regions));
+  }
+  const std::size_t count = out.regions.size();
+  out.paths.resize(count * count);
+  std::set<std::vector<std::uint8_t>> pairs;
+  for (Section& in : paths) {
+    const std::vector<std::uint8_t> ends = some_regions(in, "between", out);
+    const LongPath path{span(in, "rtt_ms", 0, 20'000).value_or(Duration{}), number(in, "loss", 0, 1).value_or(0)};
+    finish(in, {"between", "rtt_ms"});
+    if (ends.size() != 2 || !pairs.insert(ends).second) {
+      in.fail("between", "must name two regions that no other path joins");
+    }
+    out.paths[(ends[0] * count) + ends[1]] = out.paths[(ends[1] * count) + ends[0]] = path;
+  }
+  if (count == 0) {
+    return;
+  }
+  if (pairs.size() != count * (count - 1) / 2) {
+    top.fail("region", "needs a [[path]] for every pair of regions");
+  }
+  const auto sum = [&](std::uint16_t Region::* field) {
+    return std::transform_reduce(out.regions.begin(), out.regions.end(), std::size_t{}, std::plus{},
+                                 std::mem_fn(field));
+  };
+  ClusterShape& cluster = out.cluster;
+  cluster.aggregators = cluster.aggregators.value_or(std::min(sum(&Region::aggregators), kMaxAggregators));
+  if (sum(&Region::replicas) != cluster.replicas || sum(&Region::switches) != cluster.switches ||
+      sum(&Region::aggregators) != cluster.aggregators || sum(&Region::witnesses) != kWitnesses) {
+    top.fail("region", fmt::format("must add up to {} replicas, {} switches, {} aggregators and {} witnesses",
+                                   cluster.replicas, cluster.switches, *cluster.aggregators, kWitnesses));
+  }
+}
+
+/// Where a flood or a spray enters. By default that is at every replica of its regions.
+void read_ingresses(Section& in, const Scenario& scenario, auto& out) {
+  out.regions = some_regions(in, "regions", scenario);
+  const Pool pool = pool_of(scenario, out.regions);
+  const std::size_t most = pool ? pool->size() : scenario.cluster.replicas;
+  if (most == 0) {
+    in.fail("regions", "have no replica");
+  }
+  out.ingresses = whole<std::uint16_t>(in, "ingresses", 1, most).value_or(most);
+}
+
+FloodSpec read_flood(Section& in, const Scenario& scenario) {
+  const ClusterShape& cluster = scenario.cluster;
   FloodSpec out;
   out.at = span(in, "at_s", 0).value_or(Duration{});
   out.length = span(in, "seconds", kShortestFlood).value_or(Duration{});
   out.every = span(in, "every_s", kShortestRepeat);
   out.prefixes = whole<std::uint32_t>(in, "prefixes", 1, cluster.prefixes).value_or(1);
-  out.ingresses = whole<std::uint16_t>(in, "ingresses", 1, cluster.replicas).value_or(cluster.replicas);
+  read_ingresses(in, scenario, out);
   out.times_threshold = number(in, "times_threshold", 0, 1e4).value_or(0);
   finish(in, {"at_s", "seconds", "times_threshold"});
   return out;
 }
 
-SpraySpec read_spray(Section& in, const ClusterShape& cluster) {
+SpraySpec read_spray(Section& in, const Scenario& scenario) {
+  const ClusterShape& cluster = scenario.cluster;
   SpraySpec out;
   out.at = span(in, "at_s", 0).value_or(Duration{});
   out.length = span(in, "seconds", to_seconds(kTick)).value_or(Duration{});
   out.every = span(in, "every_s", to_seconds(kTick));
-  out.ingresses = whole<std::uint16_t>(in, "ingresses", 1, cluster.replicas).value_or(cluster.replicas);
+  read_ingresses(in, scenario, out);
   out.prefixes_per_tick = whole<std::uint32_t>(in, "prefixes_per_tick", 1, cluster.prefixes).value_or(1);
   out.packet_bytes = whole<std::uint32_t>(in, "packet_bytes", 1, UINT16_MAX).value_or(out.packet_bytes);
   finish(in, {"at_s", "seconds", "prefixes_per_tick"});
   return out;
 }
 
-FaultSpec read_fault(Section& in, const ClusterShape& cluster) {
-  FaultSpec out;
-  out.at = span(in, "at_s", 0).value_or(Duration{});
-  out.harm = static_cast<Harm>(choice(in, "do", kHarms));
+/// The nodes that a fault strikes.
+void read_victims(Section& in, const Scenario& scenario, FaultSpec& out) {
+  const ClusterShape& cluster = scenario.cluster;
   const std::size_t role = choice(in, "role", kRoles);
-  out.role = kRoles.at(role) == "all" ? std::nullopt : std::optional(static_cast<Role>(role));
-  const std::array<std::size_t, kRoles.size()> most{
+  out.is_core = kRoles.at(role) == "core";
+  out.role = kRoles.at(role) == "all" || out.is_core ? std::nullopt : std::optional(static_cast<Role>(role));
+  out.region = one_region(in, "region", scenario);
+  std::array<std::size_t, kRoles.size()> most{
       cluster.switches, cluster.leaves.value_or(kMaxLeaves),           kWitnesses * cluster.shards,
-      cluster.replicas, cluster.aggregators.value_or(kMaxAggregators), UINT16_MAX};
+      cluster.replicas, cluster.aggregators.value_or(kMaxAggregators), UINT16_MAX,
+      UINT16_MAX};
   if (most.at(role) == 0) {
     in.fail("role", out.role == Role::kLeaf ? "is \"leaf\", but cluster.leaves is 0"
                                             : "is \"aggregator\", but cluster.aggregators is 0");
   }
+  if (out.region && out.role && out.role != Role::kLeaf) {
+    most.at(role) = std::ranges::count_if(nodes_of(cluster), [&](NodeId node) {
+      return node.role == out.role && place_of(scenario, node).region == out.region;
+    });
+    if (most.at(role) == 0) {
+      in.fail("region", "has no node of that role");
+    }
+  }
   out.count = whole<std::uint16_t>(in, "count", out.role ? 1 : 0, most.at(role)).value_or(1);
-  out.length = span(in, "for_s", 0);
   out.disk = static_cast<Disk>(choice(in, "disk", kDisks));
-  out.every = span(in, "every_s", kShortestRepeat);
   out.datagrams_per_s = number(in, "datagrams_per_s", 1, 1e9).value_or(0);
   finish(in, {"at_s", "do", "role"});
   if (out.harm == Harm::kThrottle) {
     finish(in, {"datagrams_per_s"});
+  }
+}
+
+FaultSpec read_fault(Section& in, const Scenario& scenario) {
+  FaultSpec out;
+  out.at = span(in, "at_s", 0).value_or(Duration{});
+  out.harm = static_cast<Harm>(choice(in, "do", kHarms));
+  out.length = span(in, "for_s", 0);
+  out.every = span(in, "every_s", kShortestRepeat);
+  if (out.harm == Harm::kCut) {
+    out.region = one_region(in, "region", scenario);
+    finish(in, {"at_s", "region"});
+  } else if (out.harm == Harm::kLengthen) {
+    out.region = one_region(in, "from", scenario);
+    out.to = one_region(in, "to", scenario).value_or(0);
+    out.longer = span(in, "by_ms", 0, 10'000).value_or(Duration{});
+    finish(in, {"at_s", "from", "to", "by_ms"});
+    if (out.region == out.to) {
+      in.fail("to", "must be another region");
+    }
+  } else {
+    read_victims(in, scenario, out);
   }
   return out;
 }
@@ -212,6 +335,8 @@ Scenario load_scenario(const std::filesystem::path& file) {
   Section network = top.table("network");
   Section detect = top.table("detect");
   Section expect = top.table("expect");
+  std::vector<Section> regions = top.tables("region");
+  std::vector<Section> paths = top.tables("path");
   std::vector<Section> floods = top.tables("flood");
   std::vector<Section> sprays = top.tables("spray");
   std::vector<Section> faults = top.tables("fault");
@@ -224,14 +349,15 @@ Scenario load_scenario(const std::filesystem::path& file) {
   out.network = read_network(network);
   out.detect = read_detection(detect);
   out.expect = read_expectations(expect);
+  read_map(top, regions, paths, out);
   for (Section& flood : floods) {
-    out.floods.push_back(read_flood(flood, out.cluster));
+    out.floods.push_back(read_flood(flood, out));
   }
   for (Section& spray : sprays) {
-    out.sprays.push_back(read_spray(spray, out.cluster));
+    out.sprays.push_back(read_spray(spray, out));
   }
   for (Section& fault : faults) {
-    out.faults.push_back(read_fault(fault, out.cluster));
+    out.faults.push_back(read_fault(fault, out));
   }
   return out;
 }

@@ -69,6 +69,25 @@ struct Detection {
   bool hosts = false;
 };
 
+inline constexpr std::size_t kMostRegions = 64;
+
+struct Region {
+  std::string name;
+  std::uint16_t replicas = 0;
+  std::uint16_t switches = 0;
+  std::uint16_t aggregators = 0;
+  /// Of each shard.
+  std::uint16_t witnesses = 0;
+  /// One way, from its core site to its farthest replica.
+  Duration delay{};
+};
+
+/// Between two regions' core sites.
+struct LongPath {
+  Duration round_trip{};
+  double loss = 0;
+};
+
 struct FloodSpec {
   Duration at{};
   Duration length{};
@@ -76,6 +95,8 @@ struct FloodSpec {
   std::uint32_t prefixes = 1;
   std::uint16_t ingresses = 1;
   double times_threshold = 2;
+  /// It enters only there. Empty: anywhere.
+  std::vector<std::uint8_t> regions;
 };
 
 struct SpraySpec {
@@ -85,9 +106,12 @@ struct SpraySpec {
   std::uint16_t ingresses = 1;
   std::uint32_t prefixes_per_tick = 1;
   std::uint32_t packet_bytes = 64;
+  /// As for a flood.
+  std::vector<std::uint8_t> regions;
 };
 
-enum class Harm : std::uint8_t { kKill, kPause, kIsolate, kDeafen, kMute, kThrottle };
+/// The last two strike the paths between regions, and no node.
+enum class Harm : std::uint8_t { kKill, kPause, kIsolate, kDeafen, kMute, kThrottle, kCut, kLengthen };
 enum class Disk : std::uint8_t { kKept, kEmpty, kOld };
 
 std::string_view name_of(Harm harm);
@@ -104,6 +128,13 @@ struct FaultSpec {
   std::optional<Duration> every;
   /// Only for a throttle.
   double datagrams_per_s = 0;
+  /// Where the nodes are drawn, what is cut off, or where a lengthened path begins.
+  std::optional<std::uint8_t> region;
+  /// With no role: only the switches, aggregators and witnesses.
+  bool is_core = false;
+  /// Only for a lengthening.
+  std::uint8_t to = 0;
+  Duration longer{};
 };
 
 /// A limit on one field of the report.
@@ -124,6 +155,10 @@ struct Scenario {
   /// The most by which a node's synchronised clock is off.
   Duration clock_offset = std::chrono::microseconds(500);
   Detection detect;
+  /// Empty if there is no map.
+  std::vector<Region> regions;
+  /// For each region, the path to each region.
+  std::vector<LongPath> paths;
   std::vector<FloodSpec> floods;
   std::vector<SpraySpec> sprays;
   std::vector<FaultSpec> faults;

@@ -43,15 +43,16 @@ Traffic::Traffic(const Scenario& scenario)
 
   Random salts(seed_, Purpose::kSprays);
   for (const SpraySpec& spec : scenario.sprays) {
+    const Pool pool = pool_of(scenario, spec.regions);
     for (const Duration begin : repeats(spec.at, spec.every, spec.length, scenario.length)) {
       sprays_.push_back({spec, static_cast<std::uint32_t>(begin / kTick),
-                         static_cast<std::uint32_t>((begin + spec.length) / kTick), salts()});
+                         static_cast<std::uint32_t>((begin + spec.length) / kTick), salts(), pool});
     }
   }
 }
 
 bool Traffic::enters_by(const Spray& spray, std::uint16_t replica) const {
-  return shuffled(replica, static_cast<std::uint32_t>(shares_.size()), spray.salt) < spray.spec.ingresses;
+  return is_drawn(replica, spray.spec.ingresses, spray.pool, static_cast<std::uint16_t>(shares_.size()), spray.salt);
 }
 
 std::uint64_t Traffic::sprayed_entries(std::uint16_t replica) const {

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "bench/workload/atlas.hpp"
 #include "bench/workload/random.hpp"
 #include "bench/workload/scenario.hpp"
 
@@ -19,6 +20,7 @@ struct Spray {
   std::uint32_t end_tick = 0;
   /// Chooses the ingresses and the prefixes.
   std::uint64_t salt = 0;
+  Pool pool;
 };
 
 /// Draws ticks. A tick depends only on the scenario, the replica and its number, so any can be drawn again anywhere.

@@ -24,14 +24,14 @@ void Impairer::impair(const Impairment& impairment) {
   }
   const std::scoped_lock held(receiving_);
   impairment_ = impairment;
-  least_delay_ = impairment.beside.empty() ? impairment.delay : Duration{};
+  least_delay_ = impairment.shortest_way + (impairment.beside.empty() ? impairment.delay : Duration{});
   random_.seed((impairment.seed * kNodeIds) + raw(self_));
   links_.assign(impairment.loss > 0 ? kNodeIds : 0, {});
   // Runs of loss have the mean length asked for, but are never shorter than chance alone would make them.
   const double run_ends = std::min(1 / std::max(impairment.loss_burst, 1.0), 1 - impairment.loss);
   change_ = {impairment.loss < 1 ? impairment.loss * run_ends / (1 - impairment.loss) : 1, run_ends};
   damages_ = impairment.loss + impairment.duplicate + impairment.reorder > 0 ||
-             impairment.delay + impairment.jitter > Duration{};
+             impairment.delay + impairment.jitter > Duration{} || impairment.way;
 }
 
 void Impairer::cut(bool deaf, bool mute) {
@@ -123,14 +123,18 @@ void Impairer::take(const Delivery& delivery, Time now, std::size_t reader) {
   const NodeId from = delivery.from.value_or(NodeId{});
   // A link's delay runs from the sending, not from when this node got round to its socket.
   const bool beside = std::ranges::find(impairment_.beside, role_of(from)) != impairment_.beside.end();
-  const Time due = now - delivery.waited + (beside ? Duration{} : impairment_.delay);
+  const Time sent = now - delivery.waited;
+  const std::size_t datagrams = (delivery.bytes.size() + delivery.segment - 1) / delivery.segment;
+  const std::size_t bytes = delivery.bytes.size() + (datagrams * kNetworkOverhead);
+  const Way way = impairment_.way ? impairment_.way(role_of(from), index_of(from), sent, bytes) : Way{};
+  const Time due = sent + way.delay + (beside ? Duration{} : impairment_.delay);
   const Duration jitter = beside ? Duration{} : impairment_.jitter;
   Buffer* on_time = nullptr;
   const auto alone = [&](Bytes datagram, Duration later) {
     Writer(post(due + later, from, datagram.size(), reader)).append(datagram);
   };
   delivery.for_each([&](Bytes datagram) {
-    if (!links_.empty() && loses(links_[raw(from)])) {
+    if ((!links_.empty() && loses(links_[raw(from)])) || (way.loss > 0 && uniform() < way.loss)) {
       lose({from, datagram, datagram.size()});
       return;
     }

@@ -9,6 +9,7 @@
 
 #include "runtime/net/interposer.hpp"
 #include "runtime/os/test_hooks.hpp"
+#include "testing/inheriting_mutex.hpp"
 #include "testing/throttle.hpp"
 
 namespace tallycast {
@@ -81,7 +82,7 @@ class Impairer final : public Interposer {
   std::atomic<std::uint64_t> lost_update_bytes_ = 0;
 
   /// Guards the fields down to the next mutex.
-  std::mutex receiving_;
+  InheritingMutex receiving_;
   Impairment impairment_;
   std::mt19937_64 random_{raw(self_)};
   /// The chances that a link's state changes at its next datagram: while it is sound, and while it is losing.
@@ -96,7 +97,7 @@ class Impairer final : public Interposer {
   std::array<Recipient, kQueues> readers_;
   std::vector<Parcels::node_type> spare_;
 
-  std::mutex sending_;
+  InheritingMutex sending_;
   Throttle outward_;
   /// Made by the first throttle.
   std::optional<DelayLine> line_;

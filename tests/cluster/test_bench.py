@@ -93,6 +93,18 @@ def test_shards_keep_every_total_through_a_restart_of_everything(scenario, aggre
     assert "shards 3, topics 3" in report["cluster"]
 
 
+def test_a_map_delays_what_crosses_it_and_a_cut_region_catches_up(scenario):
+    region = '[[region]]\nname = "{}"\nreplicas = 2\nswitches = 1\nwitnesses = {}\ndelay_ms = 2\n'
+    path = '[[path]]\nbetween = ["west", "east"]\nrtt_ms = 60\n'
+    cut = '[[fault]]\nat_s = 1.5\ndo = "cut"\nregion = "east"\nfor_s = 0.5\n'
+    report = bench(scenario(region.format("west", 2), region.format("east", 1), path, cut, seconds=3))
+    assert [report[field] for field in WRONG] == [0, 0, 0, 0]
+    assert report["floods_judged"] == 1 and report["long_haul_mbit"] > 0 and report["datagrams_lost"] > 0
+    assert report["flag_worst_ms"] - report["flag_over_light_worst_ms"] >= 30
+    # The east needs a second witness for both.
+    assert min(report["ack_p99_ms"], report["catch_up_ms"]) >= 30
+
+
 def test_subscribers_take_updates_beside_aggregators(scenario):
     report = bench(scenario(), "--aggregators", "2", "--takes", "updates")
     assert [report[field] for field in WRONG] == [0, 0, 0, 0]

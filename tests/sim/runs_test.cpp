@@ -88,6 +88,21 @@ TEST(Runs, ThePartitionsScenarioKeepsEveryPromiseOnFewerNodes) {
   EXPECT_GT(report.counts["flags"], 0);
 }
 
+TEST(Runs, AMapWithACutKeepsEveryPromiseOnFewerNodes) {
+  bench::Scenario smaller = on_fewer_nodes("continent");
+  smaller.length = 3s;
+  for (bench::Region& region : smaller.regions) {
+    region.replicas = 4;
+  }
+  for (bench::FloodSpec& flood : smaller.floods) {
+    flood.ingresses = flood.regions.empty() ? 12 : 4;
+  }
+  smaller.faults = {{.at = 1500ms, .harm = bench::Harm::kCut, .length = 500ms, .region = 2}};
+  Report report = run_scenario(smaller);
+  EXPECT_EQ(report.violation, "");
+  EXPECT_GT(report.counts["flags"], 0);
+}
+
 TEST(Runs, FarScenariosFlagInTimeOnFewerNodes) {
   for (const char* const name : {"regional", "far-sites"}) {
     bench::Scenario shorter = on_fewer_nodes(name);

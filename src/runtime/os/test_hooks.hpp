@@ -9,6 +9,12 @@
 
 namespace tallycast {
 
+/// What a long path adds to an Impairment.
+struct Way {
+  Duration delay{};
+  double loss = 0;
+};
+
 /// Damage done on purpose to what a node receives, for each sender independently.
 struct Impairment {
   double loss = 0;
@@ -22,6 +28,10 @@ struct Impairment {
   std::uint64_t seed = 0;
   /// Senders of these roles stand beside the node: their datagrams have no delay or jitter.
   std::vector<Role> beside;
+  /// If set, it is asked for each train, with its sender, its time of sending, and its bytes with their headers.
+  std::function<Way(Role, std::uint16_t, Time, std::size_t)> way;
+  /// It gives no shorter delay.
+  Duration shortest_way{};
 };
 
 struct TestHooks {

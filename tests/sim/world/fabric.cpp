@@ -110,11 +110,12 @@ void Fabric::carry(const Packet& packet) {
   const std::optional<Duration> queued = queueing ? queueing(packet) : Duration{};
   const std::optional<Duration> left = queued ? cross(packet.from, packet) : std::nullopt;
   const std::optional<Duration> came = left ? cross(packet.to, packet) : std::nullopt;
-  if (!queued || !left || !came) {
+  const Way way = map ? map(packet) : Way{};
+  if (!queued || !left || !came || (way.loss > 0 && dice_->chance(way.loss))) {
     lose(packet);
     return;
   }
-  Duration delay = *queued + *left + *came + distance(packet.from) + distance(packet.to) + weather.delay;
+  Duration delay = *queued + *left + *came + distance(packet.from) + distance(packet.to) + weather.delay + way.delay;
   if (weather.jitter > 0ms) {
     delay += dice_->between(0ms, weather.jitter);
   }

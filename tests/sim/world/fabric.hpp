@@ -69,6 +69,8 @@ class Fabric {
 
   /// Applies to every link by itself. Its seed is not used.
   Impairment weather;
+  /// If set, gives what a map adds to that.
+  std::function<Way(const Packet&)> map;
   /// If set, gives each datagram's wait in the queues of narrow links, or nothing if one of them is full.
   std::function<std::optional<Duration>(const Packet&)> queueing;
   /// If set, sees each datagram as it arrives, and returns true to keep it from the node.

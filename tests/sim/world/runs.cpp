@@ -253,6 +253,10 @@ std::function<void()> strike(Simulation& simulation, const bench::Fault& fault, 
     hosts.process(node).pause(true);
     return [&hosts, node] { hosts.process(node).pause(false); };
   }
+  // The map has the cuts.
+  if (fault.harm == bench::Harm::kCut) {
+    return [] {};
+  }
   if (fault.harm == bench::Harm::kThrottle) {
     simulation.world.throttle(node, fault.datagrams_per_s);
     return [&simulation, node] { simulation.world.throttle(node, 0); };
@@ -349,15 +353,23 @@ Report run_scenario(const bench::Scenario& scenario, Telling telling) {
   Simulation simulation(plan_of(scenario, traffic), telling);
   return report_on(simulation, [&] {
     // Farther sites owe exact totals and flags, but no fresh answers.
-    const Duration hop = scenario.network.delay + scenario.network.jitter;
+    const Duration hop = bench::longest_hop(scenario);
     const bool near = hop <= 3ms;
     const Cluster& cluster = simulation.world.plan.cluster;
     const int hops = (cluster.aggregators.empty() ? 2 : 4) + (cluster.leaves.empty() ? 0 : 1);
     simulation.service.overloaded = !near;
     simulation.service.extra_delay = std::max<Duration>((hops * hop) - (2 * kPromisedDistance), 0ms);
     simulation.world.fabric.weather = scenario.network;
+    const auto lay_map = [&](Time start) {
+      simulation.world.fabric.map = [&world = simulation.world, atlas = bench::Atlas(scenario),
+                                     start](const Packet& it) {
+        return atlas.way({role_of(it.from), index_of(it.from)}, {role_of(it.to), index_of(it.to)}, world.now() - start);
+      };
+    };
+    lay_map(simulation.world.now() + 24h);
     simulation.await_recovery(near);
     simulation.run_for(kSettling);
+    lay_map(simulation.world.now());
     simulation.service.trust_all(simulation.world.now());
     for (bench::Attack attack : bench::plan_attacks(scenario, traffic)) {
       attack.begin += simulation.world.now().time_since_epoch();

@@ -85,9 +85,10 @@ fresh_share_min = 0.999
   EXPECT_EQ(scenario.network.delay, 200us);
   EXPECT_EQ(scenario.network.jitter, 1ms);
   EXPECT_THAT(scenario.faults,
-              testing::ElementsAre(
-                  testing::FieldsAre(2s, Harm::kKill, Role::kWitness, 1, 500ms, Disk::kOld, std::nullopt, 0),
-                  testing::FieldsAre(3s, Harm::kMute, std::nullopt, 1, std::nullopt, Disk::kKept, std::nullopt, 0)));
+              testing::ElementsAre(testing::FieldsAre(2s, Harm::kKill, Role::kWitness, 1, 500ms, Disk::kOld,
+                                                      std::nullopt, 0, std::nullopt, false, 0, 0s),
+                                   testing::FieldsAre(3s, Harm::kMute, std::nullopt, 1, std::nullopt, Disk::kKept,
+                                                      std::nullopt, 0, std::nullopt, false, 0, 0s)));
   EXPECT_THAT(scenario.expect, testing::ElementsAre(testing::FieldsAre("flag_p99_ms", true, 25),
                                                     testing::FieldsAre("fresh_share", false, 0.999)));
 }

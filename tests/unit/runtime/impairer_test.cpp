@@ -72,6 +72,18 @@ TEST(Impairer, ASenderBesideTheNodeHasTheLossAndNoDelay) {
   EXPECT_EQ(impair({.delay = 5ms, .beside = {Role::kWitness}}).share(is_late), 1);
 }
 
+TEST(Impairer, EachSendersWayAddsItsOwnDelayAndLoss) {
+  std::size_t bytes_from_switch = 0;
+  const auto way = [&](Role role, std::uint16_t /*id*/, Time /*sent*/, std::size_t bytes) {
+    bytes_from_switch += role == Role::kSwitch ? bytes : 0;
+    return role == Role::kSwitch ? Way{37ms, 0.1} : Way{1ms, 1};
+  };
+  const Outcome far = impair({.delay = 2ms, .way = way});
+  EXPECT_NEAR(far.loss(), 0.1, 0.01);
+  EXPECT_EQ(far.share([](const std::vector<Duration>& copies) { return copies.empty() || copies[0] == 39ms; }), 1);
+  EXPECT_EQ(bytes_from_switch, kDatagrams * (8 + kNetworkOverhead));
+}
+
 TEST(Impairer, LosesTheShareAskedForInBurstsOfTheMeanLength) {
   for (const auto& [loss, burst] : {std::pair{0.01, 1.0}, {0.05, 4.0}, {0.2, 10.0}, {0.6, 1.0}}) {
     const Outcome outcome = impair({.loss = loss, .loss_burst = burst, .seed = 1});
