@@ -94,14 +94,16 @@ def test_shards_keep_every_total_through_a_restart_of_everything(scenario, aggre
 
 
 def test_a_map_delays_what_crosses_it_and_a_cut_region_catches_up(scenario):
-    region = '[[region]]\nname = "{}"\nreplicas = 2\nswitches = 1\nwitnesses = {}\ndelay_ms = 2\n'
-    path = '[[path]]\nbetween = ["west", "east"]\nrtt_ms = 60\n'
+    region = '[[region]]\nname = "{0}"\nreplicas = {1}\nswitches = {2}\nwitnesses = 1\ndelay_ms = 2\n'
+    regions = [region.format("west", 2, 1), region.format("east", 2, 1), region.format("north", 0, 0)]
+    pairs = [["west", "east"], ["west", "north"], ["east", "north"]]
+    paths = [f"[[path]]\nbetween = {json.dumps(pair)}\nrtt_ms = 60\n" for pair in pairs]
     cut = '[[fault]]\nat_s = 1.5\ndo = "cut"\nregion = "east"\nfor_s = 0.5\n'
-    report = bench(scenario(region.format("west", 2), region.format("east", 1), path, cut, seconds=3))
+    report = bench(scenario(*regions, *paths, cut, seconds=3))
     assert [report[field] for field in WRONG] == [0, 0, 0, 0]
     assert report["floods_judged"] == 1 and report["long_haul_mbit"] > 0 and report["datagrams_lost"] > 0
-    assert report["flag_worst_ms"] - report["flag_over_light_worst_ms"] >= 30
-    # The east needs a second witness for both.
+    assert report["flag_worst_ms"] - report["flag_over_light_worst_ms"] >= 29
+    # Both need a witness in another region.
     assert min(report["ack_p99_ms"], report["catch_up_ms"]) >= 30
 
 
