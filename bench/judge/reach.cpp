@@ -50,7 +50,7 @@ std::optional<Duration> Reach::light_to(std::uint16_t subscriber) const {
   return light;
 }
 
-bool Reach::is_served(std::size_t region, Role role, std::size_t count) const {
+bool Reach::is_served(std::size_t region, Role role, std::uint16_t count) const {
   const Duration begin = attack_->begin - kGrace;
   for (std::uint16_t id = 0; id < count; ++id) {
     if (!atlas_->is_cut(atlas_->place({role, id}).region, region, begin, attack_->end + atlas_->longest()) &&

@@ -31,7 +31,7 @@ class Reach {
   };
 
   /// Whether the region reaches a node of that role which works.
-  [[nodiscard]] bool is_served(std::size_t region, Role role, std::size_t count) const;
+  [[nodiscard]] bool is_served(std::size_t region, Role role, std::uint16_t count) const;
 
   const Attack* attack_;
   const Scenario* scenario_;
