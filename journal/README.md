@@ -131,7 +131,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [whom-to-ban](whom-to-ban.md) | An address is banned on proof of its own rate, from the samples of all ingresses. |
 | [leases](leases.md) | Routes are a desired state that every actor announces, under a lease. |
 | [true-to-the-routers](true-to-the-routers.md) | The bridge reads ExaBGP's table before it changes anything, and is judged by FRR and GoBGP. |
-| [keeping-the-list](keeping-the-list.md) | The bridge keeps ExaBGP's list of routes until the routers are sent an update that is not its own. |
+| [keeping-the-list](replaced/keeping-the-list.md) | The bridge keeps ExaBGP's list of routes until the routers are sent an update that is not its own. |
 | [actors-that-disagree](actors-that-disagree.md) | Only bans that all actors' rules allow are in force, and the host that banned also unbans. |
 | [rules-for-parts](rules-for-parts.md) | Part of a tracked prefix can be allowed but not limited, and a backlog in the totals proves nothing. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |

@@ -19,6 +19,8 @@ because the test signalled a reload before ExaBGP had started, so it now waits f
 
 ## Reading ExaBGP's table
 
+[own-exabgp.md](own-exabgp.md) has replaced what this part says of the operator's routes.
+
 The bridge now asks `show adj-rib out extensive` before any command, and every 2 s while it has routes. That one list tells which
 routes are the operator's, and which of ours have gone.
 
@@ -42,7 +44,7 @@ machine with a load of 80 to 100 on 32 cores:
 | 1,000 | 10, 11 ms | 219, 221 ms | 100, 229 ms |
 | 10,000 | 72, 205 ms | 4.8, 10.7 s | 0.9, 3.0 s |
 
-An older list would have kept the speed, and lost any route that was added since. [keeping-the-list.md](keeping-the-list.md) found
+An older list would have kept the speed, and lost any route that was added since. [keeping-the-list.md](replaced/keeping-the-list.md) found
 a way to tell that none was.
 
 ## A sentence through locks

@@ -59,6 +59,7 @@ foreach(role weight IN ZIP_LISTS roles weights)
   configure_file(node.service.in tallycast-${role}@.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tallycast-${role}@.service DESTINATION lib/systemd/system COMPONENT program)
 endforeach()
+install(FILES tallycast-exabgp.service DESTINATION lib/systemd/system COMPONENT program)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -1,6 +1,6 @@
 # 4018. An unban withdraws the operator's own route
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,18 +16,10 @@ ExaBGP keeps one route for each prefix and neighbour, with no owner. Since bug 4
 
 ## Fix
 
-The bridge notes the neighbours that had an equal route before it gave the ban's, and withdraws only from the others. A route that an earlier bridge has bequeathed is still its own, as bug 6025 needs.
+Bans have [an ExaBGP of their own](../own-exabgp.md). One with any other source of routes is refused, and so gets no withdrawal.
+
+An earlier fix noted the equal routes from before a ban. It could not see one that came during the ban, since ExaBGP 4.2 drops a command that changes nothing.
 
 ## Test
 
-`Speaking.AnUnbanLeavesAnEqualRouteFromBeforeTheBanUnlessAnEarlierBridgeLeftIt` fails without the fix. The control of the script below shows the same with ExaBGP and a router.
-
-## Cost
-
-If a bridge dies and its list in /dev/shm is lost too, the next one leaves its routes until ExaBGP restarts. Before, it took over those whose bans still stood.
-
-## What is left
-
-An equal route that is added during the ban is still withdrawn, and so is an earlier one if the bridge has restarted meanwhile. ExaBGP 4.2 drops a command that changes nothing (`add_to_rib`), so neither its table nor its counts show it.
-Its `name` attribute was considered as a mark, but its source leaves that out of both the list and the comparison. Any mark that routers get could be copied too, and `origin igp` is one already.
-A route that is added between the bridge's list and its command is replaced, for lack of a conditional write. tests/open/cases/doubts/unban_withdraws_equal_route.py shows the first case.
+`test_an_equal_route_from_another_source_outlasts_an_unban` in tests/cluster/test_routers.py, with ExaBGP, FRR and GoBGP.

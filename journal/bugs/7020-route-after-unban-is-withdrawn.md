@@ -1,6 +1,6 @@
 # 7020. An equal route that the operator announces just after an unban is withdrawn
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -22,18 +22,10 @@ Read in the code. After ExaBGP has acknowledged a withdrawal, `Speaker::settle` 
 
 ## Fix
 
-The bridge asks for the list as soon as ExaBGP has acknowledged a withdrawal, if the last list took at most 250 ms. A withdrawal that was held back is still repeated every 2 s.
+Bans have [an ExaBGP of their own](../own-exabgp.md). One with any other source of routes is refused, and so gets no withdrawal.
 
-## Cost
-
-A ban that follows an unban at once may wait for that list.
+An earlier fix listed the table just after each withdrawal. That only shortened the gap, and not at all in a table of over 1,000 routes.
 
 ## Test
 
-`Speaking.AnEqualRouteThatComesJustAfterAnUnbanIsLeftAlone` fails without the fix. The first case now passes.
-
-## What is left
-
-A route that comes between the withdrawal and that list is still withdrawn. With a slower list, which takes about 1,000 routes, the gap lasts until the next list.
-To list a long table after each unban would hold up bans for seconds ([keeping-the-list.md](../keeping-the-list.md)). To trust a rise in the count of updates was set aside on paper, because a route refresh raises it too, and a ban's route would then be stranded.
-tests/open/cases/routes/route_after_unban_in_long_table.py shows it with 4,000 routes.
+`test_an_equal_route_from_another_source_outlasts_an_unban` in tests/cluster/test_routers.py, with ExaBGP, FRR and GoBGP.

@@ -29,6 +29,7 @@
 #include "detector/node/node_service.hpp"
 #include "detector/prefixes/text.hpp"
 #include "detector/routes/exabgp_bridge.hpp"
+#include "detector/routes/exabgp_config.hpp"
 #include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::cli {
@@ -307,12 +308,24 @@ class CommandLine {
     lifted.require_option(1);
     add_command(app_, "exabgp", "Run inside ExaBGP, and pass it the actors' routes",
                 [this] {
-                  act::run_exabgp_bridge(pipe_);
+                  act::run_exabgp_bridge(exabgp_.pipe);
                   return 0;
                 })
-        .add_option("pipe", pipe_, "The named pipe of [actions.exabgp]")
+        .add_option("pipe", exabgp_.pipe, "The named pipe of [actions.exabgp]")
         ->required()
         ->type_name("FILE");
+    CLI::App& config = add_command(app_, "exabgp-config", "Print the configuration of this host's ExaBGP", [this] {
+      std::cout << act::exabgp_config(exabgp_, std::filesystem::canonical("/proc/self/exe"));
+      return 0;
+    });
+    config.add_option("pipe", exabgp_.pipe, "The named pipe of [actions.exabgp]")->required()->type_name("FILE");
+    config.add_option("--address", exabgp_.address, "This host's address for BGP")->required();
+    config.add_option("--as", exabgp_.as, "This host's AS")->required()->check(between(1, UINT32_MAX));
+    config.add_option("--router", exabgp_.routers, "A router's address, once for each")
+        ->required()
+        ->allow_extra_args(false);
+    config.add_option("--router-as", exabgp_.router_as, "The routers' AS [this host's]")->check(between(1, UINT32_MAX));
+    config.add_option("--router-id", exabgp_.router_id, "This host's id in BGP [its address]");
   }
 
   void add_changes() {
@@ -501,7 +514,7 @@ class CommandLine {
   NamedShards shards_;
   OrderOptions order_;
   LimitsOptions limits_;
-  std::filesystem::path pipe_;
+  act::ExabgpSetup exabgp_;
   AttackOptions attacks_;
   unsigned count_ = service::kDefaultTopCount;
   bool no_totals_ = false;

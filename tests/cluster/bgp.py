@@ -21,16 +21,15 @@ def free_port():
 
 
 def from_manual(first_words):
-    """The block of docs/actions.md that starts with these words."""
-    blocks = re.findall(r"^```\w*\n(.*?)^```", (ROOT / "docs/actions.md").read_text(), re.S | re.M)
+    """The block of docs/routes.md that starts with these words."""
+    blocks = re.findall(r"^```\w*\n(.*?)^```", (ROOT / "docs/routes.md").read_text(), re.S | re.M)
     return next(block for block in blocks if block.startswith(first_words))
 
 
 class Program:
     def __init__(self, folder, *argv):
         self.folder, self.argv, self.process = folder, argv, None
-        # Neither setting bears on the API: the first keeps it this user, and the second from looking for its own pipes.
-        self.environment = {"exabgp_daemon_user": getpass.getuser(), "exabgp_api_cli": "false"}
+        self.environment = {}
 
     def start(self):
         with open(self.folder / "log", "a") as log:
@@ -72,6 +71,11 @@ class Router(Program):
         assert set(self.routes(families)) == set(routes)
         return True
 
+    def is_in_session(self):
+        return "Establ" in subprocess.check_output(
+            ["gobgp", "-u", "127.0.0.1", "-p", str(self.api), "neighbor"], text=True
+        )
+
 
 class Frr(Program):
     """FRR's BGP daemon by itself, so that it touches no kernel table."""
@@ -111,21 +115,24 @@ class Frr(Program):
 
 
 class Exabgp(Program):
-    """ExaBGP with its defaults and the manual's configuration."""
+    """ExaBGP with the shipped unit's settings, on the file that the program writes."""
 
     def __init__(self, folder, router, address="127.0.0.1"):
         folder.mkdir()
         self.address, self.pipe, self.conf = address, folder / "commands", folder / "conf"
         super().__init__(folder, need("exabgp"), self.conf)
+        unit = (ROOT / "packaging/tallycast-exabgp.service").read_text()
+        self.environment = dict(re.findall(r"(exabgp_\w+)=(\w+)", unit), exabgp_daemon_user=getpass.getuser())
         os.mkfifo(self.pipe)
-        process = from_manual("process tallycast").split("neighbor ")[0]
-        self.conf.write_text(re.sub(r"run \S+ (\w+) \S+;", rf"run {PROGRAM} \1 {self.pipe};", process))
-        self.conf.write_text(self.conf.read_text() + self.neighbour(router))
+        self.conf.write_text(self.config(router))
+
+    def config(self, router):
+        options = ["--address", self.address, "--as", "65001", "--router", router.address]
+        text = subprocess.check_output([PROGRAM, "exabgp-config", self.pipe, *options], text=True)
+        return text.replace("peer-as", f"connect {router.port};\n  peer-as")
 
     def neighbour(self, router):
-        block = "neighbor " + from_manual("process tallycast").split("neighbor ")[1]
-        block = block.replace("198.51.100.1", router.address).replace("198.51.100.2", self.address)
-        return block.replace("peer-as", f"connect {router.port};\n  peer-as")
+        return "neighbor " + self.config(router).split("neighbor ")[1]
 
     def bridges(self):
         pid = self.process.pid
@@ -153,16 +160,21 @@ class Speaker:
         self.thread.start()
 
     def serve(self):
-        held = set()
+        held = {}
         for line in map(bytes.decode, self.bridge.stdout):
             verb, _, route, *rest = line.split()
-            answer = {"extensive": self.SESSIONS, "summary": "Peer AS\n"}.get(line.split()[-1], "") + "done\n"
+            answer = "done\n"
             route = " ".join(rest) if route == "route" else route
             if self.refused and self.refused in line:
                 answer = "error\n"
-            elif verb != "show" and (verb == "announce") != (route in held):
-                held ^= {route}
-                self.changes.append((verb, route))
+            elif verb == "show":
+                table = "".join(f"neighbor 192.0.2.9 {'- ' * 12}{it}" for it in held.values())
+                answer = {"extensive": self.SESSIONS, "out": table, "none": "Peer AS\n"}.get(route, "") + answer
+            else:
+                if (verb == "announce") != (held.pop(route, None) is not None):
+                    self.changes.append((verb, route))
+                if verb == "announce":
+                    held[route] = line
             try:
                 self.bridge.stdin.write(answer.encode())
             except (BrokenPipeError, ValueError):

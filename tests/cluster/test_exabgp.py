@@ -83,20 +83,16 @@ def test_a_blackhole_returns_after_a_restart_of_exabgp_or_its_peer(router, exabg
 
 
 def test_a_route_that_nobody_renews_is_withdrawn_even_by_a_new_bridge(router, exabgp, up):
-    exabgp.kill()
-    exabgp.conf.write_text(
-        exabgp.conf.read_text().replace("api {", f"static {{ route {OTHER} next-hop 192.0.2.9; }}\napi {{")
-    )
-    exabgp.start()
     cluster = up(prefixes=[WIDE], rules=announcing(exabgp.pipe, actions="actors = [1]"))
     actor = cluster.replicas[1]
     cluster.run("ban", HOST)
     for kills_bridge in (False, True):
-        eventually(router.has, HOST, OTHER)
+        eventually(router.has, HOST)
         actor.stop()
         if kills_bridge:
             os.kill(exabgp.bridges()[0], signal.SIGKILL)
-        eventually(router.has, OTHER)
+        eventually(router.has)
+        assert router.is_in_session()
         actor.start()
 
 
@@ -126,18 +122,10 @@ def test_routes_follow_each_change_of_the_rules(router, exabgp, up, tmp_path):
     eventually(lambda: f"the ban of {HOST} was lifted, as it overlaps" in cluster.run("status").stdout)
 
 
-@pytest.mark.parametrize("acknowledges", ["true", "false"])
-def test_only_what_the_router_can_have_is_listed_as_blackholed(router, exabgp, started, up, tmp_path, acknowledges):
+def test_only_what_the_router_can_have_is_listed_as_blackholed(router, exabgp, up):
     router.kill()
     router.configure(UNICAST[:1])
     router.start()
-    exabgp.kill()
-    exabgp.environment["exabgp_api_ack"] = acknowledges
-    # This router has IPv6, but the process is not among its own.
-    other = started(Router(tmp_path / "other", "127.0.0.3"))
-    neighbour = exabgp.neighbour(other).replace("api { processes [ tallycast ]; }", "")
-    exabgp.conf.write_text(exabgp.conf.read_text() + neighbour)
-    exabgp.start()
     cluster = up(prefixes=[WIDE, V6], rules=announcing(exabgp.pipe, "max_announcements = 2"))
     actor = cluster.replicas[0]
     for host in (HOST, HOST_V6, OTHER):
@@ -217,7 +205,9 @@ class Havoc:
             # The ban may be known only to actors that are down.
             actors[0].call("/v1/ban", json.dumps({"prefix": host}))
             if host in self.banned:
-                assert actors[0].call("/v1/unban", json.dumps({"prefix": host}))[0] == 200
+                status, answer = actors[0].call("/v1/unban", json.dumps({"prefix": host}))
+                down = [f"replica {id}" for id in self.actors if self.cluster.replicas[id].gone()]
+                assert (status, answer.get("lacking", [])) == (504 if down else 200, down), answer
             self.banned ^= {host}
             assert (host in listed(actors[0])) == (host in self.banned)
 

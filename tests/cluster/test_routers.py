@@ -1,22 +1,20 @@
-"""What FRR and GoBGP hold when both are behind one ExaBGP, beside the operator's own routes."""
+"""What FRR and GoBGP hold when both are behind one ExaBGP."""
 
-import itertools
 import json
 import os
 import signal
 import struct
 import time
-from pathlib import Path
 
 import pytest
 from bgp import FLOWSPEC, Exabgp, Frr, Router
 from harness import eventually
 from packets import ACK, SYN, ip_packet, stream, tcp, udp, write_pcap
-from test_exabgp import HOST, HOST_V6, OTHER, V6, WIDE, announcing, await_session, listed, problems
+from test_exabgp import HOST, OTHER, WIDE, announcing, listed, problems
 from test_exabgp import started  # noqa: F401
 
 NET = "198.18.9.0/24"
-ROUTES = int(os.environ.get("TALLYCAST_STATIC_ROUTES", 2000))
+EQUAL = f"route {HOST} next-hop 192.0.2.1 community [ 65535:666 ] origin igp"
 
 
 class Site:
@@ -85,80 +83,113 @@ def test_every_rule_matches_its_attack_and_keeps_the_session(site, up, tmp_path)
     assert site.frr.sessions_lost() == 0
 
 
-def test_a_route_of_the_operators_outlasts_a_ban_and_an_unban(site, up):
-    own = {NET: "192.0.2.9", HOST: "192.0.2.1", HOST_V6: "2001:db8::9"}
-    static = "".join(f"route {route} next-hop {hop};\n" for route, hop in own.items())
-    site.add(f"static {{\n{static}}}")
-    site.start()
-    cluster = up(prefixes=[WIDE, V6], rules=announcing(site.exabgp.pipe))
-    actor = cluster.replicas[0]
-    eventually(site.has, *own)
-    await_session(actor)
-    for route in (*own, OTHER):
-        cluster.run("ban", route)
-    eventually(lambda: listed(actor) == {**dict.fromkeys(own, False), OTHER: True})
-    eventually(lambda: "ExaBGP has a route of yours for" in cluster.run("status").stdout)
-    assert all(site.next_hops(route) == [hop, hop] for route, hop in own.items())
-
-    # The operator makes the blackhole a lasting one, on one router.
-    site.exabgp.conf.write_text(
-        site.exabgp.conf.read_text().replace("static {", f"static {{\nroute {OTHER} next-hop 192.0.2.1;", 1)
-    )
-    site.reload()
-    eventually(lambda: listed(actor)[OTHER] is False)
-    cluster.run("unban", "--all")
-    eventually(site.frr.has, *own)
-    eventually(lambda: "Actions" not in problems(actor))
-    assert site.gobgp.has(*own, OTHER)
+def await_refusal(cluster, cause):
+    eventually(lambda: f"its ExaBGP is refused: {cause}" in cluster.run("status").stdout)
+    assert cluster.replicas[0].metric("actions_exabgp_down")
 
 
-def test_a_route_that_the_operator_adds_during_a_ban_takes_its_place(site, up):
-    static = f"static {{\nroute {NET} next-hop 192.0.2.9;\n"
-    site.add(static + "}")
+def test_an_exabgp_that_holds_other_routes_is_refused_and_keeps_them(site, up):
+    match = f"match {{\ndestination {OTHER};\nprotocol udp;\n}}"
+    site.add(f"static {{ {EQUAL}; }}\nflow {{\nroute mine {{\n{match}\nthen {{\ndiscard;\n}}\n}}\n}}")
     site.start()
     cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
-    eventually(site.has, NET)
-    cluster.run("ban", HOST)
-    eventually(site.has, NET, HOST)
-    site.add(static + f"route {HOST} next-hop 192.0.2.9;\n}}")
-    site.reload()
-    eventually(lambda: listed(cluster.replicas[0]) == {HOST: False})
+    eventually(site.has, HOST)
+    await_refusal(cluster, "it holds a route for")
+    for route in (HOST, NET):
+        assert "its ExaBGP is refused" in cluster.run("ban", route).stdout
+    assert listed(cluster.replicas[0]) == {HOST: False, NET: False}
     cluster.run("unban", HOST)
-    eventually(lambda: site.next_hops(HOST) == ["192.0.2.9"] * 2)
-    assert site.frr.sessions_lost() == 0
+    time.sleep(3)
+    assert site.has(HOST) and len(site.frr.rules()) == 1
+
+    site.exabgp.kill()
+    site.add("")
+    site.exabgp.start()
+    eventually(site.has, NET)
+    eventually(lambda: "Actions" not in problems(cluster.replicas[0]))
 
 
-def test_a_router_that_dies_just_before_a_flush_costs_the_other_nothing(site, up):
+@pytest.mark.parametrize("source", ["process", "exabgpcli"])
+def test_an_equal_route_from_another_source_outlasts_an_unban(site, up, source):
+    """It comes during one ban and just after another, when nothing could tell it from the ban's."""
+    folder = site.exabgp.folder
+    (folder / "run").mkdir()
+    for end in ("in", "out"):
+        os.mkfifo(folder / f"run/exabgp.{end}")
+    if source == "process":
+        process = f"process own {{\n run /bin/cat {folder}/run/exabgp.in;\n encoder text;\n}}\n"
+        site.exabgp.conf.write_text(process + site.plain.replace("[ tallycast ]", "[ tallycast own ]"))
+    else:
+        site.exabgp.environment["exabgp_api_cli"] = "true"
+        site.exabgp.argv = (*site.exabgp.argv, "--root", folder)
+    with open(folder / "run/exabgp.in", "r+b", 0) as own, open(folder / "run/exabgp.out", "r+b", 0):
+        site.start()
+        cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
+        await_refusal(cluster, "it takes routes from " + source.replace("process", "the processes 'own'"))
+        for host in (HOST, OTHER):
+            cluster.run("ban", host)
+        own.write(f"announce {EQUAL}\n".encode())
+        eventually(site.has, HOST)
+        cluster.run("unban", "--all")
+        own.write(f"announce {EQUAL.replace(HOST, OTHER)}\n".encode())
+        eventually(site.has, HOST, OTHER)
+        time.sleep(3)
+        assert site.has(HOST, OTHER)
+
+
+def test_an_exabgp_whose_settings_could_strand_a_route_is_refused(site, up):
+    cluster = up(replicas=1, prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
+    cluster.run("ban", HOST)
+    second = site.exabgp.neighbour(site.frr)
+    ranged = second.replace(f"neighbor {site.frr.address}", "neighbor 127.0.0.8/29").replace(
+        "peer-as", "passive;\npeer-as"
+    )
+    for cause, neighbour in {
+        "it has 'route-refresh enable'": second.replace("api {", "capability { route-refresh enable; }\napi {"),
+        "it has 'graceful-restart 60'": second.replace("api {", "capability { graceful-restart 60; }\napi {"),
+        "it has 'adj-rib-out false'": second.replace("api {", "adj-rib-out false;\napi {"),
+        f"its router {site.frr.address} takes no routes": second.replace("api { processes [ tallycast ]; }", ""),
+        "its neighbor 127.0.0.8/29 is a range": ranged,
+        "its api.ack is off": second,
+    }.items():
+        site.exabgp.conf.write_text(site.plain.replace(second, neighbour))
+        site.exabgp.environment["exabgp_api_ack"] = str("ack" not in cause).lower()
+        site.start()
+        await_refusal(cluster, cause)
+        assert site.has()
+        site.exabgp.kill()
+
+
+def test_a_route_that_a_reload_puts_in_a_bans_place_outlasts_the_unban(site, up):
     site.start()
     cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
-    cluster.run("ban", HOST)
-    cluster.run("ban", OTHER)
+    for host in (HOST, OTHER):
+        cluster.run("ban", host)
     eventually(site.has, HOST, OTHER)
-    site.add(f"static {{\nroute {HOST} next-hop 192.0.2.9;\n}}")
+    site.add(f"static {{ route {HOST} next-hop 192.0.2.9; }}")
     site.reload()
-    eventually(lambda: listed(cluster.replicas[0]) == {HOST: False, OTHER: True})
-    eventually(lambda: site.next_hops(HOST) == ["192.0.2.9"] * 2)
-    # The flush that followed the reload is over by then.
-    time.sleep(3)
-    site.frr.kill()
-    assert cluster.replicas[0].call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 200
-    time.sleep(2)
-    cluster.run("ban", NET)
-    eventually(site.gobgp.has, HOST, OTHER, NET)
-    assert site.exabgp.process.poll() is None
-
-
-def test_a_rule_of_the_operators_outlasts_a_ban_and_an_unban(site, up, tmp_path):
-    match = f"match {{\ndestination {HOST};\nprotocol udp;\nsource-port =123;\n}}"
-    site.add(f"flow {{\nroute mine {{\n{match}\nthen {{\ndiscard;\n}}\n}}\n}}")
-    site.start()
-    packets = stream(lambda i: udp(HOST[:-3], 123), 4000, 0, 3) + stream(lambda i: udp(OTHER[:-3], 123), 4000, 0, 3)
-    rules = announcing(site.exabgp.pipe, "flowspec = true").replace("linger_ms = 500", "")
-    cluster = up("--pcap", write_pcap(tmp_path / "in.pcap", packets), prefixes=[WIDE], rules=rules)
-    eventually(lambda: len(site.frr.rules()) == 2 and "a route of yours" in problems(cluster.replicas[0]))
+    await_refusal(cluster, f"it holds a route for {HOST}")
     cluster.run("unban", "--all")
-    eventually(lambda: "Actions" not in problems(cluster.replicas[0]) and len(site.frr.rules()) == 1)
-    assert HOST in site.frr.rules()[0] and len(site.gobgp.routes(FLOWSPEC)) == 1
+    eventually(site.has, HOST)
+    time.sleep(3)
+    assert site.has(HOST) and site.frr.sessions_lost() == 0
+
+
+def test_a_router_that_was_away_gets_only_the_last_form_of_a_route(site, up, tmp_path):
+    site.start()
+    cluster = up(replicas=1, prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
+    cluster.run("ban", HOST)
+    eventually(site.has, HOST)
+    site.frr.kill()
+    eventually(lambda: f"the router {site.frr.address} gets no routes" in problems(cluster.replicas[0]))
+    for number in (7, 8, 7):
+        (tmp_path / "rules.toml").write_text(announcing(site.exabgp.pipe, f'communities = ["65001:{number}"]'))
+        cluster.run("reload")
+        eventually(lambda: {"type": 8, "communities": [65001 << 16 | number]} in site.gobgp.routes()[HOST][0]["attrs"])
+    site.frr.start()
+    eventually(lambda: "Actions" not in problems(cluster.replicas[0]))
+    time.sleep(1)
+    assert "65001:7" in site.frr.show(f"ipv4 unicast {HOST}")
 
 
 def test_a_route_returns_after_a_reload_with_another_router_id(site, up):
@@ -203,13 +234,12 @@ def test_an_equal_route_in_a_restarted_exabgp_is_not_taken_for_an_earlier_bans(s
         os.kill(pid, signal.SIGTERM)
     site.exabgp.process.wait()
     eventually(site.has)
-    site.add(f"static {{ route {HOST} next-hop 192.0.2.1 community [ 65535:666 ] origin igp; }}")
+    site.add(f"static {{ {EQUAL}; }}")
     site.exabgp.start()
-    eventually(site.frr.has, HOST, OTHER)
-    eventually(lambda: listed(cluster.replicas[0]) == {HOST: True, OTHER: True})
-    for host in (HOST, OTHER):
-        cluster.run("unban", host)
-    eventually(lambda: OTHER not in site.frr.routes())
+    eventually(site.frr.has, HOST)
+    await_refusal(cluster, f"it holds a route for {HOST}")
+    cluster.run("unban", "--all")
+    time.sleep(3)
     assert site.frr.has(HOST)
 
 
@@ -223,7 +253,8 @@ def test_a_host_that_falls_silent_loses_its_routes_within_20_s(site, up):
     silent, bridges = time.monotonic(), site.exabgp.bridges()
     cluster.replicas[0].pause()
     try:
-        cluster.run("unban", HOST, "--replica", 1)
+        status, answer = cluster.replicas[1].call("/v1/unban", json.dumps({"prefix": HOST}))
+        assert status == 504 and answer["lacking"] == ["replica 0"]
         eventually(lambda: "routers keep its routes" in problems(cluster.replicas[1]))
         eventually(site.has)
         print(f"gone after {time.monotonic() - silent:.1f} s")
@@ -242,38 +273,3 @@ def test_a_router_with_no_session_is_named(site, up):
     eventually(lambda: f"the router {site.frr.address} gets no routes" in cluster.run("status").stdout)
     site.frr.start()
     eventually(lambda: site.has(HOST) and "Actions" not in problems(cluster.replicas[0]))
-
-
-def test_a_long_table_delays_no_ban_and_a_route_that_was_just_added_to_it_is_safe(site, up):
-    static = "".join(f"route 10.{i // 256}.{i % 256}.0/24 next-hop 192.0.2.9;\n" for i in range(ROUTES))
-    site.add(f"static {{\n{static}}}")
-    site.start()
-    cluster = up(prefixes=[WIDE], rules=announcing(site.exabgp.pipe))
-    actor, hosts = cluster.replicas[0], (f"198.18.20.{i}/32" for i in range(1, 255))
-    eventually(lambda: len(site.frr.routes()) == len(site.gobgp.routes()) == ROUTES)
-
-    def bytes_read():
-        return int(Path(f"/proc/{site.exabgp.bridges()[0]}/io").read_text().split()[1])
-
-    def three_bans_need_no_list():
-        before, times = bytes_read(), []
-        for host in itertools.islice(hosts, 3):
-            time.sleep(0.7)
-            began = time.monotonic()
-            assert actor.call("/v1/ban", json.dumps({"prefix": host}))[0] == 200
-            eventually(lambda: listed(actor).get(host))
-            times.append(round(1000 * (time.monotonic() - began)))
-        print("bans took", times, "ms")
-        # A line of the list has over 100 bytes, for each router.
-        return bytes_read() - before < 100 * ROUTES
-
-    eventually(three_bans_need_no_list)
-    added = f"static {{\nroute {NET} next-hop 192.0.2.8;"
-    site.exabgp.conf.write_text(site.exabgp.conf.read_text().replace("static {", added))
-    site.reload()
-    eventually(lambda: NET in site.frr.routes() and NET in site.gobgp.routes())
-    cluster.run("ban", NET)
-    eventually(lambda: "a route of yours" in problems(actor))
-    cluster.run("unban", "--all")
-    eventually(lambda: len(site.frr.routes()) == len(site.gobgp.routes()) == ROUTES + 1)
-    assert site.next_hops(NET) == ["192.0.2.8"] * 2

@@ -30,7 +30,7 @@ def test_a_longer_confirm_keeps_the_ban_of_a_flood_that_passes_it(up, tmp_path, 
     eventually(lambda: banned() == {f"{heavy}/128"})
 
 
-def test_a_ban_that_ends_while_the_pipe_is_moved_loses_its_route(router, exabgp, up):  # noqa: F811
+def test_a_route_that_a_reload_with_another_pipe_leaves_behind_is_named(router, exabgp, up, tmp_path):  # noqa: F811
     cluster = up(prefixes=[NET], rules=announcing(exabgp.pipe, actions="actors = [1]"))
     cluster.run("ban", HOST)
     eventually(router.has, HOST)
@@ -41,4 +41,9 @@ def test_a_ban_that_ends_while_the_pipe_is_moved_loses_its_route(router, exabgp,
     exabgp.process.send_signal(signal.SIGUSR2)
     eventually(lambda: not set(before) & set(exabgp.bridges()))
     cluster.run("unban", HOST)
-    eventually(router.has)
+    (tmp_path / "rules.toml").write_text(announcing(moved, actions="actors = [1]"))
+    cluster.run("reload")
+    eventually(lambda: f"it holds a route for {HOST} that is no ban's" in cluster.run("status").stdout)
+    exabgp.kill()
+    exabgp.start()
+    eventually(lambda: router.has() and cluster.replicas[1].metric("actions_exabgp_up"))

@@ -48,10 +48,9 @@ Announcer::State Announcer::keep(const Wanted& wanted, const ExabgpConfig& confi
     for (auto& [route, lease] : leases_) {
       lease.began = now;
     }
-    return {.trouble = fmt::format(
-                "this actor can announce nothing, as {}. Check that ExaBGP runs and has a BGP session up. Until then, "
-                "a router with graceful restart may still hold the routes of bans that have ended",
-                error.what())};
+    return {.trouble =
+                fmt::format("this actor can announce nothing, as {}. Check that ExaBGP runs and has a BGP session up",
+                            error.what())};
   }
 }
 

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <fstream>
 #include <functional>
 #include <iostream>
@@ -23,8 +24,6 @@ namespace tallycast::act {
 namespace {
 
 constexpr int kPollMilliseconds = 50;
-/// ExaBGP may start the next bridge before the last has ended.
-constexpr Duration kAdoptionInterval = std::chrono::seconds(2);
 
 /// False at the end of the input.
 bool read_lines(int file, std::string& text, const std::function<void(std::string_view)>& handle) {
@@ -58,8 +57,9 @@ bool names_ended_process(std::string_view line, std::string_view words) {
 class Bequest {
  public:
   explicit Bequest(const std::filesystem::path& pipe)
-      : name_(stem_ + ingest::sha256_hex({std::as_bytes(std::span(pipe.native()))})),
-        head_(fmt::format("{}{}\n", parent_, ::getpid())) {
+      : name_(fmt::format("/tallycast-bridge-1-{}-{}", ::geteuid(),
+                          ingest::sha256_hex({std::as_bytes(std::span(pipe.native()))}))),
+        head_(fmt::format("exabgp {} bridge {}\n", ::getppid(), ::getpid())) {
     head_ += is_child_of_exabgp() ? fmt::format("{}{}\n", kHolder, ::getppid()) : "";
   }
 
@@ -67,19 +67,6 @@ class Bequest {
   void read(const std::function<void(std::string_view)>& handle) const {
     if (const auto lines = lines_of(name_); lines.size() < 2 || !names_ended_process(lines[1], kHolder)) {
       std::ranges::for_each(lines, handle);
-    }
-  }
-
-  /// Takes over from the ended bridges that this ExaBGP ran for other pipes.
-  void adopt(const std::function<void(std::string_view)>& handle) const {
-    std::error_code unreadable;
-    for (const auto& file : std::filesystem::directory_iterator("/dev/shm", unreadable)) {
-      const std::string name = fmt::format("/{}", file.path().filename().string());
-      const auto lines = name.starts_with(stem_) && name != name_ ? lines_of(name) : std::vector<std::string>();
-      if (!lines.empty() && names_ended_process(lines[0], parent_)) {
-        std::ranges::for_each(lines, handle);
-        ::shm_unlink(name.c_str());
-      }
     }
   }
 
@@ -118,8 +105,6 @@ class Bequest {
     return lines;
   }
 
-  std::string stem_ = fmt::format("/tallycast-bridge-1-{}-", ::geteuid());
-  std::string parent_ = fmt::format("exabgp {} bridge ", ::getppid());
   std::string name_;
   /// The first lines, which a Speaker ignores.
   std::string head_;
@@ -168,11 +153,11 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
   if (!wait_for_turn(input)) {
     return;
   }
-  Speaker speaker;
+  // ExaBGP sets this for its processes once it has found the pipes of exabgpcli.
+  const char* const cli = std::getenv("exabgp_cli_pipe");  // NOLINT(concurrency-mt-unsafe)
+  Speaker speaker(cli != nullptr && *cli != '\0');
   Bequest bequest(std::filesystem::canonical(pipe));
-  const auto inherit = [&](std::string_view line) { speaker.inherit(line, Clock::now()); };
-  bequest.read(inherit);
-  Time next_adoption;
+  bequest.read([&](std::string_view line) { speaker.inherit(line, Clock::now()); });
   std::map<std::uint64_t, Receipt> given;
   std::string note;
   std::string commands;
@@ -183,10 +168,6 @@ void run_exabgp_bridge(const std::filesystem::path& pipe) {
     read_lines(input.fd(), commands, [&](std::string_view line) { speaker.take(line, Clock::now()); });
     if (files[0].revents != 0) {
       open = read_lines(STDIN_FILENO, answers, [&](std::string_view line) { speaker.hear(line); });
-    }
-    if (Clock::now() >= next_adoption) {
-      bequest.adopt(inherit);
-      next_adoption = Clock::now() + kAdoptionInterval;
     }
     const std::string round = speaker.next_round(Clock::now());
     bequest.write(speaker.announcements());

@@ -11,95 +11,61 @@ namespace tallycast::act {
 
 std::string Speaker::announcements() const {
   std::string text;
-  for (const auto& [id, lease] : leases_) {
-    for (const std::string& earlier : lease.replaced) {
-      text += earlier + "\n";
+  for (const auto& [id, route] : routes_) {
+    for (const std::string& earlier : route.given) {
+      text += earlier == route.command ? "" : earlier + "\n";
     }
-    text += lease.given.empty() ? "" : lease.command + "\n";
+    text += route.given.contains(route.command) ? route.command + "\n" : "";
   }
   return text;
 }
 
 std::string Speaker::note(Time now) const {
-  std::vector<std::string> notes;
-  std::set<std::string> wanted;
-  for (const auto& [id, lease] : leases_) {
-    if (!lease.withdrawn && lease.taken && notes.empty()) {
-      notes.push_back(fmt::format("ExaBGP has a route of yours for {}, which no ban replaces", lease.listing.key));
-    } else if (!lease.withdrawn) {
-      wanted.insert(family_of(lease.command));
-    }
+  if (!refusal_.value_or("").empty()) {
+    return fmt::format(
+        "its ExaBGP is refused: {}. Bans need one of their own, so write a file with `tallycast exabgp-config`, and "
+        "restart tallycast-exabgp.service on it",
+        *refusal_);
   }
-  const auto all = std::views::values(leases_);
-  const auto is_late = [&](const Lease& it) {
-    return it.ended && now - *it.ended > kAnswerLimit && !it.given.empty() && (!it.seems_gone || !it.misses.empty());
+  std::vector<std::string> notes;
+  const auto all = std::views::values(routes_);
+  const auto is_late = [&](const Held& it) {
+    return it.ended && now - *it.ended > kAnswerLimit && !it.given.empty() &&
+           (!it.withdrawn || it.answer != Receipt::kAccepted || it.misses != 0);
   };
   if (const auto late = std::ranges::find_if(all, is_late); late != all.end()) {
     notes.push_back(fmt::format("ExaBGP has yet to withdraw the route for {}", (*late).listing.key));
   }
-  add_router_notes(wanted, notes);
-  return absl::StrJoin(notes, "; ");
-}
-
-void Speaker::add_router_notes(const std::set<std::string>& wanted, std::vector<std::string>& notes) const {
-  // The routers of a range share one queue of changes, and whichever looks first empties it. One that has missed a
-  // change still lacks it when the others have gone.
-  for (const auto& [range, routers] : ranges_) {
-    if (routers.size() > 1) {
-      notes.push_back(
-          fmt::format("ExaBGP sends each change to only one of the routers in {}. Give each a neighbor of its own in "
-                      "its file, and restart it",
-                      range));
-    }
+  if (std::ranges::any_of(all, &Held::is_held_back)) {
+    notes.emplace_back("ExaBGP acknowledges commands and ignores them, as it does after a failed reload. Restart it");
   }
-  const auto all = std::views::values(leases_);
   for (const auto& [neighbour, families] : sessions_) {
-    if (std::ranges::any_of(all, [&, &name = neighbour](const Lease& it) { return is_held_back(it, name); })) {
-      notes.push_back(fmt::format(
-          "ExaBGP holds routes back from the router {}, as it does after a route refresh or a failed reload. "
-          "Take any route-refresh out of its file, and restart it",
-          neighbour));
-    } else if (unsettled_.contains(neighbour) && refreshers_.contains(neighbour) && has_session(neighbour)) {
-      notes.push_back(
-          fmt::format("the router {} may hold a ban's old route in place of the one that ExaBGP lists. "
-                      "Take route-refresh out of ExaBGP's file, and restart it",
-                      neighbour));
-    }
-    const auto lacking =
-        std::ranges::find_if(wanted, [&, &has = families](const auto& it) { return !has.contains(it); });
-    if (may_take_routes(neighbour) && (families.empty() || lacking != wanted.end())) {
+    const auto lacking = std::ranges::find_if(
+        all, [&, &has = families](const Held& it) { return !it.withdrawn && !has.contains(family_of(it.command)); });
+    if (families.empty() || lacking != all.end()) {
       notes.push_back(fmt::format("the router {} gets no {}routes from this actor, as it has no BGP session{}",
-                                  neighbour, families.empty() ? "" : *lacking + " ",
+                                  neighbour, families.empty() ? "" : family_of((*lacking).command) + " ",
                                   families.empty() ? "" : " for them"));
-      if (families.empty() && graceful_.contains(neighbour)) {
-        notes.back() += ", and with graceful restart it may still hold those of bans that have ended";
-      }
     }
   }
+  return absl::StrJoin(notes, "; ");
 }
 
 std::map<std::uint64_t, Receipt> Speaker::receipts() const {
   std::set<std::string> families;
   for (const auto& [neighbour, common] : sessions_) {
-    if (may_take_routes(neighbour)) {
-      families.insert(common.begin(), common.end());
-    }
+    families.insert(common.begin(), common.end());
   }
-  std::map<std::uint64_t, Receipt> receipts{{kSpeakerId, families.empty() ? Receipt::kNoSession : Receipt::kAccepted}};
-  for (const auto& [id, lease] : leases_) {
-    if (lease.answer == Receipt::kNone) {
-      continue;
-    }
-    if (!lease.withdrawn) {
-      const bool reaches_none =
-          !lease.misses.empty() && std::ranges::all_of(sessions_, [&, &it = lease](const auto& to) {
-            return is_held_back(it, to.first) || !to.second.contains(family_of(it.command)) ||
-                   !may_take_routes(to.first);
-          });
-      const Receipt answer = reaches_none ? Receipt::kRefused : lease.answer;
-      receipts[id] = families.contains(family_of(lease.command)) ? answer : Receipt::kNoSession;
-    } else if (!families.empty()) {
+  if (families.empty() || refusal_ != "") {
+    return {{kSpeakerId, Receipt::kNoSession}};
+  }
+  std::map<std::uint64_t, Receipt> receipts{{kSpeakerId, Receipt::kAccepted}};
+  for (const auto& [id, route] : routes_) {
+    if (route.withdrawn && route.answer == Receipt::kRefused) {
       receipts[kSpeakerId] = Receipt::kRefused;
+    } else if (!route.withdrawn && route.answer != Receipt::kNone) {
+      const Receipt answer = route.is_held_back() ? Receipt::kRefused : route.answer;
+      receipts[id] = families.contains(family_of(route.command)) ? answer : Receipt::kNoSession;
     }
   }
   return receipts;

@@ -1,10 +1,15 @@
 #include "detector/routes/speaker.hpp"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <functional>
+#include <ranges>
+
 #include "detector/routes/announcer.hpp"
+#include "detector/routes/exabgp_config.hpp"
 #include "unit/act/support.hpp"
 
 namespace tallycast::act {
@@ -33,22 +38,26 @@ class Speaking : public testing::Test {
     }
   }
   void tell_sessions() {
-    speaker.hear(range.empty() ? "" : "Neighbor " + range);
     for (unsigned router = 0; router < routers; ++router) {
       speaker.hear("Neighbor 192.0.2." + std::to_string(9 + router));
       for (const char* text :
-           {is_up && router >= routers_down ? "   state   ESTABLISHED" : "   state   CONNECT",
+           {router >= routers_down ? "   state   ESTABLISHED" : "   state   CONNECT",
             "   ipv4 unicast: enabled enabled disabled", "   ipv6 unicast: enabled disabled disabled"}) {
         speaker.hear(text);
       }
-      speaker.hear(refreshes ? "   route-refresh: enabled enabled" : "");
-      speaker.hear(has_refreshed ? "   refresh: 0 1" : "   refresh: 0 0");
-      speaker.hear(is_graceful ? "   graceful-restart: enabled n/a" : "   graceful-restart: disabled enabled");
     }
-    speaker.hear(acknowledges ? "done" : "");
+  }
+  void tell_table() {
+    for (unsigned router = 0; router < routers; ++router) {
+      for (const auto& [prefix, attributes] : table) {
+        speaker.hear(fmt::format(
+            "neighbor 192.0.2.{} local-ip a local-as 1 peer-as 1 router-id b family-allowed in-open ipv4 unicast {} {}",
+            9 + router, prefix, attributes));
+      }
+    }
   }
   void answer(const std::string& line) {
-    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    const std::vector<std::string> words = absl::StrSplit(line, absl::MaxSplits(' ', 3));
     if (is_frozen) {
       backlog.push_back(line);
       return;
@@ -56,49 +65,46 @@ class Speaking : public testing::Test {
     if (words[0] != "show") {
       commands.push_back(line);
     }
-    if (words.back() == "summary") {
+    const bool is_refused = !refused.empty() && line.starts_with(refused);
+    if (words[2] == "none") {
       speaker.hear("Peer            AS        up/down state       |     #sent     #recvd");
     } else if (words[2] == "extensive") {
       tell_sessions();
+    } else if (words[2] == "configuration") {
+      std::ranges::for_each(config, [this](const std::string& it) { speaker.hear(it); });
     } else if (words[1] == "adj-rib") {
-      speaker.hear(listed.empty() ? ""
-                                  : "neighbor 192.0.2.9 local-ip a local-as 1 peer-as 1 router-id b "
-                                    "family-allowed in-open ipv4 unicast " +
-                                        listed);
-    } else if (!refused.empty() && line.starts_with(refused)) {
-      speaker.hear(acknowledges ? "error" : "");
-    } else if (words[2] == "teardown") {
-      ++resets;
-      has_refreshed = false;
-    } else if (words[0] == "neighbor") {
-      is_up = is_up && !(dies_at_flush && words.back() == "out");
-    } else if (words[0] == "announce") {
-      held.insert(words[2]);
-    } else {
-      held.erase(words[2]);
+      tell_table();
+    } else if (words[0] == "announce" && !is_refused && !ignores) {
+      table[words[2]] = words[3];
+    } else if (words[0] == "withdraw" && !is_refused && !ignores) {
+      table.erase(words[2]);
     }
+    if (acknowledges) {
+      speaker.hear(is_refused ? "error" : "done");
+    }
+  }
+  [[nodiscard]] std::vector<std::string> held() const {
+    const auto prefixes = std::views::keys(table);
+    return {prefixes.begin(), prefixes.end()};
   }
 
   Speaker speaker;
   Time now = Time(1000s);
-  std::set<std::string> held;
+  /// The attributes of each prefix's route.
+  std::map<std::string, std::string> table;
+  std::vector<std::string> config{"neighbor 192.0.2.9 {", "    route-refresh disable;", "    processes [ tallycast ];"};
   std::string refused;
-  /// The one route in its list.
-  std::string listed;
   std::vector<std::string> commands;
   unsigned routers = 1;
   unsigned routers_down = 0;
-  std::string range;
   bool acknowledges = true;
-  bool is_graceful = false;
-  bool is_up = true;
-  bool dies_at_flush = false;
-  bool refreshes = false;
-  bool has_refreshed = false;
-  unsigned resets = 0;
+  /// As after a reload that has failed.
+  bool ignores = false;
   bool is_frozen = false;
   std::vector<std::string> backlog;
 };
+
+constexpr const char* kLikeABan = "next-hop 192.0.2.1 origin igp community blackhole";
 
 TEST_F(Speaking, ARouteThatNobodyRenewsIsWithdrawnAfterItsLease) {
   announce("10.0.0.1");
@@ -107,9 +113,9 @@ TEST_F(Speaking, ARouteThatNobodyRenewsIsWithdrawnAfterItsLease) {
   run(10s);
   announce("10.0.0.2");
   run(4900ms);
-  EXPECT_THAT(held, ElementsAre("10.0.0.1/32", "10.0.0.2/32"));
+  EXPECT_THAT(held(), ElementsAre("10.0.0.1/32", "10.0.0.2/32"));
   run(200ms);
-  EXPECT_THAT(held, ElementsAre("10.0.0.2/32"));
+  EXPECT_THAT(held(), ElementsAre("10.0.0.2/32"));
   EXPECT_EQ(receipt("10.0.0.1"), Receipt::kNone);
 }
 
@@ -139,90 +145,74 @@ TEST_F(Speaking, AWithdrawalThatIsRefusedOrUnansweredIsReportedAndRepeated) {
   EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kNoSession);
   is_frozen = false;
   run(6s);
-  EXPECT_THAT(held, IsEmpty());
+  EXPECT_THAT(held(), IsEmpty());
   EXPECT_EQ(speaker.announcements(), "");
   EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kAccepted);
 }
 
-TEST_F(Speaking, OnlyAnOperatorsRouteThatEqualsTheBansCountsAsIts) {
-  for (const std::string community : {"no-export", "blackhole"}) {
-    listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community " + community;
+TEST_F(Speaking, AnExabgpWithAnotherSourceOfRoutesGetsNoCommand) {
+  const std::map<std::string, std::function<void()>> causes{
+      {"a route for 10.0.0.1/32", [this] { table["10.0.0.1/32"] = kLikeABan; }},
+      {"a route for 10.9.0.0/16", [this] { table["10.9.0.0/16"] = "next-hop 198.51.100.77"; }},
+      {"the processes 'own' and 'tallycast'", [this] { config.emplace_back("    processes [ own ];"); }},
+      {"exabgpcli", [this] { speaker = Speaker(true); }},
+      {"api.ack is off", [this] { acknowledges = false; }}};
+  for (const auto& [cause, bring_about] : causes) {
+    speaker = Speaker();
+    table.clear();
+    config.resize(3);
+    acknowledges = true;
+    bring_about();
     announce("10.0.0.1");
     run(3s);
-    EXPECT_EQ(receipt("10.0.0.1"), community == "blackhole" ? Receipt::kAccepted : Receipt::kRefused);
-  }
-}
-
-TEST_F(Speaking, AnUnbanLeavesAnEqualRouteFromBeforeTheBanUnlessAnEarlierBridgeLeftIt) {
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
-  for (const bool is_bequeathed : {false, true}) {
-    announce("10.0.0.1");
-    run(1s);
-    EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
-    if (is_bequeathed) {
-      speaker.inherit(announce_command(blackhole("10.0.0.1"), usual()), now);
-    }
+    EXPECT_THAT(speaker.receipts(), ElementsAre(testing::Pair(kSpeakerId, Receipt::kNoSession)));
+    EXPECT_THAT(speaker.note(now), HasSubstr(cause));
     run(kLease);
-    EXPECT_EQ(held.empty(), is_bequeathed);
+    EXPECT_THAT(commands, IsEmpty()) << cause;
   }
 }
 
-TEST_F(Speaking, AnEqualRouteThatComesJustAfterAnUnbanIsLeftAlone) {
-  const std::string route = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
+TEST_F(Speaking, OnceRefusedItOnlyWithdrawsItsOwnRoutesUntilTheOthersAreGone) {
   announce("10.0.0.1");
-  run(100ms);
-  listed = route;
+  announce("10.0.0.2");
+  run(1s);
+  table["10.0.0.1/32"] = "next-hop 198.51.100.77";
   run(3s);
-  speaker.take(withdraw_command(announce_command(blackhole("10.0.0.1"), usual())), now);
-  for (int turn = 0; turn < 20 && !held.empty(); ++turn) {
-    run(50ms);
-  }
-  ASSERT_THAT(held, IsEmpty());
-  listed.clear();
-  run(50ms);
-  listed = route;
-  commands.clear();
-  run(10s);
-  EXPECT_THAT(commands, IsEmpty());
+  announce("10.0.0.3");
+  run(kLease - 3s);
+  EXPECT_THAT(held(), ElementsAre("10.0.0.1/32"));
+  table.clear();
+  announce("10.0.0.3");
+  run(3s);
+  EXPECT_THAT(held(), ElementsAre("10.0.0.3/32"));
+  EXPECT_EQ(speaker.note(now), "");
+}
+
+TEST_F(Speaking, ARouteThatAReloadHasDroppedIsAnnouncedAgain) {
+  announce("10.0.0.1");
+  run(1s);
+  table.clear();
+  run(3s);
+  EXPECT_THAT(held(), ElementsAre("10.0.0.1/32"));
+  EXPECT_EQ(speaker.note(now), "");
 }
 
 TEST_F(Speaking, AWithdrawalThatIsHeldBackIsRepeatedButNotAtEveryTurn) {
   announce("10.0.0.1");
-  run(100ms);
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
-  run(kLease + 1s);
+  run(1s);
+  ignores = true;
+  run(kLease);
   commands.clear();
   run(10s);
   EXPECT_THAT(commands, testing::Each(testing::StartsWith("withdraw route 10.0.0.1")));
   EXPECT_THAT(commands.size(), testing::AllOf(testing::Ge(4), testing::Le(6)));
 }
 
-TEST_F(Speaking, AnOperatorsRouteToARouterThatIsDownKeepsNoBanFromTheOthers) {
-  routers = 2;
-  routers_down = 1;
-  listed = "10.0.0.1/32 next-hop 198.51.100.77";
-  announce("10.0.0.1");
-  run(3s);
-  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
-  run(kLease);
-  EXPECT_THAT(commands, testing::Each(testing::StartsWith("neighbor 192.0.2.10 ")));
-}
-
-TEST_F(Speaking, NoRouterIsProbedWithARouteOfAFamilyThatItLacks) {
-  routers = 2;
-  announce("2001:db8::1");
-  run(3s);
-  EXPECT_THAT(commands, testing::Each(testing::StartsWith("announce")));
-  announce("10.0.0.1");
-  run(3s);
-  EXPECT_THAT(commands, testing::Contains(testing::StartsWith("neighbor 192.0.2.9 announce route 10.0.0.1")));
-}
-
 TEST_F(Speaking, CommandsThatAreAcknowledgedAndNotCarriedOutAreReported) {
   announce("10.0.0.1");
-  run(100ms);
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
-  run(kLease - 100ms);
+  run(1s);
+  ignores = true;
+  run(kLease - 1s);
   announce("10.0.0.2");
   run(10s);
   EXPECT_EQ(receipt("10.0.0.2"), Receipt::kRefused);
@@ -234,16 +224,16 @@ TEST_F(Speaking, AnInheritedRouteIsOnlyWithdrawnUnlessAnActorRenewsIt) {
   for (const char* prefix : {"10.0.0.1", "10.0.0.2"}) {
     speaker.inherit(announce_command(blackhole(prefix), usual()), now);
   }
+  table["10.0.0.1/32"] = kLikeABan;
   run(3s);
-  EXPECT_THAT(held, IsEmpty());
-  held = {"10.0.0.1/32"};
+  EXPECT_THAT(commands, IsEmpty());
   announce("10.0.0.2");
   run(3s);
-  EXPECT_THAT(held, ElementsAre("10.0.0.2/32"));
+  EXPECT_THAT(held(), ElementsAre("10.0.0.2/32"));
 }
 
 TEST_F(Speaking, LateAnswersAreNotTakenForAnEmptyList) {
-  listed = "10.0.0.1/32 next-hop 198.51.100.77";
+  table["10.9.0.0/16"] = "next-hop 198.51.100.77";
   run(1s);
   is_frozen = true;
   run(1s);
@@ -259,11 +249,11 @@ TEST_F(Speaking, LateAnswersAreNotTakenForAnEmptyList) {
   }
   std::ranges::for_each(std::exchange(backlog, {}), [this](const std::string& line) { answer(line); });
   run(2s);
-  EXPECT_THAT(held, IsEmpty());
-  EXPECT_THAT(speaker.note(now), HasSubstr("a route of yours"));
+  EXPECT_THAT(commands, IsEmpty());
+  EXPECT_THAT(speaker.note(now), HasSubstr("that is no ban's"));
 }
 
-TEST_F(Speaking, AWithdrawalGoesBeforeProbesAndIsReportedIfItWaits) {
+TEST_F(Speaking, AWithdrawalIsReportedIfItWaits) {
   routers = 100;
   for (const char* prefix : {"10.0.0.1", "10.0.0.2", "10.0.0.3"}) {
     announce(prefix);
@@ -271,96 +261,11 @@ TEST_F(Speaking, AWithdrawalGoesBeforeProbesAndIsReportedIfItWaits) {
   run(500ms);
   speaker.take(withdraw_command(announce_command(blackhole("10.0.0.1"), usual())), now);
   run(500ms);
-  EXPECT_THAT(held, ElementsAre("10.0.0.2/32", "10.0.0.3/32"));
+  EXPECT_THAT(held(), ElementsAre("10.0.0.2/32", "10.0.0.3/32"));
   is_frozen = true;
   speaker.take(withdraw_command(announce_command(blackhole("10.0.0.2"), usual())), now);
   run(6s);
   EXPECT_THAT(speaker.note(now), HasSubstr("has yet to withdraw the route for 10.0.0.2/32"));
-}
-
-TEST_F(Speaking, ARouteThatARefreshHoldsBackIsNotAccepted) {
-  refreshes = true;
-  announce("10.0.0.1");
-  run(5s);
-  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kRefused);
-  EXPECT_THAT(speaker.note(now), HasSubstr("route refresh"));
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
-  run(3s);
-  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
-  EXPECT_EQ(speaker.note(now), "");
-}
-
-TEST_F(Speaking, ASessionIsResetOnlyIfARefreshHasHeldSomethingBack) {
-  const std::string route = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
-  refreshes = has_refreshed = true;
-  run(5s);
-  EXPECT_EQ(resets, 0U);
-  announce("10.0.0.1");
-  run(10s);
-  EXPECT_EQ(resets, 1U);
-  listed = route;
-  run(3s);
-  has_refreshed = true;
-  announce("10.0.0.1");
-  run(10s);
-  EXPECT_EQ(resets, 1U);
-  // The lease ends, and the route stays in the list.
-  run(20s);
-  EXPECT_EQ(resets, 2U);
-  EXPECT_THAT(speaker.note(now), HasSubstr("yet to withdraw"));
-  listed.clear();
-  run(3s);
-  EXPECT_EQ(speaker.announcements() + speaker.note(now), "");
-}
-
-TEST_F(Speaking, ARouterIsSentTheOperatorsRouteAgainOnceThatHasDisplacedABan) {
-  const std::string flush = "neighbor 192.0.2.9 flush adj-rib out";
-  announce("10.0.0.1");
-  run(1s);
-  listed = "10.0.0.1/32 next-hop 198.51.100.77";
-  commands.clear();
-  run(8s);
-  EXPECT_THAT(commands, ElementsAre(flush));
-  // The lease ends while the router is away.
-  is_up = false;
-  run(20s);
-  EXPECT_THAT(commands, ElementsAre(flush));
-  is_up = true;
-  run(5s);
-  EXPECT_THAT(commands, ElementsAre(flush, flush));
-}
-
-// ExaBGP crashes if none of the routers that a flush names has a session just then.
-TEST_F(Speaking, AFlushNamesEveryRouterAndIsRepeatedForOneThatMissedIt) {
-  const std::string flush = "neighbor 192.0.2.10 , neighbor 192.0.2.9 flush adj-rib out";
-  routers = 2;
-  announce("10.0.0.1");
-  run(1s);
-  listed = "10.0.0.1/32 next-hop 198.51.100.77";
-  dies_at_flush = true;
-  commands.clear();
-  run(6s);
-  EXPECT_THAT(commands, ElementsAre(flush));
-  dies_at_flush = false;
-  is_up = true;
-  run(1s);
-  EXPECT_EQ(std::ranges::count(commands, flush), 2);
-}
-
-TEST_F(Speaking, AFlushThatWouldEndTheSessionIsLeftOutAndReported) {
-  refreshes = true;
-  announce("10.0.0.1");
-  run(500ms);
-  listed = "10.0.0.1/32 next-hop 198.51.100.77";
-  commands.clear();
-  run(30s);
-  EXPECT_THAT(commands, IsEmpty());
-  EXPECT_THAT(speaker.note(now), HasSubstr("may hold a ban's old route"));
-  is_up = false;
-  run(1s);
-  is_up = true;
-  run(1s);
-  EXPECT_EQ(speaker.note(now), "");
 }
 
 TEST_F(Speaking, ARouteIsWithdrawnUnderAllAttributesThatItHadEvenByALaterBridge) {
@@ -377,55 +282,42 @@ TEST_F(Speaking, ARouteIsWithdrawnUnderAllAttributesThatItHadEvenByALaterBridge)
   commands.clear();
   run(1s);
   EXPECT_EQ(std::exchange(commands, {}), withdrawals);
-  speaker = {};
+  speaker = Speaker();
   std::ranges::for_each(left, [this](const std::string& line) { speaker.inherit(line, now); });
   run(kLease);
   EXPECT_EQ(commands, withdrawals);
 }
 
-TEST_F(Speaking, WithoutAcknowledgmentsOnlyTheListShowsThatACommandWasTaken) {
-  acknowledges = false;
+TEST_F(Speaking, ARouterWithNoSessionHasTheOldFormOfARouteTakenOutOfItsQueue) {
+  routers = 2;
+  routers_down = 1;
   announce("10.0.0.1");
-  for (int look = 0; look < 20; ++look) {
-    run(50ms);
-    ASSERT_NE(receipt("10.0.0.1"), Receipt::kAccepted);
+  run(1s);
+  EXPECT_THAT(speaker.note(now), HasSubstr("the router 192.0.2.9 gets no routes"));
+  const std::string before = std::exchange(commands, {}).back();
+  const std::string after = announce_command(blackhole("10.0.0.1"), {usual().next_hops, {"1:1"}});
+  speaker.take(after, now);
+  run(1s);
+  EXPECT_THAT(commands, ElementsAre("neighbor 192.0.2.9 " + withdraw_command(before),
+                                    "neighbor 192.0.2.9 " + withdraw_command(after), after));
+}
+
+TEST(ExabgpConfig, ItHasANeighbourForEachRouterAndRefusesWhatCannotWork) {
+  const ExabgpSetup setup{"/pipe", "2001:db8::2", "192.0.2.2", 65001, {"2001:db8::1", "2001:db8::3"}, 65002};
+  EXPECT_THAT(exabgp_config(setup, "/bin/tallycast"),
+              testing::AllOf(HasSubstr("run /bin/tallycast exabgp /pipe;"), HasSubstr("neighbor 2001:db8::1 {"),
+                             HasSubstr("neighbor 2001:db8::3 {"), HasSubstr("router-id 192.0.2.2;"),
+                             HasSubstr("local-as 65001;"), HasSubstr("peer-as 65002;")));
+  const std::map<std::string, std::function<void(ExabgpSetup&)>> faults{
+      {"--router-id", [](ExabgpSetup& it) { it.router_id.clear(); }},
+      {"different families", [](ExabgpSetup& it) { it.routers = {"192.0.2.1"}; }},
+      {"is a prefix", [](ExabgpSetup& it) { it.routers = {"2001:db8::/64"}; }},
+      {"full path", [](ExabgpSetup& it) { it.pipe = "/pipe; static"; }}};
+  for (const auto& [cause, spoil] : faults) {
+    ExabgpSetup spoilt = setup;
+    spoil(spoilt);
+    EXPECT_THAT([&] { exabgp_config(spoilt, "/bin/tallycast"); }, testing::ThrowsMessage<Error>(HasSubstr(cause)));
   }
-  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kRefused);
-  EXPECT_LE(commands.size(), 2U);
-  listed = "10.0.0.1/32 next-hop 192.0.2.1 origin igp community blackhole";
-  announce("10.0.0.1");
-  run(3s);
-  EXPECT_EQ(receipt("10.0.0.1"), Receipt::kAccepted);
-  run(kLease);
-  EXPECT_EQ(speaker.receipts()[kSpeakerId], Receipt::kRefused) << "the route outlasts its withdrawal";
-  listed.clear();
-  run(3s);
-  EXPECT_EQ(speaker.announcements(), "");
-}
-
-TEST_F(Speaking, ARouterWithNoSessionMayKeepItsRoutesOnlyIfItWasOfferedGracefulRestart) {
-  is_up = false;
-  run(1s);
-  EXPECT_THAT(speaker.note(now), testing::EndsWith("has no BGP session"));
-  is_graceful = true;
-  run(1s);
-  EXPECT_THAT(speaker.note(now), HasSubstr("with graceful restart it may still hold"));
-  is_up = true;
-  run(1s);
-  EXPECT_EQ(speaker.note(now), "");
-}
-
-TEST_F(Speaking, ARangeStandsForTheRoutersThatHaveConnectedFromIt) {
-  range = "192.0.2.8/29";
-  const auto note_with = [this](unsigned connected) {
-    routers = connected;
-    run(1s);
-    return speaker.note(now);
-  };
-  EXPECT_THAT(note_with(0), HasSubstr("192.0.2.8/29 gets no routes"));
-  EXPECT_EQ(note_with(1), "");
-  EXPECT_THAT(note_with(2), HasSubstr("only one of the routers in 192.0.2.8/29"));
-  EXPECT_THAT(note_with(1), testing::ContainsRegex("only one of.*; the router 192.0.2.10 gets no routes"));
 }
 
 TEST(Listing, ACommandAndItsLineInExabgpsListAgree) {
@@ -486,8 +378,7 @@ TEST(Announcer, APipeThatIsUnreadStuckOrNoPipeIsReportedAndHoldsNothingUp) {
   EXPECT_THAT(announcer.keep({routes}, {.pipe = folder.script("file", "")}, now).trouble,
               HasSubstr("not a named pipe"));
   const ExabgpConfig config{.pipe = folder.pipe("pipe")};
-  EXPECT_THAT(announcer.keep({routes}, config, now).trouble,
-              testing::AllOf(HasSubstr("nothing is reading"), HasSubstr("graceful restart may still hold")));
+  EXPECT_THAT(announcer.keep({routes}, config, now).trouble, HasSubstr("nothing is reading"));
 
   const Descriptor bridge(::open(config.pipe.c_str(), O_RDWR | O_CLOEXEC));
   give_receipt(bridge, kSpeakerId, Receipt::kAccepted);

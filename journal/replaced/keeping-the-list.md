@@ -2,7 +2,7 @@
 
 ## The problem
 
-To spare the operator's routes, the bridge listed ExaBGP's table before each ban ([true-to-the-routers.md](true-to-the-routers.md)). A ban took 219 ms with 1,000 such routes
+To spare the operator's routes, the bridge listed ExaBGP's table before each ban ([true-to-the-routers.md](../true-to-the-routers.md)). A ban took 219 ms with 1,000 such routes
 and 4.8 s with 10,000, where 0.4.0 took 10 and 72 ms.
 
 ## Options
