@@ -23,7 +23,7 @@ A proof's start is moved up to its alert's only if the alert's peak, over its le
 
 ## Test
 
-`AHostsProofIsDatedByItsAlertOnlyIfThatHadTrafficEnough` in tests/unit/detect/alert_book_test.cpp.
+`AHostsProofIsDatedFromAllTheTrafficThatItRestsOn` in tests/unit/detect/alert_book_test.cpp.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 6703. A host's proof can rest on traffic from its exemption
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ The meter sums a whole window of `confirm_ms`. src/detector/alerts/alert_book.cp
 
 ## Fix
 
-None has been tried. Keep the window's true start in the proof, and compare that with the exemption's end. A ban just after an exemption would then wait for up to `confirm_ms`.
+A proof keeps the true start of the meter's window. A ban just after an exemption may therefore wait for up to `confirm_ms`.
 
 ## Test
 
-`KnownIssues.AHostsProofIsDatedFromAllTheTrafficThatItRestsOn` in tests/unit/detect/alert_book_test.cpp is expected to fail. It shows the wrong start of the proof, and does not go on to the ban.
+`AlertBook.AHostsProofIsDatedFromAllTheTrafficThatItRestsOn` in tests/unit/detect/alert_book_test.cpp was an expected failure, and now passes. `Exemptions.UnderRandomFaultsOneHoldsForItsTimeAndNoLonger` shows that a proof from before the end bans nothing.

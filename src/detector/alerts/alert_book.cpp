@@ -179,12 +179,8 @@ void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const R
   }
   const Duration interval = std::max(peak.interval, active.interval);
   proof.interval = interval;
+  // The whole window counts, and may hold traffic from before the alert, such as that of an exemption.
   proof.from = std::min(peak.at - peak.limit.window, began - interval);
-  // The meter's window may also hold an earlier flood, which a burst has only brought to light again.
-  const double share = std::chrono::duration<double>(proof.last_over - active.began) / needed.window;
-  if (share >= 1 || exceeds(active.alert.peak * share, needed.rate)) {
-    proof.from = std::max(proof.from, active.began);
-  }
   proof.renewed_by = std::max(
       proof.renewed_by, peak.at + kSumsLast + (2 * (std::min(proof.last_over - began, kSlowestProof) + interval)));
   Alert::OfTarget proved = *active.alert.of_target;

@@ -106,24 +106,14 @@ struct ListedHost {
   AlertBook book{16, nullptr, [this](const Alert& alert) { proof = alert.proof(); }};
 };
 
-TEST(AlertBook, AHostsProofIsDatedByItsAlertOnlyIfThatHadTrafficEnough) {
-  for (const double per_s : {1000.0, 100'000.0}) {
-    ListedHost host;
-    host.list(1, 20ms, {.packets_per_s = per_s}, kZero);
-    host.list(1, 20ms, {.packets_per_s = per_s}, kZero + 100ms);
-    host.list(2, 30s, kHostLimit * 1.1, kZero + 100ms);
-    EXPECT_EQ(host.proof.value().from > kZero - 1s, per_s > 1000) << per_s;
-  }
-}
-
-// Expected to fail: journal/bugs/6703-host-proof-reaches-into-exemption.md. After 27 s at 0.98 times its limit,
-// the host gets 50 times the limit for 20 ms, and 1.05 times for 3 s. Those two are 4.2 s at the limit, of 30 needed.
-TEST(KnownIssues, AHostsProofIsDatedFromAllTheTrafficThatItRestsOn) {
+// After 27 s at 0.98 times its limit, the host gets 50 times the limit for 20 ms, and 1.05 times for 3 s. Those two are
+// 4.2 s at the limit, of 30 needed.
+TEST(AlertBook, AHostsProofIsDatedFromAllTheTrafficThatItRestsOn) {
   ListedHost host;
   host.list(1, 20ms, kHostLimit * 50, kZero);
   host.list(1, 20ms, kHostLimit * 1.05, kZero + 3s);
   host.list(2, 30s, kHostLimit * 1.02, kZero + 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE((host.proof.value().from - kZero) / 1s, -26), "from");
+  EXPECT_LE(host.proof.value().from, kZero - 27s);
 }
 
 // Expected to fail: journal/bugs/6702-alert-outlasts-flood-with-no-list.md.
