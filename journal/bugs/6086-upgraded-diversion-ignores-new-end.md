@@ -1,6 +1,6 @@
 # 6086. After an upgrade, a new end for a diversion is confirmed, and the diversion never ends
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -20,23 +20,12 @@ It showed in 2 of 2 runs, and the control passed. Release 0.9.0 passes. The chan
 
 Read in the code. Orders of 0.9.0 stay filed under their /24s. The new order has another key, so it does not replace them, and `add_order` takes the later end.
 
-## Test
-
-`tests/open/cases/orders/upgraded_diversion_ignores_new_end.py`. It needs the program of 0.9.0 in `TALLYCAST_OLD`.
-
 ## Fix
 
-A new diversion replaces the orders of 0.9.0 for the prefixes that it is divided into. An old order for the prefix around a host may be a neighbour's, so it stays, and the answer says that the route lasts longer.
+A new diversion replaces the orders of 0.9.0 for the prefixes that it is divided into.
+
+For a host, nothing shows whether the old order was its own or a neighbour's: 0.9.0 stored only the /24, and a digest with a random text that it did not keep. So a host's diversion that the old order would outlast or overrule gets 409, which names that order's prefix. The operator gives the order for that prefix, or unbans it.
 
 ## Test
 
-`NamedOrders.ADiversionOfRelease090CanBeRetriedAndReplaced` in tests/unit/act/named_orders_test.cpp.
-
-## Cost
-
-To shorten a host's diversion from 0.9.0, name the announced prefix.
-
-## What has no fix
-
-Release 0.9.0 stored the /24, and a digest of the typed address together with a random text that it did not keep. So nothing shows whether the old order was for this host or for its neighbour, and to replace it could end the neighbour's diversion.
-The script now judges by the routes alone, so that it shows this rest. It was not run again, for lack of the old program.
+`ADiversionOfRelease090CanBeRetriedAndReplaced` and `AHostsDiversionThatOneOfRelease090WouldOutlastIsRefusedAndNamesThat` in tests/unit/act/named_orders_test.cpp.

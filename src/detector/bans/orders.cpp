@@ -47,9 +47,14 @@ std::size_t others_by_hand(const OrderSet& orders, const Prefix& prefix) {
   return count;
 }
 
-/// Names the earlier ban of the same prefix, if the new one does not carry on all that it asked for.
+/// Whether a ban does all that an earlier one asked for.
+bool carries_on(const Order& order, const Order& old) {
+  return order.handling == old.handling && order.ban_end().value_or(Time::max()) >= old.ban_end().value_or(Time::max());
+}
+
+/// Names the earlier ban of the same prefix, unless the new one carries it on.
 std::string what_it_replaced(const Order& order, const Order& old) {
-  if (order.handling == old.handling && order.ban_end().value_or(Time::max()) >= old.ban_end().value_or(Time::max())) {
+  if (carries_on(order, old)) {
     return "";
   }
   const std::string author = Author::decode(old.extensions).name;
@@ -246,6 +251,14 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
       return rules_.is_undecided(part, order.handling)
                  ? CommandResult{kUnavailable, "it has yet to read the changes of prefixes"}
                  : refuse(part, *cause);
+    }
+    // It was filed under what it announces, so it may be this address's or a neighbour's.
+    if (const Order* old = orders.find(part); !prefix.contains(part) && is_banned(old, now) && old->length == 0 &&
+                                              old->handling.diverts && !carries_on(order, *old)) {
+      return refuse(prefix,
+                    fmt::format("{0} is diverted by an order of release 0.9.0 or before, which does not say for "
+                                "which address. Give this order for {0}, or unban that first",
+                                part.to_string()));
     }
   }
   const Record* wish = first_wish({prefix});

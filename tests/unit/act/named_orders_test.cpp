@@ -238,6 +238,18 @@ TEST_F(NamedOrders, ADiversionOfRelease090CanBeRetriedAndReplaced) {
   EXPECT_THAT(routes_after(3s), IsEmpty());
 }
 
+TEST_F(NamedOrders, AHostsDiversionThatOneOfRelease090WouldOutlastIsRefusedAndNamesThat) {
+  OrderSet old;
+  old.add(net(0), {.id = {99, 1}, .stamp = 1, .handling = {"scrub", true}});
+  world.at(0).board().merge(old);
+  const CommandResult result = carry_out({true, victim(7), "new", 2s, "scrub"});
+  EXPECT_EQ(result.outcome, CommandResult::Outcome::kRefused);
+  EXPECT_THAT(result.cause, HasSubstr("Give this order for 10.0.0.0/24"));
+  EXPECT_THAT(routes_after(3s), ElementsAre(net(0)));
+  world.ban(0, net(0), 2s, "scrub");
+  EXPECT_THAT(routes_after(3s), IsEmpty());
+}
+
 TEST_F(NamedOrders, ADiversionIsConfirmedOnlyWithAllItsRoutes) {
   world.ban(0, net(4, 23), {}, "scrub");
   world.at(0).crew().set_speaker(true, {route_id({net(5)})});
