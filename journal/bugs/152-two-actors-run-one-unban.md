@@ -1,6 +1,6 @@
 # 152. A script or a JSON line is repeated when an actor stalls or dies
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 
@@ -22,14 +22,12 @@ The host that ran a ban runs its unban, and another stands in only after 3 s mor
 on the board. For a silent host no fix is possible: it may or may not have acted, and a lost ban or unban is worse than a second one. The manual asks
 for scripts that are safe to repeat.
 
+So a script runs at least once, and each run has an id by which to drop a repeat. It is in the JSON line, and in `TALLYCAST_ACTION_ID`.
+
 ## Test
 
 `AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans` in `tests/unit/act/coordinator_test.cpp`. The last two tests in
-`tests/cluster/test_stalled_actor_slow.py` show what is left, and are expected to fail.
-
-## Cost
-
-None.
+`tests/cluster/test_stalled_actor_slow.py` bring both repeats about, and require the first run's id.
 
 ## Tried
 

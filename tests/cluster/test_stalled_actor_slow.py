@@ -1,9 +1,7 @@
 """An actor whose disk stalls keeps its routes out, takes orders, and says what is wrong."""
 
 import os
-import time
 
-import pytest
 from harness import eventually
 from test_actors import HOST, HOST_V6, outputs  # noqa: F401
 from test_orders import order
@@ -33,33 +31,35 @@ def test_a_stalled_disk_holds_up_no_route(up, outputs):  # noqa: F811
     eventually(lambda: "2001:db8::7 ban" in outputs.told())
 
 
-runs_twice = pytest.mark.xfail(reason="open: see journal/bugs/152-*", strict=False, raises=AssertionError)
-
-
-@runs_twice
-def test_a_script_runs_once_though_its_actor_pauses(up, outputs):  # noqa: F811
-    first = up(rules=outputs.rules()).replicas[0]
-    order(first, "ban", HOST)
-    eventually(outputs.told)
-    outputs.hold.touch()
-    order(first, "unban", HOST)
-    eventually(outputs.pid.exists)
-    first.pause()
-    time.sleep(5)
-    outputs.hold.unlink()
-    time.sleep(1)
-    first.stop()
-    assert outputs.told() == ["192.0.2.7 ban", "192.0.2.7 unban"]
-
-
-@runs_twice
-def test_a_script_that_outlives_its_actor_runs_once(up, tmp_path):
-    script, calls = tmp_path / "notify", tmp_path / "calls"
-    script.write_text(f"#!/bin/sh\necho $4 >> {calls}\nsleep 1\n")
+def script_that_logs(folder, wait):
+    """Its rules, and a function that gives each of its runs as the action and the id."""
+    script, calls = folder / "notify", folder / "calls"
+    script.write_text(f"#!/bin/sh\necho $4 $TALLYCAST_ACTION_ID >> {calls}\n{wait}\n")
     script.chmod(0o755)
-    first = up(rules=rules(f'[actions.script]\npath = "{script}"\ntimeout_ms = 2000\n')).replicas[0]
+    calls.touch()
+    text = rules(f'[actions.script]\npath = "{script}"\ntimeout_ms = 2000\n')
+    return text, lambda: [tuple(line.split()) for line in calls.read_text().splitlines()]
+
+
+def test_a_script_that_is_repeated_for_a_paused_actor_keeps_its_id(up, tmp_path):
+    text, runs = script_that_logs(tmp_path, "[ $4 = ban ] || sleep 1")
+    first = up(rules=text).replicas[0]
     order(first, "ban", HOST)
-    eventually(calls.exists)
+    eventually(runs)
+    order(first, "unban", HOST)
+    eventually(lambda: len(runs()) == 2)
+    first.pause()
+    eventually(lambda: len(runs()) > 2)
+    first.stop()
+    assert sorted(action for action, _ in set(runs())) == ["ban", "unban"]
+    assert len({id for _, id in runs()}) == 2
+
+
+def test_a_script_that_is_repeated_after_it_outlived_its_actor_keeps_its_id(up, tmp_path):
+    text, runs = script_that_logs(tmp_path, "sleep 1")
+    first = up(rules=text).replicas[0]
+    order(first, "ban", HOST)
+    eventually(runs)
     first.restart()
-    time.sleep(5)
-    assert calls.read_text().split() == ["ban"]
+    eventually(lambda: len(runs()) > 1)
+    assert [action for action, _ in set(runs())] == ["ban"]

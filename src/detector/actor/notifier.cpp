@@ -9,6 +9,11 @@
 #include "detector/bans/json_input.hpp"
 
 namespace tallycast::act {
+namespace {
+
+std::string id_of(const Record& record) { return fmt::format("{:016x}", record.action); }
+
+}  // namespace
 
 Notifier::Notifier(std::uint16_t replica, Report& report)
     : replica_(replica),
@@ -30,7 +35,8 @@ bool Notifier::perform(const Notification& notification, const Write& note, Time
                          record.packets_per_s,
                          record.on,
                          line_for(notification),
-                         note},
+                         note,
+                         id_of(record)},
                         now);
 }
 
@@ -43,7 +49,7 @@ std::string Notifier::line_for(const Notification& notification) const {
   const std::array verbs = is_route ? std::array{"withdraw", "announce"} : own_verbs;
   Json json{{"version", 1},
             {"action", verbs.at(notification.record.on ? 1 : 0)},
-            {"id", fmt::format("{:016x}", notification.record.action)},
+            {"id", id_of(notification.record)},
             {"time", wall_time(Clock::now())},
             {"actor", replica_}};
   json[target.prefix ? "prefix" : "group"] = target.prefix ? target.prefix->to_string() : target.group;

@@ -33,7 +33,7 @@ std::vector<std::string> words_of(const ScriptRun& run) {
 std::string describe(const ScriptRun& run) { return fmt::to_string(fmt::join(words_of(run), " ")); }
 
 /// The script's own process writes the note, and then becomes the script. No argument is read as a command.
-constexpr const char* kNoteAndRun = R"(printf %s "$1" >&3; shift; exec "$@" 3>&-)";
+constexpr const char* kNoteAndRun = R"(printf %s "$1" >&3; export TALLYCAST_ACTION_ID="$2"; shift 2; exec "$@" 3>&-)";
 constexpr int kNoteFile = 3;
 constexpr off_t kMostOutput = 16'384;
 
@@ -89,7 +89,7 @@ pid_t spawn_script(const ScriptRun& run, const Descriptor& output) {
   }
   checked(::access(run.script.path.c_str(), X_OK), "cannot run " + describe(run));
   std::vector<std::string> words = words_of(run);
-  words.insert(words.begin(), {"/bin/sh", "-c", kNoteAndRun, "tallycast", run.note.text});
+  words.insert(words.begin(), {"/bin/sh", "-c", kNoteAndRun, "tallycast", run.note.text, run.id});
   const pid_t pid = spawn(std::move(words), input.fd(), output.fd(), run.note.fd, 0);
   if (const int code = errno; pid == 0) {
     fail("cannot run " + describe(run), code);

@@ -25,6 +25,8 @@ struct ScriptRun {
   std::string input;
   /// Written as it starts. If this process is killed meanwhile, both happen or neither.
   Write note;
+  /// The same for each run of one action. The script gets it as TALLYCAST_ACTION_ID.
+  std::string id;
 };
 
 class Scripts {
