@@ -9,6 +9,8 @@ UNKNOWN = (0, 504)
 # The command rounds a backup's age, and ends a little after it has printed that.
 BACKUP_SLACK = 0.25
 SILENT_AFTER = 1.0
+# For a withdrawal to reach the router, from an actor that runs and from the bridge of one that has stopped.
+WITHDRAWN_AFTER, LAPSED_AFTER = 3.0, 20.0
 
 
 def is_within(older: dict, newer: dict) -> bool:
@@ -184,7 +186,8 @@ class Checks:
     def check_orders(self) -> None:
         unbans = {event["prefix"]: event for event in self.of["order"] if event["verb"] == "unban"}
         for unban in unbans.values():
-            self.require("a confirmed ban can be lifted", unban["code"] not in (404, 409), unban)
+            # A flood's ban may have run out.
+            self.require("a confirmed ban can be lifted", unban["of_flood"] or unban["code"] not in (404, 409), unban)
         for listed, order in itertools.product(self.of["bans"], self.of["order"]):
             if listed["fresh"] and order["code"] == 200 and order["t1"] < listed["t0"]:
                 is_banned = order["prefix"] in listed["bans"]
@@ -192,6 +195,18 @@ class Checks:
                     self.require("a confirmed unban stands", not is_banned, order, listed)
                 elif listed["t1"] < unbans.get(order["prefix"], {"t0": math.inf})["t0"]:
                     self.require("a confirmed ban stands", is_banned, order, listed["suspended"][:9], listed)
+
+    def check_unbans_at_router(self) -> None:
+        """A cut excuses nothing here. Only an actor that is stopped just after its word may be late."""
+        stops = [event for event in self.of["fault"] if event["name"] in ("pause", "stutter", "term")]
+        stops += self.of["killed"]
+        for unban in (event for event in self.of["order"] if event["verb"] == "unban" and event["code"] == 200):
+            due = unban["t1"] + WITHDRAWN_AFTER
+            stopped = {it["node"][1] for it in stops if it["node"][0] == "replica" and unban["t0"] - 3 < it["t1"] < due}
+            for table in (event for event in self.of["paths"] if event["t0"] > due):
+                excused = stopped if table["t0"] < unban["t1"] + LAPSED_AFTER else set()
+                actors = set(table["announcers"].get(unban["prefix"], [])) - excused
+                self.require("a confirmed unban holds at the router", not actors, unban, sorted(actors), table["t0"])
 
     def check_routes(self) -> None:
         victims = {event["prefix"] for event in self.of["flood"]}

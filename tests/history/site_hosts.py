@@ -154,8 +154,13 @@ class Hosts:
             settings = ["exabgp.daemon.user=root", "exabgp.daemon.drop=false", "exabgp.api.cli=false"]
             self.spawn(f"exabgp{id}", "env", *settings, "exabgp", file)
 
+    def announcers(self) -> dict[str, list[int]]:
+        """The router's routes, each with the actors that it has it from."""
+        table = json.loads(run(*GOBGP, "global", "rib", "-a", "ipv4"))
+        return {prefix: [int(one["neighbor-ip"][-1]) - 2 for one in paths] for prefix, paths in table.items()}
+
     def routes(self) -> list[str]:
-        return sorted(json.loads(run(*GOBGP, "global", "rib", "-a", "ipv4")))
+        return sorted(self.announcers())
 
     def set_disk(self, node: Node, state: str) -> None:
         """The node maps this file, so it must never be empty."""

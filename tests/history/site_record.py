@@ -38,6 +38,12 @@ def host_in(key: int) -> str:
     return prefix_of(key).replace(".0/24", ".7/32")
 
 
+def sampled_header(victim: str) -> bytes:
+    frame = bytes.fromhex("020000000001 020000000002 0800 4500006400000000 40110000 c0000201")
+    frame += socket.inet_aton(victim[:-3]) + struct.pack("!4H2x", 123, 4444, 80, 0)
+    return struct.pack("!6I", 1, 16 + len(frame), 1, 118, 4, len(frame)) + frame
+
+
 def variable_of(counter: str) -> str:
     """A counter is a prefix, or VARIABLE:KEY. Each gets one publish, so its total says how often that counted."""
     return counter.rpartition(":")[0]
@@ -53,6 +59,8 @@ class Clients:
         self.sizes, self.datagrams, self.born = itertools.count(9), itertools.count(1), now()
         self.counters: list[str] = []
         self.tokens: list[str] = []
+        self.flooded = ""
+        self.unbanned: list[str] = []
 
     def repeat(self, gap: float, work: Callable[[], object]) -> None:
         while self.is_busy:
@@ -62,6 +70,7 @@ class Clients:
     def jobs(self) -> list[tuple[float, Callable[[], object]]]:
         jobs = [(1, self.flood), (0.7, self.apply), (0.02, self.try_token), (0.4, self.ban), (0.1, self.list_bans)]
         jobs += [(1.5, self.back_up), (0.1, self.list_variables), (0.5, self.list_alerts)]
+        jobs += [(0.3, self.unban_victim), (0.5, self.list_routes)]
         jobs += [(0.7, self.change_prefix), (0.3, self.declare)] * 2
         for id in range(REPLICAS):
             jobs += [(0.05, partial(self.publish_new, id)), (0.015, partial(self.read_recent, id))]
@@ -158,16 +167,29 @@ class Clients:
             code, answer = self.hosts.call(node, "/v1/status", limit=0.3, token=self.tokens[nth])
             self.hosts.note("token", t0=t0, node=node, token=nth, code=code, revision=answer.get("revision"))
 
-    def order(self, verb: str, prefix: str) -> int:
+    def order(self, verb: str, prefix: str, of_flood: bool = False) -> int:
         t0, node = now(), random.choice(self.hosts.of("replica"))
         code, answer = self.hosts.call(node, f"/v1/{verb}", {"prefix": prefix}, limit=10)
-        self.hosts.note("order", t0=t0, node=node, verb=verb, prefix=prefix, code=code, answer=answer)
+        self.hosts.note(
+            "order", t0=t0, node=node, verb=verb, prefix=prefix, code=code, answer=answer, of_flood=of_flood
+        )
         return code
 
     def ban(self) -> None:
         if self.order("ban", host_in(key := next(self.ordered))) == 200 and key % 3:
             sleep(random.random())
             self.order("unban", host_in(key))
+
+    def unban_victim(self) -> None:
+        """Every other flood is unbanned once the router has it, and then goes on with the next one."""
+        victim = self.flooded
+        if victim and victim not in self.unbanned and int(victim.split(".")[2]) % 2 and victim in self.hosts.routes():
+            self.unbanned.append(victim)
+            self.order("unban", victim, of_flood=True)
+
+    def list_routes(self) -> None:
+        t0 = now()
+        self.hosts.note("paths", t0=t0, announcers=self.hosts.announcers())
 
     def list_bans(self) -> list[str] | None:
         t0, node = now(), random.choice(self.hosts.of("replica"))
@@ -191,18 +213,17 @@ class Clients:
 
     def flood(self) -> None:
         """About eight times the limit, as sFlow from one router to one replica."""
-        victim, end = host_in(next(self.victims)), now() + 1.5
-        self.hosts.note("flood", prefix=victim)
-        frame = bytes.fromhex("020000000001 020000000002 0800 4500006400000000 40110000 c0000201")
-        frame += socket.inet_aton(victim[:-3]) + struct.pack("!4H2x", 123, 4444, 80, 0)
-        header = struct.pack("!6I", 1, 16 + len(frame), 1, 118, 4, len(frame)) + frame
+        self.flooded, end = host_in(next(self.victims)), now() + 1.5
+        self.hosts.note("flood", prefix=self.flooded)
+        headers = [sampled_header(victim) for victim in (self.flooded, *self.unbanned[-2:])]
         with socket.socket(type=socket.SOCK_DGRAM) as router:
             while now() < end:
-                number, uptime = next(self.datagrams), int((now() - self.born + 1000) * 1000)
-                data = struct.pack("!7I", 5, 1, 0x0AFF0001, 0, number, uptime, 7)
-                for nth in range(7 * number, 7 * number + 7):
-                    data += struct.pack("!10I", 1, 32 + len(header), nth, 1, 200, 200 * nth, 0, 1, 99, 1) + header
-                router.sendto(data, (self.hosts.address(("replica", 3)), 6343))
+                for header in headers:
+                    number, uptime = next(self.datagrams), int((now() - self.born + 1000) * 1000)
+                    data = struct.pack("!7I", 5, 1, 0x0AFF0001, 0, number, uptime, 7)
+                    for nth in range(7 * number, 7 * number + 7):
+                        data += struct.pack("!10I", 1, 32 + len(header), nth, 1, 200, 200 * nth, 0, 1, 99, 1) + header
+                    router.sendto(data, (self.hosts.address(("replica", 3)), 6343))
                 sleep(0.008)
 
     def back_up(self) -> None:

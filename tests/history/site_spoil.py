@@ -62,10 +62,16 @@ def of_settings(sound: Checks) -> Spoilings:
 
 
 def of_bans(sound: Checks) -> Spoilings:
-    unban = next(event for event in sound.of["order"] if event["verb"] == "unban" and event["code"] == 200)
+    unban = next(
+        event
+        for event in sound.of["order"]
+        if event["verb"] == "unban" and event["code"] == 200 and not event["of_flood"]
+    )
     listed, table = next(event for event in reversed(sound.of["bans"]) if event["fresh"]), sound.of["table"][-1]
     yield "a confirmed ban can be lifted", unban, {"code": 404}
     yield "a confirmed unban stands", listed, {"bans": [*listed["bans"], unban["prefix"]]}
+    late = {"t0": unban["t1"] + 21, "announcers": {unban["prefix"]: [2]}}
+    yield "a confirmed unban holds at the router", sound.of["paths"][-1], late
     yield "a confirmed ban stands", listed, {"bans": []}
     yield "routes are for victims and orders", sound.of["announced"][0], {"prefixes": ["20.0.1.7/32"]}
     yield "only floods are flagged", sound.of["alerts"][0], {"prefixes": ["20.0.1.0/24"]}
