@@ -1,6 +1,6 @@
 # 4012. An exempt address is banned while witnesses are away
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,18 +16,10 @@ Only the first shard's witnesses had the orders. An actor with an empty folder b
 
 ## Fix
 
-This was first thought to have no fix. But a replica cannot start without the witnesses of some shard, so the actors now keep a copy of the orders in every other shard.
-While the first shard does not answer, an actor reads those copies, and heeds their exemptions. They confirm no order and enforce no ban, and never reach its board.
+An actor starts a ban only under a [grant](../grants.md), and enforces none until it has caught up. An unban is confirmed only once every actor has it.
+
+An earlier fix kept copies of the orders in the other shards. It did nothing for a running actor that was cut off, and is deleted.
 
 ## Test
 
-`test_another_shard_tells_an_actor_with_no_folder_of_the_exemptions` failed before the fix.
-
-## Cost
-
-Each actor has one more thread for each further shard, and each order is written once more to each. An unban does not wait for its copies, which begin within 100 ms.
-
-## What has no fix
-
-A running actor that is cut off from all witnesses and all other actors holds the same bytes whether or not an unban was given. If it banned nothing, the loss of those nodes would leave every victim unprotected, which the manual rules out.
-So it bans a proved flood, and `status` says that it is out of touch. tests/open/cases/doubts/cut_off_actor_bans_exempt_host.py shows that.
+`tests/cluster/test_grants.py`, `tests/unit/act/grant_test.cpp` and `model/grants.pml`.

@@ -58,6 +58,11 @@ def bans(replica):
     return {ban["prefix"]: (ban["by_hand"], ban["blackholed"]) for ban in replica.get("/v1/bans")["bans"]}
 
 
+def unban_while_first_may_be_away(cluster, prefix):
+    status, answer = cluster.replicas[1].call("/v1/unban", json.dumps({"prefix": prefix}))
+    assert status == 200 or answer.get("lacking") == ["replica 0"], answer
+
+
 @pytest.mark.parametrize("killed", ["before", "after"])
 def test_another_replica_acts_for_a_dead_one(up, tmp_path, outputs, killed):
     cluster = up("--pcap", flood(tmp_path, 6, start=2), rules=outputs.rules())
@@ -119,12 +124,12 @@ def test_a_kill_around_the_start_of_a_script_neither_loses_nor_repeats_it(up, ou
     else:
         cluster.run("ban", HOST)
         eventually(lambda: first.metric("actions_backed_up") == 2 and len(outputs.told()) == 2)
-        kill_at_next_write(first, first.data_dir, lambda: cluster.run("unban", HOST))
+        kill_at_next_write(first, first.data_dir, lambda: unban_while_first_may_be_away(cluster, HOST))
     if returns:
         first.start()
     if moment != "before unban":
         eventually(lambda: len(outputs.told()) == 2)
-        cluster.run("unban", HOST)
+        unban_while_first_may_be_away(cluster, HOST)
     eventually(lambda: len(outputs.told()) == 3)
     cluster.stop()
     assert outputs.told()[1:] == ["192.0.2.7 ban", "192.0.2.7 unban"]
@@ -175,7 +180,7 @@ def test_a_ban_by_hand_outlasts_a_restart_of_everything(up, outputs, aggregators
         eventually(lambda: bans(replica) == {HOST: (True, True), HOST_V6: (True, True)})
     assert disks == "lost" or len(outputs.told()) == 2
     cluster.replicas[0].stop()
-    cluster.run("unban", HOST_V6)
+    assert "in force, but is not confirmed: replica 0" in cluster.run("unban", HOST_V6, status=1).stderr
     eventually(lambda: outputs.speaker.commands()[2:] == [("withdraw", HOST_V6)])
     _, ban, exemption = cluster.run("bans").stdout.splitlines()
     assert ban.startswith(HOST) and exemption.startswith(f"{HOST_V6} is exempt")
@@ -216,8 +221,9 @@ def test_an_unban_that_waits_at_a_paused_actor_works_once(up, outputs):
     first.pause()
     waiting = first.connect()
     waiting.request("POST", "/v1/peer/unban", order, signed)
-    assert [last.call("/v1/unban", order)[0] for _ in range(2)] == [200, 200]
-    assert last.call("/v1/unban", json.dumps({"prefix": HOST}))[0] == 404
+    # Not even a new unban is told that there is no ban, since the paused actor has it.
+    for attempt in (order, order, json.dumps({"prefix": HOST})):
+        assert last.call("/v1/unban", attempt)[1]["lacking"] == ["replica 0"]
     assert last.call("/v1/ban", json.dumps({"prefix": HOST}))[0] == 200
     first.send(signal.SIGCONT)
     answer = waiting.getresponse()

@@ -6,7 +6,7 @@ import pytest
 from harness import eventually
 from test_actors import HOST, HOST_V6, bans, outputs  # noqa: F401
 from test_keys import LAST, NEW, old_cluster
-from test_orders import order
+from test_orders import order, unban_without
 
 
 def suspended(replica):
@@ -70,7 +70,7 @@ def test_a_lone_actor_keeps_restored_bans_only_if_it_missed_nothing(up, tmp_path
         eventually(lambda: order(first, "ban", prefix, request="before"))
     cluster.run("backup", tmp_path / "backup")
     first.stop()
-    eventually(lambda: order(second, "unban", HOST, request="after"))
+    eventually(lambda: unban_without(["replica 0"], second, HOST, request="after"))
     if survivor == "was away":
         second.stop()
         shutil.rmtree(second.data_dir)
@@ -80,7 +80,7 @@ def test_a_lone_actor_keeps_restored_bans_only_if_it_missed_nothing(up, tmp_path
         first.start()
         eventually(lambda: list(suspended(first)) == [HOST, HOST_V6])
         assert outputs.speaker.commands() == []
-        cluster.run("unban", HOST)
+        unban_without(["replica 1"], first, HOST)
         cluster.run("ban", "--suspended")
     other = cluster.replicas[2]
     eventually(lambda: other.get("/v1/bans")["fresh"] and bans(other) == {HOST_V6: (True, True)})

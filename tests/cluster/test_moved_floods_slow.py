@@ -13,7 +13,7 @@ def test_an_unban_of_all_at_a_lone_actor_holds_for_no_later_flood(site, out):  #
     cluster.replicas[1].stop()
     ingress.stop()
     time.sleep(2)
-    eventually(lambda: actor.call("/v1/unban", '{"all": true, "request": "sweep"}')[0] == 200)
+    eventually(lambda: actor.call("/v1/unban", '{"all": true, "request": "sweep"}')[1].get("lacking") == ["replica 1"])
     time.sleep(2)
     ingress.start()
     with flooding(exporter):

@@ -28,6 +28,13 @@ def order(replica, verb, prefix, **more):
     return answer
 
 
+def unban_without(lacking, replica, prefix, **more):
+    """An unban that takes effect, though these nodes do not answer."""
+    status, answer = replica.call("/v1/unban", json.dumps({"prefix": prefix, **more}))
+    assert (status, answer.get("in_force"), answer.get("lacking")) == (504, True, lacking), answer
+    return answer
+
+
 @pytest.fixture
 def out(outputs):  # noqa: F811
     return outputs
@@ -83,10 +90,11 @@ def test_the_host_that_ran_the_ban_script_runs_the_unban(up, tmp_path, fault):
     eventually(first.metric, "actions_in_force")
     if fault == "away":
         second.stop()
-    cluster.run("unban", HOST)
-    if fault == "away":
+        assert "replica 1 has not answered" in cluster.run("unban", HOST, status=1).stderr
         told("ban 1", "unban 0")
         second.start()
+    else:
+        cluster.run("unban", HOST)
     told("ban 1", *["unban 0"] * (fault == "away"), "unban 1")
 
 
@@ -147,7 +155,7 @@ def test_only_the_witnesses_confirm_an_order(up, out, actors):
     eventually(lambda: order(actor, "ban", HOST, request="saved") and out.told())
     for node in cluster.witnesses:
         node.stop()
-    assert actor.call("/v1/unban", json.dumps({"prefix": HOST, "request": "lift"}))[0] == 504
+    unban_without([f"replica {it.id}" for it in cluster.replicas[actors:]] + ["witnesses"], actor, HOST, request="lift")
     eventually(lambda: out.told() == ["192.0.2.7 ban", "192.0.2.7 unban"])
     assert not actor.get("/v1/bans")["fresh"]
     eventually(lambda: "only the actors keep them" in str(actor.get("/v1/status")["problems"]))
@@ -195,7 +203,7 @@ def test_a_restore_brings_no_lifted_ban_back(up, tmp_path, out, folders_left):
         (tmp_path / "elsewhere").rename(second.data_dir)
         second.start()
     else:
-        cluster.run("unban", HOST)
+        unban_without(["replica 1"], first, HOST)
         cluster.run("ban", "--suspended")
     eventually(lambda: bans(first) == {HOST_V6: (True, True)} and not first.get("/v1/bans")["suspended"])
     assert out.speaker.commands() == [("announce", HOST_V6)]

@@ -1,7 +1,6 @@
 """Replicas that start while a shard is down still flag and ban in the others, and keep its bans right."""
 
 import contextlib
-import shutil
 import signal
 
 import pytest
@@ -23,10 +22,11 @@ def test_a_flood_in_another_shard_is_flagged_and_blackholed(up, tmp_path, aggreg
         cluster = up("--shards", 2, "--aggregators", aggregators, "--spare-keys", 2, prefixes=[*OTHERS, A], rules=text)
         assert cluster.replicas[0].read([A])[1]["totals"][0]["shard"] == 1
         with exporting(cluster, rate=100) as sample, paused(cluster.witnesses[:3]):
+            # Each gets the orders from those that are running.
             for replica in cluster.replicas:
                 replica.stop()
-            for replica in cluster.replicas:
                 replica.start()
+                eventually(replica.get, "/v1/peer/bans")
 
             def despite_flood(condition):
                 for _ in range(20):
@@ -35,29 +35,6 @@ def test_a_flood_in_another_shard_is_flagged_and_blackholed(up, tmp_path, aggreg
 
             eventually(despite_flood, lambda: all(A in flagged(replica) for replica in cluster.replicas))
             eventually(despite_flood, lambda: ("announce", VICTIM) in speaker.commands())
-
-
-def test_another_shard_tells_an_actor_with_no_folder_of_the_exemptions(up, outputs):  # noqa: F811
-    text = outputs.rules("linger_ms = 200_000")
-    cluster = up("--shards", 2, "--spare-keys", 2, replicas=1, prefixes=[*OTHERS, A], rules=text)
-    actor, neighbour = cluster.replicas[0], "192.0.2.2/32"
-    cluster.run("ban", VICTIM)
-    cluster.run("unban", VICTIM, "--reason", "to be copied")
-
-    def has_copy(witness):
-        with contextlib.suppress(FileNotFoundError):
-            return any(b"to be copied" in file.read_bytes() for file in witness.data_dir.rglob("*") if file.is_file())
-        return False
-
-    eventually(lambda: sum(map(has_copy, cluster.witnesses[3:])) >= 2)
-    with exporting(cluster, rate=100) as sample, paused(cluster.witnesses[:3]):
-        actor.stop()
-        shutil.rmtree(actor.data_dir)
-        actor.start()
-        eventually(lambda: actor.call("/v1/bans")[1].get("exemptions"))
-        with flooding(sample, VICTIM), flooding(sample, neighbour):
-            eventually(lambda: actor.get("/v1/bans")["exemptions"][0]["over_limit"] and neighbour in bans(actor))
-            assert VICTIM not in eventually(bans, actor)
 
 
 @pytest.fixture

@@ -53,8 +53,8 @@ class Actions {
   void reconfigure(ActionSettings settings);
   /// The whole set that this actor's evidence calls for. Each verdict lapses soon after its time.
   void want(std::vector<Verdict> verdicts);
-  /// The order takes effect with or without the witnesses, and is done only once they have saved it. It takes under 4 s
-  /// at an actor that is at work.
+  /// The order takes effect with or without the witnesses, and is done only once they have saved it. An unban must
+  /// also have reached every actor. It takes under 4 s at an actor that is at work.
   CommandResult carry_out(const Command& command);
   /// Answers another actor's message. Empty if this replica is not an actor at work. Throws Error for a bad one.
   std::optional<std::string> exchange(const std::string& text);

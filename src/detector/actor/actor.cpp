@@ -77,9 +77,6 @@ void Actions::Actor::start() {
       threads_.emplace_back([this] { keep_lines(); });
       threads_.emplace_back([this] { keep_orders(); });
       threads_.emplace_back([this] { keep_script_log(); });
-      for (std::uint8_t shard = 1; shard < settings_->cluster.shards; ++shard) {
-        threads_.emplace_back([this, shard] { keep_copy_of_orders(shard); });
-      }
       for (std::size_t rank = 0; rank < kMaxActors; ++rank) {
         threads_.emplace_back([this, rank] { keep_calling(rank); });
       }
@@ -227,8 +224,11 @@ void Actions::Actor::publish_condition() {
   if (writer_.is_away_for(kOverdue, now)) {
     troubles_.stalls.push_back(fmt::format("writing to {} has stalled", settings_->config.json_lines.string()));
   }
-  if (coordinator_.lacks_orders() && now - crew().awake_since() > kPatience) {
-    troubles_.stalls.emplace_back("this actor has yet to get the witnesses' orders, so it enforces no ban by hand");
+  if (crew().is_actor() && !coordinator_.may_start_ban(now) && now - crew().awake_since() > kPatience) {
+    troubles_.stalls.emplace_back(
+        coordinator_.lacks_orders()
+            ? "this actor has yet to get the orders from the witnesses or another actor, so it enforces no ban"
+            : "this actor reaches neither the witnesses nor most actors, so it keeps its bans and starts no new one");
   }
   Announcer::State speaker = speaker_;
   if (now - last_acted_ > kOverdue) {

@@ -85,18 +85,22 @@ class Actions::Actor {
   bool may_do_notifications() { return may_act() && !must_read_notes_; }
 
   // In actor_orders.cpp.
-  /// True once the board has every order that was confirmed before the call.
-  bool catch_up(Lock& lock, Duration patience);
-  /// True once the register has the board's orders.
-  bool save(Lock& lock);
+  /// Whether the board has every order that was confirmed before the call, and all that each actor had then.
+  struct Knowledge {
+    bool of_witnesses = false;
+    bool of_actors = false;
+  };
+  Knowledge catch_up(Lock& lock, Duration patience);
+  /// Passes the board's orders on, and returns the nodes that must have them and do not.
+  std::vector<std::string> spread(Lock& lock, bool needs_every_actor);
+  /// What a confirmed order for a prefix announces, and where it falls short.
+  void add_effects(Lock& lock, const Command& command, CommandResult& result);
   std::string shortfall(Lock& lock, const ingest::Prefix& prefix, bool ban);
   void keep_orders();
   /// Merges the board's orders and the register's, both ways. False if it could not.
   bool exchange_orders(Lock& lock, OrderStore& store);
   /// Takes over what earlier releases kept among the totals. False if those cannot be read yet.
   bool upgrade(Lock& lock);
-  /// Keeps a copy of the orders in another shard than the first, and reads it while the first does not answer.
-  void keep_copy_of_orders(std::uint8_t shard);
   void keep_script_log();
 
   const Replica* replica_;

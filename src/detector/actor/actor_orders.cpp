@@ -1,11 +1,13 @@
 // The actor's dealings with the witnesses' register, which holds the orders and the log of ban scripts.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "detector/actor/actor.hpp"
 #include "detector/bans/old_orders.hpp"
+#include "detector/bans/roll_call.hpp"
 #include "runtime/api/control_register.hpp"
 
 namespace tallycast::act {
@@ -18,6 +20,26 @@ constexpr Duration kRoutePatience = std::chrono::seconds(1);
 constexpr Duration kJudgePatience = std::chrono::milliseconds(500);
 /// How often the register is read unasked. It is how orders pass between actors that cannot reach each other.
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+
+constexpr const char* kWitnesses = "witnesses";
+
+CommandResult unconfirmed(CommandResult result, std::vector<std::string> lacking) {
+  std::vector<std::string> actors = lacking;
+  const bool is_saved = std::erase(actors, kWitnesses) == 0;
+  std::vector<std::string> causes;
+  if (!actors.empty()) {
+    causes.push_back(fmt::format("{} {} not answered, and may keep the ban until back in touch",
+                                 fmt::join(actors, " and "), actors.size() == 1 ? "has" : "have"));
+  }
+  if (!is_saved) {
+    causes.emplace_back("it will be saved when the witnesses answer");
+  }
+  result.outcome = CommandResult::Outcome::kUnconfirmed;
+  result.cause =
+      fmt::format("the order is in force, but is not confirmed: {}; see `tallycast status`", fmt::join(causes, "; "));
+  result.lacking = std::move(lacking);
+  return result;
+}
 
 /// Makes a call to the register without the lock. `trouble` is set to why it gave nothing, or cleared.
 template <typename Call>
@@ -42,27 +64,33 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
   Lock lock(mutex_);
   const auto is_deaf = [this] { return crew().is_deaf(Clock::now()) || !crew().is_actor(); };
   const bool is_ready = changed_.wait_for(lock, kPatience, [&] { return is_deaf() || may_act(); }) && !is_deaf();
-  const bool knows_all = is_ready && catch_up(lock, troubles_.orders.empty() ? kReadPatience : kReadPatience / 4);
+  const Knowledge known =
+      is_ready ? catch_up(lock, troubles_.orders.empty() ? kReadPatience : kReadPatience / 4) : Knowledge{};
   // Many orders at once must not keep the steps from their turn, or the actor would seem to have stalled.
   changed_.wait_for(lock, kLongestStep, [this, seen = steps_] { return !step_is_due_ || steps_ != seen; });
   if (!is_ready || is_deaf() || (command.ban && coordinator_.lacks_orders())) {
     return {kUnavailable, "it has yet to hear from the witnesses or the other actors"};
   }
-  CommandResult result = coordinator_.carry_out(command, knows_all, Clock::now());
-  const bool is_saved = !coordinator_.has_work() || save(lock);
+  CommandResult result = coordinator_.carry_out(command, known.of_witnesses && known.of_actors, Clock::now());
+  std::vector<std::string> lacking =
+      coordinator_.has_work() ? spread(lock, !command.ban && result.outcome == kDone) : std::vector<std::string>();
   if (result.outcome != kDone) {
     return result;
   }
-  if (!is_saved) {
-    return {kNotYetSaved, "the order is in force, and will be saved when the witnesses answer; see `tallycast status`"};
-  }
-  if (!knows_all && !coordinator_.stands(command)) {
-    return {kNotYetSaved,
+  if (!known.of_witnesses && !coordinator_.stands(command)) {
+    return {kUnconfirmed,
             "another order, which this actor had yet to hear of, stands in its place; see `tallycast bans`"};
   }
-  if (!command.prefix) {
-    return result;
+  if (!lacking.empty()) {
+    return unconfirmed(std::move(result), std::move(lacking));
   }
+  if (command.prefix) {
+    add_effects(lock, command, result);
+  }
+  return result;
+}
+
+void Actions::Actor::add_effects(Lock& lock, const Command& command, CommandResult& result) {
   std::string lack;
   for (const ingest::Prefix& prefix : coordinator_.filed_under(command)) {
     if (const Order* order = board().orders().find(prefix);
@@ -74,13 +102,12 @@ CommandResult Actions::Actor::carry_out(const Command& command) {
   if (!lack.empty()) {
     result.cause += (result.cause.empty() ? "" : ", and ") + lack;
   }
-  return result;
 }
 
 std::optional<BanList> Actions::Actor::list() {
   Lock lock(mutex_);
   // After a restore, another actor may be alone in having a confirmed order.
-  const bool has_orders = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience) &&
+  const bool has_orders = crew().is_actor() && troubles_.orders.empty() && catch_up(lock, kReadPatience).of_witnesses &&
                           !board().orders().is_restoring();
   // Otherwise a ban would seem suspended only because an actor with other rules has yet to hear of it.
   const auto is_judged = [this, serial = board().orders_serial()] {
@@ -105,28 +132,46 @@ bool Actions::Actor::is_in_touch() {
   return crew().hears_most(Clock::now()) || Clock::now() - read_at_ < kRegisterLimit;
 }
 
-bool Actions::Actor::catch_up(Lock& lock, Duration patience) {
+Actions::Actor::Knowledge Actions::Actor::catch_up(Lock& lock, Duration patience) {
   const Time arrival = read_wanted_at_ = Clock::now();
   board().touch();
   const std::uint64_t serial = board().serial();
   changed_.notify_all();
   // The others may have bans for floods, and orders that are not saved. Actors that only watch do not call each other.
-  changed_.wait_until(lock, arrival + patience / 2,
-                      [&] { return !coordinator_.has_work() || crew().all_in_step(serial, Clock::now()); });
-  return changed_.wait_until(lock, arrival + patience, [&] { return read_at_ >= arrival; });
+  const auto are_in_step = [&] { return !coordinator_.has_work() || crew().all_in_step(serial, Clock::now()); };
+  changed_.wait_until(lock, arrival + patience / 2, are_in_step);
+  const bool has_read = changed_.wait_until(lock, arrival + patience, [&] { return read_at_ >= arrival; });
+  const auto has_answered = [&](std::uint16_t actor) { return crew().has(actor, serial); };
+  return {has_read, !coordinator_.has_work() || std::ranges::all_of(crew().actors(), has_answered)};
 }
 
-bool Actions::Actor::save(Lock& lock) {
+std::vector<std::string> Actions::Actor::spread(Lock& lock, bool needs_every_actor) {
   const Time start = read_wanted_at_ = Clock::now();
   const std::uint64_t serial = board().orders_serial();
+  RollCall roll_call(board(), crew());
+  std::vector<std::uint16_t> actors;
   ask_for_step();
   // The actors' copies keep it in force without the witnesses, and outrank a register that is restored.
   changed_.wait_for(lock, kSavePatience, [&] {
     const Time now = Clock::now();
+    if (const std::uint64_t before = board().serial(); needs_every_actor) {
+      actors = roll_call.lacking(read_at_ >= start);
+      if (board().serial() != before) {
+        changed_.notify_all();
+      }
+    }
     const bool is_written = synced_ >= serial || !troubles_.disk.empty() || keeper_.is_away_for(kPatience, now);
-    return read_at_ >= start && is_written && crew().shared_serial(now) >= serial;
+    const auto may_answer = [&](std::uint16_t actor) { return crew().is_alive(actor, now - kSavePatience); };
+    return read_at_ >= start && is_written && crew().shared_serial(now) >= serial &&
+           std::ranges::none_of(actors, may_answer);
   });
-  return read_at_ >= start;
+  std::vector<std::string> lacking;
+  std::ranges::transform(actors, std::back_inserter(lacking),
+                         [](std::uint16_t actor) { return fmt::format("replica {}", actor); });
+  if (read_at_ < start) {
+    lacking.emplace_back(kWitnesses);
+  }
+  return lacking;
 }
 
 std::string Actions::Actor::shortfall(Lock& lock, const ingest::Prefix& prefix, bool ban) {
@@ -181,34 +226,12 @@ bool Actions::Actor::exchange_orders(Lock& lock, OrderStore& store) {
   if (!has_upgraded_ && !upgrade(lock)) {
     return false;
   }
-  coordinator_.note_witnesses(Clock::now());
+  coordinator_.note_witnesses(start);
   read_at_ = start;
   bans_saved_ = std::ranges::count_if(std::views::values(held->live()), &Order::is_ban);
   step_is_due_ = step_is_due_ || board().orders_serial() != before;
   changed_.notify_all();
   return true;
-}
-
-// An actor starts to ban floods once any shard answers, so each must be able to tell it of the exemptions.
-void Actions::Actor::keep_copy_of_orders(std::uint8_t shard) {
-  OrderStore store(register_of(*replica_, shard));
-  Lock lock(mutex_);
-  for (std::uint64_t copied = 0; !stopping_;) {
-    const std::uint64_t serial = board().orders_serial();
-    const auto is_needed = [this] { return read_at_ == kLongAgo || !troubles_.orders.empty(); };
-    if (crew().is_actor() && coordinator_.has_work() && (is_needed() || serial != copied)) {
-      // A shard that is down is reported anyway.
-      std::string trouble;
-      const std::optional<OrderSet> held = ask_witnesses(lock, trouble, [&, own = board().orders()] {
-        return store.exchange(own, Clock::now(), std::chrono::system_clock::now().time_since_epoch());
-      });
-      copied = held ? serial : copied;
-      if (held && is_needed()) {
-        coordinator_.note_copy(*held);
-      }
-    }
-    changed_.wait_for(lock, is_needed() ? kPollInterval : kLongestStep, [this] { return stopping_; });
-  }
 }
 
 bool Actions::Actor::upgrade(Lock& lock) {

@@ -102,7 +102,7 @@ Response carry_out(const Actor& at, const act::Command& command) {
   // In the order of CommandResult::Outcome.
   constexpr std::array kStatuses{http_status::kOk, http_status::kConflict, http_status::kNotFound,
                                  http_status::kUnavailable, http_status::kTimedOut};
-  const auto [outcome, cause, exempt_until, announced] = at.actions->carry_out(command);
+  const auto [outcome, cause, exempt_until, announced, lacking] = at.actions->carry_out(command);
   log(at.name, fmt::format("{} of {} by {}, reason {:?}: {}", command.ban ? "ban" : "unban",
                            command.prefix ? command.prefix->to_string() : all_of(command.ban), command.author.name,
                            command.author.reason, outcome == act::CommandResult::Outcome::kDone ? "done" : cause));
@@ -113,6 +113,10 @@ Response carry_out(const Actor& at, const act::Command& command) {
   }
   for (const ingest::Prefix& prefix : announced) {
     answer["announced"].push_back(prefix.to_string());
+  }
+  if (!lacking.empty()) {
+    answer.update({{"error", cause}, {"in_force", true}, {"lacking", lacking}});
+    return Response::json(answer, http_status::kTimedOut);
   }
   if (!cause.empty()) {
     answer["warning"] = cause;

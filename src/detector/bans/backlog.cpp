@@ -1,6 +1,17 @@
 #include "detector/bans/backlog.hpp"
 
+#include <algorithm>
+
 namespace tallycast::act {
+namespace {
+
+/// Whether the line changes what the board says was last written.
+bool follows(const Notification& line, const Board& board) {
+  const Record* const told = board.find(line.record.subject);
+  return line.record.on != (told != nullptr && told->on);
+}
+
+}  // namespace
 
 const Record* Backlog::last(const Subject& subject, const Board& board) const {
   const auto lines = owed_.find(subject);
@@ -33,28 +44,36 @@ void Backlog::add(Notification line) {
   }
 }
 
-void Backlog::settle(const Board& board) {
+void Backlog::settle(const Board& board, bool leads) {
   for (auto next = owed_.begin(); next != owed_.end();) {
+    std::list<Notification>& lines = next->second;
+    const std::size_t before = lines.size();
     const Record* const told = board.find(next->first);
-    if (next->second.front().record.on == (told != nullptr && told->on)) {
-      next->second.pop_front();
-      --size_;
+    const auto is_told = [told](const Notification& it) { return told != nullptr && it.record.action == told->action; };
+    if (const auto written = std::ranges::find_if(lines, is_told); written != lines.end()) {
+      lines.erase(lines.begin(), std::next(written));
+    } else if (leads && !follows(lines.front(), board)) {
+      lines.pop_front();
     }
-    next = next->second.empty() ? owed_.erase(next) : std::next(next);
+    // The present leader owes the line that tells of the present.
+    if (!leads && lines.size() == 1) {
+      lines.clear();
+    }
+    size_ -= before - lines.size();
+    next = lines.empty() ? owed_.erase(next) : std::next(next);
   }
 }
 
-void Backlog::abandon() {
-  for (const auto& [subject, lines] : std::exchange(owed_, {})) {
-    lost_ += lines.size() / 2 * 2;
+void Backlog::note_id(const Record& line) {
+  if (const auto lines = owed_.find(line.subject); lines != owed_.end() && lines->second.front().record.on == line.on) {
+    lines->second.front().record.action = line.action;
   }
-  size_ = 0;
 }
 
-std::vector<Notification> Backlog::overtaken(std::size_t most) const {
+std::vector<Notification> Backlog::overtaken(const Board& board, std::size_t most) const {
   std::vector<Notification> firsts;
   for (const auto& [subject, lines] : owed_) {
-    if (lines.size() > 1 && firsts.size() < most) {
+    if (lines.size() > 1 && follows(lines.front(), board) && firsts.size() < most) {
       firsts.push_back(lines.front());
     }
   }

@@ -21,13 +21,15 @@ class Backlog {
   [[nodiscard]] const Record* last(const Subject& subject, const Board& board) const;
   /// The last of each subject that is owed any.
   [[nodiscard]] std::vector<Record> lasts() const;
+  /// The line has the id that any actor would give it.
   void add(Notification line);
-  /// Drops the lines that the board has.
-  void settle(const Board& board);
-  /// For a leader that has given way.
-  void abandon();
+  /// For a line that is about to be written, whose id may have changed since.
+  void note_id(const Record& line);
+  /// Drops the lines that the board has, whoever wrote them. `leads` is false while another actor does. Only this one
+  /// knows of what came and went under its lead, so it still owes that.
+  void settle(const Board& board, bool leads);
   /// Up to `most` lines that are next for their subjects, and no longer tell of the present.
-  [[nodiscard]] std::vector<Notification> overtaken(std::size_t most) const;
+  [[nodiscard]] std::vector<Notification> overtaken(const Board& board, std::size_t most) const;
   [[nodiscard]] bool is_overtaken(const Subject& subject) const;
   /// How many lines it has given up since the last call.
   std::size_t take_lost() { return std::exchange(lost_, 0); }

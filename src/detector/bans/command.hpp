@@ -33,7 +33,7 @@ struct Command {
 };
 
 struct CommandResult {
-  enum class Outcome : std::uint8_t { kDone, kRefused, kNotBanned, kUnavailable, kNotYetSaved };
+  enum class Outcome : std::uint8_t { kDone, kRefused, kNotBanned, kUnavailable, kUnconfirmed };
   Outcome outcome = Outcome::kDone;
   /// With kDone, what else it has undone and why it has not had all of its effect, or empty.
   std::string cause;
@@ -41,6 +41,8 @@ struct CommandResult {
   std::optional<Time> exempt_until;
   /// What a ban with a response announces.
   std::vector<ingest::Prefix> announced;
+  /// With kUnconfirmed, the nodes that lack an order which is in force at the others, such as "replica 2".
+  std::vector<std::string> lacking;
 };
 
 }  // namespace tallycast::act

@@ -166,9 +166,6 @@ const Plan& Coordinator::plan(Time now) {
       return !rules_.veto(prefix, handling) ||
              (vouched_.contains(prefix, handling) && rules_.is_undecided(prefix, handling));
     };
-    if (copy_) {
-      copy_->merge(board_.orders());
-    }
     const Plan::Basis basis{may_ban,
                             rules_.is_undecided,
                             rules_.judge,
@@ -177,7 +174,7 @@ const Plan& Coordinator::plan(Time now) {
                             &rules_.config,
                             lacks_orders(),
                             rules_.is_chosen,
-                            &known_orders()};
+                            &board_.orders()};
     plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, now) : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;

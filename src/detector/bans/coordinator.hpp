@@ -95,13 +95,14 @@ class Coordinator {
   /// Why an order for the prefix has not had all of its effect, or empty. Absent if a route is only unconfirmed.
   std::optional<std::string> shortfall(const ingest::Prefix& prefix, bool ban, Time now);
 
-  /// Its orders may be those of an old folder, so it neither enforces nor lifts their bans. Floods cannot wait for
-  /// that.
+  /// Its board may be that of an old folder, so it neither enforces nor lifts the bans on it.
   [[nodiscard]] bool lacks_orders() const { return crew_.is_actor() && !board_.is_caught_up(); }
-  /// Call it each time that the board has taken in the witnesses' orders.
-  void note_witnesses(Time now);
-  /// Takes in another shard's copy of the orders. Only its exemptions count, and only until note_witnesses().
-  void note_copy(const OrderSet& copy);
+  /// Without that it only keeps and extends the bans of floods that it has.
+  [[nodiscard]] bool may_start_ban(Time now) const {
+    return !lacks_orders() && (rules_.config.ban_alone || crew_.has_grant(now));
+  }
+  /// Call it each time that the board has taken in the witnesses' orders, with the time at which it asked for them.
+  void note_witnesses(Time asked);
   /// It has had all orders, and has been at work ever since. A life that begins at once inherits that from the last.
   [[nodiscard]] bool follows_orders() const;
   void set_follows_orders(bool follows) { follows_orders_ = follows; }
@@ -153,8 +154,6 @@ class Coordinator {
   void follow_rules(Time now);
   [[nodiscard]] std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
-  /// As of the latest plan.
-  [[nodiscard]] const OrderSet& known_orders() const { return copy_ ? *copy_ : board_.orders(); }
 
   // In wishes.cpp.
   void state_wishes(Time now);
@@ -213,6 +212,7 @@ class Coordinator {
   [[nodiscard]] Notification unban_notice(const Record& told) const;
   [[nodiscard]] Notification notice(Record record) const;
   std::vector<Notification> notifications(RecordKind kind, Time now);
+  [[nodiscard]] bool has_given_way(Time now) const;
   void extend_backlog(Time now);
   [[nodiscard]] bool may_tell(const Subject& subject, Time now) const;
   /// The stamp of an operator's unban of the record's prefix, or zero.
@@ -242,8 +242,6 @@ class Coordinator {
   Time reloaded_ = kLongAgo;
   /// As recall_scripts() was last told.
   std::vector<std::uint16_t> silent_;
-  /// The other shards' copies, merged with the board's orders.
-  std::optional<OrderSet> copy_;
   /// The witnesses have answered all the while between these times.
   Time in_touch_from_ = kLongAgo;
   Time in_touch_until_ = kLongAgo;

@@ -162,6 +162,7 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
   if (const auto found = peers_.find(peer); found != peers_.end()) {
     skipped = message.your_life = found->second.life;
     message.your_serial = found->second.taken;
+    message.your_sent = found->second.sent;
     message.your_judged = upheld_revision_ == board_->revision() ? found->second.taken : found->second.judged_here;
     message.after = found->second.given;
     orders_given = std::max(message.after, found->second.has_orders_of);
@@ -184,9 +185,13 @@ void Crew::merge(Message& message, Peer& sender, Time now) {
       sender.has_orders_of = board_->orders_serial();
     }
   }
-  // The sender leaves its orders out only for a life that is known to have them.
-  if (is_actor() && message.is_caught_up && (message.orders || message.your_life == life_)) {
-    board_->mark_caught_up();
+  // The sender leaves its orders out only for a life that is known to have them. A message that does not answer this
+  // life may be older than an unban which the last life confirmed.
+  if (is_actor() && message.your_life == life_) {
+    if (message.is_caught_up) {
+      board_->mark_caught_up();
+    }
+    grant_.note_actor(message.from, std::min(message.your_sent.value_or(kLongAgo), now));
   }
   for (Record& record : message.records) {
     shift(record, sender.offset);
@@ -225,6 +230,7 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
     peer.taken = std::max(peer.taken, message.up_to);
   }
   peer.heard = std::max(peer.heard, message.sent + peer.offset);
+  peer.sent = std::max(peer.sent, std::optional(message.sent));
   if (!is_latest) {
     return false;
   }
@@ -236,6 +242,11 @@ bool Crew::hear(Message message, Time now, bool is_answer) {
       std::exchange(peer.current, knows_me && peer.taken == message.up_to && !message.more && peer.heard >= woke_);
   return std::exchange(peer.standing, std::move(message.standing)) != peer.standing || was_current != peer.current ||
          (judged < awaited && peer.judged_there > judged);
+}
+
+void Crew::note_witnesses(Time asked) {
+  board_->mark_caught_up();
+  grant_.note_witnesses(asked);
 }
 
 bool Crew::is_replaced(Time now) const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "detector/bans/grant.hpp"
 #include "detector/bans/message.hpp"
 
 namespace tallycast::act {
@@ -56,6 +57,9 @@ class Crew {
   [[nodiscard]] bool all_in_step(std::uint64_t serial, Time now) const;
   [[nodiscard]] bool all_answer(Time now) const;
   [[nodiscard]] bool hears_most(Time now) const;
+  /// Call it once the board has the witnesses' answer to a question that was `asked` then.
+  void note_witnesses(Time asked);
+  [[nodiscard]] bool has_grant(Time now) const { return grant_.holds(actors_, id_, now); }
   /// Every actor answers, and nobody who does has other rules.
   [[nodiscard]] bool is_unanimous(Time now) const;
   /// The time since 1970 by the foremost clock that it has heard of, so that stamps keep their order in a partition.
@@ -86,8 +90,9 @@ class Crew {
     std::uint64_t life = 0;
     /// This clock less the peer's, by its quickest message. It dates a message that has waited in a queue.
     Duration offset{};
-    /// When it sent its latest message, by this clock.
+    /// When it sent its latest message, by this clock and by its own.
     Time heard;
+    std::optional<Time> sent;
     /// When it last answered a call.
     std::optional<Time> answered;
     /// It did so as if to another run of this actor.
@@ -127,6 +132,7 @@ class Crew {
   std::vector<std::uint16_t> actors_;
   Duration takeover_{};
   std::map<std::uint16_t, Peer> peers_;
+  Grant grant_;
   ActorState own_;
   BanSet upheld_;
   std::uint64_t upheld_revision_ = 0;

@@ -277,6 +277,9 @@ std::string encode(const Message& message) {
             {"caught_up", message.is_caught_up},
             {"more", message.more},
             {"records", std::move(records)}};
+  if (message.your_sent) {
+    json["your_sent"] = time_json(*message.your_sent);
+  }
   if (message.boot) {
     json["boot"] = *message.boot;
   }
@@ -323,6 +326,7 @@ Message decode(std::string_view text) try {
                   .your_life = json.at("your_life"),
                   .your_serial = json.at("your_serial"),
                   .your_judged = json.value("your_judged", std::uint64_t{0}),
+                  .your_sent = time_in(json, "your_sent"),
                   .heeds_you = json.value("heeds_you", true),
                   .after = json.at("after"),
                   .up_to = json.at("up_to"),

@@ -76,6 +76,8 @@ struct Message {
   std::uint64_t your_serial = 0;
   /// It had it up to this serial when it last worked out which bans it upholds.
   std::uint64_t your_judged = 0;
+  /// The `sent` of the latest message that it had from that life, and so by the receiver's clock.
+  std::optional<Time> your_sent;
   /// The sender's rules name the receiver as an actor.
   bool heeds_you = true;
   /// The records are the sender's changes between these serials. With `more`, its board has later ones.

@@ -265,18 +265,20 @@ std::vector<Notification> Coordinator::notifications(RecordKind kind, Time now) 
   return notifications;
 }
 
+bool Coordinator::has_given_way(Time now) const {
+  return !crew_.leads() && std::ranges::any_of(crew_.standings(now) | std::views::drop(1), &ActorState::leads);
+}
+
 // It runs in each step, whatever the disk of the lines is doing.
 void Coordinator::extend_backlog(Time now) {
-  backlog_.settle(board_);
-  if (!crew_.leads() && std::ranges::any_of(crew_.standings(now) | std::views::drop(1), &ActorState::leads)) {
-    backlog_.abandon();
-  }
+  backlog_.settle(board_, !has_given_way(now));
   if (!crew_.leads() || !may_act(now)) {
     return;
   }
   const auto add = [this](Notification line, const Record* before) {
     describe(line, before);
     line.record.stamp = board_.latest_stamp();
+    line.record.action = action_id(line.record, before, line.banned_since);
     backlog_.add(std::move(line));
   };
   const auto end_if_over = [&](const Record& last) {
@@ -349,8 +351,8 @@ void Coordinator::seal(Notification& notification, Time now) {
 
 std::vector<Notification> Coordinator::lines(Time now) {
   plan(now);
-  backlog_.settle(board_);
-  std::vector<Notification> lines = backlog_.overtaken(crew_.leads() && may_act(now) ? kMostLines / 2 : 0);
+  backlog_.settle(board_, !has_given_way(now));
+  std::vector<Notification> lines = backlog_.overtaken(board_, may_act(now) ? kMostLines / 2 : 0);
   for (Notification& line : lines) {
     line.is_former = line.record.subject.name != json_lines_;
   }
@@ -359,7 +361,10 @@ std::vector<Notification> Coordinator::lines(Time now) {
       return lines.size() < kMostLines && !backlog_.is_overtaken(it.record.subject);
     });
   }
-  std::ranges::for_each(lines, [&](Notification& line) { seal(line, now); });
+  for (Notification& line : lines) {
+    seal(line, now);
+    backlog_.note_id(line.record);
+  }
   return lines;
 }
 

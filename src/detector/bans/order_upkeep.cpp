@@ -193,8 +193,8 @@ std::vector<Exemption> Coordinator::exemptions(Time now) {
     }
   }
   std::vector<Exemption> exemptions;
-  for (const auto& [prefix, order] : known_orders().live()) {
-    if (known_orders().exempts(prefix, now)) {
+  for (const auto& [prefix, order] : board_.orders().live()) {
+    if (board_.orders().exempts(prefix, now)) {
       const bool is_over = first_within(flooded, prefix) != nullptr;
       const Prefix* const wider = is_over ? nullptr : longest_around(flooded, prefix);
       exemptions.push_back({prefix, order.given, order.end(), is_over, Author::decode(order.extensions),

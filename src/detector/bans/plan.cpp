@@ -289,6 +289,9 @@ void add_wishes(const Board& board, const Plan::Basis& basis, const Crew::Dissen
       plan.lifts[wish.subject] = std::move(lifts);
     }
   }
+  if (basis.withholds_bans_by_hand) {
+    std::erase_if(claims, [](const auto& it) { return it.first.prefix.has_value(); });
+  }
   for (auto& [target, all] : claims) {
     std::ranges::stable_sort(all, {}, [](const Claim& it) { return it.wish->lingers; });
     Plan::Item& item = plan.bans[target];

@@ -226,14 +226,9 @@ void Coordinator::tend_wishes(Time now) {
   }
 }
 
-void Coordinator::note_witnesses(Time now) {
-  board_.mark_caught_up();
-  planned_at_ = std::exchange(copy_, std::nullopt) ? std::nullopt : planned_at_;
-  in_touch_from_ = now - std::exchange(in_touch_until_, now) < kRulesArrive ? in_touch_from_ : now;
-}
-
-void Coordinator::note_copy(const OrderSet& copy) {
-  planned_at_ = (copy_ ? *copy_ : copy_.emplace(board_.orders())).merge(copy) ? std::nullopt : planned_at_;
+void Coordinator::note_witnesses(Time asked) {
+  crew_.note_witnesses(asked);
+  in_touch_from_ = asked - std::exchange(in_touch_until_, asked) < kRulesArrive ? in_touch_from_ : asked;
 }
 
 // An actor that is alone hears no dissent, but it may have started on old rules, or have missed the next ones.
@@ -274,6 +269,13 @@ void Coordinator::state_wishes(Time now) {
     Record wish = wish_for(verdict, now);
     if (end_of(wish, wish.subject.target) <= now || rules_.config.watch_only()) {
       continue;
+    }
+    if (!may_start_ban(now) && wish.subject.target.prefix) {
+      const auto is_banned = [this](const Measure& it) { return plan_.bans.contains({it.prefix}); };
+      if (!std::ranges::all_of(rules_.judge(wish).all, is_banned)) {
+        wished_.insert(before.extract(wish.subject));
+        continue;
+      }
     }
     const bool is_new = before.erase(wish.subject) == 0;
     const Record* old = board_.find(wish.subject);

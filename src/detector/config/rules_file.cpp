@@ -84,6 +84,7 @@ void read_actions(Section section, const Cluster& cluster, act::ActionConfig& ac
   section.read("json_lines", actions.json_lines);
   section.read("json_lines", actions.json_lines_text);
   section.read("takeover_ms", actions.takeover);
+  section.read("ban_alone", actions.ban_alone);
   section.read("confirm_ms", actions.confirm);
   section.read("linger_ms", actions.linger);
   std::vector<std::uint32_t> actors;

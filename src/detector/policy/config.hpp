@@ -56,6 +56,10 @@ struct ActionConfig {
   std::vector<std::uint16_t> actors;
   /// How long each actor waits for the one before it.
   Duration takeover = std::chrono::milliseconds(500);
+  /// An actor that reaches neither the witnesses nor most actors starts bans all the same. That protects new victims in
+  /// a region that is cut off, and is off because the actor may then ban a host that was unbanned. Turn it on where a
+  /// flood costs more than such a ban. See journal/grants.md.
+  bool ban_alone = false;
   /// An address is banned once its traffic within this time has passed what its limit allows in this time.
   Duration confirm = std::chrono::seconds(1);
   /// How long a ban outlasts its flood. A blackhole hides the attack, so this sets how often it is let in again.

@@ -18,14 +18,14 @@ Coordinator::Arrears arrears(World& world) {
   return world.at(0).arrears(world.clock(0));
 }
 
-/// Writes all that the leader owes, each as "10.0.0.1/32 ban by alice".
-std::vector<std::string> write_lines(World& world) {
+/// Writes all that the actor owes, each as "10.0.0.1/32 ban by alice".
+std::vector<std::string> write_lines(World& world, std::uint16_t id = 0) {
   std::vector<std::string> texts;
   for (int turn = 0; turn < 10; ++turn) {
-    for (const Notification& line : world.at(0).lines(world.clock(0))) {
+    for (const Notification& line : world.at(id).lines(world.clock(id))) {
       texts.push_back(fmt::format("{} {} by {}", line.record.subject.target.prefix->to_string(),
                                   line.record.on ? "ban" : "unban", line.author.name));
-      world.at(0).board().merge(line.record);
+      world.at(id).board().merge(line.record);
     }
     world.run(kStep);
   }
@@ -54,6 +54,38 @@ TEST(Notifications, BansThatComeAndGoWhileTheLinesStallAreLoggedLater) {
   order(world, false, victim(1), "d");
   order(world, true, victim(1), "e");
   EXPECT_THAT(write_lines(world), ElementsAre("10.0.0.1/32 unban by d", "10.0.0.1/32 ban by e"));
+  EXPECT_EQ(world.at(0).take_lost_lines(), 0U);
+}
+
+TEST(Notifications, ALeaderThatHasGivenWayStillLogsWhatCameAndWentUnderIt) {
+  World world;
+  start_lines(world);
+  order(world, true, victim(1), "a");
+  order(world, false, victim(1), "b");
+  world.at(0).crew().set_hands(Crew::Hands::kStalled);
+  order(world, true, victim(1), "c");
+  EXPECT_THAT(write_lines(world, 1), ElementsAre("10.0.0.1/32 ban by c"));
+  order(world, false, victim(1), "d");
+  EXPECT_THAT(write_lines(world, 1), ElementsAre("10.0.0.1/32 unban by d"));
+  EXPECT_THAT(write_lines(world, 0), ElementsAre("10.0.0.1/32 ban by a"));
+  EXPECT_THAT(write_lines(world, 1), ElementsAre(testing::StartsWith("10.0.0.1/32 unban")));
+  EXPECT_EQ(world.at(0).take_lost_lines(), 0U);
+}
+
+TEST(Notifications, LinesThatAnotherLeaderHasWrittenAreNeitherRepeatedNorCalledLost) {
+  World world;
+  start_lines(world);
+  order(world, true, victim(1), "a");
+  world.actors[0].cut_off = true;
+  world.run(1s);
+  EXPECT_THAT(write_lines(world, 1), ElementsAre("10.0.0.1/32 ban by a"));
+  order(world, false, victim(1), "b");
+  world.run(1s);
+  EXPECT_THAT(write_lines(world, 1), ElementsAre("10.0.0.1/32 unban by b"));
+  world.at(0).crew().set_hands(Crew::Hands::kStalled);
+  world.heal();
+  world.run(1s);
+  EXPECT_THAT(write_lines(world, 0), IsEmpty());
   EXPECT_EQ(world.at(0).take_lost_lines(), 0U);
 }
 

@@ -356,7 +356,7 @@ TEST(Orders, AReplicaThatIsAnActorAgainRevivesNoBan) {
   EXPECT_EQ(std::ranges::count(world.told[victim(1)], 'b'), 1);
 }
 
-TEST(Orders, ActorsThatAllStartWithoutWitnessesBanFloodsAndTakeUnbans) {
+TEST(Orders, ActorsThatAllStartWithoutWitnessesTakeUnbansAndBanOnceOneHasTheOrders) {
   World world;
   world.floods = {victim(3)};
   world.ban(0, victim(1));
@@ -369,11 +369,14 @@ TEST(Orders, ActorsThatAllStartWithoutWitnessesBanFloodsAndTakeUnbans) {
   }
   world.floods.insert(victim(2));
   world.run(10s);
-  EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
-  EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "bb");
+  EXPECT_THAT(world.routes(0), IsEmpty());
+  EXPECT_EQ(world.told[victim(1)] + world.told[victim(2)], "b");
   world.unban(1, victim(1));
   world.run(1s);
   EXPECT_EQ(world.told[victim(1)], "bu");
+  world.actors[2].link = MemoryRegister::Link::kUp;
+  world.run(1s);
+  EXPECT_THAT(world.routes(0), ElementsAre(victim(2)));
 }
 
 TEST(Orders, WithoutWitnessesAnUnbanTakesEffectOutlastsARestartAndIsSavedLater) {
