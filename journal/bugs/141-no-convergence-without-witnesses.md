@@ -1,6 +1,6 @@
 # 141. Totals do not converge while every witness is dead
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 

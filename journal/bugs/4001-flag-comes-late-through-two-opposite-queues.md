@@ -1,6 +1,6 @@
 # 4001. A flag comes late through two opposite queues
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 

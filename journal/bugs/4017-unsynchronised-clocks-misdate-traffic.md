@@ -1,6 +1,6 @@
 # 4017. Unsynchronised clocks misdate traffic
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 

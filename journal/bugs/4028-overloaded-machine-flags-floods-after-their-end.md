@@ -1,6 +1,6 @@
 # 4028. An overloaded machine flags floods after their end
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 
@@ -32,3 +32,7 @@ One reading of the clock for each new alert.
 ## Later runs
 
 Over twenty more overloaded runs, of 50 to 160 replicas on four cores, had no flag after a flood's end.
+
+## Why the rest is an assumption
+
+The reading of the clock and the callback are two steps, and the kernel may stop a thread between any two. A second check only moves the gap. The flag is true, and carries its traffic's time, so the caller can tell that it is late.

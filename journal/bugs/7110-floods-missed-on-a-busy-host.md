@@ -1,6 +1,6 @@
 # 7110. One timed run on a busy host missed 106 floods
 
-Status: open
+Status: partly fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ It was not traced. It may be the full machine of bugs 133 and 4037, but a regres
 
 ## Fix
 
-None has been tried.
+Its two likely causes are [fixed](../real-time-heap.md): the fast thread waited for the lock of its heap, and took a wait for a core for a queue. That run cannot be repeated, so neither is proved to be its cause. The benchmark now says whether each miss was reported.
 
 ## Test
 
-There is none.
+`Crossings` in `tests/unit/heap`, and `AReplicaWhoseTicksWaitForACoreKeepsRealTimeBehindAQueue`, each fail without their rule.
