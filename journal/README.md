@@ -165,10 +165,10 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [safe-guest](safe-guest.md) | The library takes no signals and fails cleanly after a fork. Clocks, captures and routes are trusted only on evidence. |
 | [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
-| [stamped-files](stamped-files.md) | Each file names its revision, and nodes remember revoked tokens. |
+| [stamped-files](replaced/stamped-files.md) | Each file names its revision, and nodes remember revoked tokens. |
 | [followed-variables](followed-variables.md) | Every replica follows the list of variables. |
 | [versioned-prefix-changes](versioned-prefix-changes.md) | A change of prefixes names the version that its command saw. |
-| [relocations](relocations.md) | A restore moves nodes, and makes no revision. |
+| [relocations](replaced/relocations.md) | A restore moves nodes, and makes no revision. |
 
 ## Evidence
 

@@ -12,7 +12,7 @@ A node with an empty folder accepts a revoked token.
 
 ## Fix
 
-A node whose folder is empty answers tokens with 503 until a node that kept its folder, or two witnesses, have answered. It takes their revision and their revocations first. [The design](../stamped-files.md) has the reasons.
+A node whose folder is empty answers tokens with 503 until a node that kept its folder, or two witnesses, have answered. It takes their revision and their revocations first. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ The command should refuse, as `apply` would, or keep the applied cluster file. I
 
 ## Fix
 
-`Rebuild` first brings an older cluster file up to the latest revision, and keeps the old one. The new witness folders get the stored revision and revocations. [The design](../stamped-files.md) has the reasons.
+`Rebuild` first brings an older cluster file up to the latest revision, and keeps the old one. The new witness folders get the stored revision and revocations. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ The token should be refused. `apply` exits with 0, and all 8 nodes accept the to
 
 ## Fix
 
-A stamp in each file decides whether it counts, and holds only for one cluster name. Nodes keep their revision through the undoing, so later ones outrank it, and its tokens and rules stay. `apply` exits with 4 if a node has the revision and runs by something else. [The design](../stamped-files.md) has the reasons.
+A stamp in each file decides whether it counts, and holds only for one cluster name. Nodes keep their revision through the undoing, so later ones outrank it, and its tokens and rules stay. `apply` exits with 4 if a node has the revision and runs by something else. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

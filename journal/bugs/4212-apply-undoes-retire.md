@@ -19,7 +19,7 @@ One operator runs `ingress add --no-reload`. A second retires a replica in the f
 
 ## Fix
 
-`apply` fetches the texts of every node that runs by its own files, shows what it would change there, and refuses to take an edit back without `--overwrite`. [The design](../stamped-files.md) has the reasons.
+`apply` fetches the texts of every node that runs by its own files, shows what it would change there, and refuses to take an edit back without `--overwrite`. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ As in 4306. `Change::try_out_at_old_addresses` also takes the old addresses from
 
 ## Fix
 
-`apply` fetches the texts of every node that runs by its own files, shows what it would change there, and refuses to take an edit back without `--overwrite`. [The design](../stamped-files.md) has the reasons.
+`apply` fetches the texts of every node that runs by its own files, shows what it would change there, and refuses to take an edit back without `--overwrite`. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ The nodes should run by revision 1, which was not made from these files. All 8 t
 
 ## Fix
 
-A file counts only if its own stamp names the latest revision. Nodes also remember removed tokens, which covers an unedited copy of that revision. [The design](../stamped-files.md) has the reasons.
+A file counts only if its own stamp names the latest revision. Nodes also remember removed tokens, which covers an unedited copy of that revision. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ As in 4302. The backup's revision overrides the hosts' newer files, and `Cluster
 
 ## Fix
 
-A host's file whose stamp is later than the backup's revision outranks it. `restore` also stages its own files in that revision's place if they are later. [The design](../stamped-files.md) has the reasons.
+A host's file whose stamp is later than the backup's revision outranks it. `restore` also stages its own files in that revision's place if they are later. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ The stored revision overrides the host's newer file in `Settings::at`. A node ta
 
 ## Fix
 
-A cluster file whose stamp is later than the stored revision outranks it. [The design](../stamped-files.md) has the reasons.
+A cluster file whose stamp is later than the stored revision outranks it. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

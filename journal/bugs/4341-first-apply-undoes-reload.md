@@ -19,7 +19,7 @@ The command should refuse. It printed the token in the difference and went on, a
 
 ## Fix
 
-Nodes remember the tokens that they have seen removed, and name them in the trial. `apply` then needs `--overwrite 0`. Stamps alone could not end this, since nothing has one before the first revision. [The design](../stamped-files.md) has the reasons.
+Nodes remember the tokens that they have seen removed, and name them in the trial. `apply` then needs `--overwrite 0`. Stamps alone could not end this, since nothing has one before the first revision. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

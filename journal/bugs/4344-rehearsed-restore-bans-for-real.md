@@ -19,7 +19,7 @@ As in 4302. The spare replica takes the real actors' addresses from the backup, 
 
 ## Fix
 
-`restore` compares the addresses of the latest revision with those of its cluster file. If nodes have moved, it stages a new revision with the backup, which has the new addresses. With moved witnesses it refuses a file that lacks a node, or that shares one with a cluster which still runs. [The design](../stamped-files.md) has the reasons.
+`restore` compares the addresses of the latest revision with those of its cluster file. If nodes have moved, it stages a new revision with the backup, which has the new addresses. With moved witnesses it refuses a file that lacks a node, or that shares one with a cluster which still runs. [The design](../replaced/stamped-files.md) has the reasons.
 
 ## Test
 

@@ -19,7 +19,7 @@ The tables under "Add aggregators" in docs/deploy.md have no `data_dir`. `Revisi
 
 ## Fix
 
-A node with no folder counts as one with an empty folder at each start, and [takes no token](../stamped-files.md) until another has informed it. The guide's aggregators now have a folder.
+A node with no folder counts as one with an empty folder at each start, and [takes no token](../replaced/stamped-files.md) until another has informed it. The guide's aggregators now have a folder.
 
 ## Test
 

@@ -1,10 +1,10 @@
 # 6121. Some revocations and edits can still be undone by an old file
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
-The model that wrote [the stamped files](../stamped-files.md), by reading its own design.
+The model that wrote [the stamped files](../replaced/stamped-files.md), by reading its own design.
 
 ## How it showed
 
@@ -44,4 +44,7 @@ In each case that is left, a node sees the same files and hears the same from th
 
 Remembering the digests of earlier rules would refuse the second history of both of the last rows. A file's time of change does not help, since a plain copy gets a new one.
 
-tests/open/cases/operator/lone_node_takes_revoked_token.py shows the first row.
+## The final fix
+
+The node need not decide. It [takes no token until it has caught up](../one-configuration.md), and a host's files no longer count once there is a revision, which ends both cases of the rules.
+`test_a_node_that_starts_takes_no_token_until_two_witnesses_answer` in tests/cluster/test_revoked_tokens.py, `test_a_hosts_edit_changes_nothing_and_the_rules_can_be_changed_without_witnesses` in test_apply.py and `SeededRevisions` show it. They replace the tests named above.

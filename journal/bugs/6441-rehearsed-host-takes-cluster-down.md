@@ -20,7 +20,7 @@ The cluster should go on saving. Every real node took the rehearsal's revision, 
 
 ## Fix
 
-A restore that moves every node notes which witnesses it has left. A node whose file names one of them refuses to start on such a folder, and says to empty it. A running node ignores such a revision. [The design](../relocations.md) has the reasons.
+A restore that moves every node notes which witnesses it has left. A node whose file names one of them refuses to start on such a folder, and says to empty it. A running node ignores such a revision. [The design](../replaced/relocations.md) has the reasons.
 
 ## Test
 
@@ -28,4 +28,4 @@ A restore that moves every node notes which witnesses it has left. A node whose 
 
 ## Cost
 
-See [the design](../relocations.md#cost).
+See [the design](../replaced/relocations.md#cost).

@@ -20,7 +20,7 @@ The replicas' later revision should hold. All 8 nodes took the revoked token, te
 
 ## Fix
 
-A restore keeps the id of the revision, and adds only addresses, which nodes merge with any later texts. [The design](../relocations.md) has the reasons. Nor can a majority undo a revocation that a revision has made.
+A restore keeps the id of the revision, and adds only addresses, which nodes merge with any later texts. [The design](../replaced/relocations.md) has the reasons. Nor can a majority undo a revocation that a revision has made.
 
 ## Test
 
@@ -28,4 +28,4 @@ A restore keeps the id of the revision, and adds only addresses, which nodes mer
 
 ## Cost
 
-See [the design](../relocations.md#cost).
+See [the design](../replaced/relocations.md#cost).

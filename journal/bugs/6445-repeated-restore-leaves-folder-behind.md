@@ -20,7 +20,7 @@ Both should work. The dry run said that the files "were not edited from revision
 
 ## Fix
 
-A restore keeps the id of the revision, so the files need no new stamp. [The design](../relocations.md) has the reasons.
+A restore keeps the id of the revision, so the files need no new stamp. [The design](../replaced/relocations.md) has the reasons.
 
 ## Test
 
@@ -28,4 +28,4 @@ A restore keeps the id of the revision, so the files need no new stamp. [The des
 
 ## Cost
 
-See [the design](../relocations.md#cost).
+See [the design](../replaced/relocations.md#cost).

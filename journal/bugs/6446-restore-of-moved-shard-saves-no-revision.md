@@ -20,7 +20,7 @@ The restore said "The cluster will run by revision 2", and the totals came back.
 
 ## Fix
 
-The command gives the new addresses to every running node itself, and replicas write them into the first shard. [The design](../relocations.md) has the reasons.
+The command gives the new addresses to every running node itself, and replicas write them into the first shard. [The design](../replaced/relocations.md) has the reasons.
 
 ## Test
 
@@ -28,4 +28,4 @@ The command gives the new addresses to every running node itself, and replicas w
 
 ## Cost
 
-See [the design](../relocations.md#cost).
+See [the design](../replaced/relocations.md#cost).

@@ -22,7 +22,7 @@ A host's file counts only if its stamp is the latest, so `Settings::at` drops th
 
 ## Fix
 
-A node with no stored revision goes by the addresses in its file, if the revision that it borrows has it on another host where it does not answer. The restore then gives the addresses to all nodes. [The design](../relocations.md) has the reasons.
+A node with no stored revision goes by the addresses in its file, if the revision that it borrows has it on another host where it does not answer. The restore then gives the addresses to all nodes. [The design](../replaced/relocations.md) has the reasons.
 
 ## Test
 
@@ -30,4 +30,4 @@ A node with no stored revision goes by the addresses in its file, if the revisio
 
 ## Cost
 
-See [the design](../relocations.md#cost).
+See [the design](../replaced/relocations.md#cost).

@@ -20,7 +20,7 @@ The limit should hold. All three replicas kept the old rules, and ten times the 
 
 ## Fix
 
-A restore writes to none of the operator's files. [The design](../relocations.md) has the reasons.
+A restore writes to none of the operator's files. [The design](../replaced/relocations.md) has the reasons.
 
 ## Test
 
@@ -28,4 +28,4 @@ A restore writes to none of the operator's files. [The design](../relocations.md
 
 ## Cost
 
-See [the design](../relocations.md#cost).
+See [the design](../replaced/relocations.md#cost).

@@ -16,7 +16,7 @@ They got the backup's revision only once a replica had read it from the witnesse
 
 ## Fix
 
-The command gives it to every running node first. [The design](../relocations.md) has the rest.
+The command gives it to every running node first. [The design](../replaced/relocations.md) has the rest.
 
 ## Test
 

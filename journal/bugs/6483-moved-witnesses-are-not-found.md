@@ -16,7 +16,7 @@ The new addresses lay only in the register of those witnesses.
 
 ## Fix
 
-The command gives them to every running node, and the witnesses to the rest. [The design](../relocations.md) has the reasons.
+The command gives them to every running node, and the witnesses to the rest. [The design](../replaced/relocations.md) has the reasons.
 
 ## Test
 

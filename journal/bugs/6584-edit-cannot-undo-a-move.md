@@ -1,6 +1,6 @@
 # 6584. After a restore onto spare hosts, edited files cannot bring the witnesses back to their own
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -29,8 +29,12 @@ Letting it start would bring the rehearsal's bans and marks into the real cluste
 
 ## Test
 
-`test_witnesses_are_carried_back_to_their_first_hosts` in tests/cluster/test_after_moved_restores_slow.py. It fails on the build before the fix. tests/open/cases/operator/edit_cannot_undo_a_move.py shows what is left.
+`test_witnesses_are_carried_back_to_their_first_hosts` in tests/cluster/test_after_moved_restores_slow.py. It fails on the build before the fix.
 
 ## Cost
 
 It relies on the file's time of change, so a copy that keeps a time from before the restore is no edit. A replaced node that heard of the restore, is given its old file anew, and starts while its successors are all down would move the addresses back too. That was not tried.
+
+## The final fix
+
+The operator [says so](../one-configuration.md): `apply --without-witnesses` makes a revision with the first addresses, even if no node runs, and nodes start with it from a copy of that folder. The same test now also moves every node, and the script is gone.

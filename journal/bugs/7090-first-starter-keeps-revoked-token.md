@@ -1,6 +1,6 @@
 # 7090. A node that starts first from old files keeps a revoked token after the others have started
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -29,3 +29,7 @@ Every starting node calls the first shard's witnesses, but only a sample of the 
 ## Cost
 
 The call between nodes is now a POST that carries a line for each token and role.
+
+## The final fix
+
+A starting node [takes no token until it has caught up](../one-configuration.md), whoever starts first. `test_a_node_that_starts_first_from_old_files_never_takes_a_token_that_the_others_have_lost` in tests/cluster/test_revoked_tokens.py tries a switch, a witness and a replica, and replaces the test named above.

@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <future>
 #include <map>
-#include <set>
 
-#include "cli/applied_files.hpp"
 #include "cli/clashes.hpp"
+#include "cli/delivery.hpp"
 #include "cli/difference.hpp"
+#include "cli/folder_revision.hpp"
 #include "cli/followers.hpp"
-#include "cli/own_files.hpp"
 #include "cli/text_output.hpp"
+#include "detector/config/configuration.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/http_server.hpp"
 #include "detector/node/apply/apply_api.hpp"
@@ -33,7 +33,7 @@ namespace calls = service::apply_calls;
 
 /// A node with a full routing table and a busy host needs seconds to take new rules.
 constexpr Duration kNodeLimit = 30s;
-/// The exit status when the revision is saved, and a node that has it runs by something else.
+/// The exit status when the revision is made, and a node cannot run by it or may lack a revocation.
 constexpr int kNotInForce = 4;
 
 /// Nodes, by what there is to say of them.
@@ -59,24 +59,13 @@ std::string call_body(const Revision& revision, std::string_view prefixes, std::
   return service::text_of(body);
 }
 
-std::vector<Answer> send_to_each(const Cluster& cluster, std::span<const NodeName> nodes, const char* path,
-                                 const Revision& revision) {
-  return service::Client(cluster).ask_all(nodes, {path, {}, service::Method::kPost, revision.bytes(), kNodeLimit});
+std::vector<service::TokenSpec> tokens_of(const Revision& revision) {
+  Section top = Section::parse("the applied cluster file", revision.cluster());
+  return service::read_tokens(top);
 }
 
-std::vector<Answer> statuses_of(const Cluster& cluster, std::span<const NodeName> nodes) {
-  return service::Client(cluster).ask_all(nodes, {.path = "/v1/status", .timeout = 2s});
-}
-
-/// A dead host would hold up each later call for its whole limit.
-std::vector<NodeName> answering(std::span<const NodeName> all, std::span<const Answer> answers) {
-  std::vector<NodeName> nodes;
-  for (std::size_t i = 0; i < all.size(); ++i) {
-    if (answers[i].ok()) {
-      nodes.push_back(all[i]);
-    }
-  }
-  return nodes;
+bool is_within(const service::Grants& some, const Revision& revision) {
+  return std::ranges::includes(revision.revoked(), some);
 }
 
 void print_summary(const char* heading, const Json& summary) {
@@ -93,12 +82,13 @@ void print_prefixes(const Json& plan) {
   fmt::print("Spare keys: {}\n", grouped(plan.at("room")));
 }
 
-/// A change that a replica has judged as a whole, and that every running node could take.
+/// A change that has been judged as a whole, and that every running node could take.
 class Change {
  public:
   /// Throws Error if it is no such change.
   Change(const std::filesystem::path& cluster, const ApplyOptions& options)
       : settings_(Settings::load(cluster)),
+        is_direct_(options.without_witnesses),
         prefixes_(options.prefixes.empty() ? "" : ingest::read_prefix_file(options.prefixes).pack()) {
     settings_.require_detector();
     refuse_clashes(settings_);
@@ -106,44 +96,33 @@ class Change {
     const Revision draft = settings_.as_revision();
     std::ignore = service::RulesFile::parse(settings_, draft.rules());
     // A dead host keeps both surveys waiting, so they run side by side.
-    const std::vector<NodeName> all = service::names_of(settings_.cluster);
-    auto survey = std::async([&] { return statuses_of(settings_.cluster, all); });
+    auto survey = std::async([this] { return Survey::of(settings_); });
     followers_ = running_followers(settings_);
-    const Answer answer =
-        send_change(settings_, followers_, {.path = calls::kPlan, .body = call_body(draft, prefixes_)});
-    plan_ = answer.ok() ? answer.body : throw Error(answer.error());
-    present_ = Revision::decode(service::unescaped(plan_.at("present")));
-    const std::vector<Answer> statuses = survey.get();
-    nodes_ = answering(all, statuses);
-    own_files_ = OwnFiles::fetch(settings_.cluster, all, statuses, present_.id());
-    if (present_.id().number == 0) {
-      present_ = OwnFiles::most_used(own_files_);
+    if (std::error_code absent; !is_direct_) {
+      plan(draft);
+    } else if (!followers_.empty() && exists(settings_.prefix_file, absent)) {
+      // Otherwise the prefixes are not known, and each node reports any rule that does not fit them.
+      std::ignore = service::Configuration::load(settings_, service::known_prefixes(settings_));
     }
-    stamp_ =
-        OwnFiles::stamp_after(own_files_, present_, service::RevisionId::parse(plan_.value("next", "")), settings_);
-    next_ = stamped(draft);
-    try_out(settings_.cluster, nodes_);
-    try_out_at_old_addresses(present_.cluster());
-    for (const OwnFiles& own : own_files_) {
-      if (!own.cluster.empty() && own.cluster != present_.cluster()) {
-        try_out_at_old_addresses(own.cluster);
-      }
-    }
-    // The trial may have raised the epoch.
-    next_ = stamped(draft);
+    survey_ = survey.get();
+    present_ = present_.merged(survey_.revision);
+    shown_ = present_.is_applied() ? present_ : first_files();
+    make_next();
+    try_out(settings_.cluster, survey_.nodes);
+    try_out_at_old_addresses();
   }
 
   void print() const {
     const std::uint64_t number = present_.id().number;
     fmt::print("Compared with {}:\n",
-               number == 0 ? "the files that a replica runs by" : fmt::format("revision {}", number));
-    print_difference(settings_.file, difference(present_.cluster(), next_.cluster()));
-    print_difference(settings_.rules_file, difference(present_.rules(), next_.rules()));
-    for (const OwnFiles& own : own_files_) {
-      own.print_further_changes(settings_, present_, next_);
+               number == 0 ? "the files that a node runs by" : fmt::format("revision {}", number));
+    print_difference(settings_.file, difference(shown_.cluster(), next_.cluster()));
+    print_difference(settings_.rules_file, difference(shown_.rules(), next_.rules()));
+    if (!present_.covers(Revision::revoking(next_.revoked()))) {
+      fmt::print("Every token or role that the cluster has had, and that these files lack, is revoked for good.\n");
     }
-    if (!revived_.empty()) {
-      fmt::print("Revoked tokens that would work again: {}\n", fmt::join(revived_, ", "));
+    for (const auto& [id, digest] : present_.parts().lost) {
+      fmt::print("Revision {} ({}) was made apart, and has lost. Only its revocations hold.\n", id.number, digest);
     }
     if (!prefixes_.empty()) {
       print_prefixes(plan_);
@@ -155,17 +134,27 @@ class Change {
 
   /// Throws Error if the change would undo another's. The witnesses refuse it if a further revision gets in between.
   void require_base(std::optional<std::uint64_t> overwrite) const {
-    const std::uint64_t number = present_.id().number;
-    if (const std::string cause = number == overwrite ? "" : objection(); !cause.empty()) {
+    service::Tokens tokens(settings_.accepted_tokens());
+    tokens.revoke(next_.revoked());
+    if (const std::vector<std::string> names = tokens.refused(); !names.empty()) {
       throw Error(fmt::format(
-          "nothing was changed, because these files {}. Edit them until the difference shows only what you intend, "
-          "and add --overwrite {}",
-          cause, number));
+          "nothing was changed, because these files list tokens or roles that were revoked, which is for good: {}. "
+          "Remove them, and add new ones if need be",
+          fmt::join(names, ", ")));
+    }
+    if (const std::uint64_t number = present_.id().number; number != overwrite && !is_based_on(settings_, present_)) {
+      throw Error(fmt::format(
+          "nothing was changed, because these files were not edited from revision {0}, and may undo someone's change. "
+          "Edit them until the difference shows only what you intend, and add --overwrite {0}",
+          number));
     }
   }
 
   /// Returns the exit status.
   [[nodiscard]] int commit() const {
+    if (is_direct_) {
+      return spread(next_, 0);
+    }
     const Answer answer =
         send_change(settings_, followers_,
                     {.path = calls::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
@@ -175,66 +164,59 @@ class Change {
     if (const Json taken_back = answer.body.value("taken_back", Json::object()); taken_back.value("count", 0) != 0) {
       print_summary("put back for a ban that came meanwhile", taken_back);
     }
-    try {
-      service::FolderNote{next_.id(), next_.digest(), settings_.cluster.name}.write(settings_.file);
-      stamp_file(settings_.file, stamp_, settings_.cluster.name);
-      stamp_file(settings_.rules_file, stamp_, settings_.cluster.name);
-    } catch (const Error& error) {
-      fmt::print(stderr, "Warning: edits of these files may take effect only by `apply --overwrite`: {}\n",
-                 error.what());
-    }
-    const std::string amended = service::unescaped(answer.body.value("revision", Json()));
-    const Revision saved = amended.empty() ? next_ : Revision::decode(amended);
+    const Revision saved = next_.merged(Revision::decode(service::unescaped(answer.body.value("revision", Json()))));
     if (!answer.ok()) {
       std::ignore = spread(saved, 0);
       return report_failure(answer);
     }
-    return spread(saved, prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>()) ? 0 : kNotInForce;
+    return spread(saved, prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>());
   }
 
  private:
-  [[nodiscard]] Revision stamped(const Revision& draft) const {
-    const std::string& name = settings_.cluster.name;
-    return {stamp_.revision, stamp_.put_on(draft.cluster(), name), stamp_.put_on(draft.rules(), name),
-            present_.relocation().settled_in(settings_.cluster)};
+  void plan(const Revision& draft) {
+    const Answer answer =
+        send_change(settings_, followers_, {.path = calls::kPlan, .body = call_body(draft, prefixes_)});
+    if (!answer.ok()) {
+      const bool is_outage = answer.status == 0 || answer.status == service::http_status::kUnavailable;
+      throw Error(answer.error() +
+                  (is_outage && prefixes_.empty() ? ". If it cannot wait, add --without-witnesses" : ""));
+    }
+    plan_ = answer.body;
+    present_ = Revision::decode(service::unescaped(plan_.at("present")));
   }
 
-  /// Empty if the change undoes nothing that this folder has not seen.
-  [[nodiscard]] std::string objection() const {
-    const std::string present = present_.digest();
-    if (present_.id().number != 0) {
-      if (present != next_.digest() && present != settings_.host.note.base) {
-        return fmt::format("were not edited from revision {}, and may undo someone's change", present_.id().number);
-      }
-      const Cluster relocated = present_.relocate(settings_.cluster);
-      for (const NodeName node : service::names_of(relocated)) {
-        if (node.in(relocated) != node.in(settings_.cluster)) {
-          return fmt::format("put {} back where it was before a restore", node.to_string());
-        }
-      }
-      for (const OwnFiles& own : own_files_) {
-        if (own.is_undone(present_, next_)) {
-          return fmt::format("undo edits that are in force at {}", service::list(own.nodes, settings_.cluster));
-        }
-      }
-    }
-    // Whoever puts a token back into the very file that revoked it means to.
-    Section top = Section::parse(settings_.file, present_.cluster());
-    const auto was_listed = [this, before = service::read_tokens(top)](const service::TokenSpec& token) {
-      const auto old = std::ranges::find(before, token.sha256, &service::TokenSpec::sha256);
-      return revived_.contains(token.caller.name) && old != before.end() && old->caller.role >= token.caller.role;
-    };
-    const bool is_meant = present_.id().number != 0 && settings_.tokens_stamp.revision == present_.id() &&
-                          std::ranges::none_of(settings_.tokens, was_listed);
-    return revived_.empty() || is_meant ? "" : "bring revoked tokens back";
+  /// What stands for the cluster's texts until something has been applied. A replica has the rules too.
+  [[nodiscard]] Revision first_files() const {
+    const auto best =
+        std::ranges::max_element(survey_.nodes, {}, [](NodeName it) { return it.role == Role::kReplica; });
+    const Json own =
+        best == survey_.nodes.end()
+            ? Json::object()
+            : service::Client(settings_.cluster).ask(*best, {.path = calls::kOwnTexts, .timeout = kNodeLimit}).body;
+    return {{}, own.value("cluster", ""), own.value("rules", "")};
+  }
+
+  void make_next() {
+    Revision::Parts next = revision_from(settings_, present_);
+    next.id.generation = std::max(next.id.generation, plan_.value("generation", std::uint64_t{0}));
+    const Revision noted = service::FolderNote::read(settings_).revision;
+    const std::vector<service::TokenSpec> listed = settings_.accepted_tokens();
+    service::Grants own = service::grants_beyond(service::grants_of(tokens_of(noted)), listed);
+    own.merge(service::removals_in(settings_));
+    service::Grants others = service::grants_of(tokens_of(present_));
+    others.insert(survey_.known.begin(), survey_.known.end());
+    next.revoked.merge(service::grants_beyond(std::move(others), listed));
+    next.revoked.insert(own.begin(), own.end());
+    // The nodes may have this folder's revocations already, from a command that was cut short.
+    revokes_ = !is_within(next.revoked, present_) || !is_within(own, noted);
+    next_ = Revision(std::move(next));
   }
 
   void try_out(const Cluster& cluster, std::span<const NodeName> nodes) {
-    const std::vector<Answer> answers = send_to_each(cluster, nodes, calls::kTry, next_);
+    const std::vector<Answer> answers =
+        service::Client(cluster).ask_all(nodes, {calls::kTry, {}, service::Method::kPost, next_.bytes(), kNodeLimit});
     Remarks refusals;
     for (std::size_t i = 0; i < nodes.size(); ++i) {
-      revived_.merge(answers[i].body.value("revoked", std::set<std::string>()));
-      stamp_.epoch = std::max(stamp_.epoch, answers[i].body.value("epoch", std::uint64_t{0}));
       const auto parts = answers[i].body.value("needs_restart", std::vector<std::string>());
       if (!parts.empty()) {
         restarts_[fmt::to_string(fmt::join(parts, ", "))].push_back(nodes[i]);
@@ -248,67 +230,66 @@ class Change {
   }
 
   /// A node that is being moved or retired, and still runs, must have its say.
-  void try_out_at_old_addresses(const std::string& cluster_text) {
-    const Cluster before = settings_.with(std::make_shared<const Revision>(present_.id(), cluster_text, "")).cluster;
+  void try_out_at_old_addresses() {
+    const Cluster before = settings_.with(std::make_shared<const Revision>(next_.id(), shown_.cluster(), "")).cluster;
     std::vector<NodeName> moved = service::names_of(before);
     std::erase_if(moved, [&](NodeName node) {
       const Cluster& after = settings_.cluster;
       return node.id >= after.nodes(node.role).size() ||
              (node.in(before).http == node.in(after).http && !node.in(after).retired);
     });
-    try_out(before, answering(moved, statuses_of(before, moved)));
+    const std::vector<Answer> answers = service::Client(before).ask_all(moved, {.path = "/v1/status", .timeout = 2s});
+    std::erase_if(moved, [&](const NodeName& node) { return !answers[&node - moved.data()].ok(); });
+    try_out(before, moved);
   }
 
-  /// The nodes would fetch it themselves. This is sooner, and tells how they fare. False if one that has the
-  /// revision runs by something else.
-  [[nodiscard]] bool spread(const Revision& saved, std::size_t prefix_changes) const {
-    const std::vector<Answer> answers = send_to_each(settings_.cluster, nodes_, calls::kTake, saved);
-    const std::vector<NodeName> behind =
-        prefix_changes == 0 ? std::vector<NodeName>() : await_followers(settings_, followers_, prefix_changes);
+  /// The nodes would fetch it themselves. This is sooner, and tells how they fare. Returns the exit status.
+  [[nodiscard]] int spread(const Revision& saved, std::size_t prefix_changes) const {
+    Delivery delivery =
+        Delivery::make(settings_, survey_, saved, {.revokes = revokes_, .is_saved = !is_direct_, .vouches = true});
+    std::vector<NodeName>& missing = delivery.missing;
+    for (const NodeName behind :
+         prefix_changes == 0 ? std::vector<NodeName>() : await_followers(settings_, followers_, prefix_changes)) {
+      missing.insert(missing.end(), std::ranges::count(missing, behind) == 0 ? 1 : 0, behind);
+    }
     Remarks problems;
-    std::vector<NodeName> missing = service::names_of(settings_.cluster);
-    const std::size_t all = missing.size();
-    for (std::size_t i = 0; i < nodes_.size(); ++i) {
-      if (answers[i].ok() && std::ranges::count(behind, nodes_[i]) == 0) {
-        std::erase(missing, nodes_[i]);
+    bool is_in_force = delivery.failure.empty();
+    for (std::size_t i = 0; i < survey_.nodes.size(); ++i) {
+      const Json& answer = delivery.answers[i].body;
+      for (const std::string& problem : answer.value("problems", std::vector<std::string>())) {
+        problems[problem].push_back(survey_.nodes[i]);
       }
-      for (const std::string& problem : answers[i].body.value("problems", std::vector<std::string>())) {
-        problems[problem].push_back(nodes_[i]);
+      if (!answer.value("in_force", true) || answer.value("superseded", false)) {
+        problems["It has the revision, but runs by other tokens, rules or nodes."].push_back(survey_.nodes[i]);
+        is_in_force = false;
       }
     }
-    const std::vector<NodeName> astray = running_by_others(answers);
-    if (!astray.empty()) {
-      problems["It has the revision, but runs by other tokens, rules or nodes."] = astray;
-    }
-    if (!missing.empty()) {
+    const std::size_t all = service::names_of(settings_.cluster).size();
+    if (is_direct_ && missing.size() == all) {
+      problems["Not reached. Copy this folder to their hosts, and they start with it."] = missing;
+      is_in_force = false;
+    } else if (!missing.empty()) {
       problems["Not reached. Each catches up by itself."] = missing;
     }
     fmt::print("Applied as revision {}, which {} of {} nodes have.{}\n", next_.id().number, all - missing.size(), all,
                text_of(problems, settings_.cluster));
-    return astray.empty();
-  }
-
-  [[nodiscard]] std::vector<NodeName> running_by_others(std::span<const Answer> answers) const {
-    std::vector<NodeName> nodes;
-    for (std::size_t i = 0; i < nodes_.size(); ++i) {
-      if (!answers[i].body.value("in_force", true)) {
-        nodes.push_back(nodes_[i]);
-      }
+    if (!delivery.failure.empty()) {
+      fmt::print(stderr, "tallycast: {}\n", delivery.failure);
     }
-    return nodes;
+    return is_in_force ? 0 : kNotInForce;
   }
 
   Settings settings_;
+  bool is_direct_;
   std::string prefixes_;
   std::vector<NodeName> followers_;
-  std::vector<NodeName> nodes_;
-  Json plan_;
+  Survey survey_;
+  Json plan_ = Json::object();
   Revision present_;
-  std::vector<OwnFiles> own_files_;
-  service::FileStamp stamp_;
+  /// What the difference is shown from.
+  Revision shown_;
   Revision next_;
-  /// The names of tokens.
-  std::set<std::string> revived_;
+  bool revokes_ = false;
   Remarks restarts_;
 };
 

@@ -13,6 +13,10 @@ struct ApplyOptions {
   /// The number of a revision from another folder, which the operator means to overwrite.
   std::optional<std::uint64_t> overwrite;
   bool dry_run = false;
+  /// Sends the revision straight to the nodes, so that tokens and rules can be changed while the witnesses are down. It
+  /// is off because two such revisions can fork, and an old folder can then give a starting node a revoked token. Turn
+  /// it on only during such an outage. See journal/one-configuration.md.
+  bool without_witnesses = false;
 };
 
 /// Returns the exit status.

@@ -6,7 +6,9 @@
 #include <map>
 #include <set>
 
+#include "cli/apply.hpp"
 #include "cli/clashes.hpp"
+#include "cli/delivery.hpp"
 #include "cli/followers.hpp"
 #include "cli/own_folders.hpp"
 #include "cli/running.hpp"
@@ -48,11 +50,8 @@ std::string objection(const Settings& settings, const service::Json& expected, c
     }
   }
   if (!files.empty()) {
-    return fmt::format("its files differ from these. Run `tallycast apply`, or copy {} there and reload{}",
-                       fmt::join(files, " and "),
-                       answer.body.value("revision_generation", 0UL) == 0
-                           ? ""
-                           : ". A copy counts only if it has the line that the last `apply` put at its top");
+    return fmt::format("its files differ from these. Run `tallycast apply`, or copy {} there and reload",
+                       fmt::join(files, " and "));
   }
   const std::string others = service::other_settings(answer.body, expected);
   return others.empty() ? ""
@@ -65,7 +64,13 @@ bool is_stopped(const NodeSpec& node) {
          ECONNREFUSED;
 }
 
-int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused) {
+struct Reloaded {
+  bool is_whole = true;
+  /// Some node answered, and each that did takes exactly the tokens of these files.
+  bool has_these_tokens = false;
+};
+
+Reloaded reload_nodes(const Settings& settings, service::Loaded loaded, std::optional<service::NodeName> excused) {
   const service::ClusterDigests digests = service::ClusterDigests::of(settings.cluster);
   const std::vector<std::string> inputs = settings.input_digests();
   const std::string tokens = service::digest_of(settings.accepted_tokens());
@@ -112,7 +117,31 @@ int reload_nodes(const Settings& settings, service::Loaded loaded, std::optional
   const std::size_t aggregators = settings.cluster.aggregators.size();
   fmt::print("{} of {} replicas{} use these files.\n", done[Role::kReplica], asked[Role::kReplica],
              aggregators == 0 ? "" : fmt::format(" and {} of {} aggregators", done[Role::kAggregator], aggregators));
-  return objections.empty() ? 0 : 1;
+  const auto has_others = [&](const service::Answer& it) { return it.body.value("tokens", tokens) != tokens; };
+  return {objections.empty(),
+          std::ranges::any_of(answers, &service::Answer::ok) && std::ranges::none_of(answers, has_others)};
+}
+
+/// For a cluster that runs by its hosts' files. A token that these files merely lack may be one that they are too old
+/// to have, so it is revoked only once the nodes have dropped it too. Returns whether all revocations are confirmed.
+bool revoke_unlisted(const Settings& settings, const Survey& survey, bool have_nodes_dropped, bool vouches) {
+  const service::FolderNote note = service::FolderNote::read(settings);
+  const auto removed = service::Revision::revoking(service::removals_in(settings));
+  const service::Grants dropped =
+      have_nodes_dropped ? service::grants_beyond(survey.known, settings.accepted_tokens()) : service::Grants();
+  const service::Revision next = survey.revision.merged(removed)
+                                     .merged(service::Revision::revoking(note.revision.revoked()))
+                                     .merged(service::Revision::revoking(dropped));
+  if (next.bytes().empty() && !vouches) {
+    return true;
+  }
+  const bool revokes = !survey.revision.covers(next) || !note.revision.covers(removed);
+  const Delivery delivery =
+      Delivery::make(settings, survey, next, {.revokes = revokes, .vouches = vouches && have_nodes_dropped});
+  if (!delivery.failure.empty()) {
+    fmt::print(stderr, "tallycast: {}\n", delivery.failure);
+  }
+  return delivery.failure.empty();
 }
 
 /// The first call only learns the version of the prefixes. Each later one names it, and loses only to another change.
@@ -200,12 +229,20 @@ int check(const std::filesystem::path& cluster) {
   return 0;
 }
 
-int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused) {
+int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused, bool without_witnesses) {
   const Settings settings = Settings::load(cluster);
   // The nodes would only ask for a restart.
   require_own_folders(settings.cluster);
-  return reload_nodes(settings, {.rules = settings.detects() ? service::RulesFile::load(settings).digest : ""},
-                      excused);
+  const service::Loaded loaded{.rules = settings.detects() ? service::RulesFile::load(settings).digest : ""};
+  const Survey survey = Survey::of(settings);
+  const service::FolderNote note = service::FolderNote::read(settings);
+  if (!survey.revision.is_applied() && !note.revision.is_applied()) {
+    const Reloaded reloaded = reload_nodes(settings, loaded, excused);
+    return revoke_unlisted(settings, survey, reloaded.has_these_tokens, without_witnesses) && reloaded.is_whole ? 0 : 1;
+  }
+  const bool is_applied = survey.revision.digest() == settings.as_revision().digest() && note.owed.empty();
+  const int status = is_applied && !without_witnesses ? 0 : apply(cluster, {.without_witnesses = without_witnesses});
+  return reload_nodes(settings, loaded, excused).is_whole ? status : 1;
 }
 
 ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list) {

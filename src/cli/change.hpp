@@ -14,8 +14,10 @@ namespace tallycast::cli {
 /// Reads every file that a node would, and starts nothing.
 int check(const std::filesystem::path& cluster);
 
-/// Has every node read its files again. The node `excused` need not be running.
-int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused = {});
+/// Has every node read its files again, and revokes the tokens that these lack. In a cluster that has a revision, it
+/// first applies any change. The node `excused` need not be running. See ApplyOptions for the last.
+int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused = {},
+           bool without_witnesses = false);
 
 /// Those on the command line, and those in the prefix file `list` if there is one.
 ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);

@@ -171,12 +171,9 @@ void rewrite_deployment(const service::Settings& old, const Cluster& cluster, co
   }
   std::string tokens;
   std::ranges::for_each(old.tokens, [&](const service::TokenSpec& token) { tokens += token.text(); });
-  std::string text =
+  const std::string text =
       fmt::format("{}\n{}{}{}", cluster_text(cluster, {path_in(top, "key_file"), path_in(top, "other_key_file")}),
                   files.section(), tokens, inputs);
-  if (old.tokens_stamp.revision.number != 0) {
-    text = old.tokens_stamp.put_on(text, cluster.name);
-  }
   replace_cluster_file(old.file, text, [&](const service::Settings& next) {
     const std::string cache = service::local_prefixes(old.cluster);
     // With no cache, only the witnesses know whether a prefix that the rules name has been added.

@@ -76,22 +76,6 @@ std::vector<std::string> difference(std::string_view before, std::string_view af
   return lines;
 }
 
-std::vector<std::string> undone_edits(std::string_view base, std::string_view edited, std::string_view next) {
-  const std::vector<std::string> back = difference(edited, base);
-  const std::set<std::string> known(back.begin(), back.end());
-  const Values first = values_in(base);
-  const Values last = values_in(next);
-  std::vector<std::string> lines = difference(edited, next);
-  std::erase_if(lines, [&](const std::string& line) {
-    // A third value is a further edit.
-    const auto value = last.find(line.substr(2, line.find(" = ")));
-    const bool goes_on = value != last.end() && value->first.ends_with('=') &&
-                         (!first.contains(value->first) || first.at(value->first) != value->second);
-    return goes_on || !known.contains(line);
-  });
-  return lines;
-}
-
 void print_difference(const std::filesystem::path& file, const std::vector<std::string>& lines) {
   constexpr std::size_t kMostLines = 100;
   fmt::print("{}:{}\n", file.filename().string(), lines.empty() ? " no change" : "");

@@ -12,9 +12,6 @@ namespace tallycast::cli {
 /// list goes by its name, or else by its place. A text that is not TOML counts as empty.
 std::vector<std::string> difference(std::string_view before, std::string_view after);
 
-/// The lines of difference(edited, next) that take back some of what `edited` changed in `base`.
-std::vector<std::string> undone_edits(std::string_view base, std::string_view edited, std::string_view next);
-
 /// Prints the first lines, and all that are about tokens or witnesses.
 void print_difference(const std::filesystem::path& file, const std::vector<std::string>& lines);
 

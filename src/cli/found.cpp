@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli/delivery.hpp"
+#include "cli/folder_revision.hpp"
 #include "cli/running.hpp"
+#include "detector/config/rules_file.hpp"
 #include "detector/http/http_client.hpp"
 #include "runtime/disk/folder.hpp"
 #include "runtime/disk/founding.hpp"
@@ -107,6 +110,18 @@ Identification prepare_all(const service::Settings& settings, const Witnesses& w
   return {named.empty() ? make_identity() : named, false};
 }
 
+/// A node that does not run yet finds the revision beside its files, or borrows it.
+void apply_first_revision(const service::Settings& files) try {
+  std::ignore = service::RulesFile::load(files);
+  const Survey survey = Survey::of(files);
+  const service::Revision first(revision_from(files, survey.revision));
+  Delivery::make(files, survey, first, {});
+  fmt::print("Its files are revision {}. From now on, change them with `tallycast apply`.\n", first.id().number);
+} catch (const Error& error) {
+  fmt::print(stderr, "Warning: each node runs by its own host's files until you run `tallycast apply`: {}\n",
+             error.what());
+}
+
 struct Acceptance {
   bool is_taken = false;
   bool gives_up = false;
@@ -169,6 +184,9 @@ int found(const std::filesystem::path& cluster) {
     return 0;
   }
   fmt::print("The cluster is founded, and {} now has its identity.\n", cluster.string());
+  if (settings.detects()) {
+    apply_first_revision(service::Settings::load(cluster));
+  }
   if (!std::ranges::all_of(witnesses.insist({.path = "/readyz"}, kTimeToBegin), &Answer::ok)) {
     fmt::print("Copy that file to the witnesses' hosts. They begin when they see it, and no other node needs it.\n");
   }

@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "cli/cluster_edit.hpp"
+#include "cli/folder_revision.hpp"
 #include "cli/running.hpp"
 #include "detector/config/rules_file.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -32,7 +33,7 @@ void commit(const ClusterEdit& edit, const std::string& text, std::vector<NodeSp
 /// In an outdated file, an id or a name may be that of another replica, and no node would follow the edit.
 void require_current(const Settings& files) {
   const Settings running = running_settings(files);
-  if (running.applied && !files.has_seen(*running.applied) &&
+  if (running.applied && !is_based_on(files, *running.applied) &&
       !std::ranges::equal(running.cluster.replicas,
                           files.cluster.replicas | std::views::take(running.cluster.replicas.size()), {},
                           &NodeSpec::name, &NodeSpec::name)) {

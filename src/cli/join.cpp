@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include "cli/deployment.hpp"
-#include "detector/node/apply/follower.hpp"
 #include "detector/node/apply/join_api.hpp"
 #include "detector/node/reports/agreement.hpp"
+#include "detector/revisions/calls.hpp"
+#include "detector/revisions/copies.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
@@ -56,8 +57,7 @@ Revision first_revision(const ClusterKey& key, std::span<const std::string> addr
   if (causes.size() == addresses.size()) {
     throw Error(fmt::format("no witness answers: {}", fmt::join(causes, "; ")));
   }
-  return latest.id().number != 0 ? latest
-                                 : throw Error("the witnesses have no applied files. Run `tallycast apply` first");
+  return latest.is_applied() ? latest : throw Error("the witnesses have no applied files. Run `tallycast apply` first");
 }
 
 /// The revision in force, its cluster, and a node that runs by it.
@@ -85,9 +85,6 @@ Source find_source(const fs::path& file, const ClusterKey& key, Revision revisio
     }
     if (service::revision_of(*best) != revision.id() || std::ranges::count_if(answers, &service::Answer::ok) < 2) {
       throw Error("too few nodes answer to tell which revision is the latest; see `tallycast status`");
-    }
-    if (std::ranges::any_of(answers, [](const service::Answer& it) { return it.body.value("edited", false); })) {
-      throw Error("some nodes run by edits that have not been applied. Run `tallycast apply` first, or copy the files");
     }
     return {std::move(revision), std::move(cluster), node};
   }
@@ -136,7 +133,7 @@ int join(const JoinOptions& options) {
   }
   replace_file(prefix_file, files.prefixes.pack());
   replace_file(rules_file, revision.rules());
-  service::FolderNote{revision.id(), revision.digest(), cluster.name}.write(file);
+  service::FolderNote{revision}.write({.file = file, .cluster = cluster});
   // Last, so that a command that is cut short can be run again.
   replace_file(file, revision.cluster());
   fmt::print("Wrote {} and the files beside it, as of revision {}.\n", file.string(), revision.id().number);

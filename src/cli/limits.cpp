@@ -82,7 +82,7 @@ Json advise_limits(service::Settings settings, const LimitsOptions& options, con
   if (!options.rules.empty()) {
     settings.rules_file = options.rules;
     settings.host.rules.reset();
-    settings.has_own_rules = true;
+    settings.applied.reset();
   }
   service::Configuration files = service::Configuration::load(settings, service::known_prefixes(settings));
   const detect::RuleTable rules(std::move(files.compiled), files.rules.window);

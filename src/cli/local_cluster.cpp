@@ -83,8 +83,8 @@ void LocalCluster::wait_until_ready() {
       if (const std::vector<std::string> ended = collect_ended(); !ended.empty()) {
         throw Error(ended.front());
       }
-      // A witness may be waiting for the operator.
-      if (name.role == Role::kWitness && Clock::now() > explain_at) {
+      // A witness may be waiting for the operator, and a switch for the witnesses.
+      if (name.role != Role::kReplica && name.role != Role::kAggregator && Clock::now() > explain_at) {
         const std::vector<std::string> problems = service::survey(client_)["problems"];
         if (std::exchange(explained, problems) != problems) {
           std::cerr << fmt::format("Still starting.\n{}\n", fmt::join(problems, "\n"));

@@ -10,11 +10,13 @@
 #include <sstream>
 #include <utility>
 
-#include "cli/applied_files.hpp"
+#include "cli/difference.hpp"
+#include "cli/folder_revision.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/inputs/source.hpp"
 #include "detector/prefixes/prefix_file.hpp"
+#include "detector/revisions/copies.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
@@ -111,12 +113,28 @@ void refuse_running_nodes(const service::Settings& old) {
   }
 }
 
-std::shared_ptr<const service::Revision> last_applied(const service::Settings& old) {
+service::Revision last_applied(const service::Settings& old) {
   std::vector<std::filesystem::path> folders;
   for (const service::NodeName name : service::names_of(old.cluster)) {
     folders.push_back(name.in(old.cluster).data_dir);
   }
-  return stored_revision(old, folders);
+  return stored_revision(old.cluster, folders)
+      .merged(service::FolderNote::read(old).revision)
+      .merged(service::revision_beside(old));
+}
+
+/// Once there is a revision, only a later one changes anything. The nodes find it in the note beside their files.
+void note_revision(const service::Settings& files, const service::Revision& last) {
+  service::FolderNote note = service::FolderNote::read(files);
+  note.revision = last;
+  if (last.is_applied() && !(difference(last.cluster(), files.host.cluster).empty() &&
+                             difference(last.rules(), files.host.rules.value_or("")).empty())) {
+    note.revision = service::Revision(revision_from(files, last));
+    fmt::print(stderr, "These files become revision {}.\n", note.revision.id().number);
+  }
+  if (!note.revision.bytes().empty()) {
+    note.write(files);
+  }
 }
 
 /// The sections of an earlier cluster file that its user wrote.
@@ -160,7 +178,7 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   // Other commands replace the cluster file too.
   const Folder lock(options.dir);
   std::optional<service::Settings> old;
-  std::shared_ptr<const service::Revision> applied;
+  service::Revision applied;
   if (exists(file)) {
     old = service::Settings::load(file);
     refuse_running_nodes(*old);
@@ -190,11 +208,6 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
   }
   if (old) {
     rewrite_deployment(*old, cluster, prefixes, options, inputs);
-    // The options are edits of the latest revision, or the nodes would pass over them.
-    if (applied->id().number != 0 && (options.sets_rules() || !options.rules.empty())) {
-      stamp_file(service::Settings::load(file).rules_file, old->tokens_stamp, cluster.name);
-      fmt::print(stderr, "These rules take the place of those of revision {}.\n", applied->id().number);
-    }
   } else {
     write_deployment(cluster, prefixes, options, inputs);
   }
@@ -206,6 +219,7 @@ service::Settings lay_out(const LocalPlan& plan, process::Ports& ports) {
     found(settings.cluster);
     write_identity(file, settings.cluster.identity);
   }
+  note_revision(service::Settings::load(file), applied);
   return settings;
 }
 

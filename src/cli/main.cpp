@@ -336,8 +336,11 @@ class CommandLine {
     applying.add_option("--overwrite", apply_.overwrite, "Replace this revision, which came from another folder")
         ->type_name("REVISION");
     applying.add_flag("--dry-run", apply_.dry_run, "Only show the difference, and what would be refused");
-    add_cluster_command(app_, "reload", "Have every node read its own host's files again",
-                        [this] { return reload(look_.cluster); });
+    CLI::App& reloading = add_cluster_command(app_, "reload", "Have every node read its own host's files again",
+                                              [this] { return reload(look_.cluster, {}, apply_.without_witnesses); });
+    const std::string outage = "While the witnesses are down, go straight to the nodes, and let those take tokens";
+    applying.add_flag("--without-witnesses", apply_.without_witnesses, outage)->excludes("--prefixes");
+    reloading.add_flag("--without-witnesses", apply_.without_witnesses, outage);
     CLI::App& resharding = add_cluster_command(app_, "reshard", "Change the number of shards of a stopped cluster",
                                                [this] { return reshard(look_.cluster, reshard_); });
     resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));

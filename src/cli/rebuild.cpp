@@ -6,13 +6,14 @@
 #include <set>
 #include <utility>
 
-#include "cli/applied_files.hpp"
 #include "cli/deployment.hpp"
+#include "cli/folder_revision.hpp"
 #include "cli/gathered.hpp"
 #include "cli/stopped.hpp"
+#include "detector/config/migrations/revisions.hpp"
 #include "detector/config/node_name.hpp"
-#include "detector/node/apply/token_keeper.hpp"
 #include "detector/prefixes/prefix_table.hpp"
+#include "detector/revisions/follower.hpp"
 #include "runtime/api/control_register.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
@@ -127,8 +128,7 @@ Cluster Rebuild::load_up_to_date() const {
   std::vector<fs::path> folders;
   std::ranges::transform(files.cluster.witnesses, std::back_inserter(folders),
                          std::bind_front(&Rebuild::folder_of, this));
-  if (const auto stored = stored_revision(files, folders);
-      stored->id() > files.tokens_stamp.revision || !stored->relocation().moves.empty()) {
+  if (const service::Revision stored = stored_revision(files.cluster, folders); !is_based_on(files, stored)) {
     refuse_answering_nodes(files);
     bring_up_to_date(file_, stored);
   }
@@ -141,7 +141,7 @@ void Rebuild::require_up_to_date(const Replica& source) const {
   if (!cell) {
     throw Error("the applied files could not be read");
   }
-  if (bring_up_to_date(file_, std::make_shared<const service::Revision>(service::Revision::decode(cell->value)))) {
+  if (bring_up_to_date(file_, service::Revision::decode(cell->value))) {
     throw Error("nothing else was changed; run this again");
   }
 }
@@ -266,7 +266,7 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
   for (const NodeSpec& witness : next_.witnesses) {
     const fs::path built = scratch_of(folder_of(witness));
     for (const Folder& old : witnesses_) {
-      for (const char* const name : {service::kAppliedName, service::kTokensName}) {
+      for (const char* const name : {service::kAppliedName, service::kOldTokensName}) {
         if (exists(old.path() / name)) {
           copy_file(old.path() / name, built / name, fs::copy_options::skip_existing);
         }
@@ -289,9 +289,6 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
   const std::string kept = place_to_keep(fmt::format("{}{}", file_.string(), kept_suffix), old_text);
   replace_file(kept, old_text);
   copy_access(file_, kept);
-  if (const auto stamp = service::FileStamp::of(old_text, old_.name)) {
-    stamp_file(draft(), *stamp, next_.name);
-  }
   copy_access(file_, draft());
   home_.sync();
   fs::rename(draft(), file_);

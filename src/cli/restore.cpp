@@ -5,15 +5,16 @@
 #include <algorithm>
 #include <thread>
 
-#include "cli/applied_files.hpp"
 #include "cli/backup.hpp"
 #include "cli/copy_totals.hpp"
 #include "cli/folder_copies.hpp"
-#include "cli/restored_revision.hpp"
+#include "cli/folder_revision.hpp"
+#include "cli/moved_nodes.hpp"
 #include "cli/stopped.hpp"
 #include "detector/http/http_client.hpp"
-#include "detector/node/apply/apply_api.hpp"
 #include "detector/node/backup_api.hpp"
+#include "detector/revisions/calls.hpp"
+#include "detector/revisions/copies.hpp"
 #include "protocol/exact/ledger/outlet.hpp"
 #include "runtime/api/catalog.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -314,17 +315,16 @@ class Restore {
 
   /// No node could read it from witnesses that it does not know where to find. Whoever has it passes it on.
   void spread_revision(std::span<const Folder> stopped) const {
-    if (revision_->id().number == 0) {
+    if (revision_->bytes().empty()) {
       return;
     }
     for (const Folder& folder : stopped) {
-      const auto own = stored_revision({.cluster = *cluster_}, {&folder.path(), 1});
+      const service::Revision own = stored_revision(*cluster_, {&folder.path(), 1});
       const fs::path file = folder.path() / service::kAppliedName;
-      replace_file(file, service::stored_form(own->merged(*revision_), cluster_->name));
+      replace_file(file, service::stored_form({own.merged(*revision_)}, cluster_->name));
       copy_access(staged_checkpoint(folder.path()), file);
     }
-    std::ignore = client_.ask_all(
-        answering_, {service::apply_calls::kTake, {}, service::Method::kPost, revision_->bytes(), kRestartPatience});
+    service::give_revision(client_, answering_, *revision_, kRestartPatience);
   }
 
   /// Has the nodes start again in the new histories, and returns those that are not seen to.
@@ -397,6 +397,7 @@ int restore(const fs::path& cluster_file, const fs::path& from, const NamedShard
   Backup backup = is_directory(from) ? read_copies(from, cluster) : read_backup(from, cluster);
   const Settlement settled = settle_revision(files, backup);
   Restore(settled, std::move(backup), shards).run(absolute(cluster_file).parent_path());
+  note_settlement(files, settled);
   return 0;
 }
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "detector/http/http_client.hpp"
-#include "detector/node/apply/follower.hpp"
+#include "detector/revisions/calls.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -36,7 +36,7 @@ service::Settings running_settings(const service::Settings& files, Lenders lende
   }
   const service::Client client(files.cluster);
   const std::vector<NodeName> few = lenders == Lenders::kFew ? few_that_answer(client) : std::vector<NodeName>();
-  service::Settings running = files.at(std::make_shared<const service::Revision>(
+  service::Settings running = files.with(std::make_shared<const service::Revision>(
       service::borrow_revision(client, few.empty() ? service::names_of(files.cluster) : few, {}, kLendLimit)));
   running.token = files.token;
   return running;

@@ -16,7 +16,7 @@ tallycast_module(tallycast_act tallycast_detect tallycast_ingest fmt::fmt absl::
 
 tallycast_module(tallycast_service tallycast_testing tallycast_ingest tallycast_detect tallycast_act fmt::fmt
                  nlohmann_json::nlohmann_json absl::strings absl::cleanup OpenSSL::SSL
-                 FOLDERS config http attacks node)
+                 FOLDERS config http revisions attacks node)
 target_link_libraries(tallycast_service PRIVATE absl::time PkgConfig::MICROHTTPD tomlplusplus::tomlplusplus)
 target_compile_definitions(tallycast_service PUBLIC TALLYCAST_VERSION="${PROJECT_VERSION}")
 

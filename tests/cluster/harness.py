@@ -130,12 +130,15 @@ class Node:
 
     def headers(self, path, body=None, run=None):
         """The token, or for a call between nodes a signature with the cluster key, which serves once."""
-        if not path.startswith("/v1/peer/"):
-            return {"Authorization": f"Bearer {self.token}"}
+        return (
+            self.signed(path, body, run) if path.startswith("/v1/peer/") else {"Authorization": f"Bearer {self.token}"}
+        )
+
+    def signed(self, path, body=None, run=None, method=None):
         if run is None:
             run = self.call("/v1/peer/", headers=self.headers("/v1/peer/", run=0))[1]["run"]
         key = bytes.fromhex(self.file("cluster.key").read_text())
-        url, method = urlsplit(path), "GET" if body is None else "POST"
+        url, method = urlsplit(path), method or ("GET" if body is None else "POST")
         digest = hashlib.sha256(body if isinstance(body, bytes) else (body or "").encode()).hexdigest()
         start = f"{run}.{time.monotonic_ns()}.1 {digest}"
         parts = [url.path, *(part for pair in sorted(parse_qsl(url.query)) for part in pair)]
@@ -143,8 +146,12 @@ class Node:
         return {"Authorization": f"Tallycast {start} {hmac.new(key, text.encode(), 'sha256').hexdigest()}"}
 
     def call(self, path, body=None, headers=None, method=None):
-        """Returns the status, and the body parsed if it is JSON."""
-        headers = self.headers(path, body) if headers is None else headers
+        """Returns the status, and the body parsed if it is JSON. Like a command, it signs if no token is taken yet."""
+        if headers is None:
+            status, answer = self.call(path, body, self.headers(path, body), method)
+            if status != 503 or "tokens_closed" not in answer:
+                return status, answer
+            headers = self.signed(path, body, method=method)
         connection = self.connect()
         try:
             connection.request(method or ("GET" if body is None else "POST"), path, body, headers)

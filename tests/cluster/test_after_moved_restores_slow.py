@@ -3,8 +3,10 @@
 import shutil
 import subprocess
 
+import pytest
 from harness import eventually
 from hosted import LOW, address, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
+from test_apply import DIRECT, NOT_IN_FORCE
 from test_moved_restores_slow import APART, copy_desk, move, nodes_on, replace, roles, use_desk
 
 
@@ -21,8 +23,9 @@ def restore_onto_new(site, hosts):
     return before
 
 
-def test_witnesses_are_carried_back_to_their_first_hosts(hosted):  # noqa: F811
-    site = hosted(*APART, hosts=5)
+@pytest.mark.parametrize("moves_all", [False, True])
+def test_witnesses_are_carried_back_to_their_first_hosts(hosted, moves_all):  # noqa: F811
+    site = hosted() if moves_all else hosted(*APART, hosts=5)
     before = restore_onto_new(site, [1, 2, 3])
     site.stop()
     folders = [witness.data_dir for witness in site.witnesses]
@@ -31,6 +34,7 @@ def test_witnesses_are_carried_back_to_their_first_hosts(hosted):  # noqa: F811
         subprocess.run(["ip", "address", "del", f"{address(host + 10)}/32", "dev", "lo"], check=True)
         shutil.rmtree(site.home(host))
         site.add_host(host)
+    assert "Copy this folder" in site.run("apply", DIRECT, status=NOT_IN_FORCE).stdout
     site.push()
     site.list_nodes()
     for witness, folder in zip(site.witnesses, folders):

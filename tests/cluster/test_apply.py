@@ -12,6 +12,7 @@ from test_rules import flagged, rules
 
 NEW = "203.0.113.0/24"
 FLOOD = (10**8, 10**6)
+DIRECT, NOT_IN_FORCE = "--without-witnesses", 4
 LOGGED = '[actions]\njson_lines = "actions.jsonl"\n'
 
 
@@ -87,7 +88,7 @@ def test_rules_reach_nodes_that_run_were_away_or_lost_their_folder(up):
     eventually(lambda: {revision(node) for node in cluster.nodes} == {1})
     await_flag(first, A)
     assert "3 of 3 replicas and 1 of 1 aggregators" in desk.run("reload").stdout
-    assert "tallycast apply" in cluster.run("reload", status=1).stderr
+    assert "--overwrite 1" in cluster.run("reload", status=1).stderr
 
     applied = first.get("/v1/status")["rules"]
     for node in cluster.nodes:
@@ -243,15 +244,19 @@ def test_tuning_waits_for_a_restart_and_rules_outlast_a_restore_and_a_resharding
     await_flag(resume(cluster.dir).replicas[0], A)
 
 
-def test_files_from_the_folder_that_was_applied_last_can_still_be_copied_and_reloaded(up):
+def test_a_hosts_edit_changes_nothing_and_the_rules_can_be_changed_without_witnesses(up):
     cluster = up(replicas=1)
     desk, replica = Desk(cluster), cluster.replicas[0]
     desk.run("apply")
+    applied = replica.get("/v1/status")["rules"]
+    desk.rules.write_text(rules())
+    desk.push(cluster)
+    replica.restart()
+    assert replica.call("/v1/reload", "")[1]["rules"] == applied
     for witness in cluster.witnesses:
         witness.stop()
-    desk.rules.write_text(rules())
-    shutil.copytree(desk.dir, cluster.dir, dirs_exist_ok=True)
-    assert "1 of 1 replicas use these files" in desk.run("reload").stdout
+    assert {node.call("/v1/status", headers=node.headers(""))[0] for node in (*cluster.switches, replica)} == {200}
+    assert "1 of 1 replicas use these files" in desk.run("reload", DIRECT).stdout
     for witness in cluster.witnesses:
         witness.start()
     await_flag(replica, A)

@@ -14,10 +14,7 @@ def test_a_host_with_an_old_file_starts_first_after_a_power_cut(hosted):  # noqa
     (site.home(1) / "cluster.toml").write_text(older)
     first, others = ([node for node in site.nodes if (node.id == 0) == is_first] for is_first in (True, False))
     start(first)
-    assert {answer(node, token) for node in first} == {401}
+    assert {answer(node, token) for node in first} == {503}
     start(others)
     await_ready(site.nodes)
-    assert len(takers(others, token)) == len(others)
-    site.push()
-    site.run("reload")
-    assert len(takers(first, token)) == len(first)
+    assert len(takers(site.nodes, token)) == len(site.nodes)

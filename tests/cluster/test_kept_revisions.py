@@ -4,6 +4,7 @@ import re
 import shutil
 
 from harness import A, Cluster, Node, eventually
+from hosted import await_problem, await_ready
 from test_apply import LOGGED, Desk, await_flag, revision
 from test_revoked_tokens import answer, revoke, site, start, stop, takers  # noqa: F401
 from test_rules import rules
@@ -13,7 +14,7 @@ def moved(node, folder, url, *more):
     """The same node, or with `more` another replica, as it runs from another folder."""
     argv = [*node.argv[: -1 if more else None], *more]
     argv[argv.index("--cluster") + 1] = str(folder / "cluster.toml")
-    entry = {"role": node.role, "id": node.id, "pid": 0, "http": url, "argv": argv}
+    entry = {"role": node.role, "id": int(argv[-1]), "pid": 0, "http": url, "argv": argv}
     return Node({**entry, "data_dir": folder / node.data_dir.name, "log": folder / "moved.log"}, node.token)
 
 
@@ -23,8 +24,9 @@ def test_a_restore_keeps_a_revoking_that_only_the_operators_files_have(site, tmp
     revoke(desk)
     stop(cluster.nodes, loses_folders=True)
     start(cluster.nodes)
-    assert "- token[leaver]" in desk.run("restore", tmp_path / "backup").stdout
+    assert "run by revision 2" in desk.run("restore", tmp_path / "backup").stdout
     eventually(lambda: {revision(node) for node in cluster.nodes} == {2})
+    await_ready(cluster.nodes)
     assert not takers(cluster.nodes, token)
 
 
@@ -92,7 +94,7 @@ def test_a_resharding_from_older_files_keeps_the_tokens_and_rules_even_without_i
     assert "leaver" not in cluster.file.read_text()
     alone = cluster.replicas[0]
     start([alone])
-    assert alone.get("/v1/status")["rules"] == applied and answer(alone, token) == 401
+    assert alone.get("/v1/status")["rules"] == applied and answer(alone, token) == 503
     alone.stop()
     assert not takers(resume(cluster.dir).nodes, token)
 
@@ -106,6 +108,7 @@ def test_undoing_a_resharding_brings_no_token_back_and_voids_no_later_change(sit
     resharded.stop()
     shutil.copy(f"{cluster.file}.before-reshard", cluster.file)
     start(cluster.nodes)
+    await_ready(cluster.nodes)
     assert not takers(cluster.nodes, token)
     desk = Desk(cluster, "undone")
     desk.run("tokens", "remove", "leaver")
@@ -163,16 +166,19 @@ def test_a_restore_moves_only_running_nodes_and_undoes_no_later_file(site, tmp_p
     cluster.nodes.append(move_in(kept, switch))
     start(others)
     assert "applied address" in kept.run("restore", tmp_path / "backup").stdout
-    eventually(lambda: {revision(node) for node in others} == {1})
+    eventually(lambda: replica.get("/v1/status")["rules"] == later)
     start([switch])
+    await_ready([*others, switch])
     assert not takers([*others, switch], token)
-    eventually(lambda: replica.get("/v1/status")["rules"] == later)
     stop([*others, switch], loses_folders=True)
-    start([*others, cluster.nodes[-1]])
+    start(cluster.nodes[-1:])
+    start(others)
+    await_problem(cluster.nodes[-1:], "has it on another host")
+    assert answer(cluster.nodes[-1], cluster.token) == 503
     assert "switch 1 moves" in kept.run("restore", tmp_path / "backup").stdout
-    eventually(lambda: {revision(node) for node in others} == {1})
+    await_ready([*others, cluster.nodes[-1]])
     assert not takers([*others, cluster.nodes[-1]], token)
-    eventually(lambda: replica.get("/v1/status")["rules"] == later)
+    assert replica.get("/v1/status")["rules"] == later
 
 
 def test_the_folder_that_moved_a_node_in_a_restore_stays_up_to_date(site, tmp_path):  # noqa: F811
@@ -183,7 +189,7 @@ def test_the_folder_that_moved_a_node_in_a_restore_stays_up_to_date(site, tmp_pa
     desk.push(cluster)
     start(cluster.nodes)
     desk.run("restore", tmp_path / "backup")
-    eventually(lambda: {revision(node) for node in cluster.nodes} == {1})
+    await_ready(cluster.nodes)
     desk.run("tokens", "remove", "leaver")
     eventually(desk.run, "apply", "--dry-run")
     desk.push(cluster)
@@ -200,13 +206,6 @@ def test_an_edit_revokes_a_token_after_a_resharding_was_undone(site, resume):  #
     resharded.stop()
     shutil.copy(f"{cluster.file}.before-reshard", cluster.file)
     cluster.run("tokens", "remove", "leaver")
-    start(cluster.switches)
-    assert not takers(cluster.switches, token)
-
-
-def test_an_edit_of_http_alone_counts(site):  # noqa: F811
-    cluster = site[0]
-    switch = cluster.switches[1]
-    old, switch.url = f'http = "{switch.url[7:]}"', switch.url.replace(".1:", ".3:")
-    cluster.file.write_text(cluster.file.read_text().replace(old, old.replace(".1:", ".3:")))
-    switch.restart()
+    start(cluster.nodes)
+    await_ready(cluster.nodes)
+    assert not takers(cluster.nodes, token)

@@ -4,7 +4,17 @@ import shutil
 import subprocess
 
 from harness import eventually, run
-from hosted import HIGH, LOW, address, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
+from hosted import (  # noqa: F401
+    HIGH,
+    LOW,
+    address,
+    await_problem,
+    await_ready,
+    hosted,
+    lose_folders,
+    own_network,
+    start,
+)
 from test_revoked_tokens import add_token, revoke, takers
 from test_rules import rules
 
@@ -68,14 +78,20 @@ def await_later_revision(site, token, digest):
     assert {replica.get("/v1/status")["rules"] for replica in site.replicas} == {digest}
 
 
-def test_stopped_nodes_keep_their_later_revision(hosted):  # noqa: F811
+def test_stopped_nodes_bring_their_revocations_back_and_report_the_revision_that_has_lost(hosted):  # noqa: F811
     site = hosted(*APART, hosts=5)
-    later = back_up_and_revoke(site)
+    token, digest = back_up_and_revoke(site)
     site.stop()
     replace(site, [1, 2, 3])
     site.run("restore", site.root / "backup")
     start(nodes_on(site, [4, 5]))
-    await_later_revision(site, *later)
+    await_problem(site.nodes, "Revision 3 (")
+    await_ready(site.nodes)
+    assert not takers(site.nodes, token)
+    (site.dir / "rules.toml").write_text(rules())
+    site.run("tokens", "remove", "leaver")
+    site.run("apply")
+    await_later_revision(site, token, digest)
 
 
 def test_new_witnesses_start_from_older_files_and_the_others_need_none(hosted):  # noqa: F811
@@ -117,7 +133,7 @@ def test_a_later_shard_moves_alone(hosted):  # noqa: F811
     site.run("apply")
 
 
-def test_a_rehearsal_writes_no_file_and_its_folders_stay_out_of_the_real_cluster(hosted):  # noqa: F811
+def test_a_rehearsal_changes_no_rules_file_and_its_folders_stay_out_of_the_real_cluster(hosted):  # noqa: F811
     site = hosted()
     site.run("apply")
     site.run("backup", site.root / "backup")
@@ -126,8 +142,7 @@ def test_a_rehearsal_writes_no_file_and_its_folders_stay_out_of_the_real_cluster
     use_desk(site, copy_desk(site))
     start(move(site, [1, 2, 3]))
     site.run("restore", site.root / "backup")
-    for name in ("rules.toml", "cluster.toml.applied"):
-        assert (site.dir / name).read_text() == (real / name).read_text()
+    assert (site.dir / "rules.toml").read_text() == (real / "rules.toml").read_text()
     await_ready(site.nodes)
     site.run("apply")
     site.stop()
@@ -168,3 +183,6 @@ def test_every_node_has_the_backups_tokens_when_the_command_ends(hosted):  # noq
     eventually(site.switches[0].get, "/v1/status")
     site.run("restore", site.root / "backup")
     assert not takers(site.switches + site.witnesses, token)
+    start(site.replicas)
+    await_ready(site.nodes)
+    assert not takers(site.nodes, token)

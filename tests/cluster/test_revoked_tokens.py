@@ -8,8 +8,9 @@ import signal
 
 import pytest
 from harness import A, eventually, run
+from hosted import await_problem
 from test_access import bearer
-from test_apply import Desk, revision
+from test_apply import DIRECT, NOT_IN_FORCE, Desk, await_flag, revision
 from test_rules import rules
 
 
@@ -17,9 +18,9 @@ def add_token(desk, name="leaver"):
     return desk.run("tokens", "add", name, "--role", "operate").stdout.strip()
 
 
-def revoke(desk):
+def revoke(desk, *options, status=0):
     desk.run("tokens", "remove", "leaver")
-    desk.run("apply")
+    return desk.run("apply", *options, status=status)
 
 
 def answer(node, token):
@@ -72,36 +73,118 @@ def test_an_older_file_that_is_copied_to_a_host_does_not_count(site):
     older.push(cluster)
     replica.restart()
     assert answer(replica, token) == 401 and replica.get("/v1/status")["rules"] == applied
-    assert "differ" in older.run("reload", status=1).stderr
+    assert "were revoked" in older.run("reload", status=1).stderr
     assert not takers(cluster.nodes, token)
 
 
-def test_an_edit_made_without_witnesses_is_undone_only_by_a_change_that_shows_it(site, tmp_path):
+@pytest.mark.parametrize("folder", ["kept", "empty", "none"])
+def test_a_node_that_starts_takes_no_token_until_two_witnesses_answer(up, folder):
+    cluster = up(replicas=2)
+    token = add_token(cluster)
+    cluster.run("apply")
+    desk = Desk(cluster)
+    away = [cluster.switches[0], cluster.witnesses[0], cluster.replicas[0]]
+    shutil.copy(cluster.dir / "cluster.toml.applied", desk.dir)
+    stop(away[::2], loses_folders=folder != "kept")
+    assert "not reached switch 0, replica 0" in revoke(desk, status=NOT_IN_FORCE).stderr
+    stop([node for node in cluster.nodes if not node.gone()])
+    if folder == "none":
+        cluster.file.write_text(cluster.file.read_text().replace('data_dir = "switch-0"', ""))
+    start(away[::2])
+    assert {answer(node, one) for node in away[::2] for one in (token, cluster.token)} == {503}
+    # Not even a witness that has the latest revision can say that it is.
+    start(away[1:2])
+    eventually(lambda: {revision(node) for node in away} == {2})
+    for node in away:
+        assert answer(node, cluster.token) == 503 and not node.ready()
+        assert node.call("/healthz")[0] == node.call("/metrics")[0] == 200
+    assert "switch 0: Not caught up yet" in desk.run("status", status=1).stdout
+    start([*cluster.witnesses[1:], cluster.replicas[1]])
+    for node in away:
+        eventually(node.ready)
+        assert (answer(node, cluster.token), answer(node, token)) == (200, 401)
+
+
+def test_a_revocation_fails_until_every_node_has_it(site):
     cluster, desk, token = site
-    other = desk.copy("other")
-    stop(cluster.witnesses)
-    desk.run("tokens", "remove", "leaver")
-    desk.rules.write_text(rules(pps=7777))
-    desk.push(cluster)
-    desk.run("reload")
-    start(cluster.witnesses)
-    assert "edited files" in eventually(desk.run, "status").stdout
-    assert "not been applied" in join(cluster, tmp_path / "host", status=1).stderr
-    refused = other.run("apply", status=1)
-    assert "+ token[leaver]" in refused.stdout and "- detect.pps = 7777" in refused.stdout
-    assert "undo edits" in refused.stderr
-
-    other.push(cluster)
-    assert "were revoked" in other.run("reload", status=1).stderr
-    cluster.replicas[0].restart()
-    stop(cluster.switches[:1], loses_folders=True)
-    start(cluster.switches[:1])
-    assert "revoked tokens back" in other.run("apply", status=1).stderr
+    away = cluster.switches[1]
+    away.pause()
+    assert "not reached switch 1," in revoke(desk, status=NOT_IN_FORCE).stderr
+    assert "not reached switch 1," in desk.run("apply", status=NOT_IN_FORCE).stderr
+    away.send(signal.SIGCONT)
+    desk.run("apply")
     assert not takers(cluster.nodes, token)
-    stop(cluster.switches[:1])
-    assert "work again: leaver" in other.run("apply", "--overwrite", 1).stdout
-    start(cluster.switches[:1])
-    eventually(lambda: len(takers(cluster.nodes, token)) == len(cluster.nodes))
+    away.stop()
+    desk.run("apply")
+
+
+def test_an_operator_revokes_and_changes_rules_without_witnesses(site):
+    cluster, desk, token = site
+    other, replica, others = desk.copy("other"), cluster.replicas[0], [*cluster.switches, *cluster.replicas]
+    stop([*cluster.witnesses, replica])
+    start([replica])
+    desk.rules.write_text(rules(pps=7777))
+    added = add_token(desk, "newcomer")
+    assert DIRECT in revoke(desk, status=1).stderr and answer(replica, added) == 503
+    said = desk.run("apply", DIRECT, status=NOT_IN_FORCE).stderr
+    assert "not reached witness 0, witness 1, witness 2, the witnesses' register" in said
+    assert not takers(others, token) and len(takers(others, added)) == len(others)
+    assert replica.get("/v1/status")["rules"] == hashlib.sha256(desk.rules.read_bytes()).hexdigest()
+    # The command has vouched for one start only.
+    stop([replica])
+    start([replica])
+    assert answer(replica, added) == 503
+
+    start(cluster.witnesses)
+    eventually(lambda: len(takers(cluster.nodes, added)) == len(cluster.nodes))
+    await_flag(replica, A)
+    assert "were revoked" in other.run("apply", "--overwrite", 2, status=1).stderr
+    desk.run("apply")
+    assert not takers(cluster.nodes, token)
+
+
+def test_of_two_revisions_made_apart_one_wins_and_both_revoke(site):
+    cluster, desk, token = site
+    second = add_token(desk, "second")
+    desk.run("apply")
+    desks = [desk, desk.copy("other")]
+    stop(cluster.nodes)
+    for one, switch, name in zip(desks, cluster.switches, ("leaver", "second")):
+        start([switch])
+        one.run("tokens", "remove", name)
+        one.rules.write_text(rules(pps=1000 + switch.id))
+        assert "revision 3, which 1 of" in one.run("apply", DIRECT, status=NOT_IN_FORCE).stdout
+        stop([switch])
+    start(cluster.nodes)
+    await_problem(cluster.nodes, "was made apart from revision 3")
+    eventually(lambda: all(node.ready() for node in cluster.nodes))
+    assert not takers(cluster.nodes, token) and not takers(cluster.nodes, second)
+    in_force = cluster.replicas[0].get("/v1/status")["rules"]
+    loser, winner = sorted(desks, key=lambda one: hashlib.sha256(one.rules.read_bytes()).hexdigest() == in_force)
+    for one in desks:
+        one.run("tokens", "remove", "second" if one is desk else "leaver")
+    assert "--overwrite 3" in loser.run("apply", status=1).stderr
+    assert "has lost" in winner.run("apply").stdout
+    winner.await_health()
+
+
+def test_a_token_deleted_by_hand_is_revoked_by_a_reload_of_the_hosts_files(up):
+    cluster = up(replicas=1)
+    without, switch = cluster.file.read_text(), cluster.switches[0]
+    token = add_token(cluster)
+    older = cluster.file.read_text()
+    cluster.run("reload")
+    switch.stop()
+    cluster.file.write_text(without)
+    assert "not reached switch 0," in cluster.run("reload", status=1).stderr
+    stop([node for node in cluster.nodes if node is not switch])
+    cluster.file.write_text(older)
+    (cluster.dir / "cluster.toml.applied").unlink()
+    start([switch])
+    assert answer(switch, token) == 503
+    start([node for node in cluster.nodes if node is not switch])
+    eventually(lambda: all(node.ready() for node in cluster.nodes))
+    assert not takers(cluster.nodes, token)
 
 
 def test_the_first_apply_does_not_undo_a_reload(up):
@@ -111,64 +194,30 @@ def test_the_first_apply_does_not_undo_a_reload(up):
     older = Desk(cluster)
     cluster.run("tokens", "remove", "leaver")
     cluster.run("reload")
-    assert "--overwrite 0" in older.run("apply", status=1).stderr
+    assert "were revoked" in older.run("apply", status=1).stderr
     assert not takers(cluster.nodes, token)
 
 
-def test_reload_and_status_name_the_nodes_that_keep_a_token(up):
+def test_reload_and_status_name_the_nodes_whose_files_keep_a_token(up):
     cluster = up(replicas=1)
-    add_token(cluster)
+    token = add_token(cluster)
     cluster.run("reload")
     desk, witness = Desk(cluster), cluster.witnesses[2]
     desk.run("tokens", "remove", "leaver")
     assert "witness 2" in desk.run("reload", status=1).stderr
+    assert not takers(cluster.nodes, token)
+    eventually(lambda: "lists tokens that were revoked" in desk.run("status").stdout)
+    add_token(desk, "newcomer")
     desk.push(cluster)
     assert witness.call("/v1/reload", "")[0] == 200
     assert "witness 2: Other nodes have other tokens" in desk.run("status", status=1).stdout
-
-
-def test_a_node_with_an_empty_folder_takes_no_token_until_another_answers(site):
-    cluster, desk, token = site
-    revoke(desk)
-    stop(cluster.nodes)
-    emptied = [cluster.replicas[0], cluster.witnesses[0]]
-    for node in emptied:
-        shutil.rmtree(node.data_dir)
-        node.start()
-    assert [answer(node, token) for node in emptied * 2] == [503] * 4
-    start(cluster.switches[:1])
-    for node in emptied:
-        eventually(node.get, "/v1/status")
-        assert answer(node, token) == 401
-
-
-def test_a_node_with_no_folder_takes_no_token_until_another_answers(site):
-    cluster, desk, token = site
-    revoke(desk)
-    stop(cluster.nodes)
-    cluster.file.write_text(cluster.file.read_text().replace('data_dir = "switch-0"', ""))
-    cluster.switches[0].start()
-    assert answer(cluster.switches[0], token) == 503
-
-
-def test_a_newer_file_outranks_an_old_folder(site, tmp_path):
-    cluster, desk, token = site
-    switch = cluster.switches[0]
-    shutil.copytree(switch.data_dir, tmp_path / "old")
-    revoke(desk)
-    shutil.copy(desk.file, cluster.dir)
-    (cluster.dir / "cluster.toml.applied").unlink()
-    stop(cluster.nodes, loses_folders=True)
-    shutil.copytree(tmp_path / "old", switch.data_dir)
-    switch.start()
-    assert answer(switch, token) == 401
 
 
 def test_a_node_whose_files_are_bad_still_drops_the_token(site):
     cluster, desk, token = site
     away = cluster.switches[1]
     away.pause()
-    revoke(desk)
+    revoke(desk, status=NOT_IN_FORCE)
     desk.push(cluster)
     (cluster.dir / "cluster.key").unlink()
     away.send(signal.SIGCONT)
@@ -201,28 +250,12 @@ def test_join_passes_over_a_witness_that_is_behind(site, tmp_path):
     cluster, desk, _ = site
     behind = cluster.witnesses[0]
     behind.stop()
-    revoke(desk)
+    revoke(desk, status=NOT_IN_FORCE)
     others = [node for node in cluster.nodes if node is not behind]
     stop(others)
     start([behind, cluster.witnesses[1]])
     join(cluster, tmp_path / "host")
     assert "leaver" not in (tmp_path / "host/cluster.toml").read_text()
-
-
-def test_nodes_that_missed_a_revoking_by_reload_learn_of_it(site):
-    cluster, desk, token = site
-    other, (alone, away) = desk.copy("other"), cluster.switches
-    stop(cluster.nodes)
-    (alone.data_dir / "tokens").unlink(missing_ok=True)
-    desk.run("tokens", "remove", "leaver")
-    added = add_token(desk, "newcomer")
-    desk.push(cluster)
-    start([alone])
-    assert answer(alone, added) == 200
-    other.push(cluster)
-    assert alone.call("/v1/reload", "")[0] == 409
-    start([away])
-    assert not takers(cluster.switches, token)
 
 
 def test_a_host_that_was_rolled_back_revokes_nothing(up):
@@ -237,69 +270,50 @@ def test_a_host_that_was_rolled_back_revokes_nothing(up):
     stop(cluster.switches[:1], loses_folders=True)
     start(cluster.switches[:1])
     cluster.run("reload")
+    eventually(cluster.switches[0].ready)
     assert len(takers(cluster.nodes, token)) == len(cluster.nodes)
 
 
-def test_a_file_from_before_the_founding_excuses_no_empty_folder(site):
+@pytest.mark.parametrize("role", ["witnesses", "replicas"])
+def test_a_file_from_before_the_founding_excuses_no_empty_folder(site, role):
     cluster, desk, token = site
+    node = getattr(cluster, role)[0]
     revoke(desk)
     stop(cluster.nodes, loses_folders=True)
     cluster.file.write_text(re.sub(r"(?m)^identity = .*", "", cluster.file.read_text()))
-    cluster.replicas[0].start()
-    assert answer(cluster.replicas[0], token) == 503
+    node.start()
+    assert answer(node, token) == 503
 
 
-def test_a_witness_with_such_a_file_still_asks_the_others(site):
-    cluster, _, token = site
-    older = re.sub(r"(?m)^identity = .*", "", cluster.file.read_text())
-    cluster.run("tokens", "remove", "leaver")
+@pytest.mark.parametrize("role", ["switches", "witnesses", "replicas"])
+def test_a_node_that_starts_first_from_old_files_never_takes_a_token_that_the_others_have_lost(up, role):
+    cluster = up(replicas=1)
+    token = add_token(cluster)
     cluster.run("reload")
-    stop(cluster.witnesses[:1], loses_folders=True)
-    cluster.file.write_text(older)
-    cluster.witnesses[0].start()
-    assert answer(cluster.witnesses[0], token) == 401
-
-
-def test_a_witness_that_starts_first_from_old_files_learns_of_a_removal_as_the_others_start(site):
-    cluster, _, token = site
-    first, older = cluster.witnesses[0], cluster.file.read_text()
+    first, older = getattr(cluster, role)[0], cluster.file.read_text()
+    others = [node for node in cluster.nodes if node is not first]
     first.stop()
     cluster.run("tokens", "remove", "leaver")
-    others = [node for node in cluster.nodes if node is not first]
+    cluster.run("reload", status=1)
     stop(others)
-    start(others)
-    eventually(lambda: not takers(others, token))
-    stop(others)
-    newer = cluster.file.read_text()
     cluster.file.write_text(older)
+    (cluster.dir / "cluster.toml.applied").unlink()
     start([first])
-    cluster.file.write_text(newer)
+    assert answer(first, token) == 503
     start(others)
-    assert answer(first, token) == 401
+    assert eventually(lambda: {answer(first, token)} - {503}) == {401}
 
 
-def test_the_first_format_of_a_nodes_record_is_read(site):
-    cluster, _, token = site
-    file = cluster.switches[0].data_dir / "tokens"
-    eventually(file.exists)
-    stop(cluster.nodes)
-    names = "".join(file.read_text().splitlines(keepends=True)[2:5])
-    record = f"tokens 1\n{names}{hashlib.sha256(token.encode()).hexdigest()} 1 0.0 0\n"
-    file.write_text(f"{hashlib.sha256(record.encode()).hexdigest()[:12]}\n{record}")
-    cluster.switches[0].start()
-    assert answer(cluster.switches[0], token) == 401
-
-
-def test_bringing_one_token_back_unlocks_no_other(site):
+def test_a_revoked_token_or_role_never_comes_back(site):
     cluster, desk, token = site
-    add_token(desk, "mistake")
-    desk.run("apply")
-    leaver, mistake = ("[[token]]" + table for table in desk.file.read_text().split("[[token]]")[-2:])
-    desk.run("tokens", "remove", "mistake")
+    text = desk.file.read_text()
+    desk.file.write_text('role = "read"'.join(text.rsplit('role = "operate"', 1)))
+    assert "revoked for good" in desk.run("apply").stdout
+    desk.file.write_text(text)
+    assert "were revoked" in desk.run("apply", status=1).stderr
+    assert cluster.replicas[0].call("/v1/reload", "", bearer(token))[0] == 403
     revoke(desk)
-    desk.append(mistake)
-    desk.run("apply")
-    desk.append(leaver)
+    desk.file.write_text(text)
     desk.push(cluster)
-    desk.run("reload", status=1)
+    assert "were revoked" in desk.run("reload", status=1).stderr
     assert not takers(cluster.nodes, token)

@@ -73,16 +73,14 @@ class Trial:
 
     def revoke_beside_a_failing_disk(self):
         node = self.any_node()
-        files = [node.data_dir / name for name in ("applied", "tokens")]
-        for file in files:
-            eventually(file.exists)
-            file.unlink()
-            file.mkdir()
+        file = node.data_dir / "applied"
+        eventually(file.exists)
+        file.unlink()
+        file.mkdir()
         self.revoke()
         self.check()
-        for file in files:
-            file.rmdir()
-            eventually(file.exists)
+        file.rmdir()
+        eventually(file.exists)
 
     def revoke_and_bring_an_old_folder_back(self):
         node = self.any_node()

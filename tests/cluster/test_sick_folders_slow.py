@@ -37,7 +37,13 @@ def test_a_token_is_revoked_beside_a_sick_disk_and_stays_so(up, tmp_path, sickne
     for file, contents in old_files.items():
         file.write_bytes(contents)
     sick.start()
-    assert eventually(sick.call, "/v1/status", None, token)[0] == 401
+    assert eventually(sick.call, "/v1/status", None, token)[0] == 503
+    assert sick.get("/v1/status")["revision"] == 3
+    for node in cluster.nodes:
+        if node is not sick:
+            node.start()
+    eventually(sick.ready)
+    assert sick.call("/v1/status", headers=token)[0] == 401
 
 
 def test_a_replica_with_a_hung_disk_makes_and_follows_changes_of_prefixes_and_a_restore(up, tmp_path):

@@ -121,11 +121,9 @@ def test_a_running_replica_is_not_moved_by_files_that_were_copied_first(up):
 
 def test_status_names_a_replica_that_runs_by_other_rules(up):
     cluster = up(replicas=2)
-    cluster.run("apply")
     (cluster.dir / "rules.toml").write_text(rules())
     cluster.replicas[1].restart()
-    said = cluster.run("status", status=1).stdout
-    assert "replica 1: It runs by edited files" in said and "replica 1: Other nodes have other rules" in said
+    assert "replica 1: Other nodes have other rules" in cluster.run("status", status=1).stdout
 
 
 def test_status_takes_no_node_for_another(up):

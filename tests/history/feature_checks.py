@@ -70,9 +70,10 @@ def check_revisions(history: History) -> Iterator[Finding]:
     for call in applies:
         if call["flawed"] and call["outcome"] != "refused":
             yield Finding("bad rules are refused", call["t0"], f"edition {call['edition']} is {call['outcome']}")
+    first = next((event["digest"] for event in history("founded")), None)
     for join in history("join"):
         if join["digest"] and all(
-            join["digest"] != a.get("digest") for a in may_be_last(applies, join["t0"], join["t1"], [])
+            join["digest"] != a.get("digest", first) for a in may_be_last(applies, join["t0"], join["t1"], [])
         ):
             yield Finding("join gives the last revision", join["t0"], join["printed"])
     for answer in history("revision"):

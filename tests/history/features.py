@@ -31,8 +31,6 @@ MOVED_PORT = 4000
 
 def digest_of(folder: Path) -> str:
     texts = b"".join((folder / name).read_bytes() for name in ("cluster.toml", "rules.toml"))
-    # A command whose outcome is unknown leaves the earlier stamps on its own files.
-    texts = re.sub(rb"# tallycast: revision .*\n", b"", texts)
     return hashlib.sha256(texts).hexdigest()[:12]
 
 
@@ -59,6 +57,7 @@ class Administrators(Operators):
     def work(self) -> list[Coroutine[Any, Any, None]]:
         folders = shutil.ignore_patterns("*-[0-9]*", "logs")
         self.file = shutil.copytree(self.file.parent, self.options.dir / "desk", ignore=folders) / self.file.name
+        self.recorder.add("founded", digest=digest_of(self.file.parent))
         return [*super().work(), self.apply_forever(), self.join_forever(), self.watch_forever(), self.grow_forever()]
 
     async def grow_forever(self) -> None:

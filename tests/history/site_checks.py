@@ -149,36 +149,27 @@ class Checks:
             if ":" in publish["counters"][0]:
                 self.require("a declared key exists", publish["code"] != 404, publish)
 
-    def may_have_forgotten(self, node: list, since: float, until: float) -> bool:
-        """A node stores a revision a little after it has taken it, and only on a sound disk."""
-        if not any(event["node"] == node and since < event["t1"] < until for event in self.of["start"]):
-            return False
-        healed = max((event["t1"] for event in self.of["recovery"] if event["t1"] < since - 1), default=0)
-        faults = [event for event in self.of["fault"] if event["name"] in ("sick", "old", "empty", "vanish", "join")]
-        return any(event["node"] == node and healed < event["t1"] < until for event in faults) or any(
-            event["node"] == node and abs(event["t1"] - since) < 0.1 for event in self.of["killed"]
-        )
-
     def check_tokens(self) -> None:
         applies, latest = {event["token"]: event for event in self.of["apply"]}, {}
         for call in (event for event in self.of["token"] if event["code"] == 200):
             self.require("a refused apply gives no token", applies[call["token"]]["code"] != 1, call)
             before = latest.get(tuple(call["node"]), call)
             holds = call["token"] >= before["token"] and call["revision"] >= before["revision"]
-            holds = holds or self.may_have_forgotten(call["node"], before["t0"], call["t1"])
             self.require("no revision goes back", holds, before, call)
             latest[tuple(call["node"])] = call
             for later in (applies.get(call["token"] + step) for step in (1, 2, 3)):
                 if later and later["is_everywhere"]:
-                    holds = call["t0"] < later["t1"] or self.may_have_forgotten(call["node"], later["t0"], call["t1"])
-                    self.require("a revoked token is refused", holds, call, later)
+                    self.require("a revoked token is refused", call["t0"] < later["t1"], call, later)
 
     def check_applies(self) -> None:
         refusals, is_in_doubt = {event["token"]: event for event in self.of["overwrite"]}, False
         for event in self.of["apply"]:
             refusal = refusals.get(event["token"])
+            is_named = "a revocation has not reached" in event["text"] and "runs by other" not in event["text"]
+            is_whole = event["is_everywhere"] or event["token"] == 0
             self.require("a lone operator needs no --overwrite", is_in_doubt or not refusal, refusal)
-            self.require("nodes run by what is applied", event["code"] in (0, 1, 3), event)
+            self.require("nodes run by what is applied", event["code"] in (0, 1, 3) or is_named, event)
+            self.require("a revocation that misses a node fails", event["code"] != 0 or is_whole, event)
             is_in_doubt = is_in_doubt if event["code"] == 1 else event["code"] == 3
         for event in self.of["revisions"]:
             self.require("all end with one revision", len(set(event["numbers"])) == 1, event)

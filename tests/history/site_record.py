@@ -159,7 +159,7 @@ class Clients:
             self.hosts.note("overwrite", token=nth, text=text[-400:])
             code, text = self.hosts.command("apply", "--overwrite", advice[1])
         is_everywhere = bool(re.search(r"which (\d+) of \1 nodes", text))
-        self.hosts.note("apply", t0=t0, token=nth, code=code, is_everywhere=is_everywhere, text=text[-400:])
+        self.hosts.note("apply", t0=t0, token=nth, code=code, is_everywhere=is_everywhere, text=text[-1500:])
 
     def try_token(self) -> None:
         if self.tokens:

@@ -46,10 +46,8 @@ bool HostRules::is_readable(const Settings& settings) try {
 }
 
 HostRules HostRules::load(const Settings& settings) {
-  if (settings.has_own_rules) {
-    HostRules own{settings.host.rules ? RulesFile::parse(settings, *settings.host.rules) : RulesFile::load(settings)};
-    own.rules.revision = settings.applied ? settings.applied->id() : RevisionId{};
-    return own;
+  if (!settings.applied) {
+    return {settings.host.rules ? RulesFile::parse(settings, *settings.host.rules) : RulesFile::load(settings)};
   }
   HostRules host{RulesFile::parse(settings, settings.applied->rules())};
   host.rules.revision = settings.applied->id();

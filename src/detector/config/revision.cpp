@@ -6,76 +6,57 @@
 #include <fmt/format.h>
 #include <zlib.h>
 
-#include <fstream>
-#include <sstream>
+#include <algorithm>
+#include <tuple>
 
 #include "detector/config/cell_log.hpp"
 #include "detector/config/json.hpp"
+#include "detector/config/migrations/revisions.hpp"
 #include "detector/config/roster.hpp"
 #include "detector/prefixes/text.hpp"
-#include "runtime/config/cluster_file.hpp"
 
 namespace tallycast::service {
 namespace {
 
+constexpr std::uint8_t kRevisionFormat = 3;
 /// Each file may have 16 MiB.
 constexpr std::size_t kMostTextBytes = std::size_t{32} << 20U;
+/// A fork that is found only after so many further revisions goes unreported. Its revocations still hold.
+constexpr std::size_t kMostReplaced = 128;
+constexpr std::size_t kMarkDigits = 12;
 constexpr const char* kUnreadable = "the applied files are damaged, or have a format that this release cannot read";
 
 struct Stored {
-  /// It is 1 unless a restore or a change of prefixes has added something.
   std::uint8_t format = 0;
   RevisionId id;
   std::uint32_t cluster_bytes = 0;
   std::uint32_t rules_bytes = 0;
   /// Both texts, as one zlib stream.
   Bytes packed;
-  /// As JSON.
-  Bytes restored;
+  /// The other parts, as JSON.
+  Bytes rest;
   static void fields(auto& io, auto& m) {
     io(m.format, m.id.generation, m.id.number, m.cluster_bytes, m.rules_bytes, m.packed);
-    if (m.format == 2) {
-      io(m.restored);
+    if (m.format > 1) {
+      io(m.rest);
     }
   }
 };
 
-Json json_of(const Relocation& relocation) {
-  Json moves = Json::array();
-  for (const auto& [node, from, to] : relocation.moves) {
-    moves.push_back({node.role, node.id, from.address, from.http, to.address, to.http});
+Json json_of(const std::set<RevisionMark>& marks) {
+  Json all = Json::array();
+  for (const auto& [id, digest] : marks) {
+    all.push_back({id.generation, id.number, digest});
   }
-  return {{"unix_s", relocation.unix_s}, {"moves", moves}, {"left", relocation.left}};
+  return all;
 }
 
-Relocation relocation_in(const Json& json) {
-  Relocation relocation{.unix_s = json.at("unix_s"), .left = json.at("left")};
-  for (const Json& move : json.at("moves")) {
-    relocation.moves.push_back({{move.at(0), move.at(1)}, {move.at(2), move.at(3)}, {move.at(4), move.at(5)}});
+std::set<RevisionMark> marks_in(const Json& all) {
+  std::set<RevisionMark> marks;
+  for (const Json& mark : all) {
+    marks.insert({{mark.at(0), mark.at(1)}, mark.at(2)});
   }
-  return relocation;
-}
-
-std::filesystem::path note_beside(const std::filesystem::path& cluster_file) {
-  return cluster_file.string() + ".applied";
-}
-
-constexpr std::string_view kStampStart = "# tallycast: revision ";
-
-/// With its line end. Empty if there is none.
-std::string_view stamp_line(std::string_view text) {
-  std::size_t start = text.find(kStampStart);
-  while (start != std::string_view::npos && start != 0 && text[start - 1] != '\n') {
-    start = text.find(kStampStart, start + 1);
-  }
-  const std::string_view rest = text.substr(std::min(start, text.size()));
-  return rest.substr(0, std::min(rest.find('\n'), rest.size()) + 1);
-}
-
-/// The checksum ties it to its cluster, and keeps a careless search and replace from making it a later one.
-std::string stamp_words(const FileStamp& stamp, std::string_view cluster_name) {
-  const std::string words = fmt::format("{}{} epoch {}", kStampStart, stamp.revision.to_string(), stamp.epoch);
-  return fmt::format("{} check {}", words, short_digest(fmt::format("{} {}", words, cluster_name)));
+  return marks;
 }
 
 }  // namespace
@@ -89,38 +70,43 @@ RevisionId RevisionId::parse(std::string_view text) {
   return is_sound ? id : RevisionId{};
 }
 
-Revision::Revision(RevisionId id, std::string cluster, std::string rules, Relocation relocation, std::string edit_of,
-                   ComingPrefixes coming)
-    : id_(id),
-      cluster_(std::move(cluster)),
-      rules_(std::move(rules)),
-      relocation_(std::move(relocation)),
-      edit_of_(std::move(edit_of)),
-      coming_(std::move(coming)) {
-  relocate_text();
-  Json added = json_of(relocation_);
-  added["edit_of"] = edit_of_;
-  if (coming_.changes != 0) {
-    added["prefixes"] = {coming_.changes, coming_.unix_s, absl::Base64Escape(coming_.earlier)};
+std::string digest_of_texts(std::string_view cluster, std::string_view rules) {
+  const std::string both = fmt::format("{} {}{}", cluster.size(), cluster, rules);
+  return ingest::sha256_hex({std::as_bytes(std::span(both))});
+}
+
+Revision::Revision(Parts parts) : parts_(std::move(parts)), digest_(digest_of_texts(cluster(), rules())) {
+  Json rest{{"replaced", json_of(parts_.replaced)},
+            {"left", parts_.left},
+            {"lost", json_of(parts_.lost)},
+            {"revoked", parts_.revoked}};
+  if (const auto& [changes, unix_s, earlier] = parts_.coming; changes != 0) {
+    rest["prefixes"] = {changes, unix_s, absl::Base64Escape(earlier)};
   }
-  const bool has_additions = relocation_.unix_s != 0 || is_edit() || coming_.changes != 0;
-  const std::string restored = to_text(added);
-  const std::string both = cluster_ + rules_;
+  const std::string rest_text = to_text(rest);
+  const std::string both = cluster() + rules();
   Buffer packed(compressBound(both.size()));
   uLongf size = packed.size();
   if (compress(packed.data(), &size, bytes_of(both).data(), both.size()) != Z_OK) {
     throw Error("cannot compress the files");
   }
-  bytes_ = text_of(serialize(Stored{.format = static_cast<std::uint8_t>(has_additions ? 2 : 1),
-                                    .id = id,
-                                    .cluster_bytes = static_cast<std::uint32_t>(cluster_.size()),
-                                    .rules_bytes = static_cast<std::uint32_t>(rules_.size()),
+  bytes_ = text_of(serialize(Stored{.format = kRevisionFormat,
+                                    .id = id(),
+                                    .cluster_bytes = static_cast<std::uint32_t>(cluster().size()),
+                                    .rules_bytes = static_cast<std::uint32_t>(rules().size()),
                                     .packed = Bytes(packed).first(size),
-                                    .restored = bytes_of(restored)}));
+                                    .rest = bytes_of(rest_text)}));
   if (bytes_.size() > kMaxCellBytes) {
     throw Error(fmt::format("the cluster file and the rules take over {} MiB when compressed, which is the limit",
                             kMaxCellBytes >> 20U));
   }
+}
+
+Revision::Revision(RevisionId id, std::string cluster, std::string rules)
+    : Revision(Parts{id, std::move(cluster), std::move(rules)}) {}
+
+Revision Revision::revoking(Grants revoked) {
+  return revoked.empty() ? Revision() : Revision(Parts{.revoked = std::move(revoked)});
 }
 
 Revision Revision::decode(std::string_view bytes) try {
@@ -131,121 +117,108 @@ Revision Revision::decode(std::string_view bytes) try {
   const std::size_t stated = std::size_t{stored.cluster_bytes} + stored.rules_bytes;
   Buffer both(std::min(stated, kMostTextBytes));
   uLongf size = both.size();
-  if ((stored.format != 1 && stored.format != 2) ||
+  if (stored.format == 0 || stored.format > kRevisionFormat ||
       uncompress(both.data(), &size, stored.packed.data(), stored.packed.size()) != Z_OK || size != stated) {
     throw Error(kUnreadable);
   }
   Revision revision;
-  revision.id_ = stored.id;
-  revision.cluster_ = text_of(Bytes(both).first(stored.cluster_bytes));
-  revision.rules_ = text_of(Bytes(both).subspan(stored.cluster_bytes));
-  revision.bytes_ = bytes;
-  if (stored.format == 2) {
-    const Json added = Json::parse(stored.restored);
-    revision.relocation_ = relocation_in(added);
-    revision.edit_of_ = added.at("edit_of");
-    if (const auto coming = added.find("prefixes"); coming != added.end()) {
-      revision.coming_ = {coming->at(0), coming->at(1)};
-      absl::Base64Unescape(coming->at(2).get<std::string>(), &revision.coming_.earlier);
-    }
-    revision.relocate_text();
+  Parts& parts = revision.parts_;
+  parts = {stored.id, text_of(Bytes(both).first(stored.cluster_bytes)),
+           text_of(Bytes(both).subspan(stored.cluster_bytes))};
+  const Json rest = stored.format == 1 ? Json::object() : Json::parse(stored.rest);
+  if (const auto coming = rest.find("prefixes"); coming != rest.end()) {
+    parts.coming = {coming->at(0), coming->at(1)};
+    absl::Base64Unescape(coming->at(2).get<std::string>(), &parts.coming.earlier);
   }
+  parts.left = rest.value("left", parts.left);
+  if (stored.format == kRevisionFormat) {
+    parts.replaced = marks_in(rest.at("replaced"));
+    parts.lost = marks_in(rest.at("lost"));
+    parts.revoked = rest.at("revoked").get<Grants>();
+  } else {
+    migrate_revision(parts, rest);
+  }
+  revision.digest_ = digest_of_texts(parts.cluster, parts.rules);
+  revision.bytes_ = bytes;
   return revision;
 } catch (const Json::exception&) {
   throw Error(kUnreadable);
 }
 
-void Revision::relocate_text() {
-  std::string text = cluster_;
-  changes_.moves = relocation_.write_into(text);
-  relocated_ = changes_.moves.empty() ? "" : fmt::format("{}{}", stamp_line(cluster_), text);
+RevisionMark Revision::mark() const {
+  return is_applied() ? RevisionMark{id(), digest_.substr(0, kMarkDigits)} : RevisionMark{};
 }
 
-Cluster Revision::relocate(Cluster cluster) const {
-  return changes_.applied_to(relocation_.applied_to(std::move(cluster)));
+std::string Revision::variant() const {
+  return short_digest(to_text({json_of({mark()}), parts_.coming.changes, json_of(parts_.replaced), parts_.left,
+                               json_of(parts_.lost), revoked()}));
 }
 
-Revision Revision::with(Relocation relocation) const {
-  return {id_, cluster_, rules_, std::move(relocation), edit_of_};
+bool Revision::follows(const Revision& other) const {
+  return !other.is_applied() || mark() == other.mark() || parts_.replaced.contains(other.mark());
 }
 
-Revision Revision::with_coming(ComingPrefixes coming) const {
-  return {id_, cluster_, rules_, relocation_, edit_of_, std::move(coming)};
+// Two operators may apply the same texts under one id. Any order of those serves, if all nodes agree on it.
+bool Revision::loses_to(const Revision& other) const {
+  const auto rank = [](const Revision& one) {
+    return std::tuple(one.mark(), one.parts_.coming.changes, one.parts_.replaced, one.parts_.left);
+  };
+  return rank(*this) < rank(other);
 }
 
-// An edit only stands in for its revision, and may lack its rules. Any order of two edits serves, if all nodes agree.
-bool Revision::has_earlier_texts_than(const Revision& other) const {
-  if (id_ != other.id_) {
-    return id_ < other.id_;
+std::set<RevisionMark> Revision::lost_with(const Revision& other) const {
+  std::set<RevisionMark> lost = other.parts_.lost;
+  lost.insert(parts_.lost.begin(), parts_.lost.end());
+  lost.insert(other.mark());
+  std::uint64_t oldest = id().number;
+  for (const RevisionMark& replaced : parts_.replaced) {
+    oldest = std::min(oldest, replaced.id.number);
   }
-  return is_edit() && (!other.is_edit() || std::tie(cluster_, rules_) < std::tie(other.cluster_, other.rules_));
+  // Of one that is older than all which it lists, it cannot tell.
+  std::erase_if(lost, [&](const RevisionMark& one) {
+    return one == mark() || one.id.number < oldest || parts_.replaced.contains(one);
+  });
+  return lost;
 }
 
 bool Revision::covers(const Revision& other) const {
-  return !has_earlier_texts_than(other) && relocation_.unix_s >= other.relocation_.unix_s;
+  return !loses_to(other) && std::ranges::includes(revoked(), other.revoked()) && lost_with(other) == parts_.lost;
 }
 
 Revision Revision::merged(const Revision& other) const {
-  const bool is_behind = has_earlier_texts_than(other);
-  const Revision& later = is_behind ? other : *this;
-  Relocation relocation = (is_behind ? *this : other).relocation_;
-  if (later.relocation_.unix_s >= relocation.unix_s) {
-    return later;
+  const bool is_behind = loses_to(other);
+  const Revision& winner = is_behind ? other : *this;
+  const Revision& loser = is_behind ? *this : other;
+  if (winner.covers(loser)) {
+    return winner;
   }
-  // What was applied in a history that began after the restore has the later addresses too.
-  if (later.id_.generation > relocation.unix_s) {
-    relocation = {.unix_s = relocation.unix_s};
+  Parts parts = winner.parts_;
+  parts.lost = winner.lost_with(loser);
+  parts.revoked.insert(loser.revoked().begin(), loser.revoked().end());
+  return Revision(std::move(parts));
+}
+
+Revision Revision::with_coming(ComingPrefixes coming) const {
+  Parts parts = parts_;
+  parts.coming = std::move(coming);
+  return Revision(std::move(parts));
+}
+
+Revision::Parts Revision::successor(std::string cluster, std::string rules) const {
+  Parts next{.id = {id().generation, id().number + 1},
+             .cluster = std::move(cluster),
+             .rules = std::move(rules),
+             .replaced = parts_.replaced,
+             .left = parts_.left,
+             .revoked = revoked()};
+  next.replaced.insert(parts_.lost.begin(), parts_.lost.end());
+  if (is_applied()) {
+    next.replaced.insert(mark());
   }
-  return later.with(std::move(relocation));
-}
-
-std::string Revision::digest() const {
-  if (is_edit()) {
-    return edit_of_;
+  while (next.replaced.size() > kMostReplaced) {
+    next.replaced.erase(next.replaced.begin());
   }
-  const std::string cluster = unstamped(cluster_);
-  const std::string both = fmt::format("{} {}{}", cluster.size(), cluster, unstamped(rules_));
-  return ingest::sha256_hex({std::as_bytes(std::span(both))});
-}
-
-std::optional<FileStamp> FileStamp::of(std::string_view text, std::string_view cluster_name) {
-  const std::string_view line = stamp_line(text);
-  if (line.empty()) {
-    return std::nullopt;
-  }
-  FileStamp stamp;
-  std::string id;
-  std::string word;
-  std::istringstream(std::string(line.substr(kStampStart.size()))) >> id >> word >> stamp.epoch;
-  stamp.revision = RevisionId::parse(id);
-  return line.starts_with(stamp_words(stamp, cluster_name)) ? stamp : FileStamp{};
-}
-
-std::string FileStamp::put_on(std::string_view text, std::string_view cluster_name) const {
-  return fmt::format("{}. Keep this line when you edit the file.{}{}", stamp_words(*this, cluster_name),
-                     text.find("\r\n") == std::string_view::npos ? "\n" : "\r\n", unstamped(text));
-}
-
-std::string unstamped(std::string_view text) {
-  std::string bare;
-  for (std::string_view line = stamp_line(text); !line.empty(); line = stamp_line(text)) {
-    const auto start = static_cast<std::size_t>(line.data() - text.data());
-    bare += text.substr(0, start);
-    text.remove_prefix(start + line.size());
-  }
-  return bare.append(text);
-}
-
-FolderNote FolderNote::read(const std::filesystem::path& cluster_file) {
-  FolderNote note;
-  std::string applied;
-  std::ifstream(note_beside(cluster_file)) >> applied >> note.base >> note.cluster_name;
-  note.applied = RevisionId::parse(applied);
-  return note;
-}
-
-void FolderNote::write(const std::filesystem::path& cluster_file) const {
-  replace_file(note_beside(cluster_file), fmt::format("{} {} {}\n", applied.to_string(), base, cluster_name));
+  return next;
 }
 
 }  // namespace tallycast::service

@@ -1,14 +1,13 @@
-// What `tallycast apply` leaves with the witnesses: the texts of a cluster file and a rules file, and their number.
+// What a cluster runs by: the texts of a cluster file and a rules file with their number, and all revocations.
 #pragma once
 
 #include <compare>
 #include <cstdint>
-#include <filesystem>
-#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
-#include "detector/config/relocation.hpp"
+#include "detector/config/tokens.hpp"
 
 namespace tallycast::service {
 
@@ -25,6 +24,14 @@ struct RevisionId {
   friend auto operator<=>(const RevisionId&, const RevisionId&) = default;
 };
 
+/// Names one revision. Two that were made apart may share an id, and the greater mark wins.
+struct RevisionMark {
+  RevisionId id;
+  /// The beginning of Revision::digest().
+  std::string digest;
+  friend auto operator<=>(const RevisionMark&, const RevisionMark&) = default;
+};
+
 /// What a revision says of the prefixes that are applied with it, and reach the nodes after it.
 struct ComingPrefixes {
   /// How many changes the table has had once they have come. Zero if there are none.
@@ -36,80 +43,69 @@ struct ComingPrefixes {
   std::string earlier;
 };
 
-/// Immutable. docs/register.md gives the format of its bytes.
+/// Immutable. Copies that are merged in any order end with the same texts and revocations. docs/register.md gives the
+/// format of its bytes.
 class Revision {
  public:
-  /// That of a cluster to which nothing has been applied. It has no bytes.
+  struct Parts {
+    RevisionId id;
+    std::string cluster;
+    std::string rules;
+    ComingPrefixes coming;
+    /// The latest revisions that its author knew of.
+    std::set<RevisionMark> replaced;
+    /// The witnesses' addresses before a restore moved every node. After a rehearsal, the real cluster is still there.
+    std::set<std::string> left;
+    /// A merge adds to these two, whichever texts win. The first has the revisions that were made apart and have lost.
+    std::set<RevisionMark> lost;
+    Grants revoked;
+  };
+
+  /// That of a cluster in which nothing has been applied or revoked. It has no bytes.
   Revision() = default;
-  /// A restore may have only edited files of a revision that is lost. `edit_of` is then the digest of that. Throws
-  /// Error if the texts do not fit a cell of the register.
-  Revision(RevisionId id, std::string cluster, std::string rules, Relocation relocation = {}, std::string edit_of = {},
-           ComingPrefixes coming = {});
+  /// Throws Error if it does not fit a cell of the register.
+  explicit Revision(Parts parts);
+  Revision(RevisionId id, std::string cluster, std::string rules);
+  /// One with no texts.
+  static Revision revoking(Grants revoked);
   /// Throws Error for bytes that are damaged, or of a later release.
   static Revision decode(std::string_view bytes);
 
-  [[nodiscard]] RevisionId id() const { return id_; }
-  /// With the addresses of the relocation.
-  [[nodiscard]] const std::string& cluster() const { return relocated_.empty() ? cluster_ : relocated_; }
-  [[nodiscard]] const std::string& rules() const { return rules_; }
+  [[nodiscard]] const Parts& parts() const { return parts_; }
+  [[nodiscard]] RevisionId id() const { return parts_.id; }
+  /// Whether its texts take the place of the hosts' files.
+  [[nodiscard]] bool is_applied() const { return parts_.id.number != 0; }
+  [[nodiscard]] const std::string& cluster() const { return parts_.cluster; }
+  [[nodiscard]] const std::string& rules() const { return parts_.rules; }
+  [[nodiscard]] const ComingPrefixes& coming_prefixes() const { return parts_.coming; }
+  [[nodiscard]] const Grants& revoked() const { return parts_.revoked; }
   [[nodiscard]] const std::string& bytes() const { return bytes_; }
-  /// The same for all revisions with these texts, whatever their stamps and relocations.
-  [[nodiscard]] std::string digest() const;
-  [[nodiscard]] bool is_edit() const { return !edit_of_.empty(); }
-  [[nodiscard]] const Relocation& relocation() const { return relocation_; }
-  [[nodiscard]] const ComingPrefixes& coming_prefixes() const { return coming_; }
-  /// Moves the nodes that a host's file still has where they were before the restore.
-  [[nodiscard]] Cluster relocate(Cluster cluster) const;
+  /// Of the two texts alone.
+  [[nodiscard]] const std::string& digest() const { return digest_; }
+  [[nodiscard]] RevisionMark mark() const;
+  /// The same for two revisions only if each covers the other.
+  [[nodiscard]] std::string variant() const;
 
-  [[nodiscard]] Revision with(Relocation relocation) const;
-  [[nodiscard]] Revision with_coming(ComingPrefixes coming) const;
-  /// Whether the other has neither later texts nor a later relocation.
+  /// Whether this is that revision, or was made in the knowledge of it.
+  [[nodiscard]] bool follows(const Revision& other) const;
+  /// Whether merging the other would change nothing.
   [[nodiscard]] bool covers(const Revision& other) const;
-  /// The later texts, with the later relocation.
   [[nodiscard]] Revision merged(const Revision& other) const;
+  [[nodiscard]] Revision with_coming(ComingPrefixes coming) const;
+  /// The parts of the next revision, which has these texts, and replaces this one and those that have lost to it.
+  [[nodiscard]] Parts successor(std::string cluster, std::string rules) const;
 
  private:
-  void relocate_text();
-  [[nodiscard]] bool has_earlier_texts_than(const Revision& other) const;
+  [[nodiscard]] bool loses_to(const Revision& other) const;
+  /// What `lost` is once the other has been merged, if this one's texts win.
+  [[nodiscard]] std::set<RevisionMark> lost_with(const Revision& other) const;
 
-  RevisionId id_;
-  std::string cluster_;
-  std::string rules_;
-  Relocation relocation_;
-  std::string edit_of_;
-  ComingPrefixes coming_;
-  /// What the relocation changes in `cluster_`, and the result if that is anything.
-  Relocation changes_;
-  std::string relocated_;
+  Parts parts_;
+  std::string digest_;
   std::string bytes_;
 };
 
-/// A comment in a cluster file or a rules file, which names the revision whose text it had before any later edits.
-struct FileStamp {
-  RevisionId revision;
-  /// Goes up with each revision that brings a revoked token back.
-  std::uint64_t epoch = 0;
-
-  /// Empty if the text has none. One that is damaged, or is for a cluster of another name, is all zero.
-  static std::optional<FileStamp> of(std::string_view text, std::string_view cluster_name);
-  /// The text, with this in place of any other.
-  [[nodiscard]] std::string put_on(std::string_view text, std::string_view cluster_name) const;
-};
-
-std::string unstamped(std::string_view text);
-
-/// What is noted beside a cluster file. It outlasts a program that writes the files anew, and so drops their stamps.
-struct FolderNote {
-  /// The last revision that was made from the folder's files.
-  RevisionId applied;
-  /// The digest of the revision whose texts they had before any later edits. Empty if that is not known.
-  std::string base;
-  /// Release 0.9.0 noted none.
-  std::string cluster_name;
-
-  static FolderNote read(const std::filesystem::path& cluster_file);
-  /// Throws Error.
-  void write(const std::filesystem::path& cluster_file) const;
-};
+/// As Revision::digest().
+std::string digest_of_texts(std::string_view cluster, std::string_view rules);
 
 }  // namespace tallycast::service

@@ -110,8 +110,7 @@ RulesFile RulesFile::load(const Settings& settings) { return parse(settings, rea
 
 RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
   RulesFile rules{.file = settings.rules_file, .text = std::make_shared<const std::string>(text)};
-  const std::string bare = unstamped(text);
-  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(bare))});
+  rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
   Section top = Section::parse(rules.file, text);
   top.require_version(kVersion);
   read_detect(top.table("detect"), rules);
@@ -133,7 +132,7 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
 
 std::string RulesFile::text_for(double pps, double mbps, double window_ms) {
   return fmt::format(
-      "# Limits, groups and actions. `tallycast check` validates changes, and `tallycast reload` applies them.\n"
+      "# Limits, groups and actions. `tallycast check` validates changes, and `tallycast apply` applies them.\n"
       "version = {}\n\n"
       "[detect]\n"
       "window_ms = {}\n"

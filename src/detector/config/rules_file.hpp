@@ -27,7 +27,7 @@ struct RulesFile {
   std::uint64_t prefix_changes = 0;
   /// Those that they replaced, if they were loaded while that `apply` could still be under way.
   std::shared_ptr<const RulesFile> earlier;
-  /// The latest when they were loaded, even if they are an edit of it.
+  /// The one that they come from, or zero.
   RevisionId revision;
   /// Its `apply` makes no more changes, so a table that the witnesses have confirmed is not waiting for any.
   bool is_apply_over = false;

@@ -175,25 +175,6 @@ Settings with_tokens_of(Settings settings, Section& top) {
   return settings;
 }
 
-/// Neither of two files with different names is an edit of the other, so each can revoke a token.
-Settings with_shared_tokens(const Settings& own, Section& top) {
-  std::set<std::string_view> listed;
-  std::ranges::for_each(own.tokens, [&](const TokenSpec& token) { listed.insert(token.sha256); });
-  Settings next = with_tokens_of(own, top);
-  std::erase_if(next.tokens, [&](const TokenSpec& token) { return !listed.contains(token.sha256); });
-  return next;
-}
-
-/// Whether the host's cluster file would have a node do anything that the revision's would not.
-bool differs_from(const Settings& own, const std::shared_ptr<const Revision>& revision) try {
-  const auto effect = [](const Settings& one) {
-    return std::tuple(cluster_text(one.cluster, {}), one.accepted_tokens(), one.input_digests());
-  };
-  return effect(own) != effect(own.with_text(Section::parse(own.file, revision->cluster())));
-} catch (const Error&) {
-  return true;
-}
-
 }  // namespace
 
 std::string top_value(std::string_view cluster_text, std::string_view key) {
@@ -229,8 +210,7 @@ Settings Settings::load(const std::filesystem::path& file) {
   if (!token_file.empty()) {
     settings.token = load_token(token_file);
   }
-  settings.host = {text, text_if_readable(settings.rules_file), FolderNote::read(file)};
-  settings.tokens_stamp = FileStamp::of(text, settings.cluster.name).value_or(FileStamp{});
+  settings.host = {text, text_if_readable(settings.rules_file)};
   return settings;
 }
 
@@ -252,48 +232,16 @@ std::string Settings::own_token() const {
   return token.empty() && exists(beside, absent) ? load_token(beside) : token;
 }
 
-bool Settings::has_seen(const Revision& revision) const {
-  if (const std::optional<FileStamp> stamp = FileStamp::of(host.cluster, cluster.name)) {
-    return stamp->revision >= revision.id();
-  }
-  // Release 0.9.0 stamped nothing, so until the next revision its note and its reshardings hold.
-  return !FileStamp::of(revision.cluster(), cluster.name) &&
-         (host.note.applied >= revision.id() || top_value(revision.cluster(), "name") != cluster.name);
-}
-
-Settings Settings::at(const std::shared_ptr<const Revision>& latest) const {
-  if (latest->id().number == 0) {
+Settings Settings::with(std::shared_ptr<const Revision> revision) const {
+  if (!revision->is_applied()) {
     return *this;
   }
-  const bool is_current = has_seen(*latest);
-  const Settings own = with(latest->relocate(cluster));
-  const bool is_edited = is_current && has_own_cluster && differs_from(own, latest);
-  Settings next = is_edited ? own : own.with(latest);
-  next.applied = latest;
-  next.tokens_stamp.revision = std::max(next.tokens_stamp.revision, latest->id());
-  // A resharding leaves the rules as they are, with the earlier name in their stamp.
-  const auto are_rules_current = [&](const std::string& name) {
-    if (const std::optional<FileStamp> stamp = FileStamp::of(host.rules.value_or(""), name)) {
-      return stamp->revision >= latest->id();
-    }
-    // Rules that a program writes have no stamp. They go with the cluster file, if the note came along too.
-    return is_current && host.note.applied >= latest->id() &&
-           (host.note.cluster_name == name || !FileStamp::of(latest->cluster(), name));
-  };
-  next.has_own_rules = host.rules && unstamped(*host.rules) != unstamped(latest->rules()) &&
-                       (are_rules_current(cluster.name) || are_rules_current(top_value(latest->cluster(), "name")));
-  return next;
-}
-
-Settings Settings::with(std::shared_ptr<const Revision> revision) const {
   std::string name;
   Section top = Section::parse(file, revision->cluster());
   top.read("name", name);
-  Settings next = name == cluster.name ? with_text(top) : with_shared_tokens(*this, top);
-  next.tokens_stamp = {revision->id(), FileStamp::of(revision->cluster(), name).value_or(FileStamp{}).epoch};
+  Settings next = name == cluster.name ? with_text(top) : with_tokens_of(*this, top);
   next.applied = std::move(revision);
-  next.has_own_cluster = false;
-  next.has_own_rules = false;
+  next.is_guest = false;
   return next;
 }
 

@@ -47,7 +47,6 @@ struct HostTexts {
   std::string cluster;
   /// Empty if the file could not be read.
   std::optional<std::string> rules;
-  FolderNote note;
 };
 
 struct Settings {
@@ -62,25 +61,19 @@ struct Settings {
   std::filesystem::path rules_file;
   std::vector<InputSpec> inputs;
   HostTexts host;
-  /// The latest revision. Null until something has been applied.
+  /// The revision whose texts are in force. Null until something has been applied, and then the host's files are.
   std::shared_ptr<const Revision> applied;
-  /// Whether the host's text is in force, in place of the revision's.
-  bool has_own_cluster = true;
-  bool has_own_rules = true;
-  /// Of the text that lists `tokens`.
-  FileStamp tokens_stamp;
+  /// The node runs where that revision does not have it. See as_guest().
+  bool is_guest = false;
   /// As the text of with_text() has it. A node keeps its own, but `join` gives this one to new hosts.
   std::string identity_in_text;
 
   /// Reads the cluster file, the key and the token. Throws Error with the file, line and cause.
   static Settings load(const std::filesystem::path& file);
 
-  /// What a host with these files runs by, if that is the latest revision. Each file counts only if it is an edit of
-  /// that revision or of a later one. This reads no file.
-  [[nodiscard]] Settings at(const std::shared_ptr<const Revision>& latest) const;
-  /// Whether the host's cluster file is not older than that revision.
-  [[nodiscard]] bool has_seen(const Revision& revision) const;
-  /// With the revision's texts in place of the files. Across a resharding or renumbering, only its tokens and rules.
+  /// What a host with these files runs by. If the revision has been applied, the files give only keys, paths and
+  /// captures. But a resharding or renumbering gives the cluster another name, and a revision of another name gives
+  /// only its tokens and rules. Throws Error as with_text() does.
   [[nodiscard]] Settings with(std::shared_ptr<const Revision> revision) const;
   /// With the nodes, tuning and inputs of another host's cluster file. Secrets and paths stay as they are. Throws Error
   /// if it is bad, or has another name, other variables or other shards.

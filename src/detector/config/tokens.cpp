@@ -44,18 +44,10 @@ TokenSpec read_token(Section& section) {
   return spec;
 }
 
-std::vector<std::string> grants_of(const TokenSpec& spec) {
+std::vector<std::string> grants_by_role(const TokenSpec& spec) {
   std::vector<std::string> grants{spec.sha256};
   for (std::size_t role = 1; role <= raw(spec.caller.role); ++role) {
     grants.push_back(fmt::format("{}/{}", spec.sha256, kTokenRoleNames.at(role)));
-  }
-  return grants;
-}
-
-std::set<std::string> grants_of(const std::vector<TokenSpec>& specs) {
-  std::set<std::string> grants;
-  for (const TokenSpec& spec : specs) {
-    std::ranges::move(grants_of(spec), std::inserter(grants, grants.end()));
   }
   return grants;
 }
@@ -93,64 +85,60 @@ std::string digest_of(const std::vector<TokenSpec>& specs) {
   return short_digest(fmt::to_string(fmt::join(lines, "")));
 }
 
+Grants grants_of(const std::vector<TokenSpec>& specs) {
+  Grants grants;
+  for (const TokenSpec& spec : specs) {
+    std::ranges::move(grants_by_role(spec), std::inserter(grants, grants.end()));
+  }
+  return grants;
+}
+
+Grants grants_beyond(Grants known, const std::vector<TokenSpec>& specs) {
+  std::erase_if(known, [listed = grants_of(specs)](const std::string& grant) { return listed.contains(grant); });
+  return known;
+}
+
 std::string removal_note(const TokenSpec& removed) { return fmt::format("{}{}", kRemovalStart, removed.sha256); }
 
-std::vector<TokenSpec> noted_removals(std::string_view cluster_text) {
-  std::vector<TokenSpec> removed;
+Grants noted_removals(std::string_view cluster_text) {
+  Grants removed;
   std::istringstream lines{std::string(cluster_text)};
   for (std::string line; std::getline(lines, line);) {
     const std::string sha256 = line.starts_with(kRemovalStart) ? line.substr(kRemovalStart.size(), kDigestDigits) : "";
     if (std::ranges::count_if(sha256, absl::ascii_isxdigit) == kDigestDigits) {
-      TokenSpec& spec = removed.emplace_back();
-      spec.caller.role = TokenRole::kOperate;
-      spec.sha256 = sha256;
+      removed.insert(sha256);
     }
   }
   return removed;
 }
 
-Tokens::Tokens(const std::vector<TokenSpec>& specs, std::function<bool()> are_known, std::function<void()> on_doubt)
-    : are_known_(std::move(are_known)), on_doubt_(std::move(on_doubt)) {
-  set(specs);
-}
+Tokens::Tokens(const std::vector<TokenSpec>& listed, bool is_open) : is_open_(is_open) { list(listed); }
 
-void Tokens::set(const std::vector<TokenSpec>& specs, FileStamp stamp, const std::vector<TokenSpec>& applied,
-                 const std::vector<TokenSpec>& removed) {
+void Tokens::list(const std::vector<TokenSpec>& listed) {
   const std::scoped_lock lock(mutex_);
   listed_.clear();
-  std::ranges::for_each(specs, [this](const TokenSpec& spec) { listed_.emplace(spec.sha256, spec.caller); });
-  listed_grants_ = grants_of(specs);
-  applied_grants_ = grants_of(applied);
-  const std::set<std::string> removed_grants = grants_of(removed);
-  const auto add = [this](const std::string& grant) { fates_.try_emplace(grant); };
-  std::ranges::for_each(listed_grants_, add);
-  std::ranges::for_each(removed_grants, add);
-  for (auto& [grant, fate] : fates_) {
-    const FileStamp next{stamp.revision, std::max(stamp.epoch, fate.stamp.epoch)};
-    if (listed_grants_.contains(grant)) {
-      if (fate.state == State::kListed ? stamp.revision >= fate.stamp.revision : stamp.epoch > fate.stamp.epoch) {
-        fate = {State::kListed, next};
-      }
-    } else if (fate.state != State::kListed || stamp.revision >= fate.stamp.revision) {
-      const bool is_sure = fate.state == State::kRevoked || removed_grants.contains(grant) ||
-                           (stamp.revision > fate.stamp.revision && !applied_grants_.contains(grant));
-      const bool is_missed = fate.state == State::kMissed || (is_starting_ && fate.state != State::kDropped);
-      const State unsure = is_missed ? State::kMissed : State::kDropped;
-      fate = {is_sure ? State::kRevoked : unsure, next};
-    }
-  }
-  is_starting_ = false;
+  std::ranges::for_each(listed, [this](const TokenSpec& spec) { listed_.emplace(spec.sha256, spec.caller); });
 }
 
-bool Tokens::is_in_doubt(const std::string& grant) const {
-  const auto fate = fates_.find(grant);
-  return fate != fates_.end() && (fate->second.state == State::kMissed || fate->second.state == State::kDoubted);
+void Tokens::revoke(const Grants& revoked) {
+  const std::scoped_lock lock(mutex_);
+  revoked_.insert(revoked.begin(), revoked.end());
+}
+
+void Tokens::set_open(bool is_open) {
+  const std::scoped_lock lock(mutex_);
+  is_open_ = is_open;
+}
+
+bool Tokens::is_open() const {
+  const std::scoped_lock lock(mutex_);
+  return is_open_;
 }
 
 std::optional<Caller> Tokens::granted(const TokenSpec& spec) const {
   std::optional<Caller> caller;
-  for (std::uint8_t role = 0; const std::string& grant : grants_of(spec)) {
-    if (const auto fate = fates_.find(grant); fate != fates_.end() && fate->second.state != State::kListed) {
+  for (std::uint8_t role = 0; const std::string& grant : grants_by_role(spec)) {
+    if (revoked_.contains(grant)) {
       break;
     }
     caller = {spec.caller.name, static_cast<TokenRole>(role++)};
@@ -161,16 +149,9 @@ std::optional<Caller> Tokens::granted(const TokenSpec& spec) const {
 // The time that it takes to compare hashes tells nothing about a token.
 std::optional<Caller> Tokens::find(std::string_view token) const {
   const std::string sha256 = TokenSpec::of({}, token).sha256;
-  std::unique_lock lock(mutex_);
-  auto found = listed_.find(sha256);
-  if (on_doubt_ && found != listed_.end() &&
-      std::ranges::any_of(grants_of(TokenSpec{found->second, sha256}), std::bind_front(&Tokens::is_in_doubt, this))) {
-    lock.unlock();
-    on_doubt_();
-    lock.lock();
-    found = listed_.find(sha256);
-  }
-  return found == listed_.end() ? std::nullopt : granted({found->second, sha256});
+  const std::scoped_lock lock(mutex_);
+  const auto found = listed_.find(sha256);
+  return !is_open_ || found == listed_.end() ? std::nullopt : granted({found->second, sha256});
 }
 
 std::vector<TokenSpec> Tokens::accepted() const {
@@ -184,22 +165,6 @@ std::vector<TokenSpec> Tokens::accepted() const {
   return specs;
 }
 
-Tokens::Revoked Tokens::revoked_among(const std::vector<TokenSpec>& specs) const {
-  const std::scoped_lock lock(mutex_);
-  Revoked revoked;
-  for (const TokenSpec& spec : specs) {
-    if (granted(spec) != spec.caller) {
-      revoked.names.push_back(spec.caller.name);
-    }
-    for (const std::string& grant : grants_of(spec)) {
-      if (const auto fate = fates_.find(grant); fate != fates_.end() && fate->second.state != State::kListed) {
-        revoked.epoch = std::max(revoked.epoch, fate->second.stamp.epoch + 1);
-      }
-    }
-  }
-  return revoked;
-}
-
 std::vector<std::string> Tokens::refused() const {
   const std::scoped_lock lock(mutex_);
   std::vector<std::string> names;
@@ -209,134 +174,6 @@ std::vector<std::string> Tokens::refused() const {
     }
   }
   return names;
-}
-
-std::string Tokens::memory() const {
-  const std::scoped_lock lock(mutex_);
-  std::string text;
-  for (const auto& [grant, fate] : fates_) {
-    text += fmt::format("{} {} {} {}\n", grant, raw(fate.state), fate.stamp.revision.to_string(), fate.stamp.epoch);
-  }
-  return text;
-}
-
-Tokens::Fates Tokens::fates_in(std::string_view memory) {
-  Fates fates;
-  std::istringstream lines{std::string(memory)};
-  std::string grant;
-  std::string revision;
-  std::uint64_t epoch = 0;
-  for (unsigned state = 0; lines >> grant >> state >> revision >> epoch;) {
-    fates[grant] = {static_cast<State>(state), {RevisionId::parse(revision), epoch}};
-  }
-  return fates;
-}
-
-void Tokens::recall(std::string_view memory) {
-  const std::scoped_lock lock(mutex_);
-  fates_.merge(fates_in(memory));
-  has_recalled_ = is_starting_ = true;
-}
-
-struct Tokens::Votes {
-  bool is_revoked = false;
-  bool is_dropped = false;
-  int lead_of_dropped = 0;
-  FileStamp stamp;
-};
-
-std::map<std::string, Tokens::Votes> Tokens::votes_of(std::span<const Informant> asked) const {
-  std::map<std::string, Votes> votes;
-  for (const Informant& informant : asked) {
-    for (const auto& [grant, theirs] : fates_in(informant.memory)) {
-      const auto own = fates_.find(grant);
-      const bool is_listed = theirs.state == State::kListed;
-      if ((own != fates_.end() && theirs.stamp.epoch < own->second.stamp.epoch) ||
-          (is_listed && !informant.is_serving)) {
-        continue;
-      }
-      Votes& sum = votes[grant];
-      sum.lead_of_dropped += is_listed ? -1 : 1;
-      if (!is_listed) {
-        sum.is_revoked = sum.is_revoked || theirs.state == State::kRevoked;
-        sum.is_dropped = sum.is_dropped || theirs.state == State::kDropped;
-        sum.stamp = {std::max(sum.stamp.revision, theirs.stamp.revision),
-                     std::max(sum.stamp.epoch, theirs.stamp.epoch)};
-      }
-    }
-  }
-  return votes;
-}
-
-// One node's word suffices for a revocation. Whether a dropped grant was removed is for most of them to say, however
-// few answer. Nobody could have removed an applied one without being sure.
-void Tokens::learn(std::span<const Informant> asked) {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [grant, sum] : votes_of(asked)) {
-    const auto own = fates_.find(grant);
-    const State state = own == fates_.end() ? State::kMissed : own->second.state;
-    const bool is_open = state != State::kRevoked;
-    if (sum.is_revoked) {
-      fates_[grant] = {State::kRevoked, sum.stamp};
-    } else if (is_open && sum.lead_of_dropped < 0 && listed_grants_.contains(grant)) {
-      fates_[grant].state = State::kListed;
-    } else if (is_open && sum.lead_of_dropped >= 0 && !applied_grants_.contains(grant)) {
-      const bool has_kept_it = has_recalled_ && (state == State::kListed || state == State::kDoubted);
-      const State doubt = has_kept_it ? State::kDoubted : State::kMissed;
-      fates_[grant] = {sum.is_dropped || state == State::kDropped ? State::kDropped : doubt, sum.stamp};
-    }
-  }
-}
-
-void Tokens::learn_revocations(std::string_view memory) {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [grant, sum] : votes_of(std::array{Informant{.memory = std::string(memory)}})) {
-    if (sum.is_revoked) {
-      fates_[grant] = {State::kRevoked, sum.stamp};
-    }
-  }
-}
-
-bool Tokens::has_doubts() const {
-  const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(listed_grants_, std::bind_front(&Tokens::is_in_doubt, this));
-}
-
-// A silent host counts against a token. So the order in which hosts start can delay the result, but not change it.
-void Tokens::clear_doubts(std::span<const Informant> asked, const std::string& own_host) {
-  const std::scoped_lock lock(mutex_);
-  struct Hosts {
-    std::set<std::string_view> keeping;
-    std::set<std::string_view> lacking;
-    bool has_seen_it_go = false;
-  };
-  std::set<std::string_view> all;
-  std::map<std::string, Hosts> by_grant;
-  const auto count = [&](std::string_view host, const Fates& fates, bool remembers) {
-    all.insert(host);
-    for (const auto& [grant, fate] : fates) {
-      if (!listed_grants_.contains(grant) || !is_in_doubt(grant) || fate.stamp.epoch < fates_.at(grant).stamp.epoch) {
-        continue;
-      }
-      Hosts& hosts = by_grant[grant];
-      if (fate.state != State::kListed && fate.state != State::kDoubted) {
-        hosts.lacking.insert(host);
-        hosts.has_seen_it_go = hosts.has_seen_it_go || fate.state != State::kMissed;
-      } else if (remembers) {
-        hosts.keeping.insert(host);
-      }
-    }
-  };
-  count(own_host, fates_, has_recalled_);
-  for (const Informant& informant : asked) {
-    count(informant.host, fates_in(informant.memory), informant.remembers);
-  }
-  for (auto& [grant, hosts] : by_grant) {
-    std::erase_if(hosts.keeping, [&hosts](std::string_view host) { return hosts.lacking.contains(host); });
-    if (!hosts.has_seen_it_go && 2 * hosts.keeping.size() > all.size()) {
-      fates_[grant].state = State::kListed;
-    }
-  }
 }
 
 }  // namespace tallycast::service

@@ -32,6 +32,9 @@ inline constexpr unsigned kUnavailable = 503;
 inline constexpr unsigned kTimedOut = 504;
 }  // namespace http_status
 
+/// A field of the 503 with which a starting node answers every token. A signed call would work.
+inline constexpr const char* kTokensClosed = "tokens_closed";
+
 using Query = std::vector<std::pair<std::string, std::string>>;
 
 struct Request {

@@ -92,7 +92,9 @@ Answer Client::ask(NodeName node, const Call& call) const { return ask(node, cal
 
 Answer Client::ask(NodeName node, const Call& call, std::string* long_body) const {
   if (!token_.empty()) {
-    return send(node, call, std::nullopt, long_body);
+    if (Answer answer = send(node, call, std::nullopt, long_body); !answer.body.contains(kTokensClosed)) {
+      return answer;
+    }
   }
   // Clients are made for single calls, and a receiver must see one caller for the whole process.
   static CallCounter counter;

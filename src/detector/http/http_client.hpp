@@ -43,7 +43,7 @@ class Client {
  public:
   /// Signs its calls with the cluster key, and takes only answers that are signed.
   explicit Client(const Cluster& cluster) : cluster_(&cluster) {}
-  /// For an operator's commands, which send a token. With an empty one it signs.
+  /// For an operator's commands, which send a token. It signs if that is empty, or a node takes none yet.
   Client(const Cluster& cluster, std::string token) : cluster_(&cluster), token_(std::move(token)) {}
 
   [[nodiscard]] const Cluster& cluster() const { return *cluster_; }

@@ -321,6 +321,8 @@ class HttpServer::Daemon {
     call->signature =
         CallSignature::verify(keys_, {self_, method, path, call->request.query}, std::string(credentials));
     call->route = route == routes_.end() ? nullptr : &route->second;
+    // Scrapes go on meanwhile, as if they had no token.
+    const bool is_closed = !tokens_->is_open();
     const std::optional<Caller> caller =
         call->signature ? Caller{std::string(kKeyHolder), TokenRole::kOperate} : bearer_of(credentials);
     call->request.caller = caller.value_or(Caller{}).name;
@@ -328,14 +330,15 @@ class HttpServer::Daemon {
       call->refusal = Response::json(
           {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},
           http_status::kUnauthorized);
-    } else if (!caller && (needs_token || (path == "/metrics" && !credentials.empty()))) {
+    } else if (!caller && is_closed && needs_token && !credentials.empty() && !path.starts_with("/v1/peer/")) {
+      call->refusal =
+          Response::json({{"error", "refused: this node takes no token until it has caught up with two witnesses"},
+                          {kTokensClosed, true}},
+                         http_status::kUnavailable);
+    } else if (!caller && (needs_token || (path == "/metrics" && !credentials.empty() && !is_closed))) {
       call->refusal = refuse_token(connection);
     } else if (path.starts_with("/v1/peer/") && !call->signature) {
       call->refusal = Response::error(http_status::kUnauthorized, "only the cluster's nodes can make this call");
-    } else if (caller && !call->signature && (needs_token || path == "/metrics") && !tokens_->are_known()) {
-      call->refusal = Response::error(http_status::kUnavailable,
-                                      "refused: this node began with an empty folder, and takes no token until another "
-                                      "node has told it which are revoked");
     } else if (needs_token && !connections_.trust(socket_of(connection), call->signature.has_value())) {
       call->refusal = Response::error(http_status::kUnavailable,
                                       fmt::format("refused: {} connections are already open", connection_limit()));

@@ -23,6 +23,8 @@
 #include "detector/node/variables_api.hpp"
 #include "detector/node/watchdog.hpp"
 #include "detector/node/witness_api.hpp"
+#include "detector/revisions/calls.hpp"
+#include "runtime/api/control_register.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/threads/replica_driver.hpp"
 
@@ -89,27 +91,26 @@ std::unique_ptr<NodeService> make_service(const Settings& settings, const Roster
 
 class RunningNode {
  public:
-  RunningNode(const Settings& settings, RevisionFollower& revisions, NodeName name, const NodeOptions& options)
+  RunningNode(const Settings& settings, RevisionKeeper& revisions, NodeName name, const NodeOptions& options)
       : name_(name),
         spec_(&name.in(settings.cluster)),
         embeds_(!settings.detects()),
         revisions_(&revisions),
         roster_(settings.cluster),
-        node_(make_service(settings, roster_, revisions, name, options.replica)),
-        tokens_(settings, name, roster_, revisions),
-        reloader_(settings, name, roster_, tokens_, *node_),
+        node_(make_service(settings, roster_, revisions.follower(), name, options.replica)),
+        reloader_(settings, name, roster_, revisions, *node_),
         backups_(settings.cluster, name, *node_),
         server_(std::in_place, spec_->http) {
     node_->start();
     TestHooks::impair(node_->node(), options.impairment);
-    if (settings.detects()) {
-      following_ = revisions.start(roster_, std::bind_front(&Reloader::take, &reloader_));
-    }
-    informing_ = tokens_.start();
+    // A witness that awaits its founding has no register yet.
+    const bool reads = reads_witnesses(name) && (name.role != Role::kWitness || !settings.cluster.identity.empty());
+    following_ = revisions.start(roster_, reads ? &register_of(node_->node(), 0) : nullptr,
+                                 std::bind_front(&Reloader::take, &reloader_));
     log(name, fmt::format("started on {}, with {} on {}", spec_->address, uses_tls(spec_->http) ? "HTTPS" : "HTTP",
                           spec_->http));
     monitor_ = std::make_unique<Monitor>(name, [this] { return report(); });
-    server_->serve(settings, name, tokens_.tokens(), routes(settings));
+    server_->serve(settings, name, revisions.follower().tokens(), routes(settings));
   }
 
   /// True if a signal, its retirement or `is_done` asks the node to stop, false if it failed.
@@ -132,6 +133,9 @@ class RunningNode {
       }
       if (const std::optional<int> signal = signals.wait(latest && latest->status.ready ? kReadyPace : kStartingPace);
           signal == SIGHUP) {
+        if (reloader_.settings()->applied) {
+          log(name_, "its host's files give only keys, paths and captures. Change the rest with `tallycast apply`");
+        }
         log(name_, reloads_.get().status == http_status::kOk ? "reloaded" : "not reloaded in full");
       } else if (signal) {
         break;
@@ -142,7 +146,7 @@ class RunningNode {
 
   /// Nobody waits for a retired replica, so it outlasts any outage, until a signal or a restore ends it.
   bool stop(const Signals& signals) {
-    revisions_->stop();
+    revisions_->follower().stop();
     if (!name_.in(roster_.get()->cluster).retired) {
       return node_->stop(kStopLimit);
     }
@@ -150,7 +154,7 @@ class RunningNode {
     const auto has_ended = [&saved](Duration wait) { return saved.wait_for(wait) == std::future_status::ready; };
     const Time serves_until = Clock::now() + kStopLimit;
     while (!has_ended(kReadyPace) && !is_outlived(node_->node()) && signals.wait({}).value_or(SIGHUP) == SIGHUP) {
-      // It hears of no more revocations.
+      // No command would name it if it missed a revocation.
       if (Clock::now() > serves_until) {
         server_.reset();
       }
@@ -168,13 +172,12 @@ class RunningNode {
   /// An edit of this host's file moves nothing until the next start.
   [[nodiscard]] std::string address_applied() const {
     const std::shared_ptr<const Settings> settings = reloader_.settings();
-    return settings->has_own_cluster ? spec_->address : name_.in(settings->cluster).address;
+    return settings->applied ? name_.in(settings->cluster).address : spec_->address;
   }
 
   [[nodiscard]] std::vector<std::string> problems() const {
     std::vector<std::string> all = reloader_.problems();
     revisions_->copy().report(all);
-    tokens_.copy().report(all);
     return all;
   }
 
@@ -188,7 +191,10 @@ class RunningNode {
     const auto known = roster_.get();
     report.name = name_.in(known->cluster).name;
     report.digests = known->digests;
-    report.revision = revisions_->latest()->id().number;
+    report.revision = revisions_->follower().latest()->id().number;
+    if (const Tokens& tokens = revisions_->follower().tokens(); !tokens.is_open() && !tokens.accepted().empty()) {
+      report.status.ready = false;
+    }
     report.shard = name_.shard_in(known->cluster);
     report.status.metrics.push_back({"shards", "How many shards the cluster has.", false, known->cluster.shards});
     report.status.metrics.push_back({"embedded_replicas",
@@ -218,7 +224,6 @@ class RunningNode {
     }
     const NodeReport now = report();
     revisions_->copy().await();
-    tokens_.copy().await();
     return with_standing(to_json(now.digests, now.loaded));
   }
 
@@ -229,32 +234,26 @@ class RunningNode {
   }
 
   void add_apply_routes(Routes& routes) {
-    const auto add = [&routes](const char* path, std::function<Json(Revision)> answer) {
-      routes[path] = refusing_errors([answer = std::move(answer)](const Request& request) {
-        return Response::json(answer(Revision::decode(request.body)));
-      });
+    routes[apply_calls::kTry] = refusing_errors([this](const Request& request) {
+      const auto revision = std::make_shared<const Revision>(Revision::decode(request.body));
+      return Response::json({{"needs_restart", reloader_.try_out(revision)}});
+    });
+    routes[apply_calls::kOwnTexts].handle = [this](const Request&) {
+      const HostTexts own = reloader_.settings()->host;
+      return Response::json({{"cluster", own.cluster}, {"rules", own.rules.value_or("")}});
     };
-    add(apply_calls::kTry,
-        [this](Revision revision) { return reloader_.try_out(std::make_shared<const Revision>(std::move(revision))); });
-    add(apply_calls::kTake, [this](const Revision& revision) {
+    add_revision_routes(routes, revisions_->follower(), [this] {
       if (const PrefixMap* prefixes = node_->prefixes()) {
         prefixes->hurry();
       }
-      if (!revisions_->take(revision)) {
-        throw Error("it is stopping");
-      }
       revisions_->copy().await();
-      tokens_.copy().await();
       return Json{{"problems", problems()}, {"in_force", reloader_.follows_revision()}};
     });
-    routes[apply_calls::kOwnTexts].handle = [this](const Request&) { return Response::json(reloader_.own_texts()); };
-    revisions_->add_to(routes);
   }
 
   Routes routes(const Settings& settings) {
     Routes routes = node_->routes();
     backups_.add_to(routes);
-    tokens_.add_to(routes);
     add_apply_routes(routes);
     add_variable_routes(routes, settings, roster_, name_, node_->node());
     HostFiles::add_to(routes, [this] { return reloader_.settings(); });
@@ -294,13 +293,11 @@ class RunningNode {
   NodeName name_;
   const NodeSpec* spec_;
   bool embeds_;
-  RevisionFollower* revisions_;
+  RevisionKeeper* revisions_;
   Roster roster_;
   std::unique_ptr<NodeService> node_;
-  TokenKeeper tokens_;
   Reloader reloader_;
   std::jthread following_;
-  std::jthread informing_;
   BackupApi backups_;
   std::unique_ptr<Monitor> monitor_;
   SharedRun<Response> reloads_{[this] { return reload(); }};
@@ -323,7 +320,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     }
   }
   Settings settings = Settings::load(cluster_file);
-  std::optional<RevisionFollower> revisions(std::in_place, settings, name);
+  std::optional<RevisionKeeper> revisions(std::in_place, settings, name);
   settings = revisions->starting_settings(settings);
   if (name.in(settings.cluster).retired) {
     log(name, "retired, so not starting");

@@ -6,24 +6,32 @@
 
 #include "detector/config/host_rules.hpp"
 #include "detector/config/log.hpp"
-#include "detector/node/apply/node_change.hpp"
+#include "detector/revisions/copies.hpp"
+#include "detector/revisions/node_change.hpp"
 
 namespace tallycast::service {
 
-Reloader::Reloader(const Settings& settings, NodeName name, Roster& roster, TokenKeeper& tokens, NodeService& node)
+Reloader::Reloader(const Settings& settings, NodeName name, Roster& roster, RevisionKeeper& revisions,
+                   NodeService& node)
     : started_(&settings),
       name_(name),
       roster_(&roster),
-      tokens_(&tokens),
+      revisions_(&revisions.follower()),
       node_(&node),
-      revision_(settings.applied ? settings.applied : std::make_shared<const Revision>()) {
-  note_texts(settings, true);
+      revision_(revisions_->latest()),
+      may_be_guest_(settings.is_guest || !settings.applied),
+      settings_(std::make_shared<const Settings>(settings)) {
+  revisions_->list(settings.accepted_tokens(), settings.is_guest);
 }
 
 void Reloader::reload() {
+  try {
+    revisions_->take(revision_beside(Settings::load(started_->file)));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the next step reads the files again, and says why.
+  }
   const std::scoped_lock alone(reloading_);
   bring_in_line(Fit::kWhole);
-  if (const std::vector<std::string> left = problems(); !left.empty()) {
+  if (const std::vector<std::string> left = undone(); !left.empty()) {
     throw Error(fmt::to_string(fmt::join(left, " ")));
   }
 }
@@ -32,20 +40,20 @@ void Reloader::take(const Shared& revision) {
   const std::scoped_lock alone(reloading_);
   revision_ = revision;
   bring_in_line(Fit::kAny);
-  log(name_, fmt::format("took revision {}{}", revision->id().number, problems().empty() ? "" : ", but not in full"));
+  log(name_, fmt::format("took revision {}{}", revision->id().number, undone().empty() ? "" : ", but not in full"));
 }
 
 Settings Reloader::settings_at(const Shared& revision, std::string& trouble) const {
   const std::shared_ptr<const Settings> last = settings();
   const auto by = [&](const Settings& files) {
-    Settings next = files.at(revision);
+    Settings next = files.with(revision);
     std::ignore = name_.in(next.cluster);
     return next;
   };
   try {
     Settings next = by(Settings::load(started_->file));
     // The file then gives only an actor's paths.
-    if (!next.has_own_rules && !HostRules::is_readable(next)) {
+    if (next.applied && !HostRules::is_readable(next)) {
       next.host.rules = last->host.rules;
     }
     return next;
@@ -61,11 +69,9 @@ void Reloader::bring_in_line(Fit fit) {
   const auto attempt = [&](std::string_view failure, const auto& step) {
     try {
       step();
-      return true;
     } catch (const Error& error) {
       problems.push_back(fmt::format("{}. Fix this and reload: {}", failure, error.what()));
       has_failed = true;
-      return false;
     }
   };
   // New tokens and rules may be urgent, so each step is taken whatever is wrong with the ones before.
@@ -76,7 +82,12 @@ void Reloader::bring_in_line(Fit fit) {
     problems.push_back(
         fmt::format("The node could not restart from its files as they are now. Fix this and reload: {}", trouble));
   }
-  tokens_->set(next);
+  const bool is_elsewhere = name_.in(next.cluster).address != name_.in(started_->cluster).address;
+  may_be_guest_ = may_be_guest_ && !revisions_->tokens().is_open() && (!next.applied || next.is_guest || is_elsewhere);
+  if (may_be_guest_ && next.applied) {
+    next = as_guest(std::move(next), started_->cluster);
+  }
+  revisions_->list(next.accepted_tokens(), next.is_guest);
   attempt("The list of nodes cannot be used", [&] {
     const auto known = roster_->get();
     auto [cluster, needs_restart] = NodeChange::of(name_, *started_, known->cluster, next);
@@ -86,27 +97,12 @@ void Reloader::bring_in_line(Fit fit) {
     }
     change_nodes(known->cluster, std::move(cluster));
   });
-  note_texts(next, attempt("The last reload failed, so the earlier rules still apply",
-                           [&] { node_->reload(next, next.has_own_rules ? fit : Fit::kAny); }));
+  attempt("The last reload failed, so the earlier rules still apply",
+          [&] { node_->reload(next, next.applied ? Fit::kAny : fit); });
   const std::scoped_lock lock(mutex_);
+  settings_ = std::make_shared<const Settings>(std::move(next));
   problems_ = std::move(problems);
   has_failed_ = has_failed;
-}
-
-void Reloader::note_texts(const Settings& settings, bool has_its_rules) {
-  // The file that a resharding wrote is no edit.
-  const bool is_edited = settings.applied && settings.has_own_cluster &&
-                         top_value(settings.applied->cluster(), "name") == settings.cluster.name;
-  const std::scoped_lock lock(mutex_);
-  settings_ = std::make_shared<const Settings>(settings);
-  own_cluster_ = settings.has_own_cluster ? settings.host.cluster : "";
-  if (has_its_rules && node_->prefixes() != nullptr) {
-    own_rules_ = settings.has_own_rules ? settings.host.rules.value_or("") : "";
-  }
-  const std::string own = own_cluster_ + own_rules_;
-  standing_ = {{"revision_generation", settings.applied ? settings.applied->id().generation : 0},
-               {"own_files", own.empty() ? "" : short_digest(own)},
-               {"edited", is_edited || (settings.applied && !own_rules_.empty())}};
 }
 
 void Reloader::change_nodes(const Cluster& running, Cluster next) {
@@ -117,7 +113,7 @@ void Reloader::change_nodes(const Cluster& running, Cluster next) {
   }
 }
 
-Json Reloader::try_out(const Shared& revision) const {
+std::vector<std::string> Reloader::try_out(const Shared& revision) const {
   std::string trouble;
   const Settings next = settings_at(revision, trouble);
   const auto known = roster_->get();
@@ -139,15 +135,14 @@ Json Reloader::try_out(const Shared& revision) const {
   }
   const NodeChange change = NodeChange::of(name_, *started_, known->cluster, next);
   node_->try_out(next.with(change.cluster));
-  const Tokens::Revoked revoked = tokens_->tokens().revoked_among(next.accepted_tokens());
-  return {{"needs_restart", change.needs_restart}, {"revoked", revoked.names}, {"epoch", revoked.epoch}};
+  return change.needs_restart;
 }
 
-std::vector<std::string> Reloader::problems() const {
+std::vector<std::string> Reloader::undone() const {
   std::unique_lock lock(mutex_);
   std::vector<std::string> problems = problems_;
   lock.unlock();
-  if (const std::vector<std::string> names = tokens_->tokens().refused(); !names.empty()) {
+  if (const std::vector<std::string> names = revisions_->tokens().refused(); !names.empty()) {
     problems.push_back(
         fmt::format("Its cluster file lists tokens that were revoked, and they stay so: {}. Remove them, and add new "
                     "ones if need be.",
@@ -156,10 +151,27 @@ std::vector<std::string> Reloader::problems() const {
   return problems;
 }
 
+std::vector<std::string> Reloader::problems() const {
+  std::vector<std::string> problems = undone();
+  const Shared latest = revisions_->latest();
+  if (settings()->is_guest) {
+    problems.push_back(
+        fmt::format("Revision {} has it on another host, so it takes no token until a restore or an "
+                    "apply moves it here.",
+                    latest->id().number));
+  }
+  for (const RevisionMark& lost : latest->parts().lost) {
+    problems.push_back(
+        fmt::format("Revision {} ({}) was made apart from revision {} ({}), and has lost to it. Only its "
+                    "revocations hold. Run tallycast apply with the files that you want.",
+                    lost.id.number, lost.digest, latest->id().number, latest->mark().digest));
+  }
+  return problems;
+}
+
 bool Reloader::follows_revision() const {
-  const bool has_its_tokens = tokens_->tokens().refused().empty();
   const std::scoped_lock lock(mutex_);
-  return has_its_tokens && !has_failed_ && own_cluster_.empty() && own_rules_.empty();
+  return !has_failed_;
 }
 
 std::shared_ptr<const Settings> Reloader::settings() const {
@@ -167,16 +179,10 @@ std::shared_ptr<const Settings> Reloader::settings() const {
   return settings_;
 }
 
-Json Reloader::own_texts() const {
-  const std::scoped_lock lock(mutex_);
-  return {{"cluster", own_cluster_}, {"rules", own_rules_}};
-}
-
 Json Reloader::standing() const {
-  Json fields{{"tokens", digest_of(tokens_->tokens().accepted())}};
-  const std::scoped_lock lock(mutex_);
-  fields.update(standing_);
-  return fields;
+  return {{"tokens", digest_of(revisions_->tokens().accepted())},
+          {"takes_tokens", revisions_->tokens().is_open()},
+          {"revision_generation", revisions_->latest()->id().generation}};
 }
 
 }  // namespace tallycast::service

@@ -5,34 +5,31 @@
 #include <string>
 #include <vector>
 
-#include "detector/node/apply/token_keeper.hpp"
 #include "detector/node/node_service.hpp"
+#include "detector/revisions/keeper.hpp"
 
 namespace tallycast::service {
 
-/// Usable from any thread. `settings`, `roster`, `tokens` and `node` must outlive it.
+/// Usable from any thread. `settings`, `roster`, `revisions` and `node` must outlive it.
 class Reloader {
  public:
   using Shared = std::shared_ptr<const Revision>;
 
   /// The node has started with `settings`.
-  Reloader(const Settings& settings, NodeName name, Roster& roster, TokenKeeper& tokens, NodeService& node);
+  Reloader(const Settings& settings, NodeName name, Roster& roster, RevisionKeeper& revisions, NodeService& node);
 
   /// Applies all that can change while the node runs. Throws Error if that fails, or if the files have other changes.
   void reload();
   /// The same for a later revision. What fails is only in problems().
   void take(const Shared& revision);
-  /// Throws Error if the node could not run by a revision. Otherwise it gives the parts that would need a restart, as
-  /// "needs_restart", and the tokens that it lists and that are revoked here, as "revoked" and "epoch".
-  [[nodiscard]] Json try_out(const Shared& revision) const;
-  /// What the last reload left undone.
+  /// Throws Error if the node could not run by a revision. Otherwise it gives the parts that would need a restart.
+  [[nodiscard]] std::vector<std::string> try_out(const Shared& revision) const;
+  /// What the last reload left undone, and what an operator should know of the revision and the tokens.
   [[nodiscard]] std::vector<std::string> problems() const;
   /// Whether the node runs by the latest revision, in all that needs no restart.
   [[nodiscard]] bool follows_revision() const;
 
   [[nodiscard]] std::shared_ptr<const Settings> settings() const;
-  /// The texts of its own host that the node runs by, as "cluster" and "rules". One that it does not is empty.
-  [[nodiscard]] Json own_texts() const;
   /// The fields of /v1/status that say what it runs by.
   [[nodiscard]] Json standing() const;
 
@@ -42,22 +39,21 @@ class Reloader {
   [[nodiscard]] Settings settings_at(const Shared& revision, std::string& trouble) const;
   void bring_in_line(Fit fit);
   void change_nodes(const Cluster& running, Cluster next);
-  void note_texts(const Settings& settings, bool has_its_rules);
+  [[nodiscard]] std::vector<std::string> undone() const;
 
   const Settings* started_;
   NodeName name_;
   Roster* roster_;
-  TokenKeeper* tokens_;
+  RevisionFollower* revisions_;
   NodeService* node_;
 
   /// Each guards the members after it.
   std::mutex reloading_;
   Shared revision_;
+  /// Until a revision, or the witnesses' lack of one, has shown that the node belongs where it runs.
+  bool may_be_guest_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Settings> settings_;
-  std::string own_cluster_;
-  std::string own_rules_;
-  Json standing_;
   bool has_failed_ = false;
   std::vector<std::string> problems_;
 };

@@ -3,10 +3,10 @@
 
 #include <mutex>
 
-#include "detector/node/apply/follower.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/node_service.hpp"
 #include "detector/node/prefix_api.hpp"
+#include "detector/revisions/follower.hpp"
 #include "tallycast/aggregator.hpp"
 
 namespace tallycast::service {

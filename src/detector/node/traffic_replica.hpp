@@ -9,7 +9,6 @@
 #include "detector/actor/actions.hpp"
 #include "detector/config/host_rules.hpp"
 #include "detector/node/apply/ban_basis.hpp"
-#include "detector/node/apply/follower.hpp"
 #include "detector/node/counts_api.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/exporter_owners.hpp"
@@ -17,6 +16,7 @@
 #include "detector/node/inputs.hpp"
 #include "detector/node/node_service.hpp"
 #include "detector/node/prefix_api.hpp"
+#include "detector/revisions/follower.hpp"
 
 namespace tallycast::service {
 

@@ -28,7 +28,6 @@ class HalfApplied : public testing::Test {
     const Revision revision = Revision({1, 1}, "", kLow).with_coming({2, wall / 1s, Revision({}, "", kHigh).bytes()});
     Settings settings = node();
     settings.applied = std::make_shared<const Revision>(Revision::decode(revision.bytes()));
-    settings.has_own_rules = false;
     return settings;
   }
   static RulesFile applied(std::chrono::seconds age) { return HostRules::load(holding(age)).rules; }
@@ -135,7 +134,7 @@ TEST_F(HalfApplied, NothingIsAwaitedAfterARenumberingOrResharding) {
 
 TEST_F(HalfApplied, NothingIsAwaitedAfterARestore) {
   Settings restored = holding(0s);
-  restored.applied = std::make_shared<const Revision>(restored.applied->merged(Revision().with({.unix_s = 5})));
+  restored.applied = std::make_shared<const Revision>(restored.applied->successor("", kLow));
   EXPECT_TRUE(goes_by_the_last({before, shared(before->with(HostRules::load(restored).rules, Fit::kAny))}));
 }
 
@@ -145,14 +144,6 @@ TEST_F(HalfApplied, ANodeThatStartsLongAfterAFailedApplyWaitsOnlyForTheWitnesses
   const BanBasis::Shared told = shared(first->with(applied(100s), Fit::kAny));
   EXPECT_TRUE(told->awaits_prefixes());
   EXPECT_TRUE(goes_by_the_last({first, told, shared(Configuration::of(before->table, told->rules))}));
-}
-
-TEST_F(HalfApplied, AnEditThatIsTakenBackLongAfterAFailedApplyBeginsNoWait) {
-  Settings edited = holding(100s);
-  edited.has_own_rules = true;
-  edited.host.rules = kHigh;
-  const BanBasis::Shared edit = with(HostRules::load(edited).rules);
-  EXPECT_TRUE(goes_by_the_last({edit, shared(edit->with(applied(100s), Fit::kAny))}));
 }
 
 TEST_F(HalfApplied, ARunningNodeThatWasCutOffOrHasAWrongClockStillWaits) {

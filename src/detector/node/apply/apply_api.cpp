@@ -105,11 +105,10 @@ Json summary_of(std::span<const PrefixChange> changes) {
 Response describe(const ApplyApi& api, const Plan& plan) {
   const RevisionFollower::Shared latest = api.follower->latest();
   const std::uint64_t generation = api.replica->status().history.value_or(HistoryStatus{}).generation;
-  const RevisionId next{std::max(generation, latest->id().generation), latest->id().number + 1};
   const std::span changes(plan.changes);
   const auto added = static_cast<std::size_t>(std::ranges::count(changes, kAdd, &PrefixChange::kind));
   return Response::json({{"present", absl::Base64Escape(latest->bytes())},
-                         {"next", next.to_string()},
+                         {"generation", generation},
                          {"added", summary_of(changes.first(added))},
                          {"retired", summary_of(changes.subspan(added))},
                          {"put_off", summary_of(plan.put_off)},
@@ -178,8 +177,7 @@ std::vector<PrefixChange> change_prefixes(const ApplyApi& api, const Plan& plan,
   const Cluster cluster = api.roster->get()->cluster;
   const Client client(cluster);
   // A retired prefix's traffic goes to the one around it, whose earlier limit may be too low for that.
-  std::ignore = client.ask_all(running_followers(cluster),
-                               {apply_calls::kTake, {}, Method::kPost, plan.revision.bytes(), kCallLimit});
+  give_revision(client, running_followers(cluster), plan.revision, kCallLimit);
   make_changes(api, plan, plan.changes, base);
   const PrefixMap::Version changed = api.prefixes->version();
   const std::size_t changes = api.prefixes->table()->changes();
@@ -189,11 +187,6 @@ std::vector<PrefixChange> change_prefixes(const ApplyApi& api, const Plan& plan,
   }
   return plan.rules.value().actions.watch_only() ? std::vector<PrefixChange>()
                                                  : take_back_for_late_bans(api, plan, changed);
-}
-
-/// The revision, if it is not quite the one that the command has sent.
-std::string amended_revision(const Plan& plan) {
-  return plan.changes.empty() ? "" : absl::Base64Escape(plan.revision.bytes());
 }
 
 /// Once the witnesses have the revision, no failure means that nothing was changed.
@@ -212,10 +205,10 @@ Response finish(const ApplyApi& api, const Plan& plan) try {
   }
   return Response::json({{"prefix_changes", api.prefixes->table()->changes()},
                          {"taken_back", summary_of(taken_back)},
-                         {"revision", amended_revision(plan)}});
+                         {"revision", absl::Base64Escape(plan.revision.bytes())}});
 } catch (const std::runtime_error& error) {
-  Response failure =
-      Response::json({{"error", error.what()}, {"has_revision", true}, {"revision", amended_revision(plan)}});
+  Response failure = Response::json(
+      {{"error", error.what()}, {"has_revision", true}, {"revision", absl::Base64Escape(plan.revision.bytes())}});
   failure.status = http_status::kTimedOut;
   return failure;
 }
@@ -243,9 +236,9 @@ Response commit(const ApplyApi& api, Plan plan) {
   }
   const Revision& revision = plan.revision;
   const auto follow_on = [&revision](const Cell& cell) {
-    const RevisionId held = Revision::decode(cell.value).id();
-    return held < revision.id() && held.number + 1 == revision.id().number ? std::optional(revision.bytes())
-                                                                           : std::nullopt;
+    const Revision held = Revision::decode(cell.value);
+    return revision.follows(held) && !held.covers(revision) ? std::optional(held.merged(revision).bytes())
+                                                            : std::nullopt;
   };
   const std::optional<Cell> cell =
       register_of(*api.replica, 0)
@@ -253,25 +246,16 @@ Response commit(const ApplyApi& api, Plan plan) {
   if (!cell) {
     return Response::error(http_status::kTimedOut, no_witnesses().what());
   }
-  if (cell->value != revision.bytes()) {
-    // Only a rival with the same number shows that this one never took effect.
-    const bool has_lost = Revision::decode(cell->value).id().number == revision.id().number;
-    return Response::error(has_lost ? http_status::kConflict : http_status::kTimedOut, kOvertaken);
+  Revision held = Revision::decode(cell->value);
+  if (held.mark() != revision.mark()) {
+    const bool has_taken_effect = held.follows(revision) || held.parts().lost.contains(revision.mark());
+    return Response::error(has_taken_effect ? http_status::kTimedOut : http_status::kConflict, kOvertaken);
   }
+  plan.revision = std::move(held);
   return finish(api, plan);
 }
 
 }  // namespace
-
-Route refusing_errors(std::function<Response(const Request&)> handle) {
-  return {Method::kPost, [handle = std::move(handle)](const Request& request) {
-            try {
-              return handle(request);
-            } catch (const Error& error) {
-              return Response::error(http_status::kConflict, error.what());
-            }
-          }};
-}
 
 void ApplyApi::add_to(Routes& routes) const {
   routes[apply_calls::kPlan] =

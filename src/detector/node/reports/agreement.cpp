@@ -16,7 +16,6 @@ Agreement Agreement::of(const Cluster& cluster, std::span<const NodeName> nodes,
   RevisionId latest;
   std::ranges::for_each(answers, [&](const Answer& answer) { latest = std::max(latest, revision_of(answer)); });
   Group behind;
-  Group edited;
   // By the field, and by its digest.
   std::map<std::string, std::map<std::string, Group>> parts;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
@@ -24,9 +23,6 @@ Agreement Agreement::of(const Cluster& cluster, std::span<const NodeName> nodes,
     if (status.contains("revision") && revision_of(answers[i]) < latest) {
       behind.push_back(nodes[i]);
       continue;
-    }
-    if (status.value("edited", false)) {
-      edited.push_back(nodes[i]);
     }
     for (const char* const part : {"tokens", "rules"}) {
       if (status.contains(part)) {
@@ -41,7 +37,6 @@ Agreement Agreement::of(const Cluster& cluster, std::span<const NodeName> nodes,
     }
   };
   note(behind, fmt::format("Revision {} has not arrived. If that lasts, check the way to the others.", latest.number));
-  note(edited, fmt::format("It runs by edited files in place of revision {}. Run tallycast apply.", latest.number));
   for (const auto& [part, groups] : parts) {
     if (groups.size() > 1) {
       found.is_whole = false;

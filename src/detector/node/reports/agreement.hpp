@@ -14,7 +14,6 @@ RevisionId revision_of(const Answer& status);
 
 struct Agreement {
   bool is_whole = true;
-  /// Also names the nodes that run by edits which have not been applied, even if all do.
   std::vector<std::string> problems;
 
   /// From each node's answer to /v1/status.

@@ -93,6 +93,8 @@ class Findings {
       for (const Json& problem : status["problems"]) {
         note(node, problem.get<std::string>());
       }
+    } else if (state == "starting" && (node.role == Role::kSwitch || node.role == Role::kLeaf)) {
+      note(node, "Not caught up yet, so it takes no token. It needs two witnesses, and TCP to one of them.");
     } else if (state == "starting") {
       note(node, "Not caught up yet. If this lasts, check that UDP passes between it and the other nodes.");
     } else if (!status.value("fresh", true)) {

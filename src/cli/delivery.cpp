@@ -1,0 +1,103 @@
+#include "cli/delivery.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tallycast::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using service::NodeName;
+using service::Revision;
+using service::Settings;
+
+/// A node with a full routing table and a busy host needs seconds to take new rules.
+constexpr Duration kTakeLimit = 30s;
+constexpr Duration kSurveyLimit = 2s;
+constexpr const char* kTheWitnesses = "the witnesses' register";
+
+/// The replicas of a library's cluster may serve no HTTP, and take no token then.
+std::vector<NodeName> servers_of(const Cluster& cluster) {
+  std::vector<NodeName> nodes = service::names_of(cluster);
+  std::erase_if(nodes, [&](NodeName node) { return node.in(cluster).http.empty(); });
+  return nodes;
+}
+
+bool save(const service::Client& client, std::vector<NodeName> nodes, const Revision& revision) {
+  std::erase_if(nodes, std::not_fn(service::reads_witnesses));
+  nodes.resize(std::min(nodes.size(), kWitnesses));
+  return std::ranges::any_of(service::give_revision(client, nodes, revision, kTakeLimit, {.saves = true}),
+                             [](const service::Answer& answer) { return answer.body.value("saved", false); });
+}
+
+void note(const Settings& files, const Revision& revision, const std::set<std::string>& owed) try {
+  service::FolderNote{revision, owed}.write(files);
+} catch (const Error& error) {
+  fmt::print(stderr, "Warning: the next `apply` from this folder may need --overwrite: {}\n", error.what());
+}
+
+}  // namespace
+
+Survey Survey::of(const Settings& files) {
+  const Revision noted = service::FolderNote::read(files).revision;
+  const std::vector<NodeName> all = servers_of(files.cluster);
+  const auto loans = service::ask_for_loans(service::Client(files.cluster), all, {noted.variant()}, kSurveyLimit);
+  Survey survey;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (const std::optional<service::Loan>& loan = loans[i]) {
+      survey.nodes.push_back(all[i]);
+      if (auto next = advanced(survey.revision, loan->revision ? *loan->revision : noted, files.cluster)) {
+        survey.revision = *std::move(next);
+      }
+      survey.known.insert(loan->known.begin(), loan->known.end());
+      survey.nonces.insert(survey.nonces.end(), loan->nonce.empty() ? 0 : 1, loan->nonce);
+    }
+  }
+  return survey;
+}
+
+Delivery Delivery::make(const Settings& files, const Survey& survey, const Revision& revision, Options options) {
+  const service::Client client(files.cluster);
+  Delivery delivery{.missing = servers_of(files.cluster)};
+  std::set<std::string> owed = service::FolderNote::read(files).owed;
+  if (options.revokes) {
+    owed.insert(kTheWitnesses);
+    std::ranges::transform(delivery.missing, std::inserter(owed, owed.end()), &NodeName::to_string);
+  }
+  // First, in case the command is killed.
+  note(files, revision, owed);
+  delivery.answers = service::give_revision(client, survey.nodes, revision, kTakeLimit,
+                                            {options.vouches ? survey.nonces : std::vector<std::string>()});
+  for (std::size_t i = 0; i < survey.nodes.size(); ++i) {
+    if (delivery.answers[i].ok()) {
+      std::erase(delivery.missing, survey.nodes[i]);
+    }
+  }
+  if (owed.empty()) {
+    return delivery;
+  }
+  std::set<std::string> left;
+  std::vector<std::string> names;
+  for (const NodeName node : delivery.missing) {
+    if (owed.contains(node.to_string())) {
+      left.insert(node.to_string());
+      names.push_back(node.in_full(files.cluster));
+    }
+  }
+  // A node that starts again with an old folder has only the witnesses to tell it.
+  if (owed.contains(kTheWitnesses) && !options.is_saved && !save(client, survey.nodes, revision)) {
+    left.insert(kTheWitnesses);
+    names.emplace_back(kTheWitnesses);
+  }
+  note(files, revision, left);
+  if (!left.empty()) {
+    delivery.failure = fmt::format(
+        "a revocation has not reached {}, so the token may still work somewhere. Run this again once they answer",
+        fmt::join(names, ", "));
+  }
+  return delivery;
+}
+
+}  // namespace tallycast::cli

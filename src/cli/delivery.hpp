@@ -1,0 +1,47 @@
+// Giving a revision to every node, and telling whether its revocations hold everywhere.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "detector/revisions/calls.hpp"
+#include "detector/revisions/copies.hpp"
+
+namespace tallycast::cli {
+
+/// What the running nodes have.
+struct Survey {
+  /// Those that answer. A dead host would hold up each later call for its whole limit.
+  std::vector<service::NodeName> nodes;
+  /// All of theirs, merged.
+  service::Revision revision;
+  service::Grants known;
+  std::vector<std::string> nonces;
+
+  static Survey of(const service::Settings& files);
+};
+
+struct Delivery {
+  struct Options {
+    /// The revision revokes something that this folder has not seen confirmed.
+    bool revokes = false;
+    /// Two witnesses are known to have it.
+    bool is_saved = false;
+    /// The nodes of the survey that have not caught up may take tokens by it.
+    bool vouches = false;
+  };
+
+  /// One for each node of the survey.
+  std::vector<service::Answer> answers;
+  /// Every node that has not taken it.
+  std::vector<service::NodeName> missing;
+  /// Names all that have not confirmed a revocation of this command, or of an earlier one from this folder. Empty if
+  /// there are none.
+  std::string failure;
+
+  /// Also notes the revision beside the files.
+  static Delivery make(const service::Settings& files, const Survey& survey, const service::Revision& revision,
+                       Options options);
+};
+
+}  // namespace tallycast::cli

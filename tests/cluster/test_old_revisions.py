@@ -1,0 +1,59 @@
+"""Release 0.9.2 wrote the fixture. Its second revision revoked one token and lowered another, and a restore then moved
+switch 1. `older.toml` is the cluster file of the first."""
+
+import hashlib
+import json
+import re
+import shutil
+
+import pytest
+from harness import ROOT, A
+from hosted import await_ready
+from test_access import bearer
+from test_revoked_tokens import start, stop
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return shutil.copytree(ROOT / "tests/fixtures/revisions-0.9.2", tmp_path / "cluster")
+
+
+def check(cluster):
+    tokens = json.loads((cluster.dir / "tokens.json").read_text())
+    for node in cluster.nodes:
+        statuses = {name: node.call("/v1/reload", "", bearer(token))[0] for name, token in tokens.items()}
+        assert statuses == {"leaver": 401, "lowered": 403, "kept": 200}
+    rules = re.sub(r"# tallycast: .*\n", "", (ROOT / "tests/fixtures/revisions-0.9.2/rules.toml").read_text())
+    in_force = {hashlib.sha256(text.encode()).hexdigest() for text in (rules, (cluster.dir / "rules.toml").read_text())}
+    assert cluster.replicas[0].get("/v1/status")["rules"] in in_force
+    cluster.await_totals({A: (1500, 1)})
+
+
+def test_tokens_rules_and_a_move_outlast_the_upgrade_and_an_older_file(folder, resume):
+    shutil.copy(folder / "older.toml", folder / "cluster.toml")
+    (folder / "cluster.toml.applied").unlink()
+    (folder / "rules.toml").write_text("version = 1\n")
+    moved = re.search(r"127\.0\.0\.3:\d+", (ROOT / "tests/fixtures/revisions-0.9.2/cluster.toml").read_text())[0]
+    cluster = resume(folder)
+    assert cluster.switches[1].url == f"http://{moved}" and "pps = 4321" in (folder / "rules.toml").read_text()
+    check(cluster)
+    said = cluster.run("apply", "--dry-run").stdout
+    assert "cluster.toml: no change\nrules.toml: no change" in said
+    older = cluster.file.with_name("older.toml")
+    older.write_text(older.read_text().replace(moved.replace(".3:", ".1:"), moved))
+    shutil.copy(older, cluster.file)
+    said = cluster.run("apply", status=1).stderr
+    assert "were revoked" in said and "leaver" in said and "lowered" in said
+
+
+def test_a_backup_brings_its_revision_back(folder, resume):
+    shutil.copy(folder / "older.toml", folder / "cluster.toml")
+    cluster = resume(folder)
+    stop(cluster.nodes, loses_folders=True)
+    (folder / "cluster.toml.applied").unlink()
+    (folder / "rules.toml").write_text("version = 1\n")
+    start(cluster.nodes)
+    assert "run by revision" in cluster.run("restore", folder / "backup").stdout
+    await_ready(cluster.nodes)
+    shutil.copy(ROOT / "tests/fixtures/revisions-0.9.2/rules.toml", folder)
+    check(cluster)
