@@ -118,7 +118,7 @@ Impairment read_network(Section& in) {
 
 Detection read_detection(Section& in) {
   Detection out;
-  out.window = span(in, "window_ms", 1, 60'000).value_or(out.window);
+  out.window = span(in, "window_ms", 10, 60'000).value_or(out.window);
   out.threshold_gbps = number(in, "threshold_gbps", 1e-6, kMaxGbps).value_or(0);
   in.read("hosts", out.hosts);
   finish(in, {"threshold_gbps"});

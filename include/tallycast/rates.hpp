@@ -20,7 +20,8 @@
 
 namespace tallycast {
 
-inline constexpr Duration kMinWindow = std::chrono::milliseconds(1);
+/// A bin may hold a tenth more than its share of steady traffic, which alone could pass the limit of a shorter window.
+inline constexpr Duration kMinWindow = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxWindow = std::chrono::seconds(60);
 /// Traffic is dated this finely.
 inline constexpr Duration kRateBin = std::chrono::milliseconds(5);

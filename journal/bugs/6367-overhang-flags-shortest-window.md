@@ -1,6 +1,6 @@
 # 6367. Under a window of 5 ms, 0.9 of the limit can be flagged if it comes in short batches
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,14 +16,14 @@ An ingress overlooked up to 0.1 ms of an interval before a bin, and 0.5 ms after
 
 ## Fix
 
-It overlooks 0.05 ms before a bin, which cures that seed. Batches of a few lengths, such as 0.907 ms, are still flagged. That was not traced, and the test's own steps of 0.1 ms can add 2%.
+A window under 10 ms is refused. Under two bins, the overhang is at most 5.5%, so 0.9 of the limit cannot pass it.
 
-Overlooking only 0.4 ms after a bin was tried first. Three tests then failed, in one of which a flood at the sure rate was missed.
+Two narrower fixes came first. Overlooking 0.05 ms before a bin cured that seed and is kept, but batches of a few lengths, such as 0.907 ms, were still flagged. Overlooking only 0.4 ms after a bin failed three tests, in one of which a flood at the sure rate was missed.
 
 ## Test
 
-`ShortestWindow.ShortBatchesRaiseNoFalseFlag` fails without the fix. `KnownIssues.NoLengthOfBatchRaisesAFalseFlagUnderTheShortestWindow` is expected to fail.
+`ShortestWindow.NoLengthOfBatchRaisesAFalseFlag` tries 816 lengths, and `ShortestWindow.AShorterOneIsRefused`.
 
 ## Cost
 
-An interval that begins 0.05 to 0.1 ms before a bin now lies across two.
+A rule with a shorter window must be changed before the upgrade.

@@ -127,7 +127,7 @@ class CommandLine {
             command.add_option("--threshold-mbps", options.threshold_mbps, "Flag a prefix above this many Mbit/s")
                 ->check(between(0, kLargestLimit)),
             command.add_option("--window-ms", options.window_ms, "The window over which rates are taken [20]")
-                ->check(between(1, 60'000)));
+                ->check(between(10, 60'000)));
   }
 
   void add_aggregators_option(CLI::App& command) {

@@ -351,7 +351,7 @@ TEST(Rules, AGroupHasAWindowOfItsOwn) {
   rules.each = {group("slow", {kLimit}, {Key{1}, Key{2}})};
   rules.sums = {group("quick", {kLimit}, {Key{4}, Key{5}})};
   rules.each[0].rule.window = 1s;
-  rules.sums[0].rule.window = 2ms;
+  rules.sums[0].rule.window = kMinWindow;
   Rig rig({.rules = rules});
   rig.run({{Key{1}, 4 * kLimit, 0ms, 200ms}, {Key{2}, 1.3 * kLimit, 0ms, 2s}, {Key{3}, 4 * kLimit, 0ms, 200ms}}, 700ms);
   ASSERT_EQ(rig.started.size(), 1U);

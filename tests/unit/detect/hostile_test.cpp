@@ -89,7 +89,7 @@ TEST(Hostile, ACrowdOfFloodsThroughNearAndFarIngressesKeepsItsAlerts) {
 }
 
 TEST(Hostile, EveryWindowFlagsAFloodAndNoCrowd) {
-  for (const Duration window : std::initializer_list<Duration>{1ms, 4ms, 5ms, 9ms, 20ms, 45ms, 333ms, 7s, 60s}) {
+  for (const Duration window : std::initializer_list<Duration>{10ms, 11ms, 14ms, 15ms, 20ms, 45ms, 333ms, 7s, 60s}) {
     const Duration length = (window * 3 / 2) + 10ms;
     Rig rig({.window = window, .rules = rules_with({kLimit})});
     rig.run({{kVictim, 1.15 * kLimit, 13ms, length}, {Key{1}, 0.9 * kLimit, 0ms, kForever}},

@@ -15,7 +15,7 @@ using testing::IsEmpty;
 TEST(Intervals, NothingIsFlaggedUnlessSomeWindowTrulyPassedTheLimit) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     std::mt19937_64 random(seed);
-    const Duration window = seed % 3 == 0 ? draw(random, 5ms, 500ms) / kBin * kBin : 20ms;
+    const Duration window = seed % 3 == 0 ? draw(random, kMinWindow, 500ms) / kBin * kBin : 20ms;
     Site site(any_datings(random, 2s), {.window = window, .rules = rules_with({kLimit})});
     const Duration longest_gap = draw(random, 1ms, 2 * window);
     const std::uint64_t bursts_in_turn = std::uint64_t{1} << (random() % 10);

@@ -113,7 +113,7 @@ TEST_P(Seeded, ACrowdJustUnderTheLimitAndAShortBurstAreNeverFlagged) {
 
 TEST_P(Seeded, AlertsAgreeWithTheReference) {
   for (int round = 0; round < kRounds; ++round) {
-    const auto window = one_of<Duration>({1ms, 5ms, 7ms, 20ms, 20ms, 30ms, 33ms, 100ms});
+    const auto window = one_of<Duration>({10ms, 10ms, 12ms, 20ms, 20ms, 30ms, 33ms, 100ms});
     std::vector<Flow> flows(12);
     for (std::size_t i = 0; i < flows.size(); ++i) {
       flows[i] = {Key(i % 4), between(0, 1.3) * kLimit, time_between(10ms, 150ms), time_between(1ms, 120ms)};

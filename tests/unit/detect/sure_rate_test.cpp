@@ -2,7 +2,6 @@
 // TALLYCAST_FIRST_SEED moves the seeds.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 
@@ -186,16 +185,17 @@ TEST(ShortestWindow, ShortBatchesRaiseNoFalseFlag) {
   EXPECT_THAT(trial.flags, testing::IsEmpty());
 }
 
-// journal/bugs/6367-overhang-flags-shortest-window.md
-TEST(KnownIssues, NoLengthOfBatchRaisesAFalseFlagUnderTheShortestWindow) {
-  std::size_t flags = 0;
-  for (Duration batch = 101us; batch < 5700us; batch += 13us) {
-    Site site({in_batches(batch)}, {.window = kRateBin, .rules = rules_with({kLimit})});
+TEST(ShortestWindow, NoLengthOfBatchRaisesAFalseFlag) {
+  for (Duration batch = 101us; batch < kMinWindow + 700us; batch += 13us) {
+    Site site({in_batches(batch)}, {.window = kMinWindow, .rules = rules_with({kLimit})});
     site.carry(0.9, 1s);
-    flags += site.detector.started.size();
+    EXPECT_THAT(site.detector.started, testing::IsEmpty()) << batch / 1us;
   }
-  EXPECT_LE(flags, 4U) << "It has become worse.";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flags, 0U), "flags");
+}
+
+TEST(ShortestWindow, AShorterOneIsRefused) {
+  EXPECT_THAT([] { RateQuery({.limit = {.rate = {kLimit}, .window = 9ms}}).validate(); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("from 10 ms")));
 }
 
 }  // namespace

@@ -221,7 +221,7 @@ TEST(MissedFloods, TheWeakestIsFlaggedWhereverItLiesAmongLongWindows) {
 }
 
 TEST(MissedFloods, TheShortestWindowKeepsEvidenceAsLongAsABinDoes) {
-  Rig rig({.window = 1ms, .rules = rules_with({kLimit})});
+  Rig rig({.window = kMinWindow, .rules = rules_with({kLimit})});
   run(rig, 68s, [](Tick& tick) {
     if ((tick.end - kStart) % 4s == 2s * tick.ingress) {
       report(tick, 0.7, 4s);

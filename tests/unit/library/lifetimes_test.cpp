@@ -269,7 +269,7 @@ TEST_F(Library, WhatAHookFetchesIsSpreadOverItsTick) {
   constexpr double kLimit = 1e7;
   std::atomic<int> lists = 0;
   std::atomic<int> over = 0;
-  RateMeter meter(RatePlan({.limit = {.rate = {.packets_per_s = kLimit}, .window = 5ms}}),
+  RateMeter meter(RatePlan({.limit = {.rate = {.packets_per_s = kLimit}, .window = kMinWindow}}),
                   {.list_every = 50ms, .on_report = [&](const RateReport& report, Time) {
                      if (report.coverage && !report.peaks.empty()) {
                        over += exceeds(report.peaks[0].proven, report.limit.rate) ? 1 : 0;

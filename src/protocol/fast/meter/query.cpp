@@ -20,7 +20,7 @@ void check_limit(std::string_view name, const RateLimit& limit) {
     }
   }
   if (limit.window < kMinWindow || limit.window > kMaxWindow) {
-    throw Error(fmt::format("rule '{}': the window must be from 1 ms to 60 s", name));
+    throw Error(fmt::format("rule '{}': the window must be from 10 ms to 60 s", name));
   }
 }
 
