@@ -38,6 +38,9 @@ bool may_bring(NodeId from, const Frame& frame) {
   if (is_relayed(kind)) {
     return from_fabric && may_make_relayed(role_of(frame.sender()), kind);
   }
+  if (is_probe(kind)) {
+    return frame.sender() == from;
+  }
   if (kind == Kind::kRepair && role_of(from) == Role::kLeaf) {
     return role_of(frame.sender()) == Role::kReplica;
   }
@@ -208,9 +211,10 @@ NodeStatus Context::status(Time now) const {
   if (now - stranger_.at < kRefusalShown) {
     status.weaken(
         "unknown_node",
-        fmt::format("Refusing {}, which is missing from this node's cluster file or has another address there. Give "
-                    "both the same cluster file, and reload.",
-                    name_of_node(stranger_.node)),
+        fmt::format(
+            "Refusing {}, which is missing from this node's cluster file or has another address there. Give "
+            "both the same cluster file, and reload. If they have it, take any address translation out of the path.",
+            name_of_node(stranger_.node)),
         Counts{});
   }
   if (now - other_cluster_.at < kRefusalShown) {

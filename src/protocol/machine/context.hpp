@@ -125,7 +125,7 @@ class Context {
   /// then most likely in its own socket, and asking again would only add to the load.
   bool backlogged = false;
   /// Set by the runtime: the largest datagram that this host's routes carry whole.
-  std::uint16_t route_bytes = kMaxDatagram;
+  std::function<std::uint16_t()> route_bytes = [] { return static_cast<std::uint16_t>(kMaxDatagram); };
   /// Set by the runtime: how many keys, over all variables, this node has the memory for.
   std::uint64_t key_room = UINT64_MAX;
   /// Set by the runtime for the fast lane: how long the datagram in hand lay in the socket, and the host's clock.

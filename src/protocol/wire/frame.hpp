@@ -125,6 +125,8 @@ enum class Kind : std::uint8_t {
   kCellReply,
   kValueRequest,
   kValuePage,
+  /// From a switch or a leaf, in a datagram of the size that it tries, and back.
+  kProbe,
   // The fast lane. A switch copies the first four without a stamp.
   kSignal = 64,
   kRates,
@@ -134,10 +136,12 @@ enum class Kind : std::uint8_t {
   kRatesLater,
   kFastHello,
   kFastWelcome,
+  kFastProbe,
 };
 
 constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind == Kind::kRepair; }
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
+constexpr bool is_probe(Kind kind) { return kind == Kind::kProbe || kind == Kind::kFastProbe; }
 constexpr bool is_fast(Kind kind) { return kind >= Kind::kSignal; }
 constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kRatesLater; }
 constexpr bool may_make_relayed(Role role, Kind kind) {
@@ -145,8 +149,8 @@ constexpr bool may_make_relayed(Role role, Kind kind) {
 }
 
 /// Most of what a replica receives, unless it takes updates. Where nothing is lost, no flag or read waits for these.
-inline constexpr std::array kKindsThatCanWait{Kind::kDigest, Kind::kWelcome, Kind::kRollup, Kind::kRatesLater,
-                                              Kind::kFastWelcome};
+inline constexpr std::array kKindsThatCanWait{Kind::kDigest,     Kind::kWelcome,     Kind::kRollup,
+                                              Kind::kRatesLater, Kind::kFastWelcome, Kind::kFastProbe};
 constexpr bool can_wait(Kind kind) { return std::ranges::count(kKindsThatCanWait, kind) > 0; }
 
 struct Stamp {

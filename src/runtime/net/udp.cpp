@@ -74,11 +74,13 @@ iovec piece_of(Bytes bytes) { return {const_cast<std::uint8_t*>(bytes.data()), b
 Bytes bytes_of(const iovec& piece) { return {static_cast<const std::uint8_t*>(piece.iov_base), piece.iov_len}; }
 
 /// Connecting a UDP socket sends nothing. Returns the largest size if there is no route yet.
-std::size_t mtu_of_route(const sockaddr_in& to) {
+std::size_t mtu_of_route(sockaddr_in from, const sockaddr_in& to) {
+  from.sin_port = 0;
   const Descriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   int mtu = 0;
   socklen_t size = sizeof mtu;
-  const bool known = probe.fd() >= 0 && connect(probe.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0 &&
+  const bool known = probe.fd() >= 0 && bind(probe.fd(), reinterpret_cast<const sockaddr*>(&from), sizeof from) == 0 &&
+                     connect(probe.fd(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0 &&
                      getsockopt(probe.fd(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
   return known ? static_cast<std::size_t>(mtu) : SIZE_MAX;
 }
@@ -108,12 +110,30 @@ Socket::Socket(const Cluster& cluster, NodeId self, std::uint8_t shard, bool fas
     const Queue last_of_replica = fast_publishes ? Queue::kReplies : Queue::kCanWait;
     open_further_queues(role_of(self) == Role::kReplica ? last_of_replica : Queue::kFast);
   }
+  look_at_routes(SIZE_MAX);
+}
+
+std::uint16_t Socket::route_bytes() const {
+  const std::size_t mtu = route_mtu_;
+  return static_cast<std::uint16_t>(mtu == SIZE_MAX ? kMaxDatagram
+                                                    : std::min<std::size_t>(mtu - kNetworkOverhead, UINT16_MAX));
+}
+
+void Socket::look_at_routes(std::size_t most) const {
+  const std::scoped_lock lock(looking_);
   // Nodes of one host are usually listed together.
-  in_addr_t last = 0;
-  for (const sockaddr_in& address : learned_) {
+  for (in_addr_t last = 0; looked_at_ < addresses_.size() && most > 0; ++looked_at_) {
+    const sockaddr_in& address = *addresses_[looked_at_].load(std::memory_order_acquire);
     if (address.sin_family != 0 && std::exchange(last, address.sin_addr.s_addr) != address.sin_addr.s_addr) {
-      route_mtu_ = std::min(route_mtu_, mtu_of_route(address));
+      least_mtu_ = std::min(least_mtu_, mtu_of_route(own_, address));
+      --most;
     }
+  }
+  if (looked_at_ < addresses_.size()) {
+    route_mtu_ = std::min<std::size_t>(route_mtu_, least_mtu_);
+  } else {
+    route_mtu_ = std::exchange(least_mtu_, SIZE_MAX);
+    looked_at_ = 0;
   }
 }
 

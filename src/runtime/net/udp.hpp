@@ -9,6 +9,7 @@
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <numeric>
 #include <optional>
 #include <vector>
@@ -54,8 +55,12 @@ class Socket {
   [[nodiscard]] Descriptor open_sender(Queue lane = Queue::kUrgent) const;
   /// What the kernel granted for SO_RCVBUF or SO_SNDBUF.
   [[nodiscard]] std::size_t buffer_bytes(int option) const;
-  /// The least MTU of this host's routes to the other nodes, when the socket was opened.
+  /// The least MTU of this host's routes to the other nodes. These three may be called from any thread.
   [[nodiscard]] std::size_t route_mtu() const { return route_mtu_; }
+  /// The largest datagram that fits it. An unknown MTU is taken for the usual one.
+  [[nodiscard]] std::uint16_t route_bytes() const;
+  /// Reads the next few routes again. All of a fleet's would hold a switch up for milliseconds.
+  void look_at_routes(std::size_t most = 4) const;
   [[nodiscard]] std::size_t datagram_bytes() const { return datagram_bytes_; }
   /// A device's queue has dropped a send. These four may be called from any thread.
   void note_queue_drop() const { queue_dropped_at_ = Clock::now(); }
@@ -89,7 +94,11 @@ class Socket {
   sockaddr_in own_{};
   /// By Queue.
   std::deque<Descriptor> queues_;
-  std::size_t route_mtu_ = SIZE_MAX;
+  mutable std::atomic<std::size_t> route_mtu_ = SIZE_MAX;
+  /// Guards the next two: how far the present pass over `addresses_` has come, and the least MTU that it has found.
+  mutable std::mutex looking_;
+  mutable std::size_t looked_at_ = 0;
+  mutable std::size_t least_mtu_ = SIZE_MAX;
   mutable std::atomic<bool> was_full_{false};
   mutable std::atomic<Time> queue_dropped_at_{kLongAgo};
   mutable std::atomic<std::uint64_t> datagrams_sent_{0};

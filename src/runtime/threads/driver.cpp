@@ -247,6 +247,7 @@ NodeStatus Driver::status() {
         "This host's own network queue is dropping what the node sends. Check the device's queue and any rate limit "
         "with tc -s qdisc.");
   }
+  socket_.look_at_routes();
   if (socket_.route_mtu() - kNetworkOverhead < context().cluster.tuning.datagram_bytes) {
     status.problems.push_back(fmt::format(
         "A route to another node has an MTU of {}, so full datagrams are fragmented, which is slow and multiplies "

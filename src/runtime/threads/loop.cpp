@@ -26,10 +26,7 @@ constexpr Duration kFreshLook = 100us;
 }  // namespace
 
 void tell_route(const Socket& socket, Context& context) {
-  // An unknown MTU is taken for the usual one.
-  if (const std::size_t mtu = socket.route_mtu(); mtu != SIZE_MAX) {
-    context.route_bytes = static_cast<std::uint16_t>(std::min<std::size_t>(mtu - kNetworkOverhead, UINT16_MAX));
-  }
+  context.route_bytes = [&socket] { return socket.route_bytes(); };
 }
 
 Loop::Loop(Socket& socket, Work& work)

@@ -36,7 +36,8 @@ Thread::Thread(World& world, NodeId node, Lane lane, const LocalClock& clock, st
 void Thread::run(std::unique_ptr<Machine> machine) {
   for (Context& context : contexts) {
     // Scripts aim their faults at single frames, so none share a datagram unless the plan sets a size for trunks.
-    context.route_bytes = context.cluster.tuning.trunk_bytes == Tuning{}.trunk_bytes ? 0 : UINT16_MAX;
+    const std::uint16_t route = context.cluster.tuning.trunk_bytes == Tuning{}.trunk_bytes ? 0 : UINT16_MAX;
+    context.route_bytes = [route] { return route; };
     context.host_clock = [this] { return world_->host_clocks.read(node_, world_->now(), local_now()); };
   }
   machine_ = std::move(machine);

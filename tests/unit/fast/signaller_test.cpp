@@ -452,7 +452,7 @@ TEST_F(Signals, ARelayCopiesThemOnlyFromTheirMakerAndToWhoeverAskedLately) {
     rig::Peer node(cluster, rig::replica(index));
     relay.receive(rig::replica(index), node.context.send(rig::kSwitch, FastHello{.feeds = feeds}).bytes(), now);
   }
-  ASSERT_EQ(own.take().size(), 2U);
+  ASSERT_EQ(own.take().size(), 4U) << "a probe and a Welcome for each";
   tick();
   const auto copies = [&](NodeId from) {
     relay.receive(from, sent.at(0).bytes, now);

@@ -1,25 +1,133 @@
 // Frames that share datagrams.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "protocol/fabric/link/probe.hpp"
+#include "protocol/fabric/switch/path_sizes.hpp"
 #include "protocol/fabric/switch/trains.hpp"
 #include "unit/state/rig.hpp"
 
 namespace tallycast {
 namespace {
 
+using namespace std::chrono_literals;
+
+/// A switch, one of its ports, and a path between them that drops what is too large.
+class Path {
+ public:
+  explicit Path(NodeId to, const Cluster& cluster = rig::small_cluster())
+      : fabric(cluster, rig::kSwitch), port_(cluster, to) {
+    fabric.context.route_bytes = [] { return std::uint16_t{UINT16_MAX}; };
+  }
+
+  /// The port greets for so long. Returns the size of its trunks.
+  std::size_t run(Duration length, std::uint16_t route_of_port = UINT16_MAX) {
+    std::size_t trunk = 0;
+    for (const Time end = now_ + length; now_ < end; now_ += 100ms) {
+      trunk = sizes_.on_hello(port_.context.self, route_of_port, now_);
+      for (const rig::Datagram& probe : fabric.take()) {
+        ++probes;
+        if (probe.bytes.size() <= out && random_.below(100) >= loss_percent) {
+          answer_probe(port_.context, port_.context.admit(rig::kSwitch, probe.bytes, now_).value());
+        }
+      }
+      for (const rig::Datagram& answer : port_.take()) {
+        if (answer.bytes.size() <= back && random_.below(100) >= loss_percent) {
+          last_answer = answer.bytes;
+          hear(answer.bytes);
+        }
+      }
+    }
+    return trunk;
+  }
+  void hear(Bytes answer) { sizes_.on_frame(fabric.context.admit(port_.context.self, answer, now_).value(), now_); }
+  [[nodiscard]] std::vector<std::string> problems() const {
+    std::vector<std::string> found;
+    sizes_.add_problems(found, now_);
+    return found;
+  }
+
+  rig::Peer fabric;
+  std::size_t out = SIZE_MAX;
+  std::size_t back = SIZE_MAX;
+  std::uint64_t loss_percent = 0;
+  std::size_t probes = 0;
+  Buffer last_answer;
+
+ private:
+  rig::Peer port_;
+  PathSizes sizes_{fabric.context, Kind::kFastProbe};
+  rig::Random random_{1};
+  Time now_ = rig::kStart;
+};
+
 TEST(Trunks, NeedTheRoutesOfBothEndsAndNeverGoToAReplica) {
+  Path path(rig::witness(0));
+  EXPECT_EQ(path.run(200ms), 8972U);
+  EXPECT_EQ(path.run(200ms, 4000), 4000U);
+  EXPECT_EQ(path.run(200ms, kMaxDatagram), kMaxDatagram);
+  path.fabric.context.route_bytes = [] { return std::uint16_t{kMaxDatagram}; };
+  EXPECT_EQ(path.run(200ms), kMaxDatagram);
+  EXPECT_EQ(Path(rig::replica(0)).run(200ms), 0U);
   Cluster cluster = rig::small_cluster();
-  rig::Peer fabric(cluster, rig::kSwitch);
-  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), 8972), kMaxDatagram);
-  fabric.context.route_bytes = UINT16_MAX;
-  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), UINT16_MAX), 8972U);
-  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), 4000), 4000U);
-  EXPECT_EQ(trunk_size(fabric.context, rig::witness(0), kMaxDatagram), kMaxDatagram);
-  EXPECT_EQ(trunk_size(fabric.context, rig::replica(0), UINT16_MAX), 0U);
   cluster.tuning.datagram_bytes = kMinDatagramBytes;
-  rig::Peer narrow(cluster, rig::kSwitch);
-  narrow.context.route_bytes = UINT16_MAX;
-  EXPECT_EQ(trunk_size(narrow.context, rig::witness(0), UINT16_MAX), kMinDatagramBytes);
+  EXPECT_EQ(Path(rig::witness(0), cluster).run(200ms), kMinDatagramBytes);
+}
+
+TEST(Trunks, AreLargeOnlyWhileProbesOfTheirSizeComeBack) {
+  Path path(rig::witness(0));
+  path.out = kMaxDatagram;
+  for (int hello = 0; hello < 100; ++hello) {
+    ASSERT_EQ(path.run(100ms), kMaxDatagram);
+  }
+  path.out = 8972;
+  EXPECT_EQ(path.run(300ms), 8972U);
+  path.run(1s);
+  const Buffer recorded = path.last_answer;
+  path.out = 8971;
+  EXPECT_EQ(path.run(500ms), kMaxDatagram);
+  path.run(5s);
+  path.hear(recorded);
+  EXPECT_EQ(path.run(100ms), kMaxDatagram);
+  EXPECT_THAT(path.problems(), testing::IsEmpty());
+}
+
+TEST(Trunks, StayLargeForAPortThatIsTooBusyToAnswer) {
+  Path path(rig::witness(0));
+  path.run(1s);
+  path.back = 0;
+  EXPECT_EQ(path.run(20s), 8972U);
+  EXPECT_THAT(path.problems(), testing::IsEmpty());
+}
+
+TEST(PathSizes, APathThatDropsFullDatagramsEitherWayIsNamed) {
+  for (const NodeId port : {rig::witness(0), rig::replica(3)}) {
+    for (std::size_t Path::* const way : {&Path::out, &Path::back}) {
+      Path path(port);
+      path.run(1s);
+      path.*way = 1372;
+      EXPECT_EQ(path.run(8s), 0U);
+      path.run(20s);
+      EXPECT_THAT(path.problems(), testing::ElementsAre(testing::ContainsRegex(name_of(port) + ",.*datagram_bytes")));
+      path.*way = SIZE_MAX;
+      path.run(3s);
+      EXPECT_THAT(path.problems(), testing::IsEmpty());
+    }
+  }
+}
+
+TEST(PathSizes, LossByChanceIsNotTakenForANarrowPath) {
+  Path path(rig::replica(0));
+  path.loss_percent = 20;
+  for (int hello = 0; hello < 36'000; ++hello) {
+    path.run(100ms);
+    ASSERT_THAT(path.problems(), testing::IsEmpty());
+  }
+}
+
+TEST(PathSizes, ASoundPathToAReplicaCostsOneProbeInTwoSeconds) {
+  Path path(rig::replica(0));
+  path.run(20s);
+  EXPECT_EQ(path.probes, 10U);
 }
 
 TEST(Trunks, LeaveInFewTrainsAndKeepEveryFrameInOrder) {

@@ -56,7 +56,7 @@ void Contact::leave(Time now) {
 }
 
 void Contact::send_hello(Time now) {
-  context_->send(with_, Hello{run_, now.time_since_epoch().count(), subscription_, context_->route_bytes});
+  context_->send(with_, Hello{run_, now.time_since_epoch().count(), subscription_, context_->route_bytes()});
   hello_sent_ = now;
   changed_at_ = std::min(changed_at_, now);
 }

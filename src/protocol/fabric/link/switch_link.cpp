@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fabric/link/probe.hpp"
+
 namespace tallycast {
 namespace {
 
@@ -117,6 +119,10 @@ std::optional<std::size_t> SwitchLink::find(Epoch epoch) const {
 
 std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame, Time now) {
   if ((role_of(from) != Role::kSwitch && role_of(from) != Role::kLeaf) || frame.kind() == Kind::kRepair) {
+    return std::nullopt;
+  }
+  if (frame.kind() == Kind::kProbe) {
+    answer_probe(*context_, frame);
     return std::nullopt;
   }
   if (frame.kind() == Kind::kWelcome) {

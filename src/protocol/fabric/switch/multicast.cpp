@@ -19,12 +19,11 @@ bool is_far(const Context& context, NodeId port) {
 
 Multicast::Multicast(Context& context) : context_(&context), patience_(Batches(context).patience()), ports_(kNodeIds) {}
 
-void Multicast::subscribe(NodeId port, const Hello& hello, Time now) {
+void Multicast::subscribe(NodeId port, const Hello& hello, std::size_t trunk_bytes, Time now) {
   Port& known = ports_.at(raw(port));
   if (!hello.subscription.valid()) {
     ++context_->metrics.dropped_malformed;
   } else if (hello.run != known.run || hello.sent_ns >= known.sent_ns) {
-    const std::size_t trunk_bytes = trunk_size(*context_, port, hello.route_bytes);
     changed_ = changed_ || hello.subscription != known.subscription || trunk_bytes != known.trunk_bytes;
     known = {hello.subscription, now, hello.run, hello.sent_ns, trunk_bytes};
   }

@@ -23,7 +23,7 @@ class Multicast {
   explicit Multicast(Context& context);
 
   /// For the control plane. Subscriptions lapse unless they are renewed.
-  void subscribe(NodeId port, const Hello& hello, Time now);
+  void subscribe(NodeId port, const Hello& hello, std::size_t trunk_bytes, Time now);
   void expire(Time now);
 
   /// All that any port wants.

@@ -96,13 +96,15 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (frame && frame->kind() == Kind::kHello) {
     context_->with<Hello>(*frame, [&](const Hello& hello) {
-      multicast_.subscribe(from, hello, now);
+      multicast_.subscribe(from, hello, paths_.on_hello(from, hello.route_bytes, now), now);
       if (relay_) {
         relay_->answer(from, hello, now);
       } else {
         context_->send(from, Welcome{hello.run, hello.sent_ns, epoch_, clock_us(now)});
       }
     });
+  } else if (frame && frame->kind() == Kind::kProbe) {
+    paths_.on_frame(*frame, now);
   } else if (frame && upstream_) {
     upstream_->observe(from, *frame, now);
   }
@@ -203,6 +205,7 @@ NodeStatus SwitchMachine::status(Time now) const {
   NodeStatus status = context_->status(now);
   status.ready = true;
   status.run = raw(epoch_);
+  paths_.add_problems(status.problems, now);
   if (upstream_) {
     upstream_->add_problems(status.problems, now);
   }

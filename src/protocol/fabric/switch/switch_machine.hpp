@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/fabric/switch/path_sizes.hpp"
 #include "protocol/fabric/switch/relay.hpp"
 #include "protocol/fabric/switch/slots.hpp"
 
@@ -48,6 +49,7 @@ class SwitchMachine final : public Machine {
   Epoch epoch_;
   Time started_;
   Multicast multicast_;
+  PathSizes paths_{*context_, Kind::kProbe};
   /// A switch has the first, and a leaf the other two.
   std::optional<Slots> slots_;
   std::optional<SwitchLink> upstream_;

@@ -73,14 +73,6 @@ Train lay_out(std::span<const Datagram> datagrams, std::size_t segment) {
 
 }  // namespace
 
-std::size_t trunk_size(const Context& context, NodeId port, std::uint16_t route_of_port) {
-  const Tuning& tuning = context.cluster.tuning;
-  const std::size_t allowed = tuning.datagram_bytes == kMaxDatagram ? tuning.trunk_bytes : tuning.datagram_bytes;
-  return role_of(port) == Role::kReplica
-             ? 0
-             : std::min({allowed, std::size_t{context.route_bytes}, std::size_t{route_of_port}});
-}
-
 std::size_t train_cost(std::span<const Bytes> frames, bool are_far, std::size_t ports) {
   std::size_t bytes = 0;
   for (const Bytes frame : frames) {

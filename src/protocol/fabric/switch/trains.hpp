@@ -8,11 +8,6 @@
 
 namespace tallycast {
 
-/// The size of the datagrams that frames for a port may share, or zero. Both ends' routes must carry them, since a host
-/// drops what is larger than its own MTU and tells nobody. A replica gets each frame alone, so that its few copies of
-/// a rise or a receipt are not lost together.
-std::size_t trunk_size(const Context& context, NodeId port, std::uint16_t route_of_port);
-
 /// The bytes of padding that it is worth to send `frames` in one train fewer. With few ports behind links, sends are
 /// cheap and the subscribers' bandwidth counts for more.
 std::size_t train_cost(std::span<const Bytes> frames, bool are_far, std::size_t ports);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fabric/link/probe.hpp"
 #include "protocol/fast/rates/frames.hpp"
 #include "protocol/fast/signal/view.hpp"
 
@@ -35,6 +36,8 @@ void FastLane::receive_frame(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (frame && frame->kind() == Kind::kFastWelcome) {
     link_.on_welcome(*frame, now);
+  } else if (frame && frame->kind() == Kind::kFastProbe) {
+    answer_probe(*context_, *frame);
   } else if (frame && is_relayed(frame->kind())) {
     seen_.add(*frame);
     if (frame->kind() == Kind::kSignal) {

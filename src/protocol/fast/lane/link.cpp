@@ -204,7 +204,7 @@ bool FastLink::greet_early(Time now) {
 }
 
 FastHello FastLink::hello_to(const Source& source, std::uint8_t feeds, Time now) const {
-  FastHello hello{run_, now, feeds, context_->route_bytes};
+  FastHello hello{run_, now, feeds, context_->route_bytes()};
   hello.stepped = has_stepped_;
   hello.feeds |= source.answers(now) ? kNoFeed : kIsDeaf;
   const Reckoning time = clock_.reckoning(now);

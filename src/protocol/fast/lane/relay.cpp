@@ -81,7 +81,15 @@ void FastRelay::receive(NodeId from, Bytes datagram, Time now) {
     context_->with<FastHello>(*frame, [&](const FastHello& hello) { on_hello(from, hello, now); });
   } else if (frame && frame->kind() == Kind::kFastWelcome && upstream_) {
     upstream_->on_welcome(*frame, now);
+  } else if (frame && frame->kind() == Kind::kFastProbe) {
+    paths_.on_frame(*frame, now);
   }
+}
+
+NodeStatus FastRelay::status(Time now) const {
+  NodeStatus status = context_->status(now);
+  paths_.add_problems(status.problems, now);
+  return status;
 }
 
 /// The data plane has no key, so it checks only the source.
@@ -126,13 +134,14 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
 void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   halves_.on_hello(from, hello, now);
   listeners_.on_hello(from, hello, now);
+  const std::size_t trunk_bytes = paths_.on_hello(from, hello.route_bytes, now);
   const Feeds half = from == halves_.spared() ? kNoFeed : kSignalFeed;
   for (const auto& [feed, audience] : {std::pair(kSignalFeed, &for_signals_),
                                        {half, &for_half_},
                                        {kRateFeed, &for_rates_},
                                        {kRepeatFeed, &for_repeats_}}) {
     if ((hello.feeds & feed) != 0) {
-      audience->renew(from, trunk_size(*context_, from, hello.route_bytes), now);
+      audience->renew(from, trunk_bytes, now);
     }
   }
   const Reckoning before = clock_.reckoning(now);

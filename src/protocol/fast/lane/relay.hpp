@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/fabric/switch/path_sizes.hpp"
 #include "protocol/fast/lane/halves.hpp"
 #include "protocol/fast/lane/link.hpp"
 #include "protocol/fast/lane/listeners.hpp"
@@ -25,7 +26,7 @@ class FastRelay final : public Machine {
   Time poll(Time now) override;
   /// The part of a poll that waits for no batch. Returns when to call it again.
   Time send_rises(Time now);
-  [[nodiscard]] NodeStatus status(Time now) const override { return context_->status(now); }
+  [[nodiscard]] NodeStatus status(Time now) const override;
 
  private:
   /// By the size of their trunks.
@@ -87,6 +88,7 @@ class FastRelay final : public Machine {
   RecentTags passed_;
   RecentRises rises_;
   Halves halves_{*context_};
+  PathSizes paths_{*context_, Kind::kFastProbe};
   Audience for_signals_;
   /// The same without the meter that Halves spares, and the signals that it is spared.
   Audience for_half_;
