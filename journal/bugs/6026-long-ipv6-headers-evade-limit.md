@@ -1,6 +1,6 @@
 # 6026. On an interface, IPv6 options hide a flood from a limit on its kind, and detection is full
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -19,13 +19,14 @@ The outside check of clients and connectors, run by a model.
 
 ## Fix
 
-A packet whose capture ends before the fields of a limit that it might fit is reported, and `status` says `host_limits`. A longer capture would only move the edge, and would leave less room in the ring, whose slots all have the full length.
-Counting such a packet under the limit would flag harmless traffic that merely has long headers.
+The kernel's filter asks for a whole copy of each frame whose IP headers may be long. [The ring](../own-ring.md) has the options. The first such frames behind tags, labels or a tunnel are still cut and reported, until the replica has seen where their header lies. That takes one turn of its reading.
+
+An sFlow exporter cuts its samples itself. Those packets are reported as `host_limits`, as before.
 
 ## Test
 
-`TargetCounts.APacketThatIsCutOffBeforeTheFieldsOfALimitIsReported`.
+`test_long_ipv6_headers_hide_no_flood_from_a_limit_on_its_kind` in `tests/cluster/test_paths.py` demands the alert, exact totals, and no alert for another port.
 
 ## Cost
 
-Such a flood is reported, but still not flagged under that limit.
+One more system call for each such frame.

@@ -20,7 +20,7 @@ A node's calls leave from its own HTTP address. A command on a node's host, such
 
 ## Test
 
-`test_a_firewall_that_knows_only_the_nodes_addresses_stops_no_command_and_no_ban` in `tests/cluster/test_paths.py`.
+`test_a_firewall_for_the_nodes_addresses_stops_no_command_and_no_ban` in `tests/cluster/test_paths.py`.
 
 ## Cost
 

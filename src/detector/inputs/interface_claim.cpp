@@ -13,6 +13,7 @@
 #include <memory>
 #include <vector>
 
+#include "detector/inputs/links.hpp"
 #include "detector/inputs/source.hpp"
 #include "detector/prefixes/text.hpp"
 #include "runtime/os/thread.hpp"
@@ -27,11 +28,11 @@ constexpr timeval kPatience{.tv_sec = 1};
 
 /// A new socket to which `call` has given the claim's name. It is closed if the call fails. Each type has its own
 /// names, so an offer is a socket of packets with the name of its claim.
-Descriptor socket_by(decltype(::connect) call, std::string_view cluster, std::string_view interface,
+Descriptor socket_by(decltype(::connect) call, std::string_view cluster, const std::string& interface,
                      int type = SOCK_DGRAM) {
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to_n(&name.sun_path[1], sizeof name.sun_path - 1, "tallycast/{}/{}",
-                   sha256_hex({std::as_bytes(std::span(cluster))}).substr(0, kDigits), interface);
+                   sha256_hex({std::as_bytes(std::span(cluster))}).substr(0, kDigits), first_name_of(interface));
   Descriptor socket(checked(::socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "cannot make a Unix socket"));
   ::setsockopt(socket.fd(), SOL_SOCKET, SO_SNDTIMEO, &kPatience, sizeof kPatience);
   return call(socket.fd(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0 ? std::move(socket)
@@ -72,9 +73,10 @@ Time time_of(Duration stamp) {
 /// The other interfaces that are claimed, and see the same packets.
 std::vector<std::string> rivals_of(std::string_view cluster, const std::string& interface) {
   std::vector<std::string> rivals;
+  const std::uint32_t own = interface_index(interface);
   const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(::if_nameindex(), &if_freenameindex);
   for (const auto* other = all.get(); other != nullptr && other->if_index != 0; other = std::next(other)) {
-    if (other->if_name != interface && is_claimed(cluster, other->if_name) &&
+    if (other->if_index != own && is_claimed(cluster, other->if_name) &&
         !overlap_among(std::array<std::string, 2>{interface, other->if_name}).empty()) {
       rivals.emplace_back(other->if_name);
     }

@@ -4,6 +4,7 @@
 #include <linux/sockios.h>
 #include <net/ethernet.h>
 #include <net/if.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -15,7 +16,7 @@
 #include "detector/inputs/links.hpp"
 #include "detector/inputs/port_drops.hpp"
 #include "detector/inputs/source.hpp"
-#include "detector/packets/capture.hpp"
+#include "detector/packets/frame_ring.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -32,16 +33,26 @@ constexpr int kMtuSlackBytes = 512;
 
 Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
 
+/// False if the frame's packets cannot be told apart. The kernel may have joined those of a UDP tunnel, or those in it.
+bool split_merged(Packet& packet, const FrameRing::Arrival& frame) {
+  const bool is_inner = packet.captured.data() != frame.packet.captured.data();
+  const Merger merger = frame.merger.value_or(Merger{});
+  return packet.kind != Packet::Kind::kIp ||
+         ((merger.protocol == IPPROTO_TCP || (!is_inner && tunnel_of(packet.captured) == Tunnel::kNone)) &&
+          unmerge(packet, merger));
+}
+
 class InterfaceSource final : public Source {
  public:
   InterfaceSource(const std::string& interface, const Mirror& inside, bool was_lost,
                   std::function<bool(const std::string&)> is_read)
       : Source("the interface " + interface, inside),
         interface_(interface),
-        index_(if_nametoindex(interface.c_str())),
+        index_(interface_index(interface)),
+        device_(first_name_of(interface)),
         is_read_(std::move(is_read)),
         stack_watch_(index_),
-        capture_(Capture::of_interface(interface, inside.tunnel)),
+        capture_(interface, index_, inside.tunnel),
         watch_(index_),
         lapse_shown_until_(was_lost ? Clock::now() + kLapseShown : Time{}) {
     for (const std::string& device : interface_names(stack_of(index_))) {
@@ -52,7 +63,7 @@ class InterfaceSource final : public Source {
     tend();
   }
 
-  [[nodiscard]] bool lost() const override { return renamed_ || overlaps_ || !capture_.error().empty(); }
+  [[nodiscard]] bool lost() const override { return renamed_ || overlaps_ || capture_.is_gone(); }
   [[nodiscard]] int descriptor() const override { return lost() ? -1 : capture_.socket(); }
   void end_at(Duration stamp) override { end_ = stamp; }
   void begin_at(Duration stamp, bool is_seamless) override {
@@ -62,14 +73,18 @@ class InterfaceSource final : public Source {
     started_ = true;
   }
   void tend() override {
-    renamed_ = renamed_ || if_nametoindex(interface_.c_str()) != index_;
-    const std::set<std::uint32_t> stack = stack_of(index_);
-    port_losses_ += port_drops_.look(index_, stack);
-    std::vector<std::string> merge = interface_names(stack);
-    std::optional<Trouble> dead_port = find_dead_port(merge);
+    renamed_ = renamed_ || interface_index(interface_) != index_ || interface_index(device_) != index_;
+    const Way way = way_to(index_);
+    const PortDrops::Losses losses = port_drops_.look(index_, way.possible);
+    const std::vector<std::string> dropping =
+        losses.frames > 0 ? interface_names({losses.worst}) : std::vector<std::string>();
+    std::optional<Trouble> dead_port = find_dead_port(interface_names(way.known));
+    std::vector<std::string> merge = interface_names(stack_of(index_));
     std::erase_if(merge, [this](const std::string& device) { return !merging(device); });
-    const bool has_lapsed = watch_.has_lapsed(stack);
+    const bool has_lapsed = watch_.has_lapsed(way.known);
     const std::scoped_lock lock(mutex_);
+    dropping_ = dropping.empty() ? dropping_ : dropping.front();
+    port_losses_ += losses.frames;
     merging_.swap(merge);
     dead_port_.swap(dead_port);
     lapse_shown_until_ = has_lapsed ? Clock::now() + kLapseShown : lapse_shown_until_;
@@ -117,7 +132,7 @@ class InterfaceSource final : public Source {
   /// A port that has been switched off all along is a spare.
   std::optional<Trouble> find_dead_port(std::vector<std::string> ports) {
     std::optional<Trouble> dead;
-    std::erase(ports, interface_);
+    std::erase(ports, device_);
     std::erase_if(ports, [&](const std::string& port) {
       const std::optional<Trouble> outage = outage_of(port);
       const bool is_spare = outage && outage->cause == "input_down" && std::ranges::count(used_ports_, port) == 0;
@@ -139,8 +154,8 @@ class InterfaceSource final : public Source {
     return ::ioctl(capture_.socket(), question, &request) >= 0 ? std::optional(request) : std::nullopt;
   }
 
-  /// Receive offload joins the segments of a flow, and leaves no sign of it where they are small. Returns the order
-  /// that turns it off, if it is on. The kernel fixes the names of its features, and not their numbers.
+  /// A card's own offload may join segments of unequal size, and need not say so. Returns the order that turns all
+  /// receive offload off, if any is on. The kernel fixes the names of its features, and not their numbers.
   [[nodiscard]] std::optional<Features<ethtool_set_features_block>> merging(const std::string& device) const {
     Features<ethtool_get_features_block> features{ETHTOOL_GFEATURES, kBlocks};
     FeatureNames names;
@@ -161,6 +176,17 @@ class InterfaceSource final : public Source {
     return order;
   }
 
+  /// Returns the size of its packet, or zero if the kernel has said that it is merged.
+  std::uint32_t count(const FrameRing::Arrival& frame, Time now, Tally& tally) {
+    Packet packet = unwrapper().unwrap(frame.packet, tally);
+    capture_.allow_for(packet);
+    if (frame.merger && !split_merged(packet, frame)) {
+      merged_.note(now);
+    }
+    tally.count(packet);
+    return frame.merger ? 0 : frame.packet.ip_bytes;
+  }
+
   void read(Time now, Tally& tally) override {
     const bool is_backlog = !std::exchange(started_, true);
     // Asking is too dear for every pull.
@@ -169,7 +195,7 @@ class InterfaceSource final : public Source {
     Stamps stamps;
     Duration checked_until = check_stack();
     for (unsigned taken = 0; taken < kMaxFramesPerPull && !renamed_; ++taken) {
-      const std::optional<Frame> frame = capture_.next();
+      const std::optional<FrameRing::Arrival> frame = capture_.next();
       if (!frame) {
         break;
       }
@@ -181,8 +207,7 @@ class InterfaceSource final : public Source {
         ++tally.counters().skipped;
       } else if (frame->timestamp >= begin_ && frame->timestamp < end_) {
         tally.date(Dating::at(stamps.time_of(frame->timestamp).value_or(Time{})));
-        tally.count(unwrapper().unwrap(frame->packet, tally));
-        largest = std::max(largest, frame->packet.ip_bytes);
+        largest = std::max(largest, count(*frame, now, tally));
       }
     }
     begin_ = now > begin_holds_until_ ? Duration::min() : begin_;
@@ -194,7 +219,7 @@ class InterfaceSource final : public Source {
       tally.counters().dropped += lost;
       port_dropped_.note(now);
     }
-    const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(interface_, SIOCGIFMTU) : std::nullopt;
+    const std::optional<ifreq> mtu = largest > ETHERMTU ? ask_kernel(device_, SIOCGIFMTU) : std::nullopt;
     if (mtu && std::cmp_greater(largest, mtu->ifr_mtu + kMtuSlackBytes)) {
       merged_.note(now);
     }
@@ -202,20 +227,25 @@ class InterfaceSource final : public Source {
 
   void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
     add_if_unreadable(troubles);
+    const std::scoped_lock lock(mutex_);
     if (port_dropped_.at(now)) {
       troubles.push_back(
           {"input_drops",
            fmt::format("The interface {0} drops frames before they can be captured. Raise its MTU to the largest frame "
                        "that is mirrored, and see `ip -s -s link show {0}` for other causes.",
-                       interface_)});
+                       dropping_)});
     }
-    const std::scoped_lock lock(mutex_);
-    if (merged_.at(now) || !merging_.empty()) {
-      troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates read too "
+    if (!merging_.empty()) {
+      troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates may read too "
                                                        "low. Run `ethtool -K {0} gro off lro off rx-gro-hw off`.",
-                                                       merging_.empty() ? interface_ : merging_.front())});
+                                                       merging_.front())});
+    } else if (merged_.at(now)) {
+      troubles.push_back({"input_offload", fmt::format("Packets come merged to {}, so packet rates read too low. Run "
+                                                       "`ethtool -K PORT gro off lro off rx-gro-hw off` for the port "
+                                                       "at which they enter the host.",
+                                                       interface_)});
     }
-    const std::optional<Trouble> outage = outage_of(interface_);
+    const std::optional<Trouble> outage = outage_of(device_);
     if (overlaps_) {
       troubles.push_back({"input_twice", fmt::format("The interface {} is not read, because it has gained a port that "
                                                      "is an input too.",
@@ -224,7 +254,7 @@ class InterfaceSource final : public Source {
       troubles.push_back(
           {"input_down",
            fmt::format("Capture on {} has stopped: {}. It resumes when the interface is back.", interface_,
-                       capture_.error().empty() ? "it was renamed or deleted" : capture_.error())});
+                       capture_.is_gone() ? "it has disappeared" : "it was renamed or deleted")});
     } else if (outage) {
       troubles.push_back(*outage);
     } else if (dead_port_) {
@@ -243,9 +273,11 @@ class InterfaceSource final : public Source {
 
   std::string interface_;
   unsigned index_;
+  /// The same, unless that is an alternative name.
+  std::string device_;
   std::function<bool(const std::string&)> is_read_;
   StackWatch stack_watch_;
-  Capture capture_;
+  FrameRing capture_;
   LinkWatch watch_;
   PortDrops port_drops_;
   /// The ports below it that have been up.
@@ -263,6 +295,7 @@ class InterfaceSource final : public Source {
   /// For what tend() has found.
   mutable std::mutex mutex_;
   std::vector<std::string> merging_;
+  std::string dropping_ = interface_;
   std::optional<Trouble> dead_port_;
   Time lapse_shown_until_;
   Lately merged_;

@@ -1,10 +1,13 @@
 #include "detector/inputs/interface_stack.hpp"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <net/if.h>
 
+#include <algorithm>
 #include <array>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "detector/inputs/links.hpp"
@@ -29,6 +32,27 @@ Uppers ask_for_uppers() {
   return uppers;
 }
 
+Uppers ask_for_lowers() {
+  Uppers reversed;
+  for (const auto& [lower, upper] : ask_for_uppers()) {
+    reversed.emplace(upper, lower);
+  }
+  return reversed;
+}
+
+/// Those at which the host takes packets from others.
+std::set<std::uint32_t> addressed_interfaces() {
+  std::set<std::uint32_t> indexes;
+  ifaddrs* first = nullptr;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(::getifaddrs(&first) == 0 ? first : nullptr, &::freeifaddrs);
+  for (const ifaddrs* one = list.get(); one != nullptr; one = one->ifa_next) {
+    if (one->ifa_addr != nullptr && one->ifa_addr->sa_family != AF_PACKET && (one->ifa_flags & IFF_LOOPBACK) == 0) {
+      indexes.insert(interface_index(one->ifa_name));
+    }
+  }
+  return indexes;
+}
+
 /// The interface of this index, and all that get what it receives.
 std::set<std::uint32_t> reached_from(std::uint32_t index, const Uppers& uppers) {
   std::set<std::uint32_t> reached{index};
@@ -43,12 +67,30 @@ std::set<std::uint32_t> reached_from(std::uint32_t index, const Uppers& uppers) 
 
 }  // namespace
 
-std::set<std::uint32_t> stack_of(std::uint32_t index) {
-  Uppers reversed;
-  for (const auto& [lower, upper] : ask_for_uppers()) {
-    reversed.emplace(upper, lower);
+std::set<std::uint32_t> stack_of(std::uint32_t index) { return reached_from(index, ask_for_lowers()); }
+
+Way way_to(std::uint32_t index) {
+  Uppers lowers = ask_for_lowers();
+  std::set<std::uint32_t> tunnels;
+  std::set<std::uint32_t> unbound;
+  visit_links([&](const LinkState& link) {
+    if (const std::optional<std::uint32_t> below = link.underlay()) {
+      tunnels.insert(link.index);
+      if (*below == 0) {
+        unbound.insert(link.index);
+      } else {
+        lowers.emplace(link.index, *below);
+      }
+    }
+  });
+  Way way{.known = reached_from(index, lowers)};
+  if (std::ranges::any_of(unbound, [&](std::uint32_t tunnel) { return way.known.contains(tunnel); })) {
+    for (const std::uint32_t port : addressed_interfaces()) {
+      lowers.emplace(index, tunnels.contains(port) ? index : port);
+    }
   }
-  return reached_from(index, reversed);
+  way.possible = reached_from(index, lowers);
+  return way;
 }
 
 std::vector<std::string> interface_names(const std::set<std::uint32_t>& indexes) {
@@ -85,9 +127,9 @@ std::vector<std::string> StackWatch::joined() {
 std::string overlap_among(std::span<const std::string> interfaces) {
   const Uppers uppers = interfaces.size() > 1 ? ask_for_uppers() : Uppers();
   for (const std::string& lower : interfaces) {
-    const std::set<std::uint32_t> reached = reached_from(if_nametoindex(lower.c_str()), uppers);
+    const std::set<std::uint32_t> reached = reached_from(interface_index(lower), uppers);
     for (const std::string& upper : interfaces) {
-      if (&upper != &lower && reached.contains(if_nametoindex(upper.c_str()))) {
+      if (&upper != &lower && reached.contains(interface_index(upper))) {
         return fmt::format("{} receives the packets of {}, and both are inputs, so each would be counted twice", upper,
                            lower);
       }

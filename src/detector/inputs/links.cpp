@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <string_view>
 #include <tuple>
@@ -57,6 +58,13 @@ void read_links(const Descriptor& socket, const std::function<void(const LinkSta
   }
 }
 
+void ask_about_links(const void* request, std::size_t size, const std::function<void(const LinkState&)>& visitor) {
+  const Descriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (socket.fd() >= 0 && ::send(socket.fd(), request, size, 0) > 0) {
+    read_links(socket, visitor);
+  }
+}
+
 }  // namespace
 
 Attributes attributes_in(Bytes list) {
@@ -79,6 +87,19 @@ std::uint32_t LinkState::parent() const {
              : 0;
 }
 
+std::optional<std::uint32_t> LinkState::underlay() const {
+  constexpr std::array<std::string_view, 15> kTunnels{"vxlan",  "geneve", "bareudp", "wireguard", "gre",
+                                                      "gretap", "erspan", "ip6gre",  "ip6gretap", "ip6erspan",
+                                                      "ipip",   "sit",    "ip6tnl",  "vti",       "vti6"};
+  const std::string_view kind = kind_of(*this);
+  if (attributes.contains(IFLA_LINK_NETNSID) || std::ranges::count(kTunnels, kind) == 0) {
+    return std::nullopt;
+  }
+  return number_in<std::uint32_t>(kind == "vxlan"
+                                      ? attribute(attributes_in(info_of(*this, IFLA_INFO_DATA)), IFLA_VXLAN_LINK)
+                                      : attribute(attributes, IFLA_LINK));
+}
+
 std::uint16_t LinkState::vlan() const {
   return kind_of(*this) == "vlan"
              ? number_in<std::uint16_t>(attribute(attributes_in(info_of(*this, IFLA_INFO_DATA)), IFLA_VLAN_ID))
@@ -86,12 +107,32 @@ std::uint16_t LinkState::vlan() const {
 }
 
 void visit_links(const std::function<void(const LinkState&)>& visitor) {
-  const Descriptor socket(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
   const std::pair request{nlmsghdr{NLMSG_LENGTH(sizeof(ifinfomsg)), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP},
                           ifinfomsg{}};
-  if (socket.fd() >= 0 && ::send(socket.fd(), &request, sizeof request, 0) > 0) {
-    read_links(socket, visitor);
+  ask_about_links(&request, sizeof request, visitor);
+}
+
+std::uint32_t interface_index(const std::string& name) {
+  constexpr std::size_t kLongestName = 127;
+  if (name.size() < IFNAMSIZ || name.size() > kLongestName) {
+    return ::if_nametoindex(name.c_str());
   }
+  struct {
+    nlmsghdr header{.nlmsg_type = RTM_GETLINK, .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK};
+    ifinfomsg link{};
+    rtattr attribute{RTA_LENGTH(kLongestName + 1), IFLA_ALT_IFNAME};
+    std::array<char, kLongestName + 1> name{};
+  } request;
+  request.header.nlmsg_len = sizeof request;
+  name.copy(request.name.data(), kLongestName);
+  std::uint32_t index = 0;
+  ask_about_links(&request, sizeof request, [&index](const LinkState& link) { index = link.index; });
+  return index;
+}
+
+std::string first_name_of(const std::string& name) {
+  std::array<char, IF_NAMESIZE> first{};
+  return ::if_indextoname(interface_index(name), first.data()) != nullptr ? first.data() : name;
 }
 
 LinkNotices::LinkNotices() : socket_(::socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE)) {

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
+#include <string>
 
 #include "detector/packets/bytes.hpp"
 #include "runtime/os/descriptor.hpp"
@@ -26,12 +28,19 @@ struct LinkState {
   [[nodiscard]] std::uint32_t master() const;
   /// For a VLAN or the like, the interface whose frames it gets. Otherwise zero.
   [[nodiscard]] std::uint32_t parent() const;
+  /// For a tunnel that ends in this network, the interface that it names for its outer packets, or zero for any.
+  [[nodiscard]] std::optional<std::uint32_t> underlay() const;
   /// Zero unless it is a VLAN.
   [[nodiscard]] std::uint16_t vlan() const;
 };
 
 /// Visits none if the kernel cannot be asked.
 void visit_links(const std::function<void(const LinkState&)>& visitor);
+
+/// Of the interface with this name, or alternative name. Zero if there is none.
+std::uint32_t interface_index(const std::string& name);
+/// The name by which the kernel lists it, or `name` if there is none.
+std::string first_name_of(const std::string& name);
 
 /// The kernel's notices of changes to any interface.
 class LinkNotices {

@@ -97,7 +97,7 @@ std::uint64_t PortDrops::Port::settle(const Counters& now, std::uint64_t surely_
   return excess(now.errors, before.errors) + excess(unexplained, unwanted);
 }
 
-std::uint64_t PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>& stack) {
+PortDrops::Losses PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>& way) {
   std::map<std::uint32_t, Takers> takers;
   std::map<std::uint32_t, Counters> counters;
   visit_links([&](const LinkState& link) {
@@ -107,13 +107,14 @@ std::uint64_t PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>
     } else {
       takers[link.parent()].has_guest = true;
     }
-    if (stack.contains(link.index) && link.attributes.contains(IFLA_STATS64)) {
+    if (way.contains(link.index) && link.attributes.contains(IFLA_STATS64)) {
       counters[link.index] = counters_of(link.attributes.at(IFLA_STATS64));
     }
   });
   std::erase_if(ports_, [&](const auto& port) { return !counters.contains(port.first); });
 
   std::uint64_t below = 0;
+  Losses most{.worst = index};
   std::uint64_t all_unwanted = 0;
   std::uint64_t all_at_most = 0;
   for (auto& [at, port] : ports_) {
@@ -121,7 +122,9 @@ std::uint64_t PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>
     const std::uint64_t at_most = take_count(port.wide_filter);
     all_unwanted += unwanted;
     all_at_most += at_most;
-    below += at == index ? 0 : port.settle(counters[at], unwanted, at_most);
+    const std::uint64_t lost = at == index ? 0 : port.settle(counters[at], unwanted, at_most);
+    below += lost;
+    most = lost > most.frames ? Losses{lost, at} : most;
   }
   // A bond's counters include those of its ports, and a bridge's or a VLAN's do not.
   const std::uint64_t own =
@@ -134,7 +137,7 @@ std::uint64_t PortDrops::look(std::uint32_t index, const std::set<std::uint32_t>
       ports_.insert_or_assign(at, Port{takers[at], open_filter(at, takers[at]), open_filter(at, with_hook), now});
     }
   }
-  return std::max(own, below);
+  return {std::max(own, below), own > below ? index : most.worst};
 }
 
 }  // namespace tallycast::ingest

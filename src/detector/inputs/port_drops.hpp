@@ -27,8 +27,14 @@ class PortDrops {
     friend bool operator==(const Takers&, const Takers&) = default;
   };
 
-  /// The frames that were lost since the last call. `stack` is that of the captured interface, which has that index.
-  std::uint64_t look(std::uint32_t index, const std::set<std::uint32_t>& stack);
+  struct Losses {
+    std::uint64_t frames = 0;
+    /// The index of the interface that has lost the most.
+    std::uint32_t worst = 0;
+  };
+
+  /// Since the last call. `way` has the captured interface, which has that index, and those that its frames pass.
+  Losses look(std::uint32_t index, const std::set<std::uint32_t>& way);
 
  private:
   struct Port {

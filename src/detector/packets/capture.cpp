@@ -6,16 +6,8 @@
 #include <system_error>
 #include <utility>
 
-#include "detector/prefixes/text.hpp"
-
 namespace tallycast::ingest {
 namespace {
-
-/// Room for Ethernet, two VLAN tags, sixteen MPLS labels and an IPv6 header, and for a tunnel around them.
-constexpr int kSnapBytes = 128;
-constexpr int kTunnelSnapBytes = 208;
-/// About 160,000 frames.
-constexpr int kRingBytes = 32 << 20;
 
 using ErrorText = std::array<char, PCAP_ERRBUF_SIZE>;
 
@@ -73,34 +65,6 @@ Capture Capture::of_file(const std::filesystem::path& file) {
   return {std::move(handle), file.string()};
 }
 
-Capture Capture::of_interface(const std::string& name, Tunnel tunnel) {
-  const auto refusal = [&](std::string_view cause) {
-    return Error(fmt::format("cannot capture on the interface {}: {}", quote(name), cause));
-  };
-  ErrorText cause{};
-  Handle handle(pcap_create(name.c_str(), cause.data()), &pcap_close);
-  if (!handle) {
-    throw refusal(cause.data());
-  }
-  pcap_set_snaplen(handle.get(), tunnel == Tunnel::kNone ? kSnapBytes : kTunnelSnapBytes);
-  pcap_set_buffer_size(handle.get(), kRingBytes);
-  pcap_set_tstamp_precision(handle.get(), PCAP_TSTAMP_PRECISION_NANO);
-  pcap_set_promisc(handle.get(), 1);
-  // Otherwise the kernel holds frames back until a block is full, and a flood is flagged late.
-  pcap_set_immediate_mode(handle.get(), 1);
-  const int status = pcap_activate(handle.get());
-  if (status == PCAP_ERROR_PERM_DENIED) {
-    throw refusal("it needs the capability CAP_NET_RAW");
-  }
-  if (status < 0) {
-    throw refusal(status == PCAP_ERROR ? pcap_geterr(handle.get()) : pcap_statustostr(status));
-  }
-  if (pcap_setdirection(handle.get(), PCAP_D_IN) != 0 || pcap_setnonblock(handle.get(), 1, cause.data()) != 0) {
-    throw refusal(pcap_geterr(handle.get()));
-  }
-  return {std::move(handle), name};
-}
-
 std::optional<Frame> Capture::next() {
   if (!error_.empty()) {
     return std::nullopt;
@@ -115,14 +79,6 @@ std::optional<Frame> Capture::next() {
     error_ = pcap_geterr(handle_.get());
   }
   return std::nullopt;
-}
-
-std::uint32_t Capture::new_drops() {
-  pcap_stat stats{};
-  if (!error_.empty() || pcap_stats(handle_.get(), &stats) != 0) {
-    return 0;
-  }
-  return stats.ps_drop - std::exchange(drops_, stats.ps_drop);
 }
 
 }  // namespace tallycast::ingest

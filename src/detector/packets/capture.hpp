@@ -1,4 +1,4 @@
-// libpcap, for files and interfaces alike.
+// Capture files, through libpcap.
 #pragma once
 
 #include <pcap/pcap.h>
@@ -21,20 +21,13 @@ struct Frame {
 
 class Capture {
  public:
-  /// Both throw Error with the cause.
+  /// Throws Error with the cause.
   static Capture of_file(const std::filesystem::path& file);
-  /// With a tunnel, it takes more of each frame.
-  static Capture of_interface(const std::string& name, Tunnel tunnel);
 
-  /// Never waits, and the frame lasts until the next call. Empty at the end of a file, while an interface has nothing,
-  /// and after an error.
+  /// The frame lasts until the next call. Empty at the end of the file, and after an error.
   std::optional<Frame> next();
   /// Why reading has stopped for good, or empty.
   [[nodiscard]] const std::string& error() const { return error_; }
-  /// Frames that found the ring full since the last call.
-  std::uint32_t new_drops();
-  /// An interface's packet socket.
-  [[nodiscard]] int socket() const { return pcap_fileno(handle_.get()); }
 
  private:
   using Handle = std::unique_ptr<pcap_t, decltype(&pcap_close)>;
@@ -43,7 +36,6 @@ class Capture {
   Handle handle_;
   Link link_;
   std::string error_;
-  std::uint32_t drops_ = 0;
 };
 
 }  // namespace tallycast::ingest

@@ -296,6 +296,25 @@ std::optional<Transport> transport_of(Bytes ip) {
   }
 }
 
+bool unmerge(Packet& packet, Merger merger) {
+  constexpr std::size_t kTcpLengthAt = 12;
+  const std::optional<Transport> transport = transport_of(packet.captured);
+  const bool is_tcp = merger.protocol == IPPROTO_TCP;
+  if (!transport || transport->protocol != merger.protocol || merger.segment_bytes == 0 || packet.claimed_bytes != 0 ||
+      transport->captured.size() <= (is_tcp ? kTcpLengthAt : 0) || merger.protocol == kUnknownProtocol) {
+    return false;
+  }
+  const auto headers = static_cast<std::uint32_t>(packet.captured.size() - transport->captured.size()) +
+                       (is_tcp ? (transport->captured[kTcpLengthAt] >> 4U) * 4U : 8U);
+  if (const std::uint32_t first = headers + merger.segment_bytes; packet.ip_bytes > first) {
+    const std::uint64_t load = packet.ip_bytes - first;
+    const std::uint64_t others = (load + merger.segment_bytes - 1) / merger.segment_bytes;
+    packet.rest_of_flow = {load + (others * headers), others};
+    packet.ip_bytes = packet.stated_bytes = first;
+  }
+  return true;
+}
+
 Tunnel tunnel_of(Bytes ip) { return wrapping_of(transport_of(ip).value_or(Transport{})).tunnel; }
 
 std::optional<Packet> inside(Tunnel tunnel, const Packet& outer) {

@@ -98,6 +98,15 @@ struct Transport {
 /// `ip` is what a packet of the kind kIp has captured. Empty if the capture ends among the extensions.
 std::optional<Transport> transport_of(Bytes ip);
 
+/// What the kernel says of a frame in which offload has joined the packets of one flow.
+struct Merger {
+  std::uint8_t protocol = kUnknownProtocol;
+  /// Of the load of each but the last.
+  std::uint16_t segment_bytes = 0;
+};
+/// Makes it stand for those packets, as they were on the wire. False if the joined ones lie deeper, as in a tunnel.
+bool unmerge(Packet& packet, Merger merger);
+
 Tunnel tunnel_of(Bytes ip);
 /// What `outer` carries, if it could be in that tunnel. A later fragment shows only its protocol, and carries kNotIp,
 /// because the first one counts for the whole of the packet inside.

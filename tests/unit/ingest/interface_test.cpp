@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <linux/ethtool.h>
 #include <linux/if_packet.h>
+#include <linux/if_tun.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
@@ -9,6 +10,7 @@
 
 #include <thread>
 
+#include "detector/inputs/interface_claim.hpp"
 #include "fixtures.hpp"
 #include "process/child.hpp"
 #include "runtime/os/descriptor.hpp"
@@ -84,6 +86,64 @@ TEST_F(Interface, CountsWhatTheRingDrops) {
   EXPECT_GT(meter.counters().dropped, 0U);
   EXPECT_EQ(meter.counters().matched + meter.counters().dropped, kSent) << "one pull empties the ring";
   EXPECT_THAT(troubles_of(*source), testing::ElementsAre(testing::StartsWith("input_drops")));
+}
+
+TEST_F(Interface, DeparturesTakeNoRoomInTheRing) {
+  source->pull(Clock::now(), meter.tally());
+  for (int round = 0; round < 30; ++round) {
+    send("far", ipv4_frame("192.0.2.1", 20), 1000);
+    send("near", ipv4_frame("192.0.2.1", 21), 9000);
+  }
+  source->pull(Clock::now() + std::chrono::milliseconds(100), meter.tally());
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{600'000, 30'000}));
+  EXPECT_EQ(meter.counters().dropped, 0U);
+}
+
+TEST_F(Interface, GoesRoundTheRing) {
+  source->pull(Clock::now(), meter.tally());
+  for (std::uint64_t sent = 90'000; sent <= 360'000; sent += 90'000) {
+    send("far", ipv4_frame("192.0.2.1", 20), 90'000);
+    ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.total("192.0.2.0/24").packets == sent; }));
+  }
+}
+
+TEST_F(Interface, ReadsOneWithNoLinkHeader) {
+  const Descriptor tun(::open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+  ifreq request{.ifr_ifrn = {"bare"}};
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  if (tun.fd() < 0 || ::ioctl(tun.fd(), TUNSETIFF, &request) != 0) {
+    GTEST_SKIP() << "the kernel has no tun";
+  }
+  ASSERT_TRUE(ip({"set", "bare", "addrgenmode", "none"}) && ip({"set", "bare", "up"}));
+  source = open_interface("bare");
+  source->pull(Clock::now(), meter.tally());
+  for (const Buffer& packet :
+       {carrying("192.0.2.1", 17, Buffer(980)), join({ip_header("2001:db8::1", 540), Buffer(500)})}) {
+    ASSERT_GT(::write(tun.fd(), packet.data(), packet.size()), 0);
+  }
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.total("2001:db8::/32") == Counts{540, 1}; }));
+  EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{1000, 1}));
+}
+
+TEST_F(Interface, GoesByALongAlternativeNameAndIsStillOneInterface) {
+  const std::string name = "mirror-of-the-border-router";
+  ASSERT_TRUE(ip({"property", "add", "dev", "near", "altname", name}));
+  source = open_interface(name);
+  source->pull(Clock::now(), meter.tally());
+  send("far", ipv4_frame("192.0.2.1", 1000), 10);
+  source->tend();
+  EXPECT_TRUE(meter.pull_until(*source, [&] { return meter.total("192.0.2.0/24") == Counts{10'000, 10}; }));
+  EXPECT_FALSE(source->lost());
+  EXPECT_NE(overlap_among(std::vector<std::string>{name, "near"}), "");
+  Descriptor claim;
+  Descriptor rival;
+  take_interface("cluster", name, claim, [](bool) {});
+  EXPECT_THAT([&] { take_interface("cluster", "near", rival, [](bool) {}); }, refuses("still reads near"));
+  ASSERT_TRUE(ip({"set", "far", "down"}));
+  EXPECT_TRUE(meter.pull_until(*source, [&] {
+    return testing::Value(troubles_of(*source), testing::Contains(testing::StartsWith("input_no_carrier")));
+  }));
+  EXPECT_THAT([&] { open_interface(name + "-2"); }, refuses("No such device"));
 }
 
 TEST_F(Interface, CountsWhatThePortDropsButNotWhatOnlyTheHostHasNoUseFor) {
