@@ -1,5 +1,6 @@
 #include "detector/inputs/early_traffic.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "detector/prefixes/matcher.hpp"
@@ -14,6 +15,7 @@ void EarlyTraffic::follow(PrefixTable table) {
   for (Destination& destination : destinations_) {
     destination.counts = is_settled(destination.key) ? Counts{} : destination.counts;
   }
+  absl::erase_if(overflow_, [this](const auto& entry) { return is_settled(entry.first); });
 }
 
 std::optional<Key> EarlyTraffic::stand_in(const Address& address, Key key) {
@@ -41,7 +43,34 @@ void EarlyTraffic::note(const Address& address, Key key, Counts counts) {
     Destination& destination = destinations_[raw(*place) - kMaxKeys];
     destination.key = key;
     destination.counts += counts;
+  } else if (!is_settled(key)) {
+    overflow_[key] += counts;
   }
+}
+
+std::vector<Entry> EarlyTraffic::give_up(const PrefixTable& next) {
+  std::vector<Entry> lost;
+  if (overflow_.empty()) {
+    return lost;
+  }
+  const auto look_at = [&](const KeyRecord& record) {
+    const std::optional<Key> now = next.find(record.prefix);
+    const std::optional<Key> before = table_.find(record.prefix);
+    if (record.state != KeyRecord::State::kReserved && now && !next.retired(*now) &&
+        (!before || table_.retired(*before))) {
+      if (const auto mixed = overflow_.extract(table_.longest_around(record.prefix).value_or(kNoKey))) {
+        lost.push_back({mixed.key(), mixed.mapped()});
+      }
+    }
+  };
+  std::ranges::for_each(table_.records(), look_at);
+  std::ranges::for_each(next.records(), look_at);
+  if (!next.keeps_keys_of(table_)) {
+    for (const auto& [key, counts] : std::exchange(overflow_, {})) {
+      overflow_[key == kNoKey ? key : next.heir_of(key, table_).value_or(kNoKey)] += counts;
+    }
+  }
+  return lost;
 }
 
 std::vector<Entry> EarlyTraffic::held() const {

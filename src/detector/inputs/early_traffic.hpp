@@ -39,6 +39,9 @@ class EarlyTraffic {
   void note(const Address& address, Key key, Counts counts);
   /// What the variable holds of the counts noted.
   [[nodiscard]] std::vector<Entry> held() const;
+  /// Before `next` is followed: forgets and returns the counts that found no room, where it has a new prefix that some
+  /// may belong to. The variable holds them, unless their key is kNoKey. The others go with their prefixes.
+  std::vector<Entry> give_up(const PrefixTable& next);
   /// Returns the counts noted, and forgets them.
   std::vector<Destination> take();
 
@@ -47,6 +50,8 @@ class EarlyTraffic {
 
   PrefixTable table_;
   std::vector<Destination> destinations_;
+  /// What found no room, by its key alone.
+  absl::flat_hash_map<Key, Counts> overflow_;
   absl::flat_hash_map<std::tuple<Family, std::uint64_t, std::uint64_t>, Key> stand_ins_;
 };
 

@@ -30,6 +30,8 @@ std::vector<Metric> TrafficCounters::metrics() const {
       {"traffic_dropped", "Frames and datagrams that the kernel or the interface lost.", true, dropped},
       {"traffic_skipped", "Frames and datagrams from before the replica started.", true, skipped},
       {"traffic_refused", "Datagrams from an address that is not a listed exporter.", true, refused},
+      {"traffic_unplaced_packets", "Packets that were left out at the start, as they may be of prefixes added since.",
+       true, unplaced_packets},
       {"traffic_overstated", "Packets whose IP header states more bytes than their frame had.", true, overstated},
       {"sflow_duplicates", "sFlow datagrams with samples that had been counted already.", true, duplicates},
       {"sflow_left_to_owner", "Samples and flow records of exporters that another replica owned.", true, left_to_owner},
@@ -215,9 +217,16 @@ void Tally::follow(const PrefixTable& table) {
   }
 }
 
-std::vector<Entry> Tally::early_counts() {
+std::vector<Entry> Tally::early_counts(const PrefixTable& next) {
   flush();
-  return early_ ? early_->held() : std::vector<Entry>();
+  std::vector<Entry> counts = early_ ? early_->held() : std::vector<Entry>();
+  for (const Entry& lost : early_ ? early_->give_up(next) : std::vector<Entry>()) {
+    counters_.unplaced_packets += lost.counts.packets;
+    if (lost.key != kNoKey) {
+      counts.push_back(lost);
+    }
+  }
+  return counts;
 }
 
 void Tally::move_aside(const std::function<std::optional<Key>(Key)>& move) {

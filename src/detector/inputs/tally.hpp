@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -52,6 +53,8 @@ struct TrafficCounters {
   std::uint64_t left_to_owner = 0;
   /// The packets behind the samples and records that no replica is known to have counted.
   std::uint64_t left_out_packets = 0;
+  /// Packets that an old copy of the prefixes has counted, and whose addresses found no room.
+  std::uint64_t unplaced_packets = 0;
   /// Samples that an sFlow exporter says it could not take.
   std::uint64_t exporter_drops = 0;
   /// Of IPFIX and NetFlow: datagrams that came again, and sequence numbers that never came.
@@ -146,7 +149,13 @@ class Tally {
   Matcher replace(Matcher matcher);
   /// Tells it the matcher's table. What it counts for unconfirmed keys, or for none, is *early*.
   void follow(const PrefixTable& table);
-  [[nodiscard]] std::vector<Entry> early_counts();
+  /// What to withdraw before `next` is used: all that replace() will add again, and all that cannot be placed.
+  [[nodiscard]] std::vector<Entry> early_counts(const PrefixTable& next);
+  /// TrafficCounters::unplaced_packets, for ten minutes from when this is first asked after there are any.
+  [[nodiscard]] std::uint64_t lately_unplaced(Time now) {
+    unplaced_since_ = counters_.unplaced_packets == 0 ? now : std::min(unplaced_since_, now);
+    return now - unplaced_since_ < std::chrono::minutes(10) ? counters_.unplaced_packets : 0;
+  }
   /// As ExporterBacklog::move_keys, for every gate. Early counts go by their addresses instead.
   void move_aside(const std::function<std::optional<Key>(Key)>& move);
 
@@ -202,6 +211,7 @@ class Tally {
   ExporterGates gates_;
   /// Empty once the whole table is confirmed.
   std::optional<EarlyTraffic> early_;
+  Time unplaced_since_ = Time::max();
   BothWays both_ways_;
   Sampler sampler_;
 };

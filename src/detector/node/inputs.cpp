@@ -12,6 +12,7 @@
 
 #include "detector/inputs/exporter_source.hpp"
 #include "detector/inputs/interface_claim.hpp"
+#include "detector/inputs/links.hpp"
 #include "detector/node/capture_start.hpp"
 #include "protocol/fast/ingress/target_signaller.hpp"
 #include "runtime/api/signal_adder.hpp"
@@ -193,7 +194,7 @@ void Inputs::try_out(const Settings& settings) const {
       continue;
     }
     // Opening an interface would change its settings.
-    if (::if_nametoindex(input.interface.c_str()) == 0) {
+    if (ingest::interface_index(input.interface) == 0) {
       throw Error(fmt::format("its host has no interface {}", input.interface));
     }
     const Descriptor probe(checked(::socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "capturing needs CAP_NET_RAW"));
@@ -258,7 +259,7 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
   spared_ = starts_sparing ? &traffic_.make_adder() : spared_;
   const std::scoped_lock lock(mutex_);
   const bool is_first = !tally_;
-  traffic_.withdraw_held(is_first ? std::vector<Entry>() : tally_->early_counts());
+  traffic_.withdraw_held(is_first ? std::vector<Entry>() : tally_->early_counts(table));
   between();
   if (tally_) {
     matcher = tally_->replace(matcher);
@@ -551,6 +552,12 @@ void Inputs::publish() {
   }
   if (tally_) {
     next.counters = tally_->counters();
+    if (const std::uint64_t packets = tally_->lately_unplaced(began); packets != 0) {
+      next.troubles.push_back(
+          {"", fmt::format("The totals lack up to {} packets from this replica's start. Its copy of "
+                           "the prefixes was old, and it could not keep so many addresses.",
+                           packets)});
+    }
     for (const auto& [name, gate] : tally_->gates()) {
       next.exporters.emplace_hint(next.exporters.end(), name, gate.heard());
     }

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "detector/node/prefix_versions.hpp"
 #include "protocol/exact/shards/shard_map.hpp"
 #include "protocol/wire/sha256.hpp"
 #include "runtime/api/catalog.hpp"
@@ -244,11 +245,13 @@ void PrefixMap::hurry() const {
 void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
   std::uint64_t heeded = 0;
   Time next_borrowing;
+  bool has_introduced = !host_.read;
   while (!stop.stop_requested()) {
     std::string failure;
     bool was_answered = true;
     try {
       was_answered = follow(shard, kReadLimit);
+      has_introduced = has_introduced || (was_answered && introduce_others(shard));
       if (const auto now = state();
           Clock::now() >= next_borrowing &&
           std::ranges::find(now->shards, false, &Shard::is_confirmed) - now->shards.begin() == shard) {
@@ -326,11 +329,78 @@ bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
   }
   if (is_first && std::ssize(logs) < std::ranges::count(before->shards, false, &Shard::is_confirmed)) {
     borrow();
+    if (!can_do_without_others(logs, limit)) {
+      return false;
+    }
   }
   adopt(std::move(logs));
   const std::scoped_lock lock(mutex_);
   read_at_[shard] = began;
   return true;
+}
+
+bool PrefixMap::can_do_without_others(const std::map<std::uint8_t, CellLog>& logs, Duration limit) {
+  const auto now = state();
+  for (const auto& [shard, log] : logs) {
+    const auto announced = read_log_versions(host_.register_of(shard), ranges_.size(), limit);
+    if (!announced) {
+      return false;
+    }
+    for (std::uint8_t other = 0; other < settings_->cluster.shards; ++other) {
+      const auto& [copy, is_confirmed] = now->shards[other];
+      if (!is_confirmed && !logs.contains(other) && !LogVersion::of(copy.head()).covers((*announced)[other])) {
+        old_copy_of_ = other;
+        return false;
+      }
+    }
+  }
+  old_copy_of_ = -1;
+  return true;
+}
+
+std::optional<std::uint8_t> PrefixMap::announce(const State& now, std::uint8_t shard,
+                                                std::span<const KeyRecord> records, Duration limit) const {
+  // What an old copy counts for a prefix that has been retired stays with this shard, and so is held anyway.
+  auto tracked =
+      records | std::views::filter([](const KeyRecord& one) { return one.state == KeyRecord::State::kTracked; });
+  if (tracked.empty()) {
+    return std::nullopt;
+  }
+  std::set<std::uint8_t> concerned{shard, static_cast<std::uint8_t>(ranges_.size() - 1)};
+  for (std::uint8_t other = 0; other < settings_->cluster.shards; ++other) {
+    if (!now.shards[other].is_confirmed || has_free_key(*now.table, ranges_[other])) {
+      concerned.insert(other);
+    }
+  }
+  for (const KeyRecord& record : tracked) {
+    for (unsigned length = 0; length < record.prefix.length() && concerned.size() < ranges_.size(); ++length) {
+      if (const std::optional<Key> around = now.table->find({record.prefix.address(), length})) {
+        concerned.insert(shard_in(ranges_, *around));
+      }
+    }
+  }
+  concerned.erase(shard);
+  std::vector<LogVersion> coming(ranges_.size());
+  coming[shard] = LogVersion::of(now.shards[shard].log.head());
+  ++coming[shard].version;
+  const auto silent = std::ranges::find_if_not(concerned, [&](std::uint8_t other) {
+    return announce_log_versions(host_.register_of(other), coming, Announce::kComing, limit);
+  });
+  return silent == concerned.end() ? std::nullopt : std::optional(*silent);
+}
+
+bool PrefixMap::introduce_others(std::uint8_t shard) const {
+  const auto now = state();
+  std::vector<LogVersion> versions(ranges_.size());
+  bool has_any = false;
+  for (std::uint8_t other = 0; other < settings_->cluster.shards && now->table->is_confirmed(); ++other) {
+    if (const CellLog& log = now->shards[other].log; other != shard && !KeyLog::decode(log.bytes()).records.empty()) {
+      versions[other] = LogVersion::of(log.head());
+      has_any = true;
+    }
+  }
+  return now->table->is_confirmed() &&
+         (!has_any || announce_log_versions(host_.register_of(shard), versions, Announce::kIfUnknown, kFollowEvery));
 }
 
 std::pair<std::uint64_t, std::optional<Duration>> PrefixMap::last_read(std::uint8_t shard) const {
@@ -626,6 +696,9 @@ std::optional<PrefixMap::Outcome> PrefixMap::change_a_shard(Changing& call, cons
   if (std::string failure = host_.may_follow_loss() ? set_origins(*now.table, records) : ""; !failure.empty()) {
     return call.failed(kUnavailable, std::move(failure));
   }
+  if (const std::optional<std::uint8_t> silent = announce(now, shard, records, call.limit)) {
+    return call.failed(kUnavailable, silence_of(*silent, ranges_.size()));
+  }
   // Even a conflict may be with this very attempt.
   call.may_have_changed = call.changed > 0;
   const Swap::Outcome outcome = commit(now, shard, records, call.limit);
@@ -723,6 +796,12 @@ std::vector<std::string> PrefixMap::problems() const {
         "An earlier release has added {} prefixes that no replica's file of prefix changes has named yet, and they are "
         "not counted. Start a replica that has the latest file, or add them again, which resumes their totals.",
         nameless));
+  }
+  if (const int shard = old_copy_of_; shard >= 0 && !table()->is_confirmed()) {
+    problems.push_back(fmt::format(
+        "This node lacks prefixes that were added in shard {}, so it saves and gives no totals in other shards either. "
+        "Start two witnesses of that shard, or a node that has them.",
+        shard));
   }
   kept_->cache.report(problems);
   kept_->lost_list.report(problems);

@@ -81,7 +81,8 @@ class PrefixMap {
   void stop();
   /// Has the witnesses asked now, and not at the next turn.
   void hurry() const;
-  /// Reads a shard's changes, and uses them. False if its witnesses do not answer. Throws Error for any other failure.
+  /// Reads a shard's changes, and uses them. False if its witnesses do not answer, or at first if they show that
+  /// this node has an old copy of a shard that does not. Throws Error for any other failure.
   bool follow(std::uint8_t shard, Duration limit);
   /// Connects, and reads every shard once. Throws Error if that fails.
   void read_from(const Replica& replica, Duration limit);
@@ -144,6 +145,15 @@ class PrefixMap {
   bool import_file(std::uint8_t shard, CellLog& log, Duration limit);
   [[nodiscard]] std::vector<Counts> read_claims(std::uint8_t shard) const;
   void adopt(std::map<std::uint8_t, CellLog> logs);
+  /// Whether these shards' counts can be let go, though the others are not confirmed: this node's copies of those lack
+  /// no prefix that could lie inside one of theirs.
+  bool can_do_without_others(const std::map<std::uint8_t, CellLog>& logs, Duration limit);
+  /// Before a shard's log takes the records, tells each shard that has or may get a prefix around a tracked one of
+  /// them. Returns the first that does not answer.
+  std::optional<std::uint8_t> announce(const State& now, std::uint8_t shard, std::span<const ingest::KeyRecord> records,
+                                       Duration limit) const;
+  /// Tells the shard of logs that it has never heard of. False if that must be tried again.
+  [[nodiscard]] bool introduce_others(std::uint8_t shard) const;
   /// Takes what another node has read of the shards that are not confirmed.
   void borrow();
   /// Writes the cache, and lists the presumed prefixes that have turned out to be lost.
@@ -175,6 +185,8 @@ class PrefixMap {
   Host host_;
   std::unique_ptr<Kept> kept_ = std::make_unique<Kept>(std::filesystem::path());
   std::atomic<bool> has_imported_ = false;
+  /// The shard of which it has an old copy, while that holds others back.
+  std::atomic<int> old_copy_of_ = -1;
 
   /// Taken in this order. The last guards the members after it.
   std::mutex changing_;

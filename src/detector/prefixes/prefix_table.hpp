@@ -120,6 +120,8 @@ class PrefixTable {
   [[nodiscard]] std::optional<Key> longest_match(const Address& address) const {
     return longest_around({address, address.width()});
   }
+  /// The same for a whole prefix.
+  [[nodiscard]] std::optional<Key> longest_around(const Prefix& prefix) const;
   /// Whether all that `earlier` has counted is under the right keys for this table. Only unconfirmed keys can differ.
   [[nodiscard]] bool keeps_keys_of(const PrefixTable& earlier) const;
   /// Where the counts belong that `earlier` gave to this key: with the same prefix, or else with the one around it.
@@ -128,7 +130,6 @@ class PrefixTable {
  private:
   struct Changes;
 
-  [[nodiscard]] std::optional<Key> longest_around(const Prefix& prefix) const;
   [[nodiscard]] bool is_added(const KeyRecord& record) const;
   [[nodiscard]] bool has_base_prefix(std::size_t index) const;
 

@@ -43,5 +43,22 @@ TEST(EarlyTraffic, IsBoundedAndKeepsRoomForTrackedAddresses) {
   EXPECT_EQ(early.take().size(), EarlyTraffic::kMostAddresses);
 }
 
+TEST(EarlyTraffic, GivesUpWhatFoundNoRoomOnlyWhereANewPrefixMayHaveAPart) {
+  const PrefixTable old = table_of("192.0.2.0/24\n198.51.100.0/24", 2).with_unconfirmed({{0, 4}});
+  EarlyTraffic early(old);
+  for (std::uint32_t nth = 0; nth < EarlyTraffic::kMostAddresses; ++nth) {
+    early.note(Address::ipv4(nth), Key{0}, {100, 1});
+  }
+  early.note(address("192.0.2.9"), Key{0}, {200, 2});
+  early.note(address("198.51.100.9"), Key{1}, {300, 3});
+  early.note(address("203.0.113.9"), kNoKey, {400, 4});
+  EXPECT_THAT(early.give_up(old), IsEmpty());
+  EXPECT_THAT(early.give_up(old.with_changes(std::vector{retiring("192.0.2.0/24")})), IsEmpty());
+  EXPECT_THAT(early.give_up(old.with_changes(std::vector{adding("198.51.100.128/25")})),
+              ElementsAre(Entry{Key{1}, {300, 3}}));
+  EXPECT_THAT(early.give_up(old.with_changes(std::vector{adding("198.51.100.128/25"), adding("203.0.113.0/24")})),
+              ElementsAre(Entry{kNoKey, {400, 4}}));
+}
+
 }  // namespace
 }  // namespace tallycast::ingest

@@ -1,7 +1,6 @@
 #include "detector/node/prefix_map.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -152,8 +151,10 @@ TEST_F(PrefixMaps, AChangeWhoseAnswerIsLostIsMadeOnce) {
 
 TEST_F(PrefixMaps, AChangeThatStopsHalfWaySaysSoAndCanBeRepeated) {
   const auto map = node();
-  EXPECT_EQ(change(*map, adding(1, 2), [&](const auto&, const auto&) { registers[1].set_link(Link::kDown); }),
-            kUnknown);
+  const auto fail_after_first = [&](const ingest::PrefixTable& before, const auto&) {
+    registers[1].set_link(before.changes() == 0 ? Link::kUp : Link::kDown);
+  };
+  EXPECT_EQ(change(*map, adding(1, 2), fail_after_first), kUnknown);
   registers[1].set_link(Link::kUp);
   EXPECT_EQ(change(*map, adding(1, 2)), kDone);
   EXPECT_EQ(map->table()->changes(), 2U);
@@ -261,7 +262,9 @@ TEST_F(PrefixMaps, AfterALargeChangeASmallOneFetchesOnlyTheHead) {
   ASSERT_EQ(change(*one, adding(1, 90'000)), kDone);
   ASSERT_TRUE(follow(*other));
   const CellLog::Cells cells = other->cells(1);
-  EXPECT_EQ(MemoryRegister::Cells(cells.begin(), cells.end()), registers[1].back_up());
+  MemoryRegister::Cells stored = registers[1].back_up();
+  stored.erase("prefix-versions");
+  EXPECT_EQ(MemoryRegister::Cells(cells.begin(), cells.end()), stored);
   EXPECT_LT(cells.back().second.value.size(), 10'000U);
 
   registers[1].restore({cells.back()});
@@ -272,15 +275,55 @@ TEST_F(PrefixMaps, AfterALargeChangeASmallOneFetchesOnlyTheHead) {
   EXPECT_THROW(follow(*node()), Error) << "its pieces are gone";
 }
 
-using KnownIssuesOfPrefixMaps = PrefixMaps;
-
-// Expected to fail: journal/bugs/4019-starting-replica-saves-traffic-under-another-prefix.md.
-TEST_F(KnownIssuesOfPrefixMaps, AShardsCountsAreLetGoOnlyOnceAllAddedPrefixesAreKnown) {
-  ASSERT_EQ(change(*node(), adding(1, 2)), kDone);
+TEST_F(PrefixMaps, AShardsCountsAreLetGoOnlyOnceAllAddedPrefixesAreKnown) {
+  const auto other = node();
+  ASSERT_EQ(change(*other, adding(1)), kDone);
+  const std::string old = other->cache();
+  ASSERT_EQ(change(*other, {{.prefix = Prefix::parse("2001:db8::/32")}}), kDone);
   registers[1].set_link(Link::kDown);
-  const auto alone = node();
-  const bool lets_go = alone->follow(0, kLimit);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!lets_go || alone->table()->find(nth(2))), "lets_go");
+  for (const std::string& cache : {old, std::string()}) {
+    const auto alone = node(cache);
+    EXPECT_FALSE(alone->follow(0, kLimit));
+    EXPECT_FALSE(alone->is_confirmed(0, *alone->table()));
+    EXPECT_THAT(alone->problems(), testing::Contains(testing::HasSubstr("added in shard 1")));
+  }
+  EXPECT_TRUE(node(other->cache())->follow(0, kLimit)) << "one whose copy is current waits for no other shard";
+
+  const auto late = node(old);
+  EXPECT_FALSE(late->follow(0, kLimit));
+  registers[1].set_link(Link::kUp);
+  EXPECT_TRUE(late->follow(0, kLimit));
+  EXPECT_EQ(late->table()->longest_match(Prefix::parse("2001:db8::/32").address()), Key{2});
+  EXPECT_THAT(late->problems(), testing::IsEmpty());
+}
+
+TEST_F(PrefixMaps, APrefixIsNotAddedBehindTheBackOfTheShardAroundIt) {
+  const auto map = node();
+  ASSERT_EQ(change(*map, adding(1)), kDone);
+  registers[0].set_link(Link::kDown);
+  EXPECT_EQ(change(*map, {{.prefix = Prefix::parse("2001:db8::/32")}}), kUnavailable);
+  EXPECT_EQ(map->table()->changes(), 1U);
+}
+
+TEST_F(PrefixMaps, ShardsThatHaveNoVersionsOfEachOtherGetThemFromTheFirstReplica) {
+  ASSERT_EQ(change(*node(), {adding(1).front(), {.prefix = Prefix::parse("2001:db8::/32")}}), kDone);
+  for (MemoryRegister& shard : registers) {
+    MemoryRegister::Cells cells = shard.back_up();
+    ASSERT_EQ(cells.erase("prefix-versions"), 1U);
+    shard.restore(cells);
+  }
+  const auto first = node();
+  first->connect({.register_of = [this](std::uint8_t shard) -> ControlRegister& { return registers.at(shard); },
+                  .read = [](auto, auto) { return std::vector<Counts>(); }});
+  first->start();
+  for (const Time end = Clock::now() + (60 * kLimit);
+       registers[0].back_up()["prefix-versions"].version == 0 && Clock::now() < end;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  first->stop();
+  registers[1].set_link(Link::kDown);
+  EXPECT_FALSE(node()->follow(0, kLimit));
+  EXPECT_TRUE(node(first->cache())->follow(0, kLimit));
 }
 
 }  // namespace
