@@ -9,6 +9,7 @@
 #include <map>
 
 #include "bench/node/memory_file.hpp"
+#include "runtime/disk/birth.hpp"
 
 namespace tallycast::bench {
 namespace {
@@ -79,6 +80,10 @@ void NodeFolder::damage(Disk disk, std::size_t fault) {
     fs::remove_all(path);
     if (disk == Disk::kOld) {
       fs::rename(backup, path);
+      // Like a snapshot of the disk, it must not show that it is a copy.
+      if (exists(path / kBirthFile)) {
+        record_birth(path);
+      }
     } else {
       fs::create_directory(path);
     }

@@ -179,4 +179,9 @@ std::string make_identity();
 /// Returns false, and writes nothing, if the cluster has an identity or the folder has data. Throws Error.
 bool prepare_witness(const Cluster& cluster, std::uint16_t witness, const std::string& identity);
 
+/// A copy of a witness's folder may be old, so it counts as lost. This says that it is not: the witness has not run
+/// since the copy was made. Call it on the witness's host, before that starts. Returns false, and writes nothing, if
+/// the folder is no copy. Throws Error.
+bool adopt_folder(const Cluster& cluster, std::uint16_t witness);
+
 }  // namespace tallycast

@@ -6,6 +6,7 @@
 #include "cli/copy_totals.hpp"
 #include "cli/gathered.hpp"
 #include "process/child.hpp"
+#include "runtime/disk/birth.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -27,7 +28,7 @@ auto with_scratch(const auto& work) {
 void use_copy(NodeSpec& witness, const fs::path& place) {
   make_folder(place);
   if (exists(witness.data_dir)) {
-    copy(witness.data_dir, place);
+    copy_for_reading(witness.data_dir, place);
   }
   witness.data_dir = place;
 }
@@ -58,6 +59,13 @@ fs::path unpack(const fs::path& from, const Cluster& cluster, std::size_t witnes
 
 }  // namespace
 
+void copy_for_reading(const fs::path& folder, const fs::path& place) {
+  copy(folder, place);
+  if (provenance_of(folder) == Provenance::kOwn) {
+    record_birth(place);
+  }
+}
+
 Backup read_copies(const fs::path& from, Cluster cluster) {
   return with_scratch([&, gathered = cluster](const fs::path& scratch) {
     for (std::size_t witness = 0; witness < cluster.witnesses.size(); ++witness) {
@@ -65,6 +73,8 @@ Backup read_copies(const fs::path& from, Cluster cluster) {
       for (const fs::directory_entry& file : fs::directory_iterator(cluster.witnesses[witness].data_dir)) {
         permissions(file, fs::perms::owner_write, fs::perm_options::add);
       }
+      // A restore is meant to go back.
+      record_birth(cluster.witnesses[witness].data_dir);
     }
     return read_folders(cluster);
   });

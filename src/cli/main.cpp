@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "bench/command.hpp"
+#include "cli/adopt.hpp"
 #include "cli/apply.hpp"
 #include "cli/backup.hpp"
 #include "cli/change.hpp"
@@ -358,6 +359,9 @@ class CommandLine {
         add_cluster_command(app_, "accept-loss", "Go on without the saved updates that two witnesses have lost",
                             [this] { return accept_loss(look_.cluster, shards_); }),
         "The shard that gives them up, if there are several");
+    add_shard_option(add_cluster_command(app_, "adopt", "Go on with witnesses' folders that you have moved by copying",
+                                         [this] { return adopt(look_.cluster, shards_); }),
+                     "Only this shard's [all]");
   }
 
   void add_shard_option(CLI::App& command, const std::string& help) {

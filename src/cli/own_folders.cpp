@@ -8,23 +8,18 @@
 
 #include "protocol/exact/shards/shard_map.hpp"
 #include "protocol/exact/witness/folder_reader.hpp"
+#include "runtime/disk/folder.hpp"
 
 namespace tallycast::cli {
 namespace {
 
 /// Nothing for a folder that is new, elsewhere or damaged, since a witness starts on all of those.
 std::optional<Format> format_of(const std::filesystem::path& folder) {
-  std::array<char, 4096> start{};
-  std::ifstream file(folder / "checkpoint", std::ios::binary);
-  if (!file && errno == EACCES) {
+  if (!std::ifstream(folder / "checkpoint") && errno == EACCES) {
     fmt::print(stderr, "Warning: this user may not read {}, so the variables are not compared with it.\n",
                folder.string());
   }
-  const Buffer bytes(start.begin(), start.begin() + file.read(start.data(), start.size()).gcount());
-  Bytes rest = bytes;
-  const std::optional<Record> first = take_record(rest);
-  return first && first->type == RecordType::kFormat ? std::optional(parse<Format>(first->payload).value_or(Format{}))
-                                                     : std::nullopt;
+  return format_of_checkpoint(folder);
 }
 
 }  // namespace

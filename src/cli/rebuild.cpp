@@ -8,6 +8,7 @@
 
 #include "cli/deployment.hpp"
 #include "cli/folder_revision.hpp"
+#include "cli/folder_copies.hpp"
 #include "cli/gathered.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/migrations/revisions.hpp"
@@ -17,6 +18,7 @@
 #include "runtime/api/control_register.hpp"
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/host_port.hpp"
+#include "runtime/disk/birth.hpp"
 
 namespace tallycast::cli {
 
@@ -253,7 +255,11 @@ std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
   Cluster from = old_;
   for (std::size_t id = 0; id < from.witnesses.size(); ++id) {
     from.witnesses[id].data_dir = make_scratch(witnesses_[id].path());
-    fs::copy(witnesses_[id].path(), from.witnesses[id].data_dir, fs::copy_options::recursive);
+    copy_for_reading(witnesses_[id].path(), from.witnesses[id].data_dir);
+    // Gathered folders are copies by the operator's own word.
+    if (!options_.folders.empty()) {
+      record_birth(from.witnesses[id].data_dir);
+    }
   }
   const auto checked_plan = [&](const Replica& source) {
     require_up_to_date(source);
@@ -274,6 +280,9 @@ void Rebuild::commit(std::string_view summary, std::string_view kept_suffix, con
     }
     if (is_import_new_) {
       replace_file(built / kImported, "");
+    }
+    if (!options_.folders.empty()) {
+      leave_unborn(built);
     }
     replace_file(built / kAsBuilt, files_in(built));
     for (const fs::directory_entry& entry : fs::directory_iterator(built)) {

@@ -58,6 +58,7 @@ void BackupApi::add_to(Routes& routes) {
   add(backup_calls::kJoin, &BackupApi::join);
   if (name_.role == Role::kWitness) {
     add(backup_calls::kStage, &BackupApi::stage);
+    add(backup_calls::kAdopt, &BackupApi::adopt);
   }
 }
 
@@ -168,13 +169,35 @@ Json BackupApi::join(const Json& call) {
   std::size_t shard = name_.shard_in(*cluster_).value_or(0);
   for (const ClusterId own : histories_of(service_->node())) {
     const auto wanted = call.at("histories").at(shard++).get<ClusterId>();
-    if (name_.role == Role::kWitness && (staged_ != wanted || staged_ == ClusterId{})) {
+    if (name_.role == Role::kWitness && (adopts_ || staged_ != wanted || staged_ == ClusterId{})) {
       throw Error("it has restarted since it got the backup, or another restore has begun there");
     }
     // A witness with an empty folder may have taken the history from the first that was restored, without its totals.
     must_restart_ = must_restart_ || name_.role == Role::kWitness || (own != wanted && own != ClusterId{});
   }
   return Json::object();
+}
+
+Json BackupApi::adopt(const Json& /*call*/) {
+  const std::scoped_lock lock(mutex_);
+  if (must_restart_ && !adopts_) {
+    throw Error("a restore is under way there");
+  }
+  if (standing_of(service_->node()).is_copy) {
+    adopts_ = true;
+    must_restart_ = true;
+  }
+  return {{"adopted", adopts_.load()}};
+}
+
+std::function<void()> BackupApi::folder_work() const {
+  return [cluster = cluster_, name = name_, adopts = adopts_.load()] {
+    if (adopts) {
+      adopt_folder(*cluster, name.id);
+    } else if (name.role == Role::kWitness) {
+      install_checkpoint(Folder(name.in(*cluster).data_dir));
+    }
+  };
 }
 
 }  // namespace tallycast::service

@@ -1,7 +1,8 @@
-// A node's part in `tallycast backup` and `tallycast restore`.
+// A node's part in `tallycast backup`, `tallycast restore` and `tallycast adopt`.
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "detector/config/json.hpp"
@@ -21,6 +22,8 @@ inline constexpr const char* kCutPart = "/v1/peer/cut-part";
 inline constexpr const char* kStage = "/v1/peer/stage";
 /// Has the node start again in the histories named, unless it is in them.
 inline constexpr const char* kJoin = "/v1/peer/join";
+/// Has a witness whose folder is a copy take that for its own, and start again.
+inline constexpr const char* kAdopt = "/v1/peer/adopt";
 }  // namespace backup_calls
 
 /// Files travel in parts that fit a request's body.
@@ -36,8 +39,10 @@ class BackupApi {
       : cluster_(&cluster), name_(name), service_(&service) {}
 
   void add_to(Routes& routes);
-  /// If so, stop the node, call install_checkpoint() for a witness, and start it again.
+  /// If so, take folder_work(), stop the node, do that work, and start the node again.
   [[nodiscard]] bool must_restart() const { return must_restart_; }
+  /// It needs only the cluster to live.
+  [[nodiscard]] std::function<void()> folder_work() const;
 
  private:
   struct File {
@@ -51,11 +56,14 @@ class BackupApi {
   Json cut_part(const Json& call);
   Json stage(const Json& call);
   Json join(const Json& call);
+  Json adopt(const Json& call);
 
   const Cluster* cluster_;
   NodeName name_;
   NodeService* service_;
   std::atomic<bool> must_restart_ = false;
+  /// Set before that, and never after.
+  std::atomic<bool> adopts_ = false;
   /// Guards the rest.
   std::mutex mutex_;
   File outgoing_;

@@ -167,6 +167,7 @@ class RunningNode {
   }
   void abandon() { node_->abandon(); }
   [[nodiscard]] bool is_restored() const { return backups_.must_restart(); }
+  [[nodiscard]] std::function<void()> folder_work() const { return backups_.folder_work(); }
 
  private:
   /// An edit of this host's file moves nothing until the next start.
@@ -340,6 +341,7 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
     if (!is_restored && !identity.has_come()) {
       break;
     }
+    const std::function<void()> folder_work = node->folder_work();
     {
       const std::jthread watchdog = start_watchdog(kRestartLimit, [name] {
         log(name, "a disk or a script does not answer, so starting again without it");
@@ -348,8 +350,8 @@ int run_node(const std::filesystem::path& cluster_file, NodeName name, const Nod
       node->abandon();
       node.reset();
     }
-    if (is_restored && name.role == Role::kWitness) {
-      install_checkpoint(Folder(name.in(settings.cluster).data_dir));
+    if (is_restored) {
+      folder_work();
     }
     settings = Settings::load(cluster_file);
     settings = revisions.emplace(settings, name).starting_settings(settings);

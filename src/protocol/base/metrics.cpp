@@ -56,6 +56,7 @@ std::vector<Metric> Metrics::list() const {
       {"disk_syncs", "Completed syncs of the log.", true, disk_syncs},
       {"checkpoints", "Completed checkpoints.", true, checkpoints},
       {"damaged_files", "Files found torn or corrupt at start.", true, damaged_files},
+      {"no_birth_times", "1 if a witness's file system keeps no birth times.", false, no_birth_times},
       {"frames_stamped", "Frames stamped.", true, frames_stamped},
       {"trains_sent", "Batches of frames queued for a port.", true, trains_sent},
       {"topic_misses", "Frames whose topic had no register.", true, topic_misses},

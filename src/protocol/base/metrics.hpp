@@ -56,6 +56,7 @@ struct Metrics {
   std::uint64_t disk_syncs = 0;
   std::uint64_t checkpoints = 0;
   std::uint64_t damaged_files = 0;
+  std::uint64_t no_birth_times = 0;
   std::uint64_t frames_stamped = 0;
   std::uint64_t trains_sent = 0;
   std::uint64_t topic_misses = 0;

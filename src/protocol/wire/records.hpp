@@ -13,7 +13,7 @@
 
 namespace tallycast {
 
-inline constexpr std::uint32_t kDiskVersion = 8;
+inline constexpr std::uint32_t kDiskVersion = 9;
 
 enum class RecordType : std::uint8_t {
   /// Starts every file.

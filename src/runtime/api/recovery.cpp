@@ -22,7 +22,8 @@ WitnessStanding::Wait wait_of(const WitnessMachine& machine) {
 WitnessStanding standing_of(const Node& witness) {
   const auto held = driver_of(witness).lock();
   const WitnessMachine& machine = machine_of(witness);
-  return {machine.identity().history(), machine.identity().is_lost(), wait_of(machine)};
+  return {machine.identity().history(), machine.identity().is_lost(), wait_of(machine),
+          dynamic_cast<WitnessDriver&>(driver_of(witness)).has_copied_folder()};
 }
 
 bool excuse_replicas(const Node& witness) {

@@ -25,6 +25,8 @@ struct WitnessStanding {
   /// Its own folder is empty, damaged or old.
   bool is_lost = false;
   Wait waits_for{};
+  /// It is lost because it is a copy, which adopt_folder() would mend.
+  bool is_copy = false;
 };
 
 /// These three are only for a witness.

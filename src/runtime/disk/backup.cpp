@@ -10,6 +10,7 @@
 #include "protocol/exact/ledger/image.hpp"
 #include "protocol/wire/records.hpp"
 #include "runtime/config/cluster_file.hpp"
+#include "runtime/disk/birth.hpp"
 
 namespace tallycast {
 namespace {
@@ -148,7 +149,7 @@ void install_checkpoint(const Folder& locked) {
   std::vector<fs::path> old;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (const std::string name = entry.path().filename();
-        name == "checkpoint" || name == "last-log" || name.starts_with("log-")) {
+        name == "checkpoint" || name == "last-log" || name == kBirthFile || name.starts_with("log-")) {
       old.push_back(entry.path());
     }
   }
@@ -167,7 +168,7 @@ void install_checkpoint(const Folder& locked) {
   rename(staged_checkpoint(folder), folder / "checkpoint");
   locked.sync();
   sync_ancestors(folder);
-  // In this order `last-log` goes first, and so never names a log that is missing.
+  // In this order `last-log` goes before the logs, and so never names a log that is missing.
   std::ranges::sort(old);
   std::erase(old, folder / "checkpoint");
   std::ranges::for_each(old, [](const fs::path& file) { remove(file); });

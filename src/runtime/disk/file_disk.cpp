@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "protocol/wire/records.hpp"
+#include "runtime/disk/birth.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/os/real_time_turns.hpp"
 #include "runtime/os/thread.hpp"
@@ -117,6 +118,11 @@ void FileDisk::Worker::start(std::function<void()> job) {
   ready_.notify_one();
 }
 
+void FileDisk::Worker::finish() {
+  thread_.request_stop();
+  thread_.join();
+}
+
 void FileDisk::Worker::run(Duration real_time, const std::stop_token& stop) {
   RealTimeTurns turns(real_time);
   std::unique_lock lock(mutex_);
@@ -153,6 +159,18 @@ FileDisk::FileDisk(const std::filesystem::path& path, const std::function<void()
                   }),
       checkpoint_writer_({}, wake, [] {}) {
   sync_ancestors(path_);
+}
+
+FileDisk::~FileDisk() {
+  log_writer_.finish();
+  checkpoint_writer_.finish();
+  try {
+    // A copy from this run would otherwise fit, if it were written over the folder.
+    if (has_recorded_ && failure().empty() && !check() && !is_replaced() && provenance_of(path_) == Provenance::kOwn) {
+      record_birth(path_);
+    }
+  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the last record still stands, as after a crash.
+  }
 }
 
 void FileDisk::remember(const std::filesystem::path& path, const Descriptor& file, std::size_t least_size) {
@@ -251,6 +269,7 @@ bool FileDisk::read(const std::function<void(Bytes file, Ending ending)>& take) 
     const std::scoped_lock lock(files_mutex_);
     found_ = stamp_of(path_ / kCheckpoint);
   }
+  is_copy_ = provenance_of(path_) == Provenance::kCopy;
   Buffer file;
   bool whole = !exists(path_ / kCheckpoint) || folder_->read(kCheckpoint, file);
   take(file, Ending::kClean);
@@ -261,7 +280,7 @@ bool FileDisk::read(const std::function<void(Bytes file, Ending ending)>& take) 
     segment_ = segment + 1;
   }
   const bool names_last = exists(path_ / kLastLog) && folder_->read(kLastLog, file);
-  return whole && !(names_last && segment_named({file.begin(), file.end()}) >= segment_);
+  return whole && !is_copy_ && !(names_last && segment_named({file.begin(), file.end()}) >= segment_);
 }
 
 void FileDisk::append(LogWrite write) {
@@ -344,6 +363,10 @@ void FileDisk::write_checkpoint(Bytes records, Bytes image, std::uint64_t first_
   write_image(image, write);
   sync_data(written);
   require_own();
+  // A crash must leave no checkpoint of the witness's own without a record, and no copied one with a record that fits.
+  if (!is_copy_) {
+    record_birth(path_);
+  }
   struct stat own{};
   checked(fstat(written.fd(), &own), "cannot stat");
   {
@@ -358,6 +381,11 @@ void FileDisk::write_checkpoint(Bytes records, Bytes image, std::uint64_t first_
   }
   remember(path_ / kCheckpoint, written, size);
   folder_->sync();
+  if (is_copy_) {
+    record_birth(path_);
+    is_copy_ = false;
+  }
+  has_recorded_ = true;
   // From here on, a folder that loses its files must not pass for a new one.
   if (std::filesystem::remove(path_ / kFoundingFile)) {
     folder_->sync();

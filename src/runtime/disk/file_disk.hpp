@@ -21,6 +21,14 @@ class FileDisk final : public Disk {
  public:
   /// `wake` is called, from another thread, whenever a write ends.
   FileDisk(const std::filesystem::path& path, const std::function<void()>& wake);
+  FileDisk(const FileDisk&) = delete;
+  FileDisk& operator=(const FileDisk&) = delete;
+  FileDisk(FileDisk&&) = delete;
+  FileDisk& operator=(FileDisk&&) = delete;
+  ~FileDisk() override;
+
+  /// The folder that was read is a copy, and so was not whole, and has had no checkpoint since.
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
 
   bool read(const std::function<void(Bytes file, Ending ending)>& take) override;
   void append(LogWrite write) override;
@@ -39,6 +47,8 @@ class FileDisk final : public Disk {
     /// `real_time` is as in RealTimeTurns. `idle` is called now and then while there is no job.
     Worker(Duration real_time, std::function<void()> wake, std::function<void()> idle);
     void start(std::function<void()> job);
+    /// Waits for the last job. Only once.
+    void finish();
     [[nodiscard]] bool busy() const { return busy_; }
     [[nodiscard]] std::string failure() const { return failed_ ? failure_ : std::string(); }
 
@@ -86,6 +96,9 @@ class FileDisk final : public Disk {
   /// The spare, as stamp_of() has it. Only a file that this run wrote is used again: no other's numbers are known.
   std::string spare_;
   std::mutex files_mutex_;
+  std::atomic<bool> is_copy_{false};
+  /// This run has written kBirthFile. The checkpoint's thread has it until that ends.
+  bool has_recorded_ = false;
   std::atomic<bool> replaced_{false};
   std::atomic<bool> lost_{false};
   std::uint64_t segment_ = 1;

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <fstream>
 #include <utility>
 
 #include "runtime/disk/file_window.hpp"
@@ -26,6 +28,16 @@ void make_folder(const std::filesystem::path& path) {
   if (std::error_code cause; !std::filesystem::create_directories(path, cause) && cause) {
     throw Error("cannot make the data folder " + path.string() + ": " + cause.message());
   }
+}
+
+std::optional<Format> format_of_checkpoint(const std::filesystem::path& folder) {
+  std::array<char, 4096> start{};
+  std::ifstream file(folder / "checkpoint", std::ios::binary);
+  const Buffer bytes(start.begin(), start.begin() + file.read(start.data(), start.size()).gcount());
+  Bytes rest = bytes;
+  const std::optional<Record> first = take_record(rest);
+  return first && first->type == RecordType::kFormat ? std::optional(parse<Format>(first->payload).value_or(Format{}))
+                                                     : std::nullopt;
 }
 
 Folder::Folder(std::filesystem::path path) : path_(std::move(path)) {

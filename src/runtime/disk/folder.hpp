@@ -2,9 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
-#include "protocol/wire/bytes.hpp"
+#include "protocol/wire/records.hpp"
 #include "runtime/os/descriptor.hpp"
 
 namespace tallycast {
@@ -19,6 +20,9 @@ void make_folder(const std::filesystem::path& path);
 
 /// Makes the existence of a file or folder durable: it and any folder above it may be new. Throws Error.
 void sync_ancestors(const std::filesystem::path& path);
+
+/// The first record of a witness's checkpoint. Nothing if that is missing or damaged, or cannot be read.
+std::optional<Format> format_of_checkpoint(const std::filesystem::path& folder);
 
 /// Made if it is missing, and locked against a second process. Methods throw Error.
 class Folder {

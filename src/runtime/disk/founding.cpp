@@ -11,6 +11,7 @@
 #include "runtime/config/cluster_file.hpp"
 #include "runtime/config/cluster_file_section.hpp"
 #include "runtime/config/host_port.hpp"
+#include "runtime/disk/birth.hpp"
 #include "runtime/disk/folder.hpp"
 
 namespace tallycast {
@@ -69,6 +70,7 @@ bool prepare_witness(const Cluster& cluster, std::uint16_t witness, const std::s
   if (holds_data(folder)) {
     return false;
   }
+  record_birth(folder);
   replace_file(folder / kFoundingFile, identity + "\n");
   sync_ancestors(folder / kFoundingFile);
   const std::scoped_lock lock(prepared_here().mutex);

@@ -1,6 +1,9 @@
 #include "runtime/threads/witness_driver.hpp"
 
+#include <fmt/format.h>
+
 #include "runtime/config/host_port.hpp"
+#include "runtime/disk/birth.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/os/test_hooks.hpp"
 #include "runtime/os/thread.hpp"
@@ -23,6 +26,7 @@ WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
       disk_(spec().data_dir, [this] { wake(); }),
       sums_(WitnessMachine::serves_sums(cluster) ? std::make_unique<SumsThread>(context(), socket()) : nullptr),
       machine_(context(), disk_, take_founding(cluster, id), Clock::now(), sums_.get()) {
+  context().metrics.no_birth_times = has_birth_times(spec().data_dir) ? 0 : 1;
   if (const std::function<bool()> grow = machine_.leave_growth(); grow()) {
     grower_ = start_thread([grow](const std::stop_token& stop) {
       while (!stop.stop_requested() && grow()) {
@@ -69,6 +73,14 @@ NodeStatus WitnessDriver::status() {
   NodeStatus status = Driver::status();
   if (sums_) {
     sums_->add_metrics(status.metrics);
+  }
+  if (disk_.is_copy() && !status.failed) {
+    status.problems.insert(
+        status.problems.begin(),
+        fmt::format("The data folder {} is a copy, and may be old, so it counts as lost. The other two witnesses "
+                    "rebuild it if they can. If you moved it, and this witness has not run since it was copied, run "
+                    "`tallycast adopt`.",
+                    spec().data_dir.string()));
   }
   return status;
 }

@@ -24,6 +24,8 @@ class WitnessDriver final : public Driver {
   NodeStatus status() override;
   /// See Node::accept_loss().
   bool accept_loss();
+  /// As in FileDisk.
+  [[nodiscard]] bool has_copied_folder() const { return disk_.is_copy(); }
 
  private:
   void on_stranger(NodeId node, const sockaddr_in& address, Time now) override;

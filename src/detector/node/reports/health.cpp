@@ -303,6 +303,9 @@ Json diagnose(const Cluster& cluster, std::span<const NodeName> nodes, std::span
     if (row.contains("fresh") && state_of(answers[i]) == "ready") {
       ++by_basis.at(row.value("/metrics/clock_by_hosts"_json_pointer, 0U) == 0 ? 0 : 1);
     }
+    if (row.value("metrics", Json::object()).value("no_birth_times", 0) > 0) {
+      row["no_birth_times"] = true;
+    }
     row.erase("metrics");
     row.erase("heard_replicas");
     rows.push_back(std::move(row));

@@ -235,7 +235,7 @@ std::string LostUpdates::advice(Time now) const {
       "{}, so saved updates may be lost, and nothing is saved or proved current. Restart no "
       "replica, since it may hold the only copy. ",
       folders_ == Folders::kAllBlank ? "All three witnesses' folders are empty or damaged"
-                                     : "Two witnesses' folders are empty, damaged or old");
+                                     : "Two witnesses' folders are empty, damaged, copied or old");
   const std::string mount = fmt::format(
       "If the folders are elsewhere, mount them, and restart the witnesses.{}",
       is_rebuilt(context_->history) && !other_histories_.empty()

@@ -1,0 +1,41 @@
+#include "cli/adopt.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/running.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/backup_api.hpp"
+
+namespace tallycast::cli {
+
+int adopt(const std::filesystem::path& cluster_file, const NamedShards& shards) {
+  const auto settings = running_settings(service::Settings::load(cluster_file), Lenders::kAll);
+  const Cluster& cluster = settings.cluster;
+  require_shards(shards, cluster);
+  std::vector<service::NodeName> witnesses = service::names_of(cluster, Role::kWitness);
+  std::erase_if(witnesses, [&](service::NodeName witness) {
+    return !shards.empty() && !shards.contains(witness.shard_in(cluster).value_or(0));
+  });
+  const std::vector<service::Answer> answers = service::Client(cluster).ask_all(
+      witnesses, {.path = service::backup_calls::kAdopt, .method = service::Method::kPost, .body = "{}"});
+  bool has_adopted = false;
+  std::string failures;
+  for (std::size_t nth = 0; nth < witnesses.size(); ++nth) {
+    const std::string name = witnesses[nth].in_full(cluster);
+    if (!answers[nth].ok()) {
+      failures += fmt::format("\n{}: {}", name, answers[nth].error());
+    } else if (answers[nth].body.value("adopted", false)) {
+      fmt::print("{} takes its copied folder for its own, and starts again.\n", name);
+      has_adopted = true;
+    }
+  }
+  if (!failures.empty()) {
+    throw Error("not every witness has answered; if its folder was moved too, start it and run this again" + failures);
+  }
+  if (!has_adopted) {
+    fmt::print("No witness waits on a copied folder, so nothing was changed.\n");
+  }
+  return 0;
+}
+
+}  // namespace tallycast::cli
