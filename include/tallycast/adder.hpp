@@ -67,9 +67,9 @@ class Adder {
   Adder& operator=(Adder&&) = delete;
   ~Adder();
 
-  /// False, and nothing is added, if the key is out of range, or in the child of a fork().
+  /// False, and nothing is added, if the key is out of range or the counts are negative(), or in the child of a fork().
   bool add(Key key, Counts counts) noexcept {
-    if (raw(key) >= keys_.load(std::memory_order_acquire)) [[unlikely]] {
+    if (raw(key) >= keys_.load(std::memory_order_acquire) || counts.negative()) [[unlikely]] {
       return false;
     }
     if (!push(key, counts)) [[unlikely]] {

@@ -56,6 +56,9 @@ struct AppliedUpdate {
   /// Its counts were held back, and passed at unknown times in the span. Only a rate over the whole span may include
   /// them, so `unseen_from` is at least `end`.
   bool drained = false;
+  /// Its publish has further updates, which are merged before any other thread can read. A read from within this call
+  /// lacks them.
+  bool goes_on = false;
 };
 
 /// An update that has just been made. Only a replica that takes updates always tells of it before sending it.

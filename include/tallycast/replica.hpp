@@ -75,8 +75,8 @@ enum class Outcome : std::uint8_t {
   kSaved,
   /// Never applied anywhere.
   kRefused,
-  /// The replica stopped first, or this is the child of a fork(). Each of the publish's updates ends up at every
-  /// subscriber or at none.
+  /// The replica stopped first, or this is the child of a fork(). All of the counts end up at every subscriber, or
+  /// none at any.
   kUnknown,
 };
 
@@ -86,6 +86,17 @@ struct PublishResult {
   std::vector<Ack> acks;
   /// False if the counts enter only the totals: they had no times, were over 650 ms old, or spanned over 5 minutes.
   bool in_rates = false;
+};
+
+/// The most entries in one publish. Each node holds a publisher's unfinished one in memory, which takes up to 0.5 MiB.
+inline constexpr std::size_t kMaxPublishEntries = 16'384;
+
+/// One of the publishes into which Variable::publish_in_parts has split a call.
+struct PublishPart {
+  std::uint8_t shard = 0;
+  /// The positions of its entries in the call, rising.
+  std::vector<std::size_t> entries;
+  std::future<PublishResult> result;
 };
 
 /// The most keys in one read from a witness.
@@ -130,14 +141,19 @@ class Variable {
   /// Takes these out of the same counts, as far as they are there. No adder may be in use meanwhile.
   void withdraw_held(std::span<const Entry> entries) const;
 
-  /// Puts the counts into the next tick, after those of earlier calls. Refused at once while the replica is not
-  /// registered, has a full window of unsaved updates, has one that no switch answers or that has been unsaved for 1 s,
-  /// or must slow down for a queue. That counts in any of the keys' shards, and then no shard gets any of them.
-  /// Throws Error for a key out of range. With no times, the counts enter the totals but no rate.
+  /// Puts the counts into the next tick, after those of earlier calls. They are saved, and can be read, all together or
+  /// not at all. Refused at once while the replica is not registered in the keys' shard, has a full window of unsaved
+  /// updates there, has one that no switch answers or that has been unsaved for 1 s, or must slow down for a queue.
+  /// Throws Error for a key out of range, keys of several shards, over kMaxPublishEntries entries, or counts that are
+  /// negative(). With no times, the counts enter the totals but no rate.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries) const;
   /// The same for counts that passed at unknown moments between two times. They prove a rate only in spans that hold
   /// both. Times that are yet to come count as now.
   [[nodiscard]] std::future<PublishResult> publish(std::span<const Entry> entries, Time from, Time to) const;
+  /// Takes any number of entries in any shards, and makes as few publishes of them as it can. Each has its own outcome,
+  /// so some may be saved and others not. Throws Error, and publishes nothing, for a bad key or bad counts.
+  [[nodiscard]] std::vector<PublishPart> publish_in_parts(std::span<const Entry> entries,
+                                                          std::optional<Period> passed = std::nullopt) const;
 
   /// The keys of each shard are read at one instant, and the answer has the age of the oldest of those shards. Empty
   /// until the replica has caught up in all of them.

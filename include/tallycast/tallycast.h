@@ -101,6 +101,10 @@ tallycast_result tallycast_topic_of(const char* cluster_file, const char* variab
 /// identity to the file. A cluster that has begun before keeps its history, and the result is TALLYCAST_OK too.
 tallycast_result tallycast_found(const char* cluster_file);
 
+/// Says that the folder of a stopped witness on this host was moved by copying, and that the witness has not run since
+/// the copy was made. Otherwise a copy counts as lost. A folder that is no copy is left alone.
+tallycast_result tallycast_adopt_folder(const char* cluster_file, uint16_t witness);
+
 /// Chooses the cores and the SCHED_FIFO priority, up to 98, of the threads that the library starts from now on. With no
 /// cores they get those of the thread that starts them. With priority 0 they keep its priority too. The default is 1.
 tallycast_result tallycast_set_threads(const unsigned* cores, size_t count, int priority);
@@ -145,7 +149,7 @@ tallycast_result tallycast_before_tick(tallycast_replica* replica,
 /// For a packet thread that ends. What it has added is still published. A NULL adder is ignored.
 tallycast_result tallycast_free_adder(tallycast_variable* variable, tallycast_adder* adder);
 /// Takes no lock, allocates nothing and makes no system call. False, and nothing is added, if the key is out of range,
-/// or in the child of a fork().
+/// if a count is 2^63 or more, as a negative number would be, or in the child of a fork().
 bool tallycast_add(tallycast_adder* adder, uint32_t key, uint64_t bytes, uint64_t packets);
 /// Says that the counts that are added from now on passed this long before the call. Call it for each batch of packets,
 /// or the replica must wake twice more in each tick to date them, and takes a backlog for a flood.
@@ -155,8 +159,9 @@ void tallycast_mark_between(tallycast_adder* adder, int64_t from_ns, int64_t to_
 /// The library's clock, in nanoseconds. It never steps.
 int64_t tallycast_now(void);
 
-/// Adds counts and waits up to `limit_ms` for them to be saved. Gives TALLYCAST_OK, TALLYCAST_REFUSED or
-/// TALLYCAST_UNKNOWN.
+/// Adds counts, all together or not at all, and waits up to `limit_ms` for them to be saved. Gives TALLYCAST_OK,
+/// TALLYCAST_REFUSED or TALLYCAST_UNKNOWN. It is an error to give over 16,384 entries, keys of several shards, or a
+/// count of 2^63 or more, as a negative number would be.
 tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                    uint32_t limit_ms);
 /// The same for counts that passed at unknown moments between two values of tallycast_now(). Only counts with times
@@ -166,15 +171,21 @@ tallycast_result tallycast_publish_between(tallycast_variable* variable, const t
 /// The same for an interval of `span_ns`, which ended `age_ns` before the call.
 tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                          uint64_t age_ns, uint64_t span_ns, uint32_t limit_ms);
-/// Adds counts, and waits only for the replica's lock. `passed` may be NULL for counts with no times. After
-/// TALLYCAST_OK, one TALLYCAST_SETTLED event brings the outcome and the tag, unless the replica is closed first. It
-/// gives TALLYCAST_REFUSED as tallycast_publish() would, and while 65,536 outcomes have yet to be taken.
+/// Takes any number of entries in any shards, and splits them into publishes that are saved or not each by itself.
+/// `passed` may be NULL for counts with no times. Unless it gives TALLYCAST_ERROR, `outcomes` gets that of each entry's
+/// publish. It gives TALLYCAST_OK or TALLYCAST_REFUSED if all have that outcome, and otherwise TALLYCAST_UNKNOWN.
+tallycast_result tallycast_publish_in_parts(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                            const tallycast_period* passed, uint32_t limit_ms,
+                                            tallycast_result* outcomes);
+/// As tallycast_publish(), but it waits only for the replica's lock. `passed` may be NULL for counts with no times.
+/// After TALLYCAST_OK, one TALLYCAST_SETTLED event brings the outcome and the tag, unless the replica is closed first.
+/// It gives TALLYCAST_REFUSED as tallycast_publish() would, and while 65,536 outcomes have yet to be taken.
 tallycast_result tallycast_submit(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                   const tallycast_period* passed, uint64_t tag);
 /// Whether the counts of this thread's last publish entered rates as well as the totals.
 bool tallycast_last_in_rates(void);
-/// The acknowledgments of this thread's last tallycast_publish(), one for each update that carried some of its counts.
-/// Writes up to `size` of them, and returns how many there are, which is 0 unless it gave TALLYCAST_OK.
+/// The acknowledgments of this thread's last publish that waited, one for each saved update that carried some of its
+/// counts. Writes up to `size` of them, and returns how many there are.
 size_t tallycast_last_acks(tallycast_ack* acks, size_t size);
 
 /// Reads `count` keys into `totals`, those of each shard at one instant. Gives TALLYCAST_OK only if they are fresh.

@@ -50,6 +50,8 @@ struct Counts {
     packets += other.packets;
     return *this;
   }
+  /// Whether either is 2^63 or more. As an amount to add, that can only be a negative number, and counters only grow.
+  [[nodiscard]] constexpr bool negative() const { return ((bytes | packets) >> 63U) != 0; }
   friend bool operator==(const Counts&, const Counts&) = default;
 };
 

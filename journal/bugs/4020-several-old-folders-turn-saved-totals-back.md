@@ -1,6 +1,6 @@
 # 4020. Several old folders turn saved totals back
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -14,7 +14,13 @@ Saved totals go back in silence. The manual of 0.9.0 excused this by the assumpt
 
 An old folder is a true earlier state, so only something that was written later can expose it. The bug needs every such thing to be gone or out of reach.
 
-## Why it is not fixed
+## Fix
+
+A copy of files has other inodes and birth times, so the folder [shows that it is a copy](../copied-folders.md), and counts as lost. The argument below overlooked that: the bytes are the same, and the files are not.
+
+## What is left is an assumption
+
+It holds for a snapshot of a disk, which keeps inodes too. So two witnesses and all the replicas that they hear must not be rolled back together, except by `restore`.
 
 Take a cluster that loses its power at time T, and one that runs on, saves more, and then has its folders put back to copies from T. If the nodes that start hold the same bytes in both, they do the same in both. The first must save again by itself, so the second does too.
 These ways to give them more evidence were considered, and none was built.
@@ -39,4 +45,4 @@ Of the two sides, going on doubles nothing and bans nobody. A mark that turns up
 
 ## Test
 
-tests/open/cases/operator/all_folders_go_back.py. It starts a cluster twice from the same bytes. Going on is right the first time, and loses a saved count the second time.
+`test_totals_do_not_go_back_though_every_folder_does` in tests/cluster/test_copied_folders.py, and tests/unit/library/copied_folders_test.cpp for each way to make a copy.

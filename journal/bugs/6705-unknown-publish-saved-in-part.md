@@ -1,6 +1,6 @@
 # 6705. An unknown publish can be saved in part
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ The promises call a publish unknown if its publisher died, and P1 gives all or n
 
 ## Fix
 
-None has been tried. Within a shard, an update could say that its call goes on in the next. Nodes would apply such a run only once its last update is saved, and drop an unfinished one when its life ends. That changes the wire and disk formats. Across shards it also takes a record that all parts are saved.
+A node applies the updates of a call together, once all have come. A call that spans shards is an error unless the caller asks for parts. See [the design](../whole-publishes.md).
 
 ## Test
 
-`KnownIssues.ALargePublishWhosePublisherDiesIsSavedWholeOrNotAtAll` in tests/sim/known_findings_test.cpp is expected to fail.
+`ACallWhosePublisherDiesBeforeItsEndIsInNoTotal` and the rest of tests/sim/whole_calls_rules_test.cpp, and `NoReadHasAPartOfOne` in tests/unit/library/whole_publishes_test.cpp. The simulator and the history checker now demand whole calls in every run.

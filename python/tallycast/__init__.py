@@ -107,7 +107,7 @@ class Client:
             if isinstance(error, ssl.SSLCertVerificationError):
                 failure = Error
             raise failure(str(error)) from error
-        if response.status != 200:
+        if response.status != 200 and "parts" not in answer:
             kind = Unavailable if response.status == 503 else failure if response.status >= 500 else Error
             raise kind(answer["error"])
         return answer
@@ -119,13 +119,25 @@ class Variable:
     name: str
 
     def publish(self, counts: Mapping[int, tuple[int, int]], passed: tuple[float, float] | None = None) -> None:
-        """Adds bytes and packets to up to 10,000 keys, and returns once they are saved.
+        """Adds bytes and packets to up to 10,000 keys of one shard, all or none, and returns once they are saved.
 
         They enter rates only if `passed` gives the Unix times between which they passed.
         """
+        self._publish(counts, passed, {})
+
+    def publish_in_parts(
+        self, counts: Mapping[int, tuple[int, int]], passed: tuple[float, float] | None = None
+    ) -> dict[int, str]:
+        """The same for keys of any shards. Gives the outcome of each key: "saved", "refused" or "unknown"."""
+        keys, parts = list(counts), self._publish(counts, passed, {"split": "true"})["parts"]
+        return {keys[place]: part["outcome"] for part in parts for place in part["items"]}
+
+    def _publish(
+        self, counts: Mapping[int, tuple[int, int]], passed: tuple[float, float] | None, more: Mapping[str, str]
+    ) -> Any:
         times = {} if passed is None else {"from": f"{passed[0]:.6f}", "to": f"{passed[1]:.6f}"}
         items = [{"key": key, "bytes": size, "packets": packets} for key, (size, packets) in counts.items()]
-        self.client._call("publish", {"variable": self.name, **times}, json.dumps({"counts": items}))
+        return self.client._call("publish", {"variable": self.name, **times, **more}, json.dumps({"counts": items}))
 
     def read(self, keys: Iterable[int], require_fresh: bool = False) -> Reading:
         """Reads 0 to 16,384 keys. With `require_fresh`, stale totals raise Unavailable."""

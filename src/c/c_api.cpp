@@ -118,35 +118,45 @@ Duration duration_of(uint64_t nanoseconds) { return Duration(std::min<uint64_t>(
 
 Time time_at(int64_t nanoseconds) { return Time(Duration(std::max(nanoseconds, INT64_MIN / 4))); }
 
-std::future<PublishResult> begin_publish(const tallycast_variable* variable, std::span<const tallycast_entry> entries,
-                                         std::optional<std::pair<Time, Time>> passed) {
-  std::vector<Entry> converted;
-  converted.reserve(entries.size());
+std::vector<Entry> converted(std::span<const tallycast_entry> entries) {
+  std::vector<Entry> all;
+  all.reserve(entries.size());
   for (const tallycast_entry& entry : entries) {
-    converted.push_back({Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
+    all.push_back({Key{entry.key}, {entry.counts.bytes, entry.counts.packets}});
   }
+  return all;
+}
+
+std::optional<Period> period_of(const tallycast_period* passed) {
+  return passed == nullptr ? std::nullopt : std::optional(Period{time_at(passed->from_ns), time_at(passed->to_ns)});
+}
+
+std::future<PublishResult> begin_publish(const tallycast_variable* variable, std::span<const tallycast_entry> entries,
+                                         std::optional<Period> passed) {
   const Variable& target = given(variable, "variable")->variable;
-  return passed ? target.publish(converted, passed->first, passed->second) : target.publish(converted);
+  return passed ? target.publish(converted(entries), passed->from, passed->to) : target.publish(converted(entries));
+}
+
+/// Adds the acknowledgments to those of the thread's last call.
+tallycast_result await(std::future<PublishResult>& result, Time limit) {
+  if (result.wait_for(limit - Clock::now()) != std::future_status::ready) {
+    return TALLYCAST_UNKNOWN;
+  }
+  const auto [outcome, acks, in_rates] = result.get();
+  for (const Ack& ack : acks) {
+    last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
+  }
+  return c::result_of(outcome);
 }
 
 tallycast_result publish(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
-                         std::optional<std::pair<Time, Time>> passed, uint32_t limit_ms) {
+                         std::optional<Period> passed, uint32_t limit_ms) {
   last().acks.clear();
   last().in_rates = false;
   return guarded(TALLYCAST_ERROR, [&] {
     auto result = begin_publish(variable, given(entries, count, "entries"), passed);
     last().in_rates = ReplicaDriver::last_in_rates();
-    if (result.wait_for(std::chrono::milliseconds(limit_ms)) != std::future_status::ready) {
-      return TALLYCAST_UNKNOWN;
-    }
-    const auto [outcome, acks, in_rates] = result.get();
-    if (outcome != Outcome::kSaved) {
-      return c::result_of(outcome);
-    }
-    for (const Ack& ack : acks) {
-      last().acks.push_back({raw(ack.epoch), raw(ack.sequence), raw(ack.topic)});
-    }
-    return TALLYCAST_OK;
+    return await(result, Clock::now() + std::chrono::milliseconds(limit_ms));
   });
 }
 
@@ -171,6 +181,13 @@ tallycast_result tallycast_topic_of(const char* cluster_file, const char* variab
 tallycast_result tallycast_found(const char* cluster_file) {
   return guarded(TALLYCAST_ERROR, [&] {
     tallycast::found(given(cluster_file, "cluster_file"));
+    return TALLYCAST_OK;
+  });
+}
+
+tallycast_result tallycast_adopt_folder(const char* cluster_file, uint16_t witness) {
+  return guarded(TALLYCAST_ERROR, [&] {
+    tallycast::adopt_folder(tallycast::load_cluster(given(cluster_file, "cluster_file")), witness);
     return TALLYCAST_OK;
   });
 }
@@ -311,22 +328,43 @@ tallycast_result tallycast_publish(tallycast_variable* variable, const tallycast
 tallycast_result tallycast_publish_dated(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                          uint64_t age_ns, uint64_t span_ns, uint32_t limit_ms) {
   const tallycast::Time to = tallycast::Clock::now() - tallycast::duration_of(age_ns);
-  return tallycast::publish(variable, entries, count, std::pair(to - tallycast::duration_of(span_ns), to), limit_ms);
+  return tallycast::publish(variable, entries, count, tallycast::Period{to - tallycast::duration_of(span_ns), to},
+                            limit_ms);
 }
 
 tallycast_result tallycast_publish_between(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                            int64_t from_ns, int64_t to_ns, uint32_t limit_ms) {
-  return tallycast::publish(variable, entries, count, std::pair(tallycast::time_at(from_ns), tallycast::time_at(to_ns)),
-                            limit_ms);
+  return tallycast::publish(variable, entries, count,
+                            tallycast::Period{tallycast::time_at(from_ns), tallycast::time_at(to_ns)}, limit_ms);
+}
+
+tallycast_result tallycast_publish_in_parts(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
+                                            const tallycast_period* passed, uint32_t limit_ms,
+                                            tallycast_result* outcomes) {
+  tallycast::last().acks.clear();
+  tallycast::last().in_rates = false;
+  return guarded(TALLYCAST_ERROR, [&] {
+    const std::span by_entry = given(outcomes, count, "outcomes");
+    const tallycast::Time limit = tallycast::Clock::now() + std::chrono::milliseconds(limit_ms);
+    std::vector<tallycast::PublishPart> parts =
+        given(variable, "variable")
+            ->variable.publish_in_parts(tallycast::converted(given(entries, count, "entries")),
+                                        tallycast::period_of(passed));
+    tallycast::last().in_rates = !parts.empty() && tallycast::ReplicaDriver::last_in_rates();
+    std::optional<tallycast_result> common;
+    for (tallycast::PublishPart& part : parts) {
+      const tallycast_result outcome = tallycast::await(part.result, limit);
+      std::ranges::for_each(part.entries, [&](size_t nth) { by_entry[nth] = outcome; });
+      common = common.value_or(outcome) == outcome ? outcome : TALLYCAST_UNKNOWN;
+    }
+    return common.value_or(TALLYCAST_OK);
+  });
 }
 
 tallycast_result tallycast_submit(tallycast_variable* variable, const tallycast_entry* entries, size_t count,
                                   const tallycast_period* passed, uint64_t tag) {
   return guarded(TALLYCAST_ERROR, [&] {
-    std::optional<std::pair<tallycast::Time, tallycast::Time>> times;
-    if (passed != nullptr) {
-      times = {tallycast::time_at(passed->from_ns), tallycast::time_at(passed->to_ns)};
-    }
+    const std::optional<tallycast::Period> times = tallycast::period_of(passed);
     const auto begin = [&] { return tallycast::begin_publish(variable, given(entries, count, "entries"), times); };
     if (owner_of(variable).submissions().submit(begin, {.kind = TALLYCAST_SETTLED, .variable = variable, .tag = tag})) {
       return TALLYCAST_OK;

@@ -112,15 +112,27 @@ class Workshop {
     return entries;
   }
 
-  void save(const VariableSpec& variable, std::span<const Entry> entries) const {
+  void save(const VariableSpec& variable, std::span<const Entry> totals) const {
+    std::vector<Entry> unsaved;
+    for (const auto& [key, total] : totals) {
+      // A total may be too large for one entry.
+      const Counts half = total.negative() ? Counts{total.bytes / 2, total.packets / 2} : Counts{};
+      unsaved.insert(unsaved.end(), total.negative() ? 2 : 0, {key, half});
+      unsaved.push_back({key, {total.bytes - (2 * half.bytes), total.packets - (2 * half.packets)}});
+    }
     await([&] {
-      std::future<PublishResult> result = replica_->variable(variable.name).publish(entries);
-      await([&] { return result.wait_for(kPause) == std::future_status::ready; });
-      const Outcome outcome = result.get().outcome;
-      if (outcome == Outcome::kUnknown) {
-        throw Error("the totals could not be saved");
+      const std::vector<Entry> sent = std::exchange(unsaved, {});
+      for (PublishPart& part : replica_->variable(variable.name).publish_in_parts(sent)) {
+        await([&] { return part.result.wait_for(kPause) == std::future_status::ready; });
+        const Outcome outcome = part.result.get().outcome;
+        if (outcome == Outcome::kUnknown) {
+          throw Error("the totals could not be saved");
+        }
+        if (outcome == Outcome::kRefused) {
+          std::ranges::transform(part.entries, std::back_inserter(unsaved), [&](std::size_t nth) { return sent[nth]; });
+        }
       }
-      return outcome == Outcome::kSaved;
+      return unsaved.empty();
     });
   }
 

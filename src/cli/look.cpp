@@ -194,7 +194,9 @@ std::string render_histories(const Json& nodes) {
   std::set<std::string> lines;
   for (const Json& node : nodes) {
     if (node.contains("no_birth_times")) {
-      lines.insert(fmt::format("Witness {} has a file system without birth times, so a copy of its folder may pass for it.\n", node.at("id").dump()));
+      lines.insert(
+          fmt::format("Witness {} has a file system without birth times, so a copy of its folder may pass for it.\n",
+                      node.at("id").dump()));
     }
     if (const Json history = node.value("history", Json()); node.at("role") == "witness" && history.is_object()) {
       const std::map<std::string, std::string> causes{

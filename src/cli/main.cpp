@@ -435,6 +435,8 @@ class CommandLine {
       }
       if (action == publish_to_variable) {
         command.add_option("counts", options->counts, "What to add")->required()->type_name("KEY:BYTES:PACKETS");
+        command.add_flag("--split", options->split,
+                         "Save each shard's counts by themselves, and print each one's outcome");
       } else if (action != list_variables) {
         command.add_option("keys", options->keys, "Such as 3,7,100-199")->required();
         command.add_flag("--require-fresh", options->require_fresh, "Print no stale totals");

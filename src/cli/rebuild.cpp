@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "cli/deployment.hpp"
-#include "cli/folder_revision.hpp"
 #include "cli/folder_copies.hpp"
+#include "cli/folder_revision.hpp"
 #include "cli/gathered.hpp"
 #include "cli/stopped.hpp"
 #include "detector/config/migrations/revisions.hpp"

@@ -145,9 +145,17 @@ int publish_to_variable(const ThinOptions& options) {
     };
     counts.push_back({{"key", number(0)}, {"bytes", number(1)}, {"packets", number(2)}});
   }
-  return exit_status_of(
-      ask(options,
-          {"/v1/publish", {{"variable", options.variable}}, service::Method::kPost, Json{{"counts", counts}}.dump()}));
+  Call call{"/v1/publish", {{"variable", options.variable}}, service::Method::kPost, Json{{"counts", counts}}.dump()};
+  if (options.split) {
+    call.query.emplace_back("split", "true");
+  }
+  const Answer answer = ask(options, call);
+  for (const Json& part : answer.body.is_object() ? answer.body.value("parts", Json::array()) : Json::array()) {
+    for (const Json& item : part.at("items")) {
+      fmt::print("{} {}\n", options.counts.at(item), part.at("outcome").get<std::string>());
+    }
+  }
+  return exit_status_of(answer);
 }
 
 }  // namespace tallycast::cli

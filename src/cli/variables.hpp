@@ -24,6 +24,7 @@ struct ThinOptions {
   bool require_fresh = false;
   /// Each is KEY:BYTES:PACKETS.
   std::vector<std::string> counts;
+  bool split = false;
 };
 
 int list_variables(const ThinOptions& options);

@@ -100,6 +100,19 @@ def sflow_datagram(frames, rate):
     return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(frames)) + b"".join(map(sample, frames))
 
 
+def items_for(prefix, size, packets):
+    """No item has a count of 2^63 or more."""
+    parts = [(size // 2, packets // 2)] * 2 + [(size % 2, packets % 2)] if (size | packets) >> 63 else [(size, packets)]
+    return [{"prefix": prefix, "bytes": size, "packets": packets} for size, packets in parts]
+
+
+def as_snapshot(folder):
+    """Has a copy of a witness's folder pass for the folder itself, as a snapshot of its disk would."""
+    if (folder / "birth").exists():
+        (folder / "birth").write_text("1\nunborn\n")
+    return folder
+
+
 PRCTL, PR_SET_PDEATHSIG = ctypes.CDLL(None).prctl, 1
 
 
@@ -168,9 +181,17 @@ class Node:
         return body
 
     def publish(self, counts):
-        items = [{"prefix": prefix, "bytes": size, "packets": packets} for prefix, (size, packets) in counts.items()]
-        now = time.time()
-        return self.call(f"/v1/publish?from={now}&to={now}", json.dumps({"counts": items}))
+        """Where the prefixes lie in several shards and some take their part, the others are asked until they do."""
+        items = [item for prefix, total in counts.items() for item in items_for(prefix, *total)]
+        path = f"/v1/publish?from={(now := time.time())}&to={now}"
+        status, body = self.call(path, json.dumps({"counts": items}))
+        if status == 400 and "split=true" in body["error"]:
+            status, body = self.call(f"{path}&split=true", json.dumps({"counts": items}))
+            if {part["outcome"] for part in body.get("parts", [])} == {"saved", "refused"}:
+                for part in (part for part in body["parts"] if part["outcome"] == "refused"):
+                    rest = json.dumps({"counts": [items[place] for place in part["items"]]})
+                    status, body = eventually(lambda rest=rest: (answer := self.call(path, rest))[0] != 503 and answer)
+        return status, body
 
     def save(self, counts):
         status, body = self.publish(counts)

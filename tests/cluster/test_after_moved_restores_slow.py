@@ -40,6 +40,7 @@ def test_witnesses_are_carried_back_to_their_first_hosts(hosted, moves_all):  # 
     for witness, folder in zip(site.witnesses, folders):
         shutil.copytree(folder, witness.data_dir)
     start(site.nodes)
+    eventually(site.run, "adopt")
     await_ready(site.nodes)
     eventually(site.replicas[0].save, {LOW: (1, 1)})
     site.run("apply")

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import PROGRAM, ROOT, V6, A, B, eventually, launch, run
+from harness import as_snapshot, PROGRAM, ROOT, V6, A, B, eventually, launch, run
 
 ADDED = ["203.0.113.0/28", "203.0.113.16/28", "203.0.113.32/28"]
 # Each release wrote its folder with `up`, and was killed. In 0.2.0, witness 2 died before the last count was saved. The
@@ -54,11 +54,13 @@ def test_a_witness_exits_on_a_backup_that_a_restore_has_abandoned(up, resume, tm
     add_and_save(ADDED[0], 100).stop()
     (tmp_path / "cluster").rename(tmp_path / "backup-2")
     (tmp_path / "backup-1").rename(tmp_path / "cluster")
+    for folder in (tmp_path / "cluster").glob("witness-?"):
+        as_snapshot(folder)
     cluster = add_and_save(ADDED[1], 7)
     witness = cluster.witnesses[1]
     witness.stop()
     shutil.rmtree(witness.data_dir)
-    shutil.copytree(tmp_path / "backup-2/witness-1", witness.data_dir)
+    as_snapshot(shutil.copytree(tmp_path / "backup-2/witness-1", witness.data_dir))
     witness.start()
     eventually(lambda: witness.gone() or witness.ready())
     assert witness.gone() and "before an earlier restore" in witness.log.read_text()

@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, eventually, run
+from harness import as_snapshot, PATIENCE_S, PROGRAM, eventually, run
 from hosted import HIGH, LOW, address, await_problem, await_ready, hosted, own_network, start  # noqa: F401
 from test_backup import save
 
@@ -54,7 +54,7 @@ def test_the_replicas_expose_a_reshard_of_old_folders(hosted):  # noqa: F811
     save(site, TOTALS)
     site.stop()
     for witness in site.witnesses:
-        shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old"))
+        as_snapshot(shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old")))
     start(site.nodes)
     save(site, {HIGH: (1000, 1)})
     site.stop()

@@ -84,6 +84,7 @@ MALFORMED = {
     "negative": item(bytes=-1),
     "fraction": item(bytes=1.5),
     "too wide": item(packets=2**64),
+    "negative, in 64 bits": item(bytes=2**64 - 400),
     "text number": item(bytes="1"),
     "boolean": item(bytes=True),
     "bad prefix": item(prefix="192.0.2.0/33"),

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import A, B, eventually
+from harness import as_snapshot, A, B, eventually
 from test_sums import await_local
 
 LOST, NEXT = "203.0.113.0/25", "203.0.113.128/25"
@@ -23,7 +23,7 @@ def await_ready(nodes):
 def copy_folders(cluster):
     for witness in cluster.witnesses:
         witness.pause()
-        shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old"))
+        as_snapshot(shutil.copytree(witness.data_dir, witness.data_dir.with_suffix(".old")))
         witness.send(signal.SIGCONT)
 
 

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, V6, A, B, Cluster, run
+from harness import as_snapshot, PATIENCE_S, PROGRAM, V6, A, B, Cluster, run
 
 PREFIXES = [f"10.{high}.{low}.0/24" for high in range(2) for low in range(100)] + [A, B, V6]
 TOTALS = {prefix: (2**63 + index, index + 1) for index, prefix in enumerate(PREFIXES)}
@@ -75,6 +75,8 @@ def test_a_witness_refuses_the_folder_of_a_command_that_was_undone(up, tmp_path,
     cluster = up(replicas=1)
     cluster.stop()
     other_host = shutil.copytree(cluster.dir, tmp_path / "other")
+    for folder in other_host.glob("witness-?"):
+        as_snapshot(folder)
     run(*command, "--cluster", other_host / "cluster.toml")
     cluster.run(*command)
     shutil.copy(cluster.file, other_host)
@@ -106,7 +108,7 @@ def stopped_with_totals(up):
 def test_a_witness_may_have_a_file_system_of_its_own(up, resume, command):
     cluster = stopped_with_totals(up)
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
-        moved = shutil.move(cluster.witnesses[1].data_dir, other)
+        moved = as_snapshot(Path(shutil.move(cluster.witnesses[1].data_dir, other)))
         cluster.file.write_text(cluster.file.read_text().replace('"witness-1"', f'"{moved}"'))
         cluster.run(*command)
         again = resume(cluster.dir)

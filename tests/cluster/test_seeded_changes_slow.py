@@ -6,7 +6,7 @@ import random
 import shutil
 
 import pytest
-from harness import eventually, run
+from harness import as_snapshot, eventually, run
 from hosted import await_ready, hosted, own_network  # noqa: F401
 from test_revoked_tokens import add_token, takers
 from test_rules import rules
@@ -85,7 +85,7 @@ class Trial:
     def revoke_and_bring_an_old_folder_back(self):
         node = self.any_node()
         node.stop()
-        old = shutil.copytree(node.data_dir, self.fresh_path())
+        old = as_snapshot(shutil.copytree(node.data_dir, self.fresh_path()))
         node.start()
         await_ready([node])
         self.revoke()

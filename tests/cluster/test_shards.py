@@ -1,11 +1,15 @@
 """`up`, `init` and `status` with several shards."""
 
 import signal
+import sys
 import tomllib
 
 import pytest
-from harness import A, eventually, run
+from harness import ROOT, A, eventually, run
 from test_rules import flagged, rules
+
+sys.path.insert(0, str(ROOT / "python"))
+import tallycast  # noqa: E402
 
 HOSTS = [f"198.18.{i // 256}.{i % 256}/32" for i in range(1000)]
 FIRST, LAST = HOSTS[0], HOSTS[-1]
@@ -40,6 +44,36 @@ def test_a_shard_that_is_down_is_named_and_holds_up_no_other(up, aggregators):
     eventually(lambda: replica.read([FIRST, LAST], require="fresh")[0] == 200)
     cluster.stop()
     assert "reshard" in run("up", "--dir", cluster.dir, "--shards", 3, status=1).stderr
+
+
+def test_a_publish_that_spans_shards_is_split_only_on_request(up, resume):
+    cluster = up("--shards", 2, replicas=1)
+    cluster.stop()
+    cluster.run("variables", "add", "errors", "--keys", 8, "--topics", 2)
+    cluster = resume(cluster.dir)
+    url, both = cluster.replicas[0].url, {0: (0, 1), 7: (0, 1)}
+
+    def command(*words, status):
+        return run("variables", "publish", "errors", *words, "--url", url, "--token", cluster.token, status=status)
+
+    with tallycast.Client(url, cluster.token) as client:
+        errors = client.variable("errors")
+        eventually(lambda: set(errors.publish_in_parts({0: (0, 0), 7: (0, 0)}).values()) == {"saved"})
+        with pytest.raises(tallycast.Error, match="several shards") as refusal:
+            errors.publish(both)
+        assert refusal.type is tallycast.Error
+        assert "--split" in command("0:0:1", "7:0:1", status=1).stderr
+
+        for witness in cluster.witnesses[3:5]:
+            witness.stop()
+        eventually(lambda: errors.publish_in_parts({7: (0, 0)}) == {7: "refused"})
+        eventually(lambda: "Fewer than two" in " ".join(cluster.replicas[0].get("/v1/status")["problems"]))
+        assert errors.publish_in_parts(both) == {0: "saved", 7: "refused"}
+        assert command("7:0:1", "0:0:1", "--split", status=3).stdout == "7:0:1 refused\n0:0:1 saved\n"
+        assert command("7:0:1", "--split", status=1).stdout == "7:0:1 refused\n"
+        for witness in cluster.witnesses[3:5]:
+            witness.start()
+        eventually(lambda: (reading := errors.read([0, 7])).fresh and reading.totals == {0: (0, 2), 7: (0, 0)})
 
 
 @pytest.mark.parametrize(

@@ -90,7 +90,9 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
         return run("variables", *words.split(), status=status)
 
     def publish(counts):
-        status = subprocess.run([PROGRAM, "variables", "publish", "errors", counts], timeout=PATIENCE_S).returncode
+        status = subprocess.run(
+            [PROGRAM, "variables", "publish", "errors", *counts.split()], timeout=PATIENCE_S
+        ).returncode
         return status != 1
 
     monkeypatch.setenv("TALLYCAST_URL", library.url)
@@ -110,7 +112,8 @@ def test_commands_need_only_a_url_and_a_token(library, monkeypatch):
     with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as follower:
         try:
             assert [follower.stdout.readline().split()[0] for _ in range(2)] == ["1", "69999"]
-            eventually(publish, f"69999:{2**64 - 1}:1")
+            assert "2^63" in thin(f"publish errors 69999:{2**64 - 400}:1", status=1).stderr
+            eventually(publish, f"69999:{2**63 - 1}:1 69999:{2**63 - 1}:0 69999:1:0")
             assert follower.stdout.readline().startswith(f"69999 {2**64 - 1} 1 ")
         finally:
             follower.terminate()

@@ -11,7 +11,7 @@ from collections import Counter
 from datetime import datetime
 
 from cluster import Cluster, Node
-from record import SHARED_KEY, TOPICS, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of, twin_of
+from record import SHARED_KEY, TOPICS, WIDE_KEYS, Event, key_of, packet_bytes, prefix_of, shard_of, twin_of
 
 NO_ANSWER = 0
 NOT_SENT = -1
@@ -84,6 +84,7 @@ class Clients:
 
     Its total therefore says exactly which calls it holds. Each call adds the same to the ledger's twin, and a packet to
     the key that all share. Some add to many more shared keys, with counts of all widths, so that they fill blocks.
+    A call has only the shared keys of its ledger's shard.
     """
 
     def __init__(self, cluster: Cluster, token: str, ledgers: range, rate: float, seed: int) -> None:
@@ -121,12 +122,14 @@ class Clients:
             self.in_flight -= 1
 
     async def publish(self, connection: Connection, key: int) -> None:
-        size = 1 + self.random.getrandbits(self.random.choice((11, 20, 33, 63)))
+        size = max(1, self.random.getrandbits(self.random.choice((11, 20, 33, 63))))
         shared = [(SHARED_KEY, 1)]
         if self.random.random() < WIDE_SHARE:
             widths = self.random.sample((0, 3, 6, 8), 2)
             keys = self.random.sample(WIDE_KEYS, self.random.randint(1, len(WIDE_KEYS)))
             shared += [(each, 1 + self.random.getrandbits(self.random.choice(widths))) for each in keys]
+        shards = self.cluster.shards
+        shared = [(each, n) for each, n in shared if shard_of(each, shards) == shard_of(key, shards)]
         counts = [{"prefix": prefix_of(each), "bytes": size, "packets": 1} for each in (key, twin_of(key))]
         counts += [{"prefix": prefix_of(each), "bytes": n * packet_bytes(each), "packets": n} for each, n in shared]
         query = f"?from={(now := time.time())}&to={now}" * self.states_times

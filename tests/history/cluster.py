@@ -156,11 +156,17 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int, spare_keys: 
     return nodes
 
 
+def as_snapshot(folder: Path) -> None:
+    """Has a copy of a witness's folder pass for the folder itself, so that only other nodes can show it to be old."""
+    if (folder / "birth").exists():
+        (folder / "birth").write_text("1\nunborn\n")
+
+
 def replace_folder(folder: Path, source: Path | None) -> None:
     if folder.exists():
         shutil.rmtree(folder)
     if source and source.exists():
-        shutil.copytree(source, folder)
+        as_snapshot(shutil.copytree(source, folder))
     else:
         folder.mkdir()
 

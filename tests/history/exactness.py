@@ -49,10 +49,6 @@ class Ledger:
     def saved_before(self, t: float) -> int:
         return self.saved_count[bisect_left(self.saved_at, t)]
 
-    def saved_before_call(self, number: int) -> int:
-        """How many calls must come before the one with this number, from 1, wherever it has been applied."""
-        return self.saved_count[max(0, bisect_left(self.saved_count, number) - 1)]
-
 
 class Pool:
     """The calls to a key that all publishers share, with their packets, except those that were refused."""
@@ -175,7 +171,7 @@ def check_order(facts: Facts, seen: dict[int, int]) -> Iterator[tuple[str, str]]
         if ledger.earlier is not None and ledger.earlier in seen and key % 2 == 0:
             if seen[ledger.earlier] < facts.ledgers[ledger.earlier].saved_count[-1]:
                 yield "P2 lives", f"key {key} has begun, but key {ledger.earlier} lacks saved calls"
-        if seen.get(twin_of(key), packets) < ledger.saved_before_call(packets):
+        if seen.get(twin_of(key), packets) < packets:
             yield "P2 one instant", f"key {key} holds {packets} calls, and its twin {seen[twin_of(key)]}"
 
 

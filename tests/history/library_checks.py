@@ -93,6 +93,8 @@ def check_totals(calls: Calls, read: Event, held: dict[Source, int]) -> Iterator
         held[run, TALLY] = packets[-1]
         for thread in range(TALLY):
             wide, narrow = packets[6 * thread : 6 * thread + 3], packets[6 * thread + 3 : 6 * thread + 6]
+            if min(wide) != max(wide):
+                yield "P1 whole call", f"run {run} has {wide} packets at the start, middle and end of its wide calls"
             chain = [min(wide), *narrow, max(wide) - 1]
             if chain != sorted(chain, reverse=True):
                 yield "P2 order of calls", f"run {run} has {wide} wide calls, and {narrow} of the narrow ones"

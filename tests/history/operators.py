@@ -194,7 +194,8 @@ class Operators:
             async with self.turn(0.1):
                 with self.connect() as connection:
                     now, packets = time.time(), 2 * LIMIT_PPS
-                    await connection.call(f"/v1/publish?from={now}&to={now}", counts(self.targets(6), packets, packets))
+                    path = f"/v1/publish?from={now}&to={now}&split=true"
+                    await connection.call(path, counts(self.targets(6), packets, packets))
 
     async def list_bans_forever(self) -> None:
         while True:

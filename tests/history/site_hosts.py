@@ -15,6 +15,8 @@ import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
+from cluster import as_snapshot
+
 Node = tuple[str, int]
 now, sleep = time.monotonic, time.sleep
 
@@ -197,7 +199,7 @@ class Hosts:
     def works(self) -> bool:
         body = {"counts": [{"prefix": prefix_of(key), "bytes": 1, "packets": 1} for key in (0, KEYS - 1)]}
         return all(self.call(node, "/readyz")[0] == 200 for node in self.nodes) and all(
-            self.call(node, "/v1/publish", body)[0] == 200 for node in self.of("replica")
+            self.call(node, "/v1/publish?split=true", body)[0] == 200 for node in self.of("replica")
         )
 
     def await_recovery(self) -> bool:
@@ -321,6 +323,8 @@ class Faults:
         folder = self.hosts.folder(node)
         if (folder / "old").exists() and not (folder / "data").exists():
             run("cp", "-a", folder / "old", folder / "data")
+            for each in (folder / "data").iterdir():
+                as_snapshot(each)
 
     def vanish(self, node: Node) -> None:
         if node[0] != "witness" or not self.has_spoiled:

@@ -81,7 +81,7 @@ class Clients:
         names = [{"key": int(one.split(":")[1])} if variable else {"prefix": one} for one in counters]
         self.counters += counters
         body = {"counts": [name | {"bytes": 100, "packets": 1} for name in names]}
-        code, answer = self.hosts.call(node, "/v1/publish" + f"?variable={variable}" * bool(variable), body)
+        code, answer = self.hosts.call(node, "/v1/publish?split=true" + f"&variable={variable}" * bool(variable), body)
         self.hosts.note("publish", t0=t0, replica=id, counters=counters, code=code, acks=answer.get("acks", []))
         return code
 

@@ -208,7 +208,10 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     "own memory falls, with updates": ("breach P2 never falls", [LOCAL_FALL]),
     "own memory falls, with sums": ("breach P2 never falls", [SUMS, change("read", local=True), LOCAL_FALL]),
     "an aggregator lags own memory": ("breach P2 never falls", [SUMS, change("read", local=True), FALL]),
-    "a twin lacks the last call": ("", [add("read", read(2.005, (0, 0), totals=[[OLD, 3, 2], [TWIN, 1, 1]]))]),
+    "a twin lacks the last call": (
+        "breach P2 one instant",
+        [add("read", read(2.005, (0, 0), totals=[[OLD, 3, 2], [TWIN, 1, 1]]))],
+    ),
     "an answer mixes two instants": (
         "breach P2 one instant",
         [add("read", read(2.005, (0, 0), totals=[[OLD, 3, 2], [TWIN, 0, 0]], **STALE))],
@@ -338,7 +341,7 @@ class Recording(unittest.IsolatedAsyncioTestCase):
 
         async with await asyncio.start_server(cut_short, "127.0.0.1", 0) as server:
             replica = Mock(id=0, life=1, port=server.sockets[0].getsockname()[1])
-            cluster, connection = Mock(replicas=[replica]), Connection(replica, "token")
+            cluster, connection = Mock(replicas=[replica], shards=1), Connection(replica, "token")
             call = asyncio.create_task(Clients(cluster, "token", range(OLD, NEW), 1, 1).publish(connection, OLD))
             with self.assertRaises(asyncio.CancelledError):
                 await call

@@ -42,9 +42,9 @@ def findings(events: list[Event]) -> set[str]:
 FIVE, SEVEN, FOUR = (2, 2, 2, 1, 1, 1), (2, 2, 2, 2, 2, 1), (1, 1, 1, 1, 1, 1)
 CASES: dict[str, tuple[str, list[Event]]] = {
     "nothing": ("", [read(3, *FIVE), read(4, *SEVEN), flag(4.02, FIRST_FLOOD)]),
-    "a part of the next call": ("", [read(1.5, 2, 2, 1, 1, 1, 1)]),
-    "a narrow call overtakes a wide one": ("P2 order of calls", [read(1.5, 2, 2, 1, 2, 1, 1)]),
-    "a wide call overtakes a narrow one": ("P2 order of calls", [read(1.5, 2, 1, 1, 1, 1, 0)]),
+    "a part of the next call": ("P1 whole call", [read(1.5, 2, 2, 1, 1, 1, 1)]),
+    "a narrow call overtakes a wide one": ("P2 order of calls", [read(1.5, 1, 1, 1, 2, 1, 1)]),
+    "a wide call overtakes a narrow one": ("P2 order of calls", [read(1.5, 2, 2, 2, 1, 1, 0)]),
     "a call that was never made": ("P1 sum", [read(3, 3, 3, 3, 2, 2, 2)]),
     "bytes come without their packet": ("P1 sum", [read(1.5, runs=[[0, 0, 1, *[0] * 24]])]),
     "a fresh answer lags": ("P4 age", [read(3, *FOUR)]),

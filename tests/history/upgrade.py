@@ -83,9 +83,9 @@ class Site:
         for replica in self.nodes("replica"):
             counts = {prefix: 1 + place for place, prefix in enumerate(sorted(self.tracked))}
             items = [{"prefix": prefix, "bytes": n << 40, "packets": n} for prefix, n in counts.items()]
-            nothing = [{**item, "bytes": 0, "packets": 0} for item in items]
-            eventually(lambda: self.call(replica, "/v1/publish", {"counts": nothing}))
-            self.call(replica, "/v1/publish", {"counts": items})
+            for item in items:  # They may lie in several shards.
+                eventually(lambda: self.call(replica, "/v1/publish", {"counts": [{**item, "bytes": 0, "packets": 0}]}))
+                self.call(replica, "/v1/publish", {"counts": [item]})
             self.totals.update(counts)
 
     def change(self, verb: str, prefixes: list[str]) -> None:

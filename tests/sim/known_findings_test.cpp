@@ -132,31 +132,5 @@ TEST(Reads, AReplicaThatMostlyReadsSendsNoMoreAtFifteenPercentLoss) {
 }
 
 // journal/bugs/6705-unknown-publish-saved-in-part.md.
-TEST(KnownIssues, ALargePublishWhosePublisherDiesIsSavedWholeOrNotAtAll) {
-  constexpr std::uint32_t kKeys = 2000;
-  Plan plan = small_plan(2);
-  plan.cluster.variables[0].keys = kFloodKeys + kKeys;
-  Script sim(std::move(plan));
-  std::vector<Entry> call;
-  call.reserve(kKeys);
-  for (std::uint32_t nth = 0; nth < kKeys; ++nth) {
-    call.push_back({Key{kFloodKeys + nth}, kCounts});
-  }
-  std::optional<std::uint64_t> first;
-  sim.fabric.drop(from({kR0}) & [&first](const Packet& packet) {
-    const std::optional<Update> update = Update::open(packet.frame());
-    if (update && !update->block.empty() && !first) {
-      first = update->header.id.number;
-    }
-    return update && first && update->header.id.number > *first;
-  });
-  ASSERT_TRUE(sim.hosts.replica(kR0).publish(0, call));
-  sim.run_for(50ms);
-  sim.hosts.kill(kR0);
-  sim.finish();
-  const auto saved = std::ranges::count_if(call, [&](const Entry& one) { return sim.total(kR1, one.key) == kCounts; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(saved % kKeys, 0), "saved");
-}
-
 }  // namespace
 }  // namespace tallycast::sim

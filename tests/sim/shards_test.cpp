@@ -185,11 +185,14 @@ class ShardedWorld final : private Observer {
     const std::array keys = draw_keys();
     Calls& calls = calls_for(keys);
     ++calls.all;
-    if (replica.publish(0, std::array{Entry{keys[0], {1, 1}}, Entry{keys[1], {1, 1}}})) {
-      std::ranges::for_each(keys, [this](Key key) { ++taken_[raw(key)]; });
-    } else {
-      ++calls.refused;
+    bool is_refused = false;
+    for (const Key key : keys) {
+      const bool is_taken =
+          replica.publish(replica.map().shard_of(0, key), 0, std::array{Entry{key, {1, 1}}}).has_value();
+      taken_[raw(key)] += is_taken ? 1 : 0;
+      is_refused = is_refused || !is_taken;
     }
+    calls.refused += is_refused ? 1 : 0;
   }
 
   void read(ShardedTotals& replica) {

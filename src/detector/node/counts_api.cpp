@@ -8,6 +8,7 @@
 #include <fmt/compile.h>
 #include "detector/http/http_server.hpp"
 #include "detector/node/counts_request.hpp"
+#include "detector/node/publish_answer.hpp"
 #include "detector/node/reports/node_report.hpp"
 #include "detector/node/variables_api.hpp"
 #include "protocol/wire/sha256.hpp"
@@ -30,23 +31,6 @@ std::pair<Time, std::chrono::system_clock::time_point> read_clocks() {
       return {now, wall};
     }
   }
-}
-
-Response acknowledge(const PublishResult& result) {
-  if (result.outcome == Outcome::kRefused) {
-    return Response::error(http_status::kUnavailable,
-                           "refused, and never applied: the replica is starting or stopping, or cannot save updates");
-  }
-  if (result.outcome == Outcome::kUnknown) {
-    return Response::error(http_status::kTimedOut, "the replica stopped first; the outcome is unknown");
-  }
-  Json acks = Json::array();
-  for (const Ack& ack : result.acks) {
-    acks.push_back({{"topic", raw(ack.topic)},
-                    {"epoch", fmt::format("{:016x}", raw(ack.epoch))},
-                    {"sequence", raw(ack.sequence)}});
-  }
-  return Response::json({{"acks", std::move(acks)}, {"in_rates", result.in_rates}});
 }
 
 /// Each prefix is spelt as the client spelt it.
@@ -187,7 +171,7 @@ Response CountsApi::try_to_publish(const Request& request) {
   if (const std::optional<std::string_view> name = variable_in(request)) {
     const std::vector<Entry> entries = parse_entries(request.body);
     const Key highest = std::ranges::max(entries, {}, &Entry::key).key;
-    return save(variable_with(*replica_, *name, {&highest, 1}), entries, passed);
+    return save(variable_with(*replica_, *name, {&highest, 1}), entries, passed, may_split(request));
   }
   const std::vector<PrefixCounts> counts = parse_publish(request.body);
   const auto table = tables_();
@@ -198,14 +182,19 @@ Response CountsApi::try_to_publish(const Request& request) {
       throw HttpError(http_status::kNotFound, fmt::format("{} has been retired", item.prefix.to_string()));
     }
   }
-  return save(traffic(), entries, passed, table.get());
+  return save(traffic(), entries, passed, may_split(request), table.get());
 }
 
 Response CountsApi::save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed,
-                         const ingest::PrefixTable* table) {
+                         bool splits, const ingest::PrefixTable* table) {
   const auto shard_of = [&](const Entry& entry) { return shards_.shard_of(variable.index(), entry.key); };
   const bool has_one_shard =
       !entries.empty() && std::ranges::adjacent_find(entries, std::not_equal_to(), shard_of) == entries.end();
+  if (!has_one_shard && !splits) {
+    throw HttpError(http_status::kMalformed,
+                    "the counts lie in several shards, which cannot save them together; with split=true, or --split, "
+                    "each shard's are saved by themselves");
+  }
   std::atomic<unsigned>& alike = waiting_in_.at(has_one_shard ? shard_of(entries.front()) : kMaxShards);
   const absl::Cleanup leave = [&] {
     --waiting_;
@@ -221,18 +210,12 @@ Response CountsApi::save(const Variable& variable, std::span<const Entry> entrie
   if (passed) {
     std::this_thread::sleep_for(passed->to - Clock::now());
   }
-  const std::shared_future<PublishResult> result =
-      passed ? variable.publish(entries, passed->from, passed->to) : variable.publish(entries);
-  // A client sends a refused call again. Rates do not wait for saving.
-  const bool is_refused =
-      result.wait_for(Duration{}) == std::future_status::ready && result.get().outcome == Outcome::kRefused;
-  if (table != nullptr && passed && !is_refused) {
-    count_targets_(*table, entries, *passed);
+  PublishAnswer answer(variable.publish_in_parts(entries, passed));
+  // A client sends what was refused again. Rates do not wait for saving.
+  if (table != nullptr && passed) {
+    count_targets_(*table, answer.taken_of(entries), *passed);
   }
-  if (result.wait_for(kSaveLimit) != std::future_status::ready) {
-    throw HttpError(http_status::kTimedOut, "not saved within 2 s; it may still be, so a retry could count it twice");
-  }
-  return acknowledge(result.get());
+  return answer.await(kSaveLimit, splits);
 }
 
 Response CountsApi::totals_by_key(std::string_view name, const Request& request) {

@@ -50,7 +50,7 @@ class CountsApi {
   [[nodiscard]] std::optional<std::string_view> variable_in(const Request& request) const;
   [[nodiscard]] Variable traffic() const { return replica_->variable(ingest::kTrafficVariable); }
   /// `table` has the keys of a call by prefix.
-  Response save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed,
+  Response save(const Variable& variable, std::span<const Entry> entries, std::optional<Period> passed, bool splits,
                 const ingest::PrefixTable* table = nullptr);
   [[nodiscard]] Response totals_by_key(std::string_view name, const Request& request);
   /// `totals` is JSON text. It is made first, so that the age includes the time that it takes.

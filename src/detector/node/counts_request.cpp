@@ -54,8 +54,8 @@ void expect_fields(const Body& object, std::initializer_list<std::string_view> n
 
 std::uint64_t whole_number(const Body& item, std::string_view name, std::string_view where) {
   const Body& value = item.at(name);
-  if (!value.is_number_unsigned()) {
-    malformed(fmt::format("{}.{} must be a whole number from 0 to 2^64 - 1, with no point or exponent", where, name));
+  if (!value.is_number_unsigned() || value.get<std::uint64_t>() > INT64_MAX) {
+    malformed(fmt::format("{}.{} must be a whole number from 0 to 2^63 - 1, with no point or exponent", where, name));
   }
   return value.get<std::uint64_t>();
 }
@@ -157,7 +157,7 @@ std::optional<std::string_view> single_value(const Request& request, std::string
 }
 
 std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now) {
-  request.allow_only({"from", "to", "variable"});
+  request.allow_only({"from", "to", "variable", "split"});
   if (request.values("from").empty() && request.values("to").empty()) {
     return std::nullopt;
   }
@@ -169,6 +169,8 @@ std::optional<Period> parse_passed(const Request& request, Time now, std::chrono
   // One of the two clocks is wrong, which must not keep the counts from the totals.
   return passed.to > now + std::chrono::seconds(1) ? std::nullopt : std::optional(passed);
 }
+
+bool may_split(const Request& request) { return is_set(request, "split", "true"); }
 
 TotalsRequest parse_totals(const Request& request) {
   TotalsRequest totals{.require_fresh = is_set(request, "require", "fresh"),

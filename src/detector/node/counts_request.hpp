@@ -34,6 +34,9 @@ std::optional<std::string_view> single_value(const Request& request, std::string
 /// little ahead, so the period may end up to a second after `now`. Later times count as none.
 std::optional<Period> parse_passed(const Request& request, Time now, std::chrono::system_clock::time_point wall_now);
 
+/// Whether /v1/publish may save the counts of each shard by themselves.
+bool may_split(const Request& request);
+
 struct TotalsRequest {
   std::vector<ingest::Prefix> prefixes;
   bool require_fresh = false;

@@ -81,7 +81,8 @@ class Disk {
  public:
   /// At start: passes the checkpoint, empty if there is none, and then each segment in order, in pieces of whole
   /// records. Appends go to a new one.
-  /// Returns false if the device could not read all of a file, the last segment has been deleted, or the files are copies.
+  /// Returns false if the device could not read all of a file, the last segment has been deleted, or the files are
+  /// copies.
   virtual bool read(const std::function<void(Bytes file, Ending ending)>& take) = 0;
   /// Appends and syncs. Only while not syncing(). An empty write leaves no log, and only tries the disk and its room.
   virtual void append(LogWrite write) = 0;

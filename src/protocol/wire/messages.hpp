@@ -52,6 +52,8 @@ struct UpdateHeader {
   static constexpr std::uint8_t kDrained = 4;
   /// The publisher still holds counts back.
   static constexpr std::uint8_t kHolding = 16;
+  /// It has a part of a call, which goes on in the updates after it.
+  static constexpr std::uint8_t kGoesOn = 32;
   /// Updates that release 0.3.0 stored may have these flags, each with a field that is no longer read.
   static constexpr std::uint8_t kOldCut = 2;
   static constexpr std::uint8_t kOldSampling = 8;
@@ -62,8 +64,8 @@ struct UpdateHeader {
   /// The traffic's span, on the publisher's clock.
   std::uint64_t end_us = 0;
   std::uint64_t span_us = 0;
-  /// Zero, except in updates that earlier releases stored.
-  std::uint16_t unused = 0;
+  /// See rest(). Without kGoesOn it is zero, except in updates that earlier releases stored.
+  std::uint16_t following = 0;
   std::uint8_t flags = 0;
   /// Only in a life's first update: the end of the publisher's previous stream, which must be applied first.
   Mark predecessor;
@@ -71,11 +73,13 @@ struct UpdateHeader {
   [[nodiscard]] bool has_predecessor() const { return (flags & kHasPredecessor) != 0; }
   [[nodiscard]] bool holding() const { return (flags & kHolding) != 0; }
   [[nodiscard]] bool drained() const { return (flags & kDrained) != 0; }
+  /// How many more updates its call has.
+  [[nodiscard]] std::uint16_t rest() const { return (flags & kGoesOn) != 0 ? following : 0; }
 
   /// Of one that this release writes.
   static constexpr std::size_t kMaxBytes = 51;
   static void fields(auto& io, auto& m) {
-    io(m.id, m.unsaved, U48(m.end_us), U48(m.span_us), m.unused, m.flags);
+    io(m.id, m.unsaved, U48(m.end_us), U48(m.span_us), m.following, m.flags);
     if (m.has_predecessor()) {
       io(m.predecessor);
     }

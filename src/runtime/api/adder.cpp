@@ -236,7 +236,11 @@ bool Adder::push_slowly(Key key, Counts counts) noexcept {
 void Adder::overflow(Key key, Counts counts) noexcept { overflow_->add(std::array{Entry{key, counts}}, marked_); }
 
 bool Adder::add(std::span<const Entry> entries) noexcept {
-  if (keys_ == 0) {
+  Counts bits;
+  for (const Entry& entry : entries) {
+    bits = {bits.bytes | entry.counts.bytes, bits.packets | entry.counts.packets};
+  }
+  if (keys_ == 0 || bits.negative()) {
     return false;
   }
   while (!entries.empty()) {

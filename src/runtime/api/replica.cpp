@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 
 #include "runtime/threads/replica_driver.hpp"
@@ -19,9 +20,28 @@ void require_in_range(const Variable& variable, Key key) {
   }
 }
 
-std::span<const Entry> in_range(const Variable& variable, std::span<const Entry> entries) {
+void require_valid(const Variable& variable, std::span<const Entry> entries) {
   for (const Entry& entry : entries) {
     require_in_range(variable, entry.key);
+    if (entry.counts.negative()) {
+      throw Error(
+          fmt::format("the counts of key {} are negative, or 2^63 or more, and counters only grow", raw(entry.key)));
+    }
+  }
+}
+
+/// Passes on entries that can be saved all together.
+std::span<const Entry> one_call(const Variable& variable, const ShardMap& map, std::span<const Entry> entries) {
+  require_valid(variable, entries);
+  if (entries.size() > kMaxPublishEntries) {
+    throw Error(fmt::format("a publish has at most {} entries, not {}; publish them in parts", kMaxPublishEntries,
+                            entries.size()));
+  }
+  const auto shard_of = [&](const Entry& entry) { return map.shard_of(variable.index(), entry.key); };
+  if (const auto pair = std::ranges::adjacent_find(entries, std::not_equal_to(), shard_of); pair != entries.end()) {
+    throw Error(
+        fmt::format("keys {} and {} lie in different shards, which cannot save them together; publish them in parts",
+                    raw(pair[0].key), raw(pair[1].key)));
   }
   return entries;
 }
@@ -90,11 +110,35 @@ void Variable::note_omitted() const { driver_->ticks().note_omitted(index_); }
 Shortfall Variable::shortfall() const { return driver_->fast().shortfall(index_); }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries) const {
-  return driver_->publish(index_, in_range(*this, entries), std::nullopt);
+  return driver_->publish(index_, one_call(*this, driver_->map(), entries), std::nullopt);
 }
 
 std::future<PublishResult> Variable::publish(std::span<const Entry> entries, Time from, Time to) const {
-  return driver_->publish(index_, in_range(*this, entries), Period{from, to});
+  return driver_->publish(index_, one_call(*this, driver_->map(), entries), Period{from, to});
+}
+
+std::vector<PublishPart> Variable::publish_in_parts(std::span<const Entry> entries,
+                                                    std::optional<Period> passed) const {
+  require_valid(*this, entries);
+  std::vector<PublishPart> parts;
+  // By shard: the place of its last part.
+  std::array<std::optional<std::size_t>, kMaxShards> open;
+  for (std::size_t nth = 0; nth < entries.size(); ++nth) {
+    const std::uint8_t shard = driver_->map().shard_of(index_, entries[nth].key);
+    std::optional<std::size_t>& place = open.at(shard);
+    if (!place || parts[*place].entries.size() == kMaxPublishEntries) {
+      place = parts.size();
+      parts.push_back({.shard = shard});
+    }
+    parts[*place].entries.push_back(nth);
+  }
+  std::vector<Entry> own;
+  for (PublishPart& part : parts) {
+    own.clear();
+    std::ranges::transform(part.entries, std::back_inserter(own), [&](std::size_t nth) { return entries[nth]; });
+    part.result = driver_->publish(index_, own, passed);
+  }
+  return parts;
 }
 
 OptionalReading Variable::read(std::span<const Key> keys) const {

@@ -5,25 +5,21 @@
 
 namespace tallycast {
 
-void PublishCall::end_part(Outcome outcome, std::span<const Ack> acks) {
-  const Outcome so_far = outcome_.value_or(outcome) == outcome ? outcome : Outcome::kUnknown;
-  outcome_ = so_far;
-  acks_.insert(acks_.end(), acks.begin(), acks.end());
-  if (--parts_left_ == 0) {
-    on_fork_.cancel([&] {
-      promise_.set_value({so_far, so_far == Outcome::kSaved ? std::move(acks_) : std::vector<Ack>{}, in_rates_});
-    });
-  }
+void Waiters::Waiter::end(Outcome outcome) {
+  on_fork.cancel([&] {
+    promise.set_value({outcome, outcome == Outcome::kSaved ? std::move(acks) : std::vector<Ack>{}, in_rates});
+  });
 }
 
-void Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
-                  std::shared_ptr<PublishCall> call) {
+std::future<PublishResult> Waiters::add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
+                                        bool in_rates) {
   Waiter& waiter = *unpublished_.emplace_back(std::make_shared<Waiter>());
   waiter.variable = variable;
   waiter.number = number;
   std::ranges::transform(entries, std::back_inserter(waiter.keys), &Entry::key);
   std::ranges::sort(waiter.keys);
-  waiter.call = std::move(call);
+  waiter.in_rates = in_rates;
+  return waiter.promise.get_future();
 }
 
 void Waiters::on_published(const PublishedUpdate& update) {
@@ -53,7 +49,7 @@ void Waiters::on_saved(const Ack& ack) {
     Waiter& waiter = *awaited_.front().second;
     waiter.acks.push_back(ack);
     if (waiter.last_update == ack.update.number) {
-      waiter.call->end_part(Outcome::kSaved, waiter.acks);
+      waiter.end(Outcome::kSaved);
     }
   }
 }
@@ -62,12 +58,12 @@ void Waiters::abandon(bool all) {
   end_turn();
   for (const auto& [number, waiter] : std::exchange(awaited_, {})) {
     if (waiter->last_update == number) {
-      waiter->call->end_part(Outcome::kUnknown);
+      waiter->end(Outcome::kUnknown);
     }
   }
   if (all) {
     for (const std::shared_ptr<Waiter>& waiter : std::exchange(unpublished_, {})) {
-      waiter->call->end_part(Outcome::kRefused);
+      waiter->end(Outcome::kRefused);
     }
   }
 }

@@ -14,31 +14,12 @@
 
 namespace tallycast {
 
-/// One call, which has a part in each shard of its keys.
-class PublishCall {
- public:
-  explicit PublishCall(std::size_t parts, bool in_rates = false) : parts_left_(parts), in_rates_(in_rates) {}
-
-  std::future<PublishResult> result() { return promise_.get_future(); }
-  /// The call is saved if every part is, and refused if every part is. Otherwise its outcome is unknown.
-  void end_part(Outcome outcome, std::span<const Ack> acks = {});
-
- private:
-  std::size_t parts_left_;
-  bool in_rates_;
-  std::optional<Outcome> outcome_;
-  std::vector<Ack> acks_;
-  std::promise<PublishResult> promise_;
-  /// Only the parent will learn the outcome.
-  OnFork on_fork_{[this] { promise_.set_value({Outcome::kUnknown}); }};
-};
-
 /// For one shard.
 class Waiters {
  public:
   /// `number` is that of the call, as PublishedUpdate has it.
-  void add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
-           std::shared_ptr<PublishCall> call);
+  std::future<PublishResult> add(std::uint32_t variable, std::span<const Entry> entries, std::uint64_t number,
+                                 bool in_rates = false);
   void on_published(const PublishedUpdate& update);
   /// Call once all of a tick's updates are published.
   void end_turn();
@@ -56,7 +37,12 @@ class Waiters {
     /// The number of the last update that has some of its counts.
     std::optional<std::uint64_t> last_update;
     std::vector<Ack> acks;
-    std::shared_ptr<PublishCall> call;
+    bool in_rates = false;
+    std::promise<PublishResult> promise;
+    /// Only the parent will learn the outcome.
+    OnFork on_fork{[this] { promise.set_value({Outcome::kUnknown}); }};
+
+    void end(Outcome outcome);
   };
 
   /// The life whose numbers they await.

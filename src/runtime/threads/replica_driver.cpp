@@ -108,19 +108,18 @@ std::future<PublishResult> ReplicaDriver::publish(std::uint32_t variable, std::s
   const Time now = Clock::now();
   expect_call();
   const absl::Cleanup recount = [this] { recount_calls(); };
-  const auto shares = stopping_ ? std::nullopt : replica_.publish(variable, entries);
-  if (!shares) {
+  const std::uint8_t shard = entries.empty() ? 0 : map().shard_of(variable, entries.front().key);
+  last_in_rates() = false;
+  if (entries.empty() && !stopping_ && replica_.accepts(shard)) {
+    return settled(Outcome::kSaved);
+  }
+  const auto number = stopping_ || entries.empty() ? std::nullopt : replica_.publish(shard, variable, entries);
+  if (!number) {
     ticks_.note_omitted(variable);
+    return settled(Outcome::kRefused);
   }
-  last_in_rates() = shares && !shares->empty() && ticks_.signal(variable, entries, passed, now);
-  if (!shares || shares->empty()) {
-    return settled(shares ? Outcome::kSaved : Outcome::kRefused);
-  }
-  const auto call = std::make_shared<PublishCall>(shares->size(), last_in_rates());
-  for (const ShardedReplica::Share& share : *shares) {
-    waiters(share.shard).add(variable, share.entries, share.call, call);
-  }
-  return call->result();
+  last_in_rates() = ticks_.signal(variable, entries, passed, now);
+  return waiters(shard).add(variable, entries, *number, last_in_rates());
 }
 
 std::optional<Reading> ReplicaDriver::read_sums(std::uint32_t variable, std::span<const Key> keys) {

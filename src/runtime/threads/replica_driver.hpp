@@ -28,6 +28,7 @@ class ReplicaDriver final : public Driver, private Audience {
   }
   [[nodiscard]] Watch* watch(std::uint32_t variable) const { return replica_.watch(variable); }
 
+  /// The keys must lie in one shard.
   std::future<PublishResult> publish(std::uint32_t variable, std::span<const Entry> entries,
                                      std::optional<Period> passed);
   /// PublishResult::in_rates of the calling thread's last publish, before that has settled.

@@ -25,4 +25,4 @@ mutant(any_snapshot_is_taken ASnapshotThatLacksWhatWasDroppedIsRefused P1 exact/
        "stream.dropped > reached(stream)" "false")
 
 mutant(partial_passes_unsaved APartialSubscriberPassesOnlySavedUpdates P10 exact/ledger/ledger.cpp
-       "number <= stream.released" "true")
+       "else if (number <= stream.released)" "else if (true)")

@@ -47,6 +47,7 @@ void Audit::check_recent() {
     if (before == 0) {
       check_order(id);
     }
+    history_->require_whole_calls(id, [this](Topic topic) { return !holdings_->skips(topic); });
     for (const History::Published& update : std::span(updates).subspan(before, count - before)) {
       if (!holdings_->skips(update.topic)) {
         added.push_back(&update);

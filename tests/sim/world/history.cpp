@@ -1,5 +1,7 @@
 #include "sim/world/history.hpp"
 
+#include <ranges>
+
 #include "protocol/wire/messages.hpp"
 
 namespace tallycast::sim {
@@ -32,7 +34,16 @@ Life History::latest_life(std::uint16_t publisher) {
 }
 
 void History::on_published(const UpdateId& id, Published update) {
-  std::vector<Published>& updates = stream(id).updates;
+  constexpr std::size_t kMostForUpdate = 200;
+  constexpr std::size_t kMostForEntry = 20;
+  Stream& life = stream(id);
+  std::vector<Published>& updates = life.updates;
+  const bool goes_on = update.end_call != 0 && !updates.empty() && updates.back().end_call == update.end_call;
+  life.last_call_bytes =
+      (goes_on ? life.last_call_bytes : 0) + kMostForUpdate + (kMostForEntry * update.entries.size());
+  if (goes_on && life.last_call_bytes > life.most_call_bytes) {
+    room_for_calls += life.last_call_bytes - std::exchange(life.most_call_bytes, life.last_call_bytes);
+  }
   updates.push_back(std::move(update));
   last_signs_[id.publisher] = scheduler_->now();
   if (count_of(id.number) != updates.size()) {
@@ -63,6 +74,26 @@ void History::on_overtaken(const UpdateId& life, std::size_t count) {
   if (earlier.saved > count) {
     throw Violation("P2", "a later life is applied before saved update {}",
                     name_of({life.publisher, life.life, start_ + earlier.saved}));
+  }
+}
+
+void History::require_whole_calls(const UpdateId& position, const std::function<bool(Topic)>& takes) {
+  const std::span<const Published> updates = stream(position).updates;
+  const std::size_t count = count_of(position.number);
+  if (count == 0 || count >= updates.size() || updates[count].end_call == 0) {
+    return;
+  }
+  const auto is_of_call = [&](const Published& update) { return update.end_call == updates[count].end_call; };
+  const auto takes_any = [&](const auto& side) {
+    for (auto update = side.begin(); update != side.end() && is_of_call(*update); ++update) {
+      if (takes(update->topic)) {
+        return true;
+      }
+    }
+    return false;
+  };
+  if (takes_any(updates.first(count) | std::views::reverse) && takes_any(updates.subspan(count))) {
+    throw Violation("P1", "a node's totals have a call only up to update {}", name_of(position));
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -22,6 +23,8 @@ class History {
     Topic topic{};
     std::vector<Entry> entries;
     bool stamped = false;
+    /// As in PublishedUpdate, so it is the same for all updates of a call, and zero for those of adders.
+    std::uint64_t end_call = 0;
   };
   /// One life of one publisher.
   struct Stream {
@@ -29,6 +32,9 @@ class History {
     std::size_t saved = 0;
     /// Some subscriber had only this many when it applied an update of a later life.
     std::size_t overtaken_at = SIZE_MAX;
+    /// The most that its last call takes at a node, and the most that any of its calls of several updates does.
+    std::size_t last_call_bytes = 0;
+    std::size_t most_call_bytes = 0;
   };
   struct Event {
     Time at;
@@ -46,6 +52,8 @@ class History {
   void check_no_gaps() const;
   /// A subscriber that has `count` of the life's updates has applied one of a later life.
   void on_overtaken(const UpdateId& life, std::size_t count);
+  /// A node's totals reach to `position`. Of the updates whose topic it `takes`, they must have all of a call or none.
+  void require_whole_calls(const UpdateId& position, const std::function<bool(Topic)>& takes);
 
   /// Empty for a life that has published nothing.
   Stream& stream(const UpdateId& id) { return streams_[id.publisher][id.life]; }
@@ -60,6 +68,8 @@ class History {
   /// In order of time. An update is in `stamped` once, for its first stamp.
   std::vector<Event> saved;
   std::vector<Event> stamped;
+  /// A node may hold one unfinished call of each life, beyond its room for early updates.
+  std::size_t room_for_calls = 0;
 
  private:
   struct Issued {

@@ -172,7 +172,17 @@ void ReplicaProcess::add(std::uint32_t variable, const Entry& entry, Period pass
 }
 
 bool ReplicaProcess::publish(std::uint32_t variable, std::span<const Entry> entries) {
-  if (!replica_->publish(variable, entries)) {
+  std::map<std::uint8_t, std::vector<Entry>> parts;
+  for (const Entry& entry : entries) {
+    parts[replica_->map().shard_of(variable, entry.key)].push_back(entry);
+  }
+  const auto taken =
+      std::ranges::count_if(parts, [&](const auto& part) { return publish_part(part.first, variable, part.second); });
+  return taken == std::ssize(parts);
+}
+
+bool ReplicaProcess::publish_part(std::uint8_t shard, std::uint32_t variable, std::span<const Entry> entries) {
+  if (!replica_->publish(shard, variable, entries)) {
     return false;
   }
   ticker_->signaller().add(variable, entries, {local_now(), local_now()}, Lanes::kFastOnly);
@@ -331,6 +341,7 @@ void ReplicaProcess::on_published(const PublishedUpdate& update) {
     calls_.value().on_published(update);
   }
   History::Published local{update.variable, local_topic(in_shard, update.topic)};
+  local.end_call = update.end_call;
   local.entries.reserve(update.entries.size());
   for (const Entry& entry : update.entries) {
     take_unpublished(update, entry);

@@ -22,7 +22,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
 
   /// Puts counts into the next tick.
   void add(std::uint32_t variable, const Entry& entry);
-  /// The same as one call, unless the replica refuses. The second is for the first variable.
+  /// The same as one call in each shard. False if the replica refuses any. The second is for the first variable.
   bool publish(std::uint32_t variable, std::span<const Entry> entries);
   bool publish(const Entry& entry) { return publish(0, {&entry, 1}); }
 
@@ -89,6 +89,7 @@ class ReplicaProcess final : public Process, private Observer, private Ticker::H
   void collect_undated(Time /*now*/) override { add_floods(); }
   void add_floods();
   void make_calls();
+  bool publish_part(std::uint8_t shard, std::uint32_t variable, std::span<const Entry> entries);
   void on_due(Time due, Time now) override;
   void on_tick(Time due, Time now) override;
   void on_published(const PublishedUpdate& update) override;

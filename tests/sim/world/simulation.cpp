@@ -86,7 +86,8 @@ void Simulation::check_memory(const Process& process, const Metrics& metrics) co
       role_of(process.node()) == Role::kReplica ? tuning.replica_retain_bytes : tuning.witness_retain_bytes;
   // While a snapshot crosses a narrow link, several times its size is published.
   const std::size_t for_image = (kImagesHeld * world.fabric.largest_image(process.node(), kDrainBound)) + kMaxDatagram;
-  if (metrics.held_bytes > std::max((2 * retained) + (std::size_t{64} << 10U), for_image) ||
+  const std::size_t for_calls = std::ranges::max_element(world.histories, {}, &History::room_for_calls)->room_for_calls;
+  if (metrics.held_bytes > std::max((2 * retained) + (std::size_t{64} << 10U), for_image) + for_calls ||
       metrics.unsaved_bytes > kMostUnsaved) {
     throw Violation("bounds", "{} holds {} early and {} unsaved bytes", name_of(process.node()), metrics.held_bytes,
                     metrics.unsaved_bytes);

@@ -105,6 +105,7 @@ void SumsThread::turn() {
   if (const SavedTotals& totals = machine_->totals(); std::exchange(checked_, totals.version()) != totals.version()) {
     for (const UpdateId& position : totals.vector().positions()) {
       world_->on_summed(context_.shard(), position);
+      world_->histories[context_.shard()].require_whole_calls(position, [](Topic) { return true; });
     }
   }
   spins_ = due <= now + kAtLeisure && !had_input ? spins_ + 1 : 0;

@@ -160,7 +160,7 @@ TEST_F(ClusterPast, ABackupFromBeforeAnEarlierRestoreIsRefusedAndTheOthersGoOn) 
     const auto writer = join(0);
     ASSERT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
     save(*writer, key, kOne);
-    const std::vector<Entry> bulk = rig::Random(key).entries(1000, {100, kKeys});
+    const std::vector<Entry> bulk = rig::Random(key).entries(1000, {100, kKeys}, 63, 63);
     ASSERT_TRUE(eventually([&] { return writer->variable("traffic").publish(bulk).get().outcome == Outcome::kSaved; }));
     std::this_thread::sleep_for(std::chrono::milliseconds(500));
     ASSERT_TRUE(eventually([&] { return all_witnesses([](const auto& one) { return !one.metric("pinned_bytes"); }); }));
@@ -302,6 +302,7 @@ TEST_F(ClusterPast, AWitnessThatCrashedWhileALossWasAcceptedGoesOn) {
   nodes.clear();
   // It has a log of the new identity, and not yet the checkpoint.
   fs::copy(scratch.path / "before", folder(0), fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  adopt_folder(cluster, 0);
   start_nodes();
   EXPECT_TRUE(eventually([&] { return all_witnesses(&NodeStatus::ready); }));
 }
@@ -316,7 +317,7 @@ TEST_F(ClusterPast, TwoLostFoldersDoNotWaitForUpdatesThatWereNeverSent) {
   witness(1).reset();
   replicas[0]
       ->variable("traffic")
-      .publish(rig::Random(1).entries(kKeys, {100, kKeys}))
+      .publish(rig::Random(1).entries(kKeys, {100, kKeys}, 63, 63))
       .wait_for(std::chrono::milliseconds(1500));
   for (const std::size_t id : {0, 1}) {
     fs::remove_all(folder(id));

@@ -9,6 +9,20 @@
 #include "unit/runtime/support.hpp"
 
 namespace tallycast {
+namespace rig {
+
+/// Entries with the same sums, none of which is negative().
+inline std::vector<Entry> addable(std::span<const Entry> entries) {
+  std::vector<Entry> all;
+  for (const auto& [key, counts] : entries) {
+    const Counts half{counts.bytes / 2, counts.packets / 2};
+    all.insert(all.end(), counts.negative() ? 2 : 0, {key, half});
+    all.push_back({key, counts.negative() ? Counts{counts.bytes % 2, counts.packets % 2} : counts});
+  }
+  return all;
+}
+
+}  // namespace rig
 
 using rig::eventually;
 
@@ -39,7 +53,7 @@ class Unstarted : public testing::Test {
     return replica;
   }
   static std::future<PublishResult> publish(const Replica& replica, std::uint32_t key, Counts counts) {
-    return replica.variable("traffic").publish(std::array{Entry{Key{key}, counts}});
+    return replica.variable("traffic").publish(rig::addable(std::array{Entry{Key{key}, counts}}));
   }
   /// Publishes, again if a busy machine has it refused, and waits for the acknowledgment.
   static void save(const Replica& replica, std::uint32_t key, Counts counts) {

@@ -76,9 +76,14 @@ class Folders : public Unstarted {
     forget_marks();
     cluster.identity.clear();
   }
-  void replace_folder(std::size_t id, const fs::path& with) {
+  void copy_back(std::size_t id, const fs::path& with) {
     fs::remove_all(folder(id));
     fs::copy(with, folder(id));
+  }
+  /// As a snapshot of the disk does, which nothing in the folder shows.
+  void replace_folder(std::size_t id, const fs::path& with) {
+    copy_back(id, with);
+    adopt_folder(cluster, static_cast<std::uint16_t>(id));
   }
   /// Gives a stopped witness's folder the history of the `nth` restore.
   void restore(std::size_t id, std::uint32_t nth) const {

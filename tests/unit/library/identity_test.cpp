@@ -196,8 +196,9 @@ TEST_F(Folders, AnImageOfSeveralRecordsIsReadBackWhole) {
     for (std::uint32_t key = 0; key < kManyKeys; ++key) {
       entries.push_back({Key{key}, counts_of(key)});
       if (entries.size() == 5000) {
-        ASSERT_TRUE(
-            eventually([&] { return writer->variable("traffic").publish(entries).get().outcome == Outcome::kSaved; }));
+        ASSERT_TRUE(eventually([&] {
+          return writer->variable("traffic").publish(rig::addable(entries)).get().outcome == Outcome::kSaved;
+        }));
         entries.clear();
       }
     }

@@ -10,7 +10,7 @@ TEST_F(Library, APublishIsAcknowledgedAndReadFreshElsewhere) {
   const auto writer = join(0);
   const auto reader = join(1);
   const std::vector<Entry> entries{{Key{1}, {1500, 1}}, {Key{kKeys - 1}, {UINT64_MAX, 7}}};
-  const PublishResult result = writer->variable("traffic").publish(entries).get();
+  const PublishResult result = writer->variable("traffic").publish(rig::addable(entries)).get();
   ASSERT_EQ(result.outcome, Outcome::kSaved);
   EXPECT_EQ(result.acks.size(), 2U);
   EXPECT_TRUE(

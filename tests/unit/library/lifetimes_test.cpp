@@ -320,7 +320,7 @@ TEST_P(Stop, OutlastsItsLimitWhileTheBacklogShrinks) {
   }
   std::future<bool> stopped = std::async(std::launch::async, [&] {
     for (std::uint32_t key = 0; !GetParam() && key < 4000; ++key) {
-      adder.add(Key{key}, {UINT64_MAX - key, UINT64_MAX - key});
+      adder.add(Key{key}, {std::uint64_t{INT64_MAX} - key, std::uint64_t{INT64_MAX} - key});
     }
     adder.add(Key{kKeys - 1}, {1, 1});
     return replica->stop(kLimit);

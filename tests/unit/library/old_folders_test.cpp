@@ -50,6 +50,10 @@ TEST_F(OldFolders, EveryDiskVersionOpensWithItsTotals) {
     std::filesystem::remove_all(scratch.path);
     std::filesystem::copy(fixture(version), scratch.path, std::filesystem::copy_options::recursive);
     std::filesystem::copy(cluster.witnesses[0].data_dir, cluster.witnesses[1].data_dir);
+    for (const std::uint16_t id : {0, 1}) {
+      // Earlier folders cannot show that they are copies.
+      EXPECT_EQ(adopt_folder(cluster, id), version >= 9);
+    }
     start_nodes();
     const auto reader = join(1);
     EXPECT_EQ(witness(0)->status().metric("damaged_files"), 0U);
@@ -76,7 +80,7 @@ TEST_F(OldFolders, DISABLED_WriteThisVersion) {
     start_nodes();
     ASSERT_TRUE(eventually([&] { return witness(0)->status().ready; }));
     writer = join(0);
-    ASSERT_EQ(writer->variable("traffic").publish(entries_in(part)).get().outcome, Outcome::kSaved);
+    ASSERT_EQ(writer->variable("traffic").publish(rig::addable(entries_in(part))).get().outcome, Outcome::kSaved);
     const std::string name = std::to_string(part);
     ASSERT_TRUE(register_of(*writer, 0).update(name, {}, [&](const Cell&) { return "cell " + name; }, 60s));
     const std::uint64_t syncs = witness(0)->status().metric("disk_syncs");

@@ -1,7 +1,9 @@
 // A cluster of three shards, through the library's public interface.
 #include <set>
 
+#include "runtime/config/cluster_file.hpp"
 #include "tallycast/aggregator.hpp"
+#include "tallycast/tallycast.h"
 #include "unit/library/fixture.hpp"
 
 namespace tallycast {
@@ -42,13 +44,22 @@ class ShardedCluster : public Unstarted {
       aggregators.push_back(std::make_unique<Aggregator>(cluster, id));
     }
   }
+  /// Publishes entries_at() in parts, and those that are refused again.
   static PublishResult save_all(const Replica& replica, std::span<const Key> keys) {
-    PublishResult result;
+    PublishResult all{Outcome::kSaved};
+    std::vector<Entry> unsaved = entries_at(keys);
     EXPECT_TRUE(eventually([&] {
-      result = replica.variable("traffic").publish(entries_at(keys)).get();
-      return result.outcome == Outcome::kSaved;
+      const std::vector<Entry> sent = std::exchange(unsaved, {});
+      for (PublishPart& part : replica.variable("traffic").publish_in_parts(sent)) {
+        const PublishResult result = part.result.get();
+        all.acks.insert(all.acks.end(), result.acks.begin(), result.acks.end());
+        for (const std::size_t nth : part.entries) {
+          unsaved.insert(unsaved.end(), result.outcome == Outcome::kSaved ? 0 : 1, sent[nth]);
+        }
+      }
+      return unsaved.empty();
     }));
-    return result;
+    return all;
   }
   /// Whether a fresh read finds that entries_at() was counted so many times.
   static bool reads(const Replica& replica, std::span<const Key> keys, std::uint64_t times) {
@@ -102,7 +113,7 @@ TEST_P(Shards, APublishIsSavedInEachOfItsShardsAndReadUnderTheSameKeys) {
   EXPECT_TRUE(reads(*join(2), kEdges, 2));
 }
 
-TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
+TEST_P(Shards, OneThatIsDownDelaysNoOtherAndOnlyThePartOfAPublishThatNeedsItIsRefused) {
   const auto writer = join(0);
   const auto reader = join(1);
   ASSERT_TRUE(eventually([&] { return witness(5)->status().ready; }));
@@ -115,12 +126,22 @@ TEST_P(Shards, OneThatIsDownDelaysNoOtherAndAPublishThatNeedsItIsRefusedWhole) {
   ASSERT_TRUE(eventually([&] {
     return testing::Value(writer->status().problems, Contains(HasSubstr("Shard 1: Fewer than two witnesses")));
   }));
-  std::future<PublishResult> spanning = traffic.publish(entries_at(kEdges));
-  ASSERT_EQ(spanning.wait_for(0s), std::future_status::ready);
-  EXPECT_EQ(spanning.get().outcome, Outcome::kRefused);
+  EXPECT_THAT([&] { return traffic.publish(entries_at(kEdges)); },
+              testing::ThrowsMessage<Error>(HasSubstr("different shards")));
+  std::vector<PublishPart> parts = traffic.publish_in_parts(entries_at(kEdges));
+  ASSERT_EQ(parts.size(), 3U);
+  EXPECT_EQ(parts[1].shard, 1);
+  EXPECT_EQ(parts[1].entries, (std::vector<std::size_t>{2, 3}));
+  ASSERT_EQ(parts[1].result.wait_for(0s), std::future_status::ready);
+  EXPECT_EQ(parts[1].result.get().outcome, Outcome::kRefused);
+  for (const std::size_t part : {0, 2}) {
+    // A busy machine may have it refused for its pace.
+    if (parts[part].result.get().outcome != Outcome::kSaved) {
+      save_all(*writer, std::span(kEdges).subspan(2 * part, 2));
+    }
+  }
   traffic.make_adder().add(kEdges[2], {raw(kEdges[2]) + 1, 1});
   constexpr std::array kElsewhere{kEdges[0], kEdges[1], kEdges[4], kEdges[5]};
-  save_all(*writer, kElsewhere);
   EXPECT_TRUE(reads(*reader, kElsewhere, 2));
   EXPECT_TRUE(eventually([&] {
     const std::optional<Reading> reading = reader->variable("traffic").read(kEdges);
@@ -149,6 +170,29 @@ TEST_P(Shards, APartialSubscriberNeedsOnlyTheShardsOfItsTopics) {
   EXPECT_FALSE(reader->variable("traffic").subscribed(kEdges[0]));
   stop_shard_1();
   EXPECT_TRUE(reads(*reader, std::array{kEdges[4]}, 1));
+}
+
+TEST_F(ShardedCluster, AProgramInCGetsTheOutcomeOfEachEntry) {
+  start(Takes::kUpdates);
+  const std::filesystem::path file = scratch.path / "cluster.toml";
+  save_cluster(cluster, file);
+  tallycast_replica* const replica = tallycast_open(file.c_str(), 0, nullptr, 0);
+  tallycast_variable* const traffic = tallycast_find_variable(replica, "traffic");
+  const std::array<tallycast_entry, 3> entries{{{0, {1, 1}}, {5000, {1, 1}}, {1, {1, 1}}}};
+  std::array<tallycast_result, 3> outcomes{};
+  const auto publish = [&] {
+    return tallycast_publish_in_parts(traffic, entries.data(), entries.size(), nullptr, 100, outcomes.data());
+  };
+  EXPECT_EQ(tallycast_publish(traffic, entries.data(), entries.size(), 100), TALLYCAST_ERROR);
+  EXPECT_THAT(tallycast_last_error(), HasSubstr("different shards"));
+  EXPECT_TRUE(eventually([&] { return publish() == TALLYCAST_OK; }));
+  EXPECT_THAT(outcomes, testing::Each(TALLYCAST_OK));
+  EXPECT_EQ(tallycast_last_acks(nullptr, 0), 2U);
+  stop_shard_1();
+  EXPECT_TRUE(eventually([&] {
+    return publish() == TALLYCAST_UNKNOWN && outcomes == std::array{TALLYCAST_OK, TALLYCAST_REFUSED, TALLYCAST_OK};
+  }));
+  tallycast_close(replica, 0);
 }
 
 TEST_F(ShardedCluster, TheFoldersOfAnotherShardAreRefused) {

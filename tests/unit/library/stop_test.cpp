@@ -114,7 +114,7 @@ TEST_F(Library, APublishMadeWhileATickIsGoingOutWaitsForTheNextTick) {
   writer.observe(observer);
   writer.start();
   ASSERT_TRUE(eventually([&] { return writer.status().ready; }));
-  const std::array entries{Entry{Key{0}, {UINT64_MAX, 1}}, Entry{Key{kKeys - 1}, {1, 1}}};
+  const std::array entries{Entry{Key{0}, {INT64_MAX, 1}}, Entry{Key{kKeys - 1}, {1, 1}}};
   const PublishResult first = writer.variable("traffic").publish(entries).get();
   EXPECT_GT(observer.second.get().acks.at(0).update, first.acks.at(1).update);
 }

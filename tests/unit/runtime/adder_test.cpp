@@ -38,7 +38,11 @@ TEST(Adder, QueuesCountsExactlyOnBothSidesOfEveryWidth) {
     for (std::uint32_t nth = 0; nth < 5 * 64; ++nth) {
       const Counts counts{(std::uint64_t{1} << bytes_bits) - (nth % 2),
                           (std::uint64_t{1} << (nth / 5)) - (nth / 2 % 2)};
-      added.push_back({Key{nth * bytes_bits}, counts});
+      if (counts.negative()) {
+        ASSERT_FALSE(adder.add(Key{}, counts));
+      } else {
+        added.push_back({Key{nth * bytes_bits}, counts});
+      }
     }
     adder.add(added.front().key, added.front().counts);
     adder.add(std::span(added).subspan(1));

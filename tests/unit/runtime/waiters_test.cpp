@@ -11,11 +11,10 @@ TEST(Waiters, AnAcknowledgmentOfALaterLifeSavesNothingOfAnEarlierOne) {
   const std::vector<Entry> entries{{Key{7}, {1500, 1}}};
   Waiters waiters;
   const auto publish_in = [&](Life life) {
-    const auto call = std::make_shared<PublishCall>(1);
-    waiters.add(0, entries, raw(life), call);
+    std::future<PublishResult> result = waiters.add(0, entries, raw(life));
     waiters.on_published({.id = {0, life, 1}, .entries = entries, .first_call = raw(life), .end_call = raw(life) + 1});
     waiters.end_turn();
-    return call->result();
+    return result;
   };
   std::future<PublishResult> earlier = publish_in(Life{1});
   std::future<PublishResult> later = publish_in(Life{2});
@@ -31,9 +30,7 @@ TEST(Waiters, AnAcknowledgmentTouchesOnlyItsOwnCalls) {
   Waiters waiters;
   std::vector<std::future<PublishResult>> results;
   for (std::uint64_t number = 0; number < kCalls; ++number) {
-    const auto call = std::make_shared<PublishCall>(1);
-    results.push_back(call->result());
-    waiters.add(0, entries, number, call);
+    results.push_back(waiters.add(0, entries, number));
     waiters.on_published(
         {.id = {0, Life{1}, number}, .entries = entries, .first_call = number, .end_call = number + 1});
     waiters.end_turn();
@@ -45,19 +42,6 @@ TEST(Waiters, AnAcknowledgmentTouchesOnlyItsOwnCalls) {
     ASSERT_TRUE(number % 1000 != 0 || std::clock() - began < 10 * CLOCKS_PER_SEC);
   }
   EXPECT_TRUE(waiters.empty());
-}
-
-TEST(Waiters, ACallIsRefusedOnlyIfNoPartOfItWasSent) {
-  const auto outcome_of = [](Outcome first, Outcome second) {
-    PublishCall call(2);
-    call.end_part(first);
-    call.end_part(second);
-    return call.result().get().outcome;
-  };
-  EXPECT_EQ(outcome_of(Outcome::kSaved, Outcome::kSaved), Outcome::kSaved);
-  EXPECT_EQ(outcome_of(Outcome::kRefused, Outcome::kRefused), Outcome::kRefused);
-  EXPECT_EQ(outcome_of(Outcome::kSaved, Outcome::kRefused), Outcome::kUnknown);
-  EXPECT_EQ(outcome_of(Outcome::kRefused, Outcome::kUnknown), Outcome::kUnknown);
 }
 
 }  // namespace

@@ -102,6 +102,7 @@ void adopt_row(Ledger& ledger, const StreamRow& row, Time now) {
     const Update update = Update::open(row.bodies[number - row.released - 1]).value();
     ledger.retained.pin(stream, number, update.frame.bytes());
     stream.clock.observe(Time{std::chrono::microseconds(update.header.end_us)}, now);
+    stream.gathered = std::max(stream.gathered, number);
   }
   if (row.released > stream.through) {
     stream.dropped = row.released;

@@ -15,6 +15,15 @@ constexpr unsigned kAttemptsBeforeBackoff = 8;
 
 Time end_of(const UpdateHeader& header) { return Time{std::chrono::microseconds(header.end_us)}; }
 
+/// Whether an update belongs to a call of several that is next in turn.
+bool is_in_turn(const Stream& stream, std::uint64_t number, Bytes frame) {
+  const std::uint64_t next = stream.through + 1;
+  const auto held = stream.early.find(next);
+  const Bytes waiting = held != stream.early.end() ? Bytes(held->second) : Bytes{};
+  const std::optional<Update> first = Update::open(number == next ? frame : waiting);
+  return first && first->header.rest() > 0 && number <= next + first->header.rest();
+}
+
 }  // namespace
 
 Ledger::Ledger(Context& context, Listener& listener, std::size_t retain_bytes, std::vector<bool> topics,
@@ -75,12 +84,16 @@ void Ledger::accept(const Update& update, Time now, Duration late) {
     return;
   }
   stream.clock.observe(end_of(header) + late, now);
-  if (has_turn(stream, update, now)) {
+  if (header.rest() == 0 && has_turn(stream, update, now)) {
     apply(stream, update, now);
-    drain(stream, now);
   } else {
     hold(stream, header.id.number, update.frame.bytes(), now);
+    // The rest of a multicast is on its way, but that of a repair must be asked for too.
+    if (update.frame.kind() == Kind::kRepair) {
+      want(stream, header.id.number + header.rest(), std::nullopt, now);
+    }
   }
+  drain(stream, now);
 }
 
 void Ledger::accept(const Manifest& manifest, Time now, Time when) {
@@ -196,11 +209,28 @@ void Ledger::merge(Stream& stream, Bytes body, Time now) {
   listener_->on_summed(stream, update, entries.value_or(0), now);
 }
 
+/// A disk has all of a call or none, so word that a part is saved holds for the whole. A publisher gives such word,
+/// since it hands out its acknowledgments one update at a time.
+std::uint64_t Ledger::end_of_call(Stream& stream, std::uint64_t end) {
+  bodies_ = retained.find(stream, stream.summed + 1, end, std::move(bodies_));
+  if (!bodies_.empty()) {
+    const UpdateHeader last = Update::open(bodies_.back().second).value().header;
+    if (last.id.number + last.rest() > end) {
+      end = last.id.number + last.rest();
+      note_saved(stream, end);
+    }
+  }
+  return std::min(end, stream.through);
+}
+
 // NOLINTNEXTLINE(misc-no-recursion): each step goes to an earlier life of one publisher.
 void Ledger::sum(Stream& stream, Time now) {
-  const std::uint64_t end = std::min(stream.through, std::max(stream.saved, stream.released));
+  std::uint64_t end = std::min(stream.through, std::max(stream.saved, stream.released));
   if (end <= stream.summed) {
     return;
+  }
+  if (end < stream.gathered) [[unlikely]] {
+    end = end_of_call(stream, end);
   }
   Retained::Found bodies = retained.find(stream, stream.summed + 1, end, std::move(bodies_));
   for (const auto& [number, body] : bodies) {
@@ -240,20 +270,15 @@ void Ledger::apply(Stream& stream, const Update& update, Time now) {
     sum(*earlier, now);
   }
   listener_->on_applied(stream, update, now);
-  sum(stream, now);
+  if (header.rest() == 0) {
+    sum(stream, now);
+  }
 }
 
 void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
   Metrics& metrics = context_->metrics;
   want(stream, number, std::nullopt, now);
-  while (keeps_newest && held_bytes_ + frame.size() > most_held_bytes_ && stream.has_early &&
-         stream.early.begin()->first < number) {
-    drop_early(stream, stream.early.begin()->first);
-  }
-  if (!keeps_newest && number > stream.promised) {
-    displace_later(stream, number, frame.size());
-  }
-  if (held_bytes_ + frame.size() > most_held_bytes_) {
+  if (!find_room(stream, number, frame)) {
     ++metrics.dropped_early;
     return;
   }
@@ -269,6 +294,23 @@ void Ledger::hold(Stream& stream, std::uint64_t number, Bytes frame, Time now) {
   metrics.held_bytes = held_bytes_;
 }
 
+/// The call that is next in turn always has room, or the unfinished calls of many publishers could fill it for good.
+/// kMaxPublishEntries bounds that.
+bool Ledger::find_room(Stream& stream, std::uint64_t number, Bytes frame) {
+  const std::size_t bytes = frame.size();
+  if (held_bytes_ + bytes <= most_held_bytes_ || is_in_turn(stream, number, frame)) {
+    return true;
+  }
+  while (keeps_newest && held_bytes_ + bytes > most_held_bytes_ && stream.has_early &&
+         stream.early.begin()->first < number) {
+    drop_early(stream, stream.early.begin()->first);
+  }
+  if (!keeps_newest && number > stream.promised) {
+    displace_later(stream, number, bytes);
+  }
+  return held_bytes_ + bytes <= most_held_bytes_;
+}
+
 /// With no room for the updates that are next in turn, a repair whose answers are reordered would bring one or two.
 void Ledger::displace_later(Stream& stream, std::uint64_t number, std::size_t bytes) {
   while (held_bytes_ + bytes > most_held_bytes_ && stream.has_early && stream.early.rbegin()->first > number &&
@@ -280,6 +322,22 @@ void Ledger::displace_later(Stream& stream, std::uint64_t number, std::size_t by
   }
 }
 
+bool Ledger::gather(Stream& stream, std::uint64_t last, Time now) {
+  if (stream.saved > stream.through) {
+    note_saved(stream, last);
+    want(stream, last, std::nullopt, now);
+  }
+  stream.gathered = stream.arrived();
+  // What a partial subscriber does not take, it passes only once that is saved.
+  for (auto part = stream.early.find(stream.gathered + 1);
+       stream.gathered < last && part != stream.early.end() && part->first == stream.gathered + 1 &&
+       (!part->second.empty() || part->first <= stream.released);
+       ++part) {
+    ++stream.gathered;
+  }
+  return stream.gathered >= last;
+}
+
 bool Ledger::drain_one(Stream& stream, Time now) {
   const auto first = stream.early.begin();
   const auto& [number, body] = *first;
@@ -288,7 +346,8 @@ bool Ledger::drain_one(Stream& stream, Time now) {
   }
   if (number == stream.through + 1) {
     if (const std::optional<Update> update = Update::open(body)) {
-      if (!has_turn(stream, *update, now)) {
+      const std::uint16_t rest = update->header.rest();
+      if ((rest > 0 && !gather(stream, number + rest, now)) || !has_turn(stream, *update, now)) {
         return false;
       }
       apply(stream, *update, now);
@@ -342,7 +401,7 @@ void Ledger::want(Stream& stream, std::uint64_t number, std::optional<NodeId> so
   stream.wanted = std::max(stream.wanted, number);
   if (!stream.lagging) {
     stream.lagging = true;
-    stream.repair = {.since = now, .seen_through = stream.through};
+    stream.repair = {.since = now, .seen_through = stream.arrived()};
     lagging.push_back(&stream);
   }
   if (source) {
@@ -378,6 +437,7 @@ void Ledger::make_room(std::size_t bytes) {
 }
 
 void Ledger::drop_early(Stream& stream, std::uint64_t number) {
+  stream.gathered = std::min(stream.gathered, stream.through);
   for (; !stream.early.empty() && stream.early.begin()->first <= number; stream.early.erase(stream.early.begin())) {
     context_->metrics.held_bytes = held_bytes_ -= stream.early.begin()->second.size() + kEarlyOverhead;
     ++context_->metrics.dropped_early;

@@ -16,6 +16,10 @@ namespace tallycast {
 
 /// Applies each update once, in its publisher's order. The set only grows. An update that is applied is kept
 /// whole, and is added to the totals only once two disks are known to hold it.
+///
+/// The updates of one call are applied together, once all have come. So no vector, disk or image ever has a part of a
+/// call, and one that its publisher left unfinished is forgotten like any update behind a hole. model/calls.pml checks
+/// it.
 class Ledger {
  public:
   class Listener {
@@ -108,11 +112,17 @@ class Ledger {
   void note_saved(Stream& stream, std::uint64_t number);
   /// Adds to the totals what is both applied and saved.
   void sum(Stream& stream, Time now);
+  /// Where the totals may stop, once the stream is known to be saved up to `end`.
+  std::uint64_t end_of_call(Stream& stream, std::uint64_t end);
+  /// Whether all of the call has come, which is next in turn and ends at `last`.
+  bool gather(Stream& stream, std::uint64_t last, Time now);
   void merge(Stream& stream, Bytes body, Time now);
   void pass_over(Stream& stream, Time now);
   bool has_turn(const Stream& stream, const Update& update, Time now);
   void apply(Stream& stream, const Update& update, Time now);
   void hold(Stream& stream, std::uint64_t number, Bytes frame, Time now);
+  /// Returns whether the update may wait, once it has dropped what matters less.
+  bool find_room(Stream& stream, std::uint64_t number, Bytes frame);
   void displace_later(Stream& stream, std::uint64_t number, std::size_t bytes);
   bool drain_one(Stream& stream, Time now);
 

@@ -24,7 +24,7 @@ struct Head {
 
   static void fields(auto& io, auto& m) {
     io(m.first_byte, m.stamp.epoch, U48(m.stamp.sequence), U48(m.stamp.time_us), m.kind, m.length, m.sender, m.layout,
-       m.topic, m.update.id, m.update.unsaved, U48(m.update.end_us), U48(m.update.span_us), m.update.unused,
+       m.topic, m.update.id, m.update.unsaved, U48(m.update.end_us), U48(m.update.span_us), m.update.following,
        m.update.flags);
     if (m.update.has_predecessor()) {
       io(m.update.predecessor);

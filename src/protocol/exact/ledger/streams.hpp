@@ -45,6 +45,9 @@ struct alignas(64) Stream {
   bool clock_is_settled = false;
   /// Known to be on two disks up to here, which may be past `through`.
   std::uint64_t saved = 0;
+  /// The parts of the call that is next in turn have come without a hole up to here, and wait in `early` for the rest.
+  /// While none waits it is at most `through`, and no call that has been applied ends past it.
+  std::uint64_t gathered = 0;
   /// Its factor in the vector's digest.
   std::uint64_t weight = 0;
   PublisherClock clock;
@@ -57,13 +60,14 @@ struct alignas(64) Stream {
   FirstSamples first_samples;
   /// A snapshot that is on its way has it up to here.
   std::uint64_t promised = 0;
-  /// Updates that came before their turn. An empty body stands for one whose topic is not subscribed to.
+  /// Updates that came before their turn, or before the rest of their call. An empty body stands for one whose topic is
+  /// not subscribed to.
   std::map<std::uint64_t, Buffer> early;
   /// Bodies that left the ring before they were released.
   std::map<std::uint64_t, Buffer> pinned;
 
   struct Repair {
-    /// When it began to lag or last advanced, and how far it was then.
+    /// When it began to lag or last came further, and how far it had arrived() then.
     Time since = kLongAgo;
     std::uint64_t seen_through = 0;
     /// kNever while the request with `tag` awaits its answer.
@@ -86,6 +90,8 @@ struct alignas(64) Stream {
   bool life_on_disk = false;
   bool unsynced = false;
 
+  /// It has come without a hole up to here.
+  [[nodiscard]] std::uint64_t arrived() const { return std::max(through, gathered); }
   [[nodiscard]] Mark at(std::uint64_t number) const { return {{publisher, life, number}}; }
 };
 

@@ -131,7 +131,7 @@ void Repairer::on_snapshot() {
     if (keeper_) {
       keeper_->behind.need(*stream, stream->wanted);
     }
-    if (stream->through != repair.seen_through) {
+    if (stream->arrived() != repair.seen_through) {
       repair.asked_through = 0;
     }
   }
@@ -151,10 +151,10 @@ bool Repairer::review(Time now) {
     // Giving up starts its round of askings afresh, so among many it would never come to the one who has the update.
     const bool waits_its_turn = many && repair.attempts < kAttemptsAtWitnesses;
     const auto holds_it_up = [stream](const Stream* other) { return other->life < stream->life && other->lagging; };
-    if (stream->through != repair.seen_through) {
-      const bool all_came = stream->through >= repair.asked_through;
+    if (stream->arrived() != repair.seen_through) {
+      const bool all_came = stream->arrived() >= repair.asked_through;
       repair = {.since = now,
-                .seen_through = stream->through,
+                .seen_through = stream->arrived(),
                 .due = all_came ? kLongAgo : repair.due,
                 .asked_through = repair.asked_through,
                 .tag = all_came ? 0 : repair.tag,

@@ -5,7 +5,9 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/base/invariant.hpp"
 #include "protocol/base/prefetch.hpp"
+#include "tallycast/replica.hpp"
 
 namespace tallycast {
 namespace {
@@ -86,6 +88,9 @@ void PendingTick::lend(std::uint32_t variable, std::span<const Entry> entries) {
 }
 
 std::uint64_t PendingTick::add_call(std::uint32_t variable, std::span<const Entry> entries) {
+  // No piece is empty, so this also bounds Piece::rest.
+  static_assert(kMaxPublishEntries <= UINT16_MAX);
+  TALLYCAST_ASSERT(entries.size() <= kMaxPublishEntries);
   called_.insert(called_.end(), entries.begin(), entries.end());
   calls_.push_back({variable, called_.size()});
   return next_call_ + calls_.size() - 1;
@@ -172,7 +177,11 @@ void PendingTick::take_calls(Time begin, Pieces& pieces, Time now) {
                       .begin = begin,
                       .first_call = next_call_ + rest.front(),
                       .end_call = next_call_ + rest[count - 1] + 1};
+    const std::size_t first = pieces.all.size();
     cut_up(std::span(taken_calls_).last(summed.size()), model, SIZE_MAX, pieces, now);
+    for (std::size_t nth = first; nth < pieces.all.size(); ++nth) {
+      pieces.all[nth].rest = static_cast<std::uint16_t>(pieces.all.size() - 1 - nth);
+    }
     rest = rest.subspan(count);
   }
   next_call_ += calls_.size();

@@ -31,6 +31,8 @@ class PendingTick {
     /// As in PublishedUpdate.
     std::uint64_t first_call = 0;
     std::uint64_t end_call = 0;
+    /// As in UpdateHeader.
+    std::uint16_t rest = 0;
   };
   struct Pieces {
     /// In the order in which they must be numbered.
@@ -48,8 +50,8 @@ class PendingTick {
   void add(std::uint32_t variable, std::span<const Entry> entries);
   /// The same with no copy. The keys must rise, and the entries must stay valid as long as this tick's pieces.
   void lend(std::uint32_t variable, std::span<const Entry> entries);
-  /// Adds the entries of a call, which are never held back. No piece has a part of it unless the variable's earlier
-  /// calls are whole by then in that topic. Returns its number.
+  /// Adds the entries of a call, at most kMaxPublishEntries, which are never held back. Its pieces follow each other,
+  /// and those of the variable's earlier calls. Returns its number.
   std::uint64_t add_call(std::uint32_t variable, std::span<const Entry> entries);
   void hold(std::uint32_t variable, std::span<const Entry> entries) { variables_[variable].held.add(entries); }
   /// Removes and returns what add() and hold() have brought and is in no piece yet, for up to `most` keys.

@@ -197,7 +197,9 @@ void Publisher::publish(SendWindow& window, const PendingTick::Piece& piece, boo
                             .unsaved = static_cast<std::uint32_t>(window.updates().size() + 1),
                             .end_us = end_us,
                             .span_us = std::max<std::uint64_t>(1, end_us - in_us(piece.begin.time_since_epoch())),
+                            .following = piece.rest,
                             .flags = static_cast<std::uint8_t>((follows ? UpdateHeader::kHasPredecessor : 0) |
+                                                               (piece.rest > 0 ? UpdateHeader::kGoesOn : 0) |
                                                                (holding ? UpdateHeader::kHolding : 0) |
                                                                (piece.drained ? UpdateHeader::kDrained : 0)),
                             .predecessor = predecessor_};

@@ -271,8 +271,12 @@ void ReplicaMachine::take_own(std::uint64_t on_disk, Time now) {
   Ledger& ledger = subscriber_->follower().ledger;
   const Stream* const own = ledger.streams.find({index_of(context_->self), publisher_.life(), 0});
   // A life's first update may have to wait for the life before it, so it is left to repair.
-  while (own != nullptr && own->through > ledger.streams.start() && own->through < std::max(own->wanted, on_disk)) {
-    const std::optional<Update> update = Update::open(publisher_.find(own->at(own->through + 1)));
+  if (own == nullptr || own->through == ledger.streams.start()) {
+    return;
+  }
+  for (std::uint64_t last = own->arrived(); last < std::max(own->wanted, on_disk);
+       last = std::max(last + 1, own->arrived())) {
+    const std::optional<Update> update = Update::open(publisher_.find(own->at(last + 1)));
     if (!update) {
       return;
     }

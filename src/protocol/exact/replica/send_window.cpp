@@ -104,13 +104,14 @@ Buffer SendWindow::spare_frame() {
 }
 
 void SendWindow::push(Buffer frame, Time due) {
+  const std::optional<Update> update = Update::open(frame);
   // A heartbeat is no call, and must not lift the limit that losses have set.
-  if (const std::optional<Update> update = Update::open(frame); update && !update->block.empty()) {
+  if (update && !update->block.empty()) {
     credit_.spend();
   }
   bytes_ += frame.size();
   ++context_->metrics.updates_published;
-  updates_.push_back({.frame = std::move(frame), .made = due});
+  updates_.push_back({.frame = std::move(frame), .made = due, .goes_on = update && update->header.rest() > 0});
 }
 
 /// A digest comes by way of a witness. It may wait there for the disks, and as long again for another speaker.
@@ -261,7 +262,9 @@ std::size_t SendWindow::sendable() const {
   std::size_t end = sent_;
   for (std::size_t bytes = sent_bytes_; end < updates_.size(); ++end) {
     bytes += updates_[end].frame.size() + kEarlyOverhead;
-    if (static_cast<double>(end) > earned && bytes > share) {
+    // No part of a call is saved before the last has come, so the rest could wait for room for ever.
+    const bool is_within_call = end > 0 && updates_[end - 1].goes_on;
+    if (static_cast<double>(end) > earned && bytes > share && !is_within_call) {
       break;
     }
   }

@@ -29,6 +29,8 @@ class SendWindow {
     /// The switch that it was last sent to.
     NodeId through{};
     unsigned resends = 0;
+    /// Its call does, in the next update.
+    bool goes_on = false;
 
     [[nodiscard]] bool is_stamped() const { return stamp.epoch != Epoch{}; }
     /// Its stamp has been asked for since it was last sent.

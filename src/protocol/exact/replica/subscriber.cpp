@@ -48,7 +48,8 @@ void Subscriber::on_summed(Stream& stream, const Update& update, std::uint32_t e
                          .size = entries,
                          .sum = totals.sum(),
                          .entries = totals.passed(),
-                         .drained = header.drained()},
+                         .drained = header.drained(),
+                         .goes_on = header.rest() > 0},
                         now);
 }
 

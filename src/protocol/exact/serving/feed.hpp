@@ -16,7 +16,7 @@
 namespace tallycast {
 
 /// Its parts are taken in the order of their fields. After any of the updates, the totals are those of a vector of
-/// saved updates that holds every earlier one.
+/// saved updates that holds every earlier one. The updates of a call follow each other in one feed.
 struct Feed {
   /// It is handed over with its start, and comes back with all its bytes.
   struct Image {

@@ -41,7 +41,7 @@ class Server::Imaging final : public ImageWork {
 
 void Server::add(Bytes update, const Retained& lender) {
   lender.lend(update, feed_.updates);
-  if (feed_.updates.bytes() >= kMostInFeed) {
+  if (feed_.updates.bytes() >= kMostInFeed && Update::open(update).value().header.rest() == 0) {
     flush();
   }
 }

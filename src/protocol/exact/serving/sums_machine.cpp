@@ -63,12 +63,15 @@ void SumsMachine::add_updates(Time now) {
         rollups_->abandon_cut();
       }
     }
-    for (; added_ < feed.updates.size(); ++added_) {
-      if (done >= kBytesAddedInTurn) {
+    // A read or a rollup may follow each turn, so none ends within a call.
+    for (bool goes_on = false; added_ < feed.updates.size(); ++added_) {
+      if (done >= kBytesAddedInTurn && !goes_on) {
         return;
       }
       const std::optional<Update> update = Update::open(feed.updates.read(added_));
       TALLYCAST_ASSERT(update.has_value());
+      goes_on = update->header.rest() > 0;
+      TALLYCAST_ASSERT(!goes_on || added_ + 1 < feed.updates.size());
       totals_.add(*update);
       if (sees_) {
         sees_(*update);

@@ -145,32 +145,22 @@ void ShardedReplica::deal(Give give, std::uint32_t variable, std::span<const Ent
   }
 }
 
-std::optional<std::vector<ShardedReplica::Share>> ShardedReplica::publish(std::uint32_t variable,
-                                                                          std::span<const Entry> entries) {
-  std::vector<Share> shares(shards_.size());
-  for (const Entry& entry : entries) {
-    const std::uint8_t shard = map().shard_of(variable, entry.key);
-    shares[shard].shard = shard;
-    shares[shard].entries.reserve(entries.size() / shares.size());
-    shares[shard].entries.push_back(entry);
-  }
-  std::erase_if(shares, [](const Share& share) { return share.entries.empty(); });
-  const auto accepts = [this](const Share& share) { return shards_[share.shard].is_accepting.load(); };
-  if (shares.empty() ? !accepts({}) : !std::ranges::all_of(shares, accepts)) {
+std::optional<std::uint64_t> ShardedReplica::publish(std::uint8_t shard, std::uint32_t variable,
+                                                     std::span<const Entry> entries) {
+  if (!accepts(shard)) {
     return std::nullopt;
   }
-  for (Share& share : shares) {
-    share.call = shards_[share.shard].next_call++;
-    std::vector<Entry> local = share.entries;
-    for (Entry& entry : local) {
-      entry.key = map().local_key(share.shard, variable, entry.key);
-    }
-    calls_.leave([&publisher = shard(share.shard).publisher(), variable, call = share.call, local = std::move(local)] {
-      const std::uint64_t number = publisher.add_call(variable, local);
-      TALLYCAST_ASSERT(number == call);
-    });
+  std::vector<Entry> local(entries.begin(), entries.end());
+  for (Entry& entry : local) {
+    TALLYCAST_ASSERT(map().shard_of(variable, entry.key) == shard);
+    entry.key = map().local_key(shard, variable, entry.key);
   }
-  return shares;
+  const std::uint64_t call = shards_[shard].next_call++;
+  calls_.leave([&publisher = shards_[shard].machine.publisher(), variable, call, local = std::move(local)] {
+    const std::uint64_t number = publisher.add_call(variable, local);
+    TALLYCAST_ASSERT(number == call);
+  });
+  return call;
 }
 
 std::size_t ShardedReplica::backlog() {

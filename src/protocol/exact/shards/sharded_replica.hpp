@@ -28,14 +28,6 @@ Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics);
 /// It publishes, and merges any updates. ShardedTotals does the reading. All keys and topics are the whole cluster's.
 class ShardedReplica final : public Multiplexer {
  public:
-  /// The entries of one call that lie in one shard.
-  struct Share {
-    std::uint8_t shard = 0;
-    std::vector<Entry> entries;
-    /// As in PublishedUpdate.
-    std::uint64_t call = 0;
-  };
-
   /// Takes a context for each shard. Otherwise as ReplicaMachine.
   ShardedReplica(std::span<Context* const> contexts, Observer& host, const Topics& topics, Time now);
 
@@ -76,10 +68,11 @@ class ShardedReplica final : public Multiplexer {
     deal(shards_.size() == 1 ? &Publisher::lend : static_cast<Give>(&Publisher::add), variable, entries);
   }
   void hold(std::uint32_t variable, std::span<const Entry> entries) { deal(&Publisher::hold, variable, entries); }
-  /// Puts all the entries into their shards' next ticks, or none of them if any of those shards was not accepting at
-  /// the last poll. Returns the shares, of which a call with no entries has none.
-  /// One thread at a time may call this while another has the rest.
-  std::optional<std::vector<Share>> publish(std::uint32_t variable, std::span<const Entry> entries);
+  /// Puts a call, whose keys all lie in that shard, into the shard's next tick, unless that was not accepting at the
+  /// last poll. Returns its number, as PublishedUpdate has it. One thread at a time may call these two while another
+  /// has the rest.
+  std::optional<std::uint64_t> publish(std::uint8_t shard, std::uint32_t variable, std::span<const Entry> entries);
+  [[nodiscard]] bool accepts(std::uint8_t shard) const { return shards_[shard].is_accepting; }
   /// Whether the next tick has only its own counts to publish.
   [[nodiscard]] bool holds_nothing() { return calls_.size() == 0 && all_publishers(&Publisher::holds_nothing); }
   /// Whether all that has been added is saved.
