@@ -33,6 +33,8 @@ A node also cannot serve repairs of a call that it has not applied. Until one wi
 `model/calls.pml` searches one call of three updates under loss, repair, snapshots and the publisher's death, for a full subscriber and three kinds of partial one. The largest search has 138,618 states. It has no failing disks,
 which `witnesses.pml` covers with a whole call in place of an update.
 
+With the count left out of the updates, as before, the simulator's new check failed on 7 of 200 ordinary seeds. With it, 3,600 fresh seeds passed, and so did 1,600 in which every replica made calls of up to 900 wide entries.
+
 ## Across shards
 
 Shards share no log, so a call that spans them cannot be whole without a commit among them, and one shard that is down would then hold up the others. Such a call is an error. A caller who asks for parts gets each one's outcome,

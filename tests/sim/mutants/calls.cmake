@@ -14,6 +14,8 @@ mutant(sums_pause_within_call AWitnessThatAddsUpABacklogPausesOnlyBetweenCalls P
 mutant(feed_ends_within_call AWitnessThatAddsUpABacklogPausesOnlyBetweenCalls P1 exact/serving/server.cpp
        " && Update::open(update).value().header.rest() == 0" "")
 edit(feed_ends_within_call exact/serving/sums_machine.cpp "!goes_on || added_ + 1 < feed.updates.size()" "true")
+# A real thread may wake between two feeds, and the simulated one gets them together.
+edit(feed_ends_within_call exact/serving/sums_machine.cpp "feeds_.pop_front();" "feeds_.pop_front(); return;")
 
 # And it is saved all the same.
 mutant(call_waits_for_window TheLargestCallsAreSavedThoughNoneFitsTheRoomForEarlyUpdates liveness
