@@ -146,11 +146,11 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [history](history.md) | Past attacks can be searched, and keep their rates and packets on bounded disk. |
 | [terms-by-address](terms-by-address.md) | An address's limits and response come from one place. |
 | [doubt-and-neighbours](doubt-and-neighbours.md) | Doubt about a host never counts against its neighbours. |
-| [stored-proofs](stored-proofs.md) | Actors store proofs, and derive the bans from them. |
+| [stored-proofs](replaced/stored-proofs.md) | Actors store proofs, and derive the bans from them. |
 | [orders-as-given](orders-as-given.md) | An order is kept under the prefix that was typed. |
 | [owners](owners.md) | Each datagram of an exporter counts once, under a grant or a claim. |
 | [lives-of-flow-exporters](lives-of-flow-exporters.md) | A template or a rate belongs to one life and one scope of its exporter. |
-| [lifted-for-good](lifted-for-good.md) | A proof remembers what rules have lifted. |
+| [lifted-for-good](replaced/lifted-for-good.md) | A proof remembers what rules have lifted. |
 | [records-of-attacks](records-of-attacks.md) | A record of an attack has its own traffic's figures. |
 
 ## The program

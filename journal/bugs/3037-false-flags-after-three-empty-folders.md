@@ -1,6 +1,6 @@
 # 3037. False flags and unproved bans after all three folders were lost
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -54,3 +54,7 @@ One more run of the command above, at a load of over 200, passed.
 
 The 3 s were kept, and no build without them was tried. Actors that restart, or have lost the flood's ingress, cannot yet tell whether it goes on, so without them this bug turns into [4011](4011-ban-ends-while-its-ingresses-cannot-be-reached.md).
 They could be dropped where a live actor has heard every ingress see the flood end. That needs a wish to say how it ended, and is not built.
+
+## Since bans are leases
+
+The grace is gone: a lease ends on time while any actor hears its ingresses. See [bans as leases](../bans-as-leases.md). `Leased.ABanEndsOnTimeWhicheverActorsDieOrPauseAsItsFloodEnds` takes the script's place.

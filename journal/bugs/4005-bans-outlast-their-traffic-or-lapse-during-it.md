@@ -1,6 +1,6 @@
 # 4005. Bans outlast their traffic, or lapse during it
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -18,3 +18,7 @@ In script 906 the actor was behind for longer than the linger, and so had no pro
 ## Test
 
 It has none of its own. Its known causes are those of bugs 3037 and 4011, whose files name their tests. No test shows the ban that has no explanation.
+
+## Since bans are leases
+
+Both known causes are gone with bugs 3037 and 4011. The seeded test `Bans.UnderRandomRulesFloodsOrdersAndFaultsTheRoutesAreThoseOfTheModel` holds each end against a model, under faults. The third late ban was never explained, and the code that made it is deleted. See [bans as leases](../bans-as-leases.md).

@@ -1,6 +1,6 @@
 # 4011. A ban ends while its ingresses cannot be reached
 
-Status: open
+Status: assumption
 
 ## Found by
 
@@ -29,3 +29,8 @@ The actors hear the same in both rows, so the change only trades this bug for a 
 ## Test
 
 tests/open/cases/doubts/ban_ends_while_ingress_is_blind.py
+
+## Since bans are leases
+
+The ban now stays, listed as unconfirmed, for up to ten minutes. What is left is the assumption that a flood's ingresses are not unheard for longer. The argument above holds for that: the actors hear the same whether the flood goes on or not, and a blackhole must end. See [bans as leases](../bans-as-leases.md).
+`Leased.TheLingerWaitsForTheFloodsIngress`, `Leased.AFloodThatGoesOnUnheardKeepsItsBanUpToTheCap` and `test_a_ban_waits_for_its_own_ingress_and_for_no_other_replica` show it.

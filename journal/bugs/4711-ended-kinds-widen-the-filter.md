@@ -19,7 +19,7 @@ Read in the code. A filter has no end of its own. `joined_filters` (policy/traff
 
 ## Fix
 
-Each filter has the time at which its kind last carried a tenth of the limit. It goes once the flood has lasted for `linger_ms` without it. See [stored proofs](../stored-proofs.md).
+Each filter has the time at which its kind last carried a tenth of the limit. It goes once the flood has lasted for `linger_ms` without it. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `WantedBans` keeps the entry of a lifted ban, and `apply_rules
 
 ## Fix
 
-A wish names its victim, and one that an exemption voided as a drop is void under any response. See [stored proofs](../stored-proofs.md).
+A wish names its victim, and one that an exemption voided as a drop is void under any response. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. Only `WantedBans::apply_rules` can convert a ban, and its entr
 
 ## Fix
 
-The plan derives the response from the stored victim and the present rules, whichever run proved the flood. See [stored proofs](../stored-proofs.md).
+The plan derives the response from the stored victim and the present rules, whichever run proved the flood. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

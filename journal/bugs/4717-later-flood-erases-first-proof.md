@@ -19,7 +19,7 @@ Read in the code. A prefix has one verdict with one `passed` and `proved`. `Want
 
 ## Fix
 
-A victim keeps a proof for each limit that it has passed, and for an earlier flood that was larger. See [stored proofs](../stored-proofs.md).
+A victim keeps a proof for each limit that it has passed, and for an earlier flood that was larger. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. For a diversion, `is_proved` in `rules_of` (actor/actor.cpp) a
 
 ## Fix
 
-A diversion's proof is held against the present limits like any other. See [stored proofs](../stored-proofs.md).
+A diversion's proof is held against the present limits like any other. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

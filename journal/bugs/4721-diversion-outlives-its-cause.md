@@ -19,7 +19,7 @@ Read in the code. `WantedBans::verdicts` (proof/wanted_bans.cpp) replaces the vi
 
 ## Fix
 
-A wish names its victim, so any actor sees that it is now allowed. See [stored proofs](../stored-proofs.md).
+A wish names its victim, so any actor sees that it is now allowed. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `lingers` is a stored flag that only the wish's own actor sets
 
 ## Fix
 
-The leader marks the wishes of runs that are gone as lingering. See [stored proofs](../stored-proofs.md).
+The leader marks the wishes of runs that are gone as lingering. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

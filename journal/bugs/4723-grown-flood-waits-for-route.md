@@ -19,7 +19,7 @@ Read in the code. `Inquiry::convict` and `WantedBans::enter` set `rate` once, at
 
 ## Fix
 
-A flood is ranked by the most that has been proved of it. See [stored proofs](../stored-proofs.md).
+A flood is ranked by the most that has been proved of it. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `Inquiry::set_terms` proves the flood anew and chooses a filte
 
 ## Fix
 
-A proof says whether filters were looked for. One that had no such search gives way to one that has filters. See [stored proofs](../stored-proofs.md).
+A proof says whether filters were looked for. One that had no such search gives way to one that has filters. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `WantedBans::verdicts` (proof/wanted_bans.cpp) gives a prefix 
 
 ## Fix
 
-The sum and the victim have a proof each, and the plan holds the routes of both. See [stored proofs](../stored-proofs.md).
+The sum and the victim have a proof each, and the plan holds the routes of both. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

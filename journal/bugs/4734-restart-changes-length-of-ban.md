@@ -19,7 +19,7 @@ Read in the code. `WantedBans::linger_end` uses the new rules, while `Coordinato
 
 ## Fix
 
-Under agreed rules, the leader prolongs the wishes of runs that are gone to the present linger. See [stored proofs](../stored-proofs.md).
+Under agreed rules, the leader prolongs the wishes of runs that are gone to the present linger. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `Coordinator::exemptions` (bans/orders.cpp) trusts `lingers` i
 
 ## Fix
 
-A wish names its run, and counts as current only while that run lives. See [stored proofs](../stored-proofs.md).
+A wish names its run, and counts as current only while that run lives. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `Coordinator::wish_for` joins only the actor's own earlier fil
 
 ## Fix
 
-A proof with a new kind takes over the filters of the victim's earlier proofs, whichever actor made them, and widens them if need be. See [stored proofs](../stored-proofs.md).
+A proof with a new kind takes over the filters of the victim's earlier proofs, whichever actor made them, and widens them if need be. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

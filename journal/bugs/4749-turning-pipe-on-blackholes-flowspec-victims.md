@@ -19,7 +19,7 @@ Read in the code. `wants_filters` (proof/wanted_bans.cpp) is false with no pipe,
 
 ## Fix
 
-Filters are chosen whether or not there is a pipe. See [stored proofs](../stored-proofs.md).
+Filters are chosen whether or not there is a pipe. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

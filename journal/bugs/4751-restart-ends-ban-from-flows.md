@@ -19,7 +19,7 @@ Read in the code. The wait for the next record is only in the inquiry (`Evidence
 
 ## Fix
 
-A wish holds the time by which its next report is due, and lasts until then. See [stored proofs](../stored-proofs.md).
+A wish holds the time by which its next report is due, and lasts until then. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `Plan::for_watching` (bans/plan.cpp) refuses no wish, so `end_
 
 ## Fix
 
-Rules with no outputs refuse every wish, and the actors go on calling each other until all are ended. See [stored proofs](../stored-proofs.md).
+Rules with no outputs refuse every wish, and the actors go on calling each other until all are ended. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. `Coordinator::is_news` (bans/coordinator.cpp) rewrites a wish 
 
 ## Fix
 
-A wish is renewed each second, so a restart takes about a second off. Past a hundred floods at once, it waits 10 ms for each of them, up to the old eighth. An actor that stops first writes the true ends, so only a crash of every actor loses that much. See [stored proofs](../stored-proofs.md).
+A wish is renewed each second, so a restart takes about a second off. Past a hundred floods at once, it waits 10 ms for each of them, up to the old eighth. An actor that stops first writes the true ends, so only a crash of every actor loses that much. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. A wish keeps only the most that passed in one old period. `pas
 
 ## Fix
 
-A proof holds its flood's whole traffic as a time at the limit, and passes any `confirm_ms` up to that. See [stored proofs](../stored-proofs.md).
+A proof holds its flood's whole traffic as a time at the limit, and passes any `confirm_ms` up to that. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -19,7 +19,7 @@ Read in the code. The entry of a sum holds only the group's name, and `WantedBan
 
 ## Fix
 
-The proof of a sum holds the group's prefixes, by which the group is found under a new name. See [stored proofs](../stored-proofs.md).
+The proof of a sum holds the group's prefixes, by which the group is found under a new name. See [stored proofs](../replaced/stored-proofs.md).
 
 ## Test
 

@@ -35,3 +35,7 @@ Each merge applies every unban to the earlier diversions that announce something
 ## Cost
 
 An unconfirmed order that turns up only after the unban's record has gone, which is a linger and a minute after the exemption's end, still takes effect.
+
+## Since bans are leases
+
+An unban's record is now kept for ten minutes longer, as long as any lease that it could void, so the cost above begins that much later.

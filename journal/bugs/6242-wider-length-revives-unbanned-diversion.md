@@ -18,7 +18,7 @@ Expected no ban. The /23 was diverted, in 1 of 1 runs. Release 0.9.0 has it too,
 
 ## Fix
 
-An exemption records that it lifted a diversion. A wider diversion is divided at its edges, so only the flooded parts beside it are announced. See [lifts](../lifted-for-good.md).
+An exemption records that it lifted a diversion. A wider diversion is divided at its edges, so only the flooded parts beside it are announced. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

@@ -18,7 +18,7 @@ A guess: the flood counts as going on until its next record is due, so `WantedBa
 
 ## Fix
 
-What rules have refused is wanted again only for traffic after that, whenever the next report is due. See [lifts](../lifted-for-good.md).
+What rules have refused is wanted again only for traffic after that, whenever the next report is due. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

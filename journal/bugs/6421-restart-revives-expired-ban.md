@@ -20,7 +20,7 @@ Read in the code. `Coordinator::restore` leaves out lapsed records before it mer
 
 ## Fix
 
-A start merges all of the file before it drops what has lapsed, and the time at which a wish lapses never moves back. See [lifts](../lifted-for-good.md).
+A start merges all of the file before it drops what has lapsed, and the time at which a wish lapses never moves back. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

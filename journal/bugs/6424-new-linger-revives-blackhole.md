@@ -20,7 +20,7 @@ Read in the code. Only the wish on the board notes that it has led to a diversio
 
 ## Fix
 
-The wish keeps what was lifted, and stays on the board for as long as its actor keeps the proof. See [lifts](../lifted-for-good.md).
+The wish keeps what was lifted, and stays on the board for as long as its actor keeps the proof. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

@@ -20,7 +20,7 @@ Read in the code. The cut-off actor rewrites its wish when it begins to linger, 
 
 ## Fix
 
-Copies of a wish join what was lifted, whatever their stamps. See [lifts](../lifted-for-good.md).
+Copies of a wish join what was lifted, whatever their stamps. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

@@ -20,7 +20,7 @@ Read in the code. `end_forbidden_wishes` needs more than half of the actors, so 
 
 ## Fix
 
-An actor that hears too few others also lifts for good, if its rules have changed during its run and it cannot have missed later ones. See [lifts](../lifted-for-good.md).
+An actor that hears too few others also lifts for good, if its rules have changed during its run and it cannot have missed later ones. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

@@ -20,7 +20,7 @@ Read in the code. A wish is ended only when the rules refuse all that it calls f
 
 ## Fix
 
-A wish notes each part that rules have lifted. See [lifts](../lifted-for-good.md).
+A wish notes each part that rules have lifted. See [lifts](../replaced/lifted-for-good.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 6702. An alert outlasts its flood while the list is full or nothing is heard
 
-Status: open
+Status: assumption
 
 ## Found by
 
@@ -21,3 +21,8 @@ None has been tried. A meter could keep a bit for each key that it has flagged, 
 ## Test
 
 `KnownIssues.AnAlertEndsWhileTheListIsFull` and `KnownIssues.AnAlertEndsWhileNoMeterIsHeard` in tests/unit/detect are expected to fail. The first gives the book lists with a raised floor, and does not fill a real meter.
+
+## Since bans are leases
+
+No ban rests on an alert that merely stays. A full list now ends the alert of a flood that was over twice its floor and is no longer on it, which `AlertBook.AFullListEndsTheAlertOfAFloodThatItWouldStillShow` shows. If that flood goes on under the floor, it is one of those that `too_many_floods` says may be missed.
+What is left is blindness, which is reported: no meter is heard, or the flood is too small for a full list to show. Its alert stays until it can be seen, as `Sums.AnAlertStaysWhileNoMeterIsHeardAndEndsOnceOneIs` shows. The bit for each key was not built, since cells under the floor are not reviewed at all.

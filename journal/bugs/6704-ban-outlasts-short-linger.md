@@ -21,3 +21,7 @@ None has been tried. The grace could count from the last proof and not from the 
 ## Test
 
 tests/open/cases/doubts/ban_outlasts_linger_after_kill.py, the script of bug 3037, shows the case of a dead actor. The case of flow records has no test.
+
+## Since bans are leases
+
+The grace is gone, as in bug 3037. What is left is that under flow records a lease ends no sooner than its next record is due, even where `linger_ms` is shorter. The manual says so, but `check` does not yet refuse such a linger. See [bans as leases](../bans-as-leases.md).

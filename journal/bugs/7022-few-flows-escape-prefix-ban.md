@@ -1,6 +1,6 @@
 # 7022. A spread flood of few large flows is not banned until 32 records have come
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -41,3 +41,7 @@ A sound fix must first judge each host over the intervals of its own records.
 ## Test
 
 tests/open/cases/spread/few_flows_escape_prefix_ban.py.
+
+## Since bans are leases
+
+With `ban_unit = "prefix"` the sum of the records proves the prefix, however few they are. See [bans as leases](../bans-as-leases.md), and `Units.APrefixIsBannedByTheFirstRecordsOfAFewLargeFlows`.

@@ -1,6 +1,6 @@
 # 7070. A burst of packets ends the ban of a flood in published counts, which goes on
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -38,3 +38,7 @@ In the unit test the counts' conviction returns 0.7 s after the last packet, or 
 
 `Inquiry.AFloodOfCountsNeedsNoNewProofAfterABurstOfPackets` and `Inquiry.CountsAreProvedAfterAFarLargerFloodOfPackets` fail without the fix.
 `Inquiry.OneVictimsPacketsNeitherStartNorRenewAConvictionOfItsPrefixByCounts` guards the other side.
+
+## Since bans are leases
+
+While packets account for the counts, those are a reading, which extends the ban. See [bans as leases](../bans-as-leases.md). `Inquiry.AFloodOfCountsNeedsNoNewProofAfterABurstOfPackets` now allows no gap at all.

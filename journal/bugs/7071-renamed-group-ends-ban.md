@@ -1,6 +1,6 @@
 # 7071. Renaming a group ends its host's ban while the flood goes on
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -34,3 +34,7 @@ Until then, keep `linger_ms` well above `confirm_ms`, as the defaults do.
 ## Test
 
 `tests/open/cases/endings/renamed_group_ends_ban.py`.
+
+## Since bans are leases
+
+A lease belongs to no limit's id, and the first flag under the new name extends it. See [bans as leases](../bans-as-leases.md), `Leased.AReadingExtendsABanUnderAnyNameAndLimitAndStartsNone` and `test_a_renamed_group_keeps_the_ban_of_a_flood_that_takes_long_to_prove`.

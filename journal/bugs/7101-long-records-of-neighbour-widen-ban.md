@@ -1,6 +1,6 @@
 # 7101. A neighbour with longer flow records is taken into a spread flood's ban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -22,3 +22,7 @@ Read in the code, and not traced. `narrowest` weighs each record whole, even if 
 ## Test
 
 `tests/open/cases/spread/uneven_records_ban_neighbour.py spread`.
+
+## Since bans are leases
+
+Nothing infers a prefix any more. See [bans as leases](../bans-as-leases.md), `Units.UnevenRecordsBanNoNeighbour` and `Units.NoMixOfFlowsAndPacketsChangesWhatIsBanned`.

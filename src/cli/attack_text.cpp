@@ -157,7 +157,8 @@ std::string render_bans(const Json& answer, const Cluster& /*cluster*/) {
     for (const Json& filter : ban.at("filters")) {
       routes.push_back("discard " + describe_kind(filter));
     }
-    rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? describe_author(ban) : "an alert",
+    const char* const cause = ban.value("confirmed", true) ? "an alert" : "an alert, unconfirmed";
+    rows.push_back({ban.at("prefix"), ban.at("by_hand") == true ? describe_author(ban) : cause,
                     routes.empty() ? "none" : fmt::to_string(fmt::join(routes, ", ")),
                     time_or(ban, "started", "unknown"), time_or(ban, "ends", "when unbanned")});
   }

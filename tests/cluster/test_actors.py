@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from bgp import Speaker
 from harness import ROOT, Cluster, eventually, steady, write_capture
+from packets import stream, udp, write_pcap
 from test_rules import VICTIM, rules
 
 HOST, HOST_V6 = "192.0.2.7/32", "2001:db8::7/128"
@@ -54,6 +55,12 @@ def flood(folder, seconds, start=1):
     return write_capture(folder / "in.pcap", [(0, "198.51.100.1", 100)] + steady("192.0.2.1", 12_000, start, seconds))
 
 
+def flood_at_last(folder, seconds, start=1):
+    """Its one source is replayed at the last of three replicas. A ban would wait for an ingress that has died."""
+    packets = stream(lambda i: udp("192.0.2.1", 123, source=2), 12_000, start, seconds)
+    return write_pcap(folder / "in.pcap", [(0, udp("198.51.100.1", 123)), *packets])
+
+
 def bans(replica):
     return {ban["prefix"]: (ban["by_hand"], ban["blackholed"]) for ban in replica.get("/v1/bans")["bans"]}
 
@@ -65,7 +72,7 @@ def unban_while_first_may_be_away(cluster, prefix):
 
 @pytest.mark.parametrize("killed", ["before", "after"])
 def test_another_replica_acts_for_a_dead_one(up, tmp_path, outputs, killed):
-    cluster = up("--pcap", flood(tmp_path, 6, start=2), rules=outputs.rules())
+    cluster = up("--pcap", flood_at_last(tmp_path, 6, start=2), rules=outputs.rules())
     if killed == "after":
         eventually(lambda: len(outputs.lines()) == 2)
     cluster.replicas[0].stop()
@@ -90,7 +97,7 @@ def kill_at_next_write(node, folder, cause=lambda: None):
 @pytest.mark.parametrize("returns", [True, False])
 @pytest.mark.parametrize("action", ["ban", "unban"])
 def test_a_kill_in_the_middle_of_an_action_repeats_nothing(up, tmp_path, outputs, action, returns):
-    cluster = up("--pcap", flood(tmp_path, 5), rules=outputs.rules(script=False))
+    cluster = up("--pcap", flood_at_last(tmp_path, 5), rules=outputs.rules(script=False))
     first = cluster.replicas[0]
     if action == "unban":
         eventually(lambda: len(outputs.lines()) == 2)

@@ -71,6 +71,12 @@ def problems(replica):
     return " ".join(replica.get("/v1/status")["problems"])
 
 
+def calm(flows, per_s=50):
+    """Ends an exporter's floods. One that fell silent would leave their bans unconfirmed."""
+    flows.clear()
+    flows[to(LAST)] = per_s
+
+
 class Exporter:
     """Sends sFlow to one replica, which takes the sender's own port on another loopback address."""
 
@@ -169,11 +175,12 @@ def test_a_prefix_is_banned_where_a_rule_asks_unless_that_would_cover_what_it_ma
         packets += stream(lambda i: udp(f"198.18.{n}.{i % 256}", 123, source=i), 4000, 0, 3)
     packets += stream(lambda i: udp(f"198.18.{16 + i % 16}.{i % 251}", 123, source=i), 4000, 0, 3)
     packets += stream(to("198.18.20.7"), 6000, 1.5, 3) + stream(to("198.18.4.7"), 6000, 1.5, 3)
-    groups = '[[group]]\nname = "no"\nprefixes = ["198.18.3.0/24"]\nban_prefixes = false\n'
+    groups = '[[group]]\nname = "no"\nprefixes = ["198.18.3.0/24"]\nban_unit = "host"\n'
     groups += '[[group]]\nname = "never"\nprefixes = ["198.18.4.0/24"]\nalert_only = true\n'
-    limits = 'pps = 1000\nban_prefixes = true\nallow = ["198.18.2.50"]'
+    limits = 'pps = 1000\nban_unit = "prefix"\nallow = ["198.18.2.50"]'
     cluster = replay(up, tmp_path, packets, log.rules(limits, more=groups), prefixes=nets)
-    assert log.banned_before_last() == ["198.18.1.0/24", "198.18.20.7"]
+    eventually(lambda: LAST_NET in log.named())
+    assert sorted(log.named()) == ["198.18.1.0/24", "198.18.20.7", LAST_NET]
     assert flagged(cluster) == set(nets) - {"198.18.2.50/32"}
     assert "alert_only" in cluster.run("ban", "198.18.4.7", status=1).stderr
 
@@ -187,18 +194,18 @@ def test_one_victim_is_let_go_while_the_flood_on_another_keeps_their_alert_up(up
 
 
 def test_allowing_an_address_lifts_its_ban_and_a_raised_limit_holds_for_a_running_alert(up, tmp_path, log):
-    packets = stream(to(VICTIM), 3000, 0, 30) + stream(to("198.18.9.1"), 20_000, 0, 1)
-    limits = "pps = 500\nhold_ms = 60000"
+    packets = stream(to(VICTIM), 3000, 0, 60) + stream(to("198.18.9.1"), 2000, 0, 60)
+    limits, linger = "pps = 500\nhold_ms = 60000", "linger_ms = 1500"
     cluster = up(
         *("--pcap", write_pcap(tmp_path / "in.pcap", packets)),
         prefixes=[NET, LAST_NET, "198.18.9.1/32"],
-        rules=log.rules(limits),
+        rules=log.rules(limits, linger),
     )
     eventually(lambda: len(log.named()) == 2)
-    (tmp_path / "rules.toml").write_text(log.rules(limits + '\nallow = ["198.18.9.1"]'))
+    (tmp_path / "rules.toml").write_text(log.rules(limits + '\nallow = ["198.18.9.1"]', linger))
     cluster.run("reload")
     assert eventually(log.named, "unban") == ["198.18.9.1"]
-    (tmp_path / "rules.toml").write_text(log.rules("pps = 5000\nhold_ms = 60000", "linger_ms = 0"))
+    (tmp_path / "rules.toml").write_text(log.rules("pps = 5000\nhold_ms = 60000", linger))
     cluster.run("reload")
     eventually(lambda: VICTIM in log.named("unban"))
 
@@ -219,7 +226,7 @@ def test_a_backlog_at_a_paused_ingress_or_actor_is_no_flood(up, tmp_path, log):
 @pytest.mark.parametrize("aggregators", [0, 3])
 def test_counts_with_no_packets_ban_one_address_or_a_prefix_that_may_be_banned(up, log, aggregators):
     nets = [NET, "198.18.1.0/24", "198.18.2.1/32", "198.18.2.2/32"]
-    group = '[[group]]\nname = "whole"\nprefixes = ["198.18.1.0/24"]\nban_prefixes = true\n'
+    group = '[[group]]\nname = "whole"\nprefixes = ["198.18.1.0/24"]\nban_unit = "prefix"\n'
     cluster = up("--aggregators", aggregators, prefixes=nets, rules=log.rules("pps = 1000", more=group))
     replica = cluster.replicas[2]
     replica.save({nets[3]: (90_000, 900)})
@@ -289,11 +296,13 @@ def test_a_sparsely_sampled_flood_is_one_attack_of_a_known_kind(exporting, log):
     # Such a short hold ends the alert between one proof and the next.
     cluster, exporter = exporting(log.rules("pps = 50000\nhold_ms = 20", "linger_ms = 0"))
     replica = cluster.replicas[0]
-    with exporter.running({to(VICTIM): 200_000}, 4096, encode=parsed_records):
+    flows = {to(VICTIM): 200_000}
+    with exporter.running(flows, 4096, encode=parsed_records):
         eventually(log.named)
         time.sleep(8)
         assert (log.named(), log.named("unban")) == ([VICTIM], [])
-    eventually(log.named, "unban")
+        calm(flows, 25_000)
+        eventually(log.named, "unban")
     (attack,) = eventually(lambda: [it for it in replica.get("/v1/attacks")["attacks"] if not it["active"]])
     assert attack["duration_ms"] > 7000
     assert (attack["kinds"][0]["protocol"], attack["kinds"][0]["source_port"]) == ("udp", 123)

@@ -36,7 +36,7 @@ def test_hosts_and_kinds_are_flagged_and_banned_by_their_own_limits(up, tmp_path
         (lambda i: udp(f"198.18.16.{100 + i % 100}", 123), 150),
     )
     packets = [packet for make, per_second in flows for packet in stream(make, per_second, 0, 40)]
-    rules = log.rules("window_ms = 200\npps = 20000\nhost_pps = 200\nhost_v6_length = 64", more=GROUPS)
+    rules = log.rules("window_ms = 200\npps = 20000\nhost_pps = 200\nhost_v6_length = 64", "linger_ms = 3000", GROUPS)
     capture = write_pcap(tmp_path / "in.pcap", packets)
     cluster = up("--aggregators", 1, "--pcap", capture, rules=rules, prefixes=[NET, OTHER_NET, NET_V6])
     expected = {

@@ -45,7 +45,7 @@ def silent(replica):
 )
 def test_an_ingress_comes_and_goes_with_no_restart_and_its_counts_stay(up, tmp_path, options):
     log = tmp_path / "actions.jsonl"
-    cluster = up(*options, rules=rules(f'ban_prefixes = true\n[actions]\njson_lines = "{log}"\n'))
+    cluster = up(*options, rules=rules(f'ban_unit = "prefix"\n[actions]\njson_lines = "{log}"\n'))
     old_nodes, first = list(cluster.nodes), cluster.replicas[0]
     before = runs(old_nodes)
     first.save({A: (1, 1)})

@@ -71,6 +71,5 @@ def test_a_diversion_is_widened_to_a_prefix_that_comes_with_the_new_length(up, t
     replica = cluster.replicas[0]
     with exporting(cluster, rate=100) as sample, flooding(sample, VICTIM):
         eventually(lambda: A in bans(replica))
-    eventually(lambda: all(attack["ended"] for attack in replica.get("/v1/attacks")["attacks"]))
-    apply(cluster, diverting(23), A, B, V6, "192.0.3.0/24")
-    eventually(lambda: list(bans(replica)) == ["192.0.2.0/23"])
+        apply(cluster, diverting(23), A, B, V6, "192.0.3.0/24")
+        eventually(lambda: list(bans(replica)) == ["192.0.2.0/23", A])

@@ -1,33 +1,52 @@
-"""Bans that stand while the rules, the prefixes or the pipe change."""
+"""Bans that stand while the rules or the pipe change, or their ingress is away."""
 
 import os
 import signal
+import time
 
+import pytest
 from harness import eventually
-from packets import stream, udp, write_pcap
-from test_evidence import log  # noqa: F401
+from test_evidence import NET, VICTIM, calm, exporting, log, to  # noqa: F401
 from test_exabgp import HOST, announcing, exabgp, router, started  # noqa: F401
 
-NET, NET_V6 = "198.18.0.0/20", "2001:db8::/32"
+
+def listed(cluster, replica=0):
+    return {ban["prefix"]: ban["confirmed"] for ban in cluster.replicas[replica].get("/v1/bans")["bans"]}
 
 
-def test_a_longer_confirm_keeps_the_ban_of_a_flood_that_passes_it(up, tmp_path, log):  # noqa: F811
-    heavy, light = "2001:db8:0:7::7", "198.18.0.8"
-    packets = [*stream(lambda i: udp(heavy, 443), 2000, 0, 10), *stream(lambda i: udp(light, 443), 300, 0, 10)]
-    detect = "window_ms = 200\npps = 200000\nhost_pps = 100\nhost_v6_length = 64"
-    capture = write_pcap(tmp_path / "in.pcap", packets)
-    rules = log.rules(detect, "linger_ms = 600000")
-    cluster = up("--aggregators", 1, "--pcap", capture, rules=rules, prefixes=[NET, NET_V6])
+def test_a_renamed_group_keeps_the_ban_of_a_flood_that_takes_long_to_prove(exporting, tmp_path, log):  # noqa: F811
+    def rules(name):
+        group = f'[[group]]\nname = "{name}"\nprefixes = ["{NET}"]\nhost_pps = 1000\nwindow_ms = 200\n'
+        return log.rules("pps = 1000000", "confirm_ms = 10000\nlinger_ms = 3000", group)
 
-    def banned():
-        return {ban["prefix"] for ban in cluster.replicas[0].get("/v1/bans")["bans"]}
+    cluster, exporter = exporting(rules("acme"))
+    flows = {to(VICTIM): 1500}
+    with exporter.running(flows, 1):
+        eventually(log.named)
+        (tmp_path / "rules.toml").write_text(rules("renamed"))
+        cluster.run("reload")
+        time.sleep(6)
+        assert (log.named(), log.named("unban")) == ([VICTIM], [])
+        calm(flows)
+        eventually(log.named, "unban")
 
-    eventually(lambda: len(banned()) == 2 and not any(it["active"] for it in cluster.replicas[0].alerts()))
-    (tmp_path / "rules.toml").write_text(log.rules(detect, "linger_ms = 600000\nconfirm_ms = 40000"))
-    cluster.run("reload")
-    eventually(lambda: banned() == {"2001:db8:0:7::/64"})
-    cluster.run("prefixes", "add", "2001:db8:0:7::53/128")
-    eventually(lambda: banned() == {f"{heavy}/128"})
+
+@pytest.mark.parametrize("limit", ["pps", "host_pps"])
+def test_a_ban_waits_for_its_own_ingress_and_for_no_other_replica(exporting, log, limit):  # noqa: F811
+    cluster, exporter = exporting(log.rules(f"{limit} = 500\nwindow_ms = 200", "linger_ms = 1500"))
+    flows = {to(VICTIM): 2000}
+    with exporter.running(flows, 1):
+        eventually(log.named)
+        cluster.replicas[3].pause()
+        eventually(lambda: listed(cluster) == {f"{VICTIM}/32": False})
+        time.sleep(2)
+        assert "an alert, unconfirmed" in cluster.run("bans").stdout
+        cluster.replicas[3].send(signal.SIGCONT)
+        eventually(lambda: listed(cluster) == {f"{VICTIM}/32": True})
+        assert (log.named(), log.named("unban")) == ([VICTIM], [])
+        cluster.replicas[2].stop()
+        calm(flows)
+        eventually(log.named, "unban")
 
 
 def test_a_route_that_a_reload_with_another_pipe_leaves_behind_is_named(router, exabgp, up, tmp_path):  # noqa: F811

@@ -123,7 +123,7 @@ def test_counts_with_no_packets_name_no_victim_and_the_prefix_is_blackholed_if_a
     speaker = Speaker(tmp_path / "exabgp.in")
     capture = write_pcap(tmp_path / "in.pcap", stream(lambda i: udp("192.0.2.9", 443, source=i), 10, 0, 20))
     replica = up(
-        "--pcap", capture, rules=acting(speaker).replace("[actions]", "ban_prefixes = true\n[actions]")
+        "--pcap", capture, rules=acting(speaker).replace("[actions]", 'ban_unit = "prefix"\n[actions]')
     ).replicas[1]
     assert eventually(lambda: replica.save({A: (10**7, 10**5)}) and speaker.commands()) == [("announce", A)]
     assert replica.alerts()[0]["victims"] == []

@@ -41,11 +41,11 @@ def test_a_busier_allowed_part_is_not_named_as_its_victim(up, tmp_path):
 
 def test_nor_does_it_convict_the_prefix_around_it(up, tmp_path):
     frames = steady("192.0.2.7", 12_000, 0, 4) + steady("192.0.2.8", 4000, 0, 4)
-    rules = LIMIT + f'allow = ["192.0.2.7"]\nban_prefixes = true\n[actions]\njson_lines = "{tmp_path}/actions"\n'
+    rules = LIMIT + f'allow = ["192.0.2.7"]\nban_unit = "prefix"\n[actions]\njson_lines = "{tmp_path}/actions"\n'
     cluster = up("--pcap", write_capture(tmp_path / "in.pcap", frames), replicas=1, rules=rules)
     cluster.await_capture()
-    eventually(lambda: cluster.replicas[0].get("/v1/bans")["bans"])
-    assert "allow list" not in " ".join(cluster.replicas[0].get("/v1/status")["problems"])
+    bans = eventually(lambda: cluster.replicas[0].get("/v1/bans")["bans"])
+    assert [ban["prefix"] for ban in bans] == ["192.0.2.8/32"]
 
 
 def test_other_replicas_know_that_one_refuses_publishes(up):

@@ -1,5 +1,6 @@
 """The checks of P11. They hold each ban, in the JSON lines and in `/v1/bans`, against what was sent to its address."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -29,6 +30,51 @@ def victims(history: History) -> dict[str, Victim]:
     return found
 
 
+class Hearing:
+    """When a flood may have gone unheard, by what was done to the cluster and not by what it said."""
+
+    def __init__(self, history: History) -> None:
+        self.nodes = sorted(history("node"), key=lambda event: event["t"])
+        self.ready = list(history("ready"))
+        links = list(history("link"))
+        self.deaf = list(self.outages())
+        for cut in (link["t"] for link in links if link["is_cut"]):
+            healed = (link["t"] for link in links if not link["is_cut"] and link["t"] > cut)
+            self.deaf.append((cut, min(healed, default=math.inf)))
+        for rewind in history("rewind"):  # A restore has every replica start again.
+            self.deaf.append((rewind["t0"], self.ready_at("replica 0", rewind["t1"])))
+        self.deaf.sort()
+
+    def ready_at(self, node: str, started: float) -> float:
+        return min((each["t"] for each in self.ready if node in each["nodes"] and each["t"] > started), default=started)
+
+    def outages(self) -> Iterator[tuple[float, float]]:
+        """Any replica may be an ingress, and any leaf may serve one. Of switches or aggregators, one is enough."""
+        down: dict[str, float] = {}
+        names = {event["node"] for event in self.nodes}
+        for event in [*self.nodes, *({"node": name, "action": "resume", "t": math.inf} for name in names)]:
+            name, role = event["node"], event["node"].split()[0]
+            if event["action"] in ("stop", "pause"):
+                down.setdefault(name, event["t"])
+            elif event["action"] in ("start", "resume") and name in down:
+                needed = [name] if role in ("replica", "leaf") else [each for each in names if each.startswith(role)]
+                if role != "witness" and all(each in down for each in needed):
+                    back = self.ready_at(name, event["t"]) if event["action"] == "start" else event["t"]
+                    yield max(down[each] for each in needed), back
+                del down[name]
+
+    def between(self, t0: float, t1: float) -> float:
+        """The seconds in which nothing can have hidden a flood."""
+        heard = 0.0
+        for since, until in self.deaf:
+            heard += max(min(since, t1) - t0, 0)
+            t0 = max(t0, until)
+        return heard + max(t1 - t0, 0)
+
+    def past_linger(self, flood_ended: float, t: float) -> float:
+        return self.between(flood_ended, t) - CONFIRM_S - LINGER_S
+
+
 def sightings(history: History) -> Iterator[tuple[str, float, float, str]]:
     """Each prefix that was seen to be banned, between which times, and where."""
     for line in history("action"):
@@ -40,13 +86,13 @@ def sightings(history: History) -> Iterator[tuple[str, float, float, str]]:
 
 
 def check_bans(history: History, _: Facts) -> Iterator[Finding]:
-    proved = victims(history)
+    proved, hearing = victims(history), Hearing(history)
     first_seen: dict[str, float] = {}
     for prefix, t0, t1, where in sightings(history):
         first_seen[prefix] = min(t1, first_seen.get(prefix, t1))
         if prefix not in proved or t1 < proved[prefix].since:
             yield Finding("P11 no proof", t0, f"{prefix} is banned in {where}")
-        elif (over := t0 - proved[prefix].until - CONFIRM_S - LINGER_S) > SLACK_S:
+        elif (over := hearing.past_linger(proved[prefix].until, t0)) > SLACK_S:
             yield Finding("P11 ban ends", t0, f"{prefix} is in {where} {over:.1f} s after its linger", "late")
     for attack in history("attack"):
         prefix = attack["victim"]

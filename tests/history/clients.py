@@ -240,3 +240,4 @@ class Clients:
                     self.cluster.note(node, "stuck", status=(await self.call(node, "/v1/status"))[1])
                     raise TimeoutError(f"{node.name} did not become ready")
                 await asyncio.sleep(0.02)
+        self.recorder.add("ready", nodes=[node.name for node in nodes], t=time.monotonic())

@@ -270,10 +270,13 @@ class Cluster:
     async def cut(self, senders: list[Node], receivers: list[Node], only: str = "", chain: str = "cuts") -> None:
         """Drops datagrams in one direction: all, or `only` those that nft matches. HTTP and sFlow still pass."""
         source, target = (",".join(str(node.port) for node in side) for side in (senders, receivers))
+        self.recorder.add("link", is_cut=True, t=time.monotonic())
         await self.firewall(f"add rule ip faults {chain} udp sport {{{source}}} udp dport {{{target}}} {only} drop")
 
     async def heal(self, chain: str = "") -> None:
         await self.firewall(f"flush chain ip faults {chain}" if chain else "flush table ip faults")
+        if not chain:
+            self.recorder.add("link", is_cut=False, t=time.monotonic())
 
     @contextlib.contextmanager
     def queued(self, senders: list[Node], bytes_per_s: int, queue_s: float) -> Iterator[None]:

@@ -5,10 +5,10 @@ from collections import Counter
 from collections.abc import Iterator
 
 import operation_checks
-from bans import SLACK_S
+from bans import SLACK_S, Hearing
 from exactness import Finding
 from operation_checks import may_be_last
-from record import CONFIRM_S, LINGER_S, PACKET_BYTES, Event, History
+from record import CONFIRM_S, PACKET_BYTES, Event, History
 from report import print_findings, spread_ms, tally
 
 PROOF_S = CONFIRM_S / 3  # No flood has more than three times its limit.
@@ -18,6 +18,7 @@ def check_watches(history: History) -> Iterator[Finding]:
     flags = {name: wave for wave in history("wave") for name in wave["flags"]}
     bans = {prefix: wave for wave in history("wave") for prefix in wave["bans"]}
     offered = {0: 0} | {call["edition"]: call["t0"] for call in history("apply") if call["outcome"] != "refused"}
+    hearing = Hearing(history)
     for watch in history("watch"):
         t0, t1, where = watch["t0"], watch["t1"], f"at replica {watch['replica']}"
         for name, edition, started in watch["flags"]:
@@ -32,7 +33,7 @@ def check_watches(history: History) -> Iterator[Finding]:
                 yield Finding("P11 no proof", t0, f"{prefix} is banned {where}")
             elif diverted != bans[prefix]["bans"][prefix]:
                 yield Finding("P11 response", t0, f"{prefix} is {'diverted' if diverted else 'dropped'} {where}")
-            elif t0 > bans[prefix]["t1"] + CONFIRM_S + LINGER_S + SLACK_S:
+            elif hearing.past_linger(bans[prefix]["t1"], t0) > SLACK_S:
                 yield Finding("P11 ban ends", t0, f"{prefix} is still banned {where}", "late")
 
 

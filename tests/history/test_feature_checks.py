@@ -33,6 +33,10 @@ def revision(t: float, number: int, life: int = 1) -> Entry:
     return call("revision", t, "", node="switch 0", life=life, revision=number)
 
 
+def away(name: str, t0: float, t1: float) -> list[Entry]:
+    return [("node", {"node": name, "action": action, "t": t}) for action, t in (("pause", t0), ("resume", t1))]
+
+
 FEATURES = [("wave", WAVE), apply(1, 1), join(2, 1), revision(2, 1), watch(), owed()]
 FEATURE_CASES = {
     "all is right": ("", [call("count", 13, "", totals={NET: [700, 7]})]),
@@ -43,6 +47,14 @@ FEATURE_CASES = {
     "a ban comes before its proof": ("breach P11 no proof", [watch(10.1)]),
     "a diversion drops": ("breach P11 response", [watch(bans={NET: False})]),
     "a ban stays": ("late P11 ban ends", [watch(17, names=())]),
+    "a ban waits for its ingress": ("", [*away("replica 1", 13, 20), watch(22.9, names=())]),
+    "it stays once that is back": ("late P11 ban ends", [*away("replica 1", 13, 20), watch(23.1, names=())]),
+    "it waits for a witness": ("late P11 ban ends", [*away("witness 1", 13, 20), watch(17, names=())]),
+    "it waits for one of two switches": (
+        "late P11 ban ends",
+        [*away("switch 0", 1, 2), *away("switch 1", 13, 20), watch(17, names=())],
+    ),
+    "it waits for a link": ("", [("link", {"is_cut": True, "t": 13}), watch(30, names=())]),
     "two replicas count a record": ("breach P1 counted once", [call("count", 13, "", totals={NET: [800, 8]})]),
     "bytes come without packets": ("breach P1 counted once", [call("count", 13, "", totals={NET: [700, 6]})]),
     "a record is lost": ("breach P1 all counted", [owed(totals={NET: [600, 6]})]),

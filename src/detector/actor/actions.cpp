@@ -18,7 +18,7 @@ void Actions::reconfigure(ActionSettings settings) {
   actor_->start();
 }
 
-void Actions::want(std::vector<Verdict> verdicts) { actor_->want(std::move(verdicts)); }
+void Actions::take(Sightings sightings) { actor_->take(std::move(sightings)); }
 CommandResult Actions::carry_out(const Command& command) { return actor_->carry_out(command); }
 std::optional<std::string> Actions::exchange(const std::string& text) { return actor_->exchange(decode(text)); }
 std::shared_ptr<const std::vector<Ban>> Actions::bans() const { return actor_->bans(); }

@@ -51,8 +51,8 @@ class Actions {
   ~Actions();
 
   void reconfigure(ActionSettings settings);
-  /// The whole set that this actor's evidence calls for. Each verdict lapses soon after its time.
-  void want(std::vector<Verdict> verdicts);
+  /// Call it several times a second. Leases run out only as it says that their ingresses are heard.
+  void take(Sightings sightings);
   /// The order takes effect with or without the witnesses, and is done only once they have saved it. An unban must
   /// also have reached every actor. It takes under 4 s at an actor that is at work.
   CommandResult carry_out(const Command& command);

@@ -96,10 +96,11 @@ void Actions::Actor::start() {
   }
 }
 
-void Actions::Actor::want(std::vector<Verdict> verdicts) {
+void Actions::Actor::take(Sightings sightings) {
   const Lock lock(mutex_);
-  coordinator_.want(std::move(verdicts));
-  ask_for_step();
+  if (coordinator_.take(std::move(sightings), Clock::now())) {
+    ask_for_step();
+  }
 }
 
 std::optional<std::string> Actions::Actor::exchange(Message message) {
@@ -141,7 +142,7 @@ void Actions::Actor::take_steps() {
   block_sigpipe();
   Lock lock(mutex_);
   while (!stopped_) {
-    const Time next = Clock::now() + (speaker_.is_expecting || coordinator_.has_wishes_left() ? kShortStep : pace());
+    const Time next = Clock::now() + (speaker_.is_expecting || coordinator_.lessor().is_behind() ? kShortStep : pace());
     changed_.wait_until(lock, std::min(next, coordinator_.script_log().next_due(Clock::now())),
                         [this] { return step_is_due_; });
     step_is_due_ = false;

@@ -28,7 +28,7 @@ class Actions::Actor {
   void reconfigure(ActionSettings settings);
   /// Starts the threads, once this replica is an actor or has something to hand over.
   void start();
-  void want(std::vector<Verdict> verdicts);
+  void take(Sightings sightings);
   CommandResult carry_out(const Command& command);
   std::optional<BanList> list();
   std::optional<std::string> exchange(Message message);

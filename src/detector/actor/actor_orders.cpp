@@ -258,7 +258,7 @@ bool Actions::Actor::upgrade(Lock& lock) {
     board().merge(old);
     std::erase_if(records, [](const Record& it) { return it.subject.kind == RecordKind::kOldOrder; });
   }
-  coordinator_.restore(std::move(records), {}, Clock::now());
+  coordinator_.restore(std::move(records), {});
   if (!is_upgraded && coordinator_.has_work()) {
     board().change_orders([](OrderSet& orders) { orders.mark_upgraded(); });
   }

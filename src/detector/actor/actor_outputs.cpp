@@ -71,8 +71,9 @@ void Actions::Actor::keep_file_and_scripts() {
     changed_.notify_all();
   }
   ask_for_step();
-  changed_.wait_for(lock, kPatience,
-                    [this, seen = steps_] { return stopped_ || (steps_ != seen && !coordinator_.has_wishes_left()); });
+  changed_.wait_for(lock, kPatience, [this, seen = steps_] {
+    return stopped_ || (steps_ != seen && !coordinator_.lessor().is_behind());
+  });
   changed_.wait(lock, [this] { return writer_.has_stopped; });
   write_board(lock);
   keeper_.has_stopped = true;
@@ -110,7 +111,8 @@ void Actions::Actor::read_notes_of_others(Lock& lock) {
         }
       });
       board().merge(contents.orders.value_or(OrderSet()));
-      coordinator_.restore(std::move(contents.records), {}, Clock::now());
+      coordinator_.restore(std::move(contents.records), {});
+      coordinator_.restore(std::move(contents.leases), contents.old_wishes, Clock::now());
     }
   }
   must_read_notes_ = false;
@@ -121,7 +123,8 @@ void Actions::Actor::take_in(BoardFile::Contents own) {
   has_read_file_ = true;
   coordinator_.set_follows_orders(own.follows_orders || coordinator_.follows_orders());
   board().merge(own.orders.value_or(OrderSet()));
-  coordinator_.restore(std::move(own.records), std::move(own.outputs), Clock::now());
+  coordinator_.restore(std::move(own.records), std::move(own.outputs));
+  coordinator_.restore(std::move(own.leases), own.old_wishes, Clock::now());
   if (own.damaged_lines != 0) {
     report_.count(Event::kSyncFailure,
                   fmt::format("the file of bans in {} was damaged, and {} of its lines were left out", folder_.string(),
@@ -170,10 +173,11 @@ void Actions::Actor::write_board(Lock& lock) {
   const std::uint64_t orders_serial = board().orders_serial();
   const bool has_orders = replaces || orders_serial > after;
   const bool has_old_notes = has_old_notes_;
-  auto [records, serial] = board().changes(after);
+  auto [records, leases, serial] = board().changes(after);
   BoardFile::Contents contents{std::move(records), coordinator_.outputs(),
                                has_orders ? std::optional(board().orders()) : std::nullopt,
                                coordinator_.follows_orders()};
+  contents.leases = std::move(leases);
   std::string trouble;
   unlocked(lock, keeper_, [&] {
     bool is_written = false;
@@ -215,7 +219,7 @@ bool Actions::Actor::perform(Lock& lock, Hand& hand, std::vector<Notification> n
   std::vector<Write> writes;
   writes.reserve(notifications.size());
   for (const Notification& notification : notifications) {
-    writes.push_back({notes.fd(), BoardFile::note(notification, board(), id_)});
+    writes.push_back({notes.fd(), BoardFile::note(notification, board())});
   }
   // After a stall, another actor may have done the rest.
   std::vector<bool> done;

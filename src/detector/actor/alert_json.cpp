@@ -79,6 +79,7 @@ Json bans_json(const BanList& list) {
     std::ranges::transform(ban.filters, std::back_inserter(filters), kind_json);
     json["bans"].push_back({{"prefix", ban.prefix.to_string()},
                             {"by_hand", ban.by_hand},
+                            {"confirmed", ban.is_confirmed},
                             {"blackholed", ban.blackholed},
                             {"filters", std::move(filters)}});
     json["bans"].back().update(terms_json(ban));

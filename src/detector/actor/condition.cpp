@@ -45,6 +45,20 @@ void add_troubles(Coordinator& coordinator, const Troubles& troubles, Time now, 
   }
 }
 
+void add_floods(Coordinator& coordinator, Time now, std::vector<std::string>& problems) {
+  if (std::string refusal = coordinator.lessor().refusal(now); !refusal.empty()) {
+    problems.push_back(std::move(refusal));
+  }
+  const std::vector<Ban> bans = coordinator.bans(now);
+  if (const auto first = std::ranges::find(bans, false, &Ban::is_confirmed); first != bans.end()) {
+    problems.push_back(fmt::format(
+        "Actions: {} of the bans, such as that of {}, are unconfirmed, as an ingress of the flood is not heard. They "
+        "stay until it is, for up to {} minutes more, unless you unban them.",
+        std::ranges::count(bans, false, &Ban::is_confirmed), first->prefix.to_string(),
+        kLongestUnconfirmed / std::chrono::minutes(1)));
+  }
+}
+
 void add_orders(Coordinator& coordinator, Time now, std::vector<std::string>& problems) {
   const std::vector<SuspendedBan> suspended = coordinator.suspended(now);
   if (const auto first = std::ranges::find(suspended, false, &SuspendedBan::is_restored); first != suspended.end()) {
@@ -109,10 +123,11 @@ Condition condition_of(Coordinator& coordinator, const ExabgpConfig& exabgp, con
                     "Raise it, or lift other bans.",
                     exabgp.max_announcements, plan.waiting.size(), plan.waiting.front().prefix.to_string()));
   }
-  if (coordinator.left_out() != 0) {
+  if (coordinator.lessor().left_out() != 0) {
     problems.push_back(fmt::format("Actions: {} victims wait to be banned, as an actor bans at most {} at once.",
-                                   coordinator.left_out(), Coordinator::kMostWishes));
+                                   coordinator.lessor().left_out(), Board::kMostBanned));
   }
+  add_floods(coordinator, now, problems);
   add_troubles(coordinator, troubles, now, condition);
   add_orders(coordinator, now, problems);
   for (const std::uint16_t actor : coordinator.dissenters(now)) {

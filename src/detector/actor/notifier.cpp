@@ -42,7 +42,7 @@ bool Notifier::perform(const Notification& notification, const Write& note, Time
 
 std::string Notifier::line_for(const Notification& notification) const {
   using Json = nlohmann::ordered_json;
-  const auto& [kind, target, filter, actor, name] = notification.record.subject;
+  const auto& [kind, target, filter, name] = notification.record.subject;
   const bool is_route = kind == RecordKind::kRouteLine;
   // A group's sum bans nothing.
   const std::array own_verbs = target.prefix ? std::array{"unban", "ban"} : std::array{"alert_end", "alert"};

@@ -6,15 +6,6 @@
 #include "detector/actor/alert_json.hpp"
 
 namespace tallycast::act {
-namespace {
-
-Measures judge(const Record& wish, const BanRules& rules) {
-  const auto& [prefix, group] = wish.subject.target;
-  const Proof proof{*prefix, wish.passed, wish.proved, wish.grounds, group};
-  return wish.handling.diverts ? rules.judge_announced(proof, wish.handling.response) : rules.judge(proof);
-}
-
-}  // namespace
 
 Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& settings) {
   std::vector<std::string> names;
@@ -27,10 +18,12 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
           },
           [settings, names](const Verdict& verdict) {
             nlohmann::ordered_json json = alert_json(verdict.alert, *settings->table, names);
-            json.update(findings_json(*verdict.findings));
+            json.update(findings_json(*verdict.flood.findings));
             return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
           },
-          [settings, ban_rules](const Record& wish) { return judge(wish, ban_rules); },
+          [settings, ban_rules](const ingest::Prefix& victim, const std::string& group) {
+            return victim == kWholeSum ? ban_rules.measures_for_sum(group) : ban_rules.measures_for(victim);
+          },
           settings->digest + settings->table->changes_digest(),
           settings->table->is_confirmed(),
           [settings](const ingest::Prefix& prefix, const Handling& handling) {
@@ -43,11 +36,7 @@ Coordinator::Rules rules_of(const std::shared_ptr<const ActionSettings>& setting
           [settings, ban_rules](const ingest::Prefix& prefix) {
             const Handling handling = ban_rules.handling_of(prefix);
             return handling.diverts ? "" : handling.response;
-          },
-          [settings, ban_rules](const ingest::Prefix& prefix, const Handling& handling) {
-            return ban_rules.may_choose(handling.response, prefix);
-          },
-          settings->digest};
+          }};
 }
 
 }  // namespace tallycast::act

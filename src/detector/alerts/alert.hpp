@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -37,6 +38,16 @@ struct MeteredSums {
   std::vector<DatedSum> recent;
   /// How many there have been in all.
   std::size_t count = 0;
+  /// When the rate was last seen over the limit, and the longest interval of the counts that showed it.
+  Time last_over;
+  Duration interval{};
+};
+
+/// Between these times the meters have shown a node every flood, but for those through the `unheard` ingresses.
+struct Heard {
+  Time from;
+  Time until;
+  std::set<std::uint16_t> unheard;
 };
 
 /// A meter has found that a host's own traffic passed what its limit allows in a period.

@@ -132,7 +132,7 @@ bool AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport&
   }
   counter.made = report.coverage->made;
   counter.counted_to = std::max(counter.counted_to, sum.to);
-  auto& [recent, count] = active.alert.metered;
+  auto& [recent, count, last_over, interval] = active.alert.metered;
   recent.erase(recent.begin(),
                std::ranges::find_if(recent, [&](const DatedSum& it) { return it.to > sum.to - kSumsLast; }));
   recent.push_back(sum);
@@ -199,6 +199,8 @@ void AlertBook::update(Active& active, const RatePeak& peak, const RateReport& r
     active.calm_from = std::max(active.calm_from, peak.at);
   }
   active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
+  active.alert.metered.last_over = active.last_over;
+  active.alert.metered.interval = active.interval;
   const bool has_sum = take_sum(active, peak, report);
   const bool has_shares = take_shares(active, peak);
   if (const Rate top = highest(active.alert.peak, is_over ? peak.rate : Rate{});
@@ -241,6 +243,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                                          .age = report.age,
                                          .ingresses = peak.ingresses,
                                          .name = peak.name,
+                                         .metered = {.last_over = peak.at, .interval = peak.interval},
                                          .of_target = describe_target(peak, rules.target_rule(peak.target.limit))};
     take_sum(active, peak, report);
     if (on_alert_) {
@@ -263,7 +266,9 @@ bool AlertBook::prove_calm(Subject subject, Active& active, const RatePeak* list
   Calm& calm = active.calm_of(report.source);
   // A list says nothing of rates under its floor, unless they may be over the meter's own limit. No alert can start
   // there either, so one that a lower rule has raised ends there too.
-  const bool lists_all = coverage.floor < 1.01 * kRateFloor && coverage.shortfall < kMostHidden;
+  // So does a flood that has fallen from well above the floor of a full list to under it.
+  const bool lists_all = coverage.floor < std::max(1.01 * kRateFloor, share_of(active.alert.peak, metered) / 2) &&
+                         coverage.shortfall < kMostHidden;
   if (coverage.made <= calm.to ||
       !(lists_all || is_within(metered * (coverage.floor + coverage.shortfall), rule.limit))) {
     return false;

@@ -114,6 +114,10 @@ class Detector final {
   [[nodiscard]] std::vector<Alert> largest_alerts(std::size_t most) const;
   /// The Alert::metered of the active alert with this id, or none.
   [[nodiscard]] MeteredSums metered(std::uint64_t alert) const;
+  /// As Outlook::heard.
+  [[nodiscard]] std::optional<Heard> heard(Time now) const {
+    return hold([&] { return view_.outlook.heard(*view_.table, now); });
+  }
   /// The last kEndedAlertsKept, in the order that they ended.
   [[nodiscard]] std::vector<Alert> ended_alerts() const;
 

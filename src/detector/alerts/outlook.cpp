@@ -275,6 +275,17 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
   }
 }
 
+std::optional<Heard> Outlook::heard(const RuleTable& rules, Time now) const {
+  const Source* const source = best(rules, now);
+  if (source == nullptr || !source->coverage.current_to) {
+    return std::nullopt;
+  }
+  const auto& [count, named] = source->coverage.health.silent;
+  return count > named.size()
+             ? std::nullopt
+             : std::optional(Heard{source->began, *source->coverage.current_to, {named.begin(), named.end()}});
+}
+
 bool Outlook::hears_signals(std::uint16_t source) const {
   return source < sources_.size() && sources_[source].value_or(Source{}).coverage.current_to.has_value();
 }

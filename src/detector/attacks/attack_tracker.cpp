@@ -44,8 +44,8 @@ constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
 constexpr Duration kBacklogShown = seconds(10);
 constexpr std::size_t kMostRefreshed = 1024;
 constexpr std::size_t kMostKnown = 65'536;
-/// No period is as long.
-constexpr double kMostVolumeSeconds = 3600;
+/// An ingress whose samples are later than this is not heard.
+constexpr Duration kLateSamples = seconds(1);
 
 /// The JSON line of a sum's alert waits for this much of its traffic to show a victim, until kUndecidedTooLong.
 constexpr Duration kWaitForVictim = milliseconds(300);
@@ -121,12 +121,13 @@ void AttackTracker::run() {
   Time next_refresh;
   Time next_tidy;
   const auto tell_actions = [this] {
-    if (std::optional<std::vector<act::Verdict>> verdicts = wanted_bans_.review(Clock::now())) {
-      actions_->want(std::move(*verdicts));
+    if (!sightings_.verdicts.empty() || sightings_.heard) {
+      actions_->take(std::exchange(sightings_, {}));
     }
   };
   for (bool stopping = false; !stopping;) {
-    const bool is_idle = cases_.empty() && wanted_bans_.empty() && unstudied_ == 0;
+    const bool is_idle =
+        cases_.empty() && unstudied_ == 0 && (!configuration_ || configuration_->rules.actions.watch_only());
     const Time wake =
         std::min(Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
     pollfd woken{wake_.fd(), POLLIN};
@@ -136,6 +137,8 @@ void AttackTracker::run() {
     ::eventfd_read(wake_.fd(), &wakes);
     stopping = stopping_;
     hurries_ = false;
+    // The mail has every alert that the meters had raised by then.
+    const std::optional<detect::Heard> heard = host_.heard(Clock::now());
     const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
     follow_configuration();
     for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
@@ -158,6 +161,8 @@ void AttackTracker::run() {
     if (Clock::now() >= next_tidy || stopping) {
       note_actions();
       tidy(Clock::now());
+      sightings_.heard = within_looks(heard);
+      tell_actions();
       next_tidy = Clock::now() + kFirstLook + kTidyingForCase * std::ssize(cases_);
     }
   }
@@ -182,7 +187,6 @@ act::BanRules AttackTracker::ban_rules() const {
 void AttackTracker::follow_configuration() {
   if (auto latest = host_.configuration(); latest != configuration_) {
     configuration_ = std::move(latest);
-    wanted_bans_.configure(ban_rules());
     for (Case& attack : std::views::values(cases_)) {
       apply_terms(attack);
     }
@@ -193,36 +197,45 @@ const act::TargetRule* AttackTracker::rule_of_target(const detect::Alert& alert)
   return configuration_->rules.policy.targets.find(alert.target().limit);
 }
 
-void AttackTracker::enter_proof(Case& attack, Time now) {
-  attack.proof_due.reset();
-  const std::optional<detect::HostProof> proof = attack.alert.proof();
-  const act::TargetRule* const rule = rule_of_target(attack.alert);
-  if (!proof || rule == nullptr) {
-    return;
+std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::Heard> heard) const {
+  if (!heard) {
+    return std::nullopt;
   }
-  const ingest::Prefix host = ingest::prefix_of(attack.alert.target());
-  const act::Terms terms = ban_rules().terms_for(*rule, host);
-  if (!terms.may_ban || !terms.is_proved_by_meters ||
-      RateLimit{terms.allowance.limit, terms.allowance.period} != proof->passed) {
-    return;
-  }
-  act::Conviction conviction =
-      act::conviction_by(*proof, host_.metered(attack.latest_alert), attack.alert.active(), now);
-  conviction.prefix = host;
-  conviction.rate = attack.alert.peak;
-  conviction.passed = terms.allowance;
-  const act::Load flood = attack.rates.flood(terms.allowance.limit).value_or(act::Span{}).load;
-  const std::chrono::duration<double> volume(std::min(flood.seconds_at(terms.allowance.limit), kMostVolumeSeconds));
-  conviction.volume = std::max(proof->last_over - attack.alert.started, std::chrono::duration_cast<Duration>(volume));
-  if (attack.inquiry && host.length() < host.address().width()) {
-    for (const ingest::Address& address : std::views::keys(attack.inquiry->records())) {
-      conviction.addresses.emplace_back(address, address.width());
+  heard->from = std::max(heard->from, started_);
+  for (const Case& attack : std::views::values(cases_)) {
+    if (attack.closed || !attack.inquiry || !(attack.inquiry->terms().may_ban || attack.inquiry->terms().may_divert)) {
+      continue;
+    }
+    const Time looked = std::max(attack.looked, attack.alert.started);
+    heard->until = std::min(heard->until, looked);
+    for (const detect::IngressShare& ingress : attack.alert.ingresses) {
+      if (std::max(poller_.heard_until(attack.notes, ingress.replica), attack.alert.started) < looked - kLateSamples) {
+        heard->unheard.insert(ingress.replica);
+      }
     }
   }
-  wanted_bans_.enter(conviction, attack.alert, attack.findings(), now);
-  attack.convicted.insert(host);
-  if (conviction.lasting) {
-    attack.proof_due = std::min(now + kLongestInterval, act::given_up_at(conviction));
+  return heard;
+}
+
+void AttackTracker::enter_host(Case& attack, Time now) {
+  attack.verdict_due = attack.alert.active() ? std::optional(now + kLongestInterval / 2) : std::nullopt;
+  const act::TargetRule* const rule = rule_of_target(attack.alert);
+  if (rule == nullptr) {
+    return;
+  }
+  const act::Terms terms = ban_rules().terms_for(*rule, ingest::prefix_of(attack.alert.target()));
+  if (!terms.may_ban || !terms.is_proved_by_meters) {
+    return;
+  }
+  const RateLimit needed{terms.allowance.limit, terms.allowance.period};
+  for (act::Conviction& conviction : act::convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
+    // A proof under a limit that has changed since is only a reading.
+    conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
+    conviction.findings = attack.findings();
+    if (conviction.is_proof) {
+      attack.convicted.insert(conviction.prefix);
+    }
+    sightings_.verdicts.push_back({std::move(conviction), attack.alert});
   }
 }
 
@@ -292,12 +305,12 @@ void AttackTracker::take(const detect::Alert& alert) {
   } else if (alert.ended) {
     close(attack, *alert.ended);
   }
-  attack.has_sum_to_enter = alert.is_sum();
+  attack.verdict_due = alert.is_sum() || (alert.is_host() && !attack.verdict_due) ? Clock::now() : attack.verdict_due;
   const auto last_proved = [](const detect::Alert& of) { return of.proof().value_or(detect::HostProof{}).last_over; };
   const bool has_new_proof = last_proved(alert) > last_proved(attack.alert);
   attack.alert.of_target = has_new_proof ? alert.of_target : attack.alert.of_target;
-  if (has_new_proof || (alert.ended && attack.proof_due)) {
-    enter_proof(attack, Clock::now());
+  if (has_new_proof || (alert.ended && alert.is_host())) {
+    enter_host(attack, Clock::now());
   }
   const std::scoped_lock lock(mutex_);
   known_[{alert.subject(), alert.id}] = {alert.started, alert.ended, attack.findings(), attack.is_partial};
@@ -313,9 +326,20 @@ void AttackTracker::enter_sum(Case& attack, Time now) {
     const Time heard = attack.inquiry ? std::min(now, poller_.laggard(attack.notes, attack.alert).heard_until) : now;
     return heard > attack.alert.started + kWaitForVictim || now > attack.alert.started + kUndecidedTooLong;
   };
-  if (attack.has_sum_to_enter && (attack.closed || !attack.findings()->victims.empty() || has_waited())) {
-    attack.has_sum_to_enter = false;
-    wanted_bans_.enter_sum(attack.alert, attack.findings(), now);
+  if (!attack.closed && attack.findings()->victims.empty() && !has_waited()) {
+    return;
+  }
+  const detect::Alert& alert = attack.alert;
+  attack.verdict_due = alert.active() ? std::optional(now + kLongestInterval) : std::nullopt;
+  if (const act::Group* group = configuration_->rules.policy.groups.named(alert.rule);
+      group != nullptr && group->alert_only != true) {
+    const act::Conviction flood{.rate = alert.rate,
+                                .passed = {alert.limit},
+                                .proved_from = alert.started,
+                                .last_over = alert.ended.value_or(now),
+                                .lasting = alert.active(),
+                                .findings = attack.findings()};
+    sightings_.verdicts.push_back({flood, alert, true});
   }
 }
 
@@ -396,6 +420,17 @@ bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect
          configuration_->table->longest_match(prefix.address()) != alert.key;
 }
 
+void AttackTracker::enter_floods(Case& attack, std::span<const act::Conviction> convictions) {
+  for (const act::Conviction& conviction : convictions) {
+    sightings_.verdicts.push_back({conviction, attack.record.alert_for(conviction.prefix, attack)});
+  }
+  for (const act::Conviction& reading : attack.inquiry->readings()) {
+    if (!is_of_other_limit(reading.prefix, attack.alert)) {
+      sightings_.verdicts.push_back({reading, attack.alert});
+    }
+  }
+}
+
 void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   act::Inquiry& inquiry = *attack.inquiry;
   attack.is_partial = look.now - look.heard_until > kUndecidedTooLong;
@@ -414,10 +449,7 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
     keep_findings(attack, look.now);
   }
   inquiry.make_room(look);
-  for (const act::Conviction& conviction : convictions) {
-    wanted_bans_.enter(conviction, attack.record.alert_for(conviction.prefix, attack), conviction.findings,
-                       Clock::now());
-  }
+  enter_floods(attack, convictions);
   // However many attacks go on, looking at them again takes only a part of the time.
   const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
   const Duration steady = steady_interval(inquiry.terms(), calls);
@@ -503,16 +535,15 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   }
   return fmt::format("{} is flagged, but nothing is banned, as no address in it is proved to be over the limit.{}",
                      prefix,
-                     attack.inquiry->wants_counts() ? "" : " To ban a flood that is spread over it, set ban_prefixes.");
+                     attack.inquiry->wants_counts() ? "" : R"( To ban it as a whole, set ban_unit = "prefix".)");
 }
 
 void AttackTracker::tidy(Time now) {
   std::string undecided;
   for (auto next = cases_.begin(); next != cases_.end();) {
     Case& attack = next->second;
-    enter_sum(attack, now);
-    if (attack.proof_due && now >= *attack.proof_due) {
-      enter_proof(attack, now);
+    if (attack.verdict_due && now >= *attack.verdict_due) {
+      attack.alert.is_sum() ? enter_sum(attack, now) : enter_host(attack, now);
     }
     undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
     if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd)) {
@@ -522,7 +553,7 @@ void AttackTracker::tidy(Time now) {
       ++next;
     }
   }
-  std::vector problems{backlog_problem(now), undecided, wanted_bans_.problem()};
+  std::vector problems{backlog_problem(now), undecided};
   const std::scoped_lock lock(mutex_);
   problems_.swap(problems);
 }

@@ -21,7 +21,7 @@
 #include "detector/attacks/history_keeper.hpp"
 #include "detector/attacks/sample_poller.hpp"
 #include "detector/config/configuration.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/proof/ban_rules.hpp"
 #include "runtime/os/descriptor.hpp"
 
 namespace tallycast::service {
@@ -37,6 +37,8 @@ class AttackTracker {
     SamplePoller::Sources sources;
     /// As Detector::metered.
     std::function<detect::MeteredSums(std::uint64_t)> metered;
+    /// As Detector::heard.
+    std::function<std::optional<detect::Heard>(Time)> heard;
   };
 
   /// `actions` and `keeper` must outlive it.
@@ -77,10 +79,8 @@ class AttackTracker {
     Time examined;
     /// When one of those was last taken to be over its limit.
     std::optional<Time> last_proved;
-    /// A sum's alert has changed, and the wanted bans have yet to be told.
-    bool has_sum_to_enter = false;
-    /// When the meters' proof must be entered again. Empty unless it was last entered as lasting.
-    std::optional<Time> proof_due;
+    /// When the actions must next be told of a sum's alert, or of what the meters say of a host.
+    std::optional<Time> verdict_due;
 
     void take_sums(const detect::MeteredSums& sums);
     [[nodiscard]] std::shared_ptr<const act::Findings> findings() const;
@@ -106,8 +106,10 @@ class AttackTracker {
   void keep_findings(Case& attack, Time now);
   /// Returns whether there is a new victim.
   bool keep_victims(Case& attack, Time now);
-  /// Enters among the wanted bans what the meters have proved of a host.
-  void enter_proof(Case& attack, Time now);
+  /// Of those that the meters say they have heard, all that the looks at the cases have too.
+  [[nodiscard]] std::optional<detect::Heard> within_looks(std::optional<detect::Heard> heard) const;
+  void enter_floods(Case& attack, std::span<const act::Conviction> convictions);
+  void enter_host(Case& attack, Time now);
   void enter_sum(Case& attack, Time now);
   [[nodiscard]] std::string why_nothing_is_done(const Case& attack, Time now) const;
   void note_actions();
@@ -124,7 +126,8 @@ class AttackTracker {
   std::shared_ptr<const Configuration> configuration_;
   SamplePoller poller_;
   ActionNotes action_notes_;
-  act::WantedBans wanted_bans_;
+  /// What the actions have yet to be told.
+  act::Sightings sightings_;
   /// By serial, and the serials by the ids of their latest alerts.
   std::map<std::uint64_t, Case> cases_;
   std::map<std::uint64_t, std::uint64_t> serials_;

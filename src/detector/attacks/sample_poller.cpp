@@ -161,6 +161,12 @@ SamplePoller::Laggard SamplePoller::laggard(const Notes& notes, const detect::Al
   return furthest;
 }
 
+Time SamplePoller::heard_until(const Notes& notes, std::uint16_t ingress) const {
+  const auto known = notes.ingresses_.find(ingress);
+  const Time until = known == notes.ingresses_.end() ? Time{} : known->second.heard_until;
+  return sources_.may_have_input(ingress) ? until : Time::max();
+}
+
 bool SamplePoller::lacks_most(const Notes& notes, const detect::Alert& alert) const {
   double share = 0;
   for (const detect::IngressShare& ingress : alert.ingresses) {

@@ -75,6 +75,8 @@ class SamplePoller {
   };
   /// Of the ingresses that may have the attack's packets, the one that is furthest behind in giving them.
   [[nodiscard]] Laggard laggard(const Notes& notes, const detect::Alert& alert) const;
+  /// Up to when the ingress has given the attack's packets.
+  [[nodiscard]] Time heard_until(const Notes& notes, std::uint16_t ingress) const;
   /// Whether most of the alert's traffic passed ingresses that never answered. The rest would show its neighbours.
   [[nodiscard]] bool lacks_most(const Notes& notes, const detect::Alert& alert) const;
   /// Whether an ingress that carried the alert's flood has yet to give its last packets. A starved one seems dead.

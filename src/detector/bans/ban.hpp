@@ -14,7 +14,7 @@
 
 namespace tallycast::act {
 
-/// A prefix, or else the sum of a group, which gives only JSON lines. The wish for a sum's diversion has kWholeSum too.
+/// A prefix, or else the sum of a group, which gives only JSON lines.
 struct Target {
   std::optional<ingest::Prefix> prefix;
   std::string group;
@@ -44,6 +44,8 @@ struct Ban {
   Author author;
   /// The prefix that its order names, which a response may have widened or divided.
   std::optional<ingest::Prefix> ordered;
+  /// False while its flood's ingresses are not heard, so that nothing shows whether the flood goes on.
+  bool is_confirmed = true;
 };
 
 /// A prefix that no flood gets banned for a while.

@@ -1,26 +1,16 @@
 #include "detector/bans/board.hpp"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 namespace tallycast::act {
 namespace {
 
-Record joined_wishes(const Record& a, const Record& b) {
-  Record wish = a.stamp > b.stamp || (a.stamp == b.stamp && b.on) ? a : b;
-  wish.until = std::max(a.until, b.until);
-  for (const Record* copy : {&a, &b}) {
-    for (const auto& [lift, time] : copy->lifts) {
-      Time& last = wish.lifts.try_emplace(lift, time).first->second;
-      last = std::max(last, time);
-    }
-  }
-  return wish;
-}
+/// An ingress that comes and goes twice a second for ten minutes gives each of four actors a quarter of these.
+constexpr std::size_t kMostSpells = 4800;
 
 Record joined(const Record& a, const Record& b) {
-  if (a.subject.kind == RecordKind::kWish) {
-    return joined_wishes(a, b);
-  }
   Record record = a.stamp >= b.stamp ? a : b;
   const Record& earlier = a.stamp >= b.stamp ? b : a;
   if (earlier.runner && earlier.on != record.on && earlier.history.contains(*earlier.runner) &&
@@ -39,59 +29,51 @@ Record joined(const Record& a, const Record& b) {
 
 // Times move a little on their way between actors, which is no news.
 bool same(const Record& a, const Record& b) {
-  return a.stamp == b.stamp && a.on == b.on && a.history == b.history && a.in_doubt == b.in_doubt &&
-         a.lifted() == b.lifted() &&
-         (a.subject.kind != RecordKind::kWish || std::chrono::abs(a.until - b.until) < kClockSpread);
+  return a.stamp == b.stamp && a.on == b.on && a.history == b.history && a.in_doubt == b.in_doubt;
 }
 
 }  // namespace
 
-Time Record::seen(const TrafficKind& filter) const {
-  const auto known = filters_seen.find(filter);
-  return known == filters_seen.end() ? seen() : known->second;
-}
-
-// A filter's time reaches until the next report of its traffic is due, which may be yet to come.
-bool Record::is_lifted(const Lift& lift) const {
-  const auto found = lifts.find(lift);
-  return found != lifts.end() &&
-         found->second >= (lift.of == Lift::Of::kFilter ? std::min(seen(lift.filter), seen()) : seen());
-}
-
-std::set<Lift> Record::lifted() const {
-  std::set<Lift> all;
-  std::ranges::copy_if(std::views::keys(lifts), std::inserter(all, all.end()),
-                       [this](const Lift& it) { return is_lifted(it); });
-  return all;
-}
-
 void Board::merge(Record record, std::uint64_t source) {
+  const Subject subject = record.subject;
+  const Record* const own = records_.find(subject);
   // One that was pruned would go round the actors, since each would take it for new.
-  if (!record.is_open() && record.stamp < kept_from_[record.subject.kind] && !slots_.contains(record.subject)) {
+  if (own == nullptr && !record.is_open() && record.stamp < kept_from_[subject.kind]) {
     return;
   }
-  const RecordKind kind = record.subject.kind;
-  if (kind == RecordKind::kOldOrder || kind >= RecordKind::kOldRequest) {
+  if (subject.kind == RecordKind::kOldOrder || subject.kind >= RecordKind::kOldRequest) {
     return;
   }
-  const auto [found, is_new] = slots_.try_emplace(record.subject);
-  Slot& slot = found->second;
-  const bool was_off = !is_new && !slot.record.on;
-  if (!is_new) {
-    const Record offered = std::exchange(record, joined(slot.record, record));
-    if (same(record, slot.record)) {
+  if (own != nullptr) {
+    const Record offered = std::exchange(record, joined(*own, record));
+    if (same(record, *own)) {
       return;
     }
     source = same(record, offered) ? source : 0;
   }
   latest_stamp_ = std::max(latest_stamp_, record.stamp);
-  by_serial_.erase(slot.serial);
-  by_serial_.emplace(++serial_, record.subject);
-  slot = {std::move(record), serial_, source};
-  // An unban shortens the wishes that it leaves behind.
-  const bool moves_wishes =
-      (was_off || !slot.record.on) && std::ranges::any_of(of(RecordKind::kWish, found->first.target), &Record::on);
-  revision_ += kind == RecordKind::kWish || moves_wishes ? 1 : 0;
+  records_.put(subject, std::move(record), ++serial_, source);
+}
+
+// What pruning would drop is not taken in either, or it would go round the actors.
+void Board::merge(Leases offered, Time now, std::uint64_t source) {
+  for (Spell& spell : offered.spells) {
+    const std::uint64_t number = spell.number;
+    if (const Spell* own = spells_.find(number); own != nullptr ? own->stamp < spell.stamp : spell.kept_until >= now) {
+      latest_stamp_ = std::max(latest_stamp_, spell.stamp);
+      spells_.put(number, std::move(spell), ++serial_, source);
+      hearing_.reset();
+    }
+  }
+  for (Lease& lease : offered.leases) {
+    const Lease::Key key = lease.key();
+    const bool lacks_room = is_full_ && lease.lingers(now) && leases_of(key.first).empty();
+    if (const Lease* own = find(key); own != nullptr ? own->stamp < lease.stamp : !lacks_room && !is_over(lease, now)) {
+      latest_stamp_ = std::max(latest_stamp_, lease.stamp);
+      leases_.put(key, std::move(lease), ++serial_, source);
+      ++revision_;
+    }
+  }
 }
 
 void Board::merge(const OrderSet& orders) {
@@ -118,14 +100,62 @@ void Board::note_new_orders() {
   ++revision_;
 }
 
-void Board::prune(Time now) {
-  const std::size_t before = size();
-  erase_if(RecordKind::kWish, [&](const Record& wish) { return wish.has_lapsed(now); });
-  revision_ += before - size();
+const Hearing& Board::hearing() const {
+  if (!hearing_) {
+    hearing_.emplace(spells_.changes(0, serial_, {}));
+  }
+  return *hearing_;
+}
+
+bool Board::is_over(const Lease& lease, Time now) const {
+  return now > lease.latest_end() || hearing().has_run_out(lease);
+}
+
+void Board::prune_leases(Time now) {
+  revision_ += leases_.erase_if([&](const Lease& it) { return is_over(it, now); });
+  make_room(now);
+  // Without its oldest spells, a lease only lasts longer.
+  std::size_t excess = spells_.size() - std::min(spells_.size(), kMostSpells);
+  const auto is_dropped = [&](const Spell& it) {
+    return std::exchange(excess, excess - (excess > 0)) > 0 || it.kept_until < now;
+  };
+  if (spells_.erase_if(is_dropped) != 0) {
+    hearing_.reset();
+  }
+}
+
+void Board::make_room(Time now) {
+  // For each target: whether its flood goes on, and its size.
+  std::vector<std::tuple<bool, double, const Target*>> ranks;
+  for (const Lease& lease : leases()) {
+    if (ranks.empty() || *std::get<const Target*>(ranks.back()) != lease.remedy.target) {
+      ranks.emplace_back(false, 0, &lease.remedy.target);
+    }
+    auto& [goes_on, size, target] = ranks.back();
+    goes_on = goes_on || !lease.lingers(now);
+    size = std::max(size, lease.flood.size);
+  }
+  is_full_ = ranks.size() >= kMostBanned;
+  if (ranks.size() <= kMostBanned) {
+    return;
+  }
+  std::ranges::stable_sort(ranks, {},
+                           [](const auto& it) { return std::pair(std::get<bool>(it), std::get<double>(it)); });
+  std::set<Target> dropped;
+  for (const auto& [goes_on, size, target] : std::span(ranks).first(ranks.size() - kMostBanned)) {
+    if (!goes_on) {
+      dropped.insert(*target);
+    }
+  }
+  revision_ += leases_.erase_if([&](const Lease& it) { return dropped.contains(it.remedy.target); });
+}
+
+void Board::prune() {
   for (const RecordKind kind : {RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine}) {
     if (const std::optional<std::uint64_t> oldest = oldest_to_keep(kind)) {
       kept_from_[kind] = *oldest;
-      erase_if(kind, [&](const Record& record) { return !record.is_open() && record.stamp < *oldest; });
+      records_.erase_if(
+          [&](const Record& it) { return it.subject.kind == kind && !it.is_open() && it.stamp < *oldest; });
     }
   }
 }
@@ -148,34 +178,12 @@ std::optional<std::uint64_t> Board::oldest_to_keep(RecordKind kind) const {
   return *(stamps.end() - kMostKeptOff);
 }
 
-void Board::erase_if(RecordKind kind, const std::function<bool(const Record&)>& is_dropped) {
-  for (auto next = slots_.lower_bound({kind}); next != slots_.end() && next->first.kind == kind;) {
-    if (is_dropped(next->second.record)) {
-      by_serial_.erase(next->second.serial);
-      next = slots_.erase(next);
-    } else {
-      ++next;
-    }
-  }
-}
-
-const Record* Board::find(const Subject& subject) const {
-  const auto found = slots_.find(subject);
-  return found == slots_.end() ? nullptr : &found->second.record;
-}
-
-std::pair<std::vector<Record>, std::uint64_t> Board::changes(std::uint64_t serial, std::size_t most,
-                                                             std::optional<std::uint64_t> skipped) const {
-  std::vector<Record> records;
-  for (auto next = by_serial_.upper_bound(serial); next != by_serial_.end(); ++next) {
-    if (records.size() == most) {
-      return {std::move(records), next->first - 1};
-    }
-    if (const Slot& slot = slots_.at(next->second); slot.source != skipped) {
-      records.push_back(slot.record);
-    }
-  }
-  return {std::move(records), serial_};
+Board::Changes Board::changes(std::uint64_t serial, std::size_t most, std::optional<std::uint64_t> skipped) const {
+  const std::uint64_t up_to = std::min({serial_, records_.reach(serial, most, skipped),
+                                        leases_.reach(serial, most, skipped), spells_.reach(serial, most, skipped)});
+  return {records_.changes(serial, up_to, skipped),
+          {leases_.changes(serial, up_to, skipped), spells_.changes(serial, up_to, skipped)},
+          up_to};
 }
 
 }  // namespace tallycast::act

@@ -16,6 +16,8 @@ namespace tallycast::act {
 namespace {
 
 constexpr std::size_t kLeastOutdated = 1000;
+/// The rest of the file has the spells that are older.
+constexpr Duration kLatestSpells = std::chrono::seconds(3);
 constexpr unsigned kLastUncheckedVersion = 4;
 
 Duration wall_now() { return std::chrono::system_clock::now().time_since_epoch(); }
@@ -37,14 +39,15 @@ std::uint64_t this_process() {
 }
 
 /// A line is a message to the actor's next life.
-std::string line_for(std::vector<Record> records, const Outputs& outputs, std::optional<OrderSet> orders = {},
-                     bool follows_orders = false) {
+std::string line_for(std::vector<Record> records, Leases leases, const Outputs& outputs,
+                     std::optional<OrderSet> orders = {}, bool follows_orders = false) {
   Message message;
   message.life = follows_orders ? this_process() : 0;
   message.orders = std::move(orders);
   message.sent = Clock::now();
   message.wall = wall_now();
   message.records = std::move(records);
+  message.leases = std::move(leases);
   message.boot = this_boot();
   for (const Record& record : message.records) {
     if (const auto output = outputs.find(record.subject.name); output != outputs.end()) {
@@ -85,11 +88,15 @@ void date(Message& line) {
   }
   const Duration age = wall_now() - (line.boot ? line.wall : line.sent.time_since_epoch());
   if (line.boot || age < Duration::zero()) {
-    std::erase_if(line.records, [](const Record& it) { return it.subject.kind == RecordKind::kWish; });
+    line.leases = {};
+    line.old_wishes.clear();
   }
   const Time written = std::min(now - age, line.boot && !line.boot->empty() ? Time() : now);
   for (Record& record : line.records) {
     shift(record, written - line.sent);
+  }
+  for (OldWish& wish : line.old_wishes) {
+    wish.shift(written - line.sent);
   }
   if (line.orders) {
     line.orders->shift(written - line.sent, Order::Dating::kOverReboot, now);
@@ -106,13 +113,15 @@ BoardFile::Contents BoardFile::read() try {
   }
   for (std::string line; std::getline(in >> std::ws, line);) {
     std::optional<Message> message = message_in(line);
-    must_replace_ = must_replace_ || !message || message->version <= kLastUncheckedVersion;
+    must_replace_ = must_replace_ || !message || message->version < Message::kVersion;
     if (!message) {
       ++contents.damaged_lines;
       continue;
     }
     date(*message);
     std::ranges::move(message->records, std::back_inserter(contents.records));
+    contents.leases.append(std::move(message->leases));
+    std::ranges::move(message->old_wishes, std::back_inserter(contents.old_wishes));
     contents.outputs.merge(message->outputs);
     // Each such line has all that the ones before it had.
     if (message->orders) {
@@ -124,7 +133,7 @@ BoardFile::Contents BoardFile::read() try {
   if (in.bad()) {
     fail("cannot read " + path_.string(), errno);
   }
-  records_ += contents.records.size();
+  records_ += contents.records.size() + contents.leases.size();
   return contents;
 } catch (const UnknownVersion& error) {
   throw UnknownVersion(fmt::format("cannot read {}: {}", path_.string(), error.what()));
@@ -143,11 +152,14 @@ bool BoardFile::needs_replacing(std::size_t records) const {
 }
 
 void BoardFile::replace(Contents contents) {
-  auto& [records, outputs, orders, follows_orders, damaged_lines] = contents;
-  const std::size_t size = records.size() + (orders ? orders->size() : 0);
-  std::string text = line_for({}, {}, std::move(orders), follows_orders);
+  auto& [records, outputs, orders, follows_orders, damaged_lines, leases, old_wishes] = contents;
+  const std::size_t size = records.size() + leases.size() + (orders ? orders->size() : 0);
+  std::string text = line_for({}, {.spells = std::move(leases.spells)}, {}, std::move(orders), follows_orders);
+  for (Lease& lease : leases.leases) {
+    text += line_for({}, {.leases = {std::move(lease)}}, {});
+  }
   for (Record& record : records) {
-    text += line_for({std::move(record)}, outputs);
+    text += line_for({std::move(record)}, {}, outputs);
   }
   FileKeeper::replace(path_, text);
   must_replace_ = false;
@@ -157,7 +169,7 @@ void BoardFile::replace(Contents contents) {
 }
 
 void BoardFile::append(Contents changes) {
-  auto& [records, outputs, orders, follows_orders, damaged_lines] = changes;
+  auto& [records, outputs, orders, follows_orders, damaged_lines, leases, old_wishes] = changes;
   if (path_.empty()) {
     return;
   }
@@ -165,13 +177,13 @@ void BoardFile::append(Contents changes) {
     make_folder(path_.parent_path());
     file_ = open_to_append(path_);
   }
-  if (records.empty() && !orders) {
+  if (records.empty() && leases.size() == 0 && !orders) {
     return;
   }
-  records_ += records.size() + (orders ? orders->size() : 0);
+  records_ += records.size() + leases.size() + (orders ? orders->size() : 0);
   // The last write may have been cut short.
   const std::string line =
-      fmt::format("\n{}", line_for(std::move(records), outputs, std::move(orders), follows_orders));
+      fmt::format("\n{}", line_for(std::move(records), std::move(leases), outputs, std::move(orders), follows_orders));
   if (const ssize_t written = ::write(file_.fd(), line.data(), line.size()); written != std::ssize(line)) {
     const int code = written < 0 ? errno : ENOSPC;
     file_ = {};
@@ -189,15 +201,14 @@ Descriptor BoardFile::open_for_notes() const try {
   return {};
 }
 
-std::string BoardFile::note(const Notification& action, const Board& board, std::uint16_t actor) {
+std::string BoardFile::note(const Notification& action, const Board& board) {
   const Record& record = action.record;
-  const std::filesystem::path& output = action.output;
-  const Target& cause = action.victim ? *action.victim : record.subject.target;
-  std::vector records{record};
-  std::ranges::copy_if(board.of(RecordKind::kWish, cause), std::back_inserter(records),
-                       [actor](const Record& wish) { return wish.subject.actor == actor; });
-  return fmt::format("\n{}",
-                     line_for(std::move(records), output.empty() ? Outputs() : Outputs{{record.subject.name, output}}));
+  const auto leases = board.leases_of(record.subject.target);
+  Leases grounds{{leases.begin(), leases.end()}};
+  std::ranges::copy_if(board.spells(), std::back_inserter(grounds.spells),
+                       [&](const Spell& it) { return !record.on && it.until > record.at - kLatestSpells; });
+  const Outputs outputs = action.output.empty() ? Outputs() : Outputs{{record.subject.name, action.output}};
+  return fmt::format("\n{}", line_for({record}, std::move(grounds), outputs));
 }
 
 void BoardFile::remove() {

@@ -24,8 +24,11 @@ class BoardFile {
     /// As Coordinator's. It is read back only by the process that wrote it, in which a restore starts the node again.
     bool follows_orders = false;
     std::size_t damaged_lines = 0;
+    Leases leases;
+    /// Only read.
+    std::vector<OldWish> old_wishes;
   };
-  /// Empty only if there is no file. It passes over wishes whose age cannot be known, and over damaged lines, such as
+  /// Empty only if there is no file. It passes over leases whose age cannot be known, and over damaged lines, such as
   /// the half line that a crash can leave. What is left is like an old folder, which the others bring up to date.
   Contents read();
   /// Renames the file if that other one was written after it.
@@ -36,10 +39,10 @@ class BoardFile {
   void replace(Contents contents);
   void append(Contents changes);
   /// For a write that must be made together with another: the file, or none if it cannot be opened, and the line that
-  /// appends a record. Any thread may call them. The line is ahead of the rest of the file, so it also has the actor's
-  /// wishes for the victim, without which its reader would undo the action.
+  /// appends a record. Any thread may call them. The line is ahead of the rest of the file, so it also has the
+  /// target's leases, or the spells by which they have run out, without which its reader would undo the action.
   [[nodiscard]] Descriptor open_for_notes() const;
-  [[nodiscard]] static std::string note(const Notification& action, const Board& board, std::uint16_t actor);
+  [[nodiscard]] static std::string note(const Notification& action, const Board& board);
   void remove();
   /// Makes what was written outlast a loss of power.
   void sync();

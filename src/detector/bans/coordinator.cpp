@@ -22,10 +22,9 @@ void Coordinator::configure(Rules rules, Time now) {
   }
   if (rules.digest != rules_.digest) {
     vouched_ = {};
-    changed_ = !rules_.digest.empty() && rules_.has_read_prefixes ? now : changed_;
   }
-  reloaded_ = !rules_.digest.empty() && rules.file_digest != rules_.file_digest ? now : reloaded_;
   rules_ = std::move(rules);
+  lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger});
   const bool was_actor = crew_.is_actor();
   crew_.configure(rules_.actors, rules_.config.takeover, now);
   if (crew_.is_actor() && !was_actor) {
@@ -43,7 +42,7 @@ void Coordinator::configure(Rules rules, Time now) {
   follow_rules(now);
 }
 
-void Coordinator::restore(std::vector<Record> records, Outputs outputs, Time now) {
+void Coordinator::restore(std::vector<Record> records, Outputs outputs) {
   outputs_.merge(outputs);
   board_.merge(convert_old_orders(records));
   std::set<Subject> unnamed;
@@ -60,7 +59,7 @@ void Coordinator::restore(std::vector<Record> records, Outputs outputs, Time now
       board_.merge(std::move(record));
     }
   }
-  board_.prune(now);
+  board_.prune();
   // Nor did 0.4.0 mark the host that holds a ban, which is that of the last run.
   for (const Subject& subject : unnamed) {
     if (const Record* told = board_.find(subject); told != nullptr && told->on && !told->history.empty()) {
@@ -71,6 +70,18 @@ void Coordinator::restore(std::vector<Record> records, Outputs outputs, Time now
   }
 }
 
+void Coordinator::restore(Leases leases, const std::vector<OldWish>& old_wishes, Time now) {
+  leases.append({leases_for(old_wishes, rules_.judge, now)});
+  board_.merge(std::move(leases), now);
+}
+
+bool Coordinator::take(Sightings sightings, Time now) {
+  if (rules_.config.watch_only()) {
+    sightings.verdicts.clear();
+  }
+  return lessor_.take(std::move(sightings), now);
+}
+
 std::uint64_t Coordinator::stamp(Time now) {
   const auto wall = static_cast<std::uint64_t>(crew_.wall(now) / kStampUnit);
   last_stamp_ =
@@ -78,30 +89,24 @@ std::uint64_t Coordinator::stamp(Time now) {
   return last_stamp_;
 }
 
-void Coordinator::write(Record record, Time now) {
-  record.stamp = stamp(now);
-  record.since = record.since == 0 ? record.stamp : record.since;
-  board_.merge(std::move(record));
-}
-
 std::vector<std::string> Coordinator::step(Time now) {
   crew_.step(now);
-  board_.prune(now);
+  board_.prune();
   // A former actor follows the orders no more, so it vouches for them only while it hands over.
-  if (!crew_.is_actor() && now > configured_ + kGrace) {
+  if (!crew_.is_actor() && now > configured_ + kAway) {
     board_.mark_behind();
   }
-  has_wishes_left_ = false;
   if (crew_.is_settled(now) && crew_.is_actor()) {
-    state_wishes(now);
+    follow_rules(now);
+    const auto may_start = [&](const Prefix& prefix, const Handling& how) {
+      return may_start_ban(now) && is_seconded(prefix, how);
+    };
+    lessor_.issue({now, may_start, crew_.has_resigned()});
   }
+  prune_leases(now);
   settle_restore(now);
   complete_unban_of_all(now);
   follow_rules(now);
-  note_lifts(now);
-  if (crew_.leads()) {
-    tend_wishes(now);
-  }
   crew_.note_planned(plan_.routes);
   log_scripts(now);
   extend_backlog(now);
@@ -113,8 +118,19 @@ std::vector<std::string> Coordinator::step(Time now) {
   return lift_forbidden(now);
 }
 
+// No later rules take a lease back, so limits that may be out of date must not start one by themselves.
+bool Coordinator::is_seconded(const Prefix& prefix, const Handling& handling) const {
+  return std::ranges::all_of(dissent_, [&](const auto& it) {
+    return !crew_.standing_of(it.first).has_read_prefixes || (it.second && it.second->contains(prefix, handling));
+  });
+}
+
 void Coordinator::follow_rules(Time now) {
-  crew_.set_rules(rules_.digest, rules_.has_read_prefixes, plan(now).upheld, now);
+  std::optional<BanSet> with_proofs;
+  if (!dissent_.empty()) {
+    lessor_.add_waiting(with_proofs.emplace(plan(now).upheld));
+  }
+  crew_.set_rules(rules_.digest, rules_.has_read_prefixes, with_proofs ? *with_proofs : plan(now).upheld, now);
   if (Crew::Dissent dissent = crew_.dissent(); dissent != dissent_) {
     dissent_ = std::move(dissent);
     planned_at_.reset();
@@ -154,27 +170,27 @@ std::optional<Time> Coordinator::time_of(std::uint64_t stamp, Time now) const {
 }
 
 bool Coordinator::has_work() const {
-  return !rules_.config.watch_only() || board_.orders().has_seen_any() ||
-         std::ranges::any_of(board_.of(RecordKind::kWish), &Record::stands) ||
+  return !rules_.config.watch_only() || board_.orders().has_seen_any() || !board_.leases().empty() ||
          std::ranges::any_of(kNotices,
                              [&](RecordKind kind) { return std::ranges::any_of(board_.of(kind), &Record::is_open); });
 }
 
+void Coordinator::prune_leases(Time now) {
+  lessor_.tell_hearing(now);
+  board_.prune_leases(now);
+}
+
 const Plan& Coordinator::plan(Time now) {
+  // Another actor may have brought a lease that has run out by what only this one has heard.
+  if (planned_at_ != board_.revision()) {
+    prune_leases(now);
+  }
   if (std::exchange(planned_at_, board_.revision()) != planned_at_ || now > plan_.lasts_until) {
     const auto may_ban = [this](const Prefix& prefix, const Handling& handling) {
       return !rules_.veto(prefix, handling) ||
              (vouched_.contains(prefix, handling) && rules_.is_undecided(prefix, handling));
     };
-    const Plan::Basis basis{may_ban,
-                            rules_.is_undecided,
-                            rules_.judge,
-                            [this](const Record& wish, const Target& target) { return end_of(wish, target); },
-                            rules_.dropping_response,
-                            &rules_.config,
-                            lacks_orders(),
-                            rules_.is_chosen,
-                            &board_.orders()};
+    const Plan::Basis basis{may_ban, rules_.is_undecided, rules_.dropping_response, &rules_.config, lacks_orders()};
     plan_ = rules_.config.watch_only() ? Plan::for_watching(board_, now) : Plan::of(board_, basis, dissent_, now);
   }
   return plan_;
@@ -190,6 +206,21 @@ std::size_t Coordinator::missing_routes(Time now) {
          std::ranges::count_if(plan(now).routes, [&](const auto& route) { return !is_accepted(route.second, now); });
 }
 
+const Lease* Coordinator::first_lease(const Target& target) const {
+  const auto ban = plan_.bans.find(target);
+  return ban == plan_.bans.end() || !ban->second.first_lease ? nullptr : board_.find(*ban->second.first_lease);
+}
+
+void Coordinator::add_end(Ban& ban, Time now) const {
+  ban.is_confirmed = ban.by_hand;
+  for (const Lease& lease : board_.leases_of({ban.prefix})) {
+    if (!plan_.exemption_ends.voids(lease) && plan_.agreed.contains(ban.prefix, lease.remedy.handling)) {
+      ban.ends = ban.ends ? std::max(*ban.ends, board_.hearing().end_of(lease, now)) : ban.ends;
+      ban.is_confirmed = ban.is_confirmed || board_.hearing().confirms(lease, now);
+    }
+  }
+}
+
 std::vector<Ban> Coordinator::bans(Time now) {
   std::vector<Ban> bans;
   for (const auto& [target, item] : plan(now).bans) {
@@ -198,9 +229,8 @@ std::vector<Ban> Coordinator::bans(Time now) {
     }
     Ban& ban = bans.emplace_back(Ban{*target.prefix, item.ordered.has_value()});
     ban.started = time_of(item.since, now);
-    ban.ends = item.ordered && !item.ordered_until
-                   ? std::nullopt
-                   : std::optional(std::max(item.until - kGrace, item.ordered_until.value_or(now)));
+    ban.ends = item.ordered ? item.ordered_until : now;
+    add_end(ban, now);
     ban.author = item.ordered ? board_.orders().author_of(*item.ordered) : Author{};
     ban.ordered = item.ordered;
     ban.response = item.handling.response;

@@ -1,4 +1,4 @@
-// Turns verdicts and orders into records, and the board into what this actor must do. It has no I/O and no clock.
+// Puts leases and orders on the board, and turns that into what this actor must do. It has no I/O and no clock.
 #pragma once
 
 #include <array>
@@ -14,6 +14,7 @@
 #include "detector/bans/backlog.hpp"
 #include "detector/bans/command.hpp"
 #include "detector/bans/crew.hpp"
+#include "detector/bans/lessor.hpp"
 #include "detector/bans/plan.hpp"
 #include "detector/bans/script_log.hpp"
 #include "detector/proof/verdict.hpp"
@@ -25,16 +26,15 @@ namespace tallycast::act {
 /// that all of them uphold.
 class Coordinator {
  public:
-  /// With wishes for more victims, a step would take so long that the actor seemed dead. Floods that go on come before
-  /// bans that linger or are exempt. Then older wishes stay, and larger floods go first.
-  static constexpr std::size_t kMostWishes = 4096;
+  /// An actor that has been silent for this long, or is no actor any more, has others stand in for it.
+  static constexpr Duration kAway = std::chrono::seconds(3);
 
   struct Rules {
     ActionConfig config;
     std::vector<std::uint16_t> actors;
     /// Why no output may cover a prefix, or empty.
     std::function<std::optional<std::string>(const ingest::Prefix&, const Handling&)> veto;
-    /// The JSON of a verdict's alert.
+    /// These two are as Lessor::Rules'.
     std::function<std::string(const Verdict&)> describe;
     Judge judge;
     /// Differs between actors whose rules or prefixes differ.
@@ -45,11 +45,8 @@ class Coordinator {
     Holds is_undecided = [](const ingest::Prefix&, const Handling&) { return false; };
     /// Whether the veto holds whatever is tracked. Any other only suspends a ban by hand, since routes flap.
     Holds is_forbidden = [](const ingest::Prefix&, const Handling&) { return true; };
-    /// These two are as Plan::Basis's.
+    /// As Plan::Basis's.
     std::function<std::string(const ingest::Prefix&)> dropping_response = [](const ingest::Prefix&) { return ""; };
-    Holds is_chosen = [](const ingest::Prefix&, const Handling&) { return true; };
-    /// As `digest`, but whatever the prefixes are.
-    std::string file_digest;
   };
   using Notification = act::Notification;
   /// What the outputs have yet to confirm.
@@ -67,11 +64,12 @@ class Coordinator {
 
   void configure(Rules rules, Time now);
   /// Takes in records from a file, and the outputs that an earlier life knew. Configure it first.
-  void restore(std::vector<Record> records, Outputs outputs, Time now);
-  /// The whole set that this actor's evidence calls for.
-  void want(std::vector<Verdict> verdicts);
-  /// How many victims are beyond kMostWishes, and wait for room.
-  [[nodiscard]] std::size_t left_out() const { return left_out_; }
+  void restore(std::vector<Record> records, Outputs outputs);
+  /// The same for its leases, and for the wishes of an earlier release.
+  void restore(Leases leases, const std::vector<OldWish>& old_wishes, Time now);
+  /// True if a lease is due for them, so that the next step should not wait.
+  bool take(Sightings sightings, Time now);
+  [[nodiscard]] const Lessor& lessor() const { return lessor_; }
   /// As Crew::step(). Returns a sentence for each ban by hand that it has lifted, because the rules now forbid it.
   std::vector<std::string> step(Time now);
 
@@ -102,7 +100,7 @@ class Coordinator {
     return !lacks_orders() && (rules_.config.ban_alone || crew_.has_grant(now));
   }
   /// Call it each time that the board has taken in the witnesses' orders, with the time at which it asked for them.
-  void note_witnesses(Time asked);
+  void note_witnesses(Time asked) { crew_.note_witnesses(asked); }
   /// It has had all orders, and has been at work ever since. A life that begins at once inherits that from the last.
   [[nodiscard]] bool follows_orders() const;
   void set_follows_orders(bool follows) { follows_orders_ = follows; }
@@ -134,8 +132,6 @@ class Coordinator {
 
   /// False if the cluster only watches, has lifted all that it did before, and has never had an order.
   [[nodiscard]] bool has_work() const;
-  /// The last step had more wishes than it could write, so the next should come soon.
-  [[nodiscard]] bool has_wishes_left() const { return has_wishes_left_; }
   const Plan& plan(Time now);
   /// The plan's routes that no speaker has accepted, and those that wait for room.
   std::size_t missing_routes(Time now);
@@ -149,27 +145,17 @@ class Coordinator {
   static constexpr std::array kNotices{RecordKind::kScript, RecordKind::kBanLine, RecordKind::kRouteLine};
 
   std::uint64_t stamp(Time now);
-  void write(Record record, Time now);
   /// Learns which actors have other rules, and tells them what these uphold.
   void follow_rules(Time now);
+  /// Whether each of those has proved the flood by its own rules.
+  [[nodiscard]] bool is_seconded(const ingest::Prefix& prefix, const Handling& handling) const;
   [[nodiscard]] std::optional<Time> time_of(std::uint64_t stamp, Time now) const;
   [[nodiscard]] bool is_accepted(std::uint64_t route, Time now) const;
-
-  // In wishes.cpp.
-  void state_wishes(Time now);
-  void write_wish(Record wish, Time now);
-  /// When these rules end a wish's ban of the target, which may be sooner than those under which it was made.
-  [[nodiscard]] Time end_of(const Record& wish, const Target& target) const;
-  /// The run that made it is gone, or is no actor.
-  [[nodiscard]] bool is_left(const Record& wish, Time now) const;
-  void tend_wishes(Time now);
-  [[nodiscard]] bool are_rules_agreed(Time now) const;
-  void note_lifts(Time now);
-  /// The oldest wish behind the target's ban in the latest plan, or null.
-  [[nodiscard]] const Record* first_wish(const Target& target) const;
-  [[nodiscard]] Subject subject_of(const Verdict& verdict) const;
-  [[nodiscard]] Record wish_for(const Verdict& verdict, Time now) const;
-  [[nodiscard]] bool is_news(const Record& wish, const Record& old, Time now) const;
+  void prune_leases(Time now);
+  /// The oldest lease behind the target's ban in the latest plan, or null.
+  [[nodiscard]] const Lease* first_lease(const Target& target) const;
+  /// Adds to the ban what its leases say of its end.
+  void add_end(Ban& ban, Time now) const;
 
   // In orders.cpp.
   CommandResult repeat(const Command& command, const OrderSet::Request& first, Time now);
@@ -236,30 +222,17 @@ class Coordinator {
   bool follows_orders_ = false;
   Time born_;
   Time configured_;
-  /// When its rules or prefixes last changed, if they have in this life.
-  std::optional<Time> changed_;
-  /// When its rules did.
-  Time reloaded_ = kLongAgo;
-  /// As recall_scripts() was last told.
-  std::vector<std::uint16_t> silent_;
-  /// The witnesses have answered all the while between these times.
-  Time in_touch_from_ = kLongAgo;
-  Time in_touch_until_ = kLongAgo;
   std::uint64_t last_stamp_ = 0;
   Rules rules_;
   Board board_;
   Crew crew_;
-  std::vector<Verdict> verdicts_;
-  std::size_t left_out_ = 0;
-  /// This life's wishes. Those of an earlier life are left to lapse, since a blackhole hides its attack.
-  std::set<Subject> wished_;
-  bool has_wishes_left_ = false;
   Crew::Dissent dissent_;
   /// What an actor that has read the prefixes last upheld, while this one has not.
   BanSet vouched_;
   std::uint64_t judged_serial_ = UINT64_MAX;
   Time agreed_;
   Plan plan_;
+  Lessor lessor_{life_, board_, plan_.exemption_ends, [this](Time now) { return stamp(now); }};
   std::optional<std::uint64_t> planned_at_;
   /// Bans from the register that some rules of this life have allowed.
   std::set<ingest::Prefix> once_upheld_;

@@ -6,7 +6,7 @@
 namespace tallycast::act {
 namespace {
 
-/// A wish has about 1 KB, and a call must end well within a takeover time.
+/// A lease has about 1 KB, and a call must end well within a takeover time.
 constexpr std::size_t kMostRecordsInMessage = 200;
 /// However long the takeover time is, routes wait no longer for an actor that does not answer.
 constexpr Duration kLongestSettling = std::chrono::milliseconds(500);
@@ -168,7 +168,8 @@ Message Crew::message_for(std::uint16_t peer, Time now) const {
     orders_given = std::max(message.after, found->second.has_orders_of);
     message.standing.upheld = found->second.standing.judges_like(own_) ? std::nullopt : std::optional(upheld_);
   }
-  std::tie(message.records, message.up_to) = board_->changes(message.after, kMostRecordsInMessage, skipped);
+  auto [records, leases, up_to] = board_->changes(message.after, kMostRecordsInMessage, skipped);
+  std::tie(message.records, message.leases, message.up_to) = std::tuple(std::move(records), std::move(leases), up_to);
   message.more = message.up_to < board_->serial();
   if (board_->orders_serial() > orders_given) {
     message.orders = board_->orders();
@@ -195,11 +196,10 @@ void Crew::merge(Message& message, Peer& sender, Time now) {
   }
   for (Record& record : message.records) {
     shift(record, sender.offset);
-    // One that has lapsed would go round the actors for ever, since each would take it for new.
-    if (!record.has_lapsed(now)) {
-      board_->merge(std::move(record), message.life);
-    }
+    board_->merge(std::move(record), message.life);
   }
+  message.leases.shift(sender.offset);
+  board_->merge(std::move(message.leases), now, message.life);
 }
 
 bool Crew::hear(Message message, Time now, bool is_answer) {

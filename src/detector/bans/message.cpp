@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <span>
 #include <utility>
@@ -20,6 +21,7 @@ using std::chrono::microseconds;
 
 /// Version 1 marked with it that the backup had been read.
 constexpr unsigned kRetiredKind = 5;
+constexpr unsigned kKindOfOldWish = 1;
 /// Over 70 years either way, and sums of such times do not overflow.
 constexpr std::int64_t kMostMicroseconds = INT64_MAX / 4000;
 
@@ -63,104 +65,153 @@ Json json_of(const auto& prefixes) {
   return json;
 }
 
-template <typename Prefixes = std::set<ingest::Prefix>>
-Prefixes prefixes_in(const Json& json) {
-  Prefixes prefixes;
+std::set<ingest::Prefix> prefixes_in(const Json& json) {
+  std::set<ingest::Prefix> prefixes;
   for (const Json& prefix : json) {
     prefixes.insert(prefixes.end(), ingest::Prefix::parse(prefix.get<std::string>()));
   }
   return prefixes;
 }
 
-Json proof_json(const Record& wish) {
-  const auto& [volume, members, match, is_sifted, filter_rates] = wish.grounds;
-  Json json{{"volume", time_json(Time(volume))},
-            {"members", json_of(members)},
-            {"sifted", is_sifted},
-            {"first", time_json(wish.first_proved)},
-            {"due", time_json(wish.report_due)}};
-  if (!match.is_all()) {
-    json["match"] = {number_json(match.protocol), match.source_ports, match.destination_ports,
-                     number_json(match.tcp_flags), number_json(match.fragment)};
-  }
-  for (const auto& [filter, time] : wish.filters_seen) {
-    json["seen"].push_back({filter_json(filter), time_json(time)});
-  }
-  for (const auto& [filter, rate] : filter_rates) {
-    json["rates"].push_back({filter_json(filter), rate.bits_per_s, rate.packets_per_s});
-  }
-  for (const auto& [lift, time] : wish.lifts) {
-    json["lifts"].push_back({raw(lift.of), lift.prefix.to_string(), filter_json(lift.filter), time_json(time)});
+Json prefix_json(const Target& target) { return target.prefix ? Json(target.prefix->to_string()) : Json(); }
+
+Target target_in(const Json& json) {
+  const Json& prefix = json.at("prefix");
+  return {prefix.is_null() ? std::nullopt : std::optional(ingest::Prefix::parse(prefix.get<std::string>())),
+          json.at("group")};
+}
+
+Remedy remedy_in(const Json& json) {
+  const Json& filter = json.at("filter");
+  return {target_in(json),
+          filter.is_null() ? std::nullopt : std::optional(filter_in(filter)),
+          {json.value("response", ""), json.value("diverts", false)}};
+}
+
+std::uint64_t stamp_in(const Json& json) {
+  if (json.get<std::uint64_t>() >= kLastStamp) {
+    throw Error("a record has an impossible stamp");
   }
   return json;
 }
 
-/// Version 5 named what a proof that had led to a diversion might still drop.
-void read_droppable(const Json& json, Record& wish) {
-  std::vector<Measure> measures;
-  for (const ingest::Prefix& prefix : prefixes_in(json)) {
-    measures.push_back({prefix});
+Json lease_json(const Lease& lease) {
+  const auto& [target, filter, handling] = lease.remedy;
+  const Lease::Flood& flood = lease.flood;
+  return {{"prefix", prefix_json(target)},
+          {"group", target.group},
+          {"filter", filter ? filter_json(*filter) : Json()},
+          {"response", handling.response},
+          {"diverts", handling.diverts},
+          {"number", lease.number},
+          {"stamp", lease.stamp},
+          {"issuer", lease.issuer},
+          {"since", lease.start.stamp},
+          {"began", time_json(lease.start.time)},
+          {"proved_from", time_json(flood.proved_from)},
+          {"last_over", time_json(flood.last_over)},
+          {"current_until", time_json(flood.current_until)},
+          {"ingresses", flood.carriers.ingresses},
+          {"all_but", flood.carriers.are_all_but},
+          {"size", std::min(flood.size, std::numeric_limits<double>::max())},
+          {"pps", flood.packets_per_s},
+          {"alert", flood.alert},
+          {"ends", time_json(lease.ends)}};
+}
+
+Lease lease_in(const Json& json) {
+  return {remedy_in(json),
+          stamp_in(json.at("number")),
+          stamp_in(json.at("stamp")),
+          json.at("issuer"),
+          {json.at("since"), time_in(json.at("began"))},
+          {time_in(json.at("proved_from")),
+           time_in(json.at("last_over")),
+           time_in(json.at("current_until")),
+           {json.at("ingresses"), json.at("all_but")},
+           json.at("size"),
+           json.at("pps"),
+           json.at("alert")},
+          time_in(json.at("ends"))};
+}
+
+Json spell_json(const Spell& spell) {
+  return {{"number", spell.number},          {"stamp", spell.stamp},     {"from", time_json(spell.from)},
+          {"until", time_json(spell.until)}, {"unheard", spell.unheard}, {"kept_until", time_json(spell.kept_until)}};
+}
+
+Spell spell_in(const Json& json) {
+  return {json.at("number"),         stamp_in(json.at("stamp")), time_in(json.at("from")),
+          time_in(json.at("until")), json.at("unheard"),         time_in(json.at("kept_until"))};
+}
+
+/// What changes of the rules had taken from a wish holds unless its flood was seen later.
+void read_lifts(const Json& proof, OldWish& wish) {
+  enum Of : std::uint8_t { kAll, kBans, kDrops, kFilter };
+  const Time seen = wish.lease.flood.last_over;
+  for (const Json& lift : proof.value("lifts", Json())) {
+    const auto prefix = ingest::Prefix::parse(lift.at(1).get<std::string>());
+    const auto filter = wish.filters.find(filter_in(lift.at(2)));
+    if (const Time time = time_in(lift.at(3)); lift.at(0) == kFilter) {
+      if (filter != wish.filters.end() && wish.filters.size() > 1 && time >= std::min(filter->second, seen)) {
+        wish.filters.erase(filter);
+      }
+    } else if (time >= seen) {
+      wish.is_on = wish.is_on && lift.at(0) != kAll;
+      (lift.at(0) == kBans ? wish.unbanned : wish.undropped).insert(prefix);
+    }
   }
-  const std::vector victim{wish.subject.target.prefix.value_or(ingest::Prefix())};
-  for (const Lift& spared : spared_by(measures, victim)) {
-    wish.lifts[{Lift::Of::kDrops, spared.prefix}] = wish.seen();
+  // Version 5 named what a proof that had led to a diversion might still drop.
+  if (const Json droppable = proof.value("droppable", Json()); droppable.is_array() && droppable.empty()) {
+    wish.undropped.insert(wish.lease.remedy.target.prefix.value_or(ingest::Prefix()));
   }
 }
 
-void read_proof(const Json& json, Record& wish) {
-  wish.grounds = {.volume = time_in(json.at("volume")).time_since_epoch(),
-                  .members = prefixes_in<std::vector<ingest::Prefix>>(json.at("members")),
-                  .is_sifted = json.at("sifted")};
-  if (const auto match = json.find("match"); match != json.end()) {
-    wish.grounds.match = {number_in<std::uint8_t>(match->at(0)), match->at(1), match->at(2),
-                          number_in<std::uint8_t>(match->at(3)), number_in<bool>(match->at(4))};
+OldWish old_wish_in(const Json& json) {
+  const Time at = time_in(json.at("at"));
+  const Json passed = json.value("passed", Json{0.0, 0.0});
+  OldWish wish{
+      .lease = {.remedy = remedy_in(json),
+                .stamp = stamp_in(json.at("stamp")),
+                .issuer = json.value("name", std::uint64_t{0}) + json.at("actor").get<std::uint64_t>() * 8,
+                .start = {json.at("since"), time_in(json, "began").value_or(at)},
+                .flood = {.proved_from = at,
+                          .last_over = time_in(json, "last_over").value_or(at),
+                          .size = share_of({json.value("bps", 0.0), json.at("pps")}, {passed.at(0), passed.at(1)}),
+                          .packets_per_s = json.at("pps"),
+                          .alert = json.at("text")},
+                .ends = time_in(json.at("until"))},
+      .is_on = json.at("on")};
+  for (const Json& filter : json.at("filters")) {
+    wish.filters[filter_in(filter)] = wish.lease.flood.last_over;
   }
-  for (const Json& seen : json.value("seen", Json())) {
-    wish.filters_seen[filter_in(seen.at(0))] = time_in(seen.at(1));
+  if (const Json proof = json.value("proof", Json()); !proof.is_null()) {
+    for (const Json& seen : proof.value("seen", Json())) {
+      if (const auto filter = wish.filters.find(filter_in(seen.at(0))); filter != wish.filters.end()) {
+        filter->second = time_in(seen.at(1));
+      }
+    }
+    wish.members = prefixes_in(proof.at("members"));
+    read_lifts(proof, wish);
   }
-  for (const Json& rate : json.value("rates", Json())) {
-    wish.grounds.filter_rates[filter_in(rate.at(0))] = {rate.at(1), rate.at(2)};
-  }
-  for (const Json& lift : json.value("lifts", Json())) {
-    wish.lifts[{lift.at(0), ingest::Prefix::parse(lift.at(1).get<std::string>()), filter_in(lift.at(2))}] =
-        time_in(lift.at(3));
-  }
-  if (const Json droppable = json.value("droppable", Json()); !droppable.is_null()) {
-    read_droppable(droppable, wish);
-  }
-  wish.first_proved = time_in(json, "first").value_or(wish.began);
-  wish.report_due = time_in(json, "due");
+  return wish;
 }
 
 Json record_json(const Record& record) {
-  const auto& [kind, target, filter, actor, name] = record.subject;
-  Json filters = Json::array();
-  std::ranges::transform(record.filters, std::back_inserter(filters), filter_json);
+  const auto& [kind, target, filter, name] = record.subject;
   return {{"kind", raw(kind)},
-          {"prefix", target.prefix ? Json(target.prefix->to_string()) : Json()},
+          {"prefix", prefix_json(target)},
           {"group", target.group},
           {"filter", filter ? filter_json(*filter) : Json()},
-          {"actor", actor},
           {"name", name},
           {"stamp", record.stamp},
           {"on", record.on},
           {"since", record.since},
           {"at", time_json(record.at)},
-          {"began", time_json(record.began)},
           {"until", time_json(record.until)},
-          {"last_over", time_json(record.last_over)},
-          {"filters", std::move(filters)},
           {"response", record.handling.response},
           {"diverts", record.handling.diverts},
           {"pps", record.packets_per_s},
-          {"bps", record.bits_per_s},
-          {"passed",
-           {record.passed.limit.bits_per_s, record.passed.limit.packets_per_s, record.passed.period.count(),
-            record.passed.kind}},
-          {"proved", {record.proved.bits_per_s, record.proved.packets_per_s}},
-          {"lingers", record.lingers},
-          {"proof", kind == RecordKind::kWish ? proof_json(record) : Json()},
-          {"text", record.text},
           {"runner", number_json(record.runner)},
           {"runs", record.runs},
           {"failed", record.failed},
@@ -172,54 +223,31 @@ Json record_json(const Record& record) {
 }
 
 Record record_in(const Json& json) {
-  Record record{.subject = {.kind = json.at("kind"),
-                            .target = {.group = json.at("group")},
-                            .actor = json.at("actor"),
-                            .name = json.value("name", std::uint64_t{0})},
-                .stamp = json.at("stamp"),
-                .on = json.at("on"),
-                .since = json.at("since"),
-                .at = time_in(json.at("at")),
-                .began = time_in(json.value("began", json.at("at"))),
-                .until = time_in(json.at("until")),
-                .last_over = time_in(json, "last_over"),
-                .handling = {json.value("response", ""), json.value("diverts", false)},
-                .packets_per_s = json.at("pps"),
-                .bits_per_s = json.value("bps", 0.0),
-                .lingers = json.value("lingers", false),
-                .text = json.at("text"),
-                .runner = number_in<std::uint16_t>(json.at("runner")),
-                .runs = json.at("runs"),
-                .failed = json.value("failed", false),
-                .unseen_until = time_in(json, "unseen_until"),
-                .history = json.at("history"),
-                .in_doubt = json.at("in_doubt"),
-                .action = json.value("action", std::uint64_t{0}),
-                .last_order = json.value("last_order", json.at("stamp"))};
-  if (const auto passed = json.find("passed"); passed != json.end()) {
-    record.passed = {{passed->at(0), passed->at(1)}, Duration(passed->at(2).get<std::int64_t>())};
-    record.passed.kind = passed->size() > 3 ? passed->at(3).get<std::uint32_t>() : 0;
+  const auto [target, filter, handling] = remedy_in(json);
+  const RecordKind kind = json.at("kind");
+  Record record{
+      .subject = {kind, target, filter, json.value("name", std::uint64_t{0})},
+      .stamp = stamp_in(json.at("stamp")),
+      .on = json.at("on"),
+      .since = json.at("since"),
+      .at = time_in(json.at("at")),
+      .until = time_in(json.at("until")),
+      .handling = handling,
+      .packets_per_s = json.at("pps"),
+      .runner = number_in<std::uint16_t>(json.at("runner")),
+      .runs = json.at("runs"),
+      // An old request has the cause of its refusal as its text.
+      .failed = json.value("failed", false) || (kind == RecordKind::kOldRequest && !json.value("text", "").empty()),
+      .unseen_until = time_in(json, "unseen_until"),
+      .history = json.at("history"),
+      .in_doubt = json.at("in_doubt"),
+      .action = json.value("action", std::uint64_t{0}),
+      .last_order = json.value("last_order", json.at("stamp"))};
+  if (kind > RecordKind::kOldUnbanOfAll || (record.runner && kind != RecordKind::kScript)) {
+    throw Error("a record is of no known kind");
   }
-  if (const auto proved = json.find("proved"); proved != json.end()) {
-    record.proved = {proved->at(0), proved->at(1)};
-  }
-  const RecordKind kind = record.subject.kind;
-  if (kind > RecordKind::kOldUnbanOfAll || record.stamp >= kLastStamp ||
-      (record.runner && kind != RecordKind::kScript)) {
-    throw Error("a record is of no known kind, or has an impossible stamp");
-  }
-  if (!json.at("prefix").is_null()) {
-    record.subject.target.prefix = ingest::Prefix::parse(json.at("prefix").get<std::string>());
-  } else if (kind != RecordKind::kWish && kind != RecordKind::kBanLine && kind < RecordKind::kOldRequest) {
+  if (!target.prefix && kind != RecordKind::kBanLine && kind < RecordKind::kOldRequest) {
     throw Error("a record has no prefix");
-  }
-  if (!json.at("filter").is_null()) {
-    record.subject.filter = filter_in(json.at("filter"));
-  }
-  std::ranges::transform(json.at("filters"), std::back_inserter(record.filters), filter_in);
-  record.grounds.is_sifted = !record.filters.empty();
-  if (const auto proof = json.find("proof"); proof != json.end() && !proof->is_null()) {
-    read_proof(*proof, record);
   }
   return record;
 }
@@ -280,6 +308,12 @@ std::string encode(const Message& message) {
   if (message.your_sent) {
     json["your_sent"] = time_json(*message.your_sent);
   }
+  for (const Lease& lease : message.leases.leases) {
+    json["leases"].push_back(lease_json(lease));
+  }
+  for (const Spell& spell : message.leases.spells) {
+    json["spells"].push_back(spell_json(spell));
+  }
   if (message.boot) {
     json["boot"] = *message.boot;
   }
@@ -334,10 +368,14 @@ Message decode(std::string_view text) try {
                   .is_caught_up = json.value("caught_up", false),
                   .version = json.at("version")};
   for (const Json& record : json.at("records")) {
-    if (record.at("kind") != kRetiredKind) {
+    if (record.at("kind") == kKindOfOldWish) {
+      message.old_wishes.push_back(old_wish_in(record));
+    } else if (record.at("kind") != kRetiredKind) {
       message.records.push_back(record_in(record));
     }
   }
+  std::ranges::transform(json.value("leases", Json()), std::back_inserter(message.leases.leases), lease_in);
+  std::ranges::transform(json.value("spells", Json()), std::back_inserter(message.leases.spells), spell_in);
   if (routes) {
     const std::vector<std::uint64_t> ids = decode_stored<StoredRoutes>(*routes, "the routes").ids;
     message.standing.accepted.insert(ids.begin(), ids.end());
@@ -365,19 +403,9 @@ Message decode(std::string_view text) try {
 
 void shift(Record& record, Duration offset) {
   record.at += offset;
-  record.began += offset;
   record.until += offset;
-  record.first_proved += offset;
-  for (auto& [lift, time] : record.lifts) {
-    time += offset;
-  }
-  for (auto& [filter, time] : record.filters_seen) {
-    time += offset;
-  }
-  for (std::optional<Time>* time : {&record.last_over, &record.unseen_until, &record.report_due}) {
-    if (*time) {
-      **time += offset;
-    }
+  if (record.unseen_until) {
+    *record.unseen_until += offset;
   }
 }
 

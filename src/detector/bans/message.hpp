@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "detector/bans/board.hpp"
+#include "detector/bans/old_wishes.hpp"
 
 namespace tallycast::act {
 
@@ -46,7 +47,8 @@ struct ActorState {
   std::string rules;
   /// It has read every shard's changes of prefixes.
   bool has_read_prefixes = true;
-  /// The bans on its board that its rules uphold. Only an actor that may judge otherwise is told.
+  /// The bans on its board that its rules uphold, and those that it waits to start. Only an actor that may judge
+  /// otherwise is told.
   std::optional<BanSet> upheld;
 
   [[nodiscard]] bool judges_like(const ActorState& other) const {
@@ -61,7 +63,7 @@ using Outputs = std::map<std::uint64_t, std::filesystem::path>;
 /// A call and its answer both have this form, so one open direction is enough.
 struct Message {
   /// The fields that earlier versions lack are optional.
-  static constexpr unsigned kVersion = 6;
+  static constexpr unsigned kVersion = 7;
 
   std::uint16_t from = 0;
   /// A random number for each run of the sender.
@@ -80,11 +82,14 @@ struct Message {
   std::optional<Time> your_sent;
   /// The sender's rules name the receiver as an actor.
   bool heeds_you = true;
-  /// The records are the sender's changes between these serials. With `more`, its board has later ones.
+  /// The records and leases are the sender's changes between these serials. With `more`, its board has later ones.
   std::uint64_t after = 0;
   std::uint64_t up_to = 0;
   bool more = false;
   std::vector<Record> records;
+  Leases leases;
+  /// Only in the file of an earlier release. They are never written.
+  std::vector<OldWish> old_wishes;
   /// All of the sender's, if they have changed after the first of those serials and the receiver may lack some.
   std::optional<OrderSet> orders;
   /// As Board::is_caught_up().

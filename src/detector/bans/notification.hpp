@@ -23,8 +23,6 @@ struct Notification {
   Author author;
   /// The stamp at which its ban began, or zero for an unban.
   std::uint64_t banned_since = 0;
-  /// The target of the wish that has caused it, if one has.
-  std::optional<Target> victim;
 };
 
 }  // namespace tallycast::act

@@ -37,7 +37,7 @@ std::uint64_t action_id(const Record& next, const Record* told, std::uint64_t ba
       !told->in_doubt && (next.on || !told->unseen_until)) {
     return told->action;
   }
-  const auto& [kind, target, filter, actor, name] = next.subject;
+  const auto& [kind, target, filter, name] = next.subject;
   return name_of(fmt::format("{} {} {} {} {} {} {}", raw(kind), name, next.on, told == nullptr ? 0 : told->action,
                              banned_since, target.prefix ? route_id({*target.prefix, filter}) : 0, target.group));
 }
@@ -52,7 +52,7 @@ std::uint64_t Coordinator::output_for(RecordKind kind) const {
 }
 
 bool Coordinator::is_due(const Record& told) const {
-  const auto& [kind, target, filter, actor, name] = told.subject;
+  const auto& [kind, target, filter, name] = told.subject;
   return name != 0 && name == output_for(kind) &&
          (kind == RecordKind::kRouteLine ? plan_.routes.contains({*target.prefix, filter})
                                          : plan_.bans.contains(target)) &&
@@ -65,13 +65,13 @@ std::vector<Subject> Coordinator::due(RecordKind kind, Time now) const {
   if (name != 0 && kind == RecordKind::kRouteLine) {
     for (const auto& [route, id] : plan_.routes) {
       if (is_accepted(id, now)) {
-        subjects.push_back({kind, {route.prefix}, route.filter, 0, name});
+        subjects.push_back({kind, {route.prefix}, route.filter, name});
       }
     }
   } else if (name != 0) {
     for (const auto& [target, item] : plan_.bans) {
       if (target.prefix || kind == RecordKind::kBanLine) {
-        subjects.push_back({kind, target, {}, 0, name});
+        subjects.push_back({kind, target, {}, name});
       }
     }
   }
@@ -136,11 +136,10 @@ void Coordinator::log_scripts(Time now) {
 // A host that is only out of reach may hold bans for floods which this actor cannot see.
 void Coordinator::recall_scripts(const std::vector<ScriptLog::Entry>& entries, const std::vector<std::uint16_t>& silent,
                                  Time now) {
-  silent_ = silent;
   const bool is_first = !std::exchange(has_recalled_scripts_, true);
   for (const ScriptLog::Entry& entry : entries) {
     const bool is_gone =
-        !crew_.is_alive(entry.host, now - kGrace) &&
+        !crew_.is_alive(entry.host, now - kAway) &&
         (std::ranges::count(silent, entry.host) != 0 || std::ranges::count(crew_.actors(), entry.host) == 0);
     if (entry.host == id_ ? is_first : is_gone) {
       board_.merge(entry.added_to(board_.find(entry.script)));
@@ -154,7 +153,7 @@ void Coordinator::recall_scripts(const std::vector<ScriptLog::Entry>& entries, c
 
 // A script goes on while its actor stalls, and only its own address waits for it, so this is slower than a takeover.
 bool Coordinator::runs_elsewhere(const Record& told, Time now) const {
-  return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now - kGrace);
+  return told.runner && told.runner != id_ && crew_.is_alive(*told.runner, now - kAway);
 }
 
 bool Coordinator::may_lift(const Record& told, Time now) const {
@@ -168,8 +167,7 @@ bool Coordinator::may_lift(const Record& told, Time now) const {
   }
   if (told.on) {
     // Without the others, an actor that has just started may be about to prove the flood again.
-    return now >= born_ + kGrace || unban_of(told) != nullptr ||
-           !board_.of(RecordKind::kWish, told.subject.target).empty();
+    return now >= born_ + kAway || unban_of(told) != nullptr || !board_.leases_of(told.subject.target).empty();
   }
   if (told.failed) {
     return now >= told.until || unbanned_at(told) > told.stamp;
@@ -184,9 +182,7 @@ bool Coordinator::is_mine_to_lift(const Record& told, Time now) const {
   const auto is_bound = [&](std::uint16_t actor) {
     return told.is_held_by(actor) || (!told.on && told.unseen_until && last_runner(told) == actor);
   };
-  const auto will_lift = [&](const auto& run) {
-    return is_bound(run.first) && crew_.is_alive(run.first, now - kGrace);
-  };
+  const auto will_lift = [&](const auto& run) { return is_bound(run.first) && crew_.is_alive(run.first, now - kAway); };
   return is_bound(id_) || (told.runner == id_ && !told.on) ||
          (crew_.leads() && told.is_told() && std::ranges::none_of(told.history, will_lift));
 }
@@ -313,8 +309,8 @@ void Coordinator::describe(Notification& notification, const Record* before) con
     std::tie(last_order, ordered) = *next;
   }
   notification.author = ordered ? board_.orders().author_of(*ordered) : Author{};
-  notification.alert = ban.wish ? board_.find(*ban.wish)->text : "";
-  notification.victim = ban.wish ? std::optional(ban.wish->target) : std::nullopt;
+  const Lease* const lease = ban.lease ? board_.find(*ban.lease) : nullptr;
+  notification.alert = lease == nullptr ? "" : lease->flood.alert;
 }
 
 void Coordinator::seal(Notification& notification, Time now) {

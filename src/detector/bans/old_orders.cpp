@@ -114,7 +114,7 @@ std::optional<Record> record_in(std::span<const Counts> slot, Time now, Duration
     record.on = stored->has(kInForce);
   } else if (stored->has(kIsIpv6)) {
     record.subject = {.kind = RecordKind::kOldRequest, .name = stored->ipv6.bytes};
-    record.text = stored->has(kInForce) ? "" : "the order was refused";
+    record.failed = !stored->has(kInForce);
   } else {
     record.subject.kind = RecordKind::kOldUnbanOfAll;
   }
@@ -132,9 +132,9 @@ OrderSet convert_old_orders(std::span<const Record> records) {
   OrderSet orders;
   std::vector<OrderSet::Request> requests;
   for (const Record& record : records) {
-    const auto& [kind, target, filter, actor, name] = record.subject;
+    const auto& [kind, target, filter, name] = record.subject;
     if (kind == RecordKind::kOldRequest) {
-      requests.push_back({name, !record.text.empty(), record.stamp});
+      requests.push_back({name, record.failed, record.stamp});
     }
     if (kind != RecordKind::kOldOrder && kind != RecordKind::kOldUnbanOfAll) {
       continue;

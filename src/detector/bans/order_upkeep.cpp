@@ -11,7 +11,7 @@ namespace {
 
 using ingest::Prefix;
 
-/// An actor may be this late with a proof, so an exemption is kept for this long after its end and a linger.
+/// An actor may be this late with a proof, so an exemption is kept for this long after the leases that it could void.
 constexpr Duration kLatestProof = std::chrono::minutes(1);
 
 }  // namespace
@@ -79,9 +79,10 @@ void Coordinator::complete_unban_of_all(Time now) {
   }
   std::vector<std::optional<Prefix>> missed;
   for (const auto& [target, ban] : plan(now).bans) {
-    const Record* const wish = target.prefix && ban.since < all->stamp ? first_wish(target) : nullptr;
+    const Lease* const lease = target.prefix && ban.since < all->stamp ? first_lease(target) : nullptr;
     // Either test of its start may rest on a wrong wall clock.
-    if (wish != nullptr && wish->since < all->stamp && wish->began < all->given && wish->at < all->end()) {
+    if (lease != nullptr && lease->start.stamp < all->stamp && lease->start.time < all->given &&
+        lease->flood.proved_from < all->end()) {
       if (const Order* own = board_.orders().find(*target.prefix); own == nullptr || own->stamp < all->stamp) {
         missed.push_back(target.prefix);
       }
@@ -108,9 +109,12 @@ bool Coordinator::follows_orders() const {
 }
 
 void Coordinator::drop_old_orders(Time now) {
-  Time oldest_proof = now - rules_.config.linger - kLatestProof;
-  for (const auto& [wish, prefixes] : plan(now).exempt) {
-    oldest_proof = std::min(oldest_proof, board_.find(wish)->at);
+  Time oldest_proof = now - rules_.config.linger - kLongestUnconfirmed - kLatestProof;
+  const ExemptionEnds& exemptions = plan(now).exemption_ends;
+  for (const Lease& lease : board_.leases()) {
+    if (lease.flood.proved_from < oldest_proof && exemptions.voids(lease)) {
+      oldest_proof = lease.flood.proved_from;
+    }
   }
   std::vector<Prefix> old;
   for (const auto& [prefix, order] : board_.orders().live()) {
@@ -186,12 +190,8 @@ std::vector<SuspendedBan> Coordinator::suspended(Time now) {
 }
 
 std::vector<Exemption> Coordinator::exemptions(Time now) {
-  std::set<Prefix> flooded;
-  for (const auto& [subject, prefixes] : plan(now).exempt) {
-    if (const Record& wish = *board_.find(subject); !wish.lingers && !is_left(wish, now)) {
-      flooded.insert(prefixes.begin(), prefixes.end());
-    }
-  }
+  plan(now);
+  const std::set<Prefix> flooded = lessor_.exempt_floods();
   std::vector<Exemption> exemptions;
   for (const auto& [prefix, order] : board_.orders().live()) {
     if (board_.orders().exempts(prefix, now)) {

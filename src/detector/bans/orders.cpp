@@ -179,7 +179,7 @@ Handling Coordinator::diversion_in(const Prefix& prefix) const {
   // A flood's diversion around the prefix stays, so its traffic is diverted as before.
   for (unsigned length = 0; length < prefix.length(); ++length) {
     if (const auto wider = plan_.bans.find({Prefix(prefix.address(), length)});
-        wider != plan_.bans.end() && wider->second.handling.diverts && wider->second.wish) {
+        wider != plan_.bans.end() && wider->second.handling.diverts && wider->second.lease) {
       return {};
     }
   }
@@ -261,8 +261,8 @@ CommandResult Coordinator::ban(const Command& command, Time now) {
                                 part.to_string()));
     }
   }
-  const Record* wish = first_wish({prefix});
-  order.since = wish == nullptr || parts.front() != prefix ? order.stamp : wish->since;
+  const Lease* lease = first_lease({prefix});
+  order.since = lease == nullptr || parts.front() != prefix ? order.stamp : lease->start.stamp;
   CommandResult result;
   const Order* const old = orders.find(prefix);
   if (const std::optional<Time> end = orders.exemption_end(prefix, now)) {

@@ -6,95 +6,44 @@
 #include <utility>
 
 #include "detector/bans/exabgp.hpp"
-#include "detector/policy/prefix_search.hpp"
-#include "detector/proof/findings.hpp"
 #include "protocol/base/invariant.hpp"
 
 namespace tallycast::act {
 namespace {
 
-/// What one wish asks for one target.
-struct Claim {
-  const Record* wish = nullptr;
-  Handling handling;
-  bool may_filter = false;
-  /// Those of the wish's that still stand.
-  std::vector<TrafficKind> filters;
-  Time end;
-};
-
-/// Whether the first wish is another run's proof of the traffic for which the second has the filter.
-bool has_seen(const Record& rival, const Record& wish, const TrafficKind& filter) {
-  const Time seen = std::min(wish.seen(filter), wish.seen());
-  return (rival.subject.actor != wish.subject.actor ||
-          rival.subject.name / kMostProofs != wish.subject.name / kMostProofs) &&
-         rival.passed == wish.passed && rival.first_proved <= seen &&
-         (rival.lingers ? seen : wish.first_proved) < rival.seen() + kClockSpread;
-}
-
-/// A rule hides the traffic that it drops, so a later proof lacks it, and the rules of all floods are joined. Actors
-/// may choose other rules for one flood, and those are added only where they fit. Absent if only a blackhole will do.
-std::optional<std::vector<TrafficKind>> filters_for(std::span<const Claim> claims) {
-  std::vector<TrafficKind> needed;
-  std::vector<TrafficKind> others;
-  for (const Claim& claim : claims) {
-    for (const TrafficKind& filter : claim.filters) {
-      const bool is_known = std::any_of(claims.data(), &claim, [&](const Claim& it) {
-        return !it.filters.empty() && has_seen(*it.wish, *claim.wish, filter);
-      });
-      (is_known ? others : needed).push_back(filter);
+/// `leases` are one target's, with those of floods that go on first. An order decides the route. Otherwise a blackhole
+/// goes before a diversion.
+void choose_routes(std::span<const Lease* const> leases, Plan::Item& item) {
+  for (const Lease* lease : leases) {
+    const std::optional<TrafficKind>& filter = lease->remedy.filter;
+    if (filter && std::ranges::none_of(item.filters, [&](const TrafficKind& it) { return it.covers(*filter); })) {
+      std::erase_if(item.filters, [&](const TrafficKind& it) { return filter->covers(it); });
+      item.filters.insert(*filter);
     }
-  }
-  if (needed.empty()) {
-    return needed;
-  }
-  std::vector<TrafficKind> filters = joined_filters({needed.front()}, needed);
-  for (const TrafficKind& filter : others) {
-    const auto is_covered = [&](const TrafficKind& it) { return filter.covers(it); };
-    if (filters.size() < kMostFilters || std::ranges::any_of(filters, is_covered)) {
-      filters = joined_filters(filters, {filter});
-    }
-  }
-  return filters.empty() ? std::nullopt : std::optional(filters);
-}
-
-/// Those of floods that go on come first. An order decides the route. Otherwise a blackhole goes before a diversion.
-void choose_routes(std::span<const Claim> claims, Plan::Item& item) {
-  const std::optional<std::vector<TrafficKind>> filters = filters_for(claims);
-  if (filters) {
-    item.filters.insert(filters->begin(), filters->end());
   }
   if (item.ordered) {
     return;
   }
-  const auto drops_all = [&](const Claim& claim) {
-    // A flood that was proved before filters were wanted gives way to one that has some.
-    const bool needs_more = claim.wish->filters.empty() && (claim.wish->grounds.is_sifted || item.filters.empty());
-    return !claim.handling.diverts && (!claim.may_filter || needs_more || !filters);
-  };
-  auto decider = std::ranges::find_if(claims, drops_all);
-  item.blackhole = decider != claims.end();
-  if (!item.blackhole) {
-    decider = std::ranges::find_if(claims, [](const Claim& it) { return it.handling.diverts; });
-  }
-  item.handling = decider == claims.end() ? Handling{} : decider->handling;
+  const Remedy& decider = std::ranges::min(leases, {}, [](const Lease* it) {
+                            return std::pair(it->remedy.filter.has_value(), it->remedy.handling.diverts);
+                          })->remedy;
+  item.blackhole = !decider.filter && !decider.handling.diverts;
+  item.handling = decider.handling;
 }
 
-void add_figures(std::span<const Claim> claims, Plan::Item& item) {
-  item.lingers = std::ranges::all_of(claims, [](const Claim& it) { return it.wish->lingers; });
-  const Record& first = *std::ranges::min(claims, {}, [](const Claim& it) { return it.wish->since; }).wish;
-  item.first_wish = first.subject;
-  item.since = std::min(item.since, first.since);
-  for (const Claim& claim : claims) {
-    const Record& wish = *claim.wish;
-    item.until = std::max(item.until, claim.end);
-    if (wish.lingers != item.lingers) {
-      continue;
+void add_figures(std::span<const Lease* const> leases, Time now, Plan::Item& item) {
+  const Lease& first = *std::ranges::min(leases, {}, [](const Lease* it) { return it->start.stamp; });
+  item.first_lease = first.key();
+  item.since = std::min(item.since, first.start.stamp);
+  item.lingers = leases.front()->lingers(now);
+  for (const Lease* lease : leases) {
+    if (lease->lingers(now) != item.lingers) {
+      break;
     }
-    item.size = std::max(item.size, share_of(highest(wish.rate(), wish.proved), wish.passed.limit));
-    if (!item.wish || wish.packets_per_s > item.packets_per_s) {
-      item.packets_per_s = wish.packets_per_s;
-      item.wish = wish.subject;
+    item.size = std::max(item.size, lease->flood.size);
+    if (!item.lease || lease->flood.packets_per_s > item.packets_per_s) {
+      item.packets_per_s = lease->flood.packets_per_s;
+      item.lease = lease->key();
     }
   }
 }
@@ -145,8 +94,7 @@ void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Cr
     }
     for (const ingest::Prefix& part : order.parts(prefix)) {
       // A ban that a restore has suspended is upheld too, since another actor may have settled that already.
-      if (judge(part, order.handling, basis, dissent, plan) && orders.is_in_force(order) &&
-          !basis.withholds_bans_by_hand) {
+      if (judge(part, order.handling, basis, dissent, plan) && orders.is_in_force(order) && !basis.withholds_bans) {
         add_order(
             part,
             {.ordered = prefix,
@@ -161,143 +109,28 @@ void add_bans_by_hand(const OrderSet& orders, const Plan::Basis& basis, const Cr
   }
 }
 
-using Claims = std::map<Target, std::vector<Claim>>;
-
-/// The wish's filters that the rules still call for. The others are added to `lifts`.
-std::vector<TrafficKind> standing_filters(const Record& wish, const Measures& measures, Duration linger,
-                                          std::set<Lift>& lifts) {
-  // A kind's time is renewed about once in a period.
-  const Time since = wish.seen() - std::max(linger, 2 * wish.passed.period) - kGrace;
-  std::vector<TrafficKind> filters = wish.filters;
-  std::erase_if(filters, [&](const TrafficKind& it) {
-    return wish.is_lifted({.of = Lift::Of::kFilter, .filter = it}) || std::ranges::count(measures.needless, it) != 0;
-  });
-  FilterTimes seen = wish.filters_seen;
-  drop_ended_filters(filters, seen, since);
-  for (const TrafficKind& filter : wish.filters) {
-    if (std::ranges::count(filters, filter) == 0) {
-      lifts.insert({.of = Lift::Of::kFilter, .filter = filter});
-    }
-  }
-  return filters;
-}
-
-/// The end of the exemptions that bear on the measure, or kLongAgo. The plan notes it.
-Time note_exemptions(const Record& wish, const Measure& measure, Plan& plan) {
-  const Time end = plan.exemption_ends.for_wish(wish, measure);
-  if (end != kLongAgo) {
-    Time& last = plan.exempt_until.try_emplace(wish.subject, end).first->second;
-    last = std::max(last, end);
-  }
-  if (wish.at <= end) {
-    plan.exempt[wish.subject].push_back(measure.prefix);
-  }
-  return end;
-}
-
-/// The measure itself, unless new rules have it cover a diversion that was unbanned: one of the same response, this
-/// flood's own, or one whose response they have replaced. It is then divided at that one's edges, into the parts that
-/// were flooded.
-std::vector<Measure> divided(const Record& wish, const Measure& measure, const Plan::Basis& basis) {
-  using ingest::Prefix;
-  const OrderSet& orders = *basis.exemptions;
-  const auto is_flooded = [&](const Prefix& part) {
-    return std::ranges::any_of(flooded_prefixes(*wish.subject.target.prefix, wish.grounds),
-                               [&](const Prefix& it) { return it.contains(part) || part.contains(it); });
-  };
-  std::set<Prefix> unbanned;
-  for (auto inner = orders.live().upper_bound(measure.prefix);
-       measure.handling.diverts && inner != orders.live().end() && measure.prefix.contains(inner->first); ++inner) {
-    const auto& [prefix, order] = *inner;
-    if (order.is_ban() || order.handling.response.empty() || wish.at > order.end()) {
+void add_leases(const Board& board, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now, Plan& plan) {
+  std::map<Target, std::vector<const Lease*>> standing;
+  for (const Lease& lease : board.leases()) {
+    const auto& [target, filter, handling] = lease.remedy;
+    if (plan.exemption_ends.voids(lease)) {
       continue;
     }
-    const bool was_by_hand = order.handling.diverts;
-    const bool is_replaced = was_by_hand ? basis.config->exabgp.response(order.handling.response) == nullptr
-                                         : !basis.is_chosen(prefix, order.handling);
-    if (is_replaced || order.handling.response == measure.handling.response ||
-        (wish.first_proved <= order.given && is_flooded(prefix))) {
-      unbanned.insert(prefix);
-    }
-  }
-  if (unbanned.empty()) {
-    return {measure};
-  }
-  std::vector<Measure> parts;
-  const auto unban_of = [&](const Prefix& it) { return longest_around(unbanned, it); };
-  for (const auto& part : uniform_parts(unbanned, measure.prefix, unban_of)) {
-    if (is_flooded(part.first)) {
-      parts.push_back({part.first, measure.handling});
-    }
-  }
-  return parts;
-}
-
-/// Returns what the rules lift of the wish.
-std::set<Lift> add_claims(const Record& wish, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now,
-                          Plan& plan, Claims& claims) {
-  const Measures measures = basis.judge(wish);
-  const std::span<const ingest::Prefix> flooded = flooded_prefixes(*wish.subject.target.prefix, wish.grounds);
-  std::set<Lift> lifts;
-  const std::vector<TrafficKind> filters = standing_filters(wish, measures, basis.config->linger, lifts);
-  std::vector<Measure> allowed;
-  for (const Measure& whole : left_by(wish.lifted(), measures.all, flooded)) {
-    for (const Measure& measure : divided(wish, whole, basis)) {
-      const auto& [prefix, handling, may_filter] = measure;
-      const Time end = basis.end_of(wish, {prefix});
-      const Time exempt_until = note_exemptions(wish, measure, plan);
-      const bool counts = end >= now && wish.at > exempt_until;
-      if (basis.may_ban(prefix, handling) || basis.is_undecided(prefix, handling)) {
-        // A diversion that is void has not taken the place of a drop.
-        allowed.push_back({prefix, counts ? handling : Handling{}});
-      }
-      if (!counts) {
-        continue;
-      }
-      plan.lasts_until = std::min(plan.lasts_until, end);
-      plan.called_for.insert(prefix);
-      if (judge(prefix, handling, basis, dissent, plan)) {
-        Claim& claim = claims[{prefix}].emplace_back(Claim{&wish, handling, may_filter, filters, end});
-        std::erase_if(claim.filters,
-                      [&](const TrafficKind& it) { return !claim.may_filter || wish.seen(it) <= exempt_until; });
-      }
-    }
-  }
-  lifts.merge(spared_by(allowed, flooded));
-  return allowed.empty() ? std::set{Lift{}} : lifts;
-}
-
-void add_wishes(const Board& board, const Plan::Basis& basis, const Crew::Dissent& dissent, Time now, Plan& plan) {
-  Claims claims;
-  for (const Record& wish : board.of(RecordKind::kWish)) {
-    if (!wish.stands()) {
-      continue;
-    }
-    const Target& target = wish.subject.target;
-    const Time end = basis.end_of(wish, target);
-    std::set<Lift> lifts;
-    if (end < now) {
-      lifts = {Lift{}};
-    } else if (target.prefix) {
-      lifts = add_claims(wish, basis, dissent, now, plan, claims);
-    } else {
-      claims[target].push_back({.wish = &wish, .end = end});
-    }
-    plan.lasts_until = std::min(plan.lasts_until, end < now ? Time::max() : end);
-    std::erase_if(lifts, [&](const Lift& it) { return wish.is_lifted(it); });
-    if (!lifts.empty()) {
-      plan.lifts[wish.subject] = std::move(lifts);
-    }
-  }
-  if (basis.withholds_bans_by_hand) {
-    std::erase_if(claims, [](const auto& it) { return it.first.prefix.has_value(); });
-  }
-  for (auto& [target, all] : claims) {
-    std::ranges::stable_sort(all, {}, [](const Claim& it) { return it.wish->lingers; });
-    Plan::Item& item = plan.bans[target];
-    add_figures(all, item);
     if (target.prefix) {
-      choose_routes(all, item);
+      plan.called_for.insert(*target.prefix);
+    }
+    if (!target.prefix || (judge(*target.prefix, handling, basis, dissent, plan) && !basis.withholds_bans)) {
+      standing[target].push_back(&lease);
+      plan.lasts_until = std::min(plan.lasts_until, lease.lingers(now) ? Time::max() : lease.flood.current_until);
+    }
+  }
+  for (auto& [target, leases] : standing) {
+    // Of two responses for one flood, the later lease has the present one.
+    std::ranges::sort(leases, {}, [now](const Lease* it) { return std::pair(it->lingers(now), ~it->number); });
+    Plan::Item& item = plan.bans[target];
+    add_figures(leases, now, item);
+    if (target.prefix) {
+      choose_routes(leases, item);
     }
   }
 }
@@ -328,7 +161,7 @@ std::vector<Route> routes_in_line(const std::map<Target, Plan::Item>& bans) {
 ExemptionEnds::ExemptionEnds(const OrderSet& orders, Time now) {
   for (const auto& [prefix, order] : orders.live()) {
     if (const std::optional<Time> end = orders.exemption_end(prefix, now)) {
-      ends_.emplace_hint(ends_.end(), prefix, *end);
+      ends_.emplace_hint(ends_.end(), prefix, End{*end, order.is_ban() ? Handling{} : order.handling});
       lengths_.insert(prefix.length());
     }
   }
@@ -340,42 +173,31 @@ Time ExemptionEnds::of(const Target& target, const Handling& handling) const {
     return end;
   }
   const ingest::Prefix& prefix = *target.prefix;
-  for (auto inner = ends_.lower_bound(prefix);
-       !handling.diverts && inner != ends_.end() && prefix.contains(inner->first); ++inner) {
-    end = std::max(end, inner->second);
+  for (auto inner = ends_.lower_bound(prefix); inner != ends_.end() && prefix.contains(inner->first); ++inner) {
+    const auto& [time, lifted] = inner->second;
+    const bool was_such = !lifted.response.empty() && (!lifted.diverts || lifted.response == handling.response);
+    end = std::max(end, !handling.diverts || was_such ? time : end);
   }
   for (const unsigned length : lengths_) {
     if (const auto outer = ends_.find({prefix.address(), std::min(length, prefix.length())}); outer != ends_.end()) {
-      end = std::max(end, outer->second);
+      end = std::max(end, outer->second.time);
     }
   }
   return end;
 }
 
-Time ExemptionEnds::for_wish(const Record& wish, const Measure& measure) const {
-  const auto spares_drops = [&](const auto& it) { return it.first.of == Lift::Of::kDrops && wish.is_lifted(it.first); };
-  const bool was_drop =
-      measure.handling.diverts && !wish.handling.diverts && std::ranges::none_of(wish.lifts, spares_drops);
-  return std::max(of({measure.prefix}, measure.handling), was_drop ? of(wish.subject.target, {}) : kLongAgo);
-}
-
 Plan Plan::for_watching(const Board& board, Time now) {
   Plan plan;
   call_for_orders(board.orders(), now, plan);
-  for (const Record& wish : board.of(RecordKind::kWish)) {
-    if (wish.stands()) {
-      plan.lifts[wish.subject] = {Lift{}};
-    }
-  }
   return plan;
 }
 
 Plan Plan::of(const Board& board, const Basis& basis, const Crew::Dissent& dissent, Time now) {
   Plan plan;
   call_for_orders(board.orders(), now, plan);
-  plan.exemption_ends = ExemptionEnds(*basis.exemptions, now);
+  plan.exemption_ends = ExemptionEnds(board.orders(), now);
   add_bans_by_hand(board.orders(), basis, dissent, now, plan);
-  add_wishes(board, basis, dissent, now, plan);
+  add_leases(board, basis, dissent, now, plan);
   for (const Route& route : basis.config->exabgp.pipe.empty() ? std::vector<Route>() : routes_in_line(plan.bans)) {
     const Handling& handling = plan.bans.at({route.prefix}).handling;
     TALLYCAST_ASSERT(plan.upheld.contains(route.prefix, route.filter ? Handling{} : handling));

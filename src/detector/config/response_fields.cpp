@@ -87,7 +87,7 @@ void check_sum(Section& section, const act::ExabgpConfig& exabgp, const act::Gro
   if (!response.diverts) {
     section.fail("on_sum",
                  fmt::format("is '{}', which drops traffic, but a sum proves no address to be a victim. Name a "
-                             "[[response]] that diverts, or set ban_prefixes",
+                             "[[response]] that diverts, or set ban_unit = \"prefix\" with a limit for each prefix",
                              group.on_sum));
   }
   std::set<Prefix> routes;

@@ -35,6 +35,22 @@ std::optional<Duration> read_window(Section& section) {
   return window;
 }
 
+std::optional<act::BanUnit> read_unit(Section& section) {
+  bool bans_prefixes = false;
+  section.read("ban_prefixes", bans_prefixes);
+  if (bans_prefixes) {
+    section.fail("ban_prefixes",
+                 R"(has given way to ban_unit. Take it out to ban only addresses, or write ban_unit = "prefix" to ban )"
+                 "the whole tracked prefix, even for a flood on one address");
+  }
+  std::optional<std::string> unit = section.has("ban_prefixes") ? std::optional("host") : std::nullopt;
+  section.read("ban_unit", unit);
+  if (unit && unit != "host" && unit != "prefix") {
+    section.fail("ban_unit", R"(must be "host" or "prefix")");
+  }
+  return unit ? std::optional(unit == "host" ? act::BanUnit::kHost : act::BanUnit::kPrefix) : std::nullopt;
+}
+
 void read_detect(Section section, RulesFile& rules) {
   rules.window = read_window(section).value_or(rules.window);
   act::Policy& policy = rules.policy;
@@ -43,7 +59,7 @@ void read_detect(Section section, RulesFile& rules) {
   section.read("hold_ms", policy.hold);
   section.read("min_samples", policy.min_samples);
   section.read("detect_within_ms", policy.detect_within);
-  section.read("ban_prefixes", policy.ban_prefixes);
+  policy.ban_unit = read_unit(section).value_or(policy.ban_unit);
   policy.allow = act::with_wholes(read_prefixes(section, "allow"));
   if (const std::vector<ingest::Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
     policy.bannable = act::with_wholes(own);
@@ -62,7 +78,7 @@ act::Group read_group(Section& section, act::Policy& policy, const act::ExabgpCo
   group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
   section.read("hold_ms", group.hold);
   group.window = read_window(section);
-  section.read("ban_prefixes", group.ban_prefixes);
+  group.ban_unit = read_unit(section);
   section.read("alert_only", group.alert_only);
   read_target_limits(section, group, policy);
   read_choice_of_responses(section, exabgp, group);

@@ -135,9 +135,6 @@ void TrafficReplica::poll() {
   inputs_.poll();
   owners_.poll();
   groups_.follow(detection_.configuration());
-  if (const std::unique_lock alone(changing_, std::try_to_lock); alone) {
-    follow_ban_basis();
-  }
   // A ban of release 0.2.0, which had one shard, names its prefix by the key.
   if (!active_ && replica_.caught_up_in_any_shard() &&
       (settings_->cluster.shards > 1 || prefixes_.table()->is_confirmed())) {
@@ -162,7 +159,9 @@ void TrafficReplica::use(Configuration next) {
     traffic_.set_limits(limits);
   }
   detection_.apply(std::move(next));
-  follow_ban_basis();
+  if (active_) {
+    actions_->reconfigure(action_settings(*detection_.configuration()));
+  }
   inputs_.use_targets(*table, detection_.configuration()->rules);
   inputs_.use(*table, detection_.configuration()->rules.policy.allow, [&] {
     if (moves_keys) {
@@ -177,19 +176,6 @@ void TrafficReplica::use(Configuration next) {
     if (prefixes_.is_confirmed(shard, *table)) {
       replica_.release(shard);
     }
-  }
-}
-
-void TrafficReplica::follow_ban_basis() {
-  const auto banned = [this] {
-    std::vector<ingest::Prefix> prefixes;
-    if (const auto bans = active_ ? actions_->bans() : nullptr) {
-      std::ranges::transform(*bans, std::back_inserter(prefixes), &act::Ban::prefix);
-    }
-    return prefixes;
-  };
-  if (ban_basis_.follow(detection_.configuration(), banned, Clock::now()) && active_) {
-    actions_->reconfigure(action_settings(*ban_basis_.get()));
   }
 }
 
@@ -227,10 +213,11 @@ std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& action
   const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
   const auto may_have_input = [this](std::uint16_t id) { return inputs_.may_have_input(id); };
   return std::make_unique<AttackTracker>(
-      AttackTracker::Host{[this] { return ban_basis_.get(); },
+      AttackTracker::Host{[this] { return detection_.configuration(); },
                           active_alerts,
                           {peers(), may_have_input},
-                          [this](std::uint64_t id) { return detection_.detector().metered(id); }},
+                          [this](std::uint64_t id) { return detection_.detector().metered(id); },
+                          [this](Time now) { return detection_.detector().heard(now); }},
       actions, *history_);
 }
 
@@ -240,7 +227,8 @@ void TrafficReplica::activate() {
   history_ = std::make_unique<HistoryKeeper>(
       id_, peers(), [this] { return detection_.configuration()->rules.actions.actors_in(roster_->get()->cluster); },
       settings_->cluster.replicas[id_].data_dir);
-  actions_ = std::make_unique<act::Actions>(replica_, id_, action_settings(*ban_basis_.get()), call_to_actors(peers()));
+  actions_ = std::make_unique<act::Actions>(replica_, id_, action_settings(*detection_.configuration()),
+                                            call_to_actors(peers()));
   follow_actors();
   active_ = true;
 }

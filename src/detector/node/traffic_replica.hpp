@@ -8,7 +8,6 @@
 
 #include "detector/actor/actions.hpp"
 #include "detector/config/host_rules.hpp"
-#include "detector/node/apply/ban_basis.hpp"
 #include "detector/node/counts_api.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/exporter_owners.hpp"
@@ -52,7 +51,6 @@ class TrafficReplica final : public NodeService {
   /// Counts, flags and acts by it from now on, and publishes in the shards whose keys it has confirmed.
   void use(Configuration next);
   /// Has the actor go by the latest configuration, as far as it may yet.
-  void follow_ban_basis();
   /// Until it has the witnesses' prefixes, its lists may lack the floods at added ones.
   [[nodiscard]] bool is_serving() const;
   [[nodiscard]] std::shared_ptr<const ingest::PrefixTable> table_for_clients() const;
@@ -75,7 +73,6 @@ class TrafficReplica final : public NodeService {
   ExporterOwners owners_;
   PrefixMap prefixes_;
   Detection detection_;
-  BanBasis ban_basis_{detection_.configuration()};
   CountsApi counts_;
   GroupTraffic groups_{traffic_};
   /// Both are set before `active_`.

@@ -13,8 +13,8 @@ bool prevails(const Group& one, const Group& other, Group::Setting setting) {
   switch (setting) {
     case kAlertOnly:
       return one.alert_only > other.alert_only;
-    case kBanPrefixes:
-      return one.ban_prefixes < other.ban_prefixes;
+    case kBanUnit:
+      return one.ban_unit < other.ban_unit;
     case kHold:
       return one.hold > other.hold;
     default:
@@ -34,8 +34,8 @@ bool Group::sets(Setting setting) const {
       return window && !limits_any;
     case Setting::kHold:
       return hold && !limits_any;
-    case Setting::kBanPrefixes:
-      return ban_prefixes.has_value();
+    case Setting::kBanUnit:
+      return ban_unit.has_value();
     case Setting::kResponse:
       return response.has_value();
     case Setting::kAlertOnly:

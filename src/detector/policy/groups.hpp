@@ -15,6 +15,9 @@
 
 namespace tallycast::act {
 
+/// What a prefix's limit bans: each address that passes it, or the tracked prefix as one victim.
+enum class BanUnit : std::uint8_t { kHost, kPrefix };
+
 struct Group {
   std::string name;
   /// The group holds every tracked prefix inside these.
@@ -29,7 +32,7 @@ struct Group {
   std::optional<Duration> hold;
   std::optional<Duration> window;
   /// Absent: the default's.
-  std::optional<bool> ban_prefixes;
+  std::optional<BanUnit> ban_unit;
   /// No ban may cover an address for which this is true.
   std::optional<bool> alert_only;
   /// It has limits for hosts or kinds of traffic, which are in Policy::targets.
@@ -40,7 +43,7 @@ struct Group {
   std::string on_sum;
 
   /// What a group may say of each member. Only one that sets no limit gives a window or a hold.
-  enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanPrefixes, kResponse, kAlertOnly };
+  enum class Setting : std::uint8_t { kLimits, kWindow, kHold, kBanUnit, kResponse, kAlertOnly };
   [[nodiscard]] bool sets(Setting setting) const;
   [[nodiscard]] bool limits_sum() const { return sum_limit != detect::Rate{}; }
 };

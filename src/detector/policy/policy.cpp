@@ -55,7 +55,7 @@ void validate_group(const Policy& policy, const Group& group) {
   if (group.prefixes.empty()) {
     throw Error(fmt::format("group '{}' has no prefixes", group.name));
   }
-  if (!group.sets(kLimits) && !group.window && !group.limits_sum() && !group.ban_prefixes && !group.alert_only &&
+  if (!group.sets(kLimits) && !group.window && !group.limits_sum() && !group.ban_unit && !group.alert_only &&
       !group.hold && !group.limits_targets && !group.response) {
     throw Error(fmt::format("group '{}' sets no limit, on its prefixes or on their sum", group.name));
   }
@@ -177,9 +177,9 @@ detect::Rule Policy::rule_for(const Prefix& tracked) const {
   return rule;
 }
 
-bool Policy::bans_whole(const Prefix& tracked) const {
-  const Group* group = groups.deciding(kBanPrefixes, tracked);
-  return group != nullptr ? *group->ban_prefixes : ban_prefixes;
+BanUnit Policy::unit_of(const Prefix& tracked) const {
+  const Group* group = groups.deciding(kBanUnit, tracked);
+  return group != nullptr ? *group->ban_unit : ban_unit;
 }
 
 std::vector<Prefix> Policy::only_flagged_in(const Prefix& prefix) const {
@@ -236,7 +236,7 @@ detect::Rules compile(const Policy& policy, const ingest::PrefixTable& table, Mi
   add_keys(deciding, rules.each);
   for (const Group& group : policy.groups) {
     for (const Prefix& prefix : group.prefixes) {
-      group.ban_prefixes ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
+      group.ban_unit ? members(table, prefix, group.name, misfits) : spared(prefix, group.name);
       if (group.sets(kLimits) || group.sets(kWindow)) {
         require_whole(table, prefix, group.name, misfits);
       }
@@ -281,7 +281,7 @@ void require_rules_kept(const Policy& policy, const ingest::PrefixTable& before,
   require_kept(policy.allow, kAllowName);
   for (const Group& group : policy.groups) {
     // Only `alert_only` and the limits of targets go by the address, and not by the prefix that it counts for.
-    if (group.sets(kLimits) || group.sets(kWindow) || group.limits_sum() || group.sets(kHold) || group.ban_prefixes) {
+    if (group.sets(kLimits) || group.sets(kWindow) || group.limits_sum() || group.sets(kHold) || group.ban_unit) {
       require_kept({group.prefixes.begin(), group.prefixes.end()}, group.name);
     }
   }

@@ -23,16 +23,14 @@ struct Policy {
   Groups groups;
   /// No ban covers any of these, and the tracked prefixes inside them raise no alert and count toward no sum.
   std::set<ingest::Prefix> allow;
-  /// A flood that no single address accounts for may get a whole prefix banned.
-  bool ban_prefixes = false;
+  BanUnit ban_unit = BanUnit::kHost;
   TargetRules targets;
   /// The operator's own addresses. No ban lies outside them. Absent: all that are tracked.
   std::optional<std::set<ingest::Prefix>> bannable;
 
   /// The limits on this tracked prefix by itself.
   [[nodiscard]] detect::Rule rule_for(const ingest::Prefix& tracked) const;
-  /// What `ban_prefixes` says for this tracked prefix.
-  [[nodiscard]] bool bans_whole(const ingest::Prefix& tracked) const;
+  [[nodiscard]] BanUnit unit_of(const ingest::Prefix& tracked) const;
   /// The widest parts of the prefix for which `alert_only` holds.
   [[nodiscard]] std::vector<ingest::Prefix> only_flagged_in(const ingest::Prefix& prefix) const;
   /// Whether it holds for all of the prefix.

@@ -2,6 +2,7 @@
 // answer goes by addresses, so no group's name or place in the file matters. It has no I/O and no clock.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,28 +12,22 @@
 
 namespace tallycast::act {
 
+/// One ban that a flood calls for. The prefix of a diversion is what is announced.
+struct Measure {
+  ingest::Prefix prefix;
+  Handling handling;
+  /// It drops only the flood's kinds of traffic.
+  bool filters = false;
+};
+
 struct Measures {
   std::vector<Measure> all;
   /// Why some or all of them had to be left out.
   std::optional<std::string> refusal;
-  /// The filters whose traffic these rules allow.
-  std::vector<TrafficKind> needless;
 };
 
-/// The parts of a Verdict that the rules judge.
-struct Proof {
-  ingest::Prefix victim;
-  Allowance passed;
-  detect::Rate proved;
-  Grounds grounds;
-  /// For a sum: the name that its group had.
-  std::string group;
-};
-
-/// The victim, or the members of a sum.
-inline std::span<const ingest::Prefix> flooded_prefixes(const ingest::Prefix& victim, const Grounds& grounds) {
-  return victim == kWholeSum ? std::span(grounds.members) : std::span(&victim, 1);
-}
+/// What the rules call for against a flood on this victim, or with kWholeSum on the sum of the group with this name.
+using Judge = std::function<Measures(const ingest::Prefix& victim, const std::string& group)>;
 
 /// The rules and prefixes in force. They must outlive its use, and that of the Terms which it gives. Until the table is
 /// confirmed, every prefix is taken to be tracked.
@@ -51,16 +46,12 @@ struct BanRules {
   /// Whether it is one address, or lies in one IPv6 host and holds no other.
   [[nodiscard]] bool is_one_host(const ingest::Prefix& prefix) const;
 
-  /// What a flood that was proved under any rules calls for under these. Each address of the victim gets the response
-  /// of its own group. A flood that passes none of their limits gets nothing, and no refusal.
-  [[nodiscard]] Measures judge(const Proof& proof) const;
-  /// For a diversion of release 0.9.0, whose proof has what was announced in place of the victim.
-  [[nodiscard]] Measures judge_announced(Proof proof, const std::string& response) const;
+  /// Each address of the victim gets the response of its own group.
+  [[nodiscard]] Measures measures_for(const ingest::Prefix& victim) const;
+  [[nodiscard]] Measures measures_for_sum(const std::string& name) const;
 
   /// Whether any address of the prefix is to get filters.
   [[nodiscard]] bool wants_filters(const ingest::Prefix& prefix) const;
-  /// Whether a group that overlaps the prefix has this response, for its victims or its sum.
-  [[nodiscard]] bool may_choose(const std::string& response, const ingest::Prefix& prefix) const;
   /// What all of its addresses' groups choose. That is empty for the usual blackhole or filters, or if they differ.
   [[nodiscard]] Handling handling_of(const ingest::Prefix& prefix) const;
 };

@@ -99,12 +99,6 @@ double Load::surprise(const detect::Rate& limit, Duration span) const {
   return most;
 }
 
-double Load::lightness(const detect::Rate& limit, Duration span, double weight) const {
-  const double seen = seconds_at(limit);
-  const double allowed = Seconds(span).count();
-  return seen < allowed ? chernoff(seen, allowed, weight) : 0;
-}
-
 double Load::weight(const detect::Rate& limit) const {
   const auto [by_packets, by_bits] = in_seconds(*this, limit);
   return weight_of(by_packets.sum > by_bits.sum ? by_packets : by_bits);
@@ -133,10 +127,6 @@ void Evidence::add(const Evidence& other) {
 
 void Evidence::forget(Time time) {
   std::erase_if(spans_, [time](const auto& span) { return span.first.second <= time; });
-}
-
-void Evidence::forget_after(Time time) {
-  std::erase_if(spans_, [time](const auto& span) { return span.first.second > time; });
 }
 
 void Evidence::trim(const Allowance& allowance, Time now) {
@@ -219,10 +209,16 @@ std::optional<Evidence::Flood> Evidence::crest(const detect::Rate& limit, Time f
   return highest;
 }
 
+std::optional<Evidence::Flood> Evidence::reading(const detect::Rate& limit, Duration window) const {
+  const std::optional<Time> since = proof_since({limit, window});
+  return since ? crest(limit, *since, *since, Duration::max()) : std::nullopt;
+}
+
 bool Evidence::follow(const Allowance& allowance, std::optional<Flood>& flood) {
   std::optional<Flood> next;
   if (flood) {
-    next = crest(allowance.limit, flood->last_over, Time::min(), longest_beside(std::max(flood->reach, kLeastReach)));
+    // A span of over twice the flood's reach is of another source.
+    next = crest(allowance.limit, flood->last_over, Time::min(), 2 * std::max(flood->reach, kLeastReach));
   }
   if (next) {
     next->reach = flood->reach;

@@ -15,9 +15,6 @@ namespace tallycast::act {
 /// A longer span is likely a flow's, whose traffic took all of it.
 inline constexpr Duration kLongestHold = std::chrono::seconds(5);
 
-/// A longer span is of another source than a flood that shows within `reach`.
-constexpr Duration longest_beside(Duration reach) { return 2 * reach; }
-
 /// An amount of traffic, as far as samples show it.
 struct Load {
   struct Estimate {
@@ -42,8 +39,6 @@ struct Load {
   /// The chance that traffic at the limit, over `span`, would give samples as heavy as these is below e to the minus
   /// this. It is zero under the limit, and infinite for exact counts above it.
   [[nodiscard]] double surprise(const detect::Rate& limit, Duration span) const;
-  /// The same for samples as light as these, in the unit that is further over. `weight` is what one stands for.
-  [[nodiscard]] double lightness(const detect::Rate& limit, Duration span, double weight) const;
   /// What one sample stands for, in seconds at the limit. It is zero for exact counts.
   [[nodiscard]] double weight(const detect::Rate& limit) const;
   [[nodiscard]] detect::Rate rate_over(Duration span) const;
@@ -105,8 +100,6 @@ class Evidence {
   void add(const Span& span) { spans_[{span.begin, span.end}] += span.load; }
   /// Drops the spans that ended by `time`.
   void forget(Time time);
-  /// Drops the spans that ended after `time`.
-  void forget_after(Time time);
   /// Drops the spans that are too old to be of use.
   void trim(const Allowance& allowance, Time now);
 
@@ -114,6 +107,8 @@ class Evidence {
   [[nodiscard]] std::optional<Time> proof_since(const Allowance& allowance) const;
   /// For each unit, the most that surely passed within one period, as a rate. It rests on the newest spans.
   [[nodiscard]] detect::Rate most_within(Duration period) const;
+  /// The newest traffic that was surely over the limit for a `window`, which may be too little for a proof.
+  [[nodiscard]] std::optional<Flood> reading(const detect::Rate& limit, Duration window) const;
   /// Moves the flood on while its traffic keeps up with the limit, or starts one on a proof. False if neither happened.
   bool follow(const Allowance& allowance, std::optional<Flood>& flood);
   /// Whether the traffic since the flood's last moment has fallen further behind the limit than chance explains.

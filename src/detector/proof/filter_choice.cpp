@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "detector/proof/findings.hpp"
 
@@ -186,8 +187,7 @@ void FilterChoice::hear(const Sample& packet) {
 }
 
 void FilterChoice::note_dropped(const TrafficKind& rule, const Span& packet) {
-  auto& [lately, recent, most] = dropped_.try_emplace(rule, Dropped{{packet.end}}).first->second;
-  recent.add(packet, allowance_.grain());
+  Span& lately = dropped_.try_emplace(rule, Span{packet.end}).first->second;
   if (packet.end - lately.begin > patience_) {
     lately = {packet.end};
   }
@@ -201,16 +201,6 @@ void FilterChoice::note_dropped(const TrafficKind& rule, const Span& packet) {
 void FilterChoice::drop(const TrafficKind& rule) {
   filters_ = joined_filters(filters_.empty() ? std::vector{rule} : filters_, std::vector(rule.protocol ? 1 : 0, rule));
   is_blackhole_ = filters_.empty();
-  Dropped wider;
-  for (const auto& [narrower, dropped] : dropped_) {
-    if (std::ranges::count(filters_, narrower) == 0) {
-      wider.most = highest(wider.most, dropped.most);
-      wider.recent.add(dropped.recent);
-    }
-  }
-  if (!is_blackhole_) {
-    dropped_.try_emplace(filters_.back(), std::move(wider));
-  }
   rest_ = {};
   last_resort_.reset();
   rest_proved_.reset();
@@ -244,11 +234,7 @@ void FilterChoice::review(Time now, Duration linger) {
       rule && (packets_.size() >= kSamplesForKind || now - *rest_proved_ >= kMostPatiences * patience_)) {
     drop(*rule);
   }
-  for (auto& [rule, dropped] : dropped_) {
-    dropped.most = highest(dropped.most, dropped.recent.most_within(allowance_.period));
-    dropped.recent.trim(allowance_, now);
-  }
-  drop_ended_filters(filters_, seen_, now - std::max(linger, 2 * patience_));
+  end_rules(now - std::max(linger, 2 * patience_));
   std::erase_if(dropped_, [this](const auto& it) { return !seen_.contains(it.first); });
   std::erase_if(packets_, [&](const Sample& packet) { return packet.time < now - kMostPatiences * patience_; });
   rest_.trim(allowance_, now);
@@ -268,14 +254,21 @@ void FilterChoice::review(Time now, Duration linger) {
   since_proof_ = {};
 }
 
-FilterRates FilterChoice::rates() const {
-  FilterRates rates;
-  for (const TrafficKind& rule : filters_) {
-    if (const auto dropped = dropped_.find(rule); dropped != dropped_.end()) {
-      rates[rule] = highest(dropped->second.most, dropped->second.recent.most_within(allowance_.period));
+// A wider rule takes the times of those that it has replaced.
+void FilterChoice::end_rules(Time since) {
+  Time last = Time::min();
+  for (const auto& [kind, time] : std::exchange(seen_, {})) {
+    for (const TrafficKind& filter : filters_) {
+      if (filter.covers(kind)) {
+        Time& own = seen_.try_emplace(filter, time).first->second;
+        own = std::max(own, time);
+        last = std::max(last, time);
+      }
     }
   }
-  return rates;
+  since = std::min(since, last);
+  std::erase_if(filters_, [&](const TrafficKind& it) { return seen_.contains(it) && seen_.at(it) < since; });
+  std::erase_if(seen_, [&](const auto& it) { return it.second < since; });
 }
 
 void FilterChoice::conclude() {

@@ -10,9 +10,11 @@
 
 #include "detector/policy/traffic_kind.hpp"
 #include "detector/proof/evidence.hpp"
-#include "detector/proof/grounds.hpp"
 
 namespace tallycast::act {
+
+/// For each filter, until when its kind of traffic is known to have been part of the flood.
+using FilterTimes = std::map<TrafficKind, Time>;
 
 /// A victim's own clients may send nearly all that the limit allows, so the proof of its ban says little of the attack.
 /// Each rule therefore needs that same proof, for the traffic that no narrower rules could drop. A blackhole is the
@@ -37,22 +39,16 @@ class FilterChoice {
   /// Empty for a blackhole, which is final.
   [[nodiscard]] const std::vector<TrafficKind>& filters() const { return filters_; }
   [[nodiscard]] const FilterTimes& seen() const { return seen_; }
-  [[nodiscard]] FilterRates rates() const;
 
  private:
-  /// The traffic of one rule.
-  struct Dropped {
-    Span lately;
-    Evidence recent;
-    Rate most;
-  };
-
   /// If no rule is chosen yet, and all packets so far are of one kind: the narrowest rule for that.
   [[nodiscard]] std::optional<TrafficKind> sole_rule() const;
   /// For traffic that stays over the limit though no rule is proved: the narrowest that is over it, by estimate.
   [[nodiscard]] std::optional<TrafficKind> estimated_rule(Time now) const;
   /// A rule with no protocol is the blackhole.
   void drop(const TrafficKind& rule);
+  /// Drops the rules whose kinds were last seen before `since`, except the latest.
+  void end_rules(Time since);
   void note_dropped(const TrafficKind& rule, const Span& packet);
 
   Allowance allowance_;
@@ -60,7 +56,8 @@ class FilterChoice {
   Duration patience_;
   std::vector<TrafficKind> filters_;
   FilterTimes seen_;
-  std::map<TrafficKind, Dropped> dropped_;
+  /// The recent traffic of each rule.
+  std::map<TrafficKind, Span> dropped_;
   bool is_blackhole_ = false;
   /// The traffic that no rule drops: a sample of its recent packets, their sums, and since when those are a proof.
   std::vector<ingest::Sample> packets_;

@@ -13,7 +13,6 @@ namespace tallycast::act {
 namespace {
 
 using ingest::Address;
-using ingest::Prefix;
 using ingest::Sample;
 using Seconds = std::chrono::duration<double>;
 
@@ -38,7 +37,6 @@ constexpr double kSurpriseOfSureFlood = 8;
 /// Traffic has risen if it is this many times the usual. A rise by less than this share of the limit explains no alert.
 constexpr double kRise = 1.5;
 constexpr double kLeastRise = 0.15;
-constexpr double kNearlyAll = 0.9;
 /// A sample with no time reaches an actor with a longer interval than this.
 constexpr Duration kLongestInterval = std::chrono::minutes(30);
 constexpr std::size_t kMostShown = 16;
@@ -393,39 +391,6 @@ Findings describe(std::span<const Sample> flood, const detect::Rate& by, const s
     }
   }
   return findings;
-}
-
-bool has_victim(std::span<const Sample> flood, const detect::Rate& limit, Time known) {
-  const Address busiest = parts_by(weigh(flood, limit), &Seen::destination).front().first;
-  std::vector<Sample> own;
-  std::ranges::copy_if(flood, std::back_inserter(own), [&](const Sample& one) { return one.destination() == busiest; });
-  const Span span = span_of(flood_in(own, limit));
-  return span.load.surprise(limit, std::max(flood.back().time, known) - span.begin) > kSurpriseOfVictim;
-}
-
-// It must hold the address in the middle of the traffic.
-Prefix narrowest(std::span<const Sample> flood, const detect::Rate& limit) {
-  const Span span = span_of(flood);
-  std::vector<Seen> seen = weigh(flood, limit);
-  const auto load_in = [&](const Prefix& prefix) {
-    double load = 0;
-    for (const Seen& one : seen) {
-      load += prefix.contains(one.destination) ? one.load : 0;
-    }
-    return load;
-  };
-  std::ranges::sort(seen, {}, &Seen::destination);
-  const double total = load_in(Prefix(seen.front().destination, 0));
-  auto middle = seen.begin();
-  for (double load = middle->load; load < total / 2;) {
-    load += (++middle)->load;
-  }
-  const double enough = std::clamp(Seconds(span.end - span.begin).count(), kNearlyAll * total, total);
-  Prefix prefix(middle->destination, middle->destination.width());
-  while (prefix.length() > 0 && load_in(prefix) < enough) {
-    prefix = Prefix(middle->destination, prefix.length() - 1);
-  }
-  return prefix;
 }
 
 }  // namespace tallycast::act

@@ -77,9 +77,5 @@ std::optional<detect::Rate> rate_of(std::span<const ingest::Sample> flood, Time 
 /// while that of the others rose.
 Findings describe(std::span<const ingest::Sample> flood, const detect::Rate& by,
                   const std::set<ingest::Address>& victims = {}, const UsualTraffic& usual = {});
-/// Whether the busiest address, from the start of its own flood until `known`, is over the limit by itself.
-bool has_victim(std::span<const ingest::Sample> flood, const detect::Rate& limit, Time known);
-/// The narrowest prefix that takes nearly all of the flood, and enough of it to be over the limit.
-ingest::Prefix narrowest(std::span<const ingest::Sample> flood, const detect::Rate& limit);
 
 }  // namespace tallycast::act

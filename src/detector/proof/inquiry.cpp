@@ -27,13 +27,10 @@ constexpr Duration kLookBack = std::chrono::seconds(1);
 constexpr Duration kPastWaits = milliseconds(300);
 constexpr Duration kPastKept = std::chrono::seconds(30);
 constexpr int kHoldsKept = 3;
-/// No period is as long.
-constexpr Seconds kMostVolume = std::chrono::hours(1);
 constexpr std::size_t kFewSamples = 64;
 /// Each record is described this often, or less often among many.
 constexpr Duration kRecordLasts = std::chrono::seconds(1);
 constexpr std::ptrdiff_t kFewRecords = 256;
-constexpr Duration kOlderGap = milliseconds(2);
 /// The share of the allowance from which a proof is near, and the surprise that tells that from one heavy sample.
 constexpr double kNearProof = 0.2;
 constexpr double kSurpriseOfHurry = 3;
@@ -56,14 +53,6 @@ constexpr double kStridesNeverMissed = 64;
 
 bool is_one_address(const Prefix& prefix) { return prefix.length() == prefix.address().width(); }
 
-/// `own` has a figure wherever `wider` has.
-detect::Rate tighter(const detect::Rate& wider, detect::Rate own) {
-  for (const auto unit : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
-    own.*unit = wider.*unit > 0 ? std::min(own.*unit, wider.*unit) : own.*unit;
-  }
-  return own;
-}
-
 std::vector<Sample> filtered(std::span<const Sample> samples, const auto& keeps) {
   std::vector<Sample> kept;
   std::ranges::copy_if(samples, std::back_inserter(kept), [&](const Sample& one) { return keeps(one.destination()); });
@@ -79,25 +68,6 @@ Duration usual_wait(std::span<const Sample> samples) {
   const auto usual = waits.begin() + (std::ssize(waits) - 1) / 2;
   std::ranges::nth_element(waits, usual);
   return waits.empty() ? Duration() : *usual;
-}
-
-/// Drops the packets whose intervals are far longer than the flood's proof, unless such traffic is a flood by itself. A
-/// minute of the neighbours' flows would outweigh a second of the flood.
-void drop_slow_bystanders(std::vector<Sample>& packets, const Evidence& traffic, const Allowance& allowance, Time now) {
-  const std::optional<Time> since = traffic.proof_since(allowance);
-  if (!since) {
-    return;
-  }
-  const Duration longest = longest_beside(now - *since);
-  Evidence slow;
-  for (const Span& span : traffic.spans()) {
-    if (span.end - span.begin > longest) {
-      slow.add(span);
-    }
-  }
-  if (!slow.proof_since(allowance)) {
-    std::erase_if(packets, [longest](const Sample& it) { return it.time - it.since > longest; });
-  }
 }
 
 }  // namespace
@@ -122,8 +92,8 @@ void Inquiry::set_terms(const Terms& terms) {
   for (auto& [address, suspect] : addresses_) {
     renew(suspect, {address, address.width()});
   }
-  for (Suspect* const wide : {&spread_, &sum_, &counts_}) {
-    if (renew(*wide, wide->conviction ? wide->conviction->prefix : tracked_.value_or(kWholeSum))) {
+  for (Suspect* const wide : {&all_, &counts_}) {
+    if (renew(*wide, tracked_.value_or(kWholeSum))) {
       wide->evidence = {};
     }
   }
@@ -141,9 +111,22 @@ bool Inquiry::wants_counts() const {
   return terms_.may_divert || (terms_.may_ban && (terms_.may_ban_prefix || is_one_address(*tracked_)));
 }
 
+bool Inquiry::judges_all() const {
+  return terms_.may_divert || (terms_.may_ban && terms_.may_ban_prefix && !is_one_address(*tracked_));
+}
+
 bool Inquiry::is_victim(const Address& address) const {
   const auto found = addresses_.find(address);
   return found != addresses_.end() && found->second.flood;
+}
+
+void Inquiry::choose_by(const Sample& packet) {
+  if (const auto own = addresses_.find(packet.destination()); own != addresses_.end() && own->second.choice) {
+    own->second.choice->hear(packet);
+  }
+  if (all_.choice) {
+    all_.choice->hear(packet);
+  }
 }
 
 void Inquiry::hear(const SampledTraffic& sampled) {
@@ -156,11 +139,16 @@ void Inquiry::hear(const SampledTraffic& sampled) {
       whole_.evidence.add(span, grain());
       whole_.unrecorded.add(passed, sampled.ingress, terms_.allowance.limit);
       course_.rates.add(passed);
-      if (terms_.may_divert) {
-        sum_.evidence.add(span, grain());
+      const double load = span.load.seconds_at(terms_.allowance.limit);
+      if (judges_all()) {
+        all_.evidence.add(span, grain());
+        all_.carried.add(sampled.ingress, load);
       }
-      Suspect& suspect = address ? suspect_at(*address) : spread_;
-      suspect.evidence.add(span, grain());
+      Suspect& suspect = address ? suspect_at(*address) : nameless_;
+      if (address) {
+        suspect.evidence.add(span, grain());
+        suspect.carried.add(sampled.ingress, load);
+      }
       suspect.unrecorded.add(passed, sampled.ingress, terms_.allowance.limit);
     }
   }
@@ -173,9 +161,7 @@ void Inquiry::hear(const SampledTraffic& sampled) {
       } else if (!tracked_ || !is_one_address(*tracked_)) {
         remainder_.trace().hear(sample);
       }
-      if (std::optional<FilterChoice>& choice = (is_victim(address) ? addresses_[address] : spread_).choice) {
-        choice->hear(sample);
-      }
+      choose_by(sample);
     }
   }
   stride_ = std::max(stride_, sampled.stride);
@@ -221,7 +207,7 @@ void Inquiry::flagged(Time time) {
 }
 
 std::vector<Conviction> Inquiry::judge(const Look& look) {
-  const auto& [limit, period, kind] = terms_.allowance;
+  const detect::Rate& limit = terms_.allowance.limit;
   std::ranges::stable_sort(samples_, {}, &Sample::time);
   hold_ = usual_interval(samples_);
   wait_ = usual_wait(samples_);
@@ -231,15 +217,13 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   claims_until_ = std::exchange(has_claims_, false) ? look.now : claims_until_;
   const Time known = std::max(look.heard_until, look.now - kLateAnswer);
   std::vector<Conviction> convictions;
+  readings_.clear();
   in_a_hurry_ = false;
   const std::size_t recorded = records_.size();
   for (auto& [address, suspect] : addresses_) {
     judge_address(address, suspect);
-    const detect::Rate& own = suspect.terms.allowance.limit;
-    in_a_hurry_ = in_a_hurry_ || (terms_.may_ban && !suspect.flood &&
-                                  suspect.evidence.excess(own, look.now) > kNearProof * Seconds(period).count() &&
-                                  suspect.evidence.total().surprise(own, grain()) > kSurpriseOfHurry);
-    report(suspect, known, convictions);
+    in_a_hurry_ = in_a_hurry_ || (terms_.may_ban && is_near_proof(suspect));
+    report(suspect, {address, address.width()}, known, convictions);
   }
   use_past();
   describe_victims(look.now);
@@ -247,16 +231,11 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
     remainder_.trace().forget([this](const Address& address) { return records_.contains(address); });
   }
   review_remainder(settled());
-  if (terms_.may_ban && terms_.may_ban_prefix && !judge_spread(Over::kHosts, look) &&
-      tracked_->family() == ingest::Family::kIpv6) {
-    judge_spread(Over::kAddresses, look);
-  }
   if (wants_counts() && look.heard_until > started_) {
     judge_counts(known);
   }
-  report(spread_, known, convictions);
-  if (terms_.may_divert) {
-    judge_sum(known, convictions);
+  if (judges_all()) {
+    judge_all(known, convictions);
   }
   report_counts(known, convictions);
   whole_.flood->reach = std::max(whole_.flood->reach, hold_);
@@ -267,7 +246,18 @@ std::vector<Conviction> Inquiry::judge(const Look& look) {
   is_calm_ = known > next_sum_due_ && whole_.evidence.has_calmed(*whole_.flood, limit, known) &&
              std::ranges::none_of(addresses_, [](const auto& it) { return it.second.flood.has_value(); }) &&
              std::ranges::none_of(convictions, &Conviction::lasting);
-  return terms_.may_ban || terms_.may_divert ? convictions : std::vector<Conviction>();
+  if (!terms_.may_ban && !terms_.may_divert) {
+    convictions.clear();
+    readings_.clear();
+  }
+  return convictions;
+}
+
+bool Inquiry::is_near_proof(const Suspect& suspect) const {
+  const detect::Rate& limit = suspect.terms.allowance.limit;
+  return !suspect.flood &&
+         suspect.evidence.excess(limit, looked_) > kNearProof * Seconds(terms_.allowance.period).count() &&
+         suspect.evidence.total().surprise(limit, grain()) > kSurpriseOfHurry;
 }
 
 void Inquiry::judge_address(const Address& address, Suspect& suspect) {
@@ -293,7 +283,7 @@ void Inquiry::release(Suspect& suspect, Time time) {
 }
 
 void Inquiry::review_remainder(Time settled) {
-  release(spread_, Time::max());
+  release(nameless_, Time::max());
   remainder_.review({settled, terms_.allowance.limit, terms_.window, hold_, wait_});
 }
 
@@ -473,75 +463,18 @@ void Inquiry::describe_victims(Time now) {
   }
 }
 
-Prefix Inquiry::host_of(const Address& address) const {
-  const auto found = addresses_.find(address);
-  const unsigned length = found != addresses_.end() ? found->second.terms.host_length : 0;
-  return {address, length > tracked_->length() ? length : address.width()};
-}
-
-bool Inquiry::judge_spread(Over over, const Look& look) {
-  const detect::Rate& limit = terms_.allowance.limit;
-  const auto name_of = [&](const Address& address) {
-    return over == Over::kHosts ? host_of(address) : Prefix(address, address.width());
-  };
-  std::map<Prefix, Spread::Host> hosts;
-  for (const auto& [address, suspect] : addresses_) {
-    Spread::Host& host = hosts[name_of(address)];
-    // A host that may have more than its whole prefix is no more a part of a spread flood than a victim is.
-    host.allowance = {tighter(limit, suspect.terms.allowance.limit), terms_.allowance.period};
-    host.traffic.add(suspect.evidence);
-    if (suspect.last_over) {
-      host.flooded_until =
-          std::max(host.flooded_until, suspect.flood ? Time::max() : *suspect.last_over + terms_.allowance.period);
-    }
+// A sum's limit convicts no address, and nor does that of a prefix which is one victim.
+void Inquiry::judge_all(Time known, std::vector<Conviction>& convictions) {
+  if (terms_.may_divert || !terms_.may_ban_addresses) {
+    convictions.clear();
+    readings_.clear();
   }
-  const Spread spread(hosts, spread_.evidence, look.room / kSamplesPerAddress, {look.now, look.heard_until, hold_});
-  const auto flood_under = [&](const Allowance& allowance) {
-    Evidence sure = spread.sure();
-    Evidence likely = spread.likely();
-    sure.forget(spread_judged_until_);
-    likely.forget(spread_judged_until_);
-    std::optional<Evidence::Flood> flood = spread_.flood;
-    return (flood || sure.proof_since(allowance)) && likely.follow(allowance, flood) ? flood : std::nullopt;
-  };
-  std::optional<Evidence::Flood> flood = flood_under(terms_.allowance);
-  if (!flood) {
-    return false;
+  const Prefix prefix = tracked_.value_or(kWholeSum);
+  if (all_.evidence.follow(all_.terms.allowance, all_.flood)) {
+    convict(all_, prefix, tracked_ && !all_.conviction ? std::span(samples_) : std::span<const Sample>());
   }
-  std::vector<Sample> packets(older_samples_.begin(), older_samples_.end());
-  packets.insert(packets.end(), samples_.begin(), samples_.end());
-  std::erase_if(packets, [&](const Sample& it) { return !spread.counts(name_of(it.destination()), it.time); });
-  drop_slow_bystanders(packets, spread.likely(), terms_.allowance, look.now);
-  std::ranges::stable_sort(packets, {}, &Sample::time);
-  const std::span<const Sample> stretch = flood_in(packets, limit);
-  // A slow answer stretches the spans of a victim until it seems light, but not the times of its packets.
-  if (stretch.size() < kFewSamples / 2 || has_victim(stretch, limit, std::min(heard_until_, samples_.back().time))) {
-    return false;
-  }
-  Prefix prefix = narrowest(stretch, limit);
-  if (spread_.conviction && spread_.conviction->prefix.contains(prefix)) {
-    prefix = spread_.conviction->prefix;
-  }
-  const OwnTerms own = terms_of(prefix);
-  flood = own.allowance == terms_.allowance ? flood : flood_under(own.allowance);
-  const auto holds_prefix = [&](const Sample& it) { return host_of(it.destination()).contains(prefix); };
-  if (!flood || is_one_address(prefix) || (over == Over::kAddresses && std::ranges::none_of(stretch, holds_prefix))) {
-    return false;
-  }
-  spread_.terms = own;
-  spread_.flood = flood;
-  spread_judged_until_ = flood->last_over;
-  convict(spread_, prefix, packets);
-  return true;
-}
-
-// A sum's limit convicts no address.
-void Inquiry::judge_sum(Time known, std::vector<Conviction>& convictions) {
-  convictions.clear();
-  if (sum_.evidence.follow(terms_.allowance, sum_.flood)) {
-    convict(sum_, kWholeSum, {});
-  }
-  report(sum_, known, convictions);
+  in_a_hurry_ = in_a_hurry_ || (tracked_ && is_near_proof(all_));
+  report(all_, prefix, known, convictions);
 }
 
 void Inquiry::judge_counts(Time known) {
@@ -578,16 +511,19 @@ void Inquiry::judge_counts(Time known) {
 
 void Inquiry::report_counts(Time known, std::vector<Conviction>& convictions) {
   std::vector<Conviction> own;
-  report(counts_, known, own);
+  report(counts_, tracked_.value_or(kWholeSum), known, own);
   if (!own.empty() && (counts_speak_ || counts_spoke_)) {
     convictions.emplace_back(own.front()).lasting = own.front().lasting && counts_speak_;
+  }
+  if (!own.empty() && !counts_speak_) {
+    readings_.emplace_back(own.front()).is_proof = false;
   }
   counts_spoke_ = counts_speak_ = counts_speak_ && counts_.flood;
 }
 
 void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sample> packets) {
   const detect::Rate& limit = suspect.terms.allowance.limit;
-  if (!suspect.conviction || suspect.conviction->prefix != prefix) {
+  if (!suspect.conviction) {
     const std::span<const Sample> stretch = since_onset(packets, limit);
     // Packets date a flood to the tick, while the spans of its proof reach back into the traffic before it.
     const Span& lead = suspect.flood->lead;
@@ -601,7 +537,6 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
         .passed = suspect.terms.allowance,
         .proved_from = lead.begin,
         .findings = std::make_shared<const Findings>(stretch.empty() ? Findings{} : describe(stretch, limit))};
-    suspect.conviction->is_sifted = suspect.terms.flowspec;
     suspect.proof = {};
     suspect.choice.reset();
     // Among many victims, the packets of this one may be yet to come. Counts never have any.
@@ -613,7 +548,7 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
   Conviction& conviction = *suspect.conviction;
   conviction.last_over = suspect.flood->last_over;
   conviction.report_due = conviction.last_over + suspect.flood->lag;
-  conviction.volume = std::chrono::duration_cast<Duration>(std::min(Seconds(suspect.flood->volume), kMostVolume));
+  conviction.ingresses = suspect.carried.shares();
   const auto& [begin, end, load] = suspect.flood->lead;
   suspect.proof.add({begin, end - Duration(1), load}, grain());
   suspect.proof.trim(suspect.terms.allowance, end);
@@ -627,7 +562,6 @@ void Inquiry::convict(Suspect& suspect, const Prefix& prefix, std::span<const Sa
     suspect.choice->review(looked_, terms_.linger);
     conviction.filters = suspect.choice->filters();
     conviction.filters_seen = suspect.choice->seen();
-    conviction.filter_rates = suspect.choice->rates();
     in_a_hurry_ = in_a_hurry_ || suspect.choice->is_open();
   }
   if (!suspect.terms.flowspec || (suspect.choice && !suspect.choice->is_open() && conviction.filters.empty())) {
@@ -646,8 +580,18 @@ void Inquiry::choose_after_exemption(Suspect& suspect, std::span<const Sample> p
   }
 }
 
-void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convictions) {
+void Inquiry::report(Suspect& suspect, const Prefix& prefix, Time now, std::vector<Conviction>& convictions) {
   if (!suspect.conviction) {
+    const Allowance& allowance = suspect.terms.allowance;
+    if (const std::optional<Evidence::Flood> reading = suspect.evidence.reading(allowance.limit, terms_.window)) {
+      readings_.push_back({.prefix = prefix,
+                           .rate = reading->lead.load.rate_over(reading->lead.end - reading->lead.begin),
+                           .passed = allowance,
+                           .last_over = reading->last_over,
+                           .report_due = reading->last_over + reading->lag,
+                           .ingresses = suspect.carried.shares(),
+                           .is_proof = false});
+    }
     return;
   }
   suspect.conviction->lasting = !suspect.evidence.has_calmed(*suspect.flood, suspect.terms.allowance.limit, now);
@@ -657,20 +601,13 @@ void Inquiry::report(Suspect& suspect, Time now, std::vector<Conviction>& convic
   }
   if (!suspect.choice || !suspect.choice->is_open()) {
     convictions.push_back(*suspect.conviction);
+  } else {
+    readings_.emplace_back(*suspect.conviction).is_proof = false;
   }
   if (!suspect.conviction->lasting) {
     suspect.conviction.reset();
     suspect.flood.reset();
     suspect.choice.reset();
-  }
-}
-
-void Inquiry::keep_some(std::span<const Sample> dropped) {
-  const Time last = older_samples_.empty() ? dropped.front().time : older_samples_.back().time;
-  const auto wanted = static_cast<std::size_t>(std::max<Duration::rep>((dropped.back().time - last) / kOlderGap, 1));
-  const std::size_t stride = std::max<std::size_t>(dropped.size() / wanted, 1);
-  for (std::size_t i = stride / 2; i < dropped.size(); i += stride) {
-    older_samples_.emplace_back(dropped[i]).packets *= stride;
   }
 }
 
@@ -686,7 +623,7 @@ void Inquiry::make_room(const Look& look) {
   for (const auto& [load, address] :
        std::views::drop(unproved, static_cast<std::ptrdiff_t>(look.room / kSamplesPerAddress))) {
     release(addresses_.at(address), Time::max());
-    spread_.evidence.add(addresses_.extract(address).mapped().evidence);
+    addresses_.erase(address);
   }
   std::erase_if(records_, [](const auto& it) { return it.second.is_over; });
   for (VictimRecord& record : std::views::values(records_)) {
@@ -695,7 +632,7 @@ void Inquiry::make_room(const Look& look) {
   }
   trace_.make_room(look.room, look.now - kSamplesLast - hold_, terms_.allowance.limit);
   remainder_.trace().make_room(look.room / 2, remainder_.oldest() - terms_.allowance.period, terms_.allowance.limit);
-  for (Suspect* suspect : {&whole_, &spread_, &sum_, &counts_}) {
+  for (Suspect* suspect : {&whole_, &all_, &counts_}) {
     suspect->evidence.trim(terms_.allowance, look.now);
   }
   std::erase_if(sums_, [&](const Span& sum) { return sum.end < look.now - kSamplesLast; });
@@ -709,13 +646,6 @@ void Inquiry::make_room(const Look& look) {
   const auto recent =
       std::ranges::lower_bound(samples_, look.now - kSamplesLast - kHoldsKept * hold_, {}, &Sample::time);
   const std::size_t kept = std::min(std::max<std::size_t>(samples_.end() - recent, kFewSamples), look.room);
-  if (terms_.may_ban_prefix && samples_.size() > kept) {
-    keep_some(std::span(samples_).first(samples_.size() - kept));
-  }
-  while (!older_samples_.empty() &&
-         (older_samples_.size() > look.room / 2 || older_samples_.front().time < look.now - kSamplesLast)) {
-    older_samples_.pop_front();
-  }
   if (samples_.size() > kept) {
     samples_.erase(samples_.begin(), samples_.end() - static_cast<std::ptrdiff_t>(kept));
     is_settled_ = first_found_.has_value();

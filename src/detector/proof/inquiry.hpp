@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -17,7 +16,7 @@
 #include "detector/proof/filter_choice.hpp"
 #include "detector/proof/flood_record.hpp"
 #include "detector/proof/remainder.hpp"
-#include "detector/proof/spread.hpp"
+#include "detector/proof/verdict.hpp"
 
 namespace tallycast::act {
 
@@ -48,8 +47,6 @@ struct SampledTraffic {
 /// What the rules say about an address, or another part of a prefix.
 struct OwnTerms {
   Allowance allowance;
-  /// Of the IPv6 host that it lies in, or else its own.
-  unsigned host_length = 0;
   bool flowspec = false;
 };
 
@@ -59,6 +56,7 @@ struct Terms {
   /// The rule's window.
   Duration window{};
   bool may_ban = false;
+  /// The whole prefix is one victim.
   bool may_ban_prefix = false;
   /// The prefix's counts may have traffic to allowed addresses, which is no evidence.
   bool has_allowed_part = false;
@@ -69,45 +67,14 @@ struct Terms {
   bool is_proved_by_meters = false;
   /// The meters may have counts for it that came with no packets.
   bool may_be_published = true;
+  bool may_ban_addresses = true;
   /// How long a filter outlasts its kind of traffic.
   Duration linger = std::chrono::seconds(60);
   /// It is given `allowance`.
   std::function<OwnTerms(const ingest::Prefix&, const Allowance&)> of_part =
-      [](const ingest::Prefix& part, const Allowance& wider) { return OwnTerms{wider, part.length()}; };
+      [](const ingest::Prefix&, const Allowance& wider) { return OwnTerms{wider}; };
   /// When the last exemption of a part ends. Its filters are chosen anew from the traffic after that.
   std::function<Time(const ingest::Prefix&)> exempt_until = [](const ingest::Prefix&) { return Time::min(); };
-};
-
-/// Stands for the prefix in the conviction of a group's sum.
-inline constexpr ingest::Prefix kWholeSum;
-
-/// An address, or a prefix, whose own traffic has been proved to pass the allowance.
-struct Conviction {
-  ingest::Prefix prefix;
-  /// Empty for a blackhole.
-  std::vector<TrafficKind> filters;
-  detect::Rate rate;
-  Allowance passed;
-  /// The most that surely passed within one of its periods.
-  detect::Rate proved;
-  /// The start of the newest stretch of traffic that proves it by itself.
-  Time proved_from;
-  Time last_over;
-  /// The flood may still go on.
-  bool lasting = true;
-  /// Of its own flood.
-  std::shared_ptr<const Findings> findings;
-  /// As in Grounds.
-  Duration volume{};
-  bool is_sifted = false;
-  FilterTimes filters_seen;
-  FilterRates filter_rates;
-  /// As Grounds::members, for an IPv6 host.
-  std::vector<ingest::Prefix> addresses;
-  /// A flood that is reported seldom may go on until then with no sign of it.
-  std::optional<Time> report_due;
-  /// When its traffic was last reported, at any rate. Empty if only `last_over` is known.
-  std::optional<Time> heard;
 };
 
 class Inquiry {
@@ -143,6 +110,8 @@ class Inquiry {
   };
   /// Returns the floods that go on, and once more each that has ended.
   std::vector<Conviction> judge(const Look& look);
+  /// As of the last judge(): what was over its limit, and is not among those.
+  [[nodiscard]] const std::vector<Conviction>& readings() const { return readings_; }
   /// Renews the findings, which are of the whole attack so far. Returns the packets that they rest on, if any.
   std::span<const ingest::Sample> examine();
   /// Drops what is too old, or too much. Call it at the end of each look.
@@ -182,6 +151,7 @@ class Inquiry {
     Evidence proof;
     std::optional<FilterChoice> choice;
     Time chosen_from;
+    detect::IngressLoads carried;
     /// The traffic that may yet turn out to be part of a flood.
     Course unrecorded;
     RateCurve past;
@@ -191,6 +161,9 @@ class Inquiry {
 
   [[nodiscard]] OwnTerms terms_of(const ingest::Prefix& part) const { return terms_.of_part(part, terms_.allowance); }
   Suspect& suspect_at(const ingest::Address& address);
+  /// Gives the packet to the choices of filters that it bears on.
+  void choose_by(const ingest::Sample& packet);
+  [[nodiscard]] bool is_near_proof(const Suspect& suspect) const;
   void judge_address(const ingest::Address& address, Suspect& suspect);
   /// For an address whose flood has just moved on.
   void renew_record(const ingest::Address& address, Suspect& suspect, std::span<const ingest::Sample> packets);
@@ -210,20 +183,16 @@ class Inquiry {
   void review_remainder(Time settled);
   void follow_whole(bool goes_on);
   void extend_trace(Time now);
-  /// The address's IPv6 host, if that is a part of the prefix, or else the address.
-  [[nodiscard]] ingest::Prefix host_of(const ingest::Address& address) const;
-  /// A flood is spread over several hosts, or over the addresses of one IPv6 host. True if it has moved on.
-  enum class Over : std::uint8_t { kHosts, kAddresses };
-  bool judge_spread(Over over, const Look& look);
+  /// Whether all of its traffic together can lead to a ban.
+  [[nodiscard]] bool judges_all() const;
   void judge_counts(Time known);
-  /// Their conviction ends when packets account for the counts, and returns if their flood outlasts the packets'.
+  /// While packets account for the counts, these only extend a ban.
   void report_counts(Time known, std::vector<Conviction>& convictions);
-  void judge_sum(Time known, std::vector<Conviction>& convictions);
+  void judge_all(Time known, std::vector<Conviction>& convictions);
   /// Starts or renews the suspect's conviction, whose flood has just moved on. `packets` are a sample of that flood.
   void convict(Suspect& suspect, const ingest::Prefix& prefix, std::span<const ingest::Sample> packets);
   void choose_after_exemption(Suspect& suspect, std::span<const ingest::Sample> packets);
-  static void report(Suspect& suspect, Time now, std::vector<Conviction>& convictions);
-  void keep_some(std::span<const ingest::Sample> dropped);
+  void report(Suspect& suspect, const ingest::Prefix& prefix, Time now, std::vector<Conviction>& convictions);
   [[nodiscard]] Duration grain() const { return terms_.allowance.grain(); }
 
   std::optional<ingest::Prefix> tracked_;
@@ -237,11 +206,10 @@ class Inquiry {
 
   Suspect whole_;
   std::map<ingest::Address, Suspect> addresses_;
-  /// Its evidence is what no address of `addresses_` has, and its flood is the one that is spread over many.
-  Suspect spread_;
-  Time spread_judged_until_;
-  /// All the traffic of a sum that may divert. Unlike `whole_`, it has a flood only once that is proved.
-  Suspect sum_;
+  /// It has the traffic of the addresses that were too light to be named.
+  Suspect nameless_;
+  /// All the traffic, where that is one victim's or a sum's. Unlike `whole_`, it has a flood only once that is proved.
+  Suspect all_;
   /// The traffic by the meters, which also have what was published with no packets.
   Suspect counts_;
   /// Sums whose packets may be yet to come.
@@ -262,11 +230,10 @@ class Inquiry {
   /// The counts have a flood that no packets account for, and had one at the look before.
   bool counts_speak_ = false;
   bool counts_spoke_ = false;
+  std::vector<Conviction> readings_;
 
   /// The newest, in order of time after a judge().
   std::vector<ingest::Sample> samples_;
-  /// A few of those that had to make room. They show how far a flood that sweeps a prefix has gone.
-  std::deque<ingest::Sample> older_samples_;
   /// Of all the prefix's traffic while it was over the limit.
   Trace trace_;
   std::optional<Time> first_found_;

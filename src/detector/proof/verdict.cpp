@@ -2,12 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "detector/inputs/target_counter.hpp"
 #include "detector/policy/prefix_search.hpp"
 
 namespace tallycast::act {
 namespace {
 
 using ingest::Prefix;
+
+/// A report may come this long after it was due.
+constexpr Duration kLateReport = std::chrono::seconds(1);
 
 std::optional<std::string> why_unusable(const Handling& handling, ingest::Family family, const ExabgpConfig& exabgp) {
   const Response* const response = exabgp.response(handling.response);
@@ -55,6 +61,35 @@ std::optional<std::string> why_not_dropped(const Prefix& prefix, const Policy& p
 }
 
 }  // namespace
+
+std::vector<Conviction> convictions_by(const detect::Alert& alert, const detect::MeteredSums& sums, Time now) {
+  const std::optional<detect::HostProof> proof = alert.proof();
+  const Time last_over = alert.last_over.value_or(sums.last_over);
+  const Duration lag = lag_of({Time(), Time(std::max(sums.interval, proof ? proof->interval : Duration()))});
+  const Conviction common{.prefix = ingest::prefix_of(alert.target()),
+                          .rate = alert.peak,
+                          .passed = {alert.limit},
+                          .ingresses = alert.ingresses};
+  std::vector<Conviction> convictions;
+  if (proof) {
+    Conviction& proved = convictions.emplace_back(common);
+    proved.proved = proof->proved;
+    proved.proved_from = proof->from;
+    proved.last_over = proof->last_over;
+    proved.report_due = proof->last_over + lag;
+    // An alert also stays active for its hold, and while nothing is heard.
+    const Time heard = sums.recent.empty() ? proof->last_over : std::max(proof->last_over, sums.recent.back().to);
+    proved.lasting =
+        alert.active() && now < std::min(proof->renewed_by, heard + std::max(kLastsUnrenewed, lag + kLateReport));
+  }
+  if (!proof || last_over > proof->last_over) {
+    Conviction& reading = convictions.emplace_back(common);
+    reading.is_proof = false;
+    reading.last_over = last_over;
+    reading.report_due = last_over + lag;
+  }
+  return convictions;
+}
 
 std::optional<std::string> why_forbidden(const Prefix& prefix, const Policy& policy, const ExabgpConfig& exabgp,
                                          const Handling& handling) {

@@ -1,6 +1,7 @@
 // What the evidence calls for, and what may never be banned. It has no I/O and no clock.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,50 +10,61 @@
 #include "detector/alerts/alert.hpp"
 #include "detector/policy/config.hpp"
 #include "detector/policy/policy.hpp"
+#include "detector/proof/filter_choice.hpp"
 #include "detector/proof/findings.hpp"
-#include "detector/proof/grounds.hpp"
-#include "detector/proof/lifts.hpp"
 
 namespace tallycast::act {
 
-/// An actor keeps this many proofs for one victim: for its several limits, and for earlier floods that were larger.
-inline constexpr unsigned kMostProofs = 8;
+/// Stands for the prefix in the conviction of a group's sum.
+inline constexpr ingest::Prefix kWholeSum;
+/// Looks are at most a second apart. A flood that nobody looks at any more, as when its prefix is retired, is taken to
+/// go on for no longer than this.
+inline constexpr Duration kLastsUnrenewed = std::chrono::seconds(3);
 
-/// One flood that an actor has proved.
-struct Verdict {
-  /// The victim, or kWholeSum. Empty for an alert on a group's sum, which `alert.rule` names and which gives only JSON
-  /// lines.
-  std::optional<ingest::Prefix> prefix;
+/// An address, or a prefix, whose own traffic is over its limit.
+struct Conviction {
+  ingest::Prefix prefix;
   /// The kinds of traffic to drop, each with a Flowspec rule. Empty: all of it, with a blackhole.
   std::vector<TrafficKind> filters;
-  /// The prefix's own traffic when it was proved to be over the limit.
   detect::Rate rate;
-  /// What it was proved to pass.
   Allowance passed;
-  /// The most that surely passed within one of its periods, by which other rules can judge it.
+  /// The most that surely passed within one of its periods.
   detect::Rate proved;
   /// The start of the newest stretch of traffic that proves it by itself.
   Time proved_from;
-  /// The start of the oldest such stretch, and when the flood was last seen.
-  Time first_proved;
   Time last_over;
-  /// When the ban ends, unless the flood is seen again.
-  Time until;
-  /// It has not been over the limit for some seconds.
-  bool lingers = false;
-  /// The latest alert under which it was over the limit. That may have ended.
-  detect::Alert alert;
-  /// Of that alert, and never null.
-  std::shared_ptr<const Findings> findings;
-  /// Which of the victim's proofs it is, below kMostProofs.
-  unsigned slot = 0;
-  Grounds grounds;
-  /// By the rules under which the flood was last seen.
-  std::set<Lift> spared;
+  /// The flood of a proof may still go on.
+  bool lasting = true;
+  /// Of its own flood, and never null.
+  std::shared_ptr<const Findings> findings = std::make_shared<const Findings>();
   FilterTimes filters_seen;
-  /// As in Conviction.
+  /// A flood that is reported seldom may go on until then with no sign of it.
   std::optional<Time> report_due;
+  /// The largest of those that carry it.
+  std::vector<IngressShare> ingresses;
+  /// Otherwise it is only a reading: over the limit, but not for the allowance's whole period. That starts no ban, and
+  /// extends one that stands.
+  bool is_proof = true;
 };
+
+struct Verdict {
+  Conviction flood;
+  /// For a group's sum, its `rule` names the group.
+  detect::Alert alert;
+  /// It is an alert on a group's sum, which gives only JSON lines.
+  bool is_only_alert = false;
+};
+
+/// What an actor has learnt since it last said so.
+struct Sightings {
+  std::vector<Verdict> verdicts;
+  /// These and the earlier verdicts have all floods of that time.
+  std::optional<detect::Heard> heard;
+};
+
+/// What the meters say of a host: its proof if it has one, and a reading if it has been over its limit since. `sums`
+/// are those of its alert.
+std::vector<Conviction> convictions_by(const detect::Alert& alert, const detect::MeteredSums& sums, Time now);
 
 /// Why no output may cover the prefix, as in "it is wider than /24", or empty. It holds for every ban, whether by hand
 /// or by an alert, and whether new or in force when the settings change.

@@ -30,14 +30,15 @@ class World {
   struct Disk {
     std::vector<Record> records;
     OrderSet orders;
+    Leases leases;
   };
   struct Actor {
     std::unique_ptr<Coordinator> running;
     Disk disk;
     Outputs outputs;
+    /// The floods that its detector last saw, and since when that has heard the meters.
     std::map<Prefix, Verdict> verdicts;
-    /// When its detector flagged each flood that goes on.
-    std::map<Prefix, Time> alerts;
+    std::optional<Time> hears_from;
     std::vector<Subject> scripts;
     /// Its detector sees nothing.
     bool blind = false;
@@ -73,7 +74,8 @@ class World {
                   actors[id].outputs};
     configure(id);
     at(id).board().merge(actors[id].disk.orders);
-    at(id).restore(actors[id].disk.records, actors[id].outputs, clock(id));
+    at(id).restore(actors[id].disk.records, actors[id].outputs);
+    at(id).restore(actors[id].disk.leases, {}, clock(id));
   }
   void configure(std::uint16_t id) {
     if (rules) {
@@ -89,12 +91,12 @@ class World {
       }
       return allowed.contains(prefix) && !how.diverts ? std::optional<std::string>("it is allowed") : std::nullopt;
     };
-    const Allowance allowance = actors[id].allowance = {{.packets_per_s = limit}, 1s};
-    const auto judge = [allowance, flowspec = config.exabgp.flowspec, diverted = diverted](const Record& wish) {
-      const Prefix& prefix = *wish.subject.target.prefix;
+    actors[id].allowance = {{.packets_per_s = limit}, 1s};
+    const auto judge = [veto, flowspec = config.exabgp.flowspec, diverted = diverted](const Prefix& prefix,
+                                                                                      const std::string&) {
       const Measure measure =
           diverted.contains(prefix) ? Measure{prefix, {"scrub", true}} : Measure{prefix, {}, flowspec};
-      return Measures{std::vector(wish.passed.covers(allowance) ? 1 : 0, measure)};
+      return Measures{std::vector(veto(prefix, measure.handling) ? 0 : 1, measure)};
     };
     at(id).configure(
         {config, chosen, veto, [](const Verdict&) { return "{}"; }, judge,
@@ -145,8 +147,12 @@ class World {
   void run(Duration span) {
     for (const Time end = now_ + span; now_ < end; now_ += kStep) {
       for (std::uint16_t id = 0; id < 3; ++id) {
+        if (actors[id].paused || actors[id].blind) {
+          actors[id].hears_from.reset();
+        }
         if (actors[id].running && !actors[id].paused) {
           detector ? detector(id) : detect(id);
+          listen(id);
           step(id);
           for (std::uint16_t peer = 0; peer < 3; ++peer) {
             call(id, peer);
@@ -182,6 +188,8 @@ class World {
   /// Other floods have 1,500 packets a second.
   std::map<Prefix, double> rates;
   std::set<Prefix> floods;
+  /// Floods come through ingress 3, and are not seen while that is among these.
+  std::set<std::uint16_t> unheard;
   std::array<Actor, 3> actors;
   /// What the script was told of each prefix: "b" for a ban and "u" for an unban.
   std::map<Prefix, std::string> told;
@@ -225,29 +233,33 @@ class World {
     }
   }
 
+  void listen(std::uint16_t id) {
+    if (Actor& actor = actors[id]; !actor.blind) {
+      actor.hears_from = actor.hears_from.value_or(clock(id));
+      at(id).take({.heard = detect::Heard{*actor.hears_from, clock(id), unheard}}, clock(id));
+    }
+  }
+
   void detect(std::uint16_t id) {
     Actor& actor = actors[id];
-    std::erase_if(actor.alerts, [&](const auto& alert) { return actor.blind || !floods.contains(alert.first); });
-    for (const Prefix& prefix : actor.blind ? std::set<Prefix>() : floods) {
-      const Time started = actor.alerts.try_emplace(prefix, clock(id)).first->second;
+    for (auto& [prefix, verdict] : actor.verdicts) {
+      verdict.flood.lasting = false;
+    }
+    for (const Prefix& prefix : actor.blind || unheard.contains(3) ? std::set<Prefix>() : floods) {
       const detect::Rate rate{.packets_per_s = rates.contains(prefix) ? rates.at(prefix) : 1500};
       if (exceeds(rate, actor.allowance.limit)) {
-        actor.verdicts[prefix] = {.prefix = prefix,
-                                  .filters = filters,
-                                  .rate = rate,
-                                  .passed = actor.allowance,
-                                  .proved_from = clock(id) - proof,
-                                  .last_over = clock(id),
-                                  .until = clock(id) + config.linger,
-                                  .alert = {.started = started}};
+        actor.verdicts[prefix].flood = {.prefix = prefix,
+                                        .filters = filters,
+                                        .rate = rate,
+                                        .passed = actor.allowance,
+                                        .proved_from = clock(id) - proof,
+                                        .last_over = clock(id),
+                                        .ingresses = {{3, 1}}};
       }
     }
-    for (auto& [prefix, verdict] : actor.verdicts) {
-      verdict.lingers = verdict.until < clock(id) + config.linger - 1s;
-    }
-    std::erase_if(actor.verdicts, [&](const auto& verdict) { return verdict.second.until < clock(id); });
     const auto verdicts = std::views::values(actor.verdicts);
-    at(id).want({verdicts.begin(), verdicts.end()});
+    at(id).take({{verdicts.begin(), verdicts.end()}}, clock(id));
+    std::erase_if(actor.verdicts, [](const auto& it) { return !it.second.flood.lasting; });
   }
 
   void step(std::uint16_t id) {
@@ -280,7 +292,8 @@ class World {
     if (at(id).may_act(clock(id))) {
       std::ranges::copy(routes(id), std::inserter(ever_announced, ever_announced.end()));
     }
-    actor.disk = {at(id).board().changes(0).first, at(id).board().orders()};
+    Board::Changes all = at(id).board().changes(0);
+    actor.disk = {std::move(all.records), at(id).board().orders(), std::move(all.leases)};
     actor.outputs = at(id).outputs();
   }
 

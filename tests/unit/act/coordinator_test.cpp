@@ -41,11 +41,11 @@ TEST(Coordinator, AfterARestartOrAPauseOfAnyLengthTheHostThatBannedUnbans) {
       world.run(2s);
       EXPECT_TRUE(world.at(0).crew().leads());
       world.floods.clear();
-      world.run(kLinger + kGrace + 1s);
+      world.run(kLinger + Coordinator::kAway + 1s);
       SCOPED_TRACE(away.count());
       EXPECT_EQ(world.told_at[0][victim(1)], "bu");
       // Another host stands in only if this one is away when the ban ends.
-      EXPECT_THAT(world.told[victim(1)], testing::AnyOf("bu", away > kLinger ? "buu" : "bu"));
+      EXPECT_THAT(world.told[victim(1)], testing::AnyOf("bu", away >= kLinger ? "buu" : "bu"));
       EXPECT_EQ(world.told[victim(2)], "bu");
       EXPECT_THAT(world.told_at[0][victim(2)], testing::AnyOf("", "bu"));
     }
@@ -180,12 +180,13 @@ TEST(Coordinator, NewRulesDoNotWaitOutTheTakeoverOfADeadActor) {
 TEST(Coordinator, AtTheCapAFloodGoesBeforeLingeringBansAndSmallerFloods) {
   World world;
   world.config.exabgp.max_announcements = 2;
-  world.configure(0);
+  world.config.linger = 60s;
+  world.reload();
   world.rates = {{victim(1), 90'000}, {victim(2), 80'000}, {victim(5), 20'000}};
   world.floods = {victim(1), victim(2)};
   world.run(1s);
   world.floods.clear();
-  world.run(2s);
+  world.run(7s);
   world.floods = {victim(3)};
   world.run(2 * kStep);
   EXPECT_THAT(world.routes(0), ElementsAre(victim(1), victim(3)));
@@ -224,7 +225,7 @@ TEST(Coordinator, ABanLingersThroughARestartOfEveryActor) {
   }
   world.run(kLinger - 1s);
   EXPECT_THAT(world.routes(1), ElementsAre(victim(1)));
-  world.run(kGrace + 2s);
+  world.run(Coordinator::kAway + 2s);
   EXPECT_EQ(world.told[victim(1)], "bu");
 }
 
@@ -290,7 +291,7 @@ TEST(Coordinator, RulesThatForbidABanLiftItForGood) {
   }
 }
 
-/// Leaves a ban that lingers, and whose verdict no actor wants any more.
+/// Leaves a ban that lingers.
 void linger(World& world) {
   world.config.linger = 600s;
   world.reload();
@@ -298,33 +299,6 @@ void linger(World& world) {
   world.run(1s);
   world.floods.clear();
   world.run(6s);
-  std::ranges::for_each(world.actors, [](World::Actor& actor) { actor.verdicts.clear(); });
-}
-
-void allow_for(World& world, Duration span) {
-  world.allowed = {victim(1)};
-  world.reload();
-  world.run(span);
-  world.allowed.clear();
-  world.reload();
-}
-
-TEST(Coordinator, RemovingAnAllowEntryBansNoFinishedFloodForAnActorThatWasAway) {
-  for (const std::string_view how : {"restarted", "dead", "paused"}) {
-    World world;
-    linger(world);
-    world.actors[2].paused = how == "paused";
-    if (how != "paused") {
-      how == "dead" ? world.kill(2) : world.start(2);
-    }
-    allow_for(world, 4s);
-    world.actors[2].paused = false;
-    world.run(2s);
-    EXPECT_EQ(world.told[victim(1)], "bu") << how;
-    world.floods = {victim(1)};
-    world.run(2 * kStep);
-    EXPECT_EQ(world.told[victim(1)], "bub") << how;
-  }
 }
 
 TEST(Coordinator, AnActorThatRunsAloneWithOldRulesEndsNoFloodsBanForGood) {
@@ -353,7 +327,7 @@ TEST(Coordinator, ScriptsForOneAddressRunInOrderAndOnlyAnUnbanIsRepeatedAfterACr
   world.run(5s);
   EXPECT_EQ(world.told[victim(1)], "b");
   world.kill(0);
-  world.run(kGrace + 1s);
+  world.run(Coordinator::kAway + 1s);
   EXPECT_EQ(world.told[victim(1)], "bu");
   world.actors[1].paused = true;
   world.run(2s);
@@ -385,14 +359,14 @@ TEST(Coordinator, VictimsBeyondTheLimitWaitAndPushNoBanOut) {
   world.configure(0);
   world.floods = {victim(9999)};
   world.run(kStep);
-  for (unsigned number = 0; number < Coordinator::kMostWishes; ++number) {
+  for (unsigned number = 0; number < Board::kMostBanned; ++number) {
     world.floods.insert(victim(number));
   }
   world.run(10 * kStep);
   const std::vector<Ban> bans = world.at(0).bans(world.clock(0));
-  EXPECT_EQ(bans.size(), Coordinator::kMostWishes);
+  EXPECT_EQ(bans.size(), Board::kMostBanned);
   EXPECT_EQ(bans.back().prefix, victim(9999));
-  EXPECT_EQ(world.at(0).left_out(), 1U);
+  EXPECT_EQ(world.at(0).lessor().left_out(), 1U);
 }
 
 void disturb(World& world, std::mt19937& random, bool may_cut) {
@@ -427,8 +401,8 @@ TEST(Coordinator, UnderRandomFaultsTheActorsAgreeAndEverythingIsLifted) {
       world.actors[id].running ? void(world.actors[id].paused = world.actors[id].cut_off = false) : world.start(id);
     }
     world.floods.clear();
-    world.run(kLinger + kGrace + 1s);
-    ASSERT_TRUE(world.at(seed % 3).board().of(RecordKind::kWish).empty());
+    world.run(kLinger + Coordinator::kAway + 1s);
+    ASSERT_TRUE(world.at(seed % 3).board().leases().empty());
     const std::vector<Prefix> routes = world.routes(0);
     ASSERT_EQ(world.routes(1), routes);
     ASSERT_EQ(world.routes(2), routes);

@@ -85,7 +85,7 @@ TEST(Exemptions, ABanThatOnlyLingeredDoesNotReturn) {
   world.unban(1, victim(1), 5s);
   world.run(4s);
   world.floods.clear();
-  world.run(400s);
+  world.run(400s + kLongestUnconfirmed);
   EXPECT_EQ(world.told[victim(1)], "bu");
   EXPECT_THAT(world.at(2).board().orders().live(), IsEmpty());
 }
@@ -98,7 +98,7 @@ TEST(Exemptions, OneIsListedGetsANewEndOnlyIfThatIsStatedAndIsCancelledByABan) {
   EXPECT_EQ(listed().at(0).ends, world.clock(2) + kDefaultExemption);
   EXPECT_TRUE(listed().at(0).is_over_limit);
   world.floods.clear();
-  world.run(3s);
+  world.run(6s);
   EXPECT_FALSE(listed().at(0).is_over_limit);
   EXPECT_THROW(world.unban(2, victim(1)), Error);
   world.unban(2, victim(1), 7s);

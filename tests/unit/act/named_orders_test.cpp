@@ -281,13 +281,14 @@ TEST_F(NamedOrders, ASuspendedBanIsListedAndResumedWithItsTerms) {
 TEST_F(NamedOrders, AnUnbanOfAllExemptsNothingThatTheRulesHaveLifted) {
   world.floods = {victim(1)};
   world.run(1s);
-  world.limit = 2000;
+  world.allowed = {victim(1)};
   world.reload();
   EXPECT_THAT(routes_after(1s), IsEmpty());
   world.unban(0, std::nullopt);
   world.run(1s);
   EXPECT_THAT(exemptions(), IsEmpty());
-  world.rates[victim(1)] = 8000;
+  world.allowed.clear();
+  world.reload();
   EXPECT_THAT(routes_after(1s), ElementsAre(victim(1)));
 }
 

@@ -40,7 +40,7 @@ void order(World& world, bool ban, const Prefix& prefix, const std::string& auth
 void start_lines(World& world) {
   world.config.json_lines = "/lines";
   world.reload();
-  world.run(kGrace);
+  world.run(Coordinator::kAway);
 }
 
 TEST(Notifications, BansThatComeAndGoWhileTheLinesStallAreLoggedLater) {
@@ -153,10 +153,7 @@ TEST(Notifications, AnExemptHostIsNotBlamedForAFloodOnItsPrefix) {
 TEST(Notifications, AnAlertOnASumIsNotCountedAsABan) {
   World world;
   world.detector = [&](std::uint16_t id) {
-    world.at(id).want({{.proved_from = world.clock(id),
-                        .last_over = world.clock(id),
-                        .until = world.clock(id),
-                        .alert = {.rule = "acme"}}});
+    world.at(id).take({{{{.last_over = world.clock(id)}, {.rule = "acme"}, true}}}, world.clock(id));
   };
   world.run(1s);
   ASSERT_EQ(world.at(0).plan(world.clock(0)).bans.size(), 1U);
@@ -294,7 +291,7 @@ TEST(Notifications, ABanOfRelease030OwesNothingToAScriptThatThereNeverWas) {
   World world;
   world.config.script.path.clear();
   world.reload();
-  world.at(0).restore({{.subject = {RecordKind::kScript, {victim(1)}}, .stamp = 1, .on = true}}, {}, world.clock(0));
+  world.at(0).restore({{.subject = {RecordKind::kScript, {victim(1)}}, .stamp = 1, .on = true}}, {});
   world.run(5s);
   EXPECT_THAT(world.runs, IsEmpty());
 }
@@ -315,67 +312,7 @@ TEST(Notifications, AScriptIsTheSameOnHostsThatKeepTheRulesInDifferentFolders) {
   EXPECT_THAT(world.runs, ElementsAre("/0/notify b", "/1/notify u"));
 }
 
-TEST(Notifications, NewRulesHoldForTheWishesOfEarlierLives) {
-  World world;
-  world.config.linger = 600s;
-  world.config.exabgp.flowspec = true;
-  world.reload();
-  world.filters = {{17, 123}};
-  world.floods = {victim(1)};
-  world.run(1s);
-  world.floods.clear();
-  for (std::uint16_t id = 0; id < 3; ++id) {
-    world.start(id);
-  }
-  world.run(10s);
-  const auto route = [&] { return world.at(0).plan(world.clock(0)).routes.begin()->first; };
-  ASSERT_TRUE(route().filter);
-  world.config.exabgp.flowspec = false;
-  world.reload();
-  EXPECT_FALSE(route().filter);
-  world.config.linger = 1s;
-  world.reload();
-  world.run(kGrace + 2 * kStep);
-  EXPECT_THAT(world.routes(0), IsEmpty());
-  world.reload();
-  world.run(1s);
-  world.start(0);
-  world.run(5s);
-  EXPECT_EQ(world.told[victim(1)], "bu");
-}
-
-TEST(Notifications, AShorterLingerThatOneActorHasAloneEndsABanOnceAndNotForGood) {
-  for (const bool is_right : {false, true}) {
-    World world;
-    world.config.linger = 600s;
-    world.reload();
-    world.floods = {victim(1)};
-    world.run(1s);
-    world.floods.clear();
-    for (std::uint16_t id = 0; id < 3; ++id) {
-      world.kill(id);
-    }
-    world.config.linger = 2s;
-    world.start(2);
-    world.run(10s);
-    world.ever_announced.clear();
-    world.reload();
-    world.run(5s);
-    world.start(2);
-    world.run(5s);
-    world.config.linger = is_right ? 2s : 600s;
-    world.start(0);
-    world.start(1);
-    world.run(5s);
-    EXPECT_THAT(world.ever_announced, IsEmpty()) << is_right;
-    world.config.linger = 600s;
-    world.reload();
-    world.run(1s);
-    EXPECT_EQ(world.routes(0).size(), is_right ? 0U : 1U);
-  }
-}
-
-TEST(Notifications, TheWishOfALeaderThatDiedAsItUnbannedBansNothingAgain) {
+TEST(Notifications, TheLeaseOfALeaderThatDiedAsItUnbannedBansNothingAgain) {
   for (const bool returns : {false, true}) {
     World world;
     world.actors[1].blind = world.actors[2].blind = true;
@@ -389,14 +326,18 @@ TEST(Notifications, TheWishOfALeaderThatDiedAsItUnbannedBansNothingAgain) {
     world.run(1s + 4 * kStep);
     ASSERT_EQ(world.told[victim(1)], "bu");
     Record note = *world.at(0).board().of(RecordKind::kScript).begin();
+    Leases heard = world.at(0).board().changes(0).leases;
     world.kill(0);
     disk.records.push_back(note);
+    disk.leases.append(heard);
     world.actors[0].disk = disk;
     if (returns) {
       world.start(0);
     } else {
       shift(note, world.clock(1) - world.clock(0));
-      world.at(1).restore({note}, {}, world.clock(1));
+      heard.shift(world.clock(1) - world.clock(0));
+      world.at(1).restore({note}, {});
+      world.at(1).restore(heard, {}, world.clock(1));
     }
     world.run(10s);
     EXPECT_EQ(world.told[victim(1)], "bu") << returns;
@@ -404,9 +345,8 @@ TEST(Notifications, TheWishOfALeaderThatDiedAsItUnbannedBansNothingAgain) {
 }
 
 TEST(Notifications, AFloodThatIsOverIsNotBannedAgainByAnActorThatWakesWithItsVerdict) {
-  // Its wish is renewed only now and then, so it may lapse before the verdict's grace does.
   for (Duration flood = 2s; flood <= 3s; flood += 250ms) {
-    for (Duration pause = kLinger + 2s; pause <= kLinger + kGrace; pause += 250ms) {
+    for (Duration pause = kLinger + 2s; pause <= kLinger + Coordinator::kAway; pause += 250ms) {
       World world;
       world.floods = {victim(1)};
       world.run(flood);
@@ -422,7 +362,7 @@ TEST(Notifications, AFloodThatIsOverIsNotBannedAgainByAnActorThatWakesWithItsVer
   }
 }
 
-TEST(Notifications, AfterAnUnbanAProofWhoseLingerIsOverBansOnlyIfItsTrafficCameLater) {
+TEST(Notifications, AfterAnUnbanAProofWhoseLingerIsOverBansOnlyIfItsFloodGoesOn) {
   for (const bool is_new : {false, true}) {
     World world;
     world.floods = {victim(1)};
@@ -431,33 +371,20 @@ TEST(Notifications, AfterAnUnbanAProofWhoseLingerIsOverBansOnlyIfItsTrafficCameL
     const Time ended = world.clock(1);
     world.run(kLinger + 1s);
     ASSERT_EQ(world.told[victim(1)], "bu");
-    // WantedBans gives such a verdict while it cannot yet tell that the flood has ended.
     world.detector = [](std::uint16_t) {};
-    world.at(1).want({{.prefix = victim(1),
-                       .passed = world.actors[1].allowance,
-                       .proved_from = is_new ? world.clock(1) - 500ms : ended,
-                       .last_over = world.clock(1) - kStep - kLinger,
-                       .until = world.clock(1) - kStep}});
+    world.at(1).take({{{{.prefix = victim(1), .proved_from = ended, .last_over = ended, .lasting = is_new}}}},
+                     world.clock(1));
     world.run(10s);
     EXPECT_EQ(world.told[victim(1)], is_new ? "bubu" : "bu");
   }
 }
 
-TEST(Notifications, AWishThatOneLeaderEndedAndAnotherAmendedIsEndedInEitherOrder) {
-  const Subject wish{RecordKind::kWish, {victim(1)}};
-  for (const bool first : {false, true}) {
-    Board board;
-    board.merge({.subject = wish, .stamp = 7, .on = first});
-    board.merge({.subject = wish, .stamp = 7, .on = !first});
-    EXPECT_FALSE(board.find(wish)->on) << first;
-  }
-}
-
-TEST(Notifications, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
+TEST(Notifications, ActorsThatChooseDifferentFiltersForOneFloodWidenNone) {
   World world;
   world.config.exabgp.flowspec = true;
   world.reload();
   world.floods = {victim(1)};
+  world.proof = 1s;
   const auto routes_with = [&](std::uint16_t seer, std::vector<TrafficKind> filters) {
     world.filters = std::move(filters);
     for (std::uint16_t id = 0; id < 3; ++id) {
@@ -467,7 +394,7 @@ TEST(Notifications, ActorsThatChooseDifferentFiltersGiveAVictimNoMoreThanFour) {
     return world.routes(0).size();
   };
   EXPECT_EQ(routes_with(0, {{17, 1}, {17, 2}, {17, 3}, {17, 4}}), 4U);
-  EXPECT_EQ(routes_with(1, {{17, 1}, {17, 2}, {17, 3}, {17, 5}}), 4U);
+  EXPECT_EQ(routes_with(1, {{17, 1}, {17, 2}, {17, 3}, {17, 5}}), 5U);
   EXPECT_EQ(routes_with(2, {{17}}), 1U);
 }
 
@@ -521,7 +448,7 @@ TEST(Notifications, AFloodTakesThePlaceOfABanThatLingers) {
   world.kill(1);
   world.kill(2);
   world.configure(0);
-  for (unsigned number = 0; number < Coordinator::kMostWishes; ++number) {
+  for (unsigned number = 0; number < Board::kMostBanned; ++number) {
     world.floods.insert(victim(number));
   }
   world.run(10 * kStep);

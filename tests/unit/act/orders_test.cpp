@@ -322,7 +322,7 @@ TEST(Orders, AFolderOfAnyAgeRevivesNoBan) {
   world.run(1s);
   world.kill(2);
   world.unban(0, victim(1), 0s);
-  world.run(100s);
+  world.run(100s + kLongestUnconfirmed);
   ASSERT_EQ(world.at(0).board().orders().find(victim(1)), nullptr);
   world.kill(0);
   world.kill(1);

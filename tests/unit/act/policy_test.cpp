@@ -9,7 +9,7 @@
 #include "detector/alerts/rule_table.hpp"
 #include "detector/policy/config.hpp"
 #include "detector/policy/prefix_search.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/proof/ban_rules.hpp"
 #include "unit/act/support.hpp"
 #include "unit/detect/rig.hpp"
 
@@ -231,7 +231,7 @@ TEST_F(Policies, CheckingEveryBanAgainstLongListsTakesLessThanMakingThemSeveralT
   const ActionConfig config{.json_lines = "/dev/null"};
   for (std::uint32_t i = 0; i < 4096; ++i) {
     const ingest::Prefix victim(ingest::Address::ipv4(0x0A00'0000 + (i % 1024)), 32);
-    ASSERT_FALSE((BanRules{&policy, &config, table.get()}.judge({victim}).all.empty()));
+    ASSERT_FALSE((BanRules{&policy, &config, table.get()}.measures_for(victim).all.empty()));
   }
   EXPECT_LT(std::clock() - made, 5 * (made - start));
 }

@@ -35,69 +35,80 @@ std::vector<Record> decode_backup(std::span<const Counts> counters, std::initial
   return OldBackup{&policy, table_of(tracked).get(), actors}.decode({counters.begin(), counters.end()}, {}, {}, {});
 }
 
-Record wish(const char* prefix) {
-  return {.subject = {RecordKind::kWish, {ingest::Prefix::parse(prefix)}},
-          .stamp = 7,
-          .on = true,
-          .until = Clock::now() + 60s,
-          .filters = {{6, 443, 0x12}}};
+Record told(const char* prefix) {
+  return {.subject = {RecordKind::kScript, {ingest::Prefix::parse(prefix)}}, .stamp = 7, .on = true};
 }
 
-TEST(BoardFile, KeepsRecordsAndTheirTimesAroundAHalfLine) {
+Lease lease(const char* prefix) {
+  const Time now = Clock::now();
+  return {.remedy = {{ingest::Prefix::parse(prefix)}, TrafficKind{6, 443, 0x12}},
+          .flood = {.last_over = now},
+          .ends = now + 60s};
+}
+
+TEST(BoardFile, KeepsRecordsLeasesAndTheirTimesAroundAHalfLine) {
   const Folder folder;
-  BoardFile(folder / "new").append({{wish("10.0.0.1")}});
+  BoardFile(folder / "new").append({{told("10.0.0.1")}});
   std::ofstream(folder / "new/bans", std::ios::app) << R"({"version":1,"rec)";
-  BoardFile(folder / "new").append({{wish("2001:db8::/48")}});
+  BoardFile(folder / "new")
+      .append({.records = {told("2001:db8::/48")}, .leases = {{lease("10.0.0.1")}, {{.unheard = {3}}}}});
   BoardFile file(folder / "new");
-  file.replace({file.read().records});
-  const std::vector<Record> records = file.read().records;
-  ASSERT_THAT(describe(records), ElementsAre("1 on 10.0.0.1/32", "1 on 2001:db8::/48"));
-  EXPECT_EQ(records[0].filters, wish("10.0.0.1").filters);
-  EXPECT_LT(std::chrono::abs(records[0].until - (Clock::now() + 60s)), 30s);
+  file.replace(file.read());
+  const BoardFile::Contents contents = file.read();
+  EXPECT_THAT(describe(contents.records), ElementsAre("2 on 10.0.0.1/32", "2 on 2001:db8::/48"));
+  EXPECT_EQ(contents.leases.leases.at(0).remedy, lease("10.0.0.1").remedy);
+  EXPECT_LT(std::chrono::abs(contents.leases.leases.at(0).ends - (Clock::now() + 60s)), 30s);
+  EXPECT_THAT(contents.leases.spells.at(0).unheard, ElementsAre(3));
 }
 
-TEST(BoardFile, TheNoteOfAnActionHasTheWishThatItRestsOn) {
+TEST(BoardFile, TheNoteOfAnActionHasWhatItRestsOn) {
   const Folder folder;
+  const Time now = Clock::now();
   Board board;
-  board.merge(wish("10.0.0.1"));
-  board.merge(wish("10.0.0.2"));
-  const Record told{.subject = {RecordKind::kBanLine, {ingest::Prefix::parse("10.0.0.1")}}, .stamp = 8, .on = true};
-  std::ofstream(folder / "bans") << BoardFile::note({told}, board, 0);
-  EXPECT_THAT(describe(BoardFile(folder / "").read().records), ElementsAre("3 on 10.0.0.1/32", "1 on 10.0.0.1/32"));
+  board.merge({{lease("10.0.0.1"), lease("10.0.0.2")}, {{.from = now, .until = now, .kept_until = now}}}, now);
+  std::ofstream(folder / "bans") << BoardFile::note({told("10.0.0.1")}, board);
+  const BoardFile::Contents ban = BoardFile(folder / "").read();
+  EXPECT_THAT(describe(ban.records), ElementsAre("2 on 10.0.0.1/32"));
+  ASSERT_EQ(ban.leases.size(), 1U);
+  EXPECT_EQ(ban.leases.leases.at(0).remedy, lease("10.0.0.1").remedy);
+  std::ofstream(folder / "bans") << BoardFile::note({{.subject = told("10.0.0.3").subject, .at = now}}, board);
+  EXPECT_EQ(BoardFile(folder / "").read().leases.spells.size(), 1U);
 }
 
 TEST(BoardFile, AWallClockThatWasSetBackProlongsNoBan) {
   const Folder folder;
   const Duration wall = std::chrono::system_clock::now().time_since_epoch();
-  BoardFile(folder / "").append({{wish("10.0.0.1")}});
+  BoardFile(folder / "").append({.leases = {{lease("10.0.0.1")}}});
   Message line = decode(lines_of(folder / "bans").back());
   line.version = 4;
   const auto read = [&] {
     std::ofstream(folder / "bans") << encode(line);
-    return BoardFile(folder / "").read().records;
+    return BoardFile(folder / "").read();
   };
   // It was written an hour ago, and the wall clock has been set back by that hour, or by more.
   line.sent -= std::chrono::hours(1);
-  shift(line.records[0], -std::chrono::hours(1));
+  line.leases.shift(-std::chrono::hours(1));
   for (const Duration written : {wall, wall + std::chrono::years(1)}) {
     line.wall = written;
-    EXPECT_TRUE(read().at(0).has_lapsed(Clock::now()));
+    EXPECT_LT(read().leases.leases.at(0).latest_end(), Clock::now());
   }
   line.boot = "an earlier one";
   line.wall = wall;
   line.records.push_back(order("10.0.0.2", true, 1));
-  EXPECT_THAT(describe(read()), ElementsAre("0 on 10.0.0.2/32"));
+  EXPECT_THAT(describe(read().records), ElementsAre("0 on 10.0.0.2/32"));
+  EXPECT_EQ(read().leases.size(), 0U);
   line.boot.reset();
   line.sent = Time(wall + std::chrono::years(1));
-  EXPECT_THAT(describe(read()), ElementsAre("0 on 10.0.0.2/32"));
+  EXPECT_THAT(describe(read().records), ElementsAre("0 on 10.0.0.2/32"));
+  EXPECT_EQ(read().leases.size(), 0U);
 }
 
 TEST(BoardFile, ItKeepsThePathsOfItsOutputsAndGivesWayToLaterNotes) {
   const Folder folder;
   BoardFile file(folder / "");
-  Record told = order("10.0.0.1", true, 1);
-  told.subject = {.kind = RecordKind::kScript, .target = told.subject.target, .name = 7};
-  file.append({{told}, {{7, "/old"}, {8, "/new"}}});
+  Record script = told("10.0.0.1");
+  script.subject.name = 7;
+  file.append({{script}, {{7, "/old"}, {8, "/new"}}});
   file.set_aside_for(old_notes_in(folder / ""));
   EXPECT_EQ(file.read().outputs, (Outputs{{7, "/old"}}));
   std::ofstream(old_notes_in(folder / "")) << "";
@@ -124,15 +135,15 @@ TEST(BoardFile, OneOfVersion1IsRewritten) {
 
 TEST(BoardFile, OneOfALaterReleaseIsRefused) {
   const Folder folder;
-  std::ofstream(folder / "bans") << with_checksum(R"({"version":7})") << '\n';
-  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 7")));
+  std::ofstream(folder / "bans") << with_checksum(R"({"version":8})") << '\n';
+  EXPECT_THAT([&] { BoardFile(folder / "").read(); }, testing::ThrowsMessage<Error>(HasSubstr("has version 8")));
 }
 
 TEST(BoardFile, NoFlippedBitChangesWhatItSays) {
   const Folder folder;
   OrderSet orders;
   orders.add(ingest::Prefix::parse("192.0.2.7"), {.id = {1, 1}});
-  BoardFile(folder / "").append({.records = {wish("10.0.0.1")}, .orders = orders});
+  BoardFile(folder / "").append({.records = {told("10.0.0.1")}, .orders = orders});
   const std::string whole = lines_of(folder / "bans").back();
   ASSERT_EQ(BoardFile(folder / "").read().orders, orders);
   // Some of the flips make two lines of one.
@@ -144,9 +155,9 @@ TEST(BoardFile, NoFlippedBitChangesWhatItSays) {
   }
   out.close();
   BoardFile file(folder / "");
-  file.append({{wish("10.0.0.2")}});
+  file.append({{told("10.0.0.2")}});
   const BoardFile::Contents contents = file.read();
-  EXPECT_THAT(describe(contents.records), ElementsAre("1 on 10.0.0.2/32"));
+  EXPECT_THAT(describe(contents.records), ElementsAre("2 on 10.0.0.2/32"));
   EXPECT_FALSE(contents.orders);
   EXPECT_GE(contents.damaged_lines, 8 * whole.size());
   EXPECT_TRUE(file.needs_replacing(1));
@@ -231,7 +242,7 @@ TEST(BoardFile, AfterAFailedSyncItIsWrittenAnew) {
   // This device takes writes, and cannot be synced.
   create_symlink(std::filesystem::path("/dev/null"), folder / "bans");
   BoardFile file(folder / "");
-  file.append({{wish("10.0.0.1")}});
+  file.append({{told("10.0.0.1")}});
   EXPECT_THAT([&] { file.sync(); }, testing::ThrowsMessage<Error>(HasSubstr("cannot sync")));
   EXPECT_TRUE(file.needs_replacing(1));
 }

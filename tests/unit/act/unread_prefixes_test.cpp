@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/proof/ban_rules.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -50,7 +50,7 @@ TEST_F(UnreadPrefixes, TheLeaderBansAndUnbansAFloodThatTheOthersProve) {
   ASSERT_TRUE(world.at(0).crew().leads());
   flood();
   world.floods = {};
-  world.run(kLinger + kGrace + 1s);
+  world.run(kLinger + Coordinator::kAway + 1s);
   EXPECT_EQ(world.told[victim(1)], "bu");
   EXPECT_THAT(world.routes(0), IsEmpty());
 }
@@ -87,7 +87,7 @@ TEST_F(UnreadPrefixes, TheLeaderUnbansAPrefixThatTheOthersKnowToBeRetired) {
   world.configure(1);
   world.configure(2);
   world.ever_announced = {};
-  world.run(kGrace + 1s);
+  world.run(Coordinator::kAway + 1s);
   EXPECT_EQ(world.told[victim(1)], "bu");
   EXPECT_THAT(world.ever_announced, IsEmpty());
   EXPECT_THAT(world.at(1).dissenters(world.clock(1)), IsEmpty());
@@ -98,7 +98,7 @@ TEST_F(UnreadPrefixes, ABanByHandReturnsWithItsRetiredPrefix) {
   world.run(1s);
   world.retired = {victim(1)};
   world.reload();
-  world.run(kGrace + 10s);
+  world.run(Coordinator::kAway + 10s);
   EXPECT_THAT(world.routes(0), IsEmpty());
   EXPECT_EQ(world.at(0).suspended(world.clock(0)).size(), 1);
   world.retired = {};
@@ -136,14 +136,12 @@ TEST(UnreadTable, AProofIsJudgedByTheRulesForItsAddress) {
   const ingest::PrefixTable unread = read.with_unconfirmed({{0, 1}});
   const Policy policy{.limit = {.packets_per_s = 1000}, .allow = {victim(2)}};
   const ActionConfig config;
-  const auto upholds = [&](const ingest::PrefixTable& table, const Prefix& prefix, double passed) {
-    return !BanRules{&policy, &config, &table}.judge({prefix, {{.packets_per_s = passed}, config.confirm}}).all.empty();
+  const auto bans = [&](const ingest::PrefixTable& table, const Prefix& prefix) {
+    return !BanRules{&policy, &config, &table}.measures_for(prefix).all.empty();
   };
-  EXPECT_TRUE(upholds(unread, victim(1), 1000));
-  EXPECT_FALSE(upholds(read, victim(1), 1000));
-  EXPECT_FALSE(upholds(unread, victim(1), 500));
-  EXPECT_FALSE(upholds(unread, victim(2), 1000));
-  EXPECT_FALSE(upholds(unread, Prefix::parse("10.0.1.0/24"), 1000));
+  EXPECT_TRUE(bans(unread, victim(1)));
+  EXPECT_FALSE(bans(read, victim(1)));
+  EXPECT_FALSE(bans(unread, victim(2)));
 }
 
 }  // namespace

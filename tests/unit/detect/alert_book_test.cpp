@@ -116,8 +116,7 @@ TEST(AlertBook, AHostsProofIsDatedFromAllTheTrafficThatItRestsOn) {
   EXPECT_LE(host.proof.value().from, kZero - 27s);
 }
 
-// Expected to fail: journal/bugs/6702-alert-outlasts-flood-with-no-list.md.
-TEST(KnownIssues, AnAlertEndsWhileTheListIsFull) {
+TEST(AlertBook, AFullListEndsTheAlertOfAFloodThatItWouldStillShow) {
   const auto ends_under = [](double floor) {
     Rules general;
     general.fallback.limit = kPacketLimit.rate;
@@ -138,7 +137,8 @@ TEST(KnownIssues, AnAlertEndsWhileTheListIsFull) {
     return !book.changes().at(book.changes().size() - 1).active();
   };
   EXPECT_TRUE(ends_under(kRateFloor));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ends_under(2)), "ends_under");
+  EXPECT_TRUE(ends_under(2));
+  EXPECT_FALSE(ends_under(10)) << "the flood may go on under that floor";
 }
 
 }  // namespace

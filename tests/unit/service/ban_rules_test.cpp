@@ -46,7 +46,7 @@ pps = 1000
 
   [[nodiscard]] BanRules rules() const { return {&file.policy, &file.actions, &table, file.window}; }
   [[nodiscard]] std::vector<std::string> measures(std::string_view victim) const {
-    const auto [all, refusal, needless] = rules().judge({net(victim)});
+    const auto [all, refusal] = rules().measures_for(net(victim));
     std::vector<std::string> texts;
     std::ranges::transform(all, std::back_inserter(texts),
                            [](const Measure& it) { return it.prefix.to_string() + " " + response_of(it); });
@@ -81,7 +81,7 @@ constexpr std::string_view kUdpForHosts = "limit = [{ match = { protocol = 'udp'
 constexpr std::string_view kUdpForPrefixes = "limit = [{ match = { protocol = 'udp' }, pps = 50 }]";
 
 TEST(BanRules, FiltersGoByTheAddressWhicheverLimitWasPassed) {
-  const Site site("host_pps = 800\nban_prefixes = true",
+  const Site site("host_pps = 800\nban_unit = 'prefix'",
                   group("acme", {"10.0.0.0/24", "10.1.0.0/28"}, "response = 'flowspec'") +
                       group("web", {"10.0.0.0/25"}, "host_mbps = 5000\nflowspec = true"));
   EXPECT_THAT(site.measures("10.0.0.7"), ElementsAre("10.0.0.7/32 flowspec"));
@@ -91,7 +91,7 @@ TEST(BanRules, FiltersGoByTheAddressWhicheverLimitWasPassed) {
 }
 
 TEST(BanRules, EachPartOfAWideVictimGetsItsOwnResponse) {
-  const Site site("ban_prefixes = true", group("a", {"10.0.0.0/25", "10.0.1.0/25"}, "response = 'scrub'") +
+  const Site site("ban_unit = 'prefix'", group("a", {"10.0.0.0/25", "10.0.1.0/25"}, "response = 'scrub'") +
                                              group("b", {"10.0.0.128/25"}, "response = 'scrub'") +
                                              group("c", {"10.0.1.128/26"}, "response = 'flowspec'"));
   EXPECT_THAT(site.measures("10.0.0.0/24"), ElementsAre("10.0.0.0/24 scrub"));
@@ -100,7 +100,7 @@ TEST(BanRules, EachPartOfAWideVictimGetsItsOwnResponse) {
 }
 
 TEST(BanRules, ADiversionMayBeWideAndCoverAllowedAddresses) {
-  const std::string detect = "ban_prefixes = true\nallow = ['10.0.1.53']";
+  const std::string detect = "ban_unit = 'prefix'\nallow = ['10.0.1.53']";
   const Site diverting(detect, group("acme", {"10.0.1.0/24", "10.1.0.0/22"}, "response = 'scrub'"));
   EXPECT_THAT(diverting.measures("10.1.0.0/22"), ElementsAre("10.1.0.0/22 scrub"));
   EXPECT_THAT(diverting.measures("10.0.1.0/24"), ElementsAre("10.0.1.0/24 scrub"));
@@ -124,12 +124,12 @@ TEST(BanRules, TwoHalvesAreAWhole) {
 }
 
 TEST(BanRules, OfTwoGroupsWithOnePrefixTheMilderDecides) {
-  const std::string harsh = group("a", {"10.0.0.0/24", "10.0.1.0/24"}, "alert_only = false\nban_prefixes = true");
+  const std::string harsh = group("a", {"10.0.0.0/24", "10.0.1.0/24"}, "alert_only = false\nban_unit = 'prefix'");
   const std::string mild =
-      group("b", {"10.0.0.0/24"}, "alert_only = true") + group("c", {"10.0.1.0/24"}, "ban_prefixes = false");
+      group("b", {"10.0.0.0/24"}, "alert_only = true") + group("c", {"10.0.1.0/24"}, "ban_unit = 'host'");
   for (const std::string& groups : {harsh + mild, mild + harsh}) {
     EXPECT_THAT(Site("", groups).measures("10.0.0.7"), ElementsAre(HasSubstr("alert_only")));
-    EXPECT_THAT(Site("", groups).measures("10.0.1.0/24"), ElementsAre(HasSubstr("ban_prefixes is off")));
+    EXPECT_FALSE(Site("", groups).rules().terms_for(net("10.0.1.0/24")).may_ban_prefix);
   }
 }
 
@@ -138,12 +138,19 @@ TEST(BanRules, AnIpv6HostThatHoldsOthersIsNotBannedAsAWhole) {
                   group("resolver", {"2001:db8:0:1::53"}, "host_pps = 900000"));
   const TargetRule& rule = site.file.policy.targets.all().at(0);
   for (const char* const shared : {"2001:db8:0:1::/64", "2001:db8:0:2::/64", "2001:db8:0:3::/64"}) {
-    EXPECT_TRUE(site.rules().judge({net(shared)}).all.empty()) << shared;
     const Terms terms = site.rules().terms_for(rule, net(shared));
-    EXPECT_TRUE(terms.may_ban && !terms.is_proved_by_meters) << "its packets name the victim";
+    EXPECT_TRUE(terms.may_ban && !terms.may_ban_prefix && !terms.is_proved_by_meters) << "its packets name the victim";
   }
   EXPECT_THAT(site.measures("2001:db8:0:4::/64"), ElementsAre("2001:db8:0:4::/64 blackhole"));
   EXPECT_THAT(site.measures("2001:db8:0:1::/124"), ElementsAre("2001:db8:0:1::/124 blackhole"));
+}
+
+TEST(BanRules, AFileThatInfersPrefixesIsToldWhatToWrite) {
+  EXPECT_THAT([] { Site("ban_prefixes = true", ""); },
+              testing::ThrowsMessage<Error>(HasSubstr("ban_unit = \"prefix\"")));
+  EXPECT_THAT([] { Site("ban_unit = 'net'", ""); }, testing::ThrowsMessage<Error>(HasSubstr("must be \"host\" or")));
+  const Site site("ban_unit = 'prefix'", group("a", {"10.0.0.0/24"}, "ban_prefixes = false"));
+  EXPECT_EQ(site.file.policy.unit_of(net("10.0.0.0/24")), BanUnit::kHost);
 }
 
 TEST(TargetRanges, AnAllowedPrefixHasNoLimitsForHostsOrKinds) {
@@ -186,12 +193,12 @@ class Model {
       const std::array choices{
           Line{draw(23, 24), "pps", one_of("300", "5000")},
           Line{draw(23, 24), "window_ms", one_of("500", "4000")},
-          Line{draw(23, 24), "ban_prefixes", one_of("true", "true", "false")},
+          Line{draw(23, 24), "ban_unit", one_of("'prefix'", "'prefix'", "'host'")},
           Line{draw(23, 27), "host_pps", one_of("0", "200", "9000")},
           Line{draw(24, 27), "alert_only", one_of("true", "false", "false")},
           Line{draw(23, 27), "response", one_of("'blackhole'", "'flowspec'", "'scrub'", "'upstream'")}};
       const Line& line = choices.at(std::min<std::size_t>(random_() % 8, choices.size() - 1));
-      const bool may_repeat = line.value == "true" || line.value == "false";
+      const bool may_repeat = line.key == "alert_only" || line.key == "ban_unit";
       const auto clashes = [&](const Line& it) { return it.prefix == line.prefix && it.key == line.key; };
       if (may_repeat || std::ranges::none_of(lines_, clashes)) {
         lines_.push_back(line);
@@ -260,6 +267,7 @@ void expect_limits(const Site& site, const Model& model, const Prefix& host) {
   }
   EXPECT_EQ(of_hosts, std::vector(own > 0 ? 1 : 0, std::pair(own, window)));
   const Terms terms = site.rules().terms_for(tracked);
+  EXPECT_EQ(terms.may_ban_prefix, model.value(host, "ban_unit", "'prefix'", "'host'") == "'prefix'");
   const OwnTerms found = terms.of_part(host, terms.allowance);
   EXPECT_EQ(found.allowance, (Allowance{{.packets_per_s = own > 0 ? own : of_prefix}, std::max<Duration>(window, 1s)}));
   EXPECT_EQ(found.flowspec, model.value(host, "response", "") == "'flowspec'");
@@ -268,10 +276,8 @@ void expect_limits(const Site& site, const Model& model, const Prefix& host) {
 void expect_measures(const Site& site, const Model& model, const Prefix& victim) {
   const std::vector<Prefix> hosts = hosts_in(victim);
   const auto is_spared = [&](const Prefix& host) { return model.value(host, "alert_only", "", "true") == "true"; };
-  const auto is_off = [&](const Prefix& host) { return model.value(host, "ban_prefixes", "", "false") == "false"; };
-  const bool may_ban = hosts.size() == 1 || std::ranges::none_of(hosts, is_off);
-  const bool may_drop = may_ban && std::ranges::none_of(hosts, is_spared);
-  const Measures measures = site.rules().judge({victim});
+  const bool may_drop = std::ranges::none_of(hosts, is_spared);
+  const Measures measures = site.rules().measures_for(victim);
   for (const Prefix& host : hosts) {
     std::string found;
     for (const Measure& measure : measures.all) {
@@ -279,10 +285,10 @@ void expect_measures(const Site& site, const Model& model, const Prefix& victim)
     }
     const std::string own = model.value(host, "response", "'blackhole'");
     // A spared address may be diverted with its neighbours.
-    if (own == "'scrub'" && may_ban && is_spared(host)) {
+    if (own == "'scrub'" && is_spared(host)) {
       ASSERT_THAT(found, testing::AnyOf("", own));
     } else {
-      ASSERT_EQ(found, (own == "'scrub'" ? may_ban : may_drop) ? own : "") << victim.to_string();
+      ASSERT_EQ(found, own == "'scrub'" || may_drop ? own : "") << victim.to_string();
     }
     ASSERT_TRUE(!found.empty() || measures.refusal);
   }
@@ -295,7 +301,7 @@ TEST(BanRules, RandomGroupsGiveEachAddressWhatTheManualSays) {
     for (int order = 0; order < 2; ++order) {
       const std::string groups = model.text();
       SCOPED_TRACE(groups);
-      const Site site("ban_prefixes = true", groups);
+      const Site site("ban_unit = 'prefix'", groups);
       for (int i = 0; i < 8; ++i) {
         expect_limits(site, model, model.draw(32, 32));
         expect_measures(site, model, i % 2 == 0 ? model.draw(32, 32) : model.draw(24, 27));

@@ -37,7 +37,7 @@ TEST(Bystanders, SampledHostsJustOverTheLimitAreBannedAlone) {
     scene.ingresses = 1;
     scene.sampling = 1000;
     scene.hold = seed % 2 == 0 ? 1s : 0s;
-    scene.policy = {.limit = kHighLimit, .ban_prefixes = true};
+    scene.policy = {.limit = kHighLimit};
     const unsigned hosts = seed < 8 ? 1 : 20;
     scene.flows = {{128, 255, 80e3, 0s, 30s}, {1, hosts, 120e3 * hosts, 3s, 25s}};
     scene.run(3s, 30s);
@@ -47,16 +47,16 @@ TEST(Bystanders, SampledHostsJustOverTheLimitAreBannedAlone) {
 
 TEST(Bystanders, ABurstThatIsTooSmallToBanItsHostBansNobody) {
   Scene scene;
-  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  scene.policy = {.limit = {.packets_per_s = 1000}};
   scene.flows = {{128, 255, 600, 0s, 6s}, {7, 7, 3000, 2s, 2230ms}};
   scene.run(2010ms, 6s);
   EXPECT_THAT(scene.names(), IsEmpty());
 }
 
 /// 192.0.2.0/28 is flooded from 21 s on, and each of ten neighbours has a record of its last 20 s.
-std::vector<std::string> bans_beside_flows(std::uint64_t packets, Duration reported) {
+std::vector<std::string> bans_beside_flows(std::uint64_t packets, Duration reported, BanUnit unit) {
   Scene scene;
-  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_unit = unit};
   scene.flows = {{0, 15, 5000, 21s, 26s}};
   for (std::uint32_t host = 200; host < 210; ++host) {
     scene.flow_records.emplace(reported, flow_record(packets, reported - 20s, reported, {}, host));
@@ -65,16 +65,50 @@ std::vector<std::string> bans_beside_flows(std::uint64_t packets, Duration repor
   return scene.names();
 }
 
-TEST(Bystanders, NeighboursFlowsAreBannedOnlyIfTheyAreAFlood) {
-  EXPECT_THAT(bans_beside_flows(200, 20'900ms), ElementsAre("192.0.2.0/28"));
-  EXPECT_THAT(bans_beside_flows(200, 24s), ElementsAre("192.0.2.0/28"));
-  EXPECT_THAT(bans_beside_flows(10'000, 24s), ElementsAre("192.0.2.0/28", "192.0.2.192/27"));
+TEST(Units, NoMixOfFlowsAndPacketsChangesWhatIsBanned) {
+  for (const auto& [packets, reported] : {std::pair(200, 20'900ms), {200, 24s}, {10'000, 24s}}) {
+    EXPECT_THAT(bans_beside_flows(packets, reported, BanUnit::kHost), IsEmpty());
+    EXPECT_THAT(bans_beside_flows(packets, reported, BanUnit::kPrefix), ElementsAre("192.0.2.0/24"));
+  }
+}
+
+// Three hosts have half the limit each, in one flow each.
+TEST(Units, APrefixIsBannedByTheFirstRecordsOfAFewLargeFlows) {
+  for (const Duration timeout : {5s, 60s}) {
+    Scene scene;
+    scene.policy.ban_unit = BanUnit::kPrefix;
+    for (const std::uint32_t host : {1, 2, 3}) {
+      scene.flow_records.emplace(timeout, flow_record(5000 * (timeout / 1s), 0s, timeout, {}, host));
+    }
+    scene.run(timeout, timeout + 200ms);
+    EXPECT_THAT(scene.names(), ElementsAre("192.0.2.0/24"));
+  }
+}
+
+// The hosts are over the limit together, or one is so alone. Their neighbour's records have another length.
+TEST(Units, UnevenRecordsBanNoNeighbour) {
+  struct Host {
+    std::uint32_t host;
+    unsigned per_s;
+    Duration timeout;
+  };
+  const std::vector<Host> spread{{1, 5280, 2s}, {2, 5280, 2s}, {3, 5280, 2s}, {200, 1410, 8s}};
+  for (const std::vector<Host>& hosts : {spread, {{7, 12'000, 8s}, {200, 8000, 1s}}}) {
+    Scene scene;
+    for (const auto& [host, per_s, timeout] : hosts) {
+      for (Duration end = timeout; end < 40s; end += timeout) {
+        scene.flow_records.emplace(end, flow_record(per_s * (timeout / 1s), end - timeout, end, {}, host));
+      }
+    }
+    scene.run(2s, 40s);
+    EXPECT_EQ(scene.names(), std::vector<std::string>(hosts.size() == 2 ? 1 : 0, kVictim));
+  }
 }
 
 TEST(Bystanders, ALateLookAtAFloodThatIsOverBansNoNeighbour) {
   for (const double clients : {0, 100}) {
     Scene scene;
-    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+    scene.policy = {.limit = {.packets_per_s = 1000}};
     scene.flows = {{128, 255, 850, 0s, 8s}, {7, 7, clients, 0s, 8s}, {7, 7, 3000, 3s, 3450ms}};
     scene.pause = {3100ms, 5100ms};
     scene.run(3010ms, 8s);
@@ -86,7 +120,7 @@ TEST(Bystanders, AnIngressThatDoesNotAnswerDoesNotMakeAVictimSeemLight) {
   Scene scene;
   scene.ingresses = 2;
   scene.blocked = 1;
-  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  scene.policy = {.limit = {.packets_per_s = 1000}};
   scene.flows = {{128, 255, 900, 0s, 5s}, {7, 7, 1700, 1s, 5s}};
   scene.run(1s, 5s);
   EXPECT_THAT(scene.names(), IsEmpty());
@@ -94,7 +128,7 @@ TEST(Bystanders, AnIngressThatDoesNotAnswerDoesNotMakeAVictimSeemLight) {
 
 TEST(Bystanders, AHostThatPassesOnlyItsOwnLimitIsBannedAlone) {
   Scene scene;
-  scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+  scene.policy = {.limit = {.packets_per_s = 1000}};
   limit_host(scene, 500);
   scene.flows = {{128, 255, 700, 0s, 4s}, {7, 7, 800, 1s, 4s}};
   scene.run(1s, 4s);
@@ -107,7 +141,7 @@ TEST(Bystanders, RandomFloodsOnAFewHostsNeverBanAnother) {
     std::mt19937 random(seed);
     const auto one_of = [&](auto... choices) { return std::array{choices...}.at(random() % sizeof...(choices)); };
     Scene scene(seed);
-    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+    scene.policy = {.limit = {.packets_per_s = 1000}};
     scene.ingresses = one_of(1, 3);
     scene.sampling = one_of(1, 1, 2, 10, 40);
     scene.hold = scene.sampling == 1 ? 0s : one_of(0s, 1s);
@@ -127,15 +161,49 @@ TEST(Bystanders, RandomFloodsOnAFewHostsNeverBanAnother) {
   }
 }
 
-TEST(Bystanders, TwoSteadyHostsThatPassTheLimitOnlyTogetherAreASpreadFlood) {
+TEST(Units, TwoSteadyHostsThatPassTheLimitOnlyTogetherGetTheirPrefixBanned) {
   for (const auto& [sampling, hold] : {std::pair(1, 0s), {10, 0s}, {10, 1s}}) {
     Scene scene;
     scene.sampling = sampling;
     scene.hold = hold;
-    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_prefixes = true};
+    scene.policy = {.limit = {.packets_per_s = 1000}, .ban_unit = BanUnit::kPrefix};
     scene.flows = {{6, 6, 700, 0s, 20s}, {7, 7, 700, 0s, 20s}};
     scene.run(10ms, sampling == 1 ? 2500ms : 20s);
-    EXPECT_THAT(scene.names(), ElementsAre("192.0.2.6/31")) << sampling;
+    EXPECT_THAT(scene.names(), ElementsAre("192.0.2.0/24")) << sampling;
+  }
+}
+
+TEST(Units, APrefixAtItsLimitIsNotBannedBySamplingNoise) {
+  for (const std::uint32_t sampling : {512, 65'536}) {
+    Scene scene(sampling);
+    scene.sampling = sampling;
+    scene.policy = {.limit = kHighLimit, .ban_unit = BanUnit::kPrefix};
+    scene.flows = {{0, 255, 100'000, 0s, 30s}};
+    scene.run(1s, 30s);
+    EXPECT_THAT(scene.names(), IsEmpty()) << sampling;
+  }
+}
+
+TEST(Units, APrefixGetsTheFilterOfItsFlood) {
+  Scene scene;
+  scene.policy.ban_unit = BanUnit::kPrefix;
+  scene.config.exabgp.flowspec = true;
+  scene.flows = {{0, 255, 5000, 0s, 2s, kHttps}, {0, 255, 40'000, 1s, 2s}};
+  scene.run(1s, 2s);
+  EXPECT_THAT(scene.banned.at("192.0.2.0/24").verdict.filters, ElementsAre(TrafficKind{17, 123}));
+}
+
+TEST(Readings, ABurstTooSmallForAProofExtendsABanAndStartsNone) {
+  for (const bool is_banned : {false, true}) {
+    Scene scene;
+    scene.config.linger = 10s;
+    scene.flows = {{7, 7, 30'000, 0s, is_banned ? 1s : 0s}, {7, 7, 30'000, 9s, 9200ms}, {7, 7, 9000, 10s, 22s}};
+    scene.run(10ms, 22s);
+    ASSERT_EQ(scene.banned.size(), is_banned ? 1U : 0U);
+    for (const auto& [name, ban] : scene.banned) {
+      EXPECT_EQ(ban.times, 1);
+      EXPECT_THAT(ban.lifted, testing::Optional(testing::AllOf(testing::Gt(19s), testing::Lt(19'600ms))));
+    }
   }
 }
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "detector/config/rules_file.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/proof/ban_rules.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -13,7 +13,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Optional;
 
-constexpr Time kNow{100s};
 constexpr std::string_view kScrub = R"(
 [[response]]
 name = "scrub"
@@ -79,25 +78,16 @@ TEST(Response, WidensOrDividesAPrefix) {
 
 class Responses : public testing::Test {
  protected:
-  void load(std::string_view text, std::string_view detect = "") {
-    rules = parse(text, detect);
-    wanted_bans.configure(ban_rules);
-  }
+  void load(std::string_view text, std::string_view detect = "") { rules = parse(text, detect); }
 
-  void convict(const Prefix& prefix, const detect::Alert& alert = {.key = Key{0}}, Time now = kNow) {
-    wanted_bans.enter({.prefix = prefix, .passed = {{.packets_per_s = 1000}, 1s}, .proved_from = now, .last_over = now},
-                      alert, std::make_shared<const Findings>(), now);
-  }
-
-  std::vector<std::string> verdicts(Time now = kNow) {
+  static std::vector<std::string> texts_of(const Measures& measures) {
     std::vector<std::string> texts;
-    const std::vector<Verdict> all = wanted_bans.review(now).value();
-    texts.reserve(all.size());
-    for (const Verdict& verdict : all) {
-      const Proof proof{*verdict.prefix, verdict.passed, verdict.proved, verdict.grounds, verdict.alert.rule};
-      for (const Measure& it : ban_rules.judge(proof).all) {
-        texts.push_back(it.prefix.to_string() + (it.handling.diverts ? " " + it.handling.response : ""));
-      }
+    texts.reserve(measures.all.size() + 1);
+    for (const Measure& it : measures.all) {
+      texts.push_back(it.prefix.to_string() + (it.handling.diverts ? " " + it.handling.response : ""));
+    }
+    if (measures.refusal) {
+      texts.push_back(*measures.refusal);
     }
     return texts;
   }
@@ -106,16 +96,14 @@ class Responses : public testing::Test {
   ingest::PrefixTable table{
       ingest::PrefixList(std::vector{net("10.0.0.0/23"), net("10.0.2.0/24"), net("10.0.3.0/25"), net("10.9.0.0/16")})};
   BanRules ban_rules{&rules.policy, &rules.actions, &table, 20ms};
-  WantedBans wanted_bans;
 };
 
 TEST_F(Responses, ASumDivertsOnlyWhatIsWhollyTrackedAndSaysSo) {
   load(acme("sum_pps = 1000\non_sum = 'scrub'"), "allow = ['10.0.2.0/24']");
-  convict({}, {.rule = "acme"});
-  EXPECT_THAT(verdicts(), ElementsAre("10.0.0.0/24 scrub", "10.0.1.0/24 scrub"));
-  EXPECT_THAT(wanted_bans.problem(), HasSubstr("10.0.3.0/24 cannot be diverted"));
+  EXPECT_THAT(texts_of(ban_rules.measures_for_sum("acme")),
+              ElementsAre("10.0.0.0/24 scrub", "10.0.1.0/24 scrub", HasSubstr("10.0.3.0/24 cannot be diverted")));
   load(acme("sum_pps = 1000"));
-  EXPECT_THAT(verdicts(), IsEmpty());
+  EXPECT_THAT(texts_of(ban_rules.measures_for_sum("acme")), IsEmpty());
 }
 
 TEST_F(Responses, NoDiversionOutlastsTheKindOfItsResponse) {
@@ -133,11 +121,10 @@ TEST_F(Responses, TheLongestPrefixChoosesWhetherThereAreFilters) {
 
 TEST_F(Responses, NothingOutsideBannableIsBannedOrDiverted) {
   load(acme("response = 'scrub'"), "bannable = ['10.9.1.0/24', '10.0.1.0/25']");
-  for (const char* host : {"10.9.0.1", "10.9.1.1", "10.0.1.7"}) {
-    convict(net(host));
+  EXPECT_THAT(texts_of(ban_rules.measures_for(net("10.9.1.1"))), ElementsAre("10.9.1.1/32"));
+  for (const char* host : {"10.9.0.1", "10.0.1.7"}) {
+    EXPECT_THAT(texts_of(ban_rules.measures_for(net(host))), ElementsAre(HasSubstr("bannable")));
   }
-  EXPECT_THAT(verdicts(), ElementsAre("10.9.1.1/32"));
-  EXPECT_THAT(wanted_bans.problem(), HasSubstr("bannable"));
 }
 
 class Diversions : public testing::Test, public World {
@@ -205,7 +192,7 @@ TEST_F(Diversions, AMessageKeepsThoseThatAreUpheldApartFromDrops) {
 }
 
 TEST_F(Diversions, AScriptUndoesADropBeforeItDivertsTheSamePrefixAndTheReverse) {
-  run(kGrace);
+  run(Coordinator::kAway);
   ban(0, low);
   run(1s);
   ban(1, low, {}, "scrub");
@@ -231,7 +218,7 @@ TEST_F(Diversions, AScriptIsToldThatItUndoesOneThoughEveryFolderIsLost) {
   }
   run(1s);
   heal();
-  run(kGrace + 5s);
+  run(Coordinator::kAway + 5s);
   EXPECT_EQ(told[low], "bu");
   EXPECT_EQ(last_handling, (Handling{"scrub", true}));
 }
@@ -240,7 +227,7 @@ TEST_F(Diversions, TheLinesSayThatADropHasBecomeADiversion) {
   config.json_lines = "/lines";
   reload();
   std::vector<std::string> lines;
-  run(kGrace);
+  run(Coordinator::kAway);
   for (const char* response : {"", "scrub"}) {
     ban(0, low, {}, response);
     for (int step = 0; step < 10; ++step) {

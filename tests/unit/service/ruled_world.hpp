@@ -1,9 +1,8 @@
-// Actors in simulated time that go by a real rules file, and keep their proofs as a node does.
+// Actors in simulated time that go by a real rules file.
 #pragma once
 
 #include "detector/actor/rules_of.hpp"
 #include "detector/config/rules_file.hpp"
-#include "detector/proof/wanted_bans.hpp"
 #include "unit/act/actors.hpp"
 
 namespace tallycast::act {
@@ -16,6 +15,9 @@ class RuledWorld : public World {
     std::uint16_t port = 123;
     /// For a flood on a group's sum, in place of a victim.
     std::string group;
+    std::uint16_t ingress = 3;
+    /// Otherwise it is too short for a proof.
+    bool is_proof = true;
   };
 
   RuledWorld() {
@@ -59,7 +61,6 @@ class RuledWorld : public World {
   }
   void restart(std::uint16_t id) {
     start(id);
-    wanted_.at(id) = {};
     take_rules(id);
     run(1s);
   }
@@ -85,7 +86,7 @@ class RuledWorld : public World {
                           .last_over = clock(0),
                           .lasting = false};
     fill(conviction);
-    wanted_[0].enter(conviction, {}, nullptr, clock(0));
+    at(0).take({{{conviction}}}, clock(0));
   }
 
   /// Each as "10.0.0.7/32", with "scrub", "port 123" or "udp" after it unless it is a blackhole.
@@ -122,7 +123,6 @@ class RuledWorld : public World {
 
   void take_rules(std::uint16_t id) {
     configure(id);
-    wanted_.at(id).configure(ban_rules());
     held_.at(id) = settings_;
   }
 
@@ -145,17 +145,19 @@ class RuledWorld : public World {
   void convict(std::uint16_t id, const Flood& one, bool lasts) {
     const detect::Rate rate{.packets_per_s = one.packets_per_s};
     for (const OwnTerms& terms : terms_for(one)) {
-      if (exceeds(rate, terms.allowance.limit) && std::ranges::count(chosen, id) != 0 && !actors.at(id).blind) {
-        wanted_.at(id).enter({.prefix = one.victim,
-                              .filters = std::vector(terms.flowspec ? 1 : 0, TrafficKind{17, one.port}),
-                              .rate = rate,
-                              .passed = terms.allowance,
-                              .proved = rate,
-                              .proved_from = clock(id),
-                              .last_over = clock(id),
-                              .lasting = lasts,
-                              .is_sifted = terms.flowspec},
-                             {.rule = one.group}, nullptr, clock(id));
+      if (exceeds(rate, terms.allowance.limit) && std::ranges::count(chosen, id) != 0 && actors.at(id).running &&
+          !actors.at(id).blind && !unheard.contains(one.ingress)) {
+        const Conviction conviction{.prefix = one.victim,
+                                    .filters = std::vector(terms.flowspec ? 1 : 0, TrafficKind{17, one.port}),
+                                    .rate = rate,
+                                    .passed = terms.allowance,
+                                    .proved = rate,
+                                    .proved_from = one.is_proof ? clock(id) : Time(),
+                                    .last_over = clock(id),
+                                    .lasting = lasts,
+                                    .ingresses = {{one.ingress, 1}},
+                                    .is_proof = one.is_proof};
+        at(id).take({{{conviction, {.rule = one.group}}}}, clock(id));
       }
     }
   }
@@ -164,14 +166,10 @@ class RuledWorld : public World {
     for (const Flood& one : lasting) {
       convict(id, one, true);
     }
-    if (std::optional<std::vector<Verdict>> verdicts = wanted_.at(id).review(clock(id))) {
-      at(id).want(std::move(*verdicts));
-    }
   }
 
   std::shared_ptr<const ActionSettings> settings_;
-  std::array<WantedBans, 3> wanted_;
-  /// The rules that each of those has.
+  /// The rules that each actor has.
   std::array<std::shared_ptr<const ActionSettings>, 3> held_;
 };
 

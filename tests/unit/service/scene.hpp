@@ -8,7 +8,7 @@
 
 #include "detector/attacks/case_record.hpp"
 #include "detector/attacks/sample_poller.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/bans/lessor.hpp"
 
 namespace tallycast::act {
 
@@ -58,7 +58,7 @@ class Scene {
   struct Banned {
     Duration at{};
     std::optional<Duration> lifted;
-    Verdict verdict;
+    Conviction verdict;
     int times = 0;
   };
 
@@ -75,7 +75,8 @@ class Scene {
     terms.exempt_until = [this](const ingest::Prefix&) { return exempt_until; };
     Inquiry& inquiry = attack.inquiry.emplace(table.prefix_of(Key{0}), terms, alert);
     service::SamplePoller::Notes notes;
-    wanted_bans.configure(ban_rules);
+    lessor.configure({[ban_rules](const Prefix& victim, const std::string&) { return ban_rules.measures_for(victim); },
+                      [](const Verdict&) { return ""; }, config.linger});
     Duration interval = 20ms;
     bool has_past = false;
     for (Time now = kZero, due = alert.started + interval; now < kZero + end; now += kTick) {
@@ -149,7 +150,9 @@ class Scene {
   Policy policy{.limit = {.bits_per_s = 60e6, .packets_per_s = 10'000}};
   ActionConfig config;
   ingest::PrefixTable table{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
-  WantedBans wanted_bans;
+  Board board;
+  ExemptionEnds exemptions;
+  Lessor lessor{1, board, exemptions, [stamp = std::uint64_t{0}](Time) mutable { return ++stamp; }};
   Time exempt_until = Time::min();
   /// Called at each look, once the inquiry has judged.
   std::function<void(Time, std::span<const Conviction>)> on_look = [](Time, std::span<const Conviction>) {};
@@ -203,19 +206,29 @@ class Scene {
     on_look(now, convictions);
     inquiry.make_room(look);
     first_calm = !first_calm && inquiry.is_calm() ? now - kZero : first_calm;
-    for (const Conviction& conviction : convictions) {
-      wanted_bans.enter(conviction, alert, conviction.findings, now);
+    lease(convictions, inquiry.readings(), now);
+  }
+
+  void lease(std::span<const Conviction> convictions, std::span<const Conviction> readings, Time now) {
+    Sightings sightings{.heard = detect::Heard{kZero, now}};
+    for (const std::span<const Conviction> floods : {convictions, readings}) {
+      std::ranges::transform(floods, std::back_inserter(sightings.verdicts),
+                             [](const auto& it) { return Verdict{it}; });
     }
-    if (const std::optional<std::vector<Verdict>> verdicts = wanted_bans.review(now)) {
-      for (auto& [name, ban] : banned) {
-        if (!ban.lifted && std::ranges::count(*verdicts, ban.verdict.prefix, &Verdict::prefix) == 0) {
-          ban.lifted = now - kZero;
-        }
+    lessor.take(std::move(sightings), now);
+    lessor.issue({now});
+    lessor.tell_hearing(now);
+    board.prune_leases(now);
+    for (auto& [name, ban] : banned) {
+      if (!ban.lifted && board.leases_of({ban.verdict.prefix}).empty()) {
+        ban.lifted = now - kZero;
       }
-      for (const Verdict& verdict : *verdicts) {
-        Banned& ban = banned.try_emplace(verdict.prefix->to_string(), Banned{now - kZero, 0s}).first->second;
+    }
+    for (const Conviction& conviction : convictions) {
+      if (!board.leases_of({conviction.prefix}).empty()) {
+        Banned& ban = banned.try_emplace(conviction.prefix.to_string(), Banned{now - kZero, 0s}).first->second;
         ban.times += std::exchange(ban.lifted, std::nullopt) ? 1 : 0;
-        ban.verdict = verdict;
+        ban.verdict = conviction;
       }
     }
   }

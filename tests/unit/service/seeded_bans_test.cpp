@@ -25,21 +25,15 @@ struct Model {
   struct Limit {
     std::set<unsigned> ports;
     unsigned rate = 0;
-
-    [[nodiscard]] bool counts(const std::set<unsigned>& others) const {
-      return ports.empty() || (!others.empty() && std::ranges::includes(ports, others));
-    }
   };
-  /// There is one for each limit that it passed, which is all that is known of its `ports`.
-  struct Flood {
-    Prefix host;
-    unsigned rate = 0;
-    unsigned port = 0;
-    std::set<unsigned> ports;
-    Duration lasted{};
-    Duration time{};
-    bool has_filter = false;
-    bool was_diverted = false;
+  struct Lease {
+    Prefix prefix;
+    /// As in RuledWorld::announced().
+    std::string how;
+    Duration proved{};
+    std::uint16_t ingress = 0;
+    /// Of the time in which that ingress is heard.
+    Duration left{};
   };
   struct Ban {
     bool diverts = false;
@@ -57,16 +51,23 @@ struct Model {
     return terms;
   }
 
-  [[nodiscard]] std::vector<Limit> limits_of(const Prefix& host) const {
-    std::vector<Limit> all = kinds;
-    all.push_back({{}, terms_of(host).limit});
-    return all;
-  }
-
-  [[nodiscard]] bool passes(const Flood& flood) const {
-    return std::ranges::any_of(limits_of(flood.host), [&](const Limit& limit) {
-      return limit.counts(flood.ports) && flood.rate * std::min(flood.lasted, confirm) > limit.rate * confirm;
-    });
+  void flood(const RuledWorld::Flood& flood) {
+    const auto [host, limit, response] = terms_of(flood.victim);
+    const bool is_over =
+        flood.packets_per_s > limit || (kind.ports.contains(flood.port) && flood.packets_per_s > kind.rate);
+    if (!is_over || host == allowed || unheard.contains(flood.ingress)) {
+      return;
+    }
+    const bool diverts = response == "scrub";
+    const std::string filter = response == "flowspec" ? fmt::format(" port {}", flood.port) : "";
+    const Lease next{diverts ? net_of(host) : host, diverts ? " scrub" : filter, now, flood.ingress, linger};
+    for (Lease lease : flood.is_proof ? std::vector{next} : leases) {
+      if (lease.prefix == next.prefix) {
+        lease.ingress = flood.ingress;
+        lease.left = linger;
+        leases.push_back(lease);
+      }
+    }
   }
 
   /// A later diversion of a host in it cuts an exemption short for as long as it stands.
@@ -83,45 +84,41 @@ struct Model {
     return end;
   }
 
-  [[nodiscard]] bool is_void(const Flood& flood) const {
-    const auto voids = [&](const Prefix& it) { return exempt_until(it) > flood.time; };
-    return voids(net_of(flood.host)) || (!flood.was_diverted && voids(flood.host));
+  [[nodiscard]] bool is_void(const Lease& lease) const {
+    return std::max(exempt_until(net_of(lease.prefix)), exempt_until(lease.prefix)) > lease.proved;
   }
 
   [[nodiscard]] bool forbids(const Prefix& prefix, const Ban& ban) const {
     return !ban.diverts && allowed && prefix.contains(*allowed);
   }
 
-  /// What has run out, and what the rules forbid, is gone for good. A ban by hand goes only once every actor is there.
+  /// A ban by hand that the rules forbid is gone for good, once every actor is there.
   void settle() {
     std::erase_if(bans, [this](const auto& it) {
       return it.second.end < now || (present.size() == 3 && forbids(it.first, it.second));
     });
-    std::erase_if(floods, [this](const Flood& it) {
-      return it.time + linger < now || it.host == allowed || !passes(it) ||
-             (it.was_diverted && terms_of(it.host).response != "scrub");
-    });
-    for (Flood& flood : floods) {
-      flood.was_diverted = flood.was_diverted || (terms_of(flood.host).response == "scrub" && !is_void(flood));
+  }
+
+  void pass(Duration span) {
+    now += span;
+    for (Lease& lease : leases) {
+      lease.left -= unheard.contains(lease.ingress) ? 0s : span;
     }
+    std::erase_if(leases, [](const Lease& it) { return it.left < 0s; });
+    settle();
   }
 
   [[nodiscard]] std::set<std::string> routes() const {
     std::map<Prefix, std::string> whole;
     std::set<std::string> texts;
-    const auto has_filter = [this](const Prefix& host) {
-      return std::ranges::any_of(floods,
-                                 [&](const Flood& it) { return it.host == host && it.has_filter && !is_void(it); });
-    };
-    for (const Flood& flood : floods) {
-      const std::string response = terms_of(flood.host).response;
-      if (is_void(flood)) {
+    for (const Lease& lease : leases) {
+      if (is_void(lease) || lease.prefix == allowed) {
         continue;
       }
-      if (response == "flowspec" && flood.has_filter) {
-        texts.insert(fmt::format("{} port {}", flood.host.to_string(), flood.port));
-      } else if (response != "flowspec" || !has_filter(flood.host)) {
-        whole[response == "scrub" ? net_of(flood.host) : flood.host] = response == "scrub" ? " scrub" : "";
+      if (lease.how.starts_with(" port")) {
+        texts.insert(lease.prefix.to_string() + lease.how);
+      } else {
+        whole[lease.prefix] = lease.how;
       }
     }
     // The order for a /24 comes last, and so decides its route.
@@ -153,7 +150,8 @@ struct Model {
   bool unban(const Prefix& prefix, Duration lasts) {
     if (exempt_until(prefix) <= now) {
       const auto is_its = [&](const std::string& route) { return route.starts_with(prefix.to_string()); };
-      if (!bans.contains(prefix) && std::ranges::none_of(routes(), is_its)) {
+      const auto is_vetoed = [&](const Lease& it) { return it.prefix == prefix && !is_void(it); };
+      if (!bans.contains(prefix) && std::ranges::none_of(routes(), is_its) && std::ranges::none_of(leases, is_vetoed)) {
         return false;
       }
       std::erase_if(
@@ -167,12 +165,12 @@ struct Model {
   Duration now{};
   std::vector<std::uint16_t> present{0, 1, 2};
   Duration linger{};
-  Duration confirm{};
-  std::vector<Limit> kinds;
+  Limit kind;
+  std::set<std::uint16_t> unheard;
   /// The widest come first.
   std::vector<Group> groups;
   std::optional<Prefix> allowed;
-  std::vector<Flood> floods;
+  std::vector<Lease> leases;
   std::map<Prefix, Ban> bans;
   std::map<Prefix, Duration> exemptions;
   std::map<Prefix, Duration> unbanned;
@@ -182,19 +180,18 @@ class Story {
  public:
   explicit Story(unsigned seed) : random_(seed) {
     change_rules();
-    world_.run(kGrace);
+    world_.run(Coordinator::kAway);
   }
 
   void take_round() {
     const Time end = world_.clock(0) + kRound;
-    const auto event = pick<void (Story::*)()>({&Story::flood, &Story::flood, &Story::flood, &Story::ban, &Story::unban,
-                                                &Story::unban, &Story::change_rules, &Story::change_rules,
-                                                &Story::change_back, &Story::restart, &Story::lose_actors});
+    const auto event = pick<void (Story::*)()>(
+        {&Story::flood, &Story::flood, &Story::flood, &Story::ban, &Story::unban, &Story::unban, &Story::change_rules,
+         &Story::change_rules, &Story::change_back, &Story::restart, &Story::lose_actors, &Story::lose_ingress});
     (this->*event)();
     model_.settle();
     world_.run(end - world_.clock(0));
-    model_.now += kRound;
-    model_.settle();
+    model_.pass(kRound);
     for (const std::uint16_t id : model_.present) {
       ASSERT_EQ(world_.announced(id), model_.routes()) << log_;
     }
@@ -209,19 +206,25 @@ class Story {
   Prefix host_or_net() { return random_() % 3 == 0 ? net_of(host()) : host(); }
   void note(const std::string& text) { log_ += fmt::format("{} s: {}\n", model_.now / 1s, text); }
 
+  // Each /24 has an ingress of its own.
   void flood() {
     const Prefix target = host();
-    const auto rate = pick<unsigned>({3000, 9000});
-    const std::string response = model_.terms_of(target).response;
-    const auto port = pick<std::uint16_t>({53, 123});
-    note(fmt::format("flood {} at {} from {}", target.to_string(), rate, port));
-    world_.flood({target, static_cast<double>(rate), port});
-    for (const Model::Limit& limit : model_.limits_of(target)) {
-      if (limit.counts({port}) && rate > limit.rate) {
-        model_.floods.push_back(
-            {target, rate, port, limit.ports, model_.confirm, model_.now, response == "flowspec", response == "scrub"});
-      }
-    }
+    const RuledWorld::Flood flood{.victim = target,
+                                  .packets_per_s = pick<double>({3000, 9000}),
+                                  .port = pick<std::uint16_t>({53, 123}),
+                                  .ingress = static_cast<std::uint16_t>(net_of(target) == net_of(victim(0)) ? 3 : 4),
+                                  .is_proof = random_() % 4 != 0};
+    note(fmt::format("{} on {} at {} from {}", flood.is_proof ? "flood" : "burst", target.to_string(),
+                     flood.packets_per_s, flood.port));
+    world_.flood(flood);
+    model_.flood(flood);
+  }
+
+  /// Or has it return.
+  void lose_ingress() {
+    world_.unheard = model_.unheard =
+        model_.unheard.empty() ? std::set{pick<std::uint16_t>({3, 4})} : std::set<std::uint16_t>();
+    note(fmt::format("unheard: {}", fmt::join(model_.unheard, " ")));
   }
 
   void give(const Command& command, bool is_taken) {
@@ -271,13 +274,12 @@ class Story {
     model_.allowed = random_() % 4 == 0 ? std::optional(host()) : std::nullopt;
     const std::string allow = model_.allowed ? fmt::format("allow = ['{}']", model_.allowed->to_string()) : "";
     const std::string groups = fmt::to_string(fmt::join(texts, ""));
-    model_.kinds = {{pick<std::set<unsigned>>({{53}, {123}, {53, 123}}), pick<unsigned>({2000, 4000, 20'000})}};
+    model_.kind = {pick<std::set<unsigned>>({{53}, {123}, {53, 123}}), pick<unsigned>({2000, 4000, 20'000})};
     const std::string detect = fmt::format(
         "pps = 1000\n{}\nlimit = [{{ match = {{ protocol = 'udp', source_ports = [{}] }}, host_pps = {} }}]", allow,
-        fmt::join(model_.kinds[0].ports, ", "), model_.kinds[0].rate);
+        fmt::join(model_.kind.ports, ", "), model_.kind.rate);
     world_.linger = model_.linger = pick<Duration>({14s, 44s, 84s, 84s});
-    world_.confirm = model_.confirm = pick<Duration>({1s, 1s, 2s});
-    note(fmt::format("linger {} s, confirm {} s\n{}\n{}", model_.linger / 1s, model_.confirm / 1s, detect, groups));
+    note(fmt::format("linger {} s\n{}\n{}", model_.linger / 1s, detect, groups));
     world_.load(groups, detect);
   }
 
@@ -319,7 +321,7 @@ class Story {
 
 TEST(Bans, UnderRandomRulesFloodsOrdersAndFaultsTheRoutesAreThoseOfTheModel) {
   // --gtest_random_seed chooses another batch of seeds.
-  const unsigned count = seeds_or(10);
+  const unsigned count = seeds_or(30);
   for (unsigned seed = GTEST_FLAG_GET(random_seed) * count, left = count; left != 0; ++seed, --left) {
     SCOPED_TRACE(seed);
     Story story(seed);

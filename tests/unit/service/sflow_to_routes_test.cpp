@@ -10,7 +10,7 @@
 #include "detector/attacks/sample_exchange.hpp"
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 #include "detector/inputs/sflow/sflow_exporter.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/proof/ban_rules.hpp"
 #include "unit/act/actors.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/ingest/flow_router.hpp"
@@ -190,12 +190,9 @@ class Ingress {
 class Study {
  public:
   Study(const BanRules& ban_rules, const detect::Alert& alert)
-      : alert_(alert),
-        inquiry_(ban_rules.table->prefix_of(Key{0}), ban_rules.terms_for(*ban_rules.table->prefix_of(Key{0})), alert) {
-    wanted_bans_.configure(ban_rules);
-  }
+      : inquiry_(ban_rules.table->prefix_of(Key{0}), ban_rules.terms_for(*ban_rules.table->prefix_of(Key{0})), alert) {}
 
-  std::optional<std::vector<Verdict>> look(const std::deque<Ingress>& ingresses, Time now) {
+  std::vector<Conviction> look(const std::deque<Ingress>& ingresses, Time now) {
     cursors_.resize(ingresses.size());
     for (std::size_t i = 0; i < ingresses.size(); ++i) {
       const service::SampleCall call{static_cast<std::uint16_t>(i),
@@ -207,17 +204,14 @@ class Study {
       inquiry_.hear(reply.by_ticket.at(0).second);
     }
     const Inquiry::Look look{now, now, 2048};
-    for (const Conviction& conviction : inquiry_.judge(look)) {
-      wanted_bans_.enter(conviction, alert_, conviction.findings, now);
-    }
+    std::vector<Conviction> floods = inquiry_.judge(look);
+    floods.insert(floods.end(), inquiry_.readings().begin(), inquiry_.readings().end());
     inquiry_.make_room(look);
-    return wanted_bans_.review(now);
+    return floods;
   }
 
  private:
-  detect::Alert alert_;
   Inquiry inquiry_;
-  WantedBans wanted_bans_;
   std::vector<std::optional<std::int64_t>> cursors_;
 };
 
@@ -284,15 +278,13 @@ class Site {
     if (!study) {
       study.emplace(BanRules{&policy_, &actors_.config, &table_, 20ms}, meter_.started.back());
     }
-    if (std::optional<std::vector<Verdict>> verdicts = study->look(ingresses_, now_)) {
-      for (Verdict& verdict : *verdicts) {
-        verdict.report_due.value() += actors_.clock(id) - now_;
-        for (Time* time : {&verdict.proved_from, &verdict.first_proved, &verdict.last_over, &verdict.until,
-                           &verdict.alert.started}) {
-          *time += actors_.clock(id) - now_;
-        }
+    for (Conviction& flood : study->look(ingresses_, now_)) {
+      const Duration offset = actors_.clock(id) - now_;
+      for (Time* time : {&flood.proved_from, &flood.last_over, &flood.report_due.value()}) {
+        *time += offset;
       }
-      actors_.at(id).want(std::move(*verdicts));
+      std::ranges::for_each(flood.filters_seen, [offset](auto& seen) { seen.second += offset; });
+      actors_.at(id).take({{{flood}}}, actors_.clock(id));
     }
   }
 

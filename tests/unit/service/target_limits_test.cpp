@@ -6,7 +6,7 @@
 #include "detector/attacks/sample_exchange.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/inputs/tally.hpp"
-#include "detector/proof/wanted_bans.hpp"
+#include "detector/proof/ban_rules.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
 
 namespace tallycast::service {
@@ -80,7 +80,6 @@ class TargetLimits : public testing::Test {
     tally.swap_targets(counter);
     tally.spare_in(spared);
     tally.date(ingest::Dating::at(kNow));
-    wanted_bans.configure(ban_rules);
   }
 
   /// What the packet counts for. A star marks what no ban of a host may rest on.
@@ -108,20 +107,12 @@ class TargetLimits : public testing::Test {
             .destination = Prefix::parse(address).address(),
             .fields = fields};
   }
-  [[nodiscard]] act::Allowance allowance(std::size_t position) const {
-    return ban_rules.terms_for(rules.policy.targets.all().at(position), Prefix::parse("10.0.0.7")).allowance;
-  }
-  [[nodiscard]] bool upholds(std::string_view prefix, const act::Allowance& passed) const {
-    return !ban_rules.judge({Prefix::parse(prefix), passed, passed.limit * 1.01}).all.empty();
-  }
 
   RulesFile rules = parse(kRules);
   ingest::PrefixTable table{ingest::PrefixList(
       std::vector{Prefix::parse("10.0.0.0/20"), Prefix::parse("10.1.0.0/24"), Prefix::parse("10.1.1.0/24"),
                   Prefix::parse("255.255.255.0/24"), Prefix::parse("2001:db8::/48"), Prefix::parse("2001:db9::/96")})};
   detect::Rules compiled = rules.compile(table);
-  act::BanRules ban_rules{&rules.policy, &rules.actions, &table, rules.window};
-  act::WantedBans wanted_bans;
   TargetAdder targets;
   Adder traffic{table.keys(), 1024};
   Adder spared{table.keys(), 1024};
@@ -200,86 +191,49 @@ TEST_F(TargetLimits, HearsayAndClaimedBytesCountForAnAlertAndForNoProof) {
   EXPECT_THAT(count(packet), ElementsAre("10.0.0.7/32 default*"));
 }
 
-TEST_F(TargetLimits, ABanStandsOnlyByALimitThatItsAddressHasForThatKind) {
-  const act::Allowance of_host = allowance(0);
-  const act::Allowance of_syns = allowance(3);
-  EXPECT_TRUE(upholds("10.0.0.7", of_host));
-  EXPECT_TRUE(upholds("2001:db8:0:7::/64", of_host));
-  EXPECT_FALSE(upholds("2001:db8:0:6::/63", of_host));
-  EXPECT_FALSE(upholds("10.0.0.9", of_host));
-  EXPECT_FALSE(upholds("10.0.1.1", of_host)) << "all of its traffic is no evidence of SYNs";
-  EXPECT_TRUE(upholds("10.0.1.1", of_syns));
-  EXPECT_FALSE(upholds("255.255.255.1", of_syns));
-  EXPECT_FALSE(upholds("10.0.1.1", {{.packets_per_s = 9000}, 1s})) << "its own figure is above its prefix's";
-  EXPECT_TRUE(upholds("10.0.1.1", {{.bits_per_s = 80e6}, 1s})) << "it has no figure for bits";
-  EXPECT_TRUE(upholds("10.0.2.1", {{.packets_per_s = 9000}, 1s}));
-}
-
-TEST_F(TargetLimits, AHostThatPassesTwoLimitsHasASteadyProofOfEachUntilItsFloodEnds) {
-  rules.actions.linger = 0s;
-  const auto enter = [&](std::uint32_t position, bool lasts, Time now) {
-    const auto target =
-        std::make_shared<const detect::Alert::OfTarget>(detect::Alert::OfTarget{{.limit = 1}, Subject{position}, true});
-    wanted_bans.enter(
-        {.prefix = Prefix::parse("10.0.0.7"), .passed = allowance(position), .last_over = now, .lasting = lasts},
-        {.id = position, .of_target = target}, nullptr, now);
-    return wanted_bans.review(now);
-  };
-  EXPECT_EQ(enter(0, true, kNow).value().size(), 1);
-  EXPECT_EQ(enter(3, true, kNow + 10ms).value().size(), 2);
-  EXPECT_FALSE(enter(0, true, kNow + 20ms));
-  EXPECT_EQ(enter(0, false, kNow + 30ms).value().at(0).passed, allowance(3));
-  EXPECT_FALSE(enter(3, true, kNow + 40ms));
-  EXPECT_THAT(enter(3, false, kNow + 50ms).value(), IsEmpty());
-}
-
-TEST_F(TargetLimits, AFloodWhoseLimitIsReplacedIsGivenUpThreeSecondsAfterItsLastTraffic) {
-  const auto with_group = [](std::string_view name) {
-    RulesFile file = parse(fmt::format(
-        "[[response]]\nname = 'scrub'\nannounce_length_v4 = 24\nnext_hop_v4 = '192.0.2.9'\n"
-        "[[group]]\nname = '{}'\nprefixes = ['10.1.0.0/24']\nhost_pps = 1000\nsum_pps = 1000\non_sum = 'scrub'",
-        name));
-    file.actions.json_lines = "/lines";
-    file.actions.linger = 1s;
-    return file;
-  };
-  const RulesFile before = with_group("old");
-  const act::TargetRule& limit = *before.policy.targets.applying_to(Prefix::parse("10.1.0.7")).at(0);
-  const auto target =
-      std::make_shared<const detect::Alert::OfTarget>(detect::Alert::OfTarget{{.limit = limit.id}, Subject{}, true});
-  for (const auto& [name, kept] : {std::pair("old", 2), {"new", 0}}) {
-    const RulesFile after = with_group(name);
-    act::WantedBans wanted;
-    wanted.configure({&before.policy, &before.actions, &table, before.window});
-    const act::Allowance passed{{.packets_per_s = 1000}, 1s};
-    act::Conviction flood{.prefix = act::kWholeSum, .passed = passed, .proved = passed.limit * 3, .last_over = kNow};
-    wanted.enter(flood, {.id = 1, .rule = "old"}, nullptr, kNow + 2s);
-    flood.prefix = Prefix::parse("10.1.0.7");
-    flood.heard = std::exchange(flood.last_over, kNow - 2s);
-    wanted.enter(flood, {.id = 2, .rule = "old", .of_target = target}, nullptr, kNow + 2s);
-    wanted.configure({&after.policy, &after.actions, &table, after.window});
-    EXPECT_EQ(wanted.review(kNow + 2400ms).value().size(), 2) << name;
-    EXPECT_EQ(wanted.review(kNow + 3s).value().size(), kept) << name;
-  }
-}
-
 TEST_F(TargetLimits, AProvedFloodLastsUntilItsNextProofOnlyWhileItsTrafficIsListed) {
   for (const auto& [interval, patience] : {std::pair(0s, 3s), {2s, 3s}, {4s, 5s}, {10s, 21s}}) {
     const detect::HostProof proof{.last_over = kNow, .renewed_by = kNow + 40s, .interval = interval};
+    const auto by = [&](const detect::MeteredSums& sums, bool is_active, Time now) {
+      const detect::Alert alert{
+          .ended = is_active ? std::nullopt : std::optional(now),
+          .of_target = std::make_shared<detect::Alert::OfTarget>(detect::Alert::OfTarget{.proof = proof})};
+      return act::convictions_by(alert, sums, now).at(0);
+    };
     const auto lasts = [&](Duration listed, Duration now, bool is_active = true) {
       const detect::MeteredSums sums{{{.from = kNow + listed - 100ms, .to = kNow + listed}}};
-      return act::conviction_by(proof, sums, is_active, kNow + now).lasting;
+      return by(sums, is_active, kNow + now).lasting;
     };
     SCOPED_TRACE(interval.count());
     EXPECT_TRUE(lasts(10s, 10s + patience - 1ms));
     EXPECT_FALSE(lasts(10s, 10s + patience));
     EXPECT_TRUE(lasts(-10s, patience - 1ms));
-    EXPECT_TRUE(act::conviction_by(proof, {}, true, kNow + patience - 1ms).lasting);
-    EXPECT_FALSE(act::conviction_by(proof, {}, true, kNow + patience).lasting);
+    EXPECT_TRUE(by({}, true, kNow + patience - 1ms).lasting);
+    EXPECT_FALSE(by({}, true, kNow + patience).lasting);
     EXPECT_TRUE(lasts(39s, 39s));
     EXPECT_FALSE(lasts(40s, 40s));
     EXPECT_FALSE(lasts(1s, 1s, false));
   }
+}
+
+TEST_F(TargetLimits, AFlagOnAHostIsAReadingThatProvesNothing) {
+  const detect::Alert alert{.of_target = std::make_shared<detect::Alert::OfTarget>()};
+  const std::vector<act::Conviction> seen = act::convictions_by(alert, {.last_over = kNow}, kNow + 200ms);
+  ASSERT_EQ(seen.size(), 1U);
+  EXPECT_TRUE(!seen[0].is_proof && seen[0].last_over == kNow);
+}
+
+TEST_F(TargetLimits, ThousandsOfGroupsMayShareAsManyRatesAsTheRefusalSays) {
+  const auto compile = [this](unsigned rates) {
+    std::string file;
+    for (unsigned host = 0; host < 2000; ++host) {
+      file += fmt::format("[[group]]\nname = 'g{}'\nprefixes = ['10.0.{}.{}']\nhost_pps = {}\n", host, host / 256,
+                          host % 256, 1000 + (host % rates));
+    }
+    std::ignore = parse(file).compile(table);
+  };
+  EXPECT_NO_THROW(compile(128));
+  EXPECT_THAT([&] { compile(129); }, testing::ThrowsMessage<Error>(HasSubstr("room for 128 pairs")));
 }
 
 TEST_F(TargetLimits, ABadLimitIsRefusedWithItsCause) {

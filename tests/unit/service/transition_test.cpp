@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "detector/config/host_rules.hpp"
-#include "detector/node/apply/ban_basis.hpp"
 #include "detector/node/apply/table_difference.hpp"
 #include "unit/act/support.hpp"
 
@@ -22,6 +21,8 @@ constexpr const char* kHigh = "version = 1\n[detect]\npps = 100000\n";
 /// The limit falls, one prefix is split, and one leaves.
 class HalfApplied : public testing::Test {
  protected:
+  using Shared = std::shared_ptr<const Configuration>;
+
   /// Of a node whose latest revision has this age.
   static Settings holding(std::chrono::seconds age) {
     const auto wall = std::chrono::system_clock::now().time_since_epoch() - age;
@@ -31,13 +32,13 @@ class HalfApplied : public testing::Test {
     return settings;
   }
   static RulesFile applied(std::chrono::seconds age) { return HostRules::load(holding(age)).rules; }
-  static BanBasis::Shared shared(Configuration made) { return std::make_shared<const Configuration>(std::move(made)); }
+  static Shared shared(Configuration made) { return std::make_shared<const Configuration>(std::move(made)); }
   static Settings node() {
     Settings settings{.rules_file = "rules.toml"};
     settings.cluster.replicas.resize(1);
     return settings;
   }
-  static BanBasis::Shared with(const RulesFile& rules, const std::vector<PrefixChange>& changes = {}) {
+  static Shared with(const RulesFile& rules, const std::vector<PrefixChange>& changes = {}) {
     ingest::PrefixTable table = *act::table_of({"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"});
     for (const PrefixChange& change : changes) {
       table = table.with_changes({&change, 1});
@@ -51,16 +52,12 @@ class HalfApplied : public testing::Test {
                                   .at = now + later},
                                  now + later);
   }
-  /// Whether a node that has gone through these flags and bans by the last alone.
-  bool goes_by_the_last(const std::vector<BanBasis::Shared>& all) {
-    BanBasis basis(all.front());
-    for (const BanBasis::Shared& next : all) {
+  /// Whether a node that has gone through these flags by the last alone.
+  bool goes_by_the_last(const std::vector<Shared>& all) {
+    for (const Shared& next : all) {
       transition.follow(next, now);
-      basis.follow(next, [] { return std::vector<Prefix>(); }, now);
     }
-    const bool flags = !holds_back(kStaying, 0s);
-    EXPECT_EQ(flags, basis.get() == all.back());
-    return flags;
+    return !holds_back(kStaying, 0s);
   }
 
   static constexpr Key kSplit{0};
@@ -68,9 +65,9 @@ class HalfApplied : public testing::Test {
   static constexpr Key kStaying{2};
   Prefix leaving = Prefix::parse("10.0.1.0/24");
   std::vector<PrefixChange> changes{{kAdd, Prefix::parse("10.0.0.0/25")}, {kRetire, leaving}};
-  BanBasis::Shared before = with(RulesFile::parse(node(), kHigh));
-  BanBasis::Shared between = with(applied(0s));
-  BanBasis::Shared after = with(between->rules, changes);
+  Shared before = with(RulesFile::parse(node(), kHigh));
+  Shared between = with(applied(0s));
+  Shared after = with(between->rules, changes);
   Time now{1000s};
   Transition transition;
 };
@@ -127,7 +124,7 @@ TEST_F(HalfApplied, ANodeThatStartsLongAfterWaitsForNothing) {
 TEST_F(HalfApplied, NothingIsAwaitedAfterARenumberingOrResharding) {
   Settings rebuilt = holding(0s);
   rebuilt.cluster.name = "another";
-  const BanBasis::Shared next = shared(before->with(HostRules::load(rebuilt).rules, Fit::kAny));
+  const Shared next = shared(before->with(HostRules::load(rebuilt).rules, Fit::kAny));
   EXPECT_TRUE(goes_by_the_last({before, next}));
   EXPECT_EQ(next->rules.earlier, nullptr);
 }
@@ -140,35 +137,14 @@ TEST_F(HalfApplied, NothingIsAwaitedAfterARestore) {
 
 TEST_F(HalfApplied, ANodeThatStartsLongAfterAFailedApplyWaitsOnlyForTheWitnesses) {
   const auto unread = std::make_shared<const ingest::PrefixTable>(before->table->with_unconfirmed({{0, 3}}));
-  const BanBasis::Shared first = shared(Configuration::of(unread, before->rules));
-  const BanBasis::Shared told = shared(first->with(applied(100s), Fit::kAny));
+  const Shared first = shared(Configuration::of(unread, before->rules));
+  const Shared told = shared(first->with(applied(100s), Fit::kAny));
   EXPECT_TRUE(told->awaits_prefixes());
   EXPECT_TRUE(goes_by_the_last({first, told, shared(Configuration::of(before->table, told->rules))}));
 }
 
 TEST_F(HalfApplied, ARunningNodeThatWasCutOffOrHasAWrongClockStillWaits) {
   EXPECT_FALSE(goes_by_the_last({before, shared(before->with(applied(100s), Fit::kAny))}));
-}
-
-TEST_F(HalfApplied, BansGoByTheNewRulesIfThePrefixesNeverCome) {
-  BanBasis basis(before);
-  EXPECT_FALSE(basis.follow(between, {}, now));
-  EXPECT_FALSE(basis.follow(between, {}, now + 29s));
-  EXPECT_TRUE(basis.follow(between, {}, now + 30s));
-  EXPECT_EQ(basis.get(), between);
-}
-
-TEST_F(HalfApplied, ABanThatCameMeanwhileNeverLosesItsPrefix) {
-  const auto bans = [] { return std::vector{Prefix::parse("10.0.1.7")}; };
-  changes.push_back({kAdd, leaving});
-  const BanBasis::Shared taken_back = with(between->rules, changes);
-  BanBasis basis(before);
-  for (const auto& next : {between, after, taken_back}) {
-    basis.follow(next, bans, now);
-    EXPECT_TRUE(is_tracked(leaving, *basis.get()->table));
-    EXPECT_EQ(is_tracked(changes[0].prefix, *basis.get()->table), next != between);
-  }
-  EXPECT_EQ(basis.get(), taken_back);
 }
 
 TEST_F(HalfApplied, NoPrefixIsTakenBackForABanThatRestsOnIt) {

@@ -65,22 +65,4 @@ std::vector<PrefixChange> put_off_for(std::span<const Prefix> bans, const ingest
   return put_off;
 }
 
-std::vector<PrefixChange> undoing_for(std::span<const Prefix> bans, const ingest::PrefixTable& before,
-                                      const ingest::PrefixTable& after) {
-  std::set<Prefix> needed;
-  for (const Prefix& ban : bans) {
-    needed.insert(holder_of(ban, before));
-    for (const Key key : after.keys_within(ban)) {
-      needed.insert(after.prefix_of(key).value_or(ban));
-    }
-  }
-  std::vector<PrefixChange> changes;
-  for (const Prefix& prefix : needed) {
-    if (const bool was_tracked = is_tracked(prefix, before); was_tracked != is_tracked(prefix, after)) {
-      changes.push_back({was_tracked ? PrefixChange::Kind::kAdd : PrefixChange::Kind::kRetire, prefix});
-    }
-  }
-  return changes;
-}
-
 }  // namespace tallycast::service

@@ -17,8 +17,5 @@ std::vector<ingest::PrefixChange> changes_to(const ingest::PrefixList& wanted, c
 /// Takes out the changes that could end one of these bans, and returns them.
 std::vector<ingest::PrefixChange> put_off_for(std::span<const ingest::Prefix> bans, const ingest::PrefixTable& table,
                                               std::vector<ingest::PrefixChange>& changes);
-/// The changes to `after` that undo those of its differences from `before` which could end one of these bans.
-std::vector<ingest::PrefixChange> undoing_for(std::span<const ingest::Prefix> bans, const ingest::PrefixTable& before,
-                                              const ingest::PrefixTable& after);
 
 }  // namespace tallycast::service

@@ -31,8 +31,10 @@ std::uint32_t TargetTable::block_for(const RateLimit& limit) {
   found = found != blocks_.end() ? found : std::ranges::find(blocks_, std::optional<RateLimit>());
   const auto block = static_cast<std::uint32_t>(found - blocks_.begin());
   if (block == kMostTargetRates) {
-    throw Error(fmt::format("the limits for hosts and kinds of traffic have over {} different rates and windows",
-                            kMostTargetRates));
+    throw Error(fmt::format(
+        "the rules have too many different limits for hosts and kinds of traffic. There is room for {} pairs of a rate "
+        "and a window for hosts, or {} for prefixes. Any number of groups can share a pair, so round the rates",
+        kMostTargetRates / 2, kMostTargetRates));
   }
   blocks_.resize(std::max<std::size_t>(blocks_.size(), block + 1));
   blocks_[block] = limit;

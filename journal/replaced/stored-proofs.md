@@ -1,5 +1,7 @@
 # Actors store proofs, and derive bans
 
+**Replaced** by [bans as leases](../bans-as-leases.md).
+
 ## The problem
 
 In release 0.9.0 the board held conclusions: "ban this prefix", with one set of figures. The victim of a diversion, the other limits that it

@@ -1,5 +1,7 @@
 # A proof remembers what rules have lifted
 
+**Replaced** by [bans as leases](../bans-as-leases.md).
+
 ## The problem
 
 Since release 0.9.1 the routes follow from [stored proofs](stored-proofs.md), orders and the present rules. But the manual also says that a ban which rules
