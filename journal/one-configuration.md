@@ -48,3 +48,4 @@ A second mistake was to judge only the command that revokes: run again, it would
 ## Tests
 
 `SeededRevisions` in tests/unit/service/revisions_test.cpp runs real followers in simulated time, with starts, cuts, old folders, old files and forks, also between a call and its answer.
+It catches a peer's word that opens tokens, a lender that does not read the witnesses, and a merge that drops revocations. At first it missed a nonce that is not compared, so commands now also arrive late.

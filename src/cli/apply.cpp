@@ -153,7 +153,7 @@ class Change {
   /// Returns the exit status.
   [[nodiscard]] int commit() const {
     if (is_direct_) {
-      return spread(next_, 0);
+      return spread(next_, 0, true);
     }
     const Answer answer =
         send_change(settings_, followers_,
@@ -166,10 +166,11 @@ class Change {
     }
     const Revision saved = next_.merged(Revision::decode(service::unescaped(answer.body.value("revision", Json()))));
     if (!answer.ok()) {
-      std::ignore = spread(saved, 0);
+      // It may lack revocations that the witnesses have gained since the plan.
+      std::ignore = spread(saved, 0, false);
       return report_failure(answer);
     }
-    return spread(saved, prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>());
+    return spread(saved, prefixes_.empty() ? 0 : answer.body.at("prefix_changes").get<std::size_t>(), true);
   }
 
  private:
@@ -244,9 +245,9 @@ class Change {
   }
 
   /// The nodes would fetch it themselves. This is sooner, and tells how they fare. Returns the exit status.
-  [[nodiscard]] int spread(const Revision& saved, std::size_t prefix_changes) const {
+  [[nodiscard]] int spread(const Revision& saved, std::size_t prefix_changes, bool vouches) const {
     Delivery delivery =
-        Delivery::make(settings_, survey_, saved, {.revokes = revokes_, .is_saved = !is_direct_, .vouches = true});
+        Delivery::make(settings_, survey_, saved, {.revokes = revokes_, .is_saved = !is_direct_, .vouches = vouches});
     std::vector<NodeName>& missing = delivery.missing;
     for (const NodeName behind :
          prefix_changes == 0 ? std::vector<NodeName>() : await_followers(settings_, followers_, prefix_changes)) {

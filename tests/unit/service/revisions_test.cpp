@@ -327,6 +327,7 @@ class World {
     desks_[below(desks_.size())] = next;
     made_ = made_.merged(next);
     deliver(next, gone, below(2) == 0 ? nonces : std::vector<std::string>());
+    sent_.emplace_back(next, nonces);
   }
 
   void deliver(const Revision& next, const std::string& gone, const std::vector<std::string>& nonces) {
@@ -359,6 +360,9 @@ class World {
       operate();
     } else if (!member.follower) {
       start(member);
+    } else if (draw < 38 && !sent_.empty()) {
+      const auto& [revision, nonces] = sent_[below(sent_.size())];
+      member.follower->take_vouched(revision, nonces);
     } else {
       std::shared_ptr(member.follower)->turn();
     }
@@ -416,6 +420,8 @@ class World {
   std::vector<std::string> files_{"!"};
   std::array<Revision, 2> desks_;
   Revision made_;
+  /// What commands have sent. It may arrive again at any later time.
+  std::vector<std::pair<Revision, std::vector<std::string>>> sent_;
   /// The tokens whose revocation the witnesses have.
   std::set<char> saved_;
   char next_letter_ = '"';
