@@ -49,3 +49,18 @@ So the grant is not what makes a confirmed unban hold. It bounds the harm of one
 | Confirming alone, three actors, two restarts, and everybody always has a grant | 77,107 |
 
 The last two are what CI runs. The seeded test in `tests/unit/act/grant_test.cpp` failed once at first, by its own fault: it took an actor that was cut off at the first step to have been so for ever.
+
+## Against a real router
+
+`tests/history/site_record.py --most 1 --faults actor_away,reload,reload,reload --seconds 80` cuts an actor off from all but its router, and asks GoBGP which actors announce each host after its confirmed unban.
+
+| program | orders confirmed | not confirmed | looks at the router that broke P11 |
+| --- | --- | --- | --- |
+| 0.9.2 | 104 | 3 | 45 of 3,506 |
+| With the roll call | 66 | 18 | 0 of 1,595 |
+
+The check passed 0.9.2 twice before that. The cuts were shorter than its slack, and then its unbans came within a second of their bans, so the cut-off actor seldom had the ban. It now also lifts bans from before the latest faults.
+
+## What is left
+
+The roll call asks the actors that the confirming one knows of. One that is taken out of `actors` while it is cut off, and is not dead, keeps its bans by hand until it is back.

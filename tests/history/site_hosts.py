@@ -361,6 +361,12 @@ class Faults:
         for node in nodes:
             shutil.rmtree(self.hosts.folder(node) / "data")
 
+    def actor_away(self, _: Node) -> None:
+        """It keeps its router, and stays away for longer than an unban takes to reach that. This is not in NAMES."""
+        actor = ("replica", self.dice.choice([1, 2]))
+        self.part([actor], [node for node in self.hosts.nodes if node != actor])
+        sleep(7)
+
     def wait(self, _: Node) -> None:
         """Long enough for two witnesses to outlive the third."""
         sleep(12)

@@ -59,6 +59,7 @@ class Clients:
         self.sizes, self.datagrams, self.born = itertools.count(9), itertools.count(1), now()
         self.counters: list[str] = []
         self.tokens: list[str] = []
+        self.standing: list[str] = []
         self.flooded = ""
         self.unbanned: list[str] = []
 
@@ -176,9 +177,12 @@ class Clients:
         return code
 
     def ban(self) -> None:
+        """Some unbans follow at once. Others are of bans from before the latest faults."""
         if self.order("ban", host_in(key := next(self.ordered))) == 200 and key % 3:
             sleep(random.random())
-            self.order("unban", host_in(key))
+            self.standing.append(host_in(key))
+            if key % 3 == 1 or len(self.standing) > 2:
+                self.order("unban", self.standing.pop(-1 if key % 3 == 1 else 0))
 
     def unban_victim(self) -> None:
         """Every other flood is unbanned once the router has it, and then goes on with the next one."""
