@@ -176,17 +176,19 @@ void count_records(benchmark::State& state, std::uint16_t version, bool as_heade
   const auto datagrams = export_all(traffic, version, as_headers);
   Adder adder(table->keys(), 2 * kAdderQueue);
   Tally tally(Matcher(*table), adder);
-  const ExporterOptions options;
+  const Router router{.measuring = {.sends = as_headers ? Sends::kHeaders : Sends::kFlows,
+                                    .sampling = {4096, 4096},
+                                    .timeout = std::chrono::seconds(as_headers ? 1 : 60)}};
+  RouterCounter counter(router.measuring);
   FlowMemory memory;
   Unwrapper unwrapper({});
-  FlowExporter exporter(options, memory, unwrapper);
-  ExporterGate gate(ExporterGate::State::kOpen, kFirstDatagram);
+  FlowExporter exporter(router, counter, memory, unwrapper);
   Time now = kFirstDatagram;
   std::size_t next = 0;
   time_ticks(state, adder, [&](std::size_t first) {
     for (; next <= (first + kFramesPerTick) / kRecordsInDatagram; ++next, now += kBetweenDatagrams) {
       const Bytes bytes = datagrams[next];
-      exporter.count({parse_ipfix(bytes).value(), 0, hash_of(bytes), now}, now, [&] { return &gate; }, tally);
+      exporter.count(parse_ipfix(bytes).value(), {bytes, {}, now, router, {}}, now, tally);
       tally.flush();
       tally.sampler().end_tick(now, now);
     }

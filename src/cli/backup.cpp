@@ -154,7 +154,7 @@ Cut take_cut(const service::Client& client, std::uint8_t shard, const Sources& s
           take_latest_copies(client, shard, sources, source, cut);
         }
         fmt::print("Took {} from {}{}.{}\n", what, source.node.to_string(),
-                   from_register ? "" : ", with no orders and no owners of exporters, as two witnesses are not ready",
+                   from_register ? "" : ", with no orders, as two witnesses are not ready",
                    takes_nameless ? " Some may belong to no prefix that it knows, as after `accept-loss`." : "");
         return cut;
       } catch (const Error& error) {

@@ -69,6 +69,9 @@ void refuse_clashes(const service::Settings& settings) {
     }
   }
   for (const service::InputSpec& input : settings.inputs) {
+    if (!input.outdated.empty()) {
+      throw Error(input.outdated);
+    }
     for (const std::uint32_t id : input.replicas) {
       if (const NodeSpec& replica = settings.cluster.replicas[id]; input.listener && !replica.retired) {
         places.take_port(replica, "UDP", input.listener->listen, fmt::format("an input of replica {}", id));

@@ -141,8 +141,10 @@ void note_revision(const service::Settings& files, const service::Revision& last
 std::string kept_sections(const std::filesystem::path& file) {
   toml::table old = toml::parse(read_text_file(file));
   toml::table kept;
-  if (const toml::node* const application = old.get("application")) {
-    kept.insert("application", *application);
+  for (const char* const key : {"application", "exporter", "exporter_defaults"}) {
+    if (const toml::node* const section = old.get(key)) {
+      kept.insert(key, *section);
+    }
   }
   toml::array inputs;
   if (const toml::array* const all = old["input"].as_array()) {

@@ -13,7 +13,7 @@
 #include "cli/backup.hpp"
 #include "cli/change.hpp"
 #include "cli/demo.hpp"
-#include "cli/exporters.hpp"
+#include "cli/exporter_draft.hpp"
 #include "cli/found.hpp"
 #include "cli/ingress.hpp"
 #include "cli/init.hpp"
@@ -26,6 +26,7 @@
 #include "cli/tokens.hpp"
 #include "cli/variables.hpp"
 #include "detector/bans/command.hpp"
+#include "detector/inputs/survey/survey.hpp"
 #include "detector/node/detection.hpp"
 #include "detector/node/node_service.hpp"
 #include "detector/prefixes/text.hpp"
@@ -487,14 +488,13 @@ class CommandLine {
   }
 
   void add_exporters() {
-    CLI::App& group =
-        *app_.add_subcommand("exporters", "Choose which replica counts an exporter")->require_subcommand(1);
-    CLI::App& move = add_cluster_command(group, "move", "Give an exporter to a replica that hears it",
-                                         [this] { return move_exporter(look_.cluster, move_); });
-    move.add_option("exporter", move_.exporter, "Its agent address, or the address from which it sends")->required();
-    move.add_option("replica", move_.replica, "The new owner's name or id")->required();
-    move.add_flag("--force", move_.force, "Its owner has stopped, and cannot release it")
-        ->excludes(move.add_flag("--separate", move_.separate, "It is another router than the one with that owner"));
+    CLI::App& group = *app_.add_subcommand("exporters", "Declare routers")->require_subcommand(1);
+    CLI::App& draft =
+        add_cluster_command(group, "draft", "Print an [[exporter]] for each undeclared router that is heard",
+                            [this] { return draft_exporters(look_.cluster, draft_); });
+    draft.add_option("--seconds", draft_.seconds, "How long to listen; at least the routers' timeout [10]")
+        ->check(between(1, ingest::kLongestSurvey / std::chrono::seconds(1)));
+    draft.add_flag("--all", draft_.all, "Draft the declared routers too");
   }
 
   [[nodiscard]] int reload_after(service::NodeName changed) const {
@@ -508,7 +508,6 @@ class CommandLine {
   ApplyOptions apply_;
   JoinOptions join_;
   LookOptions look_;
-  MoveOptions move_;
   ReshardOptions reshard_;
   RenumberOptions renumber_;
   VariableOptions variable_;
@@ -527,6 +526,7 @@ class CommandLine {
   AttackOptions attacks_;
   unsigned count_ = service::kDefaultTopCount;
   bool no_totals_ = false;
+  DraftOptions draft_;
   bool no_reload_ = false;
   bool once_ = false;
   bool fresh_ = false;

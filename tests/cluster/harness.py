@@ -100,6 +100,23 @@ def sflow_datagram(frames, rate):
     return struct.pack("!7I", 5, 1, 0x7F000001, 0, 0, 0, len(frames)) + b"".join(map(sample, frames))
 
 
+def exporter_table(owner: int = 0, **keys: object) -> str:
+    """An [[exporter]] for sFlow from 127.0.0.1, at any rate and port. `source` stands for the key `from`."""
+    usual = {"from": keys.pop("source", "127.0.0.1"), "owner": owner, "sends": "sflow", "border_ports": "all"}
+    keys = {**usual, "sampling": [1, 2**32 - 1], **keys}
+    return "\n[[exporter]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+
+
+def listener_table(replica: int, collector: tuple[str, int], kind: str = "sflow") -> str:
+    return f'\n[[input]]\nreplicas = [{replica}]\n{kind} = "{collector[0]}:{collector[1]}"\n'
+
+
+def router_tables(replica: int, collector: tuple[str, int], **keys: object) -> str:
+    """A listener, and one router that sends to it."""
+    kind = "sflow" if keys.get("sends", "sflow") == "sflow" else "ipfix"
+    return listener_table(replica, collector, kind) + exporter_table(replica, **keys)
+
+
 def items_for(prefix, size, packets):
     """No item has a count of 2^63 or more."""
     parts = [(size // 2, packets // 2)] * 2 + [(size % 2, packets % 2)] if (size | packets) >> 63 else [(size, packets)]
@@ -284,6 +301,12 @@ class Cluster:
     def add_input(self, source):
         """Restarts the first replica with this source."""
         self.file.write_text(f"{self.file.read_text()}\n[[input]]\nreplicas = [0]\n{source}\n")
+        self.replicas[0].restart()
+        eventually(self.replicas[0].fresh)
+
+    def add_router(self, collector: tuple[str, int], **keys: object) -> None:
+        """Restarts the first replica with a listener, and a router as exporter_table() declares it."""
+        self.file.write_text(self.file.read_text() + router_tables(0, collector, **keys))
         self.replicas[0].restart()
         eventually(self.replicas[0].fresh)
 

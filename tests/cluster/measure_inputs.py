@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness import eventually, frame_to, launch, run, sflow_datagram
+from harness import eventually, exporter_table, frame_to, launch, run, sflow_datagram
 from measure_service import prefix, write_list
 
 PREFIXES = 2_000_000
@@ -30,6 +30,7 @@ SAMPLES_IN_DATAGRAM = 8
 SAMPLING_RATE = 4096
 RULES = "version = 1\n[detect]\npps = 10_000_000\nmin_samples = 1\n"
 SFLOW = ("127.0.0.1", 6343)
+SFLOW_INPUT = 'sflow = "%s:%d"' % SFLOW + exporter_table(timeout_ms=0)
 
 
 def list_of(folder, count):
@@ -138,7 +139,7 @@ def sflow(lists):
         (sflow_datagram([frame_to(name, IP_BYTES) for name in names], SAMPLING_RATE), names) for names in groups
     ]
     for per_second in (2_500, 25_000):
-        with cluster_with(lists, 'sflow = "%s:%d"\nexporter_hold_ms = 0' % SFLOW) as cluster:
+        with cluster_with(lists, SFLOW_INPUT) as cluster:
             time_traffic(cluster, open_socket, messages, per_second, SAMPLING_RATE)
 
 
@@ -154,9 +155,7 @@ def files(lists):
 
 def changes(lists):
     for count in (1, 4_000, 40_000):
-        with cluster_with(
-            lists, 'sflow = "%s:%d"\nexporter_hold_ms = 0' % SFLOW, "--spare-keys", max(count, 4096)
-        ) as cluster:
+        with cluster_with(lists, SFLOW_INPUT, "--spare-keys", max(count, 4096)) as cluster:
             names = [f"100.{i >> 8}.{i & 255}.0/24" for i in range(count)]
             Path("more").write_text("\n".join(names))
             replica = cluster.replicas[0]
@@ -178,7 +177,7 @@ def rules(lists):
         )
 
     everything = '[[group]]\nname = "all"\nprefixes = ["0.0.0.0/0", "::/0"]\npps = 1_000_000\n'
-    with cluster_with(lists, 'sflow = "%s:%d"\nexporter_hold_ms = 0' % SFLOW) as cluster:
+    with cluster_with(lists, SFLOW_INPUT) as cluster:
         replica = cluster.replicas[0]
         for name, text, index, rule in (
             ("1,000 groups", groups(1000), 999 * 190, "g999"),

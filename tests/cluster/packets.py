@@ -47,9 +47,9 @@ def stream(make, per_second, start, end):
     return [(start + i / per_second, make(i)) for i in range(round((end - start) * per_second))]
 
 
-def write_pcap(path, timed_packets):
+def write_pcap(path, timed_packets, link=101):
     with open(path, "wb") as out:
-        out.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101))
+        out.write(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, link))
         for seconds, packet in sorted(timed_packets):
             out.write(struct.pack("<4I", *divmod(round(seconds * 1e6), 10**6), len(packet), len(packet)) + packet)
     return path

@@ -6,7 +6,7 @@ import signal
 import socket
 import subprocess
 
-from harness import PROGRAM, V6, A, B, Node, eventually, frame_to, run, sflow_datagram
+from harness import A, B, PROGRAM, V6, Node, eventually, frame_to, router_tables, run, sflow_datagram
 from test_keys import problems
 from test_rules import flagged, rules
 
@@ -154,9 +154,9 @@ def test_inputs_come_change_and_go_with_no_restart(up):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
         exporter.bind(("127.0.0.1", 0))
         collector = ("127.0.0.2", exporter.getsockname()[1])
-        source = '[[input]]\nreplicas = [1]\nsflow = "%s:%d"\n' % collector
+        source = router_tables(1, collector)
         for count in (1, 2):
-            desk.file.write_text(f"{text}{source}exporter_hold_ms = {count}")
+            desk.file.write_text(f"{text}{source}timeout_ms = {count}")
             desk.run("apply")
             eventually(lambda: revision(replica) == count)
             exporter.sendto(sflow_datagram([frame_to(A, 100 + count)], 1), collector)

@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import A, eventually
+from harness import A, eventually, exporter_table, listener_table
 from packets import ethernet, udp
 from test_apply import Desk, revision
 from test_inputs import link, own_network  # noqa: F401
@@ -36,35 +36,37 @@ def test_a_listener_that_keeps_its_address_keeps_its_templates_and_every_record(
         exporter.bind(("127.0.0.1", 0))
         port = exporter.getsockname()[1]
         exporter.connect(("127.0.0.2", port))
-        text = f'{desk.file.read_text()}[[input]]\nreplicas = [0]\nipfix = "127.0.0.2:{port}"\n'
+        text = desk.file.read_text() + listener_table(0, ("127.0.0.2", port), "ipfix")
 
-        def change(keys):
+        def change(more="", **keys):
             before = revision(replica)
-            desk.file.write_text(text + keys)
+            desk.file.write_text(
+                text + exporter_table(**{"sends": "flows", "sampling": 1, "timeout_ms": 1000, **keys}) + more
+            )
             desk.run("apply")
             eventually(lambda: revision(replica) > before)
 
-        change("sampling = 1")
+        change()
         exporter.send(ipfix(0, TEMPLATE + RECORD))
         cluster.await_totals({A: (100, 1)})
         sent = 1
         for keys in (
-            'exporters = ["127.0.0.1", "127.0.0.9"]\nexporter_hold_ms = 5',
-            f'[[input]]\nreplicas = [1]\nipfix = "127.0.0.3:{port}"',
+            {"source": ["127.0.0.1", "127.0.0.9"], "timeout_ms": 5},
+            {"more": listener_table(1, ("127.0.0.3", port), "ipfix")},
         ):
-            command = pool.submit(change, f"sampling = 1\n{keys}")
+            command = pool.submit(change, **keys)
             while not command.done():
                 exporter.send(ipfix(sent, RECORD))
                 sent += 1
                 cluster.await_totals({A: (100 * sent, sent)})
             command.result()
-        change("sampling = 10")
+        change(sampling=10)
         exporter.send(ipfix(sent, RECORD))
         cluster.await_totals({A: (100 * (sent + 10), sent + 10)})
-        change('exporters = ["127.0.0.9"]')
+        change(source="127.0.0.9")
         exporter.send(ipfix(sent + 1, RECORD))
-        eventually(lambda: "IPFIX from 127.0.0.1 is refused" in problems(replica))
-        assert "The flow exporter" not in problems(replica)
+        eventually(lambda: "The router 127.0.0.1 is not declared" in problems(replica))
+        assert "exporter 127.0.0.1" not in problems(replica)
 
 
 @pytest.mark.usefixtures("own_network")

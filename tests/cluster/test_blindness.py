@@ -92,7 +92,7 @@ def test_an_input_that_fails_weakens_detection_at_the_others(up):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
         exporter.bind(("127.0.0.1", 0))
         collector = ("127.0.0.2", exporter.getsockname()[1])
-        cluster.add_input('sflow = "%s:%d"' % collector)
+        cluster.add_router(collector)
 
         def is_told():
             # The datagram has no uptime, so its sample enters no rate.

@@ -67,7 +67,12 @@ def test_files_saved_on_windows_read_the_same(site):
         ("cluster.toml", 'address = "127.0.0.2:7400"', 'address = "b:7400"', "switch.address"),
         ("cluster.toml", "[service]", '[[input]]\nreplicas = [3]\ninterface = "lo"\n[service]', "input.replicas"),
         ("cluster.toml", "[service]", '[[input]]\nsflow = "6343"\n[service]', "input.sflow"),
-        ("cluster.toml", "[service]", '[[input]]\nipfix = "[::]:4739"\nsampling = 0\n[service]', "input.sampling"),
+        (
+            "cluster.toml",
+            "[service]",
+            '[[input]]\nipfix = "[::]:4739"\nsampling = 1\n[service]',
+            "input.sampling is now",
+        ),
         ("cluster.toml", "[service]", "[[input]]\n[service]", "only one of them"),
         ("cluster.key", "\n", "0\n", "cluster.key must hold a key"),
         ("api-token", "\n", " x\n", "api-token must hold one word"),

@@ -12,7 +12,7 @@ from ipaddress import ip_address
 
 import pytest
 from bgp import Speaker
-from harness import eventually, sflow_datagram
+from harness import eventually, router_tables, sflow_datagram
 from packets import ACK, SYN, Agent, ethernet, ip_packet, stream, tcp, udp, write_pcap
 from test_keys import paused
 
@@ -85,11 +85,7 @@ class Exporter:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind(("127.0.0.1", 0))
         self.collector = ("127.0.0.2", self.socket.getsockname()[1])
-        source = '[[input]]\nreplicas = [%d]\nsflow = "%s:%d"\nexporter_hold_ms = %d\n' % (
-            replica,
-            *self.collector,
-            hold_ms,
-        )
+        source = router_tables(replica, self.collector, agent=f"127.0.0.{1 + replica}", timeout_ms=hold_ms)
         cluster.file.write_text(cluster.file.read_text() + source)
 
     def send(self, datagram):

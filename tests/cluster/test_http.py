@@ -109,8 +109,7 @@ def test_a_malformed_publish_is_refused_whole(cluster, name):
 
 @pytest.mark.parametrize(
     "call",
-    ["ban", "unban", "exporters/move"]
-    + [f"peer/{call}" for call in ("ban", "board", "findings", "samples", "cut", "cut-part", "join")],
+    ["ban", "unban"] + [f"peer/{call}" for call in ("ban", "board", "findings", "samples", "cut", "cut-part", "join")],
 )
 def test_no_call_takes_a_body_that_is_too_deep(cluster, call):
     deep = "[" * 400_000 + "]" * 400_000

@@ -81,8 +81,8 @@ def test_an_exporter_that_repeats_skips_and_stops(up):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
         exporter.bind(("127.0.0.1", 0))
         collector = ("127.0.0.2", exporter.getsockname()[1])
-        cluster.add_input('sflow = "%s:%d"\nexporter_hold_ms = 0' % collector)
-        await_cause(cluster, "sflow_silent", "Nothing has come from any exporter")
+        cluster.add_router(collector, timeout_ms=0)
+        await_cause(cluster, "sflow_silent", "127.0.0.1 has sent nothing here")
         datagram = bytearray(sflow_datagram([ethernet(udp("192.0.2.7", 1))], 10))
         for sequence in (1, 2, 2, 9):
             struct.pack_into("!I", datagram, 16, sequence)
@@ -147,7 +147,7 @@ def test_detection_is_never_called_full_on_samples_that_cannot_show_a_flood(up, 
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as exporter:
         exporter.bind(("127.0.0.1", 0))
         collector = ("127.0.0.2", exporter.getsockname()[1])
-        cluster.add_input('sflow = "%s:%d"\nexporter_hold_ms = 0' % collector)
+        cluster.add_router(collector, timeout_ms=0)
 
         def said_for_a_second():
             exporter.sendto(sflow_datagram([frame], 16_384), collector)

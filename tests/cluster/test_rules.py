@@ -42,7 +42,7 @@ def exporting(cluster, rate):
         # The port is this test's on 127.0.0.1, and the replica takes the same one on another loopback address.
         exporter.bind(("127.0.0.1", 0))
         collector = ("127.0.0.2", exporter.getsockname()[1])
-        cluster.add_input('sflow = "%s:%d"\nexporter_hold_ms = 0' % collector)
+        cluster.add_router(collector, timeout_ms=0)
 
         def sample(prefix):
             exporter.sendto(sflow_datagram([frame_to(prefix, 1500)], rate), collector)

@@ -8,7 +8,7 @@ import tomllib
 from urllib.parse import urlsplit
 
 import pytest
-from harness import A, B, V6, Cluster, eventually, run, steady, write_capture
+from harness import A, B, V6, Cluster, eventually, exporter_table, run, steady, write_capture
 
 
 def test_up_describes_its_nodes_and_keeps_its_secrets_private(up):
@@ -55,7 +55,7 @@ def test_a_second_run_keeps_the_sections_that_the_user_wrote_but_not_the_capture
     first = up("--pcap", write_capture(tmp_path / "in.pcap", steady("192.0.2.1", 10, 0, 1)))
     first.stop()
     address = f"127.0.0.2:{urlsplit(first.replicas[0].url).port}"
-    own = f'[[input]]\nreplicas = [0]\nsflow = "{address}"\n[application]\nowner = "noc"\n'
+    own = f'[[input]]\nreplicas = [0]\nsflow = "{address}"\n[application]\nowner = "noc"\n' + exporter_table()
     first.file.write_text(first.file.read_text() + own)
     assert tomllib.loads(own).items() <= tomllib.loads(up().file.read_text()).items()
 

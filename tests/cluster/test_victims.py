@@ -6,7 +6,7 @@ import socket
 import time
 
 import pytest
-from harness import A, eventually, sflow_datagram
+from harness import A, eventually, router_tables, sflow_datagram
 from packets import SYN, ethernet, read_pcap, stream, tcp, udp, write_pcap
 from test_captures import DATA, needs_data
 from test_rules import Speaker, rules
@@ -79,7 +79,7 @@ def exporter():
 
 
 def listen_at_last_replica(cluster, exporter):
-    source = '[[input]]\nreplicas = [3]\nsflow = "%s:%d"\nexporter_hold_ms = 0\n' % exporter.getpeername()
+    source = router_tables(3, exporter.getpeername(), timeout_ms=0)
     cluster.file.write_text(cluster.file.read_text() + source)
     for replica in cluster.replicas:
         replica.restart()

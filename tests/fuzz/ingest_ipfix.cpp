@@ -1,6 +1,7 @@
 // Any bytes, as what one exporter of IPFIX or NetFlow sends. Each datagram follows two bytes for its size, and one that
 // chooses its port and the pause before it.
 #include <cstdlib>
+#include <utility>
 
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 
@@ -14,10 +15,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   ingest::FlowMemory memory{kPool, kPool};
   tallycast::Time now{std::chrono::hours(1)};
   {
-    const ingest::ExporterOptions options;
+    // The size chooses among the declarations.
+    const ingest::Router router{.measuring = {.sends = ingest::Sends::kFlows,
+                                              .samples = static_cast<ingest::Samples>(size % 4),
+                                              .sampling = {size % 3 == 0 ? 1U : 2U, UINT32_MAX},
+                                              .multiplied = size % 5 == 0,
+                                              .timeout = std::chrono::seconds(1),
+                                              .reverse_in_out_counts = size % 7 == 0}};
+    ingest::RouterCounter counter(router.measuring);
     ingest::Unwrapper unwrapper({});
-    ingest::ExporterGate gate(ingest::ExporterGate::State::kOpen, now);
-    ingest::FlowExporter exporter(options, memory, unwrapper);
+    ingest::FlowExporter exporter(router, counter, memory, unwrapper);
+    ingest::Survey survey;
+    survey.begin(now, ingest::kLongestSurvey);
     for (ingest::Reader reader({data, size}); reader.ok();) {
       const std::size_t stated = reader.half();
       const unsigned choice = reader.byte();
@@ -26,13 +35,21 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       const std::vector<std::uint8_t> bytes(part.begin(), part.end());
       now += std::chrono::milliseconds(choice * choice * choice);
       if (const auto message = ingest::parse_ipfix(bytes)) {
-        static std::uint64_t hash = 0;
-        exporter.count(
-            {*message, static_cast<std::uint16_t>(choice % 2), ++hash, now}, now, [&] { return &gate; }, tally);
+        exporter.count(*message, {bytes, {{}, static_cast<std::uint16_t>(choice % 2)}, now, router, {}}, now, tally);
       }
-      exporter.sweep(now, &gate, tally);
+      exporter.sweep(now, tally);
+      survey.hear({ingest::ExportProtocol::kIpfixOrNetflow, {}, 1, bytes}, now,
+                  [](const ingest::Address& address) { return tally.tracks(address); });
+    }
+    if (survey.findings(now).size() > 1) {
+      std::abort();
+    }
+    ingest::FlowDecoder heir(router.measuring, memory.for_templates, memory.sessions);
+    if (const std::vector<ingest::FlowMemo> memos = std::exchange(tally.memos(), {})[{}]; !memos.empty()) {
+      heir.recall(memos, memos.front().last);
     }
   }
+  tally.recent_datagrams() = {};
   tally.flush();
   tally.sampler().end_tick(now, now);
   adder.collect([](std::span<const tallycast::Entry> entries, std::optional<tallycast::Period>) {

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import ipaddress
 import json
 import os
 import re
@@ -108,10 +109,17 @@ def rules(limit_pps: int, lines: Path) -> str:
     return f"version = 1\n[detect]\n{detect}\n[actions]\n{actions}\n"
 
 
-def state_intervals(folder: Path) -> None:
-    """Adds the keys that releases before 0.7.0 refuse."""
-    cluster = folder / "cluster/cluster.toml"
-    cluster.write_text(re.sub(r"(?m)^sflow = .*\n", r"\g<0>exporter_hold_ms = 0\n", cluster.read_text()))
+def exporter_table(source: str, owner: int, **keys: object) -> str:
+    keys = {"from": source, "owner": owner, "sends": "sflow", "border_ports": "all", "sampling": 1, **keys}
+    return "\n[[exporter]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
+
+
+def declare_routers(folder: Path, replicas: int) -> None:
+    """Adds what earlier releases refuse. Each ingress has a router, whose agent is its id plus 1."""
+    with (folder / "cluster/cluster.toml").open("a") as cluster:
+        for replica in range(replicas):
+            agent = str(ipaddress.IPv4Address(replica + 1))
+            cluster.write(exporter_table("127.0.0.1", replica, agent=agent, sampling=[1, 2**32 - 1], timeout_ms=0))
     # An uptime gives intervals of a few ms. By default that is a standing weakness, which would excuse any late flag.
     # This changes only what `status` says, and the checks still demand 50 ms.
     file = folder / "rules.toml"
@@ -150,7 +158,7 @@ def create(options: Namespace, prefixes: list[str], limit_pps: int, spare_keys: 
             text = text.replace(f'address = "127.0.0.1:{node.port}"', f'address = "{host}:{node.port}"')
     path.write_text(text)
     if not options.upgrade_from:
-        state_intervals(options.dir)
+        declare_routers(options.dir, options.replicas)
     for node in nodes:
         replace_folder(node.data, None)
     return nodes

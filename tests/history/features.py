@@ -42,7 +42,8 @@ class Administrators(Operators):
 
     def __init__(self, options: argparse.Namespace, clients: Clients) -> None:
         super().__init__(options, clients)
-        self.routers = Worker(waves.Routers, [node.id for node in some(self.replicas)])
+        ingresses = [node.id for node in some(self.replicas)]
+        self.routers = Worker(waves.Routers, ingresses)
         self.numbers, self.editions, self.joins = iter(range(waves.WAVES)), itertools.count(1), itertools.count()
         self.latest = {"edition": 0, "revision": 0}
         self.at_desk = asyncio.Lock()
@@ -50,8 +51,8 @@ class Administrators(Operators):
         text = re.sub("rules_file = .*", 'rules_file = "rules.toml"', self.file.read_text())
         for node in self.replicas:
             listener = f'ipfix = "127.0.0.1:{FIRST_IPFIX_PORT + node.id}"'
-            text += f"[[input]]\nreplicas = [{node.id}]\n{listener}\nsampling = 1\n"
-        self.file.write_text(text)
+            text += f"[[input]]\nreplicas = [{node.id}]\n{listener}\n"
+        self.file.write_text(text + waves.declarations(ingresses))
         self.file.with_name("rules.toml").write_text(self.rules + waves.groups(0))
 
     def work(self) -> list[Coroutine[Any, Any, None]]:

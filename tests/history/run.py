@@ -13,7 +13,7 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 
 from clients import Clients, ledger_stride, monotonic_of
-from cluster import Cluster, create, enter_private_network, found, replace_folder, state_intervals
+from cluster import Cluster, create, declare_routers, enter_private_network, found, replace_folder
 from detection_faults import DetectionFaults
 from faults import Faults
 from orders import give_forever
@@ -95,7 +95,7 @@ async def upgrade(options: argparse.Namespace, faults: Faults) -> None:
     await faults.settle("before the upgrade")
     for nodes in (cluster.replicas, cluster.nodes):
         await cluster.stop(nodes, signal.SIGTERM)
-    state_intervals(options.dir)
+    declare_routers(options.dir, options.replicas)
     faults.clients.states_times = True
     for node in cluster.nodes:
         node.argv[0] = options.tallycast

@@ -15,7 +15,7 @@ import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
-from cluster import as_snapshot
+from cluster import as_snapshot, exporter_table
 
 Node = tuple[str, int]
 now, sleep = time.monotonic, time.sleep
@@ -100,7 +100,7 @@ class Hosts:
         text = text.replace("[[replica]]\n", '[[replica]]\ntakes = "sums"\n', 3 * options.sums)
         text += f'\n[[variable]]\nname = "first"\nkeys = 8\ntopics = {options.shards}\n'
         text += f'\n[[input]]\nreplicas = [3]\nsflow = "{self.address(("replica", 3))}:6343"\n'
-        self.file.write_text(text + f'exporters = ["{HUB}"]\nexporter_hold_ms = 0\n')
+        self.file.write_text(text + exporter_table(HUB, 3, sampling=200, timeout_ms=0))
         for node in self.nodes:
             shutil.copytree(self.file.parent, self.folder(node), ignore=shutil.ignore_patterns("api-token"))
             self.set_disk(node, "-")

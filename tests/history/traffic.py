@@ -55,10 +55,10 @@ def datagram(addresses: Sequence[int], sampling: int = 1) -> bytes:
 
 
 class Exporter:
-    """Sends to one ingress. It numbers its datagrams, and gives its uptime in milliseconds."""
+    """A sub-agent of one ingress's router. It numbers its datagrams, and gives its uptime in milliseconds."""
 
-    def __init__(self, agent: int) -> None:
-        self.agent = agent
+    def __init__(self, replica: int, sub_agent: int) -> None:
+        self.agent, self.sub_agent = replica + 1, sub_agent
         self.datagrams = self.samples = 0
 
     def datagram(self, address: int, count: int) -> bytes:
@@ -70,7 +70,7 @@ class Exporter:
     def stamp(self, rest: bytes) -> bytes:
         self.datagrams += 1
         uptime = (int(time.monotonic() * 1000) + self.agent * 7919) % 2**32
-        return struct.pack("!6I", 5, 1, self.agent, 0, self.datagrams, uptime) + rest
+        return struct.pack("!6I", 5, 1, self.agent, self.sub_agent, self.datagrams, uptime) + rest
 
 
 class Flow:
@@ -105,7 +105,7 @@ class Flow:
 class Sender:
     """Sends in slots of 1 ms. A slot that it wakes too late for is left out, so it never sends a burst."""
 
-    def __init__(self, replicas: int, first_agent: int) -> None:
+    def __init__(self, replicas: int, first_sub_agent: int) -> None:
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.replicas = range(replicas)
         self.count = datagrams_per_slot(replicas)
@@ -115,8 +115,8 @@ class Sender:
         self.batches_per_slot = 0
         self.sprayed: list[tuple[float, int]] = []
         self.random = random.Random(0)
-        self.exporters = [Exporter(first_agent + replica) for replica in self.replicas]
-        self.wanderers = [Exporter(first_agent + replicas + replica) for replica in self.replicas]
+        self.exporters = [Exporter(replica, first_sub_agent) for replica in self.replicas]
+        self.wanderers = [Exporter(replica, first_sub_agent + 1) for replica in self.replicas]
         self.idle: list[list[Exporter]] = []
         self.idle_turns = itertools.cycle(self.replicas)
         with contextlib.suppress(PermissionError):  # Or on a busy machine, few floods would be on pace.
@@ -133,7 +133,7 @@ class Sender:
             self.keep_alive()
 
     def keep_alive(self) -> None:
-        """A replica with a silent exporter calls itself blind for a day, which would excuse every late flag."""
+        """A replica with a silent exporter calls itself blind, which would excuse every late flag."""
         rest = datagram([UNTRACKED])
         turns = itertools.islice(self.idle_turns, min(self.count, len(self.replicas)))
         self.send_stamped((exporters[to].stamp(rest), to) for to in turns for exporters in self.idle)

@@ -9,7 +9,7 @@ from collections import Counter
 from functools import cache
 from typing import NamedTuple
 
-from cluster import FIRST_IPFIX_PORT, FIRST_SFLOW_PORT
+from cluster import FIRST_IPFIX_PORT, FIRST_SFLOW_PORT, exporter_table
 from record import PACKET_BYTES, Event
 
 FORMATS = ("sflow", "ipfix", "netflow9", "netflow5")
@@ -111,11 +111,25 @@ def flow_sets(template_set: int, times: tuple[int, ...], records: list[bytes]) -
     return template + (struct.pack("!2H", 256, 4 + len(data)) + data) * bool(data)
 
 
+def source_of(format_name: str, number: int) -> int:
+    return 127 << 24 | 1 << 16 | FORMATS.index(format_name) << 8 | number + 1
+
+
+def declarations(ingresses: list[int]) -> str:
+    """Of the routers that Routers has. Each is owned by the first of its two replicas."""
+    flows = {"sends": "flows", "timeout_ms": 1000, "trust_flow_starts": True}
+    return "".join(
+        exporter_table(str(ipaddress.IPv4Address(source_of(name, number))), owner, **keys)
+        for name, keys in zip(FORMATS, [{"timeout_ms": 0}, flows, flows, flows])
+        for number, owner in enumerate(ingresses)
+    )
+
+
 class Router:
     """Reports every packet to two replicas. Each format's method makes a datagram from flows and two uptimes."""
 
     def __init__(self, format_name: str, number: int, replicas: tuple[int, int]) -> None:
-        self.source = 127 << 24 | 1 << 16 | FORMATS.index(format_name) << 8 | number + 1
+        self.source = source_of(format_name, number)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind((str(ipaddress.IPv4Address(self.source)), 0))
         self.ports = [(FIRST_SFLOW_PORT if format_name == "sflow" else FIRST_IPFIX_PORT) + each for each in replicas]

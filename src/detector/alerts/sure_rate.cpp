@@ -142,7 +142,7 @@ void add_coarseness(NodeStatus& status, const RuleTable& rules, const Coarseness
     status.weaken(
         "long_intervals",
         fmt::format("The counts of {} have no exact times, but intervals of up to {} ms. So floods there are flagged "
-                    "late, and short ones only if they are large. Check exporter_hold_ms, the timeouts of flows, the "
+                    "late, and short ones only if they are large. Check each [[exporter]]'s timeout_ms, the "
                     "times of publishes and the host's load, or set detect_within_ms to five times that interval.",
                     whose, std::chrono::ceil<std::chrono::milliseconds>(counts.interval).count()),
         excess(rules, multiple));

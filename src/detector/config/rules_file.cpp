@@ -5,6 +5,7 @@
 #include "detector/alerts/detector.hpp"
 #include "detector/alerts/rule_table.hpp"
 #include "detector/config/prefix_fields.hpp"
+#include "detector/config/provable_limits.hpp"
 #include "detector/config/replica_fields.hpp"
 #include "detector/config/response_fields.hpp"
 #include "detector/config/target_fields.hpp"
@@ -142,6 +143,7 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
   naming_file(rules.file, [&] {
     rules.policy.validate();
     rules.actions.validate(settings.cluster);
+    require_provable(rules.policy.targets, *settings.routers);
   });
   return rules;
 }

@@ -12,6 +12,7 @@
 #include "detector/config/prefix_fields.hpp"
 #include "detector/config/replica_fields.hpp"
 #include "detector/config/roster.hpp"
+#include "detector/config/router_fields.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "detector/prefixes/text.hpp"
 #include "runtime/config/cluster_file.hpp"
@@ -73,21 +74,9 @@ ingest::Mirror read_mirror(Section& section) {
 ingest::ExporterOptions read_listener(Section& section, const ingest::Mirror& inside) {
   using enum ingest::ExportProtocol;
   const bool is_sflow = section.has("sflow");
-  ingest::ExporterOptions options{.protocol = is_sflow ? kSflow : kIpfixOrNetflow,
-                                  .listen = read_address(section, is_sflow ? "sflow" : "ipfix", true),
-                                  .exporters = read_prefixes(section, "exporters"),
-                                  .inside = inside};
-  if (section.read("exporter_hold_ms", options.hold); options.hold > ingest::kLongestHold) {
-    section.fail("exporter_hold_ms", "must be at most 60000");
-  }
-  if (is_sflow) {
-    if (section.read("exporter_mtu", options.mtu); options.mtu < 1280) {
-      section.fail("exporter_mtu", "must be at least 1280");
-    }
-  } else if (section.read("sampling", options.sampling); section.has("sampling") && options.sampling == 0) {
-    section.fail("sampling", "must be at least 1, which means every packet");
-  }
-  return options;
+  return {.protocol = is_sflow ? kSflow : kIpfixOrNetflow,
+          .listen = read_address(section, is_sflow ? "sflow" : "ipfix", true),
+          .inside = inside};
 }
 
 InputSpec read_input(Section& section, const Cluster& cluster) {
@@ -98,6 +87,7 @@ InputSpec read_input(Section& section, const Cluster& cluster) {
   }
   if (section.has("sflow") || section.has("ipfix")) {
     input.listener = read_listener(section, input.inside);
+    input.outdated = outdated_keys_in(section);
   } else if (section.has("pcap")) {
     section.read("pcap", input.pcap);
     section.require("start_file", input.start_file);
@@ -190,8 +180,8 @@ Settings Settings::load(const std::filesystem::path& file) {
   Section top = Section::parse(file, text);
   Settings settings{.file = std::filesystem::absolute(file), .cluster = load_cluster(file, top)};
   Section service = top.table("service");
-  const bool detects =
-      top.has("input") || service.has("prefix_file") || service.has("changes_file") || service.has("rules_file");
+  const bool detects = top.has("input") || top.has("exporter") || service.has("prefix_file") ||
+                       service.has("changes_file") || service.has("rules_file");
   check_addresses(top, detects);
   default_http(settings.cluster);
   std::filesystem::path token_file;
@@ -206,6 +196,7 @@ Settings Settings::load(const std::filesystem::path& file) {
     top.fail("limit", "is for a cluster whose replicas embed the library; this one's limits go in its rules file");
   }
   settings.inputs = read_inputs(top, settings.cluster);
+  settings.routers = declare_routers(top, settings.cluster, settings.inputs);
   settings.tokens = read_tokens(top);
   if (!token_file.empty()) {
     settings.token = load_token(token_file);
@@ -264,6 +255,7 @@ Settings Settings::with_text(Section top) const {
   naming_file(file, [&] { next.cluster.validate(); });
   check_addresses(top, true);
   next.inputs = read_inputs(top, next.cluster);
+  next.routers = declare_routers(top, next.cluster, next.inputs);
   const auto is_capture = [](const InputSpec& input) { return !input.pcap.empty(); };
   std::erase_if(next.inputs, is_capture);
   for (InputSpec own : inputs) {

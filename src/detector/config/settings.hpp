@@ -40,6 +40,8 @@ struct InputSpec {
   ingest::Mirror inside;
   /// All its keys but `replicas`, in a form that does not depend on layout or comments.
   std::string text;
+  /// Why `check` and `apply` refuse it, if it has keys of release 0.9.2.
+  std::string outdated;
 };
 
 /// A host's files as they were read.
@@ -60,6 +62,7 @@ struct Settings {
   std::filesystem::path changes_file;
   std::filesystem::path rules_file;
   std::vector<InputSpec> inputs;
+  std::shared_ptr<const ingest::Routers> routers = std::make_shared<const ingest::Routers>();
   HostTexts host;
   /// The revision whose texts are in force. Null until something has been applied, and then the host's files are.
   std::shared_ptr<const Revision> applied;

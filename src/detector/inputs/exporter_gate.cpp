@@ -1,216 +1,253 @@
 #include "detector/inputs/exporter_gate.hpp"
 
 #include <algorithm>
-#include <bit>
-#include <chrono>
+#include <iterator>
 #include <utility>
+
+#include "protocol/base/invariant.hpp"
 
 namespace tallycast::ingest {
 namespace {
 
-constexpr Duration kLongPortPause = std::chrono::seconds(30);
-constexpr Duration kShortPortPause = std::chrono::milliseconds(500);
-constexpr Duration kSameStart = std::chrono::seconds(1);
-/// A run that has been silent for longer than this, while others went on, has ended.
-constexpr Duration kRunLasts = std::chrono::minutes(1);
-constexpr std::size_t kMostRuns = 1024;
-constexpr std::size_t kMostPorts = 4096;
+using namespace std::chrono_literals;
+using State = ExporterGate::State;
+
+/// A datagram with a lower number that comes later than this belongs to a restart.
+constexpr Duration kOvertakingLasts = kPathsDiffer / 2;
+constexpr std::size_t kMostStreams = 1024;
+/// So many datagrams are kept apart in all gates together, but a few in each whatever the others have.
+constexpr std::size_t kMostKept = std::size_t{1} << 17U;
+constexpr std::size_t kLeastKept = 256;
+constexpr std::size_t kMostStrangers = 4096;
+/// Longer than routers leave between two batches.
+constexpr Duration kStrangerShown = 70s;
+constexpr Duration kPause = 1s;
+/// The witnesses have this long to answer before a replica flags by the declaration alone.
+constexpr Duration kPatience = 500ms;
+constexpr Duration kSweepInterval = 100ms;
 
 }  // namespace
 
-bool ExporterGate::hear(const DatagramMark& mark, Time arrival, const Run& run, std::optional<State> after_restart) {
-  // Its owner is sought at once, so the first datagram has to do.
-  const Time start = arrival - std::chrono::milliseconds(mark.uptime_ms);
-  const bool is_first = run.is_new || !runs_.contains(run.identity);
-  const bool asks = is_first && begin_run(run.identity, start, arrival) && after_restart;
-  if (asks) {
-    end_grant();
-    if (after_restart == State::kWaiting) {
-      doubt(arrival);
+Ticket ExporterGate::hear(const Arrived& datagram, bool is_crowded) {
+  standing_.heard = datagram.time;
+  // It belongs before the cut, where the new owner does not count it.
+  if (note_end(datagram) && state() != State::kHolder && datagram.time < cut_.made + kOvertakingLasts) {
+    return {.fate = Fate::kLeftOut, .signals = false};
+  }
+  if (state() == State::kOthers) {
+    return {.fate = Fate::kOthers, .signals = false};
+  }
+  if (const Fate fate = state() == State::kHolder ? judge(datagram) : Fate::kCounted; fate != Fate::kCounted) {
+    return {.fate = fate, .signals = false};
+  }
+  Ticket ticket{.signals = standing_.signals(datagram.time), .proves = state() != State::kUnknown};
+  if (state() != State::kHolder || datagram.time >= granted_until_) {
+    if (is_crowded && kept_.size() > kLeastKept) {
+      kept_.pile_up_oldest();
     }
-    has_new_start_ = true;
+    ticket.kept = kept_.add(datagram);
   }
-  KnownRun& known = runs_[run.identity];
-  datagram_ = {
-      {mark.sub_agent, !run.lacks_uptime, known.id},
-      {mark.sequence, mark.uptime_ms, mark.hash != 0 ? static_cast<std::uint32_t>(mark.hash) | 1U : 0, in_ms(arrival)},
-      run.unused_numbers,
-      !is_first && mark.sequence - known.number <= run.unused_numbers + 1,
-      !is_first && uptime_between(known.clock_ms, mark.uptime_ms) % std::chrono::seconds(1) != Duration{}};
-  known.clock_ms = mark.uptime_ms;
-  known.number = mark.sequence;
-  known.last = arrival;
-  known.start = run.settled_boot.value_or(std::min(start, known.start));
-  known.lacks_uptime = run.lacks_uptime;
-
-  // The numbers that it skips went somewhere else.
-  if (!datagram_.follows && heard_.last < arrival - kExporterPause) {
-    backlog_.doubt_copy(arrival);
-  }
-  heard_.waited.to = state() == State::kWaiting ? std::max(arrival, heard_.waited.from) : heard_.waited.to;
-  heard_.last = arrival;
-  heard_.lacks_uptime = run.lacks_uptime;
-  heard_.settled_boot = run.settled_boot || is_first ? run.settled_boot : heard_.settled_boot;
-  backlog_.note(datagram_);
-  admit(run.is_unread, arrival);
-  return asks;
+  return ticket;
 }
 
-bool ExporterGate::begin_run(const void* identity, Time start, Time arrival) {
-  const bool is_known = std::ranges::any_of(
-      runs_, [&](const auto& run) { return std::chrono::abs(run.second.start - start) <= kSameStart; });
-  if (runs_.size() >= kMostRuns) {
-    runs_.erase(std::ranges::min_element(runs_, {}, [](const auto& run) { return run.second.last; }));
+bool ExporterGate::note_end(const Arrived& datagram) {
+  const auto end = ends_.find(datagram.mark.stream);
+  if (end != ends_.end() && precedes(datagram.mark, end->second.mark) &&
+      datagram.time - end->second.time < kOvertakingLasts) {
+    return true;
   }
-  runs_[identity] = {.id = ++last_run_, .start = start, .last = arrival};
-  return !is_known;
+  if (end == ends_.end() && ends_.size() == kMostStreams) {
+    const auto oldest = std::ranges::min_element(ends_, {}, [](const auto& one) { return one.second.time; });
+    since_ = std::max(since_, oldest->second.time);
+    ends_.erase(oldest);
+  }
+  ends_.insert_or_assign(datagram.mark.stream, datagram);
+  return false;
 }
 
-void ExporterGate::hear_again(const HeardDatagram& datagram, Time now) {
-  datagram_ = datagram;
-  backlog_.note(datagram_);
-  admit(false, now);
+Fate ExporterGate::judge(const Arrived& datagram) {
+  if (handover_ && handover_->is_over(datagram.time)) {
+    handover_.reset();
+  }
+  return handover_ ? handover_->judge(datagram) : Fate::kCounted;
 }
 
-void ExporterGate::admit(bool is_unread, Time now) {
-  ++revision_;
-  signals_ = state() == State::kOpen && backlog_.judge(datagram_) == CountedThere::kNo;
-  passes_ = signals_ && now < heard_.granted_until;
-  if (!passes_) {
-    backlog_.keep(datagram_, is_unread, now);
-  } else if (!is_unread) {
-    backlog_.pass(datagram_);
+void ExporterGate::decide(Fate fate) {
+  kept_.decide([fate](const Arrived&) { return fate; }, decided_);
+}
+
+void ExporterGate::declare(bool is_here, Time now) {
+  if (!std::exchange(standing_.is_declared, is_here) && is_here && state() == State::kOthers) {
+    standing_.state = State::kHeir;
+    standing_.expected = now;
+    ends_before_ = ends_;
   }
 }
 
-void ExporterGate::note_port(std::uint64_t port, Time arrival) {
-  if (heard_.ports.size() > kMostPorts) {
-    heard_.ports.clear();
+void ExporterGate::hold(const std::optional<Cut>& cut, Time asked) {
+  const State before = std::exchange(standing_.state, State::kHolder);
+  if (cut || before == State::kHeir || before == State::kOthers || before == State::kForcing) {
+    handover_.reset();
+    since_ = std::max(asked, cut ? cut->since : asked);
   }
-  const std::uint64_t name = port ^ std::rotl(std::uint64_t{datagram_.run.sub_agent}, 34);
-  Port& known = heard_.ports.try_emplace(name, Port{arrival, arrival, arrival}).first->second;
-  known = {arrival - known.last > kLongPortPause ? arrival : known.since,
-           arrival - known.last > kShortPortPause ? arrival : known.busy_since, arrival};
-}
-
-std::vector<Time> ExporterGate::take_starts() {
-  has_new_start_ = false;
-  std::vector<Time> starts;
-  for (auto& [identity, run] : runs_) {
-    if (!run.lacks_uptime && (!std::exchange(run.is_taken, true) || run.last + kRunLasts > heard_.last)) {
-      starts.push_back(run.start);
+  if (cut) {
+    handover_.emplace(*cut, std::exchange(ends_before_, {}), kept_.arrivals(), asked);
+    // A further owner must not count what the one before this has, even if that never came here.
+    for (const auto& [stream, end] : cut->ends) {
+      Arrived& own = ends_.try_emplace(stream, end).first->second;
+      own = precedes(own.mark, end.mark) ? end : own;
     }
   }
-  std::ranges::sort(starts);
-  const auto alike = std::ranges::unique(starts, [](Time first, Time second) { return second - first < kSameStart; });
-  starts.erase(alike.begin(), alike.end());
-  return starts;
-}
-
-ExporterBacklog::Outcome ExporterGate::take_outcome() {
-  heard_.left_out = backlog_.left_out();
-  return backlog_.take_outcome();
-}
-
-void ExporterGate::grant(Time asked) {
-  if (asked < heard_.waited.from || has_new_start_) {
-    return;
+  if (cut || before != State::kHolder) {
+    kept_.decide([this](const Arrived& datagram) { return judge(datagram); }, decided_);
   }
-  open();
-  heard_.is_confirmed = true;
-  heard_.is_unsure = false;
-  granted_ = asked;
-  renew({asked, asked});
+  standing_.confirmed = asked;
+  renew(asked);
 }
 
-void ExporterGate::renew(Period calm) {
-  if (granted_ < calm.from) {
-    return;
-  }
-  heard_.granted_until = std::max(heard_.granted_until, calm.to + kGrantLasts);
-  if (backlog_.undecided_since()) {
-    ++revision_;
-    backlog_.count_granted(heard_.granted_until);
+void ExporterGate::renew(Time asked) {
+  if (state() == State::kHolder) {
+    granted_until_ = std::max(granted_until_, asked + kGrantLasts);
+    // An answer that took longer than a grant lasts covers only some of what is kept.
+    if (kept_.is_before(granted_until_)) {
+      decide(Fate::kCounted);
+    }
   }
 }
 
-void ExporterGate::presume(bool is_unsure) {
-  open();
-  end_grant();
-  heard_.is_unsure = is_unsure;
+void ExporterGate::leave(Time now) {
+  TALLYCAST_ASSERT(state() == State::kHolder && kept_.size() == 0);
+  standing_.state = State::kLeaving;
+  cut_ = {since_, now, ends_};
 }
 
-void ExporterGate::doubt(Time now) {
-  if (state() == State::kOpen) {
-    wait_anew(now);
+void ExporterGate::yield(Time asked) {
+  const bool had_it = state() == State::kHolder || state() == State::kForcing;
+  const bool was_heir = state() == State::kHeir || (state() == State::kUnknown && standing_.is_declared);
+  if (had_it || (was_heir && !standing_.is_declared)) {
+    decide(Fate::kLeftOut);
+  } else if (!standing_.is_declared) {
+    decide(Fate::kOthers);
   }
+  standing_.state = standing_.is_declared ? State::kHeir : State::kOthers;
+  standing_.confirmed = asked;
 }
 
-void ExporterGate::wait_anew(Time now) {
-  heard_.state = State::kWaiting;
-  heard_.waited = {now, now};
-  end_grant();
-}
-
-void ExporterGate::shut() {
-  heard_.state = State::kShut;
-  heard_.is_confirmed = heard_.is_unsure = false;
-  end_grant();
-}
-
-void ExporterGate::open() {
-  if (std::exchange(heard_.state, State::kOpen) == State::kShut) {
-    heard_.waited.to = heard_.last.value_or(heard_.waited.to);
+void ExporterGate::force(Time asked) {
+  if (state() == State::kHolder) {
+    decide(Fate::kLeftOut);
   }
+  standing_.state = State::kForcing;
+  standing_.confirmed = asked;
 }
 
-void ExporterGate::end_grant() {
-  granted_.reset();
-  heard_.granted_until = {};
-}
+void ExporterGate::give_up() { decide(holds_counts() ? Fate::kLeftOut : Fate::kOthers); }
 
-bool ExporterGates::hold_counts() const {
-  return std::ranges::any_of(*this, [](const auto& gate) { return gate.second.holds_counts(); });
-}
+bool ExporterGate::holds_counts() const { return (is_counted_here() || standing_.is_declared) && kept_.counts_since(); }
 
-bool ExporterGates::hold_signals() const {
-  return std::ranges::any_of(*this, [](const auto& gate) {
-    return gate.second.state() == ExporterGate::State::kWaiting && gate.second.holds_counts();
+void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_t self, bool is_contested, Time now) {
+  std::vector<ExporterGate> gates;
+  std::vector<bool> is_taken(gates_.size());
+  is_contested_ = is_contested;
+  for (const Router& router : routers->all()) {
+    // Of two routers that become one, the gate that counts is carried over.
+    std::optional<std::size_t> old;
+    for (const Sender& sender : routers_ ? router.senders : std::vector<Sender>()) {
+      if (const Router* const was = routers_->find(sender);
+          was != nullptr && !is_taken[place_of(*was)] && (!old || !gates_[*old].is_counted_here())) {
+        old = place_of(*was);
+      }
+    }
+    if (old) {
+      is_taken[*old] = true;
+    } else if (router.owner == self) {
+      ask(now);
+    }
+    gates.push_back(old ? std::move(gates_[*old]) : ExporterGate(now));
+    // A loan lasts until the witnesses say otherwise.
+    const bool is_lent_here = router.standby == self && gates.back().standing().is_declared;
+    gates.back().declare(router.owner == self || is_lent_here, now);
+  }
+  for (std::size_t place = 0; place < gates_.size(); ++place) {
+    if (!is_taken[place]) {
+      gates_[place].give_up();
+      std::ranges::move(gates_[place].take_decided(), std::back_inserter(decided_));
+    }
+  }
+  gates_ = std::move(gates);
+  routers_ = std::move(routers);
+  std::erase_if(strangers_, [this](const auto& stranger) {
+    const Router* const router = routers_->find(stranger.first);
+    return router != nullptr && router->protocol() == stranger.second.protocol;
   });
-}
-
-bool ExporterGates::records_wait(Time now) const {
-  constexpr Duration kSomeSweeps = std::chrono::milliseconds(250);
-  return records_waited >= now - kSomeSweeps;
-}
-
-void ExporterGates::join(const ExporterName& name, const Address& agent, Time now,
-                         const std::function<void(ExporterGate&)>& take_outcome) {
-  if (agent >= name.agent || !joined_.try_emplace(name, agent).second) {
-    return;
-  }
-  joined_agents_.insert(agent);
-  auto gate = extract(name);
-  if (!gate) {
-    return;
-  }
-  gate.key() = name_of(name);
-  // Until now, nothing has kept copies out of a second gate of the router.
-  if (const auto other = lower_bound({gate.key().agent, {}});
-      other != end() && other->first.agent == gate.key().agent) {
-    gate.mapped().backlog().give_up(now);
-  }
-  take_outcome(gate.mapped());
-  gate.mapped().wait_anew(now);
-  insert(std::move(gate));
   has_question = true;
 }
 
-ExporterName ExporterGates::name_of(ExporterName name) const {
-  for (auto next = joined_.find(name); next != joined_.end(); next = joined_.find(name)) {
-    name.agent = next->second;
+Ticket ExporterGates::hear(const Sender& sender, const Arrived& datagram) {
+  if (!routers_) {
+    return {};
   }
-  return name;
+  const Router* const router = routers_->find(sender);
+  if (router == nullptr) {
+    return {.fate = Fate::kLeftOut, .signals = false};
+  }
+  ExporterGate& gate = gates_[place_of(*router)];
+  Ticket ticket = gate.hear(datagram, is_crowded_);
+  ticket.is_timed = !ticket.kept || !doubted_ || datagram.time >= *doubted_ + kPatience;
+  // Only another listener could still be counting it.
+  ticket.proves = ticket.proves || !is_contested_;
+  return ticket;
+}
+
+void ExporterGates::note_stranger(const Sender& sender, ExportProtocol protocol, Time now) {
+  if (strangers_.size() < kMostStrangers || strangers_.contains(sender)) {
+    strangers_[sender] = {protocol, now};
+  }
+}
+
+void ExporterGates::ask(Time now) {
+  has_question = true;
+  doubted_ = is_contested_ ? std::optional(now) : std::nullopt;
+}
+
+void ExporterGates::note_running(Time now) {
+  if (ran_ && now - *ran_ > kPause) {
+    ask(now);
+  }
+  ran_ = std::max(now, ran_.value_or(now));
+  if (now - swept_ >= kSweepInterval) {
+    swept_ = now;
+    std::erase_if(strangers_, [now](const auto& stranger) { return now - stranger.second.heard > kStrangerShown; });
+    std::size_t kept = 0;
+    std::ranges::for_each(gates_, [&kept](const ExporterGate& gate) { kept += gate.kept().size(); });
+    is_crowded_ = kept > kMostKept;
+  }
+}
+
+void ExporterGates::note_answer(Time asked) { doubted_ = doubted_ > asked ? doubted_ : std::nullopt; }
+
+KeptDatagrams::Decided ExporterGates::take_decided() {
+  for (ExporterGate& gate : gates_) {
+    std::ranges::move(gate.take_decided(), std::back_inserter(decided_));
+  }
+  return std::exchange(decided_, {});
+}
+
+bool ExporterGates::is_counted_here(std::string_view router) const {
+  const Router* const found = routers_ ? routers_->named(router) : nullptr;
+  return !routers_ || (found != nullptr && gates_[place_of(*found)].is_counted_here());
+}
+
+bool ExporterGates::hold_counts() const { return std::ranges::any_of(gates_, &ExporterGate::holds_counts); }
+
+bool ExporterGates::hold_signals(Time now) const {
+  return std::ranges::any_of(gates_, [now](const ExporterGate& gate) {
+    return gate.state() != State::kHeir && !gate.standing().signals(now) && gate.holds_counts();
+  });
+}
+
+bool ExporterGates::records_wait() const {
+  return records_waited_ && ran_ && *ran_ - *records_waited_ <= (5 * kSweepInterval / 2);
 }
 
 }  // namespace tallycast::ingest

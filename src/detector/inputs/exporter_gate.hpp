@@ -1,210 +1,174 @@
-// Whether this replica counts an exporter, which may send to others too.
+// Whether this replica counts a declared router, which may send to others too.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <chrono>
 #include <cstdint>
-#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
-#include <span>
+#include <string_view>
+#include <utility>
 #include <vector>
 
-#include "detector/inputs/exporter_backlog.hpp"
-#include "detector/inputs/record_prints.hpp"
-#include "detector/inputs/sflow.hpp"
-#include "tallycast/types.hpp"
+#include "detector/inputs/handover.hpp"
+#include "detector/inputs/kept_datagrams.hpp"
+#include "detector/inputs/router.hpp"
 
 namespace tallycast::ingest {
-
-/// An exporter that has been silent for longer must have been retired.
-inline constexpr Duration kExporterRemembered = std::chrono::hours(24);
-
-/// A shorter silence is no pause.
-inline constexpr Duration kExporterPause = std::chrono::seconds(2);
 
 /// An owner counts what comes for so long after it last asked the witnesses, and was answered.
 inline constexpr Duration kGrantLasts = std::chrono::seconds(3);
 
-/// Routers that were configured from one template may all write the same agent address.
-struct ExporterName {
-  Address agent;
-  Address sender;
-  friend auto operator<=>(const ExporterName&, const ExporterName&) = default;
-};
-
-/// A datagram's place among those of its sub-agent or observation domain.
-struct DatagramMark {
-  std::uint32_t sub_agent = 0;
-  std::uint32_t sequence = 0;
-  std::uint32_t uptime_ms = 0;
-  /// Of all its bytes. Zero for a datagram with no number of its own.
-  std::uint64_t hash = 0;
-};
-
-/// A total must be exact, and can wait. A flag must be prompt. So an open gate lets samples into the rates, but into
-/// the totals only while it has a grant. All others wait in its backlog. It has no I/O and no clock.
+/// A total must be exact, and can wait. A flag must be prompt. So the declaration alone lets a router's samples into
+/// the rates, but they enter the totals only under a *grant* from the witnesses. It has no I/O and no clock.
 class ExporterGate {
  public:
   enum class State : std::uint8_t {
-    /// The owner is not known.
-    kWaiting,
-    kOpen,
-    /// Another replica owns it, or has until now.
-    kShut,
+    /// The witnesses have not said yet who holds the router.
+    kUnknown,
+    kOthers,
+    /// It is declared here, and another replica still holds it.
+    kHeir,
+    /// That one has not answered, and its grant is running out.
+    kForcing,
+    kHolder,
+    /// It has made its cut, which the witnesses may not have yet.
+    kLeaving,
   };
 
-  /// What is known of a datagram's run.
-  struct Run {
-    const void* identity = nullptr;
-    /// None of its samples has come before.
-    bool is_new = false;
-    bool lacks_uptime = false;
-    /// As ExporterClock's.
-    std::optional<Time> settled_boot;
-    /// As HeardDatagram's.
-    std::uint32_t unused_numbers = 0;
-    /// Nothing in this datagram can be counted yet.
-    bool is_unread = false;
+  struct Standing {
+    /// No other replica is known to be counting it.
+    [[nodiscard]] bool is_counted_here() const {
+      return state == State::kHolder || state == State::kForcing || (state == State::kUnknown && is_declared);
+    }
+    /// A holder that is no longer declared may have been forced away, unless it has just heard that it has not.
+    [[nodiscard]] bool signals(Time time) const {
+      return is_counted_here() && (is_declared || time < confirmed + kGrantLasts);
+    }
+
+    State state = State::kUnknown;
+    /// This replica is the declared owner, or a standby to which that has lent it.
+    bool is_declared = false;
+    /// When it began to wait for the router.
+    Time expected;
+    std::optional<Time> heard;
+    /// When the witnesses last said who holds it.
+    Time confirmed;
   };
 
-  /// When a data source's samples came.
-  struct Port {
-    /// The first after a long pause, and after a short one.
-    Time since;
-    Time busy_since;
-    Time last;
-  };
+  explicit ExporterGate(Time now) : standing_{.expected = now}, since_(now) {}
 
-  /// What has come to the gate.
-  struct Heard {
-    State state = State::kWaiting;
-    /// The latest wait, up to its last datagram. Once the gate opens, that includes the time for which it was shut.
-    Period waited;
-    /// The witnesses have named this replica as the owner, and no other since.
-    bool is_confirmed = false;
-    Time granted_until;
-    /// It is open only by a list that may be old, so its samples prove no ban.
-    bool is_unsure = false;
-    std::optional<Time> last;
-    /// The latest start of a sub-agent whose uptime has kept time.
-    std::optional<Time> settled_boot;
-    bool lacks_uptime = false;
-    /// As ExporterBacklog's.
-    std::optional<Time> left_out;
-    /// By sub-agent and data source.
-    absl::flat_hash_map<std::uint64_t, Port> ports;
-    /// Of the samples and flow records that were counted here.
-    RecordPrints prints;
-  };
+  /// For each datagram. `is_crowded` says that too many are kept, in all gates together.
+  Ticket hear(const Arrived& datagram, bool is_crowded);
+  void declare(bool is_here, Time now);
 
-  /// One that is made open has a grant with no end.
-  ExporterGate(State state, Time now)
-      : heard_{.state = state, .waited = {now, now}, .granted_until = state == State::kOpen ? Time::max() : Time{}} {}
+  /// The witnesses named this replica as the holder when it asked. `cut` is the previous holder's, given once.
+  void hold(const std::optional<Cut>& cut, Time asked);
+  /// Nobody had begun to force the router away at that time.
+  void renew(Time asked);
+  /// Stops counting. Only just after hold(), so that all before the cut has counted.
+  void leave(Time now);
+  /// Another replica holds it. If this one did, and made no cut, what it counted after its grant is left out.
+  void yield(Time asked);
+  void force(Time asked);
+  /// Leaves out what is kept, as the gate or the replica ends.
+  void give_up();
+  KeptDatagrams::Decided take_decided() { return std::exchange(decided_, {}); }
 
-  /// For each datagram with flow samples or records. A router that has restarted may also send to another replica,
-  /// under another name. If so, an open gate loses its grant, takes the state `after_restart`, and this gives true.
-  bool hear(const DatagramMark& mark, Time arrival, const Run& run, std::optional<State> after_restart = {});
-  /// The one that was heard last.
-  [[nodiscard]] const HeardDatagram& datagram() const { return datagram_; }
-  /// For an earlier one, of which more can be read now.
-  void hear_again(const HeardDatagram& datagram, Time now);
-  /// For each data source that it names.
-  void note_port(std::uint64_t port, Time arrival);
-  [[nodiscard]] RecordPrints& prints() { return heard_.prints; }
-  /// That datagram enters the rates.
-  [[nodiscard]] bool signals() const { return signals_; }
-  /// It enters the totals too. Otherwise its counts are for backlog().keep().
-  [[nodiscard]] bool passes() const { return passes_; }
+  [[nodiscard]] const Standing& standing() const { return standing_; }
+  [[nodiscard]] State state() const { return standing_.state; }
+  [[nodiscard]] bool is_counted_here() const { return standing_.is_counted_here(); }
+  /// It has counts that may enter the totals later.
+  [[nodiscard]] bool holds_counts() const;
+  /// While it is leaving.
+  [[nodiscard]] const Cut& cut() const { return cut_; }
+  [[nodiscard]] KeptDatagrams& kept() { return kept_; }
+  [[nodiscard]] const KeptDatagrams& kept() const { return kept_; }
 
-  [[nodiscard]] const Heard& heard() const { return heard_; }
-  [[nodiscard]] State state() const { return heard_.state; }
-  /// When the sub-agents started that still send, as far as an uptime of 32 bits shows that. These are the same at any
-  /// replica, by whatever way the datagrams go.
-  std::vector<Time> take_starts();
-  /// Its owner should be sought at once.
-  [[nodiscard]] bool has_question() const { return has_new_start_ || (state() != State::kShut && !granted_); }
-  /// It grows whenever a datagram comes or counts.
-  [[nodiscard]] std::uint64_t revision() const { return revision_; }
-  /// It has counts that are likely to enter the totals later.
-  [[nodiscard]] bool holds_counts() const {
-    return backlog_.has_undecided_counts() && (state() != State::kShut || !backlog_.is_copy());
-  }
-  [[nodiscard]] ExporterBacklog& backlog() { return backlog_; }
-  ExporterBacklog::Outcome take_outcome();
-
-  /// This replica was the only owner at `asked`, and the backlog has been reviewed by that answer.
-  void grant(Time asked);
-  /// No grant that was given in that period had been taken away by its end.
-  void renew(Period calm);
-  /// Opens it, and takes its grant away.
-  void presume(bool is_unsure = false);
-  /// The exporter may have been taken from this replica before `now`, so an open gate waits again.
-  void doubt(Time now);
-  /// Another replica owns the exporter, or none.
-  void shut();
-  /// It has another name from now on, under which its owner is not known.
-  void wait_anew(Time now);
+  /// For the caller of hold(): the Unix times at which the cuts that it has given were made.
+  std::set<Time> cuts_had;
 
  private:
-  struct KnownRun {
-    std::uint64_t id = 0;
-    std::uint32_t number = 0;
-    std::uint32_t clock_ms = 0;
-    Time start;
-    Time last;
-    bool lacks_uptime = false;
-    bool is_taken = false;
-  };
+  Fate judge(const Arrived& datagram);
+  void decide(Fate fate);
+  /// True if the datagram has been overtaken.
+  bool note_end(const Arrived& datagram);
 
-  /// True if the run began at another time than those before it.
-  bool begin_run(const void* identity, Time start, Time arrival);
-  void admit(bool is_unread, Time now);
-  void open();
-  void end_grant();
-
-  Heard heard_;
-  absl::flat_hash_map<const void*, KnownRun> runs_;
-  std::uint64_t last_run_ = 0;
-  std::uint64_t revision_ = 0;
-  /// No grant covers it, since take_starts() has not given it yet.
-  bool has_new_start_ = false;
-  std::optional<Time> granted_;
-  ExporterBacklog backlog_;
-  HeardDatagram datagram_;
-  bool signals_ = false;
-  bool passes_ = false;
+  Standing standing_;
+  Time granted_until_;
+  /// As in Cut.
+  Time since_;
+  Ends ends_;
+  /// As they were when it became the heir.
+  Ends ends_before_;
+  Cut cut_;
+  std::optional<Handover> handover_;
+  KeptDatagrams kept_;
+  KeptDatagrams::Decided decided_;
 };
 
-struct ExporterGates : std::map<ExporterName, ExporterGate> {
-  /// Somebody finds the gates' owners, so none begins with a grant.
-  bool need_grants = false;
-  /// A gate is new, or has lost its grant. Whoever finds the owners clears it.
-  bool has_question = false;
-  /// When any listener was last seen to be read.
-  std::optional<Time> ran;
-  /// When flow records were last seen to wait in front of a gate, as they do for a template.
-  std::optional<Time> records_waited;
+/// The gates of all declared routers. Until declare(), every datagram counts.
+class ExporterGates {
+ public:
+  /// One whose datagrams are not counted, since no [[exporter]] has its addresses and its protocol.
+  struct Stranger {
+    ExportProtocol protocol{};
+    Time heard;
+  };
 
+  /// `is_contested` says that other replicas have listeners too. A router keeps its gate if it keeps a sender.
+  void declare(std::shared_ptr<const Routers> routers, std::uint16_t self, bool is_contested, Time now);
+  /// For a declared sender.
+  Ticket hear(const Sender& sender, const Arrived& datagram);
+  void note_stranger(const Sender& sender, ExportProtocol protocol, Time now);
+  /// The inputs are being read. A replica that stood still may have lost its routers, and first asks about that.
+  void note_running(Time now);
+  /// The witnesses have answered a question that was asked then.
+  void note_answer(Time asked);
+  /// Flow records wait in front of a gate, as they do for a template.
+  void note_waiting(Time now) { records_waited_ = now; }
+
+  /// Calls `visit` with each router and its gate.
+  void each(const auto& visit) {
+    for (std::size_t nth = 0; nth < gates_.size(); ++nth) {
+      visit(routers_->all()[nth], gates_[nth]);
+    }
+  }
+  KeptDatagrams::Decided take_decided();
+
+  [[nodiscard]] const std::shared_ptr<const Routers>& routers() const { return routers_; }
+  [[nodiscard]] const std::map<Sender, Stranger>& strangers() const { return strangers_; }
+  [[nodiscard]] bool is_counted_here(std::string_view router) const;
   [[nodiscard]] bool hold_counts() const;
   /// Some of those may be in no replica's rates.
-  [[nodiscard]] bool hold_signals() const;
-  [[nodiscard]] bool records_wait(Time now) const;
+  [[nodiscard]] bool hold_signals(Time now) const;
+  [[nodiscard]] bool records_wait() const;
   /// No traffic waits, at them or in front of them.
-  [[nodiscard]] bool have_counted_all(Time now) const { return !hold_counts() && !records_wait(now); }
+  [[nodiscard]] bool have_counted_all() const { return !hold_counts() && !records_wait(); }
 
-  /// What comes under `name` is from the router `agent`, and its gate is renamed. `take_outcome` gets that gate first.
-  void join(const ExporterName& name, const Address& agent, Time now,
-            const std::function<void(ExporterGate&)>& take_outcome);
-  /// That of the gate for what comes under this one.
-  [[nodiscard]] ExporterName name_of(ExporterName name) const;
-  [[nodiscard]] bool has_other_names(const Address& agent) const { return joined_agents_.contains(agent); }
+  /// The witnesses should be asked at once. Whoever does that clears it.
+  bool has_question = false;
 
  private:
-  /// Each leads to a lower agent.
-  std::map<ExporterName, Address> joined_;
-  std::set<Address> joined_agents_;
+  [[nodiscard]] std::size_t place_of(const Router& router) const {
+    return static_cast<std::size_t>(&router - routers_->all().data());
+  }
+  void ask(Time now);
+
+  std::shared_ptr<const Routers> routers_;
+  /// In the order of the routers.
+  std::vector<ExporterGate> gates_;
+  /// Of the gates that are gone.
+  KeptDatagrams::Decided decided_;
+  std::map<Sender, Stranger> strangers_;
+  bool is_contested_ = false;
+  bool is_crowded_ = false;
+  /// While this is recent and unanswered, nothing enters the rates.
+  std::optional<Time> doubted_;
+  std::optional<Time> ran_;
+  Time swept_;
+  std::optional<Time> records_waited_;
 };
 
 }  // namespace tallycast::ingest

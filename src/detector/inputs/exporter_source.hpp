@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -23,10 +24,16 @@ struct ExporterSocket {
 /// Throws Error if a listener could not be opened. `holds_port` says that the caller would first free that.
 void try_listening(const ExporterOptions& options, bool holds_port);
 
-/// The addresses from which it takes datagrams.
-std::vector<Prefix> senders_of(const ExporterOptions& options);
+/// A datagram from a declared router. Its ticket says what becomes of its samples.
+struct Delivery {
+  Bytes bytes;
+  ExporterSocket sender;
+  Time arrival;
+  const Router& router;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members): it is only an argument.
+  Ticket ticket;
+};
 
-/// Takes datagrams from the listed exporters, reports those that are missing, and gives each its gate.
+/// Takes datagrams from the declared routers through their gates, and notes who else sends.
 class ExporterSource : public Source {
  public:
   struct Protocol {
@@ -34,9 +41,6 @@ class ExporterSource : public Source {
     /// Ends the sentence "What 192.0.2.1 sends is not".
     std::string_view expected;
     std::string_view unreadable_cause;
-    std::string_view refused_cause;
-    std::string_view silent_cause;
-    std::size_t most_exporters = 0;
   };
 
   [[nodiscard]] int descriptor() const override { return socket_.fd(); }
@@ -47,41 +51,32 @@ class ExporterSource : public Source {
 
   ExporterSource(const Protocol& protocol, const ExporterOptions& options);
 
-  /// For a datagram from a listed exporter. False if it is not of this protocol.
-  virtual bool take(Bytes bytes, const ExporterSocket& sender, Time arrival, Time now, Tally& tally) = 0;
+  /// At the router's owner and at other replicas alike, so that a new owner knows its templates. False if the bytes
+  /// are not of this protocol.
+  virtual bool take(const Delivery& delivery, Time now, Tally& tally) = 0;
   /// Ten times a second.
   virtual void sweep(Time now, Tally& tally) = 0;
-  /// Forgets the exporters that are no longer listed, and returns the senders of the rest.
-  virtual std::vector<Address> keep_listed() = 0;
+  /// The routers in options() may have changed.
+  virtual void redeclare() = 0;
 
-  [[nodiscard]] bool is_listed(const Address& sender) const;
   [[nodiscard]] const ExporterOptions& options() const { return options_; }
-  /// Null if there is no room.
-  ExporterGate* gate_of(const ExporterName& name, Time now, ExporterGates& gates) const;
-  void refuse_for_room(Time now, Tally& tally);
-  /// It has been silent for so long that it is missed only if it is listed by itself.
-  void forget(const Address& sender);
-  /// The troubles that belong to no exporter that is known.
-  void add_missing(bool has_exporters, Time now, std::vector<Trouble>& troubles) const;
+  /// As of the last sweep. Only that replica reports on a router.
+  [[nodiscard]] bool is_counted_here(std::string_view router) const { return !left_.contains(router); }
+  /// For datagrams that are not of this protocol.
+  void add_unreadable(Time now, std::vector<Trouble>& troubles) const;
 
  private:
-  void list_exporters();
   void read(Time now, Tally& tally) final;
   void admit(Bytes bytes, const ExporterSocket& socket, Time arrival, Time now, Tally& tally);
-  void notice_pause(Time time, ExporterGates& gates) const;
   std::uint32_t new_drops();
 
   Protocol protocol_;
   Descriptor socket_;
   ExporterOptions options_;
-  std::vector<Prefix> allowed_;
-  Lately crowded_;
-  /// Those of `allowed_` that are single addresses, and have sent nothing yet, or for a day.
-  std::set<Address> unheard_;
-  Pulse since_start_;
+  /// The routers that other replicas count.
+  std::set<std::string, std::less<>> left_;
   bool started_ = false;
-  std::optional<Address> last_refused_;
-  /// The last listed sender of something else than this protocol, and how much of that has come lately.
+  /// The last declared sender of something else than this protocol, and how much of that has come lately.
   std::optional<Address> unreadable_sender_;
   std::uint64_t unreadable_count_ = 0;
   Lately unreadable_;

@@ -74,7 +74,7 @@ class InterfaceSource final : public Source {
   }
   void tend() override {
     renamed_ = renamed_ || interface_index(interface_) != index_ || interface_index(device_) != index_;
-    const Way way = way_to(index_);
+    const Underlay way = way_to(index_);
     const PortDrops::Losses losses = port_drops_.look(index_, way.possible);
     const std::vector<std::string> dropping =
         losses.frames > 0 ? interface_names({losses.worst}) : std::vector<std::string>();

@@ -69,7 +69,7 @@ std::set<std::uint32_t> reached_from(std::uint32_t index, const Uppers& uppers) 
 
 std::set<std::uint32_t> stack_of(std::uint32_t index) { return reached_from(index, ask_for_lowers()); }
 
-Way way_to(std::uint32_t index) {
+Underlay way_to(std::uint32_t index) {
   Uppers lowers = ask_for_lowers();
   std::set<std::uint32_t> tunnels;
   std::set<std::uint32_t> unbound;
@@ -83,7 +83,7 @@ Way way_to(std::uint32_t index) {
       }
     }
   });
-  Way way{.known = reached_from(index, lowers)};
+  Underlay way{.known = reached_from(index, lowers)};
   if (std::ranges::any_of(unbound, [&](std::uint32_t tunnel) { return way.known.contains(tunnel); })) {
     for (const std::uint32_t port : addressed_interfaces()) {
       lowers.emplace(index, tunnels.contains(port) ? index : port);

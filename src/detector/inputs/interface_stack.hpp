@@ -14,12 +14,12 @@ namespace tallycast::ingest {
 std::set<std::uint32_t> stack_of(std::uint32_t index);
 
 /// The interfaces that a frame passes on its way to one, which is among them. Unlike a stack, it goes through tunnels.
-struct Way {
+struct Underlay {
   std::set<std::uint32_t> known;
   /// Those too, and below a tunnel that names no interface, all at which its packets could arrive.
   std::set<std::uint32_t> possible;
 };
-Way way_to(std::uint32_t index);
+Underlay way_to(std::uint32_t index);
 
 /// Leaves out those that are gone.
 std::vector<std::string> interface_names(const std::set<std::uint32_t>& indexes);

@@ -13,11 +13,7 @@ constexpr std::uint32_t kMostSamples = 100;
 constexpr std::uint32_t kVersion = 5;
 
 constexpr std::uint32_t kFlowSample = 1;
-constexpr std::uint32_t kCounterSample = 2;
 constexpr std::uint32_t kExpandedFlowSample = 3;
-constexpr std::uint32_t kExpandedCounterSample = 4;
-
-constexpr std::uint32_t kInterfaceCounters = 1;
 
 constexpr std::uint32_t kHeaderRecord = 1;
 constexpr std::uint32_t kEthernetRecord = 2;
@@ -25,9 +21,10 @@ constexpr std::uint32_t kIpv4Record = 3;
 constexpr std::uint32_t kIpv6Record = 4;
 
 constexpr std::size_t kChecksumBytes = 4;
-/// The device itself. Linux agents write it for the port that they cannot see. Higher values stand for a discard, or
-/// for several ports.
-constexpr std::uint64_t kInternalPort = 0x3FFF'FFFF;
+/// The device itself. Linux agents write it for the port that they cannot see.
+constexpr std::uint32_t kInternalPort = 0x3FFF'FFFF;
+/// The kind of an output that gives the reason for a discard. The next stands for several ports.
+constexpr std::uint32_t kDiscard = 1;
 
 std::optional<Link> link_of(std::uint32_t protocol) {
   switch (protocol) {
@@ -105,44 +102,47 @@ void read_records(Reader& reader, FlowSample& sample) {
   }
 }
 
-std::uint64_t read_port(Reader& reader, bool expanded) {
-  const std::uint64_t kind = expanded ? reader.word() : 0;
-  return kind << 32U | reader.word();
+/// A data source, an input or an output.
+struct Port {
+  std::uint32_t kind = 0;
+  std::uint32_t value = 0;
+
+  /// Zero unless it is one interface.
+  [[nodiscard]] std::uint32_t index() const {
+    return kind != 0 || value == kInternalPort || value == UINT32_MAX ? 0 : value;
+  }
+};
+
+/// The compact form has the kind above the value's bits.
+Port read_port(Reader& reader, bool expanded, unsigned value_bits) {
+  const std::uint32_t first = reader.word();
+  return expanded ? Port{first, reader.word()} : Port{first >> value_bits, first & ((1U << value_bits) - 1)};
 }
 
-void read_counter_sample(Reader reader, bool expanded, std::vector<PortCounters>& counters) {
-  // Each direction has three counts in a row, by the kind of destination.
-  constexpr std::size_t kArrivalsAt = 32;
-  constexpr std::size_t kDeparturesAt = 64;
-  constexpr std::size_t kRecordBytes = 88;
-  reader.word();
-  const std::uint64_t source = read_port(reader, expanded);
-  for (std::uint32_t left = reader.word(); left > 0 && reader.ok(); --left) {
-    const std::uint32_t format = reader.word();
-    const Bytes record = reader.opaque();
-    const auto packets = [&](std::size_t at) {
-      return u32_at(record, at) + u32_at(record, at + 4) + u32_at(record, at + 8);
-    };
-    if (format == kInterfaceCounters && record.size() >= kRecordBytes) {
-      counters.push_back({source, packets(kArrivalsAt), packets(kDeparturesAt)});
-    }
+Passage passage_of(const Port& source, const Port& input, const Port& output) {
+  Passage passage{.input = input.index(),
+                  .sampled_at = source.index(),
+                  .lacks_output = output.kind == 0 && output.index() == 0,
+                  .is_discarded = output.kind == kDiscard};
+  if (passage.sampled_at != 0 && passage.sampled_at == output.index()) {
+    passage.way = passage.sampled_at == passage.input ? Way::kTurn : Way::kDeparture;
+  } else if (passage.sampled_at != 0 && passage.sampled_at == passage.input) {
+    passage.way = Way::kArrival;
   }
+  return passage;
 }
 
 FlowSample read_flow_sample(Bytes bytes, bool expanded) {
   Reader reader(bytes);
-  const auto single_port = [&] {
-    const std::uint64_t value = read_port(reader, expanded);
-    return value == kInternalPort || value >= (expanded ? UINT32_MAX : kInternalPort) ? 0 : value;
-  };
   FlowSample sample{.bytes = bytes};
   sample.sequence = reader.word();
-  sample.source = read_port(reader, expanded);
+  const Port source = read_port(reader, expanded, 24);
+  sample.source = std::uint64_t{source.kind} << 32U | source.value;
   sample.rate = reader.word();
   sample.pool = reader.word();
   sample.drops = reader.word();
-  sample.input = single_port();
-  sample.output = single_port();
+  const Port input = read_port(reader, expanded, 30);
+  sample.passage = passage_of(source, input, read_port(reader, expanded, 30));
   read_records(reader, sample);
   return reader.ok() && sample.rate != 0 ? sample : FlowSample{};
 }
@@ -171,8 +171,6 @@ std::optional<SflowDatagram> parse_sflow(Bytes bytes) {
     const Bytes sample = reader.opaque();
     if (reader.ok() && (format == kFlowSample || format == kExpandedFlowSample)) {
       datagram.samples.push_back(read_flow_sample(sample, format == kExpandedFlowSample));
-    } else if (format == kCounterSample || format == kExpandedCounterSample) {
-      read_counter_sample(Reader(sample), format == kExpandedCounterSample, datagram.counters);
     }
   }
   datagram.lacking = reader.ok() ? 0 : std::min(left + 1, kMostSamples);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "detector/inputs/measurement.hpp"
 #include "detector/packets/bytes.hpp"
 #include "detector/packets/packet.hpp"
 
@@ -28,23 +29,12 @@ struct FlowSample {
   std::uint32_t sequence = 0;
   std::uint32_t pool = 0;
   std::uint32_t drops = 0;
-  /// The ports by which the packet came and left, numbered as `source` is. Zero unless it names one.
-  std::uint64_t input = 0;
-  std::uint64_t output = 0;
+  Passage passage;
   /// All of the sample.
   Bytes bytes;
   /// The frame's length as the exporter gives it, and whether that is only the length of the sampled header.
   std::uint32_t frame_bytes = 0;
   bool frame_is_header = false;
-  /// Its source's counters have shown that it samples both arrivals and departures. No datagram says so.
-  bool is_of_both_ways = false;
-};
-
-/// The packets that a data source's port has received and sent. They wrap.
-struct PortCounters {
-  std::uint64_t source = 0;
-  std::uint32_t arrived = 0;
-  std::uint32_t departed = 0;
 };
 
 struct SflowDatagram {
@@ -55,7 +45,6 @@ struct SflowDatagram {
   std::vector<FlowSample> samples;
   /// If it was cut short, it has only the samples before the damage, and lacks this many of those that it announced.
   std::uint32_t lacking = 0;
-  std::vector<PortCounters> counters;
 };
 
 /// Negative if `to_ms` is the earlier. An uptime wraps after 49 days.

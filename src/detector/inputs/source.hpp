@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "detector/inputs/pulse.hpp"
+#include "detector/inputs/router.hpp"
 #include "detector/inputs/tally.hpp"
 #include "detector/inputs/tunnel_watch.hpp"
 #include "detector/inputs/unwrapper.hpp"
@@ -145,30 +146,16 @@ std::unique_ptr<Source> open_interface(const std::string& name, const Mirror& in
 /// Says which two of these interfaces see the same packets, as a bridge and its port do. Empty if none.
 std::string overlap_among(std::span<const std::string> interfaces);
 
-inline constexpr Duration kLongestHold = std::chrono::minutes(1);
-
-enum class ExportProtocol : std::uint8_t { kSflow, kIpfixOrNetflow };
-
 struct ExporterOptions {
   ExportProtocol protocol = ExportProtocol::kSflow;
   /// A numeric address and UDP port, as "192.0.2.1:6343" or "[2001:db8::1]:6343".
   std::string listen = "127.0.0.1:6343";
-  /// Datagrams from other addresses are refused, since exporters have no authentication. Empty: loopback only.
-  std::vector<Prefix> exporters;
-  /// How long a sample may wait in its exporter before it enters a datagram, if the operator has said. Absent: the
-  /// standard's second.
-  std::optional<Duration> hold;
+  /// Datagrams from any other are refused.
+  std::shared_ptr<const Routers> routers = std::make_shared<const Routers>();
   Mirror inside;
-  /// The largest packet that the sampled links carry.
-  std::uint16_t mtu = 1500;
-  /// Other replicas have exporters too, which may be the same routers. So samples wait at their gates
-  /// until someone opens those.
-  bool is_contested = false;
-  /// For IPFIX and NetFlow: one packet in so many is measured, wherever an exporter has not said. Zero: unknown.
-  std::uint32_t sampling = 0;
 };
 
-/// Receives sFlow version 5, and scales each flow sample by its own rate.
+/// Receives sFlow version 5.
 std::unique_ptr<Source> open_sflow(const ExporterOptions& options);
 
 /// Receives IPFIX and NetFlow 9 and 5, and gives each record the interval in which its packets passed.

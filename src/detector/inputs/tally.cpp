@@ -29,7 +29,9 @@ std::vector<Metric> TrafficCounters::metrics() const {
       {"traffic_malformed", "Frames, samples, flow records and datagrams that could not be read.", true, malformed},
       {"traffic_dropped", "Frames and datagrams that the kernel or the interface lost.", true, dropped},
       {"traffic_skipped", "Frames and datagrams from before the replica started.", true, skipped},
-      {"traffic_refused", "Datagrams from an address that is not a listed exporter.", true, refused},
+      {"traffic_refused", "Datagrams from a router that is not declared.", true, refused},
+      {"traffic_not_entering", "Samples and flow records that are not of arrivals at a border port.", true,
+       not_entering},
       {"traffic_unplaced_packets", "Packets that were left out at the start, as they may be of prefixes added since.",
        true, unplaced_packets},
       {"traffic_overstated", "Packets whose IP header states more bytes than their frame had.", true, overstated},
@@ -52,10 +54,7 @@ Tally::Tally(Matcher matcher, Adder& traffic, std::function<void(std::uint32_t, 
 
 void Tally::spare_in(Adder& adder) { spared_ = &untimed(adder); }
 
-void Tally::signal_in(Adder& adder) {
-  signals_ = &untimed(adder);
-  gates_.need_grants = true;
-}
+void Tally::signal_in(Adder& adder) { signals_ = &untimed(adder); }
 
 void Tally::redate(const Dating& dating, Adder* adder) {
   flush();
@@ -65,77 +64,77 @@ void Tally::redate(const Dating& dating, Adder* adder) {
   sampler_.backdate(dating.from, dating.to);
 }
 
-void Tally::count(const Packet& packet, std::uint32_t rate, Worth worth) {
+void Tally::count(const Packet& packet, std::uint32_t rate, bool proves) {
   if (packet.kind != Packet::Kind::kIp) [[unlikely]] {
     ++(packet.kind == Packet::Kind::kNotIp ? counters_.not_ip : counters_.malformed);
     return;
   }
   Batch& batch = batches_[raw(packet.destination.family)];
   batch.addresses[batch.size] = packet.destination;
-  batch.counts[batch.size] = worth.counts ? packet.counts(rate) : Counts{};
+  batch.counts[batch.size] = packet.counts(rate);
   batch.rates[batch.size] = rate;
-  Sample* const sample = batch.samples[batch.size] = sampler_.offer(packet, worth.proves ? rate : 0);
+  Sample* const sample = batch.samples[batch.size] = sampler_.offer(packet, proves ? rate : 0);
   // The totals then have more than the evidence, which must not pass for counts that came with no packets.
-  if (sample != nullptr && worth.counts && !worth.proves) {
+  if (sample != nullptr && !proves) {
     sample->since = {};
   }
-  counters_.overstated += worth.counts && packet.stated_bytes > packet.ip_bytes ? 1 : 0;
+  counters_.overstated += packet.stated_bytes > packet.ip_bytes ? 1 : 0;
   counters_.claimed += packet.claimed_bytes != 0 ? 1 : 0;
   counters_.hearsay += packet.is_hearsay ? 1 : 0;
   if (targets_) {
-    batch.noted[batch.size] = targets_->note(packet, rate, worth.proves);
+    batch.noted[batch.size] = targets_->note(packet, rate, proves);
   }
   if (++batch.size == Matcher::kBatch) {
     flush(batch);
   }
 }
 
-void Tally::count_at(ExporterGate& gate, const Dating& dating, const Packet& packet, std::uint32_t rate, Worth worth) {
-  if (gate.signals()) {
-    date(dating, gate.passes() ? traffic_ : signals_);
-    count(packet, rate, {worth.counts, worth.proves && !gate.heard().is_unsure});
+void Tally::count_at(const Ticket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
+                     bool proves) {
+  const std::optional<Fate> fate = ticket.kept ? ticket.kept->self().fate : ticket.fate;
+  const bool is_counted = fate == Fate::kCounted;
+  const bool signals = ticket.signals && (is_counted || !fate);
+  const bool is_timed = signals && ticket.is_timed;
+  if (is_counted || signals) {
+    date(is_timed ? dating : Dating{}, is_counted ? traffic_ : signals_);
+    count(packet, rate, proves && ticket.proves && is_timed);
   }
-  if (!gate.passes() && worth.counts) {
-    set_aside(packet, rate, gate);
-  }
-}
-
-void Tally::set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate) {
-  const bool is_ip = packet.kind == Packet::Kind::kIp;
-  const Key key = is_ip ? key_of(packet.destination) : kNoKey;
-  const Key kept_as = is_ip && early_ ? early_->stand_in(packet.destination, key).value_or(key) : key;
-  const Counts counts = packet.counts(rate);
-  if (kept_as != kNoKey) {
-    gate.backlog().keep(kept_as, counts);
-  }
-  if (gate.signals()) {
+  if (is_counted || packet.kind != Packet::Kind::kIp) {
     return;
   }
-  if (gate.state() != ExporterGate::State::kWaiting) {
-    ++counters_.left_to_owner;
-  } else if (kept_as == kNoKey) {
-    count(packet, rate);
-  } else if (key == kNoKey) {
-    ++counters_.unmatched;
-    counters_.unmatched_bytes += counts.bytes;
-  } else {
-    ++counters_.matched;
-    counters_.matched_sum += counts;
+  const Key key = key_of(packet.destination);
+  const KeptCount kept{.key = early_ && !fate ? early_->stand_in(packet.destination, key).value_or(key) : key,
+                       .is_signalled = signals,
+                       .counts = packet.counts(rate)};
+  fate ? settle(*fate, kept) : ticket.kept->self().add(kept);
+}
+
+void Tally::take_decided() {
+  for (const auto& [fate, count] : gates_.take_decided()) {
+    settle(fate, count);
   }
 }
 
-void Tally::take_outcome(ExporterGate& gate) {
-  const auto [due, left_out] = gate.take_outcome();
-  for (const auto& [key, some] : left_out) {
-    counters_.left_out_packets += some.packets;
+void Tally::settle(Fate fate, const KeptCount& count) {
+  const std::optional<Address> address = count.key == kNoKey ? std::nullopt : address_of(count.key);
+  const bool is_tracked = (address ? key_of(*address) : count.key) != kNoKey;
+  if (fate != Fate::kCounted) {
+    counters_.left_to_owner += fate == Fate::kOthers ? count.samples : 0;
+    counters_.left_out_packets += fate == Fate::kLeftOut && is_tracked ? count.counts.packets : 0;
+    return;
   }
-  for (const auto& [key, some] : due) {
-    if (const std::optional<Address> address = address_of(key)) {
-      add_untimed(*address, some);
-    } else {
-      date({});
-      traffic_->add(key, some);
-    }
+  if (address) {
+    add_untimed(*address, count.counts);
+  } else {
+    date({});
+    traffic_->add(count.key, count.counts);
+  }
+  if (!count.is_signalled && is_tracked) {
+    counters_.matched += count.samples;
+    counters_.matched_sum += count.counts;
+  } else if (!count.is_signalled) {
+    counters_.unmatched += count.samples;
+    counters_.unmatched_bytes += count.counts.bytes;
   }
 }
 
@@ -168,9 +167,6 @@ void Tally::flush(Batch& batch) {
     keys[i] = Matcher::plain(keys[i]);
     if (batch.samples[i] != nullptr) {
       batch.samples[i]->key = is_spared ? kNoKey : keys[i];
-    }
-    if (batch.counts[i].packets == 0) {
-      continue;
     }
     if (batch.rates[i] > 1 && keys[i] != kNoKey && !is_spared && note_sampled_) {
       note_sampled_(batch.rates[i], static_cast<std::uint32_t>(batch.counts[i].bytes / batch.counts[i].packets));
@@ -206,13 +202,13 @@ void Tally::follow(const PrefixTable& table) {
   if (!table.is_confirmed()) {
     (early_ ? *early_ : early_.emplace(table)).follow(table);
   } else if (early_) {
-    for (auto& [name, gate] : gates_) {
-      gate.backlog().move_keys([this](Key kept_as) {
+    gates_.each([this](const Router&, ExporterGate& gate) {
+      gate.kept().move_keys([this](Key kept_as) {
         const std::optional<Address> address = address_of(kept_as);
         const Key key = address ? key_of(*address) : kept_as;
         return key == kNoKey ? std::nullopt : std::optional(key);
       });
-    }
+    });
     early_.reset();
   }
 }
@@ -230,9 +226,9 @@ std::vector<Entry> Tally::early_counts(const PrefixTable& next) {
 }
 
 void Tally::move_aside(const std::function<std::optional<Key>(Key)>& move) {
-  for (auto& [name, gate] : gates_) {
-    gate.backlog().move_keys([&](Key key) { return address_of(key) ? key : move(key); });
-  }
+  gates_.each([&](const Router&, ExporterGate& gate) {
+    gate.kept().move_keys([&](Key key) { return address_of(key) ? key : move(key); });
+  });
 }
 
 }  // namespace tallycast::ingest

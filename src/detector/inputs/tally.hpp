@@ -12,9 +12,10 @@
 #include <utility>
 #include <vector>
 
-#include "detector/inputs/both_ways.hpp"
 #include "detector/inputs/early_traffic.hpp"
 #include "detector/inputs/exporter_gate.hpp"
+#include "detector/inputs/ipfix/ipfix_memo.hpp"
+#include "detector/inputs/survey/survey.hpp"
 #include "detector/inputs/target_counter.hpp"
 #include "detector/packets/packet.hpp"
 #include "detector/packets/sampler.hpp"
@@ -39,8 +40,10 @@ struct TrafficCounters {
   std::uint64_t dropped = 0;
   /// Frames or datagrams from before the source's first pull.
   std::uint64_t skipped = 0;
-  /// Datagrams from an address that is not a listed exporter.
+  /// Datagrams from a router that is not declared.
   std::uint64_t refused = 0;
+  /// They were not measured as they entered the network, by their router's declaration.
+  std::uint64_t not_entering = 0;
   /// Their IP header states more bytes than the frame had.
   std::uint64_t overstated = 0;
   /// As the fields of Packet: those with bytes that are only claimed, and those that are hearsay.
@@ -126,7 +129,7 @@ class Tally {
   /// Gives it a second adder, for the addresses that a matcher spares. It must have one before it counts by such a
   /// matcher.
   void spare_in(Adder& adder);
-  /// Gives it an adder that feeds only the rates. Its gates then need grants.
+  /// Gives it an adder that feeds only the rates. It must have one before its gates are declared.
   void signal_in(Adder& adder);
   /// Later packets also count for their targets by this one, unless it is null. It gets the old one in exchange.
   void swap_targets(std::unique_ptr<TargetCounter>& targets) {
@@ -135,12 +138,14 @@ class Tally {
   }
   /// For the packets that are counted from now on.
   void date(const Dating& dating) { date(dating, traffic_); }
-  /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush().
-  void count(const Packet& packet, std::uint32_t rate = 1, Worth worth = {});
-  /// The same for one in the datagram that `gate` heard last, which may keep it out of the rates or the totals.
-  void count_at(ExporterGate& gate, const Dating& dating, const Packet& packet, std::uint32_t rate, Worth worth = {});
-  /// Adds to the totals what a gate has kept and now lets count. Call it before the keys change.
-  void take_outcome(ExporterGate& gate);
+  /// Counts one packet that stands for `rate` of them. It reaches the adder by the next flush(). Unless it
+  /// `proves`, no ban rests on it.
+  void count(const Packet& packet, std::uint32_t rate = 1, bool proves = true);
+  /// The same for one in a router's datagram, whose ticket may keep it out of the rates or the totals.
+  void count_at(const Ticket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
+                bool proves = true);
+  /// Counts or reports what the gates have kept and now decided. Call it before the keys change.
+  void take_decided();
   void flush();
   [[nodiscard]] Key key_of(const Address& address) const { return matcher_.match(address); }
   [[nodiscard]] bool tracks(const Address& address) const { return key_of(address) != kNoKey; }
@@ -156,16 +161,17 @@ class Tally {
     unplaced_since_ = counters_.unplaced_packets == 0 ? now : std::min(unplaced_since_, now);
     return now - unplaced_since_ < std::chrono::minutes(10) ? counters_.unplaced_packets : 0;
   }
-  /// As ExporterBacklog::move_keys, for every gate. Early counts go by their addresses instead.
+  /// As KeptDatagrams::move_keys, for every gate. Early counts go by their addresses instead.
   void move_aside(const std::function<std::optional<Key>(Key)>& move);
 
   /// What all sources have seen lately, so that none counts it again.
   [[nodiscard]] RecentHashes<SampleStamp>& recent_samples() { return recent_samples_; }
-  /// Whole datagrams are fewer than their samples, and so are remembered for longer. One of flows has a hash of its
-  /// sender.
+  /// Whole datagrams are fewer than their samples, and so are remembered for longer. One of sFlow has a bit for
+  /// each input that has had it.
   [[nodiscard]] RecentHashes<std::uint64_t>& recent_datagrams() { return recent_datagrams_; }
   [[nodiscard]] ExporterGates& gates() { return gates_; }
-  [[nodiscard]] BothWays& both_ways() { return both_ways_; }
+  [[nodiscard]] FlowMemos& memos() { return memos_; }
+  [[nodiscard]] Survey& survey() { return survey_; }
   /// Other threads may use its const methods.
   [[nodiscard]] Sampler& sampler() { return sampler_; }
   [[nodiscard]] const Sampler& sampler() const { return sampler_; }
@@ -183,7 +189,7 @@ class Tally {
     std::array<Sample*, Matcher::kBatch> samples;
     std::array<TargetCounter::Noted, Matcher::kBatch> noted;
   };
-  void set_aside(const Packet& packet, std::uint32_t rate, ExporterGate& gate);
+  void settle(Fate fate, const KeptCount& count);
   void date(const Dating& dating, Adder* adder) {
     if (dating != dating_ || adder != adder_) {
       redate(dating, adder);
@@ -212,7 +218,8 @@ class Tally {
   /// Empty once the whole table is confirmed.
   std::optional<EarlyTraffic> early_;
   Time unplaced_since_ = Time::max();
-  BothWays both_ways_;
+  FlowMemos memos_;
+  Survey survey_;
   Sampler sampler_;
 };
 

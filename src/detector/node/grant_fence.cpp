@@ -1,59 +1,56 @@
 #include "detector/node/grant_fence.hpp"
 
 #include <algorithm>
-#include <cstdint>
 #include <string>
 #include <string_view>
-#include <utility>
 
-#include "detector/inputs/exporter_gate.hpp"
+#include "detector/config/json.hpp"
 
 namespace tallycast::service {
 namespace {
 
-constexpr std::string_view kFence = "exporters/fence";
-/// A fence that has this version and names a history has never been raised.
-constexpr std::uint64_t kOnlyNamed = 1;
+constexpr std::string_view kFence = "routers/fence";
+
+/// Empty if it names another history, or is of another format.
+std::optional<Forcings> forcings_in(const Cell& cell, ClusterId history) try {
+  const Json json = Json::parse(cell.value);
+  const bool is_of_history = json.at("version") == 1 && json.at("history") == raw(history);
+  return is_of_history ? std::optional(json.at("forcings").get<Forcings>()) : std::nullopt;
+} catch (const Json::exception&) {
+  return std::nullopt;
+}
 
 }  // namespace
 
-bool raise_fences(std::span<ControlRegister* const> shards) {
-  return std::ranges::all_of(shards, [](ControlRegister* shard) {
-    std::optional<std::uint64_t> to_pass;
-    // Another replica's write does as well, unless it is the first of all.
-    const auto raise = [&](const Cell& cell) {
-      to_pass = to_pass.value_or(std::max(cell.version, kOnlyNamed));
-      return cell.version > *to_pass ? std::nullopt : std::optional(cell.value);
-    };
-    return shard->update(kFence, {}, raise, kOwnerReadLimit + kOwnerSwapLimit).has_value();
-  });
+bool raise_fence(ControlRegister& shard, ClusterId history, const Forcings& forcings) {
+  const auto raise = [&](const Cell& cell) -> std::optional<std::string> {
+    const std::optional<Forcings> before = forcings_in(cell, history);
+    Forcings after = before.value_or(Forcings());
+    for (const auto& [replica, times] : forcings) {
+      after[replica] = std::max(after[replica], times);
+    }
+    if (after == before) {
+      return std::nullopt;
+    }
+    return to_text({{"version", 1}, {"history", raw(history)}, {"forcings", after}});
+  };
+  return shard.update(kFence, {}, raise, 2 * kOwnerCallLimit).has_value();
 }
 
-std::optional<Period> FenceWatch::look(ClusterId history, Time now) try {
-  const std::string name = std::to_string(raw(history));
-  const auto name_history = [&](const Cell& cell) {
-    return history_ == history || cell.value == name ? std::nullopt : std::optional(name);
-  };
-  const std::optional<Cell> cell = shard_->update(kFence, cell_, name_history, kOwnerReadLimit);
-  if (!cell) {
-    return std::nullopt;
+bool FenceWatch::allows(const GrantBasis& basis) try {
+  if (named_ != basis.history && !raise_fence(*shard_, basis.history, {})) {
+    return false;
   }
-  const bool is_first_look = !std::exchange(history_, history);
-  // The first grants are older than this look, and the first shard may never give others. Those that have run out are
-  // not revived, since a restore of this shard may have undone a rise in the meantime.
-  if (is_first_look && cell->version == kOnlyNamed && cell->value == name) {
-    cell_ = *cell;
-    since_ = now - ingest::kGrantLasts;
+  named_ = basis.history;
+  const std::optional<Cell> cell = shard_->read(kFence, {}, kOwnerCallLimit);
+  if (cell && (!seen_ || seen_->first != basis)) {
+    seen_ = {basis, cell->history};
   }
-  if (std::exchange(cell_, *cell) != *cell) {
-    since_.reset();
-    return std::nullopt;
-  }
-  since_ = since_.value_or(now);
-  return Period{*since_, now};
+  std::optional<Forcings> forcings = cell ? forcings_in(*cell, basis.history) : std::nullopt;
+  return forcings && seen_->second == cell->history && (*forcings)[id_] <= basis.forced;
 } catch (const Error&) {
-  // The register has no room for a fence. Reading a record still renews its grant.
-  return std::nullopt;
+  // The register has no room for a fence. Reading the table still renews the grants.
+  return false;
 }
 
 }  // namespace tallycast::service

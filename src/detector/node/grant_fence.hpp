@@ -1,35 +1,44 @@
-// One cell in each shard, whose version rises whenever an exporter is taken from an owner that does not answer.
+// One cell in each later shard, which says from which replicas routers have been forced.
 #pragma once
 
+#include <chrono>
+#include <cstdint>
 #include <optional>
-#include <span>
 
-#include "protocol/control/register.hpp"
+#include "detector/node/owner_table.hpp"
 
 namespace tallycast::service {
 
 /// A read takes up to two round trips, and a swap three and a write to disk.
-inline constexpr Duration kOwnerReadLimit = std::chrono::milliseconds(2500);
-inline constexpr Duration kOwnerSwapLimit = std::chrono::seconds(5);
+inline constexpr Duration kOwnerCallLimit = std::chrono::milliseconds(2500);
 
-/// Every grant that was taken away before this call has run out kGrantLasts after it. False if a shard did not answer.
-[[nodiscard]] bool raise_fences(std::span<ControlRegister* const> shards);
+/// The table of owners from which a replica has its grants.
+struct GrantBasis {
+  ClusterId history{};
+  /// Its own entry in that table's forcings.
+  std::uint64_t forced = 0;
+  friend bool operator==(const GrantBasis&, const GrantBasis&) = default;
+};
 
-/// One read of any shard's fence renews all of a replica's grants, so no shard's totals wait for another's witnesses.
-/// For one thread.
+/// Once it is true, the shard renews no grant that these forcings have taken away. False if it did not answer.
+[[nodiscard]] bool raise_fence(ControlRegister& shard, ClusterId history, const Forcings& forcings);
+
+/// One read of a shard's fence renews all of a replica's grants, so its totals do not wait for the first shard's
+/// witnesses. For one thread.
 class FenceWatch {
  public:
-  explicit FenceWatch(ControlRegister& shard) : shard_(&shard) {}
+  FenceWatch(ControlRegister& shard, std::uint16_t id) : shard_(&shard), id_(id) {}
 
-  /// A period in which the fence did not rise, if the shard answers. `history` is that of the records of owners. A
-  /// restore of those takes all grants away, so the fence rises if it last did in another.
-  std::optional<Period> look(ClusterId history, Time now);
+  /// Whether the shard answers, and those grants still stand. A restore of the table takes all grants away, so the
+  /// first look by another history names that in the fence.
+  bool allows(const GrantBasis& basis);
 
  private:
   ControlRegister* shard_;
-  std::optional<ClusterId> history_;
-  Cell cell_;
-  std::optional<Time> since_;
+  std::uint16_t id_;
+  std::optional<ClusterId> named_;
+  /// Of this shard, when the basis was new. Its restore may undo a rise.
+  std::optional<std::pair<GrantBasis, ClusterId>> seen_;
 };
 
 }  // namespace tallycast::service

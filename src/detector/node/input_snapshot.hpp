@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,14 @@ struct InputSnapshot {
   /// As in Settings::input_digests().
   std::string digest;
   ingest::TrafficCounters counters;
-  std::map<ingest::ExporterName, ingest::ExporterGate::Heard> exporters;
+  /// The declared routers, and their gates in the same order.
+  std::shared_ptr<const ingest::Routers> routers;
+  std::vector<ingest::ExporterGate::Standing> gates;
+  std::map<ingest::Sender, ingest::ExporterGates::Stranger> strangers;
+  /// It has one, but no router is declared or heard.
+  bool has_unused_listener = false;
+  /// Packets, since a time when none had been left out for a while.
+  std::uint64_t left_out_lately = 0;
   /// The rest is of all sources together.
   std::vector<ingest::Trouble> troubles;
   std::uint64_t finished = 0;

@@ -52,11 +52,6 @@ std::vector<InputSpec> live_inputs(const Settings& settings, std::uint16_t id) {
   std::ranges::copy_if(settings.inputs, std::back_inserter(own), [id](const InputSpec& input) {
     return input.pcap.empty() && std::ranges::count(input.replicas, id) != 0;
   });
-  for (InputSpec& input : own) {
-    if (input.listener && others_listen(settings, id)) {
-      input.listener->is_contested = true;
-    }
-  }
   return own;
 }
 
@@ -111,7 +106,8 @@ Inputs::Inputs(const Settings& settings, std::uint16_t id, Replica& replica)
       cluster_name_(settings.cluster.name.empty() ? settings.cluster.witnesses.front().address : settings.cluster.name),
       replica_(&replica),
       traffic_(replica.variable(kTrafficVariable)),
-      waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")) {
+      waker_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
+      templates_(settings.cluster.replicas[id].data_dir) {
   for (const InputSpec& input : settings.inputs) {
     if (!input.pcap.empty() && std::ranges::count(input.replicas, id) != 0) {
       // If the capture has already begun, an earlier life has counted that part.
@@ -138,6 +134,7 @@ void Inputs::set(const Settings& settings) {
   end_offers(Clock::now());
   const std::vector<std::string> read_before = std::exchange(host_interfaces_, settings.interfaces_beside(id_));
   std::vector<InputSpec> added = live_inputs(settings, id_);
+  declare(settings);
   for (const auto& [place, old] : std::exchange(live_, {})) {
     if (const auto heir = std::ranges::find(added, socket_of(old), socket_of); heir != added.end()) {
       adjust(place, *heir);
@@ -150,7 +147,6 @@ void Inputs::set(const Settings& settings) {
     }
   }
   for (InputSpec& input : added) {
-    has_listened_ = has_listened_ || input.listener;
     const std::size_t place = sources_.size();
     replace(place, nullptr);
     // Unless it is handed over, some of its traffic passes between two readers.
@@ -176,6 +172,31 @@ void Inputs::set(const Settings& settings) {
   digest_.swap(digest);
   unread_ = unread_inputs(settings);
   publish();
+}
+
+void Inputs::declare(const Settings& settings) {
+  const std::vector<InputSpec> own = live_inputs(settings, id_);
+  const bool listens = std::ranges::any_of(own, [](const InputSpec& input) { return input.listener.has_value(); });
+  has_routers_ = has_routers_ || listens || !settings.routers->all().empty();
+  const std::scoped_lock lock(mutex_);
+  // What has arrived counts by the declarations of its time.
+  if (tally_ && is_reading_) {
+    pull();
+  }
+  gates().declare(settings.routers, id_, others_listen(settings, id_), Clock::now());
+  revision_ = settings.applied ? settings.applied->id() : RevisionId{};
+  has_unused_listener_ = listens && settings.routers->all().empty();
+  for (const auto& [place, input] : live_) {
+    if (input.listener && sources_[place]) {
+      ingest::ExporterOptions options = *input.listener;
+      options.routers = settings.routers;
+      sources_[place]->set_options(options);
+    }
+  }
+  if (tally_) {
+    tally_->take_decided();
+  }
+  asked_.notify_one();
 }
 
 void Inputs::try_out(const Settings& settings) const {
@@ -267,6 +288,8 @@ void Inputs::use(const ingest::PrefixTable& table, const std::set<ingest::Prefix
     tally_.emplace(matcher, *adder_,
                    [this](std::uint32_t packets, std::uint32_t bytes) { traffic_.note_sampled(packets, bytes); });
     tally_->swap_targets(first_targets_);
+    tally_->memos() = templates_.take_loaded();
+    tally_->gates() = std::move(first_gates_);
     tally_->signal_in(make_signal_adder(*replica_, traffic_));
     sampler_ = &tally_->sampler();
   }
@@ -340,9 +363,9 @@ void Inputs::pull() {
 
 /// The replica is named as holding counts back unless this comes, so a thread that stands still need not say so.
 void Inputs::note_added_until(Time time) {
-  if (tally_->gates().have_counted_all(time)) {
+  if (tally_->gates().have_counted_all()) {
     replica_->note_added_until(time);
-  } else if (!tally_->gates().hold_signals()) {
+  } else if (!tally_->gates().hold_signals(std::min(time, Clock::now()))) {
     note_signalled_until(*replica_, time);
   }
 }
@@ -354,6 +377,7 @@ void Inputs::stop() {
   if (thread_.request_stop()) {
     ::eventfd_write(waker_.fd(), 1);
     thread_.join();
+    store_templates();
     const std::scoped_lock lock(mutex_);
     note_added_until(Time::max());
     is_reading_ = false;
@@ -501,6 +525,9 @@ void Inputs::poll() {
   if (!live_.empty() && Clock::now() >= next_tending_) {
     tend();
   }
+  if (!live_.empty() && templates_.is_due(Clock::now())) {
+    store_templates();
+  }
   const auto due = std::ranges::find_if(waiting_, [](const auto& replay) { return exists(replay.start_file); });
   if (due != waiting_.end()) {
     const auto [start, readers] = read_capture_start(due->start_file, due->readers, due->nth);
@@ -514,10 +541,29 @@ void Inputs::poll() {
   }
 }
 
+void Inputs::store_templates() {
+  std::optional<ingest::FlowMemos> memos;
+  with_tally([&](ingest::Tally& tally) { memos = tally.memos(); });
+  if (memos) {
+    templates_.store(*memos, Clock::now());
+  }
+}
+
 void Inputs::with_tally(const std::function<void(ingest::Tally&)>& work) {
   const std::scoped_lock lock(mutex_);
   if (tally_) {
     work(*tally_);
+  }
+}
+
+void Inputs::with_gates(const std::function<void(ingest::ExporterGates&, RevisionId)>& work) {
+  const std::scoped_lock lock(mutex_);
+  work(gates(), revision_);
+  if (tally_) {
+    tally_->take_decided();
+  }
+  if (gates().has_question) {
+    asked_.notify_one();
   }
 }
 
@@ -529,8 +575,7 @@ void Inputs::move_waiting(const std::function<std::optional<Key>(Key)>& move) {
 
 void Inputs::await_question(const std::stop_token& stop, Time deadline) {
   std::unique_lock lock(mutex_);
-  asked_.wait_until(lock, stop, deadline,
-                    [this] { return tally_ && std::exchange(tally_->gates().has_question, false); });
+  asked_.wait_until(lock, stop, deadline, [this] { return std::exchange(gates().has_question, false); });
 }
 
 void Inputs::publish() {
@@ -558,9 +603,16 @@ void Inputs::publish() {
                            "the prefixes was old, and it could not keep so many addresses.",
                            packets)});
     }
-    for (const auto& [name, gate] : tally_->gates()) {
-      next.exporters.emplace_hint(next.exporters.end(), name, gate.heard());
+    if (std::exchange(left_out_.second, next.counters.left_out_packets) != next.counters.left_out_packets) {
+      has_left_out_.note(began);
     }
+    left_out_.first = has_left_out_.at(began) ? left_out_.first : left_out_.second;
+    next.left_out_lately = left_out_.second - left_out_.first;
+    next.routers = gates().routers();
+    gates().each(
+        [&](const ingest::Router&, const ingest::ExporterGate& gate) { next.gates.push_back(gate.standing()); });
+    next.strangers = gates().strangers();
+    next.has_unused_listener = has_unused_listener_ && next.strangers.empty();
   }
   auto shared = std::make_shared<const InputSnapshot>(std::move(next));
   next_snapshot_ = began + std::min(kSmallPart * (Clock::now() - began), kTendingInterval);

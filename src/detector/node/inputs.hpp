@@ -22,6 +22,7 @@
 #include "detector/inputs/source.hpp"
 #include "detector/inputs/tally.hpp"
 #include "detector/node/input_snapshot.hpp"
+#include "detector/node/template_store.hpp"
 #include "runtime/api/targets.hpp"
 #include "runtime/os/descriptor.hpp"
 #include "tallycast/rates.hpp"
@@ -65,14 +66,16 @@ class Inputs {
   void stop();
   /// Runs `work` between two pulls, if the counting has begun.
   void with_tally(const std::function<void(ingest::Tally&)>& work);
-  /// As ExporterBacklog::move_keys, for every gate. Only from the `between` of use().
+  /// The same for the routers' gates, with the revision that declared them. It also runs at a replica with no input.
+  void with_gates(const std::function<void(ingest::ExporterGates&, RevisionId)>& work);
+  /// As KeptDatagrams::move_keys, for every gate. Only from the `between` of use().
   void move_waiting(const std::function<std::optional<Key>(Key)>& move);
-  /// Waits until an exporter's owner is to be found.
+  /// Waits until the witnesses are to be asked about the routers.
   void await_question(const std::stop_token& stop, Time deadline);
   /// Null for a replica with no input. Only after use().
   [[nodiscard]] const ingest::Sampler* sampler() const { return sampler_; }
-  /// Whether this run has had a listener for exporters.
-  [[nodiscard]] bool has_listened() const { return has_listened_; }
+  /// Whether this run has had a listener or a declared router, even another replica's.
+  [[nodiscard]] bool has_routers() const { return has_routers_; }
   /// False if the settings give that replica no input.
   [[nodiscard]] bool may_have_input(std::uint16_t replica) const;
   /// The latest. It never waits for a pull.
@@ -92,12 +95,15 @@ class Inputs {
   void start_reading();
   void run(const std::stop_token& stop);
   void pull();
+  void declare(const Settings& settings);
+  ingest::ExporterGates& gates() { return tally_ ? tally_->gates() : first_gates_; }
   void publish();
   void note_added_until(Time time);
   void replace(std::size_t place, std::unique_ptr<ingest::Source> source);
   void adjust(std::size_t place, const InputSpec& input);
   void reopen(std::size_t place, const InputSpec& input, bool has_lapsed);
   void tend();
+  void store_templates();
   void close(std::size_t place);
   /// Reads on until another input of this host takes the interface's frames. False if it cannot.
   bool offer(std::size_t place, const std::string& interface);
@@ -123,10 +129,11 @@ class Inputs {
   /// What tells the table in use from others.
   std::tuple<std::uint32_t, std::string, std::set<ingest::Prefix>> table_;
   std::atomic<const ingest::Sampler*> sampler_ = nullptr;
-  std::atomic<bool> has_listened_ = false;
+  std::atomic<bool> has_routers_ = false;
   /// By replica.
   std::array<std::atomic<bool>, kMaxReplicas> lacks_input_{};
   Descriptor waker_;
+  TemplateStore templates_;
 
   /// Held to open or close a source, and for what follows. It is taken before `mutex_`.
   mutable std::mutex tending_;
@@ -155,6 +162,13 @@ class Inputs {
   std::vector<std::string> unread_;
   std::string digest_;
   std::optional<ingest::Tally> tally_;
+  /// They wait here until there is a tally.
+  ingest::ExporterGates first_gates_;
+  RevisionId revision_;
+  bool has_unused_listener_ = false;
+  /// The counter of packets that were left out: before its latest rises, and after them.
+  std::pair<std::uint64_t, std::uint64_t> left_out_;
+  ingest::Lately has_left_out_;
   Time next_note_;
   bool has_started_ = false;
   bool is_reading_ = false;

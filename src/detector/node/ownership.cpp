@@ -1,282 +1,288 @@
 #include "detector/node/ownership.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <chrono>
-#include <iterator>
 #include <ranges>
+#include <set>
+#include <span>
 #include <utility>
 
-#include "detector/node/grant_fence.hpp"
-#include "detector/node/owner_identity.hpp"
-#include "detector/node/owner_turn.hpp"
+#include "protocol/base/invariant.hpp"
 
 namespace tallycast::service {
 namespace {
 
 using namespace std::chrono_literals;
+using ingest::Cut;
+using ingest::ExporterGate;
+using ingest::ExporterGates;
+using ingest::Router;
+using ingest::Sender;
+using State = ExporterGate::State;
 
-constexpr Duration kPoll = 1s;
-constexpr Duration kSharedPoll = 250ms;
-/// An heir leaves out the stragglers that a crashed owner's last run may have counted, so that owner waits for them.
-constexpr Duration kResumedFor = 2 * ingest::kReplicasDiffer;
+constexpr Duration kUsualRest = 500ms;
+constexpr Duration kRestInMove = 100ms;
+/// An heir keeps datagrams for so long before it asks, so that the cut falls among them however the paths differ.
+constexpr Duration kHeirListens = ingest::kPathsDiffer;
+/// A holder that has not answered by then has also stopped flagging, since it is no longer declared.
+constexpr Duration kHolderAnswers = ingest::kGrantLasts + 2s;
+/// After a longer gap between answers, the holder may have had no witnesses either.
+constexpr Duration kLongestGap = 2s;
+/// From when the fences stand until no datagram that comes here can have counted at the old holder.
+constexpr Duration kForcingTakes = ingest::kGrantLasts + ingest::kPathsDiffer;
+
+Cut shifted(Cut cut, Duration by) {
+  cut.since += by;
+  cut.made += by;
+  std::ranges::for_each(std::views::values(cut.ends), [by](ingest::Arrived& end) { end.time += by; });
+  return cut;
+}
+
+/// Each of the router's senders may have had another holder.
+void add_cut(std::optional<Cut>& all, const Cut& one) {
+  if (!all) {
+    all = one;
+    return;
+  }
+  all->since = std::max(all->since, one.since);
+  all->made = std::min(all->made, one.made);
+  for (const auto& [stream, end] : one.ends) {
+    ingest::Arrived& known = all->ends.try_emplace(stream, end).first->second;
+    known = end.time > known.time ? end : known;
+  }
+}
+
+void force(OwnerTable& table, Holding& holding, std::uint16_t heir) {
+  ++table.forcings[holding.holder];
+  holding = {.holder = heir, .is_lent = holding.is_lent, .is_forced = true};
+}
+
+/// The replica that is to hold it.
+std::uint16_t wanted_for(const Router& router, const OwnerTable& table) {
+  const auto found = table.holdings.find(router.senders.front());
+  return found != table.holdings.end() && found->second.is_lent ? router.standby.value_or(router.owner) : router.owner;
+}
 
 }  // namespace
 
-Ownership::Ownership(std::uint16_t id, std::vector<ControlRegister*> shards, Host& host, const OwnerRecords& kept,
-                     Time now)
-    : id_(id), shards_(std::move(shards)), host_(&host), started_(now), started_ms_(host.unix_ms(now)) {
-  // Every cell is read once, since a replica on an empty folder may own exporters that others now hear.
-  for (Known& known : known_) {
-    known.due = now + kPoll;
+bool Ownership::step(Time now) {
+  if (now - answered_ > kLongestGap) {
+    heir_since_.clear();
   }
-  for (const OwnerRecord& record : kept) {
-    Known& known = known_.at(owner_cell_of(record.agent));
-    known.kept.push_back(record);
-    known.owned += record.same_as ? 0 : 1;
-    known.due = now;
-  }
-  join_twins(kept, now);
-}
-
-std::pair<std::size_t, Time> Ownership::next() const {
-  const auto* const first = std::ranges::min_element(known_, {}, &Known::due);
-  return {first - known_.begin(), first->due};
-}
-
-bool Ownership::settle(std::size_t cell, Time now) {
-  Known& known = known_.at(cell);
-  ControlRegister& cells = *shards_.front();
-  known.due = now + (is_stopping_ ? kSharedPoll : kPoll);
-  std::optional<Cell> read = cells.read(owner_cell_name(cell), known.cell.value_or(Cell{}), kOwnerReadLimit);
-  if (!read) {
-    return false;
-  }
-  Swap last{Swap::Outcome::kConflict, std::move(*read)};
-  OwnerRecords revised;
-  bool has_room = true;
-  while (last.outcome == Swap::Outcome::kConflict) {
-    if (known.cell && (last.cell.history != known.cell->history || last.cell.version < known.cell->version)) {
-      known.lost_until_ms = host_->unix_ms(now);
-      known.watches.clear();
-    }
-    if (known.cell != last.cell) {
-      known.records = decode_owners(last.cell.value, last.cell.history);
-      known.cell = last.cell;
-      known.is_unsure = false;
-      join_twins(known.records, now);
-    }
-    revised = known.records;
-    has_room = prepare(cell, revised, now);
-    // A restart must not let an exporter into the rates that another replica has got.
-    keep(known, revised, true);
-    last = revised == known.records && !known.is_unsure
-               ? Swap{Swap::Outcome::kDone, last.cell}
-               : cells.swap(owner_cell_name(cell), last.cell, fit_in(last.cell, revised), kOwnerSwapLimit);
-  }
-  if (last.outcome == Swap::Outcome::kUnknown) {
-    grant_either_way(cell, revised, now);
-    return false;
-  }
-  known.is_unsure = false;
-  history_ = last.cell.history;
-  known.cell = std::move(last.cell);
-  known.records = std::move(revised);
-  join_twins(known.records, now);
-  conclude(cell, now);
-  keep(known, known.records, false);
-  fence(known);
-  return has_room ? true : throw Error("the witnesses have no room for more exporters");
-}
-
-bool Ownership::prepare(std::size_t cell, OwnerRecords& records, Time now) {
-  bool has_room = true;
-  host_->with_gates(cell, [&](const Gates& gates) {
-    std::vector<Sighting> sightings;
-    for (const auto& [name, gate] : gates) {
-      if (gate->heard().last > now - ingest::kExporterRemembered) {
-        sightings.push_back({name, starts_of(*gate, *host_), gate->heard().lacks_uptime});
+  const auto table_in = [this](const Cell& cell) { return cell == cell_ ? table_ : OwnerTable::decode(cell); };
+  const auto change = [&](const Cell& cell) -> std::optional<std::string> {
+    const OwnerTable before = table_in(cell);
+    OwnerTable table = before;
+    host_->with_gates([&](ExporterGates& gates, RevisionId revision, Time time) {
+      if (revision >= table.revision) {
+        plan(table, gates, time);
+        table.revision = table == before ? table.revision : revision;
       }
+    });
+    return table == before ? std::nullopt : std::optional(table.encode(cell));
+  };
+  rest_ = kRestInMove;
+  const std::optional<Cell> cell = shards_.front()->update(kOwnersCell, cell_, change, kOwnerCallLimit);
+  if (!cell) {
+    return false;
+  }
+  table_ = table_in(*cell);
+  cell_ = *cell;
+  std::erase_if(heir_since_, [this](const auto& one) {
+    const auto found = table_.holdings.find(one.first);
+    return found == table_.holdings.end() || found->second.heir != id_;
+  });
+  rest_ = kUsualRest;
+  is_forcing_ = false;
+  host_->with_gates([&](ExporterGates& gates, RevisionId revision, Time time) {
+    answered_ = time;
+    basis_.reset();
+    gates.each([&](const Router& router, ExporterGate& gate) {
+      follow(router, gate, revision >= table_.revision, {now, time});
+    });
+    gates.note_answer(now);
+  });
+  if (!is_forcing_) {
+    fenced_.reset();
+  } else if (!fenced_ || fenced_->first != table_.forcings) {
+    raise_fences();
+  }
+  return true;
+}
+
+void Ownership::renew(ExporterGates& gates, const GrantBasis& basis, Time asked) const {
+  if (basis == basis_) {
+    gates.each([asked](const Router&, ExporterGate& gate) { gate.renew(asked); });
+  }
+}
+
+bool Ownership::owes_routers(ExporterGates& gates) const {
+  bool owes = false;
+  gates.each([&](const Router& router, const ExporterGate& gate) {
+    const bool is_to_stay = router.owner == id_ && gate.standing().is_declared;
+    owes = owes || gate.state() == State::kLeaving || (gate.state() == State::kHolder && !is_to_stay);
+  });
+  return owes;
+}
+
+void Ownership::raise_fences() {
+  fenced_.reset();
+  const auto raise = [this](ControlRegister* shard) { return raise_fence(*shard, cell_.history, table_.forcings); };
+  if (std::ranges::all_of(std::span(shards_).subspan(1), raise)) {
+    host_->with_gates([this](ExporterGates&, RevisionId, Time time) { fenced_ = {table_.forcings, time}; });
+  }
+}
+
+// Whoever comes first does this for all routers, so that replicas which start together do not queue for the cell.
+void Ownership::enter_routers(OwnerTable& table, const ingest::Routers& routers) const {
+  std::map<Sender, Holding> entered;
+  for (const Router& router : routers.all()) {
+    // A new address goes with the router's others, wherever those are held.
+    std::optional<Holding> usual;
+    for (const Sender& sender : router.senders) {
+      each_overlapping(table.holdings, sender, [&](const auto& entry) { usual = entry.second; });
     }
-    has_room = identify(sightings, id_, records);
-    for (OwnerRecord& record : std::exchange(records, {})) {
-      if (record.same_as) {
-        records.push_back(record.identity());
-      } else if (Turn turn(*this, record, gates, now); turn.revise()) {
-        if (const std::optional<ingest::Address> sender = turn.stranger()) {
-          std::ignore = Turn(*this, records.emplace_back(separate(*sender, id_, record)), gates, now).revise();
+    for (const Sender& sender : router.senders) {
+      std::map<std::uint16_t, Holding> by_holder;
+      each_overlapping(table.holdings, sender, [&](const auto& old) { by_holder[old.second.holder] = old.second; });
+      Holding& holding = entered[sender] = usual.value_or(Holding{.holder = router.owner});
+      // Several holders of what is now one sender could not agree on a cut.
+      for (const Holding& old : std::views::values(by_holder)) {
+        holding = old;
+        if (by_holder.size() > 1) {
+          force(table, holding, router.owner);
         }
-        records.push_back(std::move(record));
+      }
+    }
+  }
+  // Only its holder can say that it has stopped counting a router that is no longer declared.
+  for (const auto& [sender, holding] : table.holdings) {
+    if (holding.holder != id_ && routers.find(sender) == nullptr) {
+      entered.emplace(sender, holding);
+    }
+  }
+  table.holdings = std::move(entered);
+}
+
+void Ownership::plan(OwnerTable& table, ExporterGates& gates, Time now) const {
+  enter_routers(table, *gates.routers());
+  gates.each([&](const Router& router, const ExporterGate& gate) {
+    const bool is_ready = gate.state() == State::kHolder || gate.state() == State::kForcing ||
+                          gate.kept().counts_since().value_or(Time::max()) <= now - (is_stopping_ ? 0s : kHeirListens);
+    const bool is_lent = is_to_be_lent(router, table.holdings.at(router.senders.front()));
+    std::ranges::for_each(router.senders, [&](const Sender& sender) { table.holdings.at(sender).is_lent = is_lent; });
+    const std::uint16_t wanted = wanted_for(router, table);
+    for (const Sender& sender : router.senders) {
+      Holding& holding = table.holdings.at(sender);
+      const auto since = heir_since_.find(sender);
+      if (holding.heir != wanted) {
+        holding.heir.reset();
+      }
+      if (holding.holder == id_) {
+        // A cut that the gate has not had shows that another replica has held the router meanwhile.
+        if (!holding.cut || gate.cuts_had.contains(holding.cut->made)) {
+          plan_as_holder(holding, wanted, gate, now);
+        }
+      } else if (wanted != id_) {
+        continue;
+      } else if (!holding.heir || since == heir_since_.end()) {
+        holding.heir = is_ready ? std::optional(id_) : std::nullopt;
+      } else if (now - since->second > kHolderAnswers) {
+        force(table, holding, id_);
       }
     }
   });
-  return has_room;
 }
 
-void Ownership::conclude(std::size_t cell, Time now) {
-  Known& known = known_.at(cell);
-  known.owned = static_cast<std::size_t>(std::ranges::count(known.records, id_, &OwnerRecord::owner));
-  host_->with_gates(cell, [&](const Gates& gates) {
-    known.due = gates.empty() ? Time::max() : now + kPoll;
-    for (OwnerRecord& record : known.records) {
-      Turn turn(*this, record, gates, now);
-      turn.grant();
-      const bool is_undecided = turn.undecided_since().has_value();
-      if (record.owner == id_ || record.wanted_by.contains(id_) || is_undecided) {
-        const bool is_calm = record.wanted_by.empty() && !is_undecided && !is_stopping_;
-        known.due = std::min(known.due, now + (is_calm ? kPoll : kSharedPoll));
-      }
-    }
-  });
-}
-
-void Ownership::grant_either_way(std::size_t cell, const OwnerRecords& revised, Time now) {
-  Known& known = known_.at(cell);
-  std::vector<OwnerRecord*> sure;
-  for (OwnerRecord& record : known.records) {
-    if (const Share* const share = record.owners_share();
-        share == nullptr || share->replica != id_ || share->started_ms != started_ms_) {
-      continue;
-    }
-    const auto next = std::ranges::find_if(
-        revised, [&](const OwnerRecord& one) { return one.has({record.agent, *record.senders.begin()}); });
-    if (next == revised.end() || next->owner != id_) {
-      known.is_unsure = true;
-    } else if (next->senders == record.senders && next->starts == record.starts) {
-      sure.push_back(&record);
-    }
+// A loan that nobody has taken up ends, since a standby that is down would have to be forced away.
+bool Ownership::is_to_be_lent(const Router& router, const Holding& holding) const {
+  if (!router.standby) {
+    return false;
   }
-  if (!known.is_unsure) {
-    known.owned = std::max(known.owned.load(), sure.size());
-    host_->with_gates(cell, [&](const Gates& gates) {
-      std::ranges::for_each(sure, [&](OwnerRecord* record) { Turn(*this, *record, gates, now).grant(); });
+  if (router.owner == id_) {
+    return is_lending_ && (holding.holder == id_ ? !is_stopping_ : holding.is_lent);
+  }
+  return holding.is_lent && !(router.standby == id_ && is_stopping_);
+}
+
+void Ownership::plan_as_holder(Holding& holding, std::uint16_t wanted, const ExporterGate& gate, Time now) const {
+  if (holding.cut && now + host_->unix_offset() > holding.cut->made + ingest::kLongestLag) {
+    holding.cut.reset();
+  }
+  if (holding.is_forced) {
+    if (fenced_ && fenced_->first == table_.forcings && gate.state() == State::kForcing &&
+        now >= fenced_->second + kForcingTakes) {
+      holding.is_forced = false;
+      holding.cut = shifted({.since = fenced_->second + ingest::kGrantLasts, .made = now}, host_->unix_offset());
+    }
+  } else if (gate.state() == State::kLeaving && wanted != id_ && (holding.heir || is_stopping_)) {
+    holding = {.holder = wanted, .is_lent = holding.is_lent, .cut = shifted(gate.cut(), host_->unix_offset())};
+  }
+}
+
+void Ownership::follow(const Router& router, ExporterGate& gate, bool is_current, Period step) {
+  std::vector<const Entry*> own;
+  bool has_other_holder = false;
+  bool is_unknown = false;
+  for (const Sender& sender : router.senders) {
+    is_unknown = is_unknown || (is_current && !table_.holdings.contains(sender));
+    each_overlapping(table_.holdings, sender, [&](const auto& entry) {
+      const Holding& holding = entry.second;
+      has_other_holder = has_other_holder || holding.holder != id_;
+      if (holding.holder == id_) {
+        own.push_back(&entry);
+      } else if (holding.heir == id_) {
+        heir_since_.try_emplace(entry.first, step.to);
+      }
     });
   }
-}
-
-void Ownership::join_twins(const OwnerRecords& records, Time now) {
-  for (const OwnerRecord& record : records) {
-    for (const ingest::Address& sender : record.senders) {
-      if (record.same_as) {
-        host_->join({record.agent, sender}, *record.same_as, now);
-      }
-    }
+  const bool is_declared = wanted_for(router, table_) == id_;
+  gate.declare(is_declared, step.to);
+  if (is_unknown) {
+    // It was declared during this step.
+    rest_ = {};
+  } else if (own.empty() || (has_other_holder && !is_current)) {
+    gate.yield(step.from);
+    rest_ = is_declared && gate.standing().heard ? std::min(rest_, kRestInMove) : rest_;
+  } else if (std::ranges::any_of(own, [](const Entry* entry) { return entry->second.is_forced; })) {
+    gate.force(step.from);
+    is_forcing_ = true;
+    rest_ = std::min(rest_, kRestInMove);
+  } else {
+    hold(own, is_declared, gate, is_current, step);
   }
 }
 
-void Ownership::fence(Known& known) {
-  std::map<ingest::ExporterName, Watch> watches;
-  std::vector<Watch*> unfenced;
-  for (const OwnerRecord& record : known.records) {
-    if (auto node = known.watches.extract({record.agent, *record.senders.begin()})) {
-      Watch& watch = watches.insert(std::move(node)).position->second;
-      if (watch.tenure == record.tenure && !watch.is_fenced && record.awaits_old_owner()) {
-        unfenced.push_back(&watch);
-      }
+void Ownership::hold(std::span<const Entry* const> own, bool is_declared, ExporterGate& gate, bool is_current,
+                     Period step) {
+  std::optional<Cut> cut;
+  bool has_heir = false;
+  std::set<Time> cuts;
+  for (const Entry* const entry : own) {
+    const Holding& holding = entry->second;
+    has_heir = has_heir || holding.heir;
+    if (holding.cut && cuts.insert(holding.cut->made).second && !gate.cuts_had.contains(holding.cut->made)) {
+      add_cut(cut, shifted(*holding.cut, -host_->unix_offset()));
     }
   }
-  known.watches.swap(watches);
-  if (!unfenced.empty() && raise_fences(shards_)) {
-    std::ranges::for_each(unfenced, [](Watch* watch) { watch->is_fenced = true; });
+  gate.cuts_had = std::move(cuts);
+  const bool is_asked = is_current && !is_declared && (is_stopping_ || has_heir);
+  // A release whose outcome is unknown may still take effect, until the cell has changed.
+  if (cut || gate.state() != State::kLeaving || (!is_asked && cell_.version != left_at_)) {
+    gate.hold(cut, step.from);
   }
-}
-
-void Ownership::keep(Known& known, const OwnerRecords& records, bool only_drops) {
-  const std::set<ingest::ExporterName> before = names_in(known.kept);
-  OwnerRecords kept;
-  for (const OwnerRecord& record : records) {
-    const bool was_kept = std::ranges::any_of(record.senders, [&](const ingest::Address& sender) {
-      return before.contains({record.agent, sender}) && host_->listens_to(sender);
-    });
-    // After a clean stop it must flag with no witness too, unless another replica is likely to have taken over.
-    const bool returns = was_kept && !record.owner && !record.heir && record.wanted_by.empty();
-    if (returns || record.same_as || (record.owner == id_ && (was_kept || !only_drops))) {
-      kept.push_back({.agent = record.agent,
-                      .senders = record.senders,
-                      .same_as = record.same_as,
-                      .owner = id_,
-                      .wanted_by = record.wanted_by});
-    }
+  if (is_asked && gate.state() == State::kHolder && gate.kept().size() == 0) {
+    gate.leave(step.to);
   }
-  if (std::exchange(known.kept, kept) != kept) {
-    OwnerRecords all;
-    std::ranges::for_each(known_, [&](const Known& one) { std::ranges::copy(one.kept, std::back_inserter(all)); });
-    host_->keep(all);
+  TALLYCAST_ASSERT(gate.state() == State::kHolder || gate.state() == State::kLeaving);
+  if (is_asked && gate.state() == State::kLeaving) {
+    left_at_ = cell_.version;
+    rest_ = {};
+  } else if (!is_declared) {
+    rest_ = std::min(rest_, 2 * kRestInMove);
   }
-}
-
-void Ownership::begin_to_stop(Time now) {
-  is_stopping_ = true;
-  for (Known& known : known_) {
-    known.due = known.cell && known.due != Time::max() ? now : known.due;
-  }
-}
-
-std::size_t Ownership::owned() const {
-  std::size_t sum = 0;
-  std::ranges::for_each(known_, [&](const Known& known) { sum += known.owned; });
-  return sum;
-}
-
-bool Ownership::has_resumed(const OwnerRecord& record, Time now) const {
-  return now < started_ + kResumedFor && std::ranges::any_of(
-                                             record.shares,
-                                             [this](const Share& share) {
-                                               return share.replica == id_ &&
-                                                      share.trail.forgotten == ingest::Arrivals{0, started_ms_};
-                                             });
-}
-
-Time Ownership::releases_from(Time now) const {
-  const bool waits =
-      now < started_ + kResumedFor &&
-      std::ranges::any_of(
-          known_,
-          [this](const Known& known) {
-            return std::ranges::any_of(known.cell ? known.records : known.kept, [&](const OwnerRecord& record) {
-              return record.owner == id_ && !record.wanted_by.empty() && (!known.cell || has_resumed(record, started_));
-            });
-          });
-  return started_ + (waits ? kResumedFor : Duration{});
-}
-
-bool order_move(ControlRegister& cells, const ingest::ExporterName& name, std::uint16_t heir, Move move) {
-  const auto change = [&](const Cell& cell) -> std::optional<std::string> {
-    OwnerRecords records = decode_owners(cell.value, cell.history);
-    const auto record = std::ranges::find_if(records, [&](const OwnerRecord& one) { return one.has(name); });
-    if (record == records.end() || record->owner == heir || record->same_as) {
-      return std::nullopt;
-    }
-    if (move == Move::kSeparate && record->senders.size() > 1) {
-      if (const Share* const share = record->owners_share();
-          share != nullptr && share->reception.ports.contains(name.sender)) {
-        throw Error(fmt::format("its owner gets it from {} too, so they are one router", name.sender.to_string()));
-      }
-      records.push_back(separate(name.sender, heir, *record));
-    } else if (move == Move::kForce) {
-      record->give_to(heir);
-      record->heir.reset();
-    } else if (std::exchange(record->heir, heir) == heir) {
-      return std::nullopt;
-    }
-    return fit_in(cell, records);
-  };
-  return cells.update(owner_cell_name(owner_cell_of(name.agent)), {}, change, kOwnerSwapLimit).has_value();
-}
-
-bool order_join(ControlRegister& cells, const ingest::ExporterName& name, const ingest::Address& agent) {
-  const auto change = [&](const Cell& cell) -> std::optional<std::string> {
-    OwnerRecords records = decode_owners(cell.value, cell.history);
-    const auto record = std::ranges::find_if(records, [&](const OwnerRecord& one) { return one.has(name); });
-    if (record == records.end() || record->same_as) {
-      return std::nullopt;
-    }
-    *record = record->identity();
-    record->same_as = agent;
-    return fit_in(cell, records);
-  };
-  return cells.update(owner_cell_name(owner_cell_of(name.agent)), {}, change, kOwnerSwapLimit).has_value();
+  const auto forced = table_.forcings.find(id_);
+  basis_ = {cell_.history, forced == table_.forcings.end() ? 0 : forced->second};
 }
 
 }  // namespace tallycast::service

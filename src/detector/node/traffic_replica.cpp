@@ -9,6 +9,7 @@
 #include "detector/config/log.hpp"
 #include "detector/node/apply/apply_api.hpp"
 #include "detector/node/page.hpp"
+#include "detector/node/survey_api.hpp"
 #include "detector/node/variables_api.hpp"
 #include "protocol/wire/layout.hpp"
 #include "runtime/api/catalog.hpp"
@@ -69,7 +70,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, R
       replica_(settings.cluster, id, with_implied_topics(settings, id, options)),
       traffic_(replica_.variable(kTrafficVariable)),
       inputs_(settings, id, replica_),
-      owners_(settings, id, roster, replica_, inputs_),
+      owners_(settings, id, replica_, inputs_),
       prefixes_(settings, starting_prefixes(settings.cluster, {Role::kReplica, id})),
       detection_(Configuration::of(prefixes_.table(), std::move(host_rules.rules)), roster,
                  {.freshness = [this] { return counts_.freshness(); },
@@ -128,7 +129,7 @@ void TrafficReplica::start() {
   inputs_.use(*prefixes_.table(), detection_.configuration()->rules.policy.allow);
   replica_.start();
   prefixes_.start();
-  owners_.start();
+  owners_.poll();
 }
 
 void TrafficReplica::poll() {
@@ -260,7 +261,6 @@ void TrafficReplica::reload(const Settings& next, Fit fit) try {
   const std::scoped_lock alone(changing_);
   Configuration configuration = detection_.configuration()->with(std::move(host.rules), fit);
   inputs_.set(next);
-  owners_.set(next);
   use(std::move(configuration));
   if (active_) {
     follow_actors();
@@ -286,7 +286,7 @@ void TrafficReplica::try_out(const Settings& next) const {
 }
 
 bool TrafficReplica::stop(Duration limit) {
-  std::this_thread::sleep_for(owners_.releases_from() - Clock::now());
+  owners_.await_heirs();
   std::unique_lock alone(changing_);
   inputs_.stop();
   alone.unlock();
@@ -355,13 +355,12 @@ Routes TrafficReplica::routes() {
     }
   });
   routes.merge(counts_.routes());
+  add_survey_routes(routes, inputs_);
   routes[std::string(kSamplesPath)] = {
       Method::kPost, [this](const Request& request) {
         return Response::json(
             answer_queries(request.body, inputs_.sampler(), Clock::now(), *detection_.configuration()));
       }};
-  routes[std::string(kMoveExporterPath)] = {Method::kPost,
-                                            [this](const Request& request) { return owners_.move(request); }};
   add_keeper_routes(routes, [this] {
     if (!active_) {
       throw HttpError(http_status::kUnavailable, "it is starting");

@@ -11,7 +11,8 @@ namespace tallycast {
 namespace {
 
 /// These belong to the `tallycast` program, or to another host of the library.
-constexpr std::array kProgramSections{"service", "token", "input", "limit", "application"};
+constexpr std::array kProgramSections{"service",           "token", "input",      "exporter",
+                                      "exporter_defaults", "limit", "application"};
 
 // Each field is listed once, for reading and for writing.
 

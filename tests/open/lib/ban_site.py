@@ -111,7 +111,9 @@ class FlowSite(Site):
     def __init__(self, root, rules, **more):
         super().__init__(root, rules, **more)
         with self.file.open("a") as file:
-            file.write('\n[[input]]\nreplicas = [3]\nipfix = "127.0.0.1:4739"\nsampling = 1\n')
+            file.write('\n[[input]]\nreplicas = [3]\nipfix = "127.0.0.1:4739"\n[[exporter]]\nfrom = "127.0.0.1"\n')
+            file.write('sends = "flows"\nborder_ports = "all"\nsampling = 1\ntimeout_ms = 60000\n')
+            file.write("trust_flow_starts = true\n")
         self.rules(rules)
         self.exporter, self.booted, self.sequence = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), now() - 1000, 0
 

@@ -17,6 +17,7 @@ from pathlib import Path
 
 CONTROL = "--control" in sys.argv
 COLLECTOR = ("127.0.0.21", 4739)
+ROUTER = '[[exporter]]\nfrom = "127.0.0.1"\nsends = "flows"\nborder_ports = "all"\ntimeout_ms = 1000\n'
 NET, HOST, OTHER_NET, OTHER, CLIENT = "10.0.1.0/24", "10.0.1.9", "10.0.2.0/24", "10.0.2.9", "100.64.0.9"
 # A template is a list of (element, size). REVERSE + n is the reverse of element n under RFC 5103.
 REVERSE = 0x8000
@@ -124,7 +125,9 @@ class Site:
             capture_output=True,
         )
         self.file = self.root / "cluster/cluster.toml"
-        self.file.write_text(self.file.read_text() + '\n[[input]]\nipfix = "%s:%d"\n' % COLLECTOR + input + "\n")
+        self.file.write_text(
+            self.file.read_text() + '\n[[input]]\nipfix = "%s:%d"\n' % COLLECTOR + ROUTER + input + "\n"
+        )
         rules = f'version = 1\n[detect]\npps = 10000\n{rules}\n[actions]\njson_lines = "{self.root}/actions"\n'
         if flowspec:
             os.mkfifo(self.file.parent / "commands")

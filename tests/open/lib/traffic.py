@@ -63,12 +63,16 @@ def play(lab, timed_packets: list[tuple[float, bytes]]) -> None:
 
 
 class Exporter:
-    """An sFlow agent that samples 1 in `rate`. `encode` makes a datagram as packets.sflow() does."""
+    """An sFlow agent that samples 1 in `rate`. `encode` makes a datagram as packets.sflow() does.
+
+    `more` has further keys for its [[exporter]].
+    """
 
     def __init__(self, lab, rate: int, more: str = "", encode=sflow) -> None:
         self.rate, self.encode, self.numbers = rate, encode, itertools.count(1)
         self.address, self.socket = ("127.0.0.1", free_port()), socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        lab.add_input(f'sflow = "127.0.0.1:{self.address[1]}"\n{more}')
+        router = f'from = "127.0.0.1"\nsends = "sflow"\nborder_ports = "all"\nsampling = {rate}'
+        lab.add_input(f'sflow = "127.0.0.1:{self.address[1]}"\n[[exporter]]\n{router}\n{more}')
 
     def send(self, frame: bytes) -> None:
         self.socket.sendto(self.encode(next(self.numbers), self.rate, frame), self.address)

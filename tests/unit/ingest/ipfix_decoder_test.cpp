@@ -40,7 +40,8 @@ class IpfixDecoder : public testing::Test {
   std::uint16_t port = 1;
   std::size_t pool = 4 * FlowDefinitions::kMostBytes;
   std::size_t sessions = 100;
-  FlowDecoder decoder{pool, sessions};
+  Measuring declared;
+  FlowDecoder decoder{declared, pool, sessions};
   Buffer bytes;
 };
 
@@ -51,7 +52,7 @@ TEST_F(IpfixDecoder, ReadsEachVersionAlikeAndRefusesEveryCutInARecord) {
     const FlowRecord record = only({router.templates(), router.options(512), records});
     EXPECT_EQ(record.packet.destination, address("192.0.2.1"));
     EXPECT_EQ(record.packet.counts(1), (Counts{700, 7}));
-    EXPECT_EQ(record.rate.one_in, 512);
+    EXPECT_EQ(record.rate.least, 512);
     EXPECT_EQ(record.packet.fields.protocol, 17);
     EXPECT_EQ(record.packet.fields.source_port, 123);
     EXPECT_EQ(record.age, 9s);
@@ -81,18 +82,37 @@ TEST_F(IpfixDecoder, ReadsEveryKindOfTime) {
 TEST_F(IpfixDecoder, TheNarrowestStatementOfTheRateHolds) {
   const Fields named{{302, 4, 7}, {10, 4, 5}};
   state({{302, 4, 8}, {50, 4, 999}});
-  EXPECT_EQ(flow_with(named).rate.one_in, 0);
+  EXPECT_EQ(flow_with(named).rate.least, 0);
   state({{149, 4}, {305, 4, 1}});
-  EXPECT_EQ(flow_with(named).rate.one_in, 0) << "an interval with no space is no rate";
+  EXPECT_EQ(flow_with(named).rate.least, 0) << "an interval with no space is no rate";
   state({{149, 4}, {305, 4, 1}, {306, 4, 9}});
-  EXPECT_EQ(flow_with(named).rate.one_in, 10);
+  EXPECT_EQ(flow_with(named).rate.least, 10);
   state({{145, 2, 300}, {309, 4, 2}, {310, 4, 40}});
-  EXPECT_EQ(flow_with(named).rate.one_in, 20);
+  EXPECT_EQ(flow_with(named).rate.least, 20);
   state({{10, 4, 5}, {34, 4, 30}});
-  EXPECT_EQ(flow_with(named).rate.one_in, 30);
+  EXPECT_EQ(flow_with(named).rate.least, 30);
   state({{302, 4, 7}, {50, 4, 40}});
-  EXPECT_EQ(flow_with(named).rate.one_in, 40);
-  EXPECT_EQ(flow_with({{302, 4, 7}, {34, 4, 50}}).rate.one_in, 50);
+  EXPECT_EQ(flow_with(named).rate.least, 40);
+  EXPECT_EQ(flow_with({{302, 4, 7}, {34, 4, 50}}).rate.least, 50);
+}
+
+TEST_F(IpfixDecoder, TheAlgorithmSaysWhichParametersGiveTheRate) {
+  const auto rate_by = [this](std::uint64_t algorithm) {
+    const StatedRate rate = flow_with({{305, 4, 1000},
+                                       {306, 4, 1000},
+                                       {304, 2, algorithm},
+                                       {309, 4, 1},
+                                       {310, 4, 500},
+                                       {311, 8, std::bit_cast<std::uint64_t>(0.01)}})
+                                .rate;
+    return std::pair(rate.least, rate.most);
+  };
+  EXPECT_EQ(rate_by(1), std::pair(2.0, 2.0));
+  EXPECT_EQ(rate_by(3), std::pair(500.0, 500.0));
+  EXPECT_EQ(rate_by(4), std::pair(100.0, 100.0));
+  EXPECT_EQ(rate_by(0), std::pair(2.0, 500.0));
+  EXPECT_EQ(flow_with({{305, 4, 1000}, {310, 4, 1000}}).rate.least, 0) << "they are of two algorithms";
+  EXPECT_EQ(flow_with({{34, 4, 0}, {50, 4, 64}}).rate.least, 64);
 }
 
 TEST_F(IpfixDecoder, ATemplateBelongsToItsDomainAndUnderIpfixToItsPort) {

@@ -8,7 +8,6 @@ namespace tallycast::ingest {
 namespace {
 
 using namespace std::chrono_literals;
-using State = ExporterGate::State;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -63,33 +62,6 @@ TEST_P(FlowsOfEachVersion, OnlyALostDatagramIsMissedAndOnlyACopyIsLeftOut) {
   EXPECT_THAT(causes(now), testing::Contains("ipfix_missed"));
 }
 
-TEST_P(FlowsOfEachVersion, EachRecordCountsOnceAsTheExporterChangesItsOwner) {
-  Collector other(State::kShut);
-  std::array<Collector*, 2> owner_first{this, &other};
-  // The other's path is half a second longer, and each has over 512 datagrams to list.
-  std::deque<Buffer> path;
-  constexpr unsigned kDatagrams = 6000;
-  for (unsigned nth = 1; nth <= kDatagrams; ++nth) {
-    now += 5ms;
-    const FlowRouter::Part records = router.records({3, {.first = now - 9s, .last = now}});
-    if (nth % 5 == 1) {
-      take(path.emplace_back(router.datagram(now, {router.templates(), router.options(1)})), now);
-    }
-    take(path.emplace_back(router.datagram(now, {records})), now);
-    for (; path.size() > (nth < kDatagrams ? 120U : 0U); path.pop_front()) {
-      other.take(path.front(), now);
-    }
-    if (nth % 1400 == 0) {
-      owner_first[0]->gate.shut();
-      const Trail trail = owner_first[0]->gate.backlog().trail();
-      EXPECT_LT(trail.stretches.size(), 20U);
-      owner_first[1]->open(now, trail);
-      std::swap(owner_first[0], owner_first[1]);
-    }
-  }
-  EXPECT_EQ(packets() + other.packets(), 3 * kDatagrams);
-}
-
 TEST_F(Flows, OtherWaysToNumberDatagramsAreNoLoss) {
   begin();
   FlowRouter of_options{.sequence = 5'000'000};
@@ -104,12 +76,14 @@ TEST_F(Flows, OtherWaysToNumberDatagramsAreNoLoss) {
   EXPECT_THAT(causes(now), IsEmpty());
 }
 
-TEST_F(Flows, RecordsWaitForTheirTemplateAndRateAndThenEnterOnlyTheTotals) {
+TEST_F(Flows, RecordsWaitForTheirTemplateAndCountAtTheLeastRateUntilTheirOwnComes) {
+  declare_sampled();
   send({flow(3)});
   EXPECT_THAT(causes(now), ElementsAre("ipfix_no_template"));
   send({router.templates(), flow(4)});
   EXPECT_THAT(causes(now), ElementsAre("ipfix_no_rate"));
-  EXPECT_EQ(packets(), 0U);
+  EXPECT_EQ(packets(), 14U);
+  EXPECT_EQ(evidence(now), 14U);
   send({router.options(100)});
   EXPECT_EQ(packets(), 700U);
   EXPECT_EQ(last_interval(), Period{});
@@ -117,99 +91,34 @@ TEST_F(Flows, RecordsWaitForTheirTemplateAndRateAndThenEnterOnlyTheTotals) {
   EXPECT_EQ(memory.for_waiting, FlowMemory().for_waiting);
 }
 
-TEST_F(Flows, TheInputsRateHoldsUntilTheRouterStatesOne) {
-  options.sampling = 1000;
+TEST_F(Flows, TheDeclaredRateHoldsUntilTheRouterStatesALowerOne) {
+  declared.sampling = {1000, 1000};
   send({router.templates(), flow(3)});
   send({router.options(10), flow(4)});
   EXPECT_EQ(packets(), 3040U);
 }
 
-TEST_F(Flows, TheInputsRateProvesNothingUntilTheRouterHasHadItsTurnToContradictIt) {
-  options.sampling = 1000;
-  send({router.templates()});
-  send({flow(1)});
-  send({flow(2)});
-  EXPECT_EQ(evidence(now), 0U);
-  EXPECT_THAT(causes(now), ElementsAre(""));
-  send({router.templates(), flow(4)});
-  EXPECT_EQ(evidence(now), 4000U);
-  EXPECT_EQ(packets(), 7000U);
-  EXPECT_THAT(causes(now), IsEmpty());
-}
-
-TEST_F(Flows, ARateThatTheRouterHasContradictedProvesNothingInAnyOfItsDomains) {
-  options.sampling = 1000;
-  send({router.templates(), router.options(10), flow(1)});
-  router.domain = 1;
-  send({router.templates()});
-  now += 5min;
-  send({router.templates(), flow(2)});
-  EXPECT_EQ(evidence(now), 10U);
-  EXPECT_THAT(causes(now), ElementsAre(""));
-  options.sampling = 10;
-  send({flow(4)});
-  EXPECT_EQ(evidence(now), 50U);
-}
-
 TEST_F(Flows, ADatagramThatComesFromTwoAddressesCountsOnce) {
-  FlowExporter second(options, memory, unwrapper);
-  ExporterGate second_gate(State::kOpen, kFlowsStart);
+  FlowExporter second(declaration, counter, memory, unwrapper);
   for (const bool is_second_first : {false, true, false}) {
     const Buffer bytes = next({router.templates(), router.options(1), flow(5)});
     if (!is_second_first) {
       take(bytes, now);
     }
-    second.count(
-        {parse_ipfix(bytes).value(), 1, hash_of(bytes), now, 2}, now, [&] { return &second_gate; }, meter.tally());
+    take_at(second, bytes, now);
     take(bytes, now);
   }
   EXPECT_EQ(packets(), 15U);
   EXPECT_EQ(meter.counters().flow_duplicates, 5U);
-  EXPECT_EQ(second_gate.heard().last, now);
-}
-
-TEST_F(Flows, TheSameRecordsHaveTheSamePrintsHoweverTheyAreNumberedAndPacked) {
-  Collector second;
-  Collector of_other_router;
-  FlowRouter apart{.domain = 7, .sequence = 500};
-  begin();
-  second.take(apart.datagram(now, {apart.templates(), apart.options(1)}), now);
-  for (int nth = 0; nth < 12; ++nth) {
-    const std::vector flows{flow(1), flow(2), flow(3)};
-    send(flows);
-    second.take(apart.datagram(now, {flows[2]}), now);
-    second.take(apart.datagram(now, {flows[0], flows[1]}), now);
-    of_other_router.take(FlowRouter().datagram(now, {apart.templates(), apart.options(1), flows[0], flow(9)}), now);
-  }
-  const std::vector<std::uint64_t>& prints = gate.heard().prints.latest();
-  EXPECT_EQ(prints.size(), 4U);
-  EXPECT_EQ(second.gate.heard().prints.latest(), prints);
-  EXPECT_THAT(of_other_router.gate.heard().prints.latest(),
-              testing::AllOf(testing::SizeIs(4), testing::Each(testing::Not(testing::AnyOfArray(prints)))));
-}
-
-TEST(RecordPrints, TellOnlyForTrafficOfManySourcesAndSizes) {
-  for (const auto& [sources, sizes] : {std::pair(1U, 100U), std::pair(100U, 3U), std::pair(100U, 100U)}) {
-    RecordPrints prints;
-    for (std::uint32_t nth = 0; nth <= 100; ++nth) {
-      prints.add(std::int64_t{20} * nth, nth, {.ip_bytes = 60 + (nth % sizes), .source = Address::ipv4(nth % sources)});
-    }
-    EXPECT_EQ(RecordPrints::is_telling(prints.latest().at(0)), sources == sizes);
-  }
 }
 
 TEST_F(Flows, RecordsThatTwoAddressesOfOneRouterPackApartCountOnce) {
-  FlowExporter second(options, memory, unwrapper);
-  ExporterGate second_gate(ExporterGate::State::kOpen, now);
+  declaration.senders.push_back({Address::ipv4(2)});
+  FlowExporter second(declaration, counter, memory, unwrapper);
   FlowRouter apart{.sequence = 500};
   const auto send_apart = [&](const std::vector<FlowRouter::Part>& parts) {
-    const Buffer bytes = apart.datagram(now, parts);
-    second.count(
-        {parse_ipfix(bytes).value(), 1, hash_of(bytes), now, 2}, now, [&] { return &second_gate; }, meter.tally());
-    second.sweep(now, &second_gate, meter.tally());
+    take_at(second, apart.datagram(now, parts), now);
   };
-  exporter.share_with({});
-  second.share_with({});
   begin();
   for (int nth = 0; nth < 12; ++nth) {
     const std::vector flows{flow(1), flow(2), flow(2)};
@@ -224,6 +133,7 @@ TEST_F(Flows, RecordsThatTwoAddressesOfOneRouterPackApartCountOnce) {
 }
 
 TEST_F(Flows, EachHalfOfABiflowCountsOnceForItsOwnDestination) {
+  declared.samples = Samples::kBoth;
   constexpr std::uint32_t kInside = 0xC000'0201;
   constexpr std::uint32_t kOutside = 0xC633'6401;
   const auto biflow = [&](std::uint32_t from, std::uint64_t forward, std::uint64_t reverse, bool departs) {
@@ -252,16 +162,6 @@ TEST_F(Flows, EachHalfOfABiflowCountsOnceForItsOwnDestination) {
   EXPECT_THAT(causes(now), IsEmpty());
 }
 
-TEST_F(Flows, AReverseInThePlaceOfTheDeparturesIsReported) {
-  begin();
-  for (int nth = 0; nth < 200; ++nth) {
-    send({router.whole(
-        300, {{12, 4, 0xC000'0201}, {1, 4, 100}, {2, 4, 1}, {23, 4, 900}, {24, 4, 9}, {152, 8, router.unix_ms(now)}})});
-  }
-  EXPECT_EQ(packets(), 200U);
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_unreadable"));
-}
-
 TEST_F(Flows, WhatWaitsIsBoundedAndCountedWhenItIsGivenUp) {
   memory.for_waiting = 2000;
   for (int nth = 0; nth < 50; ++nth) {
@@ -273,52 +173,58 @@ TEST_F(Flows, WhatWaitsIsBoundedAndCountedWhenItIsGivenUp) {
   EXPECT_EQ(packets() + given_up, 50U);
 
   router.domain = 1;
+  declare_sampled();
   send({router.templates(), flow(1)});
   sweep(now + 2h);
   EXPECT_EQ(meter.counters().without_rate, 1U);
   EXPECT_EQ(memory.for_waiting, 2000U);
 }
 
-TEST_F(Flows, WhatWaitedForItsTemplateCountsAtTheOwnerThatCanReadIt) {
-  Collector first(State::kWaiting);
-  Collector second(State::kWaiting);
-  const auto send_both = [&](const Buffer& bytes) {
-    first.take(bytes, now);
-    second.take(bytes, now);
-  };
-  send_both(next({flow(1)}));
-  first.open(now);
-  second.gate.shut();
-  send_both(next({flow(10)}));
-  second.open(now, first.gate.backlog().trail());
-  first.gate.shut();
-  send_both(next({flow(100)}));
-  EXPECT_FALSE(second.meter.tally().gates().have_counted_all(now));
-  send_both(next({router.templates(), router.options(1)}));
-  EXPECT_TRUE(second.meter.tally().gates().have_counted_all(now + 1s));
-  EXPECT_EQ(first.packets(), 0U);
-  EXPECT_EQ(second.packets(), 111U);
+TEST_F(Flows, WhatWaitedForItsTemplateHasTheFateOfItsOwnDatagram) {
+  take(next({flow(1)}), now, {.fate = Fate::kOthers, .signals = false});
+  take(next({flow(10)}), now, {.fate = Fate::kLeftOut, .signals = false});
+  send({flow(100)});
+  begin();
+  EXPECT_EQ(packets(), 100U);
+  EXPECT_EQ(meter.counters().left_out_packets, 10U);
 }
 
-TEST_F(Flows, ARecordWithNoTimeRaisesNoAlertUnlessAHoldIsStated) {
-  const FlowRouter::Part timeless = router.whole(300, {{12, 4, 0xC0000201}, {1, 4, 300}, {2, 4, 3}});
-  begin();
-  send({timeless});
-  send({timeless});
-  EXPECT_EQ(last_interval(), Period{});
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_no_times"));
+TEST_F(Flows, TemplatesThatTakeNumbersAreNoLoss) {
+  for (const std::uint32_t lead : {0, 1}) {
+    router = {.domain = lead};
+    for (int nth = 0; nth < 12; ++nth) {
+      const std::uint32_t templates = nth % 3 == 0 ? 2 : 0;
+      FlowRouter::Part part = templates != 0 ? router.templates() += router.define(300, {{1, 4}}) : FlowRouter::Part{};
+      part += nth % 2 == 0 ? flow(1) : router.records({4, {.first = now, .last = now}});
+      // The second router counts a datagram's own records into its number.
+      const std::uint32_t size = std::exchange(part.records, 0) + templates;
+      router.sequence += lead * size;
+      send({part});
+      router.sequence += (1 - lead) * size;
+    }
+  }
+  EXPECT_EQ(packets(), 60U);
+  EXPECT_EQ(meter.counters().flows_missed, 0U);
+  router.sequence += 7;
+  send({flow(1)});
+  send({flow(1)});
+  EXPECT_GT(meter.counters().flows_missed, 0U);
+}
 
-  options.hold = 30s;
-  router.domain = 1;
+TEST_F(Flows, ARecordWithNoTimeIsDatedByTheDeclaredTimeout) {
+  const FlowRouter::Part timeless = router.whole(300, {{12, 4, 0xC0000201}, {1, 4, 300}, {2, 4, 3}});
+  declared.timeout = 30s;
   begin();
   send({timeless});
   send({timeless});
-  EXPECT_EQ(packets(), 12U);
+  EXPECT_EQ(packets(), 6U);
+  EXPECT_THAT(causes(now), IsEmpty());
   EXPECT_LT(last_interval().from, now - 31s);
-  EXPECT_GT(last_interval().from, now - 34s);
+  EXPECT_GT(last_interval().from, now - 35s);
 }
 
 TEST_F(Flows, ASampledHeaderIsDatedAsUnderSflow) {
+  declared = {.sends = Sends::kHeaders, .sampling = {4096, 4096}};
   const FlowRouter::Part header = FlowRouter::set(300, {ipv4_frame("192.0.2.1", 50), 1});
   send({router.define(300, {{315, 64}}), router.options(4096), header});
   EXPECT_EQ(last_interval(), Period{});
@@ -326,7 +232,7 @@ TEST_F(Flows, ASampledHeaderIsDatedAsUnderSflow) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{409'600, 8192}));
   EXPECT_LT(last_interval().from, now - 2s);
   EXPECT_GT(last_interval().from, now - 5s);
-  EXPECT_EQ(exporter.sampling(), 4096U);
+  EXPECT_EQ(counter.sampling(), 4096U);
   EXPECT_THAT(causes(now), IsEmpty());
 }
 
@@ -335,7 +241,7 @@ TEST_F(Flows, AFlowThatIsTooLongForARateIsReported) {
   send({flow(7, 30min)});
   EXPECT_EQ(packets(), 7U);
   EXPECT_EQ(last_interval(), Period{});
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_long_flows"));
+  EXPECT_THAT(causes(now), ElementsAre(kMisdeclared));
 }
 
 TEST_F(Flows, IntervalsAreRightAgainSoonAfterTheRoutersClockIsSet) {
@@ -350,29 +256,15 @@ TEST_F(Flows, IntervalsAreRightAgainSoonAfterTheRoutersClockIsSet) {
   }
 }
 
-TEST_F(Flows, ARouterThatSendsInBatchesIsSilentOnlyAfterTwoOfThem) {
+TEST_F(Flows, ARouterThatSendsOnlyTemplatesIsSilentAfterTwoBatches) {
   begin();
   send({flow(1, 60s)});
-  EXPECT_THAT(causes(now + 70s), IsEmpty());
-  EXPECT_THAT(causes(now + 140s), ElementsAre("ipfix_silent"));
-}
-
-TEST_F(Flows, AFlowThatIsMeasuredBothWaysCountsOnce) {
-  const auto measure = [this](std::uint64_t count, bool departs, std::uint32_t input) {
-    send({router.records({{.packets = count, .first = now - 5s, .last = now, .departs = departs, .input = input}})});
-  };
+  now += 70s;
   begin();
-  measure(1, true, 1);
-  measure(1, false, 1);
-  now += 10s;
-  measure(10, true, 1);
-  measure(10, false, 1);
-  measure(100, true, 2);
-  EXPECT_EQ(packets(), 111U);
   EXPECT_THAT(causes(now), IsEmpty());
-  measure(1000, true, 0);
-  EXPECT_EQ(packets(), 111U);
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_both_ways"));
+  now += 70s;
+  begin();
+  EXPECT_THAT(causes(now), ElementsAre("ipfix_silent"));
 }
 
 TEST_F(Flows, ALargeFlowIsKeptAsEvidenceAmongManySmallOnes) {

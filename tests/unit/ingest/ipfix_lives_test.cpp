@@ -32,8 +32,7 @@ class FlowRestarts : public FlowLives, public testing::WithParamInterface<std::t
 };
 INSTANTIATE_TEST_SUITE_P(, FlowRestarts, testing::Combine(testing::Values(kNetflow9, kIpfix), testing::Bool()));
 
-TEST_P(FlowRestarts, AProbeThatStopsSamplingGetsTheInputsRate) {
-  options.sampling = 1;
+TEST_P(FlowRestarts, AProbeThatStopsSamplingCountsEachPacketAsOne) {
   for (unsigned round = 1; round <= 3; ++round) {
     run_at(1000);
     restart();
@@ -46,6 +45,7 @@ TEST_P(FlowRestarts, AProbeThatStopsSamplingGetsTheInputsRate) {
 }
 
 TEST_P(FlowRestarts, RecordsAwaitTheRateOfTheirOwnLife) {
+  declare_sampled();
   run_at(1000);
   restart();
   send({router.templates()});
@@ -58,7 +58,6 @@ TEST_P(FlowRestarts, RecordsAwaitTheRateOfTheirOwnLife) {
 TEST_P(FlowRestarts, RecordsAwaitTheTemplateOfTheirOwnLife) {
   const FlowRouter::Fields before{{8, 4, 0xC000'0201}, {12, 4, 1}, {1, 4, 100}, {2, 4, 1}};
   const FlowRouter::Fields after{before[1], before[0], before[2], before[3]};
-  options.sampling = 1;
   for (int nth = 0; nth < 10; ++nth) {
     send({router.whole(300, before)});
   }
@@ -71,18 +70,18 @@ TEST_P(FlowRestarts, RecordsAwaitTheTemplateOfTheirOwnLife) {
 }
 
 TEST_P(FlowRestarts, WhatWaitedGetsNoRateOfALaterLife) {
+  declare_sampled();
   for (int nth = 0; nth < 10; ++nth) {
     send({router.templates(), flow(1)});
   }
   restart();
   run_at(1000);
   sweep(now + 6min);
-  EXPECT_EQ(packets(), 10'000U);
+  EXPECT_EQ(packets(), 10'020U);
   EXPECT_EQ(meter.counters().without_rate, 10U);
 }
 
 TEST_P(FlowRestarts, ARestartShowsWithinASecondAndUnderAClockThatWentBack) {
-  options.sampling = 1;
   for (unsigned round = 1; const Duration step : {0s, 20s, 100'000s}) {
     run_at(1000);
     restart();
@@ -142,7 +141,6 @@ TEST_P(FlowRestarts, ALifeGoesOnIfItsNumbersDoBesideThoseOfASecondCard) {
 }
 
 TEST_F(FlowLives, NewNumbersThatReachTheOldOnesBringNoOldTemplateBack) {
-  options.sampling = 1;
   send({router.templates()});
   for (int nth = 0; nth < 30; ++nth) {
     if (nth == 10) {
@@ -154,7 +152,6 @@ TEST_F(FlowLives, NewNumbersThatReachTheOldOnesBringNoOldTemplateBack) {
 }
 
 TEST_F(FlowLives, AQuickRestartShowsAtOnceThoughTheOldLifeWasNotHeardFromItsStart) {
-  options.sampling = 1;
   for (const std::uint32_t number : {100, 20'000}) {
     router = {.domain = number, .sequence = number};
     run_at(1000);
@@ -168,6 +165,7 @@ TEST_F(FlowLives, AQuickRestartShowsAtOnceThoughTheOldLifeWasNotHeardFromItsStar
 }
 
 TEST_F(FlowLives, OptionsFromAPortOfTheirOwnHoldOnlyForTheirLife) {
+  declare_sampled();
   router.version = kNetflow9;
   for (const std::uint32_t one_in : {1000, 10, 500}) {
     reboot(port + 2);
@@ -195,7 +193,6 @@ TEST_F(FlowLives, NetflowMaySendEachDatagramFromANewPort) {
 }
 
 TEST_F(FlowLives, AProbeGetsNoRateOfAnotherOnItsHost) {
-  options.sampling = 1;
   FlowRouter sampled;
   for (int nth = 0; nth < 10; ++nth) {
     port = 2;
@@ -206,7 +203,7 @@ TEST_F(FlowLives, AProbeGetsNoRateOfAnotherOnItsHost) {
   EXPECT_EQ(packets(), 10'010U);
 }
 
-TEST_F(FlowLives, AFlowGetsTheRateOfItsOwnTimeAndProvesOnlyTheLowerOfTwo) {
+TEST_F(FlowLives, AFlowGetsTheRateOfItsOwnTimeOrTheLowerOfTwo) {
   run_at(10);
   send({router.options(10)});
   send({router.options(1000)});
@@ -214,29 +211,15 @@ TEST_F(FlowLives, AFlowGetsTheRateOfItsOwnTimeAndProvesOnlyTheLowerOfTwo) {
   EXPECT_EQ(packets(), 1100U);
   EXPECT_THAT(causes(now), IsEmpty());
   send({flow(1, 9s)});
-  EXPECT_EQ(packets(), 2100U);
+  EXPECT_EQ(packets(), 1110U);
+  EXPECT_EQ(meter.counters().left_out_packets, 990U);
   EXPECT_EQ(evidence(now), 1110U);
   EXPECT_THAT(causes(now), Contains("ipfix_unsure_rate"));
   send({flow(1)});
   EXPECT_EQ(evidence(now), 2110U);
 }
 
-TEST_F(FlowLives, ARateThatIsStatedForTheFirstTimeProvesNothingOfOlderFlows) {
-  options.sampling = 1;
-  for (int nth = 0; nth < 3; ++nth) {
-    send({router.templates(), flow(1)});
-  }
-  send({router.options(10)});
-  send({flow(100, 9s)});
-  EXPECT_EQ(evidence(now), 103U);
-  now += 1min;
-  send({router.whole(400, {{10, 4, 1}, {34, 4, 1000}}, true)});
-  send({flow(100, 9s)});
-  EXPECT_EQ(evidence(now), 1103U);
-}
-
 TEST_F(FlowLives, ARateOfZeroEndsSampling) {
-  options.sampling = 1;
   run_at(1000);
   send({router.options(0)});
   send({flow(1)});
@@ -244,7 +227,6 @@ TEST_F(FlowLives, ARateOfZeroEndsSampling) {
 }
 
 TEST_F(FlowLives, ARateEndsOnceItsRouterHasLongStoppedRepeatingIt) {
-  options.sampling = 1;
   for (int round = 0; round < 10; ++round) {
     run_at(1000);
   }
@@ -258,17 +240,6 @@ TEST_F(FlowLives, ARateEndsOnceItsRouterHasLongStoppedRepeatingIt) {
   const std::uint64_t before = packets();
   send({flow(1)});
   EXPECT_EQ(packets() - before, 1U);
-}
-
-TEST_F(FlowLives, LargeFlowsThatAllTakeNoTimeHaveNoUsableStart) {
-  run_at(1000);
-  send({flow(120)});
-  EXPECT_EQ(packets(), 130'000U);
-  EXPECT_EQ(last_interval(), Period{});
-  EXPECT_THAT(causes(now), Contains("ipfix_no_times"));
-  send({flow(2, 1s)});
-  send({flow(120)});
-  EXPECT_NE(last_interval(), Period{});
 }
 
 TEST_F(FlowLives, OptionsThatWaitedReplaceNoLaterOnes) {
@@ -291,16 +262,16 @@ TEST_F(FlowLives, NeitherACopyNorALateDatagramBringsAnOldRateBack) {
   EXPECT_EQ(packets(), 20U);
 }
 
-TEST_F(FlowLives, RecordsThatWaitedGetARateThatTheInputIsGivenLater) {
+TEST_F(FlowLives, RecordsThatWaitedGetARateThatIsDeclaredLater) {
+  declare_sampled();
   send({router.templates(), flow(3)});
-  options.sampling = 1;
+  declared.sampling = {5, 5};
   sweep(now);
-  EXPECT_EQ(packets(), 3U);
+  EXPECT_EQ(packets(), 15U);
   EXPECT_THAT(causes(now), IsEmpty());
 }
 
 TEST_F(FlowLives, ManyDomainsAreDatedAndTooManyAreReported) {
-  options.sampling = 1;
   const auto rounds = [this](std::uint32_t domains) {
     for (int nth = 0; nth < 4; ++nth) {
       now += 1s;
@@ -318,7 +289,6 @@ TEST_F(FlowLives, ManyDomainsAreDatedAndTooManyAreReported) {
 }
 
 TEST_F(FlowLives, ADomainThatStopsIsReportedUntilItIsHeardOrReplaced) {
-  options.sampling = 1;
   std::array cards{FlowRouter{.domain = 1}, FlowRouter{.domain = 2}, FlowRouter{.domain = 3}};
   const auto run = [&](std::initializer_list<std::size_t> live) {
     for (int nth = 0; nth < 40; ++nth) {
@@ -336,7 +306,6 @@ TEST_F(FlowLives, ADomainThatStopsIsReportedUntilItIsHeardOrReplaced) {
 }
 
 TEST_F(FlowLives, ADomainWithRareFlowsIsNotMissed) {
-  options.sampling = 1;
   FlowRouter quiet{.domain = 2};
   for (int nth = 0; nth < 2000; ++nth) {
     send({router.templates(), flow(1)});

@@ -10,8 +10,13 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+/// The least that is declared.
+constexpr std::uint64_t kUnrated = 2;
+
 class FlowRates : public Flows {
  protected:
+  FlowRates() { declare_sampled(); }
+
   void state(const Fields& option) { send({router.whole(400, option, true)}); }
   /// What a record of one packet with these fields adds to the totals.
   std::uint64_t worth(Fields fields) {
@@ -39,7 +44,7 @@ TEST_F(FlowRates, OnlyADomainWithNoFlowsLendsItsSamplers) {
   state({{302, 4, 2}, {34, 4, 50}});
   state({{144, 4}, {34, 4, 70}});
   router.domain = 2;
-  EXPECT_EQ(worth({{302, 4, 1}}), 0U);
+  EXPECT_EQ(worth({{302, 4, 1}}), kUnrated);
   EXPECT_EQ(worth({{302, 4, 2}}), 50U);
 }
 
@@ -51,14 +56,14 @@ TEST_F(FlowRates, DomainsThatDisagreeOnASamplerLendItsLowestRateAndAreReported) 
   router.domain = 2;
   EXPECT_EQ(worth({{48, 1, 7}}), 40U);
   EXPECT_THAT(causes(now), ElementsAre("ipfix_unsure_rate"));
-  EXPECT_EQ(worth({}), 0U);
+  EXPECT_EQ(worth({}), kUnrated);
 }
 
 TEST_F(FlowRates, ADomainThatMayHaveFlowsLendsOnceItHasHadTimeToSendThem) {
   const Fields sampler{{48, 1, 7}, {50, 4, 100}};
   FlowRouter with_template{.domain = 6};
   take(with_template.datagram(now, {router.templates(), router.whole(400, sampler, true)}), now);
-  EXPECT_EQ(worth({{48, 1, 7}}), 0U);
+  EXPECT_EQ(worth({{48, 1, 7}}), kUnrated);
   take(with_template.datagram(now, {router.whole(400, sampler, true)}), now);
   EXPECT_EQ(packets(), 100U);
 
@@ -68,14 +73,6 @@ TEST_F(FlowRates, ADomainThatMayHaveFlowsLendsOnceItHasHadTimeToSendThem) {
        now);
   now += 1min;
   EXPECT_EQ(worth({{48, 1, 8}}), 30U);
-}
-
-TEST_F(FlowRates, AnEgressPortsRateIsTheLastResortOfARecordWithNoDirection) {
-  state({{14, 4, 3}, {34, 4, 3000}});
-  EXPECT_EQ(worth({{14, 4, 3}}), 3000U);
-  options.sampling = 1;
-  worth({{14, 4, 3}});
-  EXPECT_EQ(evidence(now), 3001U);
 }
 
 TEST_F(FlowRates, OptionsHoldForTheDomainThatTheyName) {
@@ -88,17 +85,23 @@ TEST_F(FlowRates, OptionsHoldForTheDomainThatTheyName) {
 }
 
 TEST_F(FlowRates, APortsRateHoldsForItsOwnDirection) {
+  const auto as_departure = [this](const Fields& fields) {
+    declared.samples = Samples::kDepartures;
+    const std::uint64_t count = worth(fields);
+    declared.samples = Samples::kArrivals;
+    return count;
+  };
   state({{149, 4}, {34, 4, 10}});
   state({{10, 4, 2}, {34, 4, 200}});
   state({{14, 4, 3}, {34, 4, 3000}});
-  EXPECT_EQ(worth({{10, 4, 1}, {14, 4, 2}, {61, 1, 1}}), 10U);
+  EXPECT_EQ(as_departure({{10, 4, 1}, {14, 4, 2}, {61, 1, 1}}), 10U);
   EXPECT_EQ(worth({{10, 4, 8}, {14, 4, 3}, {61, 1, 0}}), 10U);
   EXPECT_EQ(worth({{10, 4, 2}, {14, 4, 3}, {61, 1, 0}}), 200U);
-  EXPECT_EQ(worth({{10, 4, 4}, {14, 4, 3}, {61, 1, 1}}), 3000U);
+  EXPECT_EQ(as_departure({{10, 4, 4}, {14, 4, 3}, {61, 1, 1}}), 3000U);
   EXPECT_EQ(worth({{10, 4, 5}, {14, 4, 3}}), 10U);
   router = {.version = kNetflow9};
   state({{2, 4, 7}, {34, 4, 70}});
-  EXPECT_EQ(worth({{10, 4, 6}, {14, 4, 7}, {61, 1, 1}}), 70U);
+  EXPECT_EQ(as_departure({{10, 4, 6}, {14, 4, 7}, {61, 1, 1}}), 70U);
   EXPECT_EQ(worth({{10, 4, 7}, {14, 4, 6}, {61, 1, 0}}), 70U);
 }
 
@@ -110,39 +113,25 @@ TEST_F(FlowRates, ALineCardsRateHoldsForTheRecordsThatMayBeItsOwn) {
   EXPECT_THAT(causes(now), IsEmpty());
   EXPECT_EQ(worth({}), 10U);
   EXPECT_THAT(causes(now), ElementsAre("ipfix_unsure_rate"));
-  EXPECT_EQ(worth({{141, 4, 3}}), 0U);
+  EXPECT_EQ(worth({{141, 4, 3}}), kUnrated);
 }
 
-TEST_F(FlowRates, AScopeThatIsNotUnderstoodProvesNoMoreThanTheInputsRate) {
+TEST_F(FlowRates, AScopeThatIsNotUnderstoodCountsAtNoMoreThanTheDeclaredRate) {
+  declared.sampling = {1, 1};
   state({{234, 4, 7}, {34, 4, 1000}});
-  EXPECT_EQ(worth({}), 1000U);
-  EXPECT_EQ(evidence(now), 1U);
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_unsure_rate"));
-  options.sampling = 1000;
+  EXPECT_EQ(worth({}), 1U);
+  EXPECT_THAT(causes(now), ElementsAre(kMisdeclared));
+  declared.sampling = {1000, 1000};
   worth({});
   EXPECT_EQ(evidence(now), 1001U);
 }
 
 TEST_F(FlowRates, ASystemsSamplerHoldsForAllRecordsUnlessSomeNameTheirs) {
   router.version = kNetflow9;
-  options.sampling = 1;
+  declared.sampling.least = 1;
   state({{1, 4}, {48, 1, 1}, {50, 4, 1000}});
   EXPECT_EQ(worth({}), 1000U);
   EXPECT_EQ(worth({{48, 1, 1}}), 1000U);
-  EXPECT_EQ(worth({}), 1U);
-}
-
-TEST_F(FlowRates, ASamplerThatNoRecordNamesProvesNothingAndOneFromANamedListDoesNotCount) {
-  router.version = kNetflow9;
-  options.sampling = 1;
-  state({{1, 4}, {48, 1, 1}, {50, 4, 1000}});
-  for (int nth = 0; nth < 3; ++nth) {
-    worth({});
-  }
-  EXPECT_EQ(evidence(now), 3U);
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_unsure_rate"));
-  router.domain = 1;
-  state({{1, 4}, {48, 1, 1}, {84, 4, 0x6564'6765}, {50, 4, 1000}});
   EXPECT_EQ(worth({}), 1U);
 }
 
@@ -153,11 +142,11 @@ TEST_F(FlowRates, AProbabilityIsARate) {
   EXPECT_EQ(worth({{311, 8, UINT64_MAX}}), 1000U);
 }
 
-TEST_F(FlowRates, SamplingThatIsNotUnderstoodIsReported) {
-  options.sampling = 1;
+TEST_F(FlowRates, SamplingByTimeHasTheDeclaredRate) {
+  declared.sampling = {10, 10};
   state({{149, 4}, {304, 2, 2}, {307, 4, 100}, {308, 4, 900}});
-  EXPECT_EQ(worth({}), 1U);
-  EXPECT_THAT(causes(now), ElementsAre("ipfix_unsure_rate"));
+  EXPECT_EQ(worth({}), 10U);
+  EXPECT_THAT(causes(now), IsEmpty());
 }
 
 TEST_F(FlowRates, ARateNeedBeNoWholeNumber) {
@@ -193,23 +182,9 @@ TEST_F(FlowRates, UnreadableRecordsAreWeighedByTheirPackets) {
   begin();
   for (int nth = 0; nth < 5; ++nth) {
     send({router.records({500, {.first = now, .last = now}})});
-    worth({{23, 4, 10'000'000}, {24, 4, 100'000}});
+    send({router.whole(300, {{12, 4, 0xC000'0201}, {85, 4, 10'000'000}, {86, 4, 100'000}})});
   }
   EXPECT_THAT(causes(now), Contains("ipfix_unreadable"));
-}
-
-TEST_F(FlowRates, ASmallerReverseIsReportedOnceALargerOneHasShownWhatItIs) {
-  begin();
-  const auto answered_by = [this](std::uint64_t reverse) {
-    now += 1min;
-    for (int nth = 0; nth < 25; ++nth) {
-      worth({{1, 4, 100'000}, {2, 4, 1000}, {23, 4, 100 * reverse}, {24, 4, reverse}});
-    }
-    return causes(now);
-  };
-  EXPECT_THAT(answered_by(900), IsEmpty());
-  EXPECT_THAT(answered_by(1100), ElementsAre("ipfix_unreadable"));
-  EXPECT_THAT(answered_by(900), ElementsAre("ipfix_unreadable"));
 }
 
 TEST_F(FlowRates, ASectionFromInsideAFrameIsNotReadAsItsStart) {

@@ -12,6 +12,7 @@
 #include "detector/prefixes/prefix_file.hpp"
 #include "detector/prefixes/text.hpp"
 #include "fixtures.hpp"
+#include "flow_collector.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -88,7 +89,8 @@ class PublicData : public testing::Test {
   /// milliseconds.
   [[nodiscard]] std::string flows(const std::string& file) const {
     std::size_t pool = FlowDefinitions::kMostBytes;
-    FlowDecoder decoder(pool, pool);
+    const Measuring declared;
+    FlowDecoder decoder(declared, pool, pool);
     std::multiset<std::string> lines;
     for (const Buffer& datagram : datagrams(file)) {
       const DecodedFlows decoded = decoder.decode(parse_ipfix(datagram).value(), 0);
@@ -97,7 +99,7 @@ class PublicData : public testing::Test {
       for (const FlowRecord& record : decoded.records) {
         const auto [bytes, packets] = record.packet.counts(1);
         lines.insert(fmt::format("{} {} {} {} {}\n", record.packet.destination.to_string(), bytes, packets,
-                                 record.rate.one_in, record.age.value_or(Duration{}) / std::chrono::milliseconds(1)));
+                                 record.rate.least, record.age.value_or(Duration{}) / std::chrono::milliseconds(1)));
       }
     }
     return absl::StrJoin(lines, "");
@@ -196,6 +198,40 @@ TEST_F(PublicData, EveryFlowRecordMatches) {
     const std::string lines = flows("flows/" + name + ".pcap");
     EXPECT_EQ(std::ranges::count(lines, '\n'), records) << name;
     EXPECT_THAT(sha256_hex({std::as_bytes(std::span(lines))}), testing::StartsWith(digest)) << name << "\n" << lines;
+  }
+}
+
+// The test above checks what is decoded. This one goes on from there, under the rates that a survey proposes.
+TEST_F(PublicData, EveryFlowExporterCountsItsArrivalsUnderItsDraft) {
+  for (const auto& entry : std::filesystem::directory_iterator(folder / "flows")) {
+    SCOPED_TRACE(entry.path().filename());
+    const std::vector<Buffer> all = datagrams("flows" / entry.path().filename());
+    Survey survey;
+    survey.begin(kFlowsStart, std::chrono::minutes(1));
+    for (const Buffer& bytes : all) {
+      survey.hear({ExportProtocol::kIpfixOrNetflow, {}, 1, bytes}, kFlowsStart, [](const Address&) { return true; });
+    }
+    const std::string drafted = survey.findings(kFlowsStart).at(0).proposal.keys.at("sampling");
+
+    Collector collector("0.0.0.0/0\n::/0");
+    std::size_t pool = FlowDefinitions::kMostBytes;
+    FlowDecoder decoder(collector.declared, pool, pool);
+    StatedRate rates;
+    Counts expected;
+    for (const Buffer& bytes : all) {
+      for (const FlowRecord& record : decoder.decode(parse_ipfix(bytes).value(), 1).records) {
+        rates.include(record.rate);
+        const bool counts = record.passage.way != Way::kDeparture || record.only_seems_to_depart();
+        expected +=
+            counts ? record.packet.counts(std::max(static_cast<std::uint32_t>(record.rate.least), 1U)) : Counts{};
+      }
+    }
+    collector.declared.sampling = rates.is_known() ? Sampling::around(rates.least, rates.most) : Sampling{};
+    EXPECT_EQ(drafted, rates.is_known() ? collector.declared.sampling.to_string() : kUntold);
+    std::ranges::for_each(all, [&](const Buffer& bytes) { collector.take(bytes, kFlowsStart); });
+    Counts counted = collector.meter.total("0.0.0.0/0");
+    EXPECT_EQ(counted += collector.meter.total("::/0"), expected);
+    EXPECT_EQ(collector.meter.counters().left_out_packets, 0U);
   }
 }
 

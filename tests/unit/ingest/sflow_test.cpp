@@ -125,7 +125,19 @@ class SflowSocket : public Sflow {
               0);
   }
 
-  std::unique_ptr<Source> listen() {
+  /// One router sends from 127.0.0.`host` for each of these.
+  void declare(std::initializer_list<std::uint32_t> hosts = {1}) {
+    Router router{.name = "edge", .silent_after = 1500ms, .measuring = declared};
+    for (const std::uint32_t host : hosts) {
+      router.senders.push_back({Address::ipv4(0x7F000000 + host)});
+    }
+    Routers routers;
+    routers.add(router);
+    options.routers = std::make_shared<const Routers>(routers);
+  }
+
+  std::unique_ptr<Source> listen(std::initializer_list<std::uint32_t> hosts = {1}) {
+    declare(hosts);
     std::unique_ptr<Source> source = open_sflow(options);
     source->pull(Clock::now(), meter.tally());
     return source;
@@ -133,58 +145,14 @@ class SflowSocket : public Sflow {
 
   process::Ports ports;
   std::uint16_t port = ports.take();
-  ExporterOptions options{.listen = fmt::format("127.0.0.1:{}", port), .hold = 1s};
+  ExporterOptions options{.listen = fmt::format("127.0.0.1:{}", port)};
+  Measuring declared{.sampling = {1, UINT32_MAX}, .timeout = 1s};
   Descriptor sender{::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
   Buffer sample = datagram({flow_sample(10, {header_record(100)})});
 };
 
-/// Takes `pause` over each datagram.
-class SlowListener final : public ExporterSource {
- public:
-  explicit SlowListener(const ExporterOptions& options) : ExporterSource({.name = "sFlow"}, options) {}
-
-  Duration pause{};
-  /// When it finished each.
-  std::vector<Time> times;
-
- private:
-  bool take(Bytes /*bytes*/, const ExporterSocket& /*sender*/, Time /*arrival*/, Time /*now*/,
-            Tally& /*tally*/) override {
-    std::this_thread::sleep_for(pause);
-    times.push_back(Clock::now());
-    return true;
-  }
-  void sweep(Time /*now*/, Tally& /*tally*/) override {}
-  std::vector<Address> keep_listed() override { return {}; }
-  void add_troubles(Time /*now*/, std::vector<Trouble>& /*troubles*/) const override {}
-};
-
-TEST_F(SflowSocket, OnlyAPauseAndNoLongPullPutsItsOwnershipInDoubt) {
-  options.is_contested = true;
-  SlowListener source(options);
-  source.times.push_back(Clock::now());
-  source.pull(source.times.back(), meter.tally());
-  const ExporterGate& gate =
-      meter.tally().gates().try_emplace({}, ExporterGate::State::kOpen, Clock::now()).first->second;
-  const auto take = [&](std::size_t count, Duration pause) {
-    source.pause = pause;
-    const std::size_t all = source.times.size() + count;
-    const Time began = Clock::now();
-    for (; count > 0; --count) {
-      send(sample);
-    }
-    source.pull(began, meter.tally());
-    ASSERT_TRUE(meter.pull_until(source, [&] { return source.times.size() == all; }));
-  };
-  take(25, 50ms);
-  const auto is_stall = [](Time first, Time second) { return second - first > 450ms; };
-  const bool host_has_stalled = std::ranges::adjacent_find(source.times, is_stall) != source.times.end();
-  EXPECT_TRUE(gate.state() == ExporterGate::State::kOpen || host_has_stalled);
-  take(2, 1050ms);
-  EXPECT_EQ(gate.state(), ExporterGate::State::kWaiting);
-}
-
 TEST_F(SflowSocket, SkipsTheBacklogThenCounts) {
+  declare();
   const auto source = open_sflow(options);
   send(sample);
   source->pull(Clock::now(), meter.tally());
@@ -195,13 +163,11 @@ TEST_F(SflowSocket, SkipsTheBacklogThenCounts) {
   EXPECT_EQ(meter.total("192.0.2.0/24"), (Counts{1000, 10}));
 }
 
-TEST_F(SflowSocket, RefusesAndNamesAStranger) {
-  options.exporters = {Prefix::parse("127.0.0.2")};
-  const auto source = listen();
+TEST_F(SflowSocket, RefusesAStranger) {
+  const auto source = listen({2});
   send(sample);
   ASSERT_TRUE(meter.pull_until(*source, [&] { return meter.counters().refused == 1; }));
   EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
-  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("from 127.0.0.1 is refused")));
 }
 
 TEST_F(SflowSocket, CountsWhatTheKernelDrops) {
@@ -223,6 +189,10 @@ class SflowExport : public SflowSocket {
       send(bytes);
     }
     source->pull(now += wait, meter.tally());
+  }
+  void redeclare(std::initializer_list<std::uint32_t> hosts = {1}) {
+    declare(hosts);
+    source->set_options(options);
   }
   static Buffer numbered(std::uint32_t sequence, std::uint32_t drops = 7) {
     return datagram({flow_sample(10, {header_record(100)}, drops)}, sequence);
@@ -256,7 +226,7 @@ TEST_F(SflowExport, CountsADuplicateOnceAndTellsLossFromReorderingAndRestarts) {
   after(10ms, {numbered(6)});
   after(600ms);
   EXPECT_EQ(meter.counters().missed, 2U);
-  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_missed: The sFlow exporter 198.51.100.1 skips")));
+  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_missed: The sFlow exporter edge skips")));
 }
 
 TEST_F(SflowExport, ALengthAboveItsHeaderShowsThatLengthsAreTrue) {
@@ -328,33 +298,24 @@ TEST_F(SflowExport, ASubAgentThatSendsOnlyCountersIsNoFault) {
   EXPECT_THAT(troubles_of(*source), ElementsAre());
 }
 
-TEST_F(SflowExport, NamesAnAgentWithNoIpv6AddressByItsSender) {
-  after(10ms, {join({words({5, 2, 0, 0, 0, 0, 0, 0, 0}), list({flow_sample(10, {header_record(100)})})})});
-  after(2s);
-  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: The sFlow exporter 127.0.0.1 ")));
-}
-
 TEST_F(SflowExport, NamesEachWayInWhichAnExporterFails) {
-  after(2000ms);
-  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: Nothing has come")));
   after(10ms, {words({9U << 16U, 0, 0, 0, 0, 0, 0})});
   EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("NetFlow")));
   after(10ms, {datagram({tagged(2, Buffer(20))}, 1)});
   after(2000ms);
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_no_samples")));
-  EXPECT_TRUE(meter.tally().gates().empty()) << "counters alone make no owner";
   after(10ms, {numbered(2)});
   EXPECT_THAT(troubles_of(*source), ElementsAre());
   after(10ms, {numbered(3, 12)});
   EXPECT_EQ(meter.counters().exporter_drops, 5U);
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_drops")));
-  after(31'000ms);
+  after(31'000ms, {join({words({5, 1, 0xC6336401, 7, 0, 0}), list({flow_sample(10, {header_record(100)})})})});
   EXPECT_THAT(troubles_of(*source),
-              ElementsAre(StartsWith("sflow_silent: The sFlow exporter 198.51.100.1 has stopped")));
+              ElementsAre(StartsWith("sflow_silent: The sFlow exporter edge, in its sub-agent 0, has stopped")));
 }
 
 TEST_F(SflowExport, NamesAnExporterWhoseSamplesCannotBeReadBesideOneThatWorks) {
-  const Buffer neighbour = join({words({5, 1, 0xC6336402, 0, 0, 0}), list({flow_sample(10, {header_record(100)})})});
+  const Buffer neighbour = join({words({5, 1, 0xC6336401, 1, 0, 0}), list({flow_sample(10, {header_record(100)})})});
   const Buffer readable = flow_sample(10, {header_record(100)});
   const Buffer cut_short =
       flow_sample(10, {tagged(1, join({words({1, 118, 4}), opaque(ethernet(0x0800, Buffer(8)))}))});
@@ -366,7 +327,8 @@ TEST_F(SflowExport, NamesAnExporterWhoseSamplesCannotBeReadBesideOneThatWorks) {
     for (int tick = 0; tick < 40; ++tick) {
       after(50ms, {bad, neighbour});
     }
-    EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable: The sFlow exporter 198.51.100.1 ")));
+    EXPECT_THAT(troubles_of(*source),
+                ElementsAre(StartsWith("sflow_unreadable: The sFlow exporter edge, in its sub-agent 0,")));
     for (int tick = 0; tick < 40; ++tick) {
       after(50ms, {datagram({readable, not_ip}), neighbour});
     }
@@ -419,7 +381,8 @@ TEST_F(SflowExport, NamesAFloodOfUnknownFramesBesideReadableOnes) {
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable")));
 }
 
-TEST_F(SflowExport, NamesOneRouterOfARangeThatSendsAnotherVersion) {
+TEST_F(SflowExport, NamesOneAddressThatSendsAnotherVersion) {
+  redeclare({1, 2});
   const Descriptor other = socket_at(2);
   after(10ms, {sample});
   send(words({4, 1, 0x7F000002, 1, 1, 0}), &other);
@@ -427,30 +390,8 @@ TEST_F(SflowExport, NamesOneRouterOfARangeThatSendsAnotherVersion) {
   EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_unreadable: What 127.0.0.2 sends is not sFlow")));
 }
 
-TEST_F(SflowExport, TellsApartTwoRoutersThatWriteOneAgentAddress) {
-  const Descriptor other = socket_at(2);
-  for (std::uint32_t number = 1; number < 80; ++number) {
-    if (number < 40) {
-      send(numbered(500'000 + number), &other);
-    }
-    after(50ms, {numbered(number)});
-  }
-  EXPECT_EQ(meter.counters().missed, 0U);
-  EXPECT_THAT(troubles_of(*source), testing::Contains(testing::ContainsRegex("sflow_silent.*sends from 127.0.0.2")));
-}
-
-TEST_F(SflowExport, NeverForgetsAnExporterThatIsListedByItself) {
-  source.reset();
-  options.exporters = {Prefix::parse("127.0.0.1"), Prefix::parse("127.0.0.2")};
-  source = listen();
-  const Descriptor other = socket_at(2);
-  send(sample, &other);
-  after(10ms, {sample});
-  after(25h, {sample});
-  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_silent: Nothing has come from 127.0.0.2")));
-}
-
 TEST_F(SflowExport, CountsASampleOnceThoughItComesByTwoWaysInOtherDatagrams) {
+  redeclare({1, 2});
   const Descriptor relay = socket_at(2);
   for (const Descriptor* way : {&std::as_const(sender), &relay}) {
     send(datagram({counted_sample(1, 0)}, 1), way);
@@ -462,37 +403,8 @@ TEST_F(SflowExport, CountsASampleOnceThoughItComesByTwoWaysInOtherDatagrams) {
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 30U);
 }
 
-TEST_F(SflowExport, CountsAPacketOnceThatIsSampledInBothDirections) {
-  const auto at_port = [](std::uint32_t sampled, std::uint32_t input) {
-    return tagged(1, join({words({1, sampled, 10, 0, 0, input, 9}), list({header_record(100)})}));
-  };
-  after(1ms, {datagram({at_port(9, 1), at_port(1, 1)})});
-  const std::uint64_t before = meter.total("192.0.2.0/24").packets;
-  after(1ms, {datagram({at_port(1, 1), at_port(9, 1), at_port(1, 1), at_port(9, 1)})});
-  EXPECT_EQ(meter.total("192.0.2.0/24").packets - before, 20U);
-  after(1ms, {datagram({at_port(9, 2)})});
-  EXPECT_EQ(meter.total("192.0.2.0/24").packets - before, 30U) << "port 2 samples nothing on arrival";
-}
-
-/// From port 1 to port 9, sampled at one of them.
-Buffer passing(std::uint32_t sampled_at, std::uint32_t number, const std::string& destination) {
-  const Buffer header = tagged(1, join({words({1, 118, 4}), opaque(ethernet(0x86DD, ip_header(destination, 100)))}));
-  return tagged(1, join({words({number, sampled_at, 10, 0, 0, 1, 9}), list({header})}));
-}
-
-TEST_F(SflowExport, CountsBothDirectionsOnceThoughNoAddressIsSampledTwiceAndOneAloneOnceTheOtherStops) {
-  const auto host = [](std::uint32_t number) { return fmt::format("2001:db8::{:x}", number); };
-  for (std::uint32_t number = 1; number <= 1000; ++number) {
-    after(1ms, {datagram({passing(1, number, host(number)), passing(9, number, host(number + 1000))})});
-  }
-  EXPECT_NEAR(static_cast<double>(meter.total("2001:db8::/32").packets), 10'000, 20);
-  for (std::uint32_t number = 1001; number <= 2000; ++number) {
-    after(1ms, {datagram({passing(9, number, host(5))})});
-  }
-  EXPECT_NEAR(static_cast<double>(meter.total("2001:db8::/32").packets), 20'000, 300);
-}
-
 TEST_F(SflowExport, KnowsASampleThatComesByTwoWaysAfterTheRouterHasRestarted) {
+  redeclare({1, 2});
   const Descriptor relay = socket_at(2);
   std::uint32_t datagrams = 0;
   for (const std::uint32_t first : {900'000, 1}) {
@@ -505,53 +417,27 @@ TEST_F(SflowExport, KnowsASampleThatComesByTwoWaysAfterTheRouterHasRestarted) {
   }
 }
 
-/// The traffic of two ports of arrival leaves by port 9, and is sampled both ways.
-class SflowBothWays : public SflowExport {
- protected:
-  struct Shape {
-    /// The sources of arrivals are this much above their `input`.
-    std::uint32_t member = 0;
-    std::uint32_t departure_source = 9;
-    std::uint32_t departure_sub_agent = 0;
-  };
-  double counted_share(const Shape& shape) {
-    const Buffer header = header_record(100);
-    for (std::uint32_t number = 1; number <= 1000; ++number) {
-      const auto one = [&](std::uint32_t sub_agent, std::uint32_t sampler, std::uint32_t input) {
-        return join({words({5, 1, 0xC6336401, sub_agent, 0, 0}),
-                     list({tagged(1, join({words({number, sampler, 10, 0, 0, input, 9}), list({header})}))})});
-      };
-      const std::uint32_t input = 1 + (number % 2);
-      after(1ms, {one(0, input + shape.member, input), one(shape.departure_sub_agent, shape.departure_source, input)});
-    }
-    return static_cast<double>(meter.total("192.0.2.0/24").packets) / 10'000;
-  }
-};
-
-TEST_F(SflowBothWays, CountOnceAcrossSubAgents) { EXPECT_NEAR(counted_share({.departure_sub_agent = 1}), 1, 0.02); }
-TEST_F(SflowBothWays, CountOnceFromABundle) { EXPECT_NEAR(counted_share({.member = 500}), 1, 0.02); }
-TEST_F(SflowBothWays, CountOnceFromBundleToBundle) {
-  EXPECT_NEAR(counted_share({.member = 500, .departure_source = 609}), 1, 0.02);
-}
-
 /// A router whose samples each give a source, an input and an output.
 class SflowPorts : public SflowExport {
  protected:
   using Ports = std::array<std::uint32_t, 3>;
-  /// Sends these samples a thousand times, and gives how many times a thousand were counted.
-  double counted(std::initializer_list<Ports> samples, std::optional<Ports> rare = {}) {
+  static constexpr std::uint32_t kInternal = 0x3FFF'FFFF;
+  static constexpr std::uint32_t kDiscarded = 0x4000'0102;
+
+  /// Sends these samples of each of 200 packets, over 2 s. Gives how many times each packet was counted.
+  double counted(Samples samples, std::initializer_list<Ports> of_packet) {
+    declared.border_ports = {1, 100, 101};
+    declared.samples = samples;
+    source.reset();
+    source = listen();
     const std::uint64_t before = meter.total("192.0.2.0/24").packets;
-    const auto send_one = [&](const Ports& at) {
-      send(datagram({tagged(1, join({words({1, at[0], 10, 0, 0, at[1], at[2]}), list({header_record(100)})}))}));
-    };
-    for (int round = 0; round < 1000; ++round) {
-      std::ranges::for_each(samples, send_one);
-      if (rare && round % 100 == 0) {
-        send_one(*rare);
+    for (int round = 0; round < 200; ++round) {
+      for (const Ports& at : of_packet) {
+        send(datagram({tagged(1, join({words({1, at[0], 10, 0, 0, at[1], at[2]}), list({header_record(100)})}))}));
       }
-      after(1ms);
+      after(10ms);
     }
-    return static_cast<double>(meter.total("192.0.2.0/24").packets - before) / 10'000;
+    return static_cast<double>(meter.total("192.0.2.0/24").packets - before) / 2000;
   }
   /// In the same unit, the evidence that an actor would get.
   double proved() {
@@ -559,35 +445,148 @@ class SflowPorts : public SflowExport {
     sampler.end_tick(now, now);
     double packets = 0;
     sampler.visit({}, [&](const Sample& one) { packets += static_cast<double>(one.packets); });
-    return packets / 10'000;
+    return packets / 2000;
+  }
+  void expect_once(Samples samples, std::initializer_list<Ports> of_packet) {
+    SCOPED_TRACE(testing::PrintToString(std::vector(of_packet)));
+    EXPECT_EQ(counted(samples, of_packet), 1);
+    EXPECT_THAT(troubles_of(*source), ElementsAre());
+  }
+  static auto advises(const std::string& text) {
+    return ElementsAre(testing::AllOf(StartsWith("exporter_misdeclared: The sFlow exporter edge "), HasSubstr(text)));
   }
 };
 
-TEST_F(SflowPorts, DeparturesThatGiveNoInputCountOnce) {
-  EXPECT_NEAR(counted({{1, 1, 2}, {2, 0, 2}}), 1, 0.02);
-  EXPECT_THAT(troubles_of(*source), ElementsAre(StartsWith("sflow_both_ways")));
-}
-
-TEST_F(SflowPorts, SoDoThoseThatNameTheRouterItselfOrNoSinglePort) {
-  for (const std::uint32_t unknown : {0x3FFF'FFFFU, 0xFFFF'FFFFU, 0x8000'0000U}) {
-    EXPECT_NEAR(counted({{2, 2, unknown}, {3, unknown, 3}, {4, 4, unknown}, {3, unknown, 3}}), 2, 0.04);
+TEST_F(SflowPorts, OnlyArrivalsAtBorderPortsCount) {
+  expect_once(Samples::kArrivals, {{1, 1, 2}, {3, 3, 4}});
+  EXPECT_EQ(meter.counters().not_entering, 200U);
+  expect_once(Samples::kArrivals, {{1, 1, 2}, {1, 2, 1}});
+  for (const Ports& at : {Ports{1, 1, 1}, {11, 100, 200}, {0, 1, 2}, {1, 0, 0}, {1, kInternal, kInternal}}) {
+    expect_once(Samples::kArrivals, {at});
   }
 }
 
-TEST_F(SflowPorts, APortThatMovesToAnotherBundleCountsOnce) {
-  for (const std::uint32_t bundle : {100, 101}) {
-    EXPECT_NEAR(counted({{1, 1, bundle}, {11, 1, bundle}, {2, 2, bundle}, {11, 2, bundle}}), 2, 0.04);
+TEST_F(SflowPorts, WhatIsSampledBothWaysAndShowsItCountsAsItArrives) {
+  expect_once(Samples::kBoth, {{1, 1, 2}, {2, 1, 2}});
+  expect_once(Samples::kBoth, {{1, 1, 2}});
+  expect_once(Samples::kBoth, {{11, 100, kDiscarded}});
+  for (const std::uint32_t unknown : {0U, kInternal, 0xFFFF'FFFFU, 0x8000'0000U}) {
+    expect_once(Samples::kBoth, {{1, 1, unknown}, {2, unknown, 2}});
   }
+  expect_once(Samples::kDepartures, {{2, 1, 2}});
 }
 
-TEST_F(SflowPorts, MembersThatSampleArrivalsAllCountThoughThereIsOneWayOut) {
-  EXPECT_NEAR(counted({{11, 501, 2}, {12, 501, 2}}, Ports{12, 502, 2}), 2.01, 0.01);
-  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("twice the limit for a ban")));
+TEST_F(SflowPorts, TrafficThatLeavesByItsPortOfArrivalCountsAndProvesOnce) {
+  expect_once(Samples::kBoth, {{1, 1, 1}, {1, 1, 1}});
+  EXPECT_EQ(proved(), 1);
+  EXPECT_EQ(counted(Samples::kBoth, {{1, 1, 1}, {1, 1, 1}, {1, 1, 2}, {2, 1, 2}}), 2);
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
 }
 
-TEST_F(SflowPorts, WhatMayHaveCountedTwiceIsEvidenceOnce) {
-  EXPECT_NEAR(counted({{11, 100, 200}, {21, 100, 200}}), 2, 0.01);
-  EXPECT_NEAR(proved(), 1, 0.3) << "the sampler thins them";
+TEST_F(SflowPorts, SoDoesThatBetweenTwoVlansOfATrunkOrTwoBundles) {
+  expect_once(Samples::kBoth, {{1, 101, 102}, {1, 101, 102}});
+  EXPECT_EQ(proved(), 1);
+  expect_once(Samples::kBoth, {{11, 100, 200}, {21, 100, 200}});
+}
+
+TEST_F(SflowPorts, WhatIsSampledTwiceCountsOnceWhateverItsSamplesShow) {
+  expect_once(Samples::kTwice, {{1, 1, 0}, {1, 1, 1}});
+  EXPECT_EQ(proved(), 1);
+  expect_once(Samples::kTwice, {{1, 1, 102}, {1, 1, 102}});
+  expect_once(Samples::kTwice, {{1, 1, 200}, {21, 1, 200}});
+  expect_once(Samples::kTwice, {{11, 100, 2}, {2, 100, 2}});
+  expect_once(Samples::kTwice, {{1, 1, kDiscarded}});
+}
+
+TEST_F(SflowPorts, ARouterThatShowsOnlySomeDirectionsProvesNoMoreThanPassedAndIsNamed) {
+  counted(Samples::kBoth, {{1, 1, 0}, {1, 1, 1}});
+  EXPECT_EQ(proved(), 1);
+  EXPECT_THAT(troubles_of(*source), advises(R"(samples = "twice")"));
+  counted(Samples::kBoth, {{11, 100, 2}, {2, 100, 2}});
+  EXPECT_THAT(troubles_of(*source), advises(R"(samples = "twice")"));
+}
+
+TEST_F(SflowPorts, DeparturesThatAreNotDeclaredAreLeftOutAndNamedUntilTheyAre) {
+  EXPECT_EQ(counted(Samples::kArrivals, {{1, 1, 2}, {2, 1, 2}}), 1);
+  EXPECT_THAT(troubles_of(*source), advises(R"(samples = "both")"));
+  declared.samples = Samples::kBoth;
+  redeclare();
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+}
+
+TEST_F(SflowPorts, ARouterOfWhichNothingCountsIsNamedUnlessItHasNoBorder) {
+  EXPECT_EQ(counted(Samples::kBoth, {{2, 1, 2}}), 0);
+  EXPECT_THAT(troubles_of(*source), advises("its border port 1 only as it leaves"));
+  EXPECT_EQ(counted(Samples::kArrivals, {{7, 7, 2}, {8, 8, 2}}), 0);
+  EXPECT_THAT(troubles_of(*source), advises("the ports 7, 8,"));
+  declared.border_ports.emplace();
+  redeclare();
+  for (int tick = 0; tick < 50; ++tick) {
+    after(100ms, {sample});
+  }
+  EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+}
+
+TEST_F(SflowExport, OfTwoRoutersInSeriesOnlyTheBorderCounts) {
+  Routers routers;
+  for (const std::uint32_t host : {1, 2}) {
+    declared.border_ports = host == 1 ? std::vector{1U} : std::vector<std::uint32_t>();
+    routers.add({.name = std::to_string(host), .senders = {{Address::ipv4(0x7F000000 + host)}}, .measuring = declared});
+  }
+  options.routers = std::make_shared<const Routers>(routers);
+  source->set_options(options);
+  const Descriptor core = socket_at(2);
+  for (std::uint32_t number = 1; number <= 100; ++number) {
+    send(numbered(number), &core);
+    after(30ms, {numbered(number)});
+  }
+  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 1000U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+}
+
+TEST_F(SflowExport, RoutersThatNameNoAgentCountAsTheyAreDeclared) {
+  const Descriptor second = socket_at(2);
+  std::uint32_t number = 1;
+  const auto counted = [&] {
+    const std::uint64_t before = meter.total("192.0.2.0/24").packets;
+    for (int nth = 0; nth < 50; ++nth) {
+      ++number;
+      const Buffer samples = list({counted_sample(number, 0)});
+      send(join({words({5, 1, 0, 0, 9000 + number, 900'000 + number}), samples}), &second);
+      after(1ms, {join({words({5, 1, 0, 0, number, 900'000 + number}), samples})});
+    }
+    return meter.total("192.0.2.0/24").packets - before;
+  };
+  redeclare({1, 2});
+  EXPECT_EQ(counted(), 500U);
+  Routers apart;
+  for (const std::uint32_t host : {1, 2}) {
+    apart.add({.name = std::to_string(host), .senders = {{Address::ipv4(0x7F000000 + host)}}, .measuring = declared});
+  }
+  options.routers = std::make_shared<const Routers>(apart);
+  source->set_options(options);
+  EXPECT_EQ(counted(), 1000U);
+}
+
+TEST_F(SflowExport, TheLowerOfTheStatedAndTheDeclaredRateCountsUnlessTheDeclarationOverrules) {
+  const auto counted_under = [this](Sampling sampling, bool overrules = false) {
+    declared.sampling = sampling;
+    declared.sampling_overrules = overrules;
+    redeclare();
+    const std::uint64_t before = meter.total("192.0.2.0/24").packets;
+    after(10ms, {sample});
+    return meter.total("192.0.2.0/24").packets - before;
+  };
+  EXPECT_EQ(counted_under({4, 4}), 4U);
+  EXPECT_EQ(meter.counters().left_out_packets, 6U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("Write sampling = 10 in")));
+  EXPECT_EQ(counted_under({50, 50}), 10U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre(HasSubstr("Write sampling = 10 in")));
+  EXPECT_EQ(counted_under({50, 50}, true), 50U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
+  EXPECT_EQ(counted_under({4, 50}), 10U);
+  EXPECT_THAT(troubles_of(*source), ElementsAre());
 }
 
 TEST_F(SflowExport, CountsAllOfASamplerForAWholeRouterWithOneUplink) {
@@ -597,17 +596,6 @@ TEST_F(SflowExport, CountsAllOfASamplerForAWholeRouterWithOneUplink) {
         {datagram({tagged(1, join({words({number, 0, 10, 0, 0, 1 + (number % 3), 9}), list({header_record(100)})}))})});
   }
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 10'000U);
-}
-
-TEST_F(SflowExport, CountsBothDirectionsOnceThoughTheyComeInLongRuns) {
-  std::uint32_t number = 0;
-  after(1ms, {datagram({passing(9, ++number, "2001:db8::1")})});
-  for (int batch = 0; batch < 8; ++batch) {
-    for (int index = 0; index < 600; ++index) {
-      after(index == 0 ? 1s : 0s, {datagram({passing(index < 300 ? 1 : 9, ++number, "2001:db8::1")})});
-    }
-  }
-  EXPECT_EQ(meter.total("2001:db8::/32").packets, 10 + (8 * 3000U));
 }
 
 /// An agent whose packets are all alike.
@@ -650,16 +638,7 @@ class SflowRuns : public SflowExport {
   std::uint64_t sent = 0;
 };
 
-TEST_F(SflowRuns, AllCountThoughARestartRepeatsEveryByte) {
-  for (int run = 0; run < 4; ++run) {
-    const Descriptor fresh = socket_at(1);
-    Probe probe;
-    play(probe, 400, run % 2 == 0 ? &fresh : nullptr);
-  }
-  expect_all_counted();
-}
-
-TEST_F(SflowRuns, OrOnlyAPortOrOnlyTheNumbersRestart) {
+TEST_F(SflowRuns, AllCountThoughAPortOrTheNumbersRestart) {
   Probe probe{.uptime_ms = 900'000};
   play(probe, 30);
   probe.samples = 0;
@@ -733,41 +712,14 @@ TEST_F(SflowRuns, NorACopyAtAnotherInputWhoseSamplesAreForgotten) {
 }
 
 TEST_F(SflowRuns, NorThoseOfASecondAgentThatIsTheSameRouter) {
+  redeclare({1, 2});
   Probe probe{7000, 900'000, 7000};
   Probe twin = probe;
   ++twin.agent;
-  meter.tally().gates().join({Address::ipv4(twin.agent), Address::ipv4(INADDR_LOOPBACK)}, Address::ipv4(probe.agent),
-                             {}, {});
   for (int i = 0; i < 100; ++i, ++sent) {
     after(10ms, {twin.next(), probe.next()});
   }
   expect_all_counted();
-}
-
-TEST_F(SflowRuns, APortsCountersShowWhetherTrafficThatTurnsBackIsSampledTwice) {
-  std::uint32_t agent = 0;
-  // The outputs that the samples of one packet give.
-  for (const auto& outputs : std::vector<std::vector<std::uint32_t>>{{1, 1}, {0, 1}, {1}}) {
-    std::uint32_t number = 0;
-    std::uint64_t before = 0;
-    const auto deliver = [&, own = ++agent](const Buffer& one) {
-      ++number;
-      after(5ms, {join({words({5, 1, own, 0, number, 5 * number}), list({one})})});
-    };
-    for (std::uint32_t packets = 0; packets < 40'000; packets += 10) {
-      before = packets == 20'000 ? meter.total("192.0.2.0/24").packets : before;
-      for (const std::uint32_t output : outputs) {
-        deliver(tagged(1, join({words({number, 1, 10, 0, 0, 1, output}), list({header_record(100)})})));
-      }
-      if (packets % 5000 == 0) {
-        // One reading is old, which by itself looks like sampling both ways.
-        const Buffer each_way = words({outputs.size() == 1 && packets == 25'000 ? 22'500 : packets});
-        deliver(tagged(2, join({words({1, 1}),
-                                list({tagged(1, join({Buffer(32), each_way, Buffer(28), each_way, Buffer(20)}))})})));
-      }
-    }
-    EXPECT_NEAR(static_cast<double>(meter.total("192.0.2.0/24").packets - before), 20'000, 400) << agent;
-  }
 }
 
 TEST_F(SflowRuns, EqualSamplesOfTwoSubAgentsAllCount) {
@@ -778,35 +730,18 @@ TEST_F(SflowRuns, EqualSamplesOfTwoSubAgentsAllCount) {
   expect_all_counted();
 }
 
-TEST_F(SflowRuns, BothDirectionsFromTwoAddressesCountOnceOnlyIfTheyStartedTogether) {
-  const Descriptor other = socket_at(2);
-  for (const std::uint32_t older_ms : {0, 60'000}) {
-    const std::uint64_t before = meter.total("2001:db8::/32").packets;
-    for (std::uint32_t number = 1; number <= 500; ++number) {
-      const auto one = [&](std::uint32_t sampled_at, std::uint32_t uptime_ms) {
-        return join({words({5, 1, 0xC6336401 + older_ms, sampled_at, number, uptime_ms}),
-                     list({passing(sampled_at, number, "2001:db8::1")})});
-      };
-      send(one(9, 900'000 + older_ms), &other);
-      after(1ms, {one(1, 900'000)});
-    }
-    EXPECT_EQ(meter.total("2001:db8::/32").packets - before, older_ms == 0 ? 5000U : 10'000U);
-  }
-}
-
 TEST_F(SflowRuns, AnExporterThatRestartsWithAnotherAddressIsNotMissed) {
+  redeclare({1, 66, 77, 78});
   for (const std::uint32_t host : {66, 77, 78}) {
     const Descriptor from = socket_at(host);
     Probe probe{.uptime_ms = 100'000 - (1000 * host), .samples = 1000 * host};
     play(probe, 300, &from);
   }
   expect_all_counted();
-  Probe namesake{.uptime_ms = 900'000};
-  play(namesake, 300);
-  EXPECT_THAT(losses(), ElementsAre(testing::ContainsRegex("sflow_silent.*sends from 127.0.0.78")));
 }
 
 TEST_F(SflowRuns, AnExporterThatChangesItsAddressIsNotMissed) {
+  redeclare({1, 66, 77, 78});
   Probe probe{.datagrams = 7000, .uptime_ms = 900'000};
   for (const int stay : {300, 1, 1, 1, 2, 300, 300}) {
     for (const std::uint32_t host : {66, 77, 78}) {
@@ -818,6 +753,7 @@ TEST_F(SflowRuns, AnExporterThatChangesItsAddressIsNotMissed) {
 }
 
 TEST_F(SflowRuns, NorIfTheChangeLosesSomeAndDelaysOthers) {
+  redeclare({1, 66, 77, 78});
   const Descriptor old_way = socket_at(66);
   Probe probe{.datagrams = 7000, .uptime_ms = 900'000};
   play(probe, 100, &old_way);
@@ -867,61 +803,9 @@ TEST_F(SflowRuns, AndTheSamplesOfBothHaveTimes) {
   EXPECT_GT(std::ranges::count_if(meter.passed(), [](const auto& one) { return one.first != Period{}; }), 100);
 }
 
-TEST_F(SflowRuns, WhatWaitsForItsOwnerEntersOnlyTheTotalsAndOnlyThere) {
-  source.reset();
-  options.is_contested = true;
-  source = listen();
-  const Descriptor other = socket_at(2);
-  Probe own{.uptime_ms = 900'000};
-  Probe others{.uptime_ms = 100'000};
-  play(own, 10);
-  play(others, 7, &other);
-  EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
-
-  ExporterGates& gates = meter.tally().gates();
-  gates.begin()->second.take_starts();
-  gates.begin()->second.grant(now);
-  meter.tally().take_outcome(gates.begin()->second);
-  gates.rbegin()->second.shut();
-  play(others, 7, &other);
-  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 100U);
-  EXPECT_THAT(meter.passed(), ElementsAre(std::pair(Period{}, 100)));
-}
-
-TEST_F(SflowRuns, AtTheOnlyListenerTheyEnterTheRatesAtOnceAndTheTotalsWithAGrant) {
-  Adder signals(16, 1024);
-  meter.tally().signal_in(signals);
-  Probe probe{.uptime_ms = 900'000};
-  play(probe, 10);
-  EXPECT_EQ(meter.total("192.0.2.0/24"), Counts{});
-  std::uint64_t signalled = 0;
-  signals.collect([&](std::span<const Entry> entries, std::optional<Period>) {
-    std::ranges::for_each(entries, [&](const Entry& entry) { signalled += entry.counts.packets; });
-  });
-  EXPECT_EQ(signalled, 100U);
-
-  ExporterGate& gate = meter.tally().gates().begin()->second;
-  gate.take_starts();
-  gate.grant(now);
-  meter.tally().take_outcome(gate);
-  EXPECT_EQ(meter.total("192.0.2.0/24").packets, 100U);
-  EXPECT_THAT(meter.passed(), ElementsAre(std::pair(Period{}, 100)));
-}
-
-TEST_F(SflowRuns, SendersThatNameNoAgentHaveOneAgentAtTheirGates) {
-  const Descriptor other = socket_at(2);
-  Probe first{.uptime_ms = 900'000, .agent = 0};
-  Probe second{.uptime_ms = 100'000, .agent = 0};
-  play(first, 3);
-  play(second, 3, &other);
-  expect_all_counted();
-  const auto of_no_agent = testing::Key(testing::Field(&ExporterName::agent, Address()));
-  EXPECT_THAT(meter.tally().gates(), ElementsAre(of_no_agent, of_no_agent));
-}
-
 TEST_F(SflowExport, NamesAnExporterWithNoUptimeUnlessAHoldIsDeclared) {
   source.reset();
-  options.hold.reset();
+  declared.timeout.reset();
   source = listen();
   after(10ms, {sample, sample, sample});
   EXPECT_EQ(meter.total("192.0.2.0/24").packets, 30U);
@@ -931,9 +815,9 @@ TEST_F(SflowExport, NamesAnExporterWithNoUptimeUnlessAHoldIsDeclared) {
 }
 
 TEST_F(SflowExport, NamesAnExporterThatSamplesMergedPackets) {
-  const auto troubles_after = [&](const Buffer& record, std::uint16_t mtu = ExporterOptions().mtu) {
+  const auto troubles_after = [&](const Buffer& record, std::uint16_t mtu = Measuring().mtu) {
     source.reset();
-    options.mtu = mtu;
+    declared.mtu = mtu;
     source = listen();
     after(10ms, {datagram({flow_sample(10, {record})})});
     return troubles_of(*source);
@@ -943,7 +827,7 @@ TEST_F(SflowExport, NamesAnExporterThatSamplesMergedPackets) {
   }
   EXPECT_THAT(troubles_after(cut_record(2858, 2840)), ElementsAre(StartsWith("input_offload")));
   EXPECT_THAT(troubles_after(cut_record(9018, 9000)),
-              ElementsAre(testing::ContainsRegex("^input_offload: .*raise exporter_mtu")));
+              ElementsAre(testing::ContainsRegex("^input_offload: .*raise mtu")));
   EXPECT_THAT(troubles_after(cut_record(9018, 9000), 9000), ElementsAre());
   EXPECT_THAT(troubles_after(cut_record(1518, 65'535)), ElementsAre()) << "only the packet's sender says so";
 }

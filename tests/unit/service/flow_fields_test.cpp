@@ -5,6 +5,7 @@
 #include "../ingest/flow_router.hpp"
 #include "detector/attacks/sample_exchange.hpp"
 #include "detector/inputs/ipfix/ipfix_decoder.hpp"
+#include "detector/inputs/scale.hpp"
 #include "detector/inputs/target_counter.hpp"
 #include "detector/proof/filter_choice.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
@@ -27,7 +28,7 @@ Packet flow_with(FlowRouter::Fields fields, std::uint64_t packets = 10'000) {
   FlowRouter router;
   std::size_t pool = FlowDefinitions::kMostBytes;
   const auto bytes = router.datagram(kNow, {router.whole(300, fields)});
-  return FlowDecoder(pool, pool).decode(parse_ipfix(bytes).value(), 0).records.at(0).packet;
+  return FlowDecoder(Measuring{}, pool, pool).decode(parse_ipfix(bytes).value(), 0).records.at(0).packet;
 }
 
 /// What an actor learns of the packet under a host's limit with this `match`, or else as a prefix's traffic.

@@ -1,677 +1,412 @@
-// How a router's owner is found and changed.
-#include <random>
+// One router's moves, each as a script of events.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
-#include "shared_exporter.hpp"
+#include "router_world.hpp"
 
-namespace tallycast::service::owners {
+namespace tallycast::service::owners_test {
 namespace {
 
-TEST_F(SharedExporter, CountsOnceFromItsFirstSampleAndAcrossItsPauses) {
-  for (const Duration pause : {1s, 3s, 4s, 100s}) {
-    first.hears = second.hears = true;
-    const Duration lost = counted(0);
-    run(5s);
-    EXPECT_EQ(counted(0), lost);
-    EXPECT_FALSE(second.finds_owner_lacking(now));
-    first.hears = second.hears = false;
-    run(pause);
-  }
-}
-
-TEST_F(SharedExporter, ItsCountsWaitForTheWitnessesAndThenCountOnce) {
-  for (const Link link : {Link::kDown, Link::kLosesAnswersToSwaps, Link::kUp}) {
-    cells.set_link(link);
-    run(30s);
-    EXPECT_EQ(counted(0), link == Link::kDown ? 30s : 0s);
-  }
-}
-
-TEST_F(SharedExporter, StaysWithAnOwnerThatDiesAndReturnsEvenOnAnEmptyFolder) {
-  run(2s);
-  EXPECT_EQ(first.kept.size(), 1U);
-  first.ownership.reset();
-  run(20s);
-  first.kept.clear();
-  first.start(now);
-  run(5s);
-  EXPECT_EQ(counted(0), 20s);
-  EXPECT_TRUE(second.kept.empty());
-}
-
-TEST_F(SharedExporter, PassesOnWhenItsOwnerStopsCleanly) {
-  run(2s);
-  first.ownership->begin_to_stop(now);
-  first.ownership->settle(owner_cell_of(kAgent), now);
-  first.ownership.reset();
-  EXPECT_TRUE(first.kept.empty());
-  run(5s);
-  first.start(now);
-  run(5s);
-  EXPECT_EQ(counted(0), 0s);
-}
-
-TEST_F(SharedExporter, StaysInTheListOfAStoppedOwnerIfNobodyElseHearsIt) {
-  second.hears = false;
-  run(2s);
-  first.ownership->begin_to_stop(now);
-  first.ownership->settle(owner_cell_of(kAgent), now);
-  EXPECT_EQ(first.kept.size(), 1U);
-}
-
-TEST_F(SharedExporter, LosesNoCountWhenItIsPointedAtAnotherReplicaAndBack) {
-  for (const bool to_first : {true, false, true, false}) {
-    first.hears = to_first;
-    second.hears = !to_first;
-    run(6s);
-    EXPECT_EQ(counted(0), 0s);
-    EXPECT_FALSE((to_first ? first : second).reports_loss());
-  }
-}
-
-TEST_F(SharedExporter, MovesByCommandOnlyOnceItsOwnerHasStoppedCounting) {
-  run(2s);
-  ASSERT_TRUE(order_move(cells, kRouter, 2, Move::kAsk));
-  run(5s);
-  EXPECT_EQ(counted(0), 0s);
-  EXPECT_EQ(second.kept.size(), 1U);
-
-  second.ownership.reset();
-  ASSERT_TRUE(order_move(cells, kRouter, 1, Move::kAsk));
-  run(5s);
-  EXPECT_EQ(totals.back(), 0);
-  ASSERT_TRUE(order_move(cells, kRouter, 1, Move::kForce));
-  const std::size_t unsignalled = next() - first.signalled;
-  expect_fenced_takeover(first);
-  EXPECT_LE(next() - first.signalled - unsignalled, std::size_t{1s / kGap});
-  second.start(now);
-  run(5s);
-  EXPECT_TRUE(second.kept.empty());
-}
-
-TEST_F(SharedExporter, MovesExactlyAtAnyPhaseToAndFromAReplicaThatHearsItLate) {
-  second.lag = 20;
-  run(3s);
-  for (int move = 0; move < 20; ++move) {
-    ASSERT_TRUE(order_move(cells, kRouter, 2 - (move % 2), Move::kAsk));
-    run(4s + (move * kGap));
-    EXPECT_EQ((move % 2 == 0 ? second : first).kept.size(), 1U);
-  }
-  EXPECT_EQ(counted(0), 0s);
-}
-
-class Handover : public SharedExporter, public testing::WithParamInterface<bool> {
+class Owners : public testing::Test, public World {
  protected:
-  Handover() { first.has_uptime = second.has_uptime = third.has_uptime = GetParam(); }
+  void SetUp() override { run(3s); }
 
-  void add_third() {
-    collectors.push_back(&third);
-    third.start(now);
+  void expect_each_once() {
+    finish();
+    EXPECT_EQ(counted(1), packets.size());
+    EXPECT_TRUE(std::ranges::all_of(packets, [](const Packet& packet) { return packet.signalled <= 1; }));
   }
-
-  Collector third{3, cells, totals};
+  /// Gives for how long packets are missing.
+  Duration expect_once_or_reported() {
+    finish();
+    for (const Packet& packet : packets) {
+      EXPECT_TRUE(packet.counted == 1 || (packet.counted == 0 && packet.is_reported))
+          << (packet.sent - packets.front().sent) / 1ms << " ms:" << packet.story;
+    }
+    return kStep * counted(0);
+  }
+  State state(std::uint16_t id) { return nodes[id].state_of(router().declared); }
+  void cut_off(std::uint16_t id, Way way = Way::kDown) { nodes[id].ways[0].state = nodes[id].ways[1].state = way; }
+  void set_witnesses(Way way) {
+    for (std::uint16_t id = 0; id < kReplicas; ++id) {
+      cut_off(id, way);
+    }
+  }
+  Router& router() { return routers.front(); }
 };
-INSTANTIATE_TEST_SUITE_P(WithAndWithoutUptime, Handover, testing::Bool());
 
-TEST_P(Handover, IsExactOverAPathThatIsEightSecondsSlower) {
-  second.lag = 160;
+TEST_F(Owners, OnlyTheDeclaredOneCountsARouterThatSendsToAll) {
+  router().sends_to = {0, 1, 2};
   run(20s);
-  move(first, 2);
-  run(20s);
-  expect_exact();
+  EXPECT_EQ(state(1), State::kOthers);
+  EXPECT_FALSE(nodes[1].gates.hold_counts());
+  expect_each_once();
 }
 
-TEST_P(Handover, IsExactOverSuchAPathWhenTheOwnerAloneStopsHearing) {
-  second.lag = 160;
+TEST_F(Owners, ItStaysWithAnOwnerThatRestarts) {
+  router().sends_to = {0, 1};
+  nodes[0].kill();
+  run(20s);
+  const Time back = now;
+  nodes[0].start();
+  run(2s);
+  finish();
+  EXPECT_EQ(counted(1, back), 2s / kStep);
+  EXPECT_EQ(counted(0), 20s / kStep);
+}
+
+TEST_F(Owners, WithNoWitnessesItFlagsAndThenCountsAllThatItHeld) {
+  set_witnesses(Way::kDown);
+  run(60s);
+  EXPECT_TRUE(nodes[0].gates.hold_counts());
+  EXPECT_EQ(packets.back().signalled, 1);
+  EXPECT_EQ(packets.back().counted, 0);
+  set_witnesses(Way::kUp);
+  expect_each_once();
+}
+
+TEST_F(Owners, TheHolderCountsOnUntilTheDeclaredOwnerHearsTheRouter) {
+  move(1);
   run(30s);
-  first.hears = false;
-  run(20s);
-  expect_exact();
+  EXPECT_EQ(state(0), State::kHolder);
+  EXPECT_EQ(packets.back().signalled, 1);
+  router().sends_to = {1};
+  run(5s);
+  EXPECT_EQ(state(1), State::kHolder);
+  expect_each_once();
 }
 
-TEST_P(Handover, IsExactWhenTheSlowHeirGivesItBackAtOnce) {
-  second.lag = 40;
-  run(5s);
-  move(first, 2);
+TEST_F(Owners, AnHeirSaysThatItHoldsCountsUntilTheyAreInTheTotals) {
+  move(1);
+  run(1s);
+  router().sends_to = {1};
+  for (int step = 0; step < 100; ++step) {
+    run(kStep);
+    EXPECT_EQ(nodes[1].gates.hold_counts(), counted(0) != 0);
+  }
+  expect_each_once();
+}
+
+struct Habits {
+  Duration old_delay{};
+  Duration new_delay{};
+  std::uint32_t tick_ms = 1;
+  std::size_t cards = 1;
+  unsigned period = 1;
+  bool restamps = false;
+};
+
+class Move : public Owners, public testing::WithParamInterface<Habits> {
+ protected:
+  void SetUp() override {
+    nodes[0].delay = GetParam().old_delay;
+    nodes[1].delay = GetParam().new_delay;
+    router().tick_ms = GetParam().tick_ms;
+    router().cards.resize(GetParam().cards, router().cards.front());
+    router().period = GetParam().period;
+    router().restamps = GetParam().restamps;
+    run(10s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Routers, Move,
+                         testing::Values(Habits{}, Habits{.old_delay = 1s}, Habits{.new_delay = 8s},
+                                         Habits{.new_delay = 8s, .tick_ms = 1000}, Habits{.tick_ms = 1000},
+                                         Habits{.cards = 100}, Habits{.tick_ms = 1000, .period = 100},
+                                         Habits{.restamps = true}));
+
+TEST_P(Move, IsExactIfTheRouterSendsToBoth) {
+  router().sends_to = {0, 1};
+  move(1);
+  run(20s);
+  EXPECT_EQ(state(0), State::kOthers);
+  expect_each_once();
+}
+
+TEST_P(Move, IsExactIfTheRouterTurns) {
+  move(1);
+  run(1s);
+  router().sends_to = {1};
+  run(20s);
+  expect_each_once();
+}
+
+TEST_P(Move, IsExactIfTheRouterLeavesItsOwnerWhileTheWitnessesAreAway) {
+  router().sends_to = {0, 1};
+  move(1);
   run(500ms);
-  move(second, 1);
+  set_witnesses(Way::kDown);
+  run(6s);
+  router().sends_to = {1};
+  run(14s);
+  set_witnesses(Way::kUp);
   run(5s);
-  expect_exact();
+  expect_each_once();
 }
 
-TEST_P(Handover, CountsAnOvertakenDatagramOnceHoweverLateItIs) {
-  run(2s);
-  for (const Duration lateness : {100ms, 6900ms, 9000ms, 30'000ms, 59'000ms, 70'000ms, 100ms}) {
-    const auto [late, sent] = delay_one();
-    move(first, 2);
-    run(lateness);
-    first.take(late, sent, now);
-    run(lateness == 9s ? 0s : 3s);
-    second.take(late, sent, now);
-    run(1s);
-    expect_exact();
-    move(second, 1);
-    run(2s);
+TEST_F(Owners, AMoveIsExactWhicheverReplicaGetsTheRevisionLate) {
+  router().sends_to = {0, 1};
+  for (const std::uint16_t owner : {1, 0, 1, 0}) {
+    nodes[0].lag = 4s;
+    move(owner);
+    run(10s);
+    EXPECT_EQ(state(owner), State::kHolder);
   }
+  expect_each_once();
 }
 
-TEST_P(Handover, CountsOneOnceThatTheHeirTakesForAnotherRun) {
-  run(20s);
-  const auto [late, sent] = delay_one();
-  move(first, 2);
-  run(9s);
-  first.take(late, sent, now);
-  run(3s);
-  second.forget_runs();
-  second.take(late, sent, now);
-  second.poll(now);
-  expect_exact();
-}
-
-TEST_P(Handover, CountsAnOvertakenDatagramWhoseOwnerHasStopped) {
-  run(2s);
-  for (const Duration lateness : {100ms, 2000ms}) {
-    const auto [late, sent] = delay_one();
-    move(first, 2);
-    first.ownership.reset();
-    // The earlier one comes before the heir has taken over.
-    cells.set_link(lateness < 1s ? Link::kDown : Link::kUp);
-    run(lateness);
-    second.take(late, sent, now);
-    cells.set_link(Link::kUp);
-    run(2s);
-    expect_exact();
-    first.start(now);
-    run(2s);
-    move(second, 1);
-    run(12s);
+TEST_F(Owners, AMoveThatIsTakenBackAtAnyPhaseIsExact) {
+  router().sends_to = {0, 1};
+  for (Duration phase = kStep; phase < 4s; phase += kStep) {
+    move(1);
+    run(phase);
+    move(0);
+    run(4s);
   }
+  expect_each_once();
 }
 
-TEST_P(Handover, CountsOneThatWasLateOnlyAtTheOwnerThoughTheHeirLags) {
-  second.lag = 40;
-  run(20s);
-  first.delayed = Key{next()};
-  run(200ms);
-  move(first, 2);
-  first.ownership.reset();
-  run(5s);
-  expect_exact();
-}
-
-TEST_P(Handover, DoesNotTakeAnEarlyStragglerForARestart) {
-  run(2s);
-  const Key late{next()};
-  const Time sent = now + kGap;
-  second.delayed = late;
-  run(1s);
-  move(first, 2);
-  run(1s);
-  second.take_stray(late, sent, now);
-  run(1s);
-  expect_exact();
-}
-
-TEST_P(Handover, DoublesNoneThatOnlyAnEarlierOwnerGot) {
-  add_third();
-  run(20s);
-  second.delayed = Key{next()};
-  run(200ms);
-  move(first, 2);
-  run(500ms);
-  move(second, 3);
-  run(2s);
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactIfAnHeirPassesItOnBeforeItKnowsThatItHasIt) {
-  run(20s);
-  move(first, 2);
-  cells.set_link(Link::kLosesAnswersToSwaps);
-  run(500ms);
-  cells.set_link(Link::kUp);
-  move(second, 1);
-  run(2s);
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactIfARestartedOwnerStopsWhenItHasHeardOnlyAStraggler) {
-  run(20s);
-  const auto [late, sent] = delay_one();
-  const Key killed{next()};
-  first.start(now);
-  first.take(late, sent, now);
-  first.poll(now);
-  run(first.ownership->releases_from(now) - now);
-  first.ownership->begin_to_stop(now);
-  first.ownership->settle(owner_cell_of(kAgent), now);
-  first.ownership.reset();
-  run(2s);
-  EXPECT_EQ(counted(0), 0s);
-  // Nothing shows what the killed run counted after its last list. All else is known.
+TEST_F(Owners, AMoveIsExactThoughTheRouterIsRenamedAndGivenAnAgentWithIt) {
+  router().sends_to = {0, 1};
+  nodes[0].lag = 1s;
+  router().declared.name = "edge";
+  router().declared.senders = {{router().declared.senders.front().from, Address::ipv4(7)}, {Address::ipv4(8)}};
+  move(1);
   run(10s);
-  for (const Key key : second.reported) {
-    EXPECT_LT(key, killed);
-    EXPECT_GE(raw(key), raw(killed) - (3s / kGap));
-  }
+  EXPECT_EQ(state(1), State::kHolder);
+  expect_each_once();
 }
 
-TEST_P(Handover, DoublesNothingIfThatStragglerIsAllThatItHears) {
-  run(20s);
-  const Key late{next()};
-  const Time sent = now + kGap;
-  first.delayed = late;
+TEST_F(Owners, ARouterThatBeginsNewNumbersAsItTurnsLosesNothing) {
+  router().numbers_apart = true;
+  router().tick_ms = 1000;
   run(1s);
-  first.hears = false;
-  first.start(now);
-  first.take(late, sent, now);
+  move(1);
+  run(1200ms);
+  router().sends_to = {1};
   run(10s);
-  EXPECT_LE(counted(0), 3s);
+  expect_each_once();
 }
 
-TEST_P(Handover, DoublesNothingIfARestartedOwnerStillFindsTheCutBeforeItsOwn) {
-  run(20s);
-  move(first, 2);
-  run(2s);
-  second.hears = false;
-  second.start(now);
-  run(10s);
-  EXPECT_LE(counted(0), 3s);
-}
-
-TEST_P(Handover, IsExactAfterMoreGapsThanACutLists) {
-  run(20s);
-  for (int datagram = 0; datagram < 2000; ++datagram) {
-    // One with no flow samples comes to no gate.
-    totals.insert(totals.end(), {1, 0});
-    first.take(Key{next() - 1}, now, now);
-    second.take(Key{next() - 1}, now, now);
-  }
-  move(first, 2);
-  run(2s);
-  expect_exact();
-}
-
-TEST_P(Handover, LosesNothingIfARestartedOwnerHasNeverHeardIt) {
-  run(2s);
-  first.hears = second.hears = false;
-  first.start(now);
-  run(20s);
-  second.hears = true;
-  run(5s);
-  EXPECT_EQ(counted(0), 20s);
-}
-
-TEST_P(Handover, IsExactWhenEveryDatagramIsLateAtRandom) {
-  std::minstd_rand random(139);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  add_third();
+TEST_F(Owners, NorDoesOneThatIsRestartedToTurn) {
+  move(1);
   run(1s);
-  first.hears = second.hears = third.hears = false;
-  std::multimap<Time, std::tuple<Collector*, Key, Time>> on_the_way;
-  constexpr std::uint32_t kSent = 6000;
-  while (next() < kSent + 1500) {
-    const Time sent = now + kGap;
-    const Time due = sent + (kGap * static_cast<int>(random() % 20 == 0 ? random() % 1200 : 0));
-    for (Collector* const at : collectors) {
-      on_the_way.emplace(due + (kGap * static_cast<int>(random() % 60)), std::tuple(at, Key{next()}, sent));
-    }
-    run(kGap);
-    while (!on_the_way.empty() && on_the_way.begin()->first <= now) {
-      const auto [at, key, when] = on_the_way.extract(on_the_way.begin()).mapped();
-      at->take(key, when, now);
-    }
-    if (random() % 60 == 0) {
-      ASSERT_TRUE(order_move(cells, kRouter, 1 + (random() % 3), Move::kAsk));
-    }
-  }
-  EXPECT_EQ(std::count(totals.begin(), totals.begin() + kSent, 1), kSent);
-}
-
-TEST_P(Handover, IsExactIfTheSlowHeirHasHeardNothingYet) {
-  second.lag = 58;
-  run(kGap);
-  move(first, 2);
+  router().reboot(now);
+  router().sends_to = {1};
   run(10s);
-  expect_exact();
+  expect_each_once();
 }
 
-TEST_P(Handover, IsExactIfTheSlowHeirRestartsAsItTakesOver) {
-  second.lag = 58;
+TEST_F(Owners, ARouterThatSendsOtherNumbersToEachLosesTwoSecondsAndThatIsReported) {
+  router().numbers_apart = true;
+  router().sends_to = {0, 1};
+  move(1);
+  run(10s);
+  EXPECT_LE(expect_once_or_reported(), 2s);
+}
+
+TEST_F(Owners, ADeadOwnerIsForcedAwayAndTheGapIsReported) {
+  router().sends_to = {0, 1};
+  move(1);
+  run(kStep);
+  nodes[0].kill();
+  run(8s);
+  EXPECT_EQ(packets.back().signalled, 1);
+  run(10s);
+  EXPECT_EQ(packets.back().counted, 1);
+  EXPECT_LE(expect_once_or_reported(), 13s);
+}
+
+TEST_F(Owners, AnOwnerThatWasCutOffCountsNothingAgainWhenItReturns) {
+  router().sends_to = {0, 1};
+  cut_off(0);
+  move(1);
+  run(30s);
+  cut_off(0, Way::kUp);
   run(5s);
-  move(first, 2);
-  run(500ms);
-  ASSERT_EQ(second.kept.size(), 1U);
-  second.start(now);
+  EXPECT_EQ(state(0), State::kOthers);
+  EXPECT_LE(expect_once_or_reported(), 13s);
+}
+
+TEST_F(Owners, NorDoesOneThatAnotherShardStillRenewed) {
+  router().sends_to = {0, 1};
+  nodes[0].ways[0].state = Way::kDown;
+  run(10s);
+  EXPECT_EQ(packets.back().counted, 1);
+  move(1);
+  run(30s);
+  nodes[0].ways[0].state = Way::kUp;
+  EXPECT_LE(expect_once_or_reported(), 3s);
+  EXPECT_TRUE(std::ranges::all_of(packets, [](const Packet& packet) { return packet.signalled <= 1; }));
+}
+
+TEST_F(Owners, NorDoesOneThatWasPausedSignalItsBacklog) {
+  router().sends_to = {0, 1};
+  nodes[0].is_paused = true;
+  move(1);
+  run(30s);
+  nodes[0].is_paused = false;
   run(5s);
-  expect_exact();
+  expect_once_or_reported();
+  EXPECT_TRUE(std::ranges::all_of(packets, [](const Packet& packet) { return packet.signalled <= 1; }));
 }
 
-TEST_P(Handover, DoublesNothingIfTheOwnerRestartsAndHearsNoMore) {
-  second.lag = 58;
-  run(5s);
-  first.hears = false;
-  first.start(now);
-  ASSERT_TRUE(order_move(cells, kRouter, 2, Move::kAsk));
-  run(5s);
-  EXPECT_EQ(totals.at(next() - 1 - second.lag), 1);
+TEST_F(Owners, NothingIsForcedWhileAShardLacksTheFence) {
+  router().sends_to = {0, 1};
+  nodes[0].ways[0].state = nodes[1].ways[1].state = Way::kDown;
+  move(1);
+  run(30s);
+  EXPECT_EQ(state(1), State::kForcing);
+  expect_each_once();
 }
 
-TEST_P(Handover, LosesNothingIfTheHeirRestartsPastTheCut) {
-  run(5s);
-  move(first, 2);
-  for (const Duration owned : {2s, 12s}) {
-    run(owned);
-    second.start(now);
-    run(kGap);
-  }
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactIfTheHeirsFirstDatagramIsLateAtBoth) {
-  second.hears = false;
-  run(2s);
-  const auto [late, sent] = delay_one();
-  run(4s);
-  first.take(late, sent, now);
-  second.take(late, sent, now);
-  second.hears = true;
-  run(2s);
-  first.hears = false;
-  run(5s);
-  expect_exact();
-}
-
-TEST_P(Handover, CountsADatagramThatOvertakesTheCut) {
-  run(2s);
-  const Key last{next()};
-  second.delayed = last;
-  run(kGap);
-  const Time sent = now;
-  move(first, 2);
-  cells.set_link(Link::kDown);
-  run(200ms);
-  second.take(last, sent, now);
-  cells.set_link(Link::kUp);
-  run(2s);
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactAroundARestartOfTheRouter) {
-  run(20s);
-  first.restarts_at = second.restarts_at = next();
-  run(2s);
-  first.hears = false;
-  run(15s);
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactIfTheRouterRestartsBetweenTheOwners) {
-  run(20s);
-  first.restarts_at = second.restarts_at = next() + 2;
-  move(first, 2);
-  cells.set_link(Link::kDown);
+TEST_F(Owners, AnOutageOfTheWitnessesForcesNothing) {
+  router().sends_to = {0, 1};
+  nodes[0].lag = 3s;
+  move(1);
+  run(2500ms);
+  set_witnesses(Way::kDown);
+  run(30s);
+  cut_off(1, Way::kUp);
   run(1s);
-  cells.set_link(Link::kUp);
+  set_witnesses(Way::kUp);
   run(5s);
-  expect_exact();
+  expect_each_once();
 }
 
-TEST_P(Handover, IsExactWithAHundredSubAgents) {
-  first.sub_agents = second.sub_agents = 100;
-  second.lag = 20;
-  run(12s);
-  move(first, 2);
-  run(12s);
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactIfTheCutsDatagramIsLost) {
-  run(2s);
-  second.delayed = Key{next()};
-  run(kGap);
-  first.hears = false;
-  run(5s);
-  expect_exact();
-}
-
-TEST_P(Handover, IsExactWithAThousandSubAgents) {
-  first.sub_agents = second.sub_agents = 1000;
-  second.lag = 20;
-  run(55s);
-  move(first, 2);
-  run(12s);
-  expect_exact();
-}
-
-TEST_F(SharedExporter, MovesThoughItsCellHasNoRoomForTheNumbers) {
+TEST_F(Owners, AnotherShardRenewsTheFirstGrantThoughItsFenceOnceRose) {
+  router().sends_to = {0, 1};
+  nodes[0].kill();
+  move(1);
+  run(20s);
+  nodes[0].start();
+  move(0);
   run(10s);
-  const auto fill = [](const Cell& cell) {
-    OwnerRecords records = decode_owners(cell.value);
-    const std::size_t room = kMostOwnerBytes - cell.value.size() - 1000;
-    records.push_back({.senders = {kAgent}, .starts = std::vector<Start>(room / 2), .owner = 3});
-    return std::optional(encode(records, cell.history));
-  };
-  ASSERT_TRUE(cells.update(owner_cell_name(owner_cell_of(kAgent)), {}, fill, 1s));
-  move(first, 2);
-  run(2s);
-  expect_exact();
+  nodes[0].kill();
+  nodes[0].start();
+  const Time restarted = now;
+  nodes[0].ways[1].state = Way::kDown;
+  run(kStep);
+  nodes[0].ways[0].state = Way::kDown;
+  nodes[0].ways[1].state = Way::kUp;
+  run(30s);
+  EXPECT_EQ(counted(0, restarted), 0);
 }
 
-TEST_F(SharedExporter, ReportsItsLossAfterMoreDatagramsThanAreKept) {
-  run(2s);
-  move(first, 2);
-  for (int datagram = 0; datagram < 20'000; ++datagram) {
-    totals.push_back(0);
-    second.take(Key{next() - 1}, now, now);
-  }
-  run(2s);
-  EXPECT_GT(counted(0), 0s);
-  EXPECT_TRUE(second.reports_loss());
+TEST_F(Owners, AHolderThatStopsPassesOnWhatIsDeclaredElsewhereWithNoForce) {
+  move(1);
+  run(1s);
+  nodes[0].is_stopping = true;
+  router().sends_to = {1};
+  run(1s);
+  EXPECT_FALSE(nodes[0].ownership);
+  EXPECT_EQ(state(1), State::kHolder);
+  expect_each_once();
 }
 
-TEST_F(SharedExporter, LosesNoCountWheneverItStopsSendingToItsOwnerAlone) {
-  for (int turn = 0; turn < 24; ++turn) {
-    first.hears = second.hears = true;
-    run(1s * turn + 1s);
-    (turn % 2 == 0 ? first : second).hears = false;
+TEST_F(Owners, AStandbyCountsWhileTheOwnerIsStoppedAndNothingIsLost) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  for (int round = 0; round < 3; ++round) {
     run(5s);
-    EXPECT_EQ(counted(0), 0s) << turn;
+    EXPECT_EQ(state(0), State::kHolder);
+    nodes[0].stop(5s);
+    run(20s);
+    EXPECT_FALSE(nodes[0].ownership);
+    EXPECT_EQ(packets.back().signalled, 1);
+    nodes[0].start();
   }
+  expect_each_once();
 }
 
-TEST_F(SharedExporter, IsNotCutByItsNumbersIfEachReplicaGetsOtherDatagrams) {
-  second.packing = 1'000'000;
-  run(2s);
-  first.hears = false;
-  run(5s);
-  EXPECT_EQ(counted(0), 1s);
-  EXPECT_TRUE(second.reports_loss());
-}
-
-TEST_F(SharedExporter, PassesOnWhenItsOwnerIsRetired) {
-  run(2s);
-  first.ownership.reset();
-  second.retired = 1;
-  expect_fenced_takeover(second);
-}
-
-TEST_F(SharedExporter, APortThatItsOwnerLacksIsNoticed) {
-  run(3s);
-  second.port = 7;
-  run(kGap);
-  second.port = 1;
-  run(1600ms);
-  EXPECT_TRUE(second.finds_owner_lacking(now));
-}
-
-TEST_F(SharedExporter, ButNoneIsMissedBetweenRareBatches) {
-  for (int step = 0; step < 1000; ++step) {
-    first.hears = second.hears = step % 200 < 4;
-    run(kGap);
-    ASSERT_FALSE(second.finds_owner_lacking(now)) << step;
+TEST_F(Owners, AStandbyThatIsDownOrStopsTooDelaysNoReturnOfTheOwner) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  for (const Duration later : {0s, 1s, 3s, 10s}) {
+    nodes[0].stop(5s);
+    run(later);
+    nodes[1].stop(0s);
+    run(10s);
+    const Time back = now;
+    nodes[0].start();
+    run(1s);
+    EXPECT_EQ(counted(0, back), 0) << later / 1ms << packets.back().story;
+    nodes[1].start();
   }
+  EXPECT_EQ(counted(2), 0);
 }
 
-TEST_F(SharedExporter, SoIsAnotherRouterWithBothOfItsAddresses) {
-  second.boot += 1min;
-  second.packing = 1'000'000;
-  run(2s);
-  EXPECT_TRUE(second.finds_owner_lacking(now));
-}
-
-TEST_F(SharedExporter, IsKnownByItsStartFromAnotherAddressUntilACommandSeparatesThem) {
-  second.name = kOtherAddress;
-  run(5s);
-  EXPECT_EQ(counted(1), 5s);
-  EXPECT_TRUE(second.finds_owner_lacking(now));
-  ASSERT_TRUE(order_move(cells, kOtherAddress, 2, Move::kSeparate));
-  run(5s);
-  EXPECT_GE(expected_twice = counted(2), 4750ms);
-}
-
-TEST_F(SharedExporter, AnotherRouterWithItsAgentAddressHasItsOwnOwner) {
-  second.name = kOtherAddress;
-  second.boot += 1min;
-  run(expected_twice = 5s);
-}
-
-TEST_F(SharedExporter, TwoSuchRoutersThatRestartTogetherAreOneUntilACommandSeparatesThemForGood) {
-  second.name = kOtherAddress;
-  second.boot += 1min;
-  run(5s);
-  first.boot = second.boot = now;
-  run(5s);
-  EXPECT_EQ(counted(2), 5s);
-  EXPECT_TRUE(second.finds_owner_lacking(now));
-  ASSERT_TRUE(order_move(cells, kOtherAddress, 2, Move::kSeparate));
-  run(1s);
-  expected_twice = counted(2) + 5s;
-  first.boot = second.boot = now;
-  run(5s);
-}
-
-TEST_F(SharedExporter, CountsOnceIfItRestartsWithAnotherAddressWhileItsOwnerIsAway) {
-  second.name = kOtherAddress;
-  second.hears = false;
-  run(5s);
-  first.ownership.reset();
-  first.boot = second.boot = now;
-  second.hears = true;
-  run(5s);
-  first.start(now);
-  run(5s);
-  EXPECT_TRUE(first.kept.empty());
-  // Only the restarted replica knows that its killed run lacks the next 3 s, so those wait for its claim.
-  EXPECT_EQ(std::count(totals.begin(), totals.begin() + (10s / kGap), 1), 10s / kGap);
-  EXPECT_EQ(std::count(totals.end() - (2s / kGap), totals.end(), 1), 2s / kGap);
-  run(3s);
-  EXPECT_EQ(counted(1), 18s);
-}
-
-TEST_F(SharedExporter, WithNoUptimeAnotherAddressIsTheSameRouterAndThatIsNoticed) {
-  first.has_uptime = second.has_uptime = second.hears = false;
-  second.name = kOtherAddress;
+TEST_F(Owners, AHolderThatMissedARestoreOfTheTableLosesItsGrant) {
+  nodes[0].ways[0].state = Way::kDown;
+  shards[0].restore({});
+  router().sends_to = {0, 1};
+  nodes[0].lag = 1h;
+  move(1);
+  for (const std::uint16_t id : {1, 2}) {
+    nodes[id].kill();
+  }
+  run(kStep);
+  nodes[1].start();
+  run(4s);
+  const Time lapsed = now;
   run(10s);
-  second.hears = true;
-  run(5s);
-  EXPECT_EQ(counted(1), 15s);
-  EXPECT_TRUE(second.finds_owner_lacking(now));
+  EXPECT_EQ(counted(1, lapsed), 10s / kStep);
 }
 
-TEST_F(SharedExporter, LosesNoCountWhenItIsRestartedToPointAtAnotherReplica) {
-  for (const bool to_first : {true, false, true, false}) {
-    first.boot = second.boot = now;
-    first.hears = to_first;
-    second.hears = !to_first;
-    run(6s);
-    EXPECT_EQ(counted(0), 0s);
-  }
-}
-
-TEST_F(SharedExporter, NeverCountsTwiceWhateverFails) {
-  std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  for (int step = 0; step < 600; ++step) {
-    const std::uint16_t id = 1 + (random() % 2);
-    Collector& one = id == 1 ? first : second;
-    const bool is_other_dead = !(id == 1 ? second : first).ownership;
-    switch (random() % 7) {
-      case 0:
-        cells.set_link(std::array{Link::kUp, Link::kUp, Link::kDown, Link::kLosesAnswersToSwaps}.at(random() % 4));
-        break;
-      case 1:
-        one.hears = !one.hears;
-        break;
-      case 2:
-        std::ignore = order_move(cells, kRouter, id, is_other_dead ? Move::kForce : Move::kAsk);
-        break;
-      case 3:
-        if (one.ownership && random() % 2 == 0) {
-          one.ownership->begin_to_stop(now);
-          one.ownership->settle(owner_cell_of(kAgent), now);
-        }
-        one.ownership.reset();
-        break;
-      case 4:
-        one.kept.clear();
-        [[fallthrough]];
-      default:
-        one.start(now);
+TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {
+  for (const std::uint32_t last_of_old : {0U, 5U}) {
+    ingest::KeptDatagrams kept;
+    std::shared_ptr<ingest::Kept> unread;
+    for (std::uint32_t number = 1; number <= 20; ++number) {
+      const auto one = kept.add({{.number = number}, Time(1s * number)});
+      one->add({.key = Key(number), .counts = {1, 1}});
+      unread = number == 3 ? one : unread;
     }
-    run(kGap * (1 + random() % 80));
+    for (int piled = 0; piled < 10; ++piled) {
+      kept.pile_up_oldest();
+    }
+    ingest::KeptDatagrams::Decided decided;
+    kept.decide([&](const auto& one) { return one.mark.number > last_of_old ? Fate::kCounted : Fate::kOthers; },
+                decided);
+    ASSERT_EQ(decided.size(), 20);
+    const Fate of_pile = last_of_old == 0 ? Fate::kCounted : Fate::kLeftOut;
+    for (const auto& [fate, count] : decided) {
+      EXPECT_EQ(fate, raw(count.key) <= 10 ? of_pile : Fate::kCounted);
+    }
+    EXPECT_EQ(unread->self().fate, of_pile);
   }
-  cells.set_link(Link::kUp);
-  for (Collector* const one : {&first, &second}) {
-    one->hears = true;
-    one->start(now);
+}
+
+TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
+  const ingest::Cut cut{Time(1s), Time(2s), {{7, {{7, 8, 9, 10}, Time(3s)}}}};
+  const OwnerTable table{{1, 2},
+                         {{{Address::ipv4(1)}, {.holder = 3, .heir = 0, .cut = cut}},
+                          {{Address::ipv6(1, 2), Address::ipv4(0)}, {.is_lent = true, .is_forced = true}}},
+                         {{3, 4}}};
+  Cell cell{.history = ClusterId{5}};
+  cell.value = table.encode(cell);
+  EXPECT_EQ(OwnerTable::decode(cell), table);
+  cell.history = ClusterId{6};
+  EXPECT_EQ(OwnerTable::decode(cell).revision, RevisionId{});
+  for (const char* const value : {"{", "[]", R"({"version":2})", R"({"version":1,"forcings":[],"routers":7})"}) {
+    EXPECT_THROW(OwnerTable::decode({.value = value}), Error) << value;
   }
-  run(2s);
-  EXPECT_EQ(totals.back(), 1);
 }
 
-TEST(ExporterGate, MovesWhatWaitsToOtherKeysAndIgnoresAnAnswerFromBeforeItsWait) {
-  ExporterGate gate(State::kWaiting, Time{5s});
-  gate.hear({}, Time{5s}, {});
-  gate.backlog().keep(Key{1}, {100, 1});
-  gate.backlog().keep(Key{2}, {200, 2});
-  gate.backlog().move_keys([](Key key) { return key == Key{1} ? std::optional(Key{2}) : std::nullopt; });
-  gate.grant(Time{4s});
-  EXPECT_TRUE(gate.take_outcome().due.empty());
-  gate.grant(Time{6s});
-  EXPECT_TRUE(gate.take_outcome().due == (ingest::KeyCounts{{Key{2}, {100, 1}}}));
-}
-
-TEST(OwnerRecords, OfVersionOneOpen) {
-  const OwnerRecords records = decode_owners(
-      R"({"version":1,"exporters":[{"agent":"198.51.100.1","senders":["0.0.0.1"],"boots_ms":[7],"lacks_uptime":false,)"
-      R"("owner":1,"heir":null,"wanted_by":[2],"counted":[],"unheard_from_ms":9,"cut":[[3,4,5,6]]}]})");
-  const OwnerRecords expected{{.agent = kAgent,
-                               .senders = {kRouter.sender},
-                               .starts = {7},
-                               .owner = 1,
-                               .wanted_by = {2},
-                               .shares = {{.replica = 1, .is_open = true}}}};
-  EXPECT_TRUE(records == expected);
-}
-
-TEST_F(SharedExporter, StaysWithTheOwnerThatARecordOfVersionTwoNames) {
-  const std::string stored =
-      R"({"version":2,"exporters":[{"agent":"198.51.100.1","senders":["0.0.0.1"],"boots_ms":[1800000100000],)"
-      R"("lacks_uptime":false,"owner":2,"heir":null,"wanted_by":[1],"counted":[["0.0.0.1",[1]]],)"
-      R"("unheard_from_ms":null,"cut":[[0,4,5,6,[[1,0,77]],[6]]],"complete_from_ms":0}]})";
-  ASSERT_TRUE(cells.update(
-      owner_cell_name(owner_cell_of(kAgent)), {},
-      [&](const Cell& cell) { return cell.value.empty() ? std::optional(stored) : std::nullopt; }, 1s));
-  first.name = kOtherAddress;
-  run(10s);
-  EXPECT_EQ(first.record().owner, 2);
-  EXPECT_EQ(counted(1), 10s);
-}
-
-TEST(OwnerRecords, ThatAreDamagedOrNewerAreRefused) {
-  for (const char* text :
-       {"{", "[]", R"({"version":4,"exporters":[]})", R"({"version":1,"exporters":[{"agent":"x"}]})"}) {
-    EXPECT_THROW(decode_owners(text), Error) << text;
-  }
+TEST(OwnerTable, NamesTheOwnerThatEarlierReleasesStored) {
+  const ingest::Sender sender{Address::ipv4(1), ingest::Prefix::parse("198.51.100.1").address()};
+  const auto owner_in = [&](std::string_view fields) {
+    return old_owner_in(
+        std::string(R"({"version":3,"exporters":[{"agent":"198.51.100.1","senders":["0.0.0.1"],)") += fields, sender);
+  };
+  EXPECT_EQ(owner_in(R"("boots_ms":[7],"owner":2}]})"), 2);
+  EXPECT_EQ(owner_in(R"("shares":[{"replica":1,"written_ms":5,"stretches":[]},{"written_ms":9,"stretches":[]}]}]})"),
+            0);
+  EXPECT_EQ(owner_in(R"("owner":null}]})"), std::nullopt);
+  EXPECT_EQ(owner_in("damage"), std::nullopt);
 }
 
 }  // namespace
-}  // namespace tallycast::service::owners
+}  // namespace tallycast::service::owners_test

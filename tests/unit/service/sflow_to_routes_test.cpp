@@ -60,7 +60,9 @@ class Ingress {
       : id_(id),
         habits_(habits),
         random_(&random),
-        options_{.hold = habits.hold},
+        declared_{.measuring = {.sends = habits.timeout > 0s ? ingest::Sends::kFlows : ingest::Sends::kSflow,
+                                .sampling = {habits.sampling, habits.sampling},
+                                .timeout = habits.timeout > 0s ? habits.timeout : habits.hold}},
         tally_(ingest::Matcher(table), adder_) {}
 
   /// Carries a share of each flow for one tick.
@@ -159,10 +161,10 @@ class Ingress {
   void receive(ingest::Bytes bytes, Time now) {
     const std::uint64_t hash = ingest::hash_of(bytes);
     if (habits_.timeout > 0s) {
-      flow_exporter_.count({ingest::parse_ipfix(bytes).value(), 0, hash, now}, now, [this] { return &gate_; }, tally_);
+      flow_exporter_.count(ingest::parse_ipfix(bytes).value(), {bytes, {}, now, declared_, {}}, now, tally_);
     } else if (!tally_.recent_datagrams().exchange(hash, {})) {
       ingest::SflowArrival arrival{.datagram = ingest::parse_sflow(bytes).value(), .hash = hash, .time = now};
-      exporter_.count(arrival, now, &gate_, unwrapper_, tally_);
+      exporter_.count(arrival, {}, now, unwrapper_, tally_);
     }
   }
 
@@ -173,15 +175,15 @@ class Ingress {
   std::multimap<Time, std::vector<std::uint8_t>> path_;
   std::uint32_t datagrams_ = 0;
   std::uint32_t samples_ = 0;
-  ingest::ExporterOptions options_;
-  ingest::SflowExporter exporter_{options_};
-  ingest::ExporterGate gate_{ingest::ExporterGate::State::kOpen, kStart};
+  ingest::Router declared_;
+  ingest::RouterCounter counter_{declared_.measuring};
+  ingest::SflowExporter exporter_{counter_, 0};
   ingest::Unwrapper unwrapper_{{}};
   ingest::FlowRouter router_;
   std::map<std::tuple<unsigned, std::uint16_t, std::uint32_t>, ingest::RouterFlow> cache_;
   std::deque<decltype(cache_)::iterator> expiries_;
   ingest::FlowMemory memory_;
-  ingest::FlowExporter flow_exporter_{options_, memory_, unwrapper_};
+  ingest::FlowExporter flow_exporter_{declared_, counter_, memory_, unwrapper_};
   Adder adder_{1, 1U << 14U};
   ingest::Tally tally_;
 };

@@ -20,19 +20,19 @@ static_assert(raw(kCount) <= 64);
 
 /// By IANA's numbers, which NetFlow 9 shares.
 constexpr auto kElements = std::to_array<std::pair<std::uint16_t, Element>>({
-    {1, kBytes},           {2, kPackets},       {4, kProtocol},         {6, kTcpFlags},         {7, kSourcePort},
-    {8, kSourceV4},        {10, kInput},        {11, kDestinationPort}, {12, kDestinationV4},   {14, kOutput},
-    {21, kEndUptime},      {22, kStartUptime},  {23, kBytesOut},        {24, kPacketsOut},      {27, kSourceV6},
-    {28, kDestinationV6},  {34, kOneIn},        {48, kSampler},         {50, kOneIn},           {61, kDirection},
-    {84, kSamplerName},    {86, kOtherPackets}, {88, kFragmentOffset},  {104, kFrameSection},   {130, kExporter},
-    {131, kExporter},      {138, kPoint},       {141, kLineCard},       {143, kMeter},          {144, kExporter},
-    {145, kTemplate},      {149, kDomain},      {150, kStartSeconds},   {151, kEndSeconds},     {152, kStartMs},
-    {153, kEndMs},         {154, kStartNtp},    {155, kEndNtp},         {156, kStartNtp},       {157, kEndNtp},
-    {158, kStartAgeUs},    {160, kBootMs},      {197, kFragmentFlags},  {224, kIpSize},         {298, kOtherPackets},
-    {301, kChain},         {302, kSampler},     {305, kTaken},          {306, kSkipped},        {307, kUnreadSampling},
-    {309, kTaken},         {310, kPopulation},  {311, kProbability},    {312, kFrameSize},      {313, kIpSection},
-    {315, kFrameSection},  {323, kSeenMs},      {324, kSeenNtp},        {325, kSeenNtp},        {332, kUnreadSampling},
-    {390, kFlowAlgorithm}, {396, kFlowsTaken},  {397, kFlowsSkipped},   {398, kUnreadSampling}, {409, kSectionOffset},
+    {1, kBytes},          {2, kPackets},        {4, kProtocol},         {6, kTcpFlags},       {7, kSourcePort},
+    {8, kSourceV4},       {10, kInput},         {11, kDestinationPort}, {12, kDestinationV4}, {14, kOutput},
+    {21, kEndUptime},     {22, kStartUptime},   {23, kBytesOut},        {24, kPacketsOut},    {27, kSourceV6},
+    {28, kDestinationV6}, {34, kOneIn},         {48, kSampler},         {50, kSamplerOneIn},  {61, kDirection},
+    {84, kSamplerName},   {86, kOtherPackets},  {88, kFragmentOffset},  {104, kFrameSection}, {130, kExporter},
+    {131, kExporter},     {138, kPoint},        {141, kLineCard},       {143, kMeter},        {144, kExporter},
+    {145, kTemplate},     {149, kDomain},       {150, kStartSeconds},   {151, kEndSeconds},   {152, kStartMs},
+    {153, kEndMs},        {154, kStartNtp},     {155, kEndNtp},         {156, kStartNtp},     {157, kEndNtp},
+    {158, kStartAgeUs},   {160, kBootMs},       {197, kFragmentFlags},  {224, kIpSize},       {298, kOtherPackets},
+    {301, kChain},        {302, kSampler},      {305, kTaken},          {306, kSkipped},      {304, kAlgorithm},
+    {309, kSampleSize},   {310, kPopulation},   {311, kProbability},    {312, kFrameSize},    {313, kIpSection},
+    {315, kFrameSection}, {323, kSeenMs},       {324, kSeenNtp},        {325, kSeenNtp},      {390, kFlowAlgorithm},
+    {396, kFlowsTaken},   {397, kFlowsSkipped}, {409, kSectionOffset},
 });
 
 Element element_of(std::uint16_t number) {
@@ -112,23 +112,6 @@ FlowTemplate read_template(Reader& reader, std::uint16_t version, bool is_option
   return read;
 }
 
-bool read_templates(Reader reader, bool is_options, FlowMessage& message) {
-  while (reader.rest().size() > kLongestPadding && !is_padding(reader.rest())) {
-    const std::uint16_t id = reader.half();
-    const std::uint16_t count = reader.half();
-    // That withdraws a template, which means nothing over UDP.
-    if (message.header.version == kIpfix && count == 0 && id != 0) {
-      continue;
-    }
-    FlowTemplate read = read_template(reader, message.header.version, is_options, count);
-    if (!reader.ok() || id < kFirstTemplateId || read.least_bytes == 0) {
-      return false;
-    }
-    message.sets.push_back({id, std::move(read)});
-  }
-  return true;
-}
-
 bool read_sets(Reader reader, FlowMessage& message) {
   const unsigned of_templates = message.header.version == kIpfix ? 2 : 0;
   while (reader.ok() && !is_padding(reader.rest())) {
@@ -137,8 +120,7 @@ bool read_sets(Reader reader, FlowMessage& message) {
     const Bytes body = reader.take(std::size_t{reader.half()} - 4);
     if (id >= kFirstTemplateId) {
       message.sets.push_back({.template_id = id, .records = body});
-    } else if ((id == of_templates || id == of_templates + 1) &&
-               !read_templates(Reader(body), id != of_templates, message)) {
+    } else if ((id == of_templates || id == of_templates + 1) && !parse_templates(body, id != of_templates, message)) {
       return false;
     }
   }
@@ -182,6 +164,26 @@ bool FlowMessage::has_records() const {
 
 bool is_padding(Bytes bytes) {
   return bytes.size() < 4 || std::ranges::all_of(bytes, [](std::uint8_t byte) { return byte == 0; });
+}
+
+bool parse_templates(Bytes bytes, bool is_options, FlowMessage& message) {
+  Reader reader(bytes);
+  while (reader.rest().size() > kLongestPadding && !is_padding(reader.rest())) {
+    const Bytes from_id = reader.rest();
+    const std::uint16_t id = reader.half();
+    const std::uint16_t count = reader.half();
+    // That withdraws a template, which means nothing over UDP.
+    if (message.header.version == kIpfix && count == 0 && id != 0) {
+      continue;
+    }
+    FlowTemplate read = read_template(reader, message.header.version, is_options, count);
+    if (!reader.ok() || id < kFirstTemplateId || read.least_bytes == 0) {
+      return false;
+    }
+    read.written.assign(from_id.begin(), from_id.end() - std::ssize(reader.rest()));
+    message.sets.push_back({id, std::move(read)});
+  }
+  return true;
 }
 
 std::optional<FlowMessage> parse_ipfix(Bytes bytes) {

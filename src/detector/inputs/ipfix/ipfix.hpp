@@ -66,16 +66,18 @@ enum class Element : std::uint8_t {
   /// Scopes that hold all of a session's flows, and those that are not understood.
   kExporter,
   kUnreadScope,
+  /// The parameters of sampling are kept apart, since a router may write those of several algorithms.
   kOneIn,
+  kSamplerOneIn,
+  kAlgorithm,
   kTaken,
   kSkipped,
+  kSampleSize,
   kPopulation,
   kProbability,
   kFlowAlgorithm,
   kFlowsTaken,
   kFlowsSkipped,
-  /// A parameter of sampling by time or by hash.
-  kUnreadSampling,
   kCount,
 };
 
@@ -106,6 +108,8 @@ struct FlowTemplate {
   std::uint64_t elements = 0;
   std::uint64_t reverse_elements = 0;
   std::uint64_t scopes = 0;
+  /// From its id on, as its exporter wrote it. NetFlow 5 writes none.
+  std::vector<std::uint8_t> written;
 };
 
 struct FlowHeader {
@@ -142,6 +146,9 @@ inline constexpr std::size_t kLongestPadding = 7;
 
 /// Whether these bytes, which end a set or a datagram, may be there only to fill it.
 bool is_padding(Bytes bytes);
+
+/// Adds the templates in the body of a set to a message that has its header. False if they are damaged.
+bool parse_templates(Bytes bytes, bool is_options, FlowMessage& message);
 
 /// Empty if the bytes are none of the three, or are damaged anywhere outside their records.
 std::optional<FlowMessage> parse_ipfix(Bytes bytes);

@@ -6,19 +6,16 @@
 namespace tallycast::ingest {
 namespace {
 
+constexpr std::int64_t kPausesBeforeReuse = 3;
+/// The domains of one router may round their clocks differently.
+constexpr std::int64_t kClocksApartMs = 2000;
+
 // Under IPFIX a template belongs to the port that sent it, even where the numbers go on from another.
 FlowDefinitions::Key key_of(std::uint16_t template_id, const FlowOrigin& origin) {
   return {.session = origin.session->id,
           .subject = FlowDefinitions::Subject::kTemplate,
           .template_id = template_id,
           .input = origin.header.version == kIpfix ? origin.port : 0U};
-}
-
-/// Whether it claims over ten million packets a second, and has too many measured ones for chance.
-bool is_too_dense(const FlowRecord& record) {
-  const auto measured = static_cast<double>(record.packet.counts(1).packets);
-  return record.has_fine_end && record.length == Duration::zero() && measured >= 20 &&
-         measured * std::max(record.rate.one_in, 1.0) > 10'000;
 }
 
 }  // namespace
@@ -34,6 +31,7 @@ DecodedFlows FlowDecoder::decode(std::span<const FlowSet> sets, const FlowOrigin
   for (const FlowSet& set : sets) {
     if (set.definition) {
       define(set.template_id, *set.definition, origin);
+      ++decoded.templates;
     } else {
       read(set, decoded);
     }
@@ -44,26 +42,59 @@ DecodedFlows FlowDecoder::decode(std::span<const FlowSet> sets, const FlowOrigin
   }
   for (FlowRecord& record : decoded.records) {
     record.rate = rate_of(record, origin);
-    // An exporter that keeps no times may write the present as both start and end.
-    origin.session->has_lengths = origin.session->has_lengths || record.length != Duration::zero();
-    if (!origin.session->has_lengths && is_too_dense(record)) {
-      record.age.reset();
-    }
   }
   return decoded;
 }
 
+StatedRate FlowDecoder::rate_of(const FlowRecord& record, const FlowOrigin& origin) {
+  return options_.rate_of(record, origin,
+                          record.age.value_or(std::max(record.length, declared_->timeout.value_or(Duration{}))));
+}
+
+std::vector<FlowMemo> FlowDecoder::memos() const {
+  std::vector<FlowMemo> memos;
+  for (const auto& session : sessions_.all()) {
+    if (session->version == kNetflow5 || session->may_be_over || session->fall || session->marks.empty()) {
+      continue;
+    }
+    FlowMemo& memo = memos.emplace_back(FlowMemo{session->port, session->marks.front().header});
+    for (const FlowDefinitions::Version* version : definitions_.templates_of(*session)) {
+      // One that is long overdue has been given up, and its id may be taken again at any time.
+      const std::int64_t age_ms = memo.last.unix_ms - version->last.unix_ms;
+      const std::int64_t pause_ms = version->pause_ms != 0 ? version->pause_ms : age_ms;
+      if (age_ms <= kPausesBeforeReuse * pause_ms) {
+        const FlowTemplate& layout = version->value.layout;
+        memo.templates.push_back({layout.is_options, layout.written, kPausesBeforeReuse * pause_ms});
+      }
+    }
+  }
+  return memos;
+}
+
+void FlowDecoder::recall(std::span<const FlowMemo> memos, const FlowHeader& next) {
+  for (const FlowMemo& memo : memos) {
+    const std::int64_t away_ms = next.unix_ms - memo.last.unix_ms;
+    FlowMessage message{memo.last};
+    for (const FlowMemo::Template& one : memo.templates) {
+      if (away_ms >= -kClocksApartMs && away_ms < one.lasts_ms) {
+        parse_templates(one.bytes, one.is_options, message);
+      }
+    }
+    if (!message.sets.empty()) {
+      decode(message, memo.port);
+    }
+  }
+}
+
 void FlowDecoder::define(std::uint16_t template_id, const FlowTemplate& layout, const FlowOrigin& origin) {
   FlowSession& session = *origin.session;
-  const bool is_known = definitions_.define({key_of(template_id, origin), {}}, {.layout = layout}, origin);
+  definitions_.define({key_of(template_id, origin), {}}, {.layout = layout}, origin);
   if (session.unread_template == template_id) {
     session.unread_template.reset();
   }
   if (!layout.is_options) {
     session.has_flow_template = true;
     session.named_sampler = layout.has(Element::kSampler) ? origin.moment.stamp : session.named_sampler;
-    const bool is_first_repeat = is_known && !origin.moment.fell_back && session.repeated < session.born;
-    session.repeated = is_first_repeat ? origin.moment.stamp : session.repeated;
   }
 }
 
@@ -113,13 +144,12 @@ void FlowDecoder::read(const FlowSet& set, DecodedFlows& decoded) {
   const std::uint64_t boot_ms = options_.boot_ms(origin);
   const auto add = [&](const FlowRecord& record) {
     decoded.records.emplace_back(record).template_id = set.template_id;
-    decoded.records.back().has_old_template = found->is_repeated(*origin.session);
   };
   const std::pair before(decoded.records.size(), decoded.reverses);
   RecordCursor cursor(found->value.layout, set.records);
   while (cursor.next()) {
     add(cursor.flow(origin.header, boot_ms));
-    if (const std::optional<FlowRecord> reverse = cursor.reverse_flow(origin.header, boot_ms)) {
+    if (const auto reverse = cursor.reverse_flow(origin.header, boot_ms, declared_->reverse_in_out_counts == true)) {
       add(*reverse);
       ++decoded.reverses;
     }

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "detector/inputs/ipfix/ipfix.hpp"
+#include "detector/inputs/ipfix/ipfix_memo.hpp"
 #include "detector/inputs/ipfix/ipfix_options.hpp"
+#include "detector/inputs/measuring.hpp"
 
 namespace tallycast::ingest {
 
@@ -20,6 +22,7 @@ struct DecodedFlows {
   /// So many sets do not fit their templates.
   std::uint32_t misfits = 0;
   std::uint32_t options = 0;
+  std::uint32_t templates = 0;
   /// So many of the records are only the reverse halves of others.
   std::uint32_t reverses = 0;
 
@@ -30,8 +33,9 @@ struct DecodedFlows {
 
 class FlowDecoder {
  public:
-  /// The pools are as Quota's. One counts bytes, and the other sessions.
-  FlowDecoder(std::size_t& bytes, std::size_t& sessions) : sessions_(sessions), definitions_(bytes) {}
+  /// The pools are as Quota's. One counts bytes, and the other sessions. The declaration must outlive it.
+  FlowDecoder(const Measuring& declared, std::size_t& bytes, std::size_t& sessions)
+      : declared_(&declared), sessions_(sessions), definitions_(bytes) {}
 
   /// For each datagram but a copy. `port` is the UDP port that sent it. The result points into the bytes that were
   /// parsed.
@@ -39,11 +43,13 @@ class FlowDecoder {
   /// For sets that were unread.
   DecodedFlows decode(std::span<const FlowSet> sets, const FlowOrigin& origin);
   /// By the options so far.
-  FlowRate rate_of(const FlowRecord& record, const FlowOrigin& origin) { return options_.rate_of(record, origin); }
+  StatedRate rate_of(const FlowRecord& record, const FlowOrigin& origin);
   /// It grows whenever something that lacked a template or a rate may have got one.
   [[nodiscard]] std::uint64_t revision() const { return definitions_.revision() + sessions_.revivals(); }
-  /// It grows whenever the exporter may have restarted.
-  [[nodiscard]] std::uint64_t newest_birth() const { return sessions_.newest_birth(); }
+
+  [[nodiscard]] std::vector<FlowMemo> memos() const;
+  /// Before the first datagram, which has the header `next`. Rates are not recalled, since they may change at any time.
+  void recall(std::span<const FlowMemo> memos, const FlowHeader& next);
 
  private:
   void define(std::uint16_t template_id, const FlowTemplate& layout, const FlowOrigin& origin);
@@ -52,6 +58,7 @@ class FlowDecoder {
   void read(const FlowSet& set, DecodedFlows& decoded);
   void read_options(const FlowTemplate& layout, Bytes records, DecodedFlows& decoded);
 
+  const Measuring* declared_;
   FlowSessions sessions_;
   FlowDefinitions definitions_;
   FlowOptions options_{definitions_};

@@ -26,12 +26,13 @@ bool FlowDefinitions::Version::has_lapsed(const FlowMoment& moment) const {
 std::size_t FlowDefinitions::Definition::bytes() const {
   std::size_t sum = kDefinitionBytes;
   for (const Version& version : versions) {
-    sum += sizeof version + (version.value.layout.fields.size() * sizeof(FlowTemplate::Field));
+    sum += sizeof version + version.value.layout.written.size() +
+           (version.value.layout.fields.size() * sizeof(FlowTemplate::Field));
   }
   return sum;
 }
 
-bool FlowDefinitions::define(const Name& name, const Value& value, const FlowOrigin& origin) {
+void FlowDefinitions::define(const Name& name, const Value& value, const FlowOrigin& origin) {
   const FlowMoment& moment = origin.moment;
   const FlowSession& session = *origin.session;
   Definition definition;
@@ -45,8 +46,7 @@ bool FlowDefinitions::define(const Name& name, const Value& value, const FlowOri
 
   const auto later = std::ranges::find_if(versions, [&](const Version& one) { return moment.precedes(one.first); });
   Version* const previous = later == versions.begin() ? nullptr : &*std::prev(later);
-  const bool is_known = previous != nullptr && previous->value == value;
-  if (is_known) {
+  if (previous != nullptr && previous->value == value) {
     // It was stated again before the restart was certain.
     previous->first = previous->first.stamp < session.born ? previous->last : previous->first;
     revision_ += previous->first.stamp == previous->last.stamp || previous->last.stamp < origin.newest_birth ? 1 : 0;
@@ -63,12 +63,11 @@ bool FlowDefinitions::define(const Name& name, const Value& value, const FlowOri
 
   while (!quota_.take(definition.bytes())) {
     if (definitions_.empty()) {
-      return false;
+      return;
     }
     drop_older_half();
   }
   definitions_.emplace(name, std::move(definition));
-  return is_known;
 }
 
 void FlowDefinitions::drop_older_half() {
@@ -87,6 +86,19 @@ FlowDefinitions::History FlowDefinitions::find(const FlowSession& session, Key k
   key.session = session.id;
   const auto found = definitions_.find({key, {}});
   return found == definitions_.end() ? History() : use(found->second, session);
+}
+
+std::vector<const FlowDefinitions::Version*> FlowDefinitions::templates_of(const FlowSession& session) const {
+  std::vector<const Version*> found;
+  const auto first = definitions_.lower_bound({{session.id, Subject::kTemplate}, {}});
+  for (const auto& [name, definition] :
+       std::ranges::subrange(first, definitions_.lower_bound({{session.id, Subject::kBoot}, {}}))) {
+    const bool is_of_port = session.version != kIpfix || name.first.input == session.port;
+    if (is_of_port && !definition.versions.empty() && definition.versions.back().last.stamp >= session.born) {
+      found.push_back(&definition.versions.back());
+    }
+  }
+  return found;
 }
 
 FlowDefinitions::History FlowDefinitions::use(Definition& definition, const FlowSession& session) {

@@ -19,7 +19,7 @@ class FlowDefinitions {
   /// Past this, the half of them that were used longest ago give way.
   static constexpr std::size_t kMostBytes = std::size_t{1} << 20U;
 
-  enum class Subject : std::uint8_t { kTemplate, kBoot, kRate, kUnreadSampling };
+  enum class Subject : std::uint8_t { kTemplate, kBoot, kRate };
   /// That by which a record looks a definition up.
   struct Key {
     std::uint64_t session = 0;
@@ -38,7 +38,6 @@ class FlowDefinitions {
     FlowParts parts{};
     /// Tells apart the scopes that no record shows.
     std::uint32_t other = 0;
-    bool is_unread = false;
     bool names_domain = false;
     /// It is the rate of a sampler, filed for records that name none.
     bool is_of_sampler = false;
@@ -50,8 +49,7 @@ class FlowDefinitions {
   struct Value {
     FlowTemplate layout;
     std::uint64_t boot_ms = 0;
-    double one_in = 0;
-    bool of_flows = false;
+    StatedRate rate;
     friend bool operator==(const Value&, const Value&) = default;
   };
   /// A value, with its first and last statements.
@@ -65,10 +63,6 @@ class FlowDefinitions {
 
     /// Whether its session had given up repeating it by that datagram.
     [[nodiscard]] bool has_lapsed(const FlowMoment& moment) const;
-    /// Whether it has come twice since the restart that began the session's life.
-    [[nodiscard]] bool is_repeated(const FlowSession& session) const {
-      return first.stamp > session.previous_end && last.stamp != first.stamp;
-    }
   };
   /// In the order in which they were stated.
   using History = std::span<const Version>;
@@ -76,8 +70,8 @@ class FlowDefinitions {
   /// `pool` is as Quota's.
   explicit FlowDefinitions(std::size_t& pool) : quota_(kMostBytes, pool) {}
 
-  /// True if that value had been stated before. It ends every History.
-  bool define(const Name& name, const Value& value, const FlowOrigin& origin);
+  /// It ends every History.
+  void define(const Name& name, const Value& value, const FlowOrigin& origin);
   /// Of the session's present life.
   History find(const FlowSession& session, Key key);
   /// The same for each detail that the key has, up to a limit.
@@ -91,9 +85,11 @@ class FlowDefinitions {
       }
     }
   }
+  /// The latest version of each template that the session's present life has had from its present port.
+  [[nodiscard]] std::vector<const Version*> templates_of(const FlowSession& session) const;
   /// The last version that had been stated when a datagram left, or else the first.
   static const Version& at(History history, const FlowMoment& moment);
-  /// It grows whenever a value is new, has changed or is first repeated in a life.
+  /// It grows whenever a value is new in a life, or has changed.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
 
  private:

@@ -24,14 +24,12 @@ class FlowLegibility {
     Legibility::Frames kinds;
     for (const FlowRecord& record : records) {
       kinds.add(record.packet.kind);
-      hid_reverse_ = record.is_reverse && !record.is_of_biflow ? now : hid_reverse_;
     }
     by_records_.note(kinds, now);
     const std::uint64_t before = unread_;
     for (const FlowRecord& record : records) {
-      const bool hides = record.packet.kind == Packet::Kind::kMalformed || hid_reverse_ > now - kReverseRemembered;
       read_ += record.packet.kind == Packet::Kind::kIp ? record.packet.counts(1).packets : 0;
-      unread_ += hides ? record.unread_packets : 0;
+      unread_ += record.unread_packets;
     }
     if (unread_ > before && unread_ >= kEnoughToJudge && unread_ > std::max(read_, read_before_) / 100) {
       by_packets_.note(now);
@@ -44,7 +42,6 @@ class FlowLegibility {
 
  private:
   static constexpr Duration kRound = std::chrono::seconds(2);
-  static constexpr Duration kReverseRemembered = std::chrono::hours(1);
 
   Legibility by_records_;
   Lately by_packets_;
@@ -53,8 +50,6 @@ class FlowLegibility {
   std::uint64_t unread_ = 0;
   std::uint64_t read_before_ = 0;
   Time round_ends_;
-  /// When a record last showed that the exporter puts the reverse of a flow in the place of its departures.
-  Time hid_reverse_ = Time::min();
 };
 
 }  // namespace tallycast::ingest

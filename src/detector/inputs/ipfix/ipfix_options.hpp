@@ -15,16 +15,15 @@ class FlowOptions {
   explicit FlowOptions(FlowDefinitions& definitions) : definitions_(&definitions) {}
 
   void learn(const RecordCursor& option, const FlowOrigin& origin);
-  /// The record's own, or else that of the narrowest scope which holds it.
-  FlowRate rate_of(const FlowRecord& record, const FlowOrigin& origin);
+  /// The record's own, or else that of the narrowest scope which holds it. It began at most `age` before it was sent.
+  StatedRate rate_of(const FlowRecord& record, const FlowOrigin& origin, Duration age);
   /// When the exporter's uptime began, or zero.
   std::uint64_t boot_ms(const FlowOrigin& origin);
 
  private:
   void learn_rate(const RecordCursor& option, const FlowOrigin& origin);
   void note_lender(const std::shared_ptr<FlowSession>& session);
-  FlowRate narrowest_rate(const FlowRecord& record, const FlowOrigin& origin);
-  FlowRate rate_under(FlowDefinitions::Key key, const FlowRecord& record, const FlowOrigin& origin);
+  StatedRate rate_under(FlowDefinitions::Key key, const FlowRecord& record, const FlowOrigin& origin, Duration age);
 
   FlowDefinitions* definitions_;
   /// A bit for each shape that a rate's scope has had.

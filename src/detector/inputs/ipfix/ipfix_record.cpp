@@ -1,7 +1,5 @@
 #include "detector/inputs/ipfix/ipfix_record.hpp"
 
-#include <absl/hash/hash.h>
-
 #include <algorithm>
 #include <bit>
 #include <chrono>
@@ -10,7 +8,6 @@
 #include <utility>
 
 #include "detector/inputs/sflow.hpp"
-#include "detector/packets/traffic_match.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -34,10 +31,11 @@ constexpr std::uint32_t kNtpSecondsAtUnixZero = 2'208'988'800;
 /// The reverse of a biflow has these ends exchanged. It shares the others with its forward half, unless it has its own.
 constexpr auto kEnds = std::to_array<std::pair<Element, Element>>(
     {{kSourceV4, kDestinationV4}, {kSourceV6, kDestinationV6}, {kSourcePort, kDestinationPort}});
-constexpr std::array kOfBothWays{kProtocol,   kStartUptime,  kEndUptime, kStartSeconds, kEndSeconds,  kStartMs,
-                                 kEndMs,      kStartNtp,     kEndNtp,    kStartAgeUs,   kBootMs,      kSampler,
-                                 kOneIn,      kTaken,        kSkipped,   kPopulation,   kProbability, kFlowAlgorithm,
-                                 kFlowsTaken, kFlowsSkipped, kLineCard,  kMeter,        kPoint,       kChain};
+constexpr std::array kOfBothWays{kProtocol,     kStartUptime, kEndUptime,  kStartSeconds, kEndSeconds,   kStartMs,
+                                 kEndMs,        kStartNtp,    kEndNtp,     kStartAgeUs,   kBootMs,       kSampler,
+                                 kOneIn,        kTaken,       kSkipped,    kPopulation,   kProbability,  kFlowAlgorithm,
+                                 kSamplerOneIn, kAlgorithm,   kSampleSize, kFlowsTaken,   kFlowsSkipped, kLineCard,
+                                 kMeter,        kPoint,       kChain};
 
 template <typename Word>
 Word saturated(std::uint64_t value) {
@@ -64,19 +62,6 @@ void spread(Counts counts, Packet& packet) {
 }
 
 }  // namespace
-
-Packet resized(Packet flow, std::uint64_t packets) {
-  const Counts all = flow.counts(1);
-  const auto bytes = static_cast<std::uint64_t>(__uint128_t{all.bytes} * packets / all.packets);
-  flow.rest_of_flow = {bytes - flow.ip_bytes, packets - 1};
-  return flow;
-}
-
-std::uint64_t flow_hash(const Packet& flow) {
-  const MatchedFields fields = MatchedFields::of(flow);
-  return absl::HashOf(flow.source.hash(), flow.destination.hash(), fields.protocol, fields.source_port,
-                      fields.destination_port);
-}
 
 bool RecordCursor::next() {
   const Bytes rest = reader_.rest();
@@ -109,25 +94,44 @@ bool RecordCursor::is_whole() const {
   return reader_.ok() && (is_padding(rest) || (is_aligned_ && !record_.empty() && rest.size() <= kLongestPadding));
 }
 
-FlowRate RecordCursor::rate() const {
+double RecordCursor::probability() const {
+  const std::uint64_t bits = number(kProbability);
+  return bytes(kProbability).size() == sizeof(float) ? double{std::bit_cast<float>(static_cast<std::uint32_t>(bits))}
+                                                     : std::bit_cast<double>(bits);
+}
+
+StatedRate RecordCursor::rate() const {
+  const auto ratio = [](double all, double taken) {
+    const double one_in = taken > 0 ? all / taken : 0;
+    const double whole = std::round(one_in);
+    const double rounded = std::abs(one_in - whole) < one_in * kRatePrecision ? whole : one_in;
+    return StatedRate::exactly(rounded >= 1 && rounded <= UINT32_MAX ? rounded : 0);
+  };
   const auto real = [this](Element element) { return static_cast<double>(number(element)); };
-  double one_in = real(kOneIn);
-  if (number(kTaken) != 0 && (has(kPopulation) || has(kSkipped))) {
-    one_in = has(kPopulation) ? real(kPopulation) / real(kTaken) : 1 + (real(kSkipped) / real(kTaken));
-  } else if (number(kFlowsTaken) != 0 && has(kFlowsSkipped)) {
-    one_in = 1 + (real(kFlowsSkipped) / real(kFlowsTaken));
-  } else if (one_in == 0 && has(kProbability)) {
-    const std::uint64_t bits = number(kProbability);
-    const double chance = bytes(kProbability).size() == sizeof(float)
-                              ? double{std::bit_cast<float>(static_cast<std::uint32_t>(bits))}
-                              : std::bit_cast<double>(bits);
-    one_in = chance > 0 ? 1 / chance : 0;
-    one_in = std::abs(one_in - std::round(one_in)) < one_in * kRatePrecision ? std::round(one_in) : one_in;
+  const auto in_turn = [&](Element taken, Element skipped) {
+    return has(skipped) ? ratio(real(taken) + real(skipped), real(taken)) : StatedRate{};
+  };
+  const bool of_flows = has(kFlowAlgorithm) || has(kFlowsTaken);
+  // The first three are IANA's algorithms 1, 3 and 4. Those by time or by hash give no rate.
+  const std::array readings{number(kFlowsTaken) != 0 ? in_turn(kFlowsTaken, kFlowsSkipped) : in_turn(kTaken, kSkipped),
+                            ratio(real(kPopulation), real(kSampleSize)), ratio(1, probability()),
+                            ratio(real(kOneIn), 1), ratio(real(kSamplerOneIn), 1)};
+  constexpr std::array<std::uint64_t, 3> kAlgorithms{1, 3, 4};
+  const auto* const named = std::ranges::find(kAlgorithms, number(has(kFlowAlgorithm) ? kFlowAlgorithm : kAlgorithm));
+  StatedRate rate = named != kAlgorithms.end() ? readings.at(named - kAlgorithms.begin()) : StatedRate{};
+  if (!rate.is_known()) {
+    std::ranges::for_each(readings, [&rate](const StatedRate& reading) { rate.include(reading); });
   }
-  FlowRate rate = FlowRate::exactly(one_in >= 1 && one_in <= UINT32_MAX ? one_in : 0);
-  rate.of_flows = has(kFlowAlgorithm) || has(kFlowsTaken);
-  rate.may_be_higher = rate.one_in == 0 && (number(kUnreadSampling) != 0 || number(kProbability) != 0);
+  rate.of_flows = of_flows;
   return rate;
+}
+
+// Juniper's routers write 255 unless they are told to give directions.
+Way RecordCursor::way() const {
+  if (!has(kDirection) || number(kDirection) > 1) {
+    return Way::kUnshown;
+  }
+  return number(kDirection) == 0 ? Way::kArrival : Way::kDeparture;
 }
 
 FlowParts RecordCursor::parts() const {
@@ -140,19 +144,15 @@ FlowParts RecordCursor::parts() const {
 FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) const {
   const bool has_section = has(kFrameSection) || has(kIpSection);
   const std::optional<Counts> counted = counts();
-  FlowRecord record{.packet = has_section ? from_section() : from_fields(),
-                    .is_header = has_section && (!counted || counted->packets == 1),
-                    .departs = number(kDirection) == 1,
-                    .has_direction = has(kDirection),
-                    .names_ports = has(kInput) && has(kOutput),
-                    .is_of_biflow = layout_->reverse_elements != 0,
-                    .has_fine_end = has(kEndUptime) || has(kEndMs) || has(kEndNtp),
-                    .rate = header.rate != 0 ? FlowRate::exactly(header.rate) : rate(),
-                    .input = saturated<std::uint32_t>(number(kInput)),
-                    .output = saturated<std::uint32_t>(number(kOutput)),
-                    .sampler = has(kSampler) ? std::optional(number(kSampler)) : std::nullopt,
-                    .parts = parts(),
-                    .hash = hash_of(record_)};
+  FlowRecord record;
+  record.packet = has_section ? from_section() : from_fields();
+  record.passage = {.way = way(), .input = saturated<std::uint32_t>(number(kInput))};
+  record.rate = header.rate != 0 ? StatedRate::exactly(header.rate) : rate();
+  record.is_header = has_section && (!counted || counted->packets == 1);
+  record.output = saturated<std::uint32_t>(number(kOutput));
+  record.sampler = has(kSampler) ? std::optional(number(kSampler)) : std::nullopt;
+  record.parts = parts();
+  record.hash = hash_of(record_);
   if (counted && record.packet.kind == Packet::Kind::kIp) {
     spread(*counted, record.packet);
   } else if (!has_section) {
@@ -162,9 +162,10 @@ FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) c
   }
   if (record.packet.kind == Packet::Kind::kMalformed) {
     record.unread_packets = saturated<std::uint32_t>(std::max(number(kPackets), number(kOtherPackets)));
-  } else if (has(kPackets) && !record.is_of_biflow && number(kBytesOut) != number(kBytes)) {
-    record.unread_packets = saturated<std::uint32_t>(number(kPacketsOut));
   }
+  record.has_surplus =
+      has(kPackets) && layout_->reverse_elements == 0 &&
+      (number(kPacketsOut) > number(kPackets) || number(kBytesOut) > number(kBytes) + (kMostGrowth * number(kPackets)));
 
   const std::optional<Ages> known = ages(header, has(kBootMs) ? number(kBootMs) : boot_ms, record.is_header);
   const auto bounded = [](std::int64_t ms) { return milliseconds(std::clamp<std::int64_t>(ms, 0, kLongestAgeMs)); };
@@ -176,17 +177,18 @@ FlowRecord RecordCursor::flow(const FlowHeader& header, std::uint64_t boot_ms) c
   return record;
 }
 
-std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, std::uint64_t boot_ms) const {
-  if (reverse_values_[raw(kBytes)].empty() && reverse_values_[raw(kPackets)].empty()) {
-    // Some probes put the reverse where the standard has the same packets as they leave. Only a surplus shows that.
-    if (!has(kPackets) || (number(kPacketsOut) <= number(kPackets) &&
-                           number(kBytesOut) <= number(kBytes) + (kMostGrowth * number(kPackets)))) {
-      return std::nullopt;
-    }
-    return FlowRecord{.packet = {.kind = Packet::Kind::kMalformed}, .is_reverse = true};
+std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, std::uint64_t boot_ms,
+                                                     bool is_in_out_counts) const {
+  const bool is_standard = !reverse_values_[raw(kBytes)].empty() || !reverse_values_[raw(kPackets)].empty();
+  if (!is_standard && !(is_in_out_counts && has(kPackets) && has(kPacketsOut))) {
+    return std::nullopt;
   }
   RecordCursor other = *this;
   other.values_ = reverse_values_;
+  if (!is_standard) {
+    other.values_[raw(kBytes)] = bytes(kBytesOut);
+    other.values_[raw(kPackets)] = bytes(kPacketsOut);
+  }
   const auto share = [&](Element reverse, Element forward) {
     other.values_.at(raw(reverse)) = other.has(reverse) ? other.bytes(reverse) : bytes(forward);
   };
@@ -202,10 +204,12 @@ std::optional<FlowRecord> RecordCursor::reverse_flow(const FlowHeader& header, s
   }
   FlowRecord record = other.flow(header, boot_ms);
   record.is_reverse = true;
-  // Where the ports show the way, the answers to arrivals are departures.
-  if (has(kDirection) && record.input != 0 && record.output != 0 && record.input != record.output) {
-    record.departs = !record.departs;
-    std::swap(record.input, record.output);
+  // Answers come by the port at which their flow left, and pass the point of measuring in the other direction.
+  if (Passage& passage = record.passage; passage.input != record.output) {
+    std::swap(passage.input, record.output);
+    if (passage.way != Way::kUnshown) {
+      passage.way = passage.way == Way::kArrival ? Way::kDeparture : Way::kArrival;
+    }
   }
   return record.packet.kind == Packet::Kind::kNotIp ? std::nullopt : std::optional(record);
 }

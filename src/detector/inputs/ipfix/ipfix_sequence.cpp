@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "detector/inputs/exporter_trail.hpp"
+#include "detector/inputs/sequence_numbers.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -23,35 +23,32 @@ FlowSequence::Run& FlowSequence::run_of(const FlowHeader& header, std::uint16_t 
       best != runs_.end() && distance(*best) <= kLargestGap) {
     runs_.splice(runs_.begin(), runs_, best);
   } else {
-    runs_.push_front({.port = port, .number = header.sequence, .used_until = header.sequence});
+    runs_.push_front({.port = port, .number = header.sequence});
     runs_.resize(std::min(runs_.size(), kMostRuns));
   }
   return runs_.front();
 }
 
-FlowSequence::Place FlowSequence::add(const FlowHeader& header, std::uint16_t port,
-                                      std::optional<std::uint32_t> records, bool has_traffic, Time now) {
+void FlowSequence::add(const FlowHeader& header, std::uint16_t port, std::optional<std::uint32_t> records,
+                       std::uint32_t templates, Time now) {
   Run& run = run_of(header, port);
   const std::optional<std::uint32_t> size = header.version == kNetflow9 ? 1 : records;
   const std::uint32_t step = header.sequence - run.number;
-  Place place{.run = &run, .is_first = !run.last_traffic, .is_numbered = run.last_traffic != header.sequence};
-  run.last_traffic = has_traffic ? header.sequence : run.last_traffic;
   if (step > kLargestGap) {
     run.awaited -= std::min(run.awaited, size.value_or(run.awaited));
-    return place;
+    return;
   }
-
-  const bool follows = step <= std::max(run.size.value_or(0), 1U);
-  if (!follows && run.size && size && step != size) {
+  templates = header.version == kIpfix ? templates : 0;
+  const auto fits = [step](std::uint32_t own, std::uint32_t more) { return step == own || step == own + more; };
+  if (run.size && size && step > std::max(*run.size, 1U) && !fits(*run.size, run.templates) &&
+      !fits(*size, templates)) {
     run.awaited_until = run.awaited == 0 ? now + kReorderingLasts : run.awaited_until;
     run.awaited += step - *run.size;
   }
-  place.unused = follows ? std::max(header.sequence - run.used_until, 1U) - 1 : 0;
-  run.used_until = has_traffic || !follows ? header.sequence : run.used_until;
+  run.templates = templates;
   run.number = header.sequence;
   run.unix_ms = header.unix_ms;
   run.size = size;
-  return place;
 }
 
 std::uint64_t FlowSequence::take_missed(Time now) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "detector/inputs/exporter_trail.hpp"
+#include "detector/inputs/sequence_numbers.hpp"
 
 namespace tallycast::ingest {
 namespace {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <utility>
 #include <vector>
@@ -72,14 +73,11 @@ struct FlowSession {
   // The decoder keeps these.
   bool has_flow_template = false;
   bool has_flows = false;
-  /// Some flow of its has taken time.
-  bool has_lengths = false;
   /// It has sent options for another domain.
   bool describes_others = false;
   std::optional<std::uint16_t> unread_template;
-  /// The stamps at which a template last had a field for the sampler, and at which one was first repeated in a life.
+  /// The stamp at which a template last had a field for the sampler.
   std::uint64_t named_sampler = 0;
-  std::uint64_t repeated = 0;
 
   /// The latest is first.
   std::vector<Mark> marks;
@@ -117,8 +115,7 @@ class FlowSessions {
 
   /// Those of the same domain that were heard last, with its own.
   [[nodiscard]] std::span<const std::shared_ptr<FlowSession>> neighbours(const FlowOrigin& origin) const;
-  /// As FlowOrigin's.
-  [[nodiscard]] std::uint64_t newest_birth() const { return newest_birth_; }
+  [[nodiscard]] auto all() const { return std::views::join(std::views::values(domains_)); }
   /// How often a life that may have been over has gone on.
   [[nodiscard]] std::uint64_t revivals() const { return revivals_; }
 

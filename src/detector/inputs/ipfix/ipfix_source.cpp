@@ -1,10 +1,11 @@
 // IPFIX and NetFlow from a UDP socket.
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <utility>
 
-#include "detector/inputs/exporter_source.hpp"
+#include "detector/inputs/decoding_source.hpp"
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 
 namespace tallycast::ingest {
@@ -13,86 +14,63 @@ namespace {
 constexpr ExporterSource::Protocol kProtocol{
     .name = "IPFIX",
     .expected = "IPFIX or NetFlow 9 or 5, or is damaged. sFlow needs an [[input]] with sflow.",
-    .unreadable_cause = "ipfix_unreadable",
-    .refused_cause = "ipfix_refused",
-    .silent_cause = "ipfix_silent",
-    .most_exporters = 1024};
+    .unreadable_cause = "ipfix_unreadable"};
 
-/// These protocols name no agent, so an exporter is known by its source address alone.
-class IpfixSource final : public ExporterSource {
- public:
-  explicit IpfixSource(const ExporterOptions& options) : ExporterSource(kProtocol, options) {}
+struct FlowRouter {
+  FlowRouter(Router declared, std::shared_ptr<FlowMemory> shared)
+      : router(std::move(declared)), counter(router.measuring), memory(std::move(shared)) {}
 
-  [[nodiscard]] std::uint32_t sampling() const override {
-    std::uint32_t most = 1;
-    for (const FlowExporter& exporter : std::views::values(exporters_)) {
-      most = exporter.is_left() ? most : std::max(most, exporter.sampling());
-    }
-    return most;
+  void redeclare(const Router& next) {
+    router = next;
+    counter.declare(next.measuring);
+    std::erase_if(addresses,
+                  [&](const auto& one) { return std::ranges::count(router.senders, one.first, &Sender::from) == 0; });
   }
 
-  [[nodiscard]] Duration interval(Time /*now*/) const override {
-    Duration longest{};
-    for (const FlowExporter& exporter : std::views::values(exporters_)) {
-      longest = exporter.is_left() ? longest : std::max(longest, exporter.interval());
+  void sweep(Time now, Tally& tally) {
+    std::ranges::for_each(std::views::values(addresses), [&](FlowExporter& one) { one.sweep(now, tally); });
+  }
+
+  [[nodiscard]] Duration interval(Time /*now*/) const {
+    Duration longest = router.measuring.timeout.value_or(Duration{});
+    for (const FlowExporter& one : std::views::values(addresses)) {
+      longest = std::max(longest, one.interval());
     }
     return longest;
   }
 
+  void add_troubles(Time now, std::vector<Trouble>& troubles) const {
+    const std::string name = "The flow exporter " + router.name;
+    counter.add_troubles(name, now, troubles);
+    for (const auto& [address, one] : addresses) {
+      one.add_troubles(addresses.size() == 1 ? name : name + ", at " + address.to_string() + ",", now, troubles);
+    }
+  }
+
+  Router router;
+  RouterCounter counter;
+  std::shared_ptr<FlowMemory> memory;
+  /// Templates belong to the address that sent them.
+  std::map<Address, FlowExporter> addresses;
+};
+
+class IpfixSource final : public DecodingSource<FlowRouter> {
+ public:
+  explicit IpfixSource(const ExporterOptions& options) : DecodingSource(kProtocol, options) {}
+
  private:
-  bool take(Bytes bytes, const ExporterSocket& sender, Time arrival, Time now, Tally& tally) override {
-    std::optional<FlowMessage> message = parse_ipfix(bytes);
+  bool take(const Delivery& delivery, Time now, Tally& tally) override {
+    std::optional<FlowMessage> message = parse_ipfix(delivery.bytes);
     if (!message) {
       return false;
     }
-    const Address& address = sender.address;
-    if (exporters_.size() == kProtocol.most_exporters && !exporters_.contains(address)) {
-      refuse_for_room(now, tally);
-      return true;
-    }
-    const auto gate = [&] {
-      ExporterGate* const found = gate_of({address, address}, now, tally.gates());
-      if (found == nullptr) {
-        refuse_for_room(now, tally);
-      }
-      return found;
-    };
-    FlowExporter& exporter = exporters_.try_emplace(address, options(), memory_, unwrapper()).first->second;
-    if (const Address router = tally.gates().name_of({address, address}).agent; tally.gates().has_other_names(router)) {
-      exporter.share_with(router);
-    }
-    exporter.count({std::move(*message), sender.port, hash_of(bytes), arrival, address.hash()}, now, gate, tally);
+    FlowRouter& one = decoder_of(delivery.router, memory_);
+    one.addresses.try_emplace(delivery.sender.address, one.router, one.counter, *memory_, unwrapper())
+        .first->second.count(*message, delivery, now, tally);
     return true;
   }
 
-  void sweep(Time now, Tally& tally) override {
-    for (auto& [address, exporter] : exporters_) {
-      const auto gate = tally.gates().find(tally.gates().name_of({address, address}));
-      exporter.sweep(now, gate != tally.gates().end() ? &gate->second : nullptr, tally);
-      if (exporter.forgotten(now)) {
-        forget(address);
-      }
-    }
-    std::erase_if(exporters_, [now](const auto& exporter) { return exporter.second.forgotten(now); });
-  }
-
-  std::vector<Address> keep_listed() override {
-    std::erase_if(exporters_, [this](const auto& exporter) { return !is_listed(exporter.first); });
-    const auto senders = std::views::keys(exporters_);
-    return {senders.begin(), senders.end()};
-  }
-
-  void add_troubles(Time now, std::vector<Trouble>& troubles) const override {
-    add_missing(!exporters_.empty(), now, troubles);
-    for (const auto& [address, exporter] : exporters_) {
-      if (troubles.size() < kMostTroubles && !exporter.is_left()) {
-        exporter.add_troubles("The flow exporter " + address.to_string(), now, troubles);
-      }
-    }
-  }
-
-  FlowMemory memory_;
-  std::map<Address, FlowExporter> exporters_;
+  std::shared_ptr<FlowMemory> memory_ = std::make_shared<FlowMemory>();
 };
 
 }  // namespace

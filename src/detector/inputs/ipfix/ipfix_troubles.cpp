@@ -2,8 +2,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
+#include "detector/inputs/sequence_numbers.hpp"
+#include "tallycast/rates.hpp"
 
 namespace tallycast::ingest {
 
@@ -14,12 +17,12 @@ void FlowExporter::add_losses(Time now, const AddTrouble& add) const {
     const Time last = now - domain.traffic.quiet_for(now);
     const bool was_busy = domain.steady >= kEnoughToJudge && domain.traffic.overdue(last + std::chrono::minutes(1));
     return was_busy && is_silent(domain.traffic, now) && domain.heard >= newest_domain_ &&
-           now - domain.heard < kExporterRemembered;
+           now - domain.heard < kPartRemembered;
   });
-  if (is_silent(traffic_, now)) {
-    add("ipfix_silent", traffic_.beaten() ? "has stopped sending records. Check it, and the path from it."
-                                          : "sends only templates and options. Turn its export on for its ports.");
-  } else if (stopped != domains_.end()) {
+  // A router that sends nothing at all is reported by its listener.
+  if (is_silent(traffic_, now) && datagrams_.quiet_for(now) <= router_->silent_after) {
+    add("ipfix_silent", "sends only templates and options. Turn its export on for its ports.");
+  } else if (stopped != domains_.end() && !is_silent(traffic_, now)) {
     add("ipfix_silent",
         fmt::format("has stopped sending for its domain {}. Check that line card or probe.", stopped->first.second));
   }
@@ -35,8 +38,8 @@ void FlowExporter::add_losses(Time now, const AddTrouble& add) const {
   }
   if (lacks_rate_.at(now)) {
     add("ipfix_no_rate",
-        "has not said how it samples, so its records are not counted. Have it repeat its sampling options every few "
-        "seconds, or set sampling in its [[input]], to 1 if it measures every packet.");
+        "has not said which of its declared rates some records have, so they count at the least until it does. Have it "
+        "repeat its sampling options every few seconds, or write one number for sampling in its [[exporter]].");
   }
   if (skipped_.at(now)) {
     add("ipfix_missed", "skips sequence numbers, so its datagrams are being lost on the way.");
@@ -46,13 +49,13 @@ void FlowExporter::add_losses(Time now, const AddTrouble& add) const {
 void FlowExporter::add_untimed(Time now, const AddTrouble& add) const {
   if (untimed_.at(now)) {
     add("ipfix_no_times",
-        "sends records that show no usable time, so they enter only the totals, and raise no alert. Have it send each "
-        "flow's start in milliseconds, or set exporter_hold_ms in its [[input]] to its longest timeout.");
+        "has no clock that keeps time, so its headers enter only the totals, and raise no alert. Correct its clock, or "
+        "set timeout_ms in its [[exporter]] to the longest that a header can take to get here.");
   } else if (late_.at(now)) {
     add("ipfix_late",
         "is heard late, by its own clock, so floods are flagged late or not at all. Check its clock, and the path from "
         "it.");
-  } else if (undated_.at(now)) {
+  } else if (undated_.at(now) && longest_ < kMaxInterval) {
     add("ipfix_late",
         "has a clock that has gained on its datagrams' arrivals, so some records entered only the totals, and raised "
         "no alert. Check its clock, and the path from it.");
@@ -62,40 +65,26 @@ void FlowExporter::add_untimed(Time now, const AddTrouble& add) const {
                                       "only the totals, and raise no alert. Have it use fewer.",
                                       domains_.size()));
   }
-  if (too_old_.at(now)) {
-    add("ipfix_long_flows",
-        "reports flows that began over 5 minutes ago, which enter only the totals, and raise no alert. Lower its "
-        "active timeout.");
-  }
 }
 
-void FlowExporter::add_doubts(Time now, const AddTrouble& add) const {
-  if (unsure_rate_.at(now)) {
-    add("ipfix_unsure_rate",
-        "has just changed its sampling rate, or its options do not show which one some records have. Alerts and bans "
-        "go by the lowest that may hold, and totals may be off. Have it state one packet in so many for each sampler "
-        "or domain, or set sampling in its [[input]].");
-  } else if (sampled_flows_.at(now)) {
-    add("ipfix_unsure_rate",
-        "samples whole flows, so a flood of few flows may raise no alert. Have it sample packets.");
+// Each is judged again here, so that a corrected declaration ends it at once.
+void FlowExporter::add_contradictions(Time now, const AddTrouble& add) const {
+  if (overdue_.at(now) && longest_ > with_slack(declared().timeout.value_or(Duration{}))) {
+    const auto seconds = std::chrono::ceil<std::chrono::seconds>(longest_).count();
+    add(kMisdeclared, fmt::format("reports flows that began {} s before, which is over its declared timeout, so floods "
+                                  "are flagged later, and after 5 minutes not at all. Lower its timeouts, or write "
+                                  "timeout_ms = {} in its [[exporter]].",
+                                  seconds, 1000 * seconds));
   }
-  if (contradicts_input(now)) {
-    add("",
-        "samples more often than sampling in its [[input]] says. Its records with no rate of their own may read too "
-        "high, so they ban nobody, but can flag harmless traffic. Give it an [[input]] with no sampling.");
-  } else if (doubted_.at(now)) {
-    add("",
-        "may yet contradict sampling in its [[input]], so its records ban nobody until it repeats their template. Have "
-        "it do that every few seconds.");
+  if (joined_.at(now) && declared().sends != Sends::kFlows) {
+    add(kMisdeclared,
+        R"(sends flow records, which enter only the totals, and raise no alert. Write sends = "flows" in )"
+        "its [[exporter]], with timeout_ms.");
   }
-  if (counted_half_.at(now)) {
-    add("ipfix_both_ways",
-        "has measured both arrivals and departures, and its records do not always show which repeat others. Those in "
-        "doubt are left out, so rates read too low if they are other traffic. Have it measure only arrivals.");
-  } else if (has_deferred_) {
-    add("ipfix_both_ways",
-        "reports departures that began before this replica heard it. Their arrivals may have been counted, so they "
-        "wait for up to a minute, and raise no alert.");
+  if (surplus_.at(now) && !declared().reverse_in_out_counts.has_value()) {
+    add(kMisdeclared,
+        "reports more leaving (elements 23 and 24) than came, and that is not counted. Write reverse_in_out_counts = "
+        "true in its [[exporter]] if those are the answers to a flow, or false if it fragments or copies packets.");
   }
 }
 
@@ -105,7 +94,7 @@ void FlowExporter::add_troubles(const std::string& name, Time now, std::vector<T
   };
   add_losses(now, add);
   add_untimed(now, add);
-  add_doubts(now, add);
+  add_contradictions(now, add);
 }
 
 }  // namespace tallycast::ingest

@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "detector/inputs/exporter_clock.hpp"
-#include "detector/inputs/exporter_gate.hpp"
 #include "detector/inputs/exporter_hold.hpp"
 #include "detector/inputs/exporter_source.hpp"
 #include "detector/inputs/pulse.hpp"
+#include "detector/inputs/router_counter.hpp"
 #include "detector/inputs/sflow/sflow_port.hpp"
 #include "detector/inputs/sflow/sflow_sequence.hpp"
 
@@ -28,48 +28,28 @@ struct SflowArrival {
   Time time;
   /// Another input of this replica has had these bytes.
   bool is_counted = false;
-  /// It names no agent, so its sender stands in for that.
-  bool lacks_agent = false;
 };
 
 /// In all its calls, `now` is the time of the pull.
 class SflowExporter {
  public:
-  /// `options` must outlive it.
-  explicit SflowExporter(const ExporterOptions& options) : options_(&options) {}
+  /// The counter is its router's, and must outlive it. `identity` tells it from all other sub-agents.
+  SflowExporter(RouterCounter& counter, std::uint64_t identity) : counter_(&counter), identity_(identity) {}
 
-  /// Whether the datagram goes on from one of this exporter's, wherever it comes from.
-  [[nodiscard]] bool is_continued_by(const SflowArrival& arrival) const;
-  /// For a datagram whose bytes have come before. True if it is new all the same, because the agent has restarted.
-  [[nodiscard]] bool has_sent_anew(const SflowArrival& arrival) const;
-  /// For one that is not known to be. True if it may be the first after a restart.
-  [[nodiscard]] bool may_restart_with(const SflowArrival& arrival, Time now) const;
-  /// Whether datagrams from there that repeat its last run to the byte are likelier a restart than copies. Only a probe
-  /// that plays a file does that, whose new process has a new port, and whose uptime is coarse.
-  [[nodiscard]] bool may_replay_from(const ExporterSocket& sender) const {
-    return sender != runs_.front().sender && !sequence().counts_milliseconds();
-  }
+  /// For a datagram whose bytes have come before.
   void note_copy(Time now);
-  /// Counts the samples that have not come by another way. True if the datagram begins a run. One with no flow
-  /// samples needs no gate.
-  bool count(SflowArrival& arrival, Time now, ExporterGate* gate, Unwrapper& unwrapper, Tally& tally);
-  /// A run of this sub-agent has begun, so one that has just seemed to change its socket may be two senders'.
-  void doubt_moves(Time now);
+  /// Counts the samples that have not come by another way.
+  void count(SflowArrival arrival, const Ticket& ticket, Time now, Unwrapper& unwrapper, Tally& tally);
   /// Gives up on the datagrams that are overdue.
   void sweep(Time now, Tally& tally);
 
-  /// `name` begins each sentence.
-  void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
-  [[nodiscard]] std::uint32_t sampling() const { return sampling_; }
+  /// `name` begins each sentence. `patience` is absent if its whole router is silent, which its listener reports.
+  void add_troubles(const std::string& name, std::optional<Duration> patience, Time now,
+                    std::vector<Trouble>& troubles) const;
   /// As ExporterClock's, for the runs that still send.
   [[nodiscard]] Duration shortest_interval(Time now) const;
-  /// As its last datagram's.
-  [[nodiscard]] bool lacks_agent() const { return lacks_agent_; }
   [[nodiscard]] bool has_sampled() const { return samples_.beaten(); }
-  [[nodiscard]] bool forgotten(Time now) const { return datagrams_.quiet_for(now) > kExporterRemembered; }
   [[nodiscard]] const Pulse& datagrams() const { return datagrams_; }
-  /// Of the run that was heard last.
-  [[nodiscard]] const SflowSequence& sequence() const { return runs_.front().sequence; }
 
  private:
   /// What one process sends from its start to its end. Several may run at once under one name.
@@ -93,28 +73,28 @@ class SflowExporter {
     [[nodiscard]] bool samples(Time now) const { return datagrams.beaten() && !datagrams.overdue(now); }
   };
 
-  /// Puts the datagram's run first. True if it is a new one.
-  bool find_run(const SflowArrival& arrival, Time now);
+  /// Puts the datagram's run first.
+  void find_run(const SflowArrival& arrival, Time now);
+  /// A run has begun, so one that has just seemed to change its socket may be two senders'.
+  void doubt_moves(Time now);
+  [[nodiscard]] std::optional<Duration> hold() const { return counter_->declared().timeout; }
   ExporterClock::Timing date(Run& run, const SflowArrival& arrival, std::optional<std::uint32_t> previous_ms, Time now);
   /// True if the sample's bytes are like no other's.
   bool follow_sample(Run& run, FlowSample& sample, bool is_overtaken, Time now, Tally& tally);
   void follow_length(FlowSample& sample, Time now);
-  Worth worth_of(Run& run, std::uint64_t router, FlowSample& sample, Time now, Tally& tally);
-  void add_losses(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
+  void add_losses(const std::string& name, std::optional<Duration> patience, Time now,
+                  std::vector<Trouble>& troubles) const;
   void add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
 
-  const ExporterOptions* options_;
+  RouterCounter* counter_;
+  std::uint64_t identity_;
   /// The one that was heard last comes first.
   std::list<Run> runs_;
   /// The most that have sampled side by side, and when there last were as many.
   std::ptrdiff_t most_runs_ = 0;
   Time had_most_runs_;
-  bool lacks_agent_ = false;
   bool gives_true_lengths_ = false;
   Legibility legibility_;
-  /// The largest rate in use, and the samples that have it.
-  std::uint32_t sampling_ = 1;
-  Pulse sparsest_;
   Pulse datagrams_;
   Pulse samples_;
   Lately skipped_;
@@ -126,8 +106,6 @@ class SflowExporter {
   Duration needed_hold_{};
   Lately held_longer_;
   Lately merged_;
-  Lately counted_twice_;
-  Lately counted_half_;
 };
 
 }  // namespace tallycast::ingest

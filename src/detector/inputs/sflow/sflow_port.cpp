@@ -14,11 +14,6 @@ constexpr Duration kShortestRound = std::chrono::milliseconds(500);
 constexpr Duration kFirstRound = std::chrono::milliseconds(1500);
 constexpr Duration kRateLasts = std::chrono::minutes(10);
 constexpr double kLeastExpected = 100;
-/// Chance moves the sum of so many samples by a third of the tolerance.
-constexpr std::uint64_t kSamplesToCompare = 400;
-constexpr double kTolerance = 0.15;
-/// Counters usually come every 20 or 30 s.
-constexpr Duration kWaysLast = std::chrono::minutes(2);
 
 bool is_below(std::uint32_t one, std::uint32_t other) { return static_cast<std::int32_t>(one - other) < 0; }
 
@@ -42,20 +37,6 @@ SflowPort::News SflowPort::add(const FlowSample& sample, bool is_overtaken, Time
     round_->packets += sample.rate;
   }
   return news;
-}
-
-// Counters may be some seconds old, so one comparison can mislead where the traffic has just risen.
-void SflowPort::add(const PortCounters& counters, Time now) {
-  if (counters_ && since_counters_.samples < kSamplesToCompare) {
-    return;
-  }
-  const auto sampled = static_cast<double>(std::exchange(since_counters_, {}).packets);
-  const PortCounters before = std::exchange(counters_, counters).value_or(counters);
-  const double arrived = counters.arrived - before.arrived;
-  const double departed = counters.departed - before.departed;
-  const bool seems_so = std::abs(sampled - arrived - departed) < kTolerance * sampled &&
-                        sampled > (1 + (2 * kTolerance)) * std::max(arrived, departed);
-  both_ways_until_ = std::exchange(has_seemed_both_ways_, seems_so) && seems_so ? now + kWaysLast : Time{};
 }
 
 // The pool counts the packets that the port could have sampled. Any of them may have passed the sparsest sampler, so

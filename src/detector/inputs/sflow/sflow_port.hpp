@@ -1,4 +1,4 @@
-// What the samples of one sFlow data source show of how it samples, and of the samples that never came.
+// What the samples of one sFlow data source show of the samples that never came.
 #pragma once
 
 #include <cstdint>
@@ -25,25 +25,11 @@ class SflowPort {
   /// Its samples have lately stood for fewer packets than its pool has counted.
   [[nodiscard]] bool is_capped(Time now) const { return capped_.at(now); }
 
-  /// For each of its samples that is no copy.
-  void weigh(const FlowSample& sample) {
-    ++since_counters_.samples;
-    since_counters_.packets += sample.rate;
-  }
-  void add(const PortCounters& counters, Time now);
-  /// Its samples have lately stood for all that its port has received and sent together.
-  [[nodiscard]] bool samples_both_ways(Time now) const { return now < both_ways_until_; }
-
  private:
   /// A time in which the pool is compared with the packets that the samples stand for.
   struct Round {
     std::uint32_t first_pool = 0;
     Time may_end;
-    std::uint64_t packets = 0;
-  };
-
-  struct Sampled {
-    std::uint64_t samples = 0;
     std::uint64_t packets = 0;
   };
 
@@ -61,10 +47,6 @@ class SflowPort {
   std::optional<std::uint32_t> higher_pool_;
   std::optional<Round> round_;
   Lately capped_;
-  std::optional<PortCounters> counters_;
-  Sampled since_counters_;
-  bool has_seemed_both_ways_ = false;
-  Time both_ways_until_;
 };
 
 }  // namespace tallycast::ingest

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
-#include <numeric>
 #include <utility>
 
-#include "detector/inputs/exporter_trail.hpp"
+#include "detector/inputs/sequence_numbers.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -17,8 +16,6 @@ constexpr std::uint32_t kLargestReordering = 256;
 constexpr std::uint32_t kFirstDetourMs = 5000;
 constexpr Duration kLongestDetour = std::chrono::minutes(1);
 constexpr std::size_t kMostGaps = 256;
-/// A standby may start this long before the agent that it replaces stops.
-constexpr Duration kHeadStart = std::chrono::minutes(5);
 /// An agent's threads may take their numbers in one order, and read the clock in another.
 constexpr Duration kSkew = milliseconds(20);
 
@@ -43,12 +40,6 @@ SflowSequence::Fit SflowSequence::fit(const SflowDatagram& datagram, Time arriva
 bool SflowSequence::may_be_followed_by(const SflowDatagram& datagram, Time arrival) const {
   return datagram.sequence <= kLargestReordering &&
          milliseconds(datagram.uptime_ms) <= arrival - arrived_ + kLongestTick;
-}
-
-bool SflowSequence::may_have_become(std::uint32_t uptime_ms, Time arrival) const {
-  const Duration silence = arrival - arrived_;
-  return milliseconds(uptime_ms) <= silence + kHeadStart ||
-         std::chrono::abs(uptime_between(uptime_ms_, uptime_ms) - silence) <= 2 * kLongestTick;
 }
 
 const SflowSequence::Gap* SflowSequence::gap_of(const SflowDatagram& datagram, Time arrival) const {
@@ -79,13 +70,10 @@ SflowSequence::Place SflowSequence::add(const SflowDatagram& datagram, Time arri
     awaited_until_ = awaited_ == 0 ? deadline : awaited_until_;
     awaited_ += ahead - 1;
   }
-  common_step_ms_ = number_ ? std::gcd(common_step_ms_, datagram.uptime_ms - uptime_ms_) : 0;
   number_ = number;
   uptime_ms_ = datagram.uptime_ms;
   arrived_ = arrival;
-  const std::uint32_t unused = ahead == 1 ? unused_ : 0;
-  unused_ = datagram.samples.empty() ? unused + 1 : 0;
-  return {false, datagram.samples.empty() ? sampled_ms_ : std::exchange(sampled_ms_, datagram.uptime_ms), unused};
+  return {false, datagram.samples.empty() ? sampled_ms_ : std::exchange(sampled_ms_, datagram.uptime_ms)};
 }
 
 std::uint32_t SflowSequence::take_missed(Time now) { return now >= awaited_until_ ? std::exchange(awaited_, 0) : 0; }

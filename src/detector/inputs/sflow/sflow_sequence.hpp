@@ -32,17 +32,11 @@ class SflowSequence {
   [[nodiscard]] Fit fit(const SflowDatagram& datagram, Time arrival, Duration delay, bool is_same_socket) const;
   /// Whether this may be among the first datagrams of a run that began after the last of these.
   [[nodiscard]] bool may_be_followed_by(const SflowDatagram& datagram, Time arrival) const;
-  /// Whether an agent that had this uptime at `arrival` may be this one after a restart, of itself or of its host.
-  [[nodiscard]] bool may_have_become(std::uint32_t uptime_ms, Time arrival) const;
-  /// Its uptimes are so fine that no other run would have the same ones.
-  [[nodiscard]] bool counts_milliseconds() const { return common_step_ms_ == 1; }
 
   struct Place {
     bool is_overtaken = false;
     /// The uptime of the last datagram with flow samples that is known to have left before it.
     std::optional<std::uint32_t> previous_ms;
-    /// So many datagrams just before it had no flow samples.
-    std::uint32_t unused = 0;
   };
   /// The numbers that it skips are awaited until `deadline`.
   Place add(const SflowDatagram& datagram, Time arrival, Time deadline);
@@ -67,12 +61,9 @@ class SflowSequence {
   /// Of the latest datagram. An agent that does not number them has zero.
   std::optional<std::uint32_t> number_;
   std::uint32_t uptime_ms_ = 0;
-  std::uint32_t common_step_ms_ = 0;
   Time arrived_;
   /// The uptime of the latest that had flow samples.
   std::optional<std::uint32_t> sampled_ms_;
-  /// How many have followed that one, with none missing.
-  std::uint32_t unused_ = 0;
   std::deque<Gap> gaps_;
   std::uint32_t awaited_ = 0;
   Time awaited_until_;

@@ -101,7 +101,6 @@ class Findings {
       note(node, "Totals are stale. If this lasts, check the switches, the witnesses and the round trips to them.");
     }
     compare_files(node, status);
-    compare_exporters(node, status);
     if (status.contains("version")) {
       releases_[status.value("version", "")].push_back(node);
       wires_.insert(wire_of(status));
@@ -159,22 +158,6 @@ class Findings {
     }
   }
 
-  void compare_exporters(NodeName node, const Json& status) {
-    for (const Json& exporter : status.value("exporters", Json::array())) {
-      const std::string from = exporter.value("from", "");
-      std::set<std::string> twins;
-      for (const std::string& print : exporter.value("prints", std::vector<std::string>())) {
-        twins.insert(senders_.try_emplace(print, from).first->second);
-      }
-      twins.erase(from);
-      for (const std::string& twin : twins) {
-        note(node, fmt::format("The flow exporters {} and {} send the same records, so that traffic counts twice. Have "
-                               "each router send from one address.",
-                               twin, from));
-      }
-    }
-  }
-
   void add_prefix_problems(Problems& problems) const {
     for (const auto& [count, by_digest] : prefix_changes_) {
       const std::size_t most = prefix_changes_.rbegin()->first;
@@ -223,8 +206,6 @@ class Findings {
   std::map<std::string, Group> notes_;
   std::map<std::string, Group> releases_;
   std::set<unsigned> wires_;
-  /// The first exporter that had each print of flow records.
-  std::map<std::string, std::string> senders_;
   /// By their number and their digest.
   std::map<std::size_t, std::map<std::string, Group>> prefix_changes_;
 };

@@ -1,0 +1,119 @@
+#include "cli/exporter_draft.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cstdio>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "cli/drafted_routers.hpp"
+#include "cli/running.hpp"
+#include "detector/http/http_client.hpp"
+#include "detector/node/survey_api.hpp"
+#include "runtime/config/cluster_file_section.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+using service::Answer;
+using service::Json;
+using service::NodeName;
+
+constexpr auto kSurveyCallLimit = std::chrono::seconds(5);
+
+ingest::Address address_in(const Json& text) { return ingest::Prefix::parse(text.get<std::string>()).address(); }
+
+std::vector<NodeName> listeners_of(const service::Settings& settings) {
+  std::vector<NodeName> replicas = service::names_of(settings.cluster, Role::kReplica);
+  std::erase_if(replicas, [&](NodeName replica) {
+    return std::ranges::none_of(settings.inputs, [&](const service::InputSpec& input) {
+      return input.listener && std::ranges::count(input.replicas, replica.id) != 0;
+    });
+  });
+  if (replicas.empty()) {
+    throw Error("no replica listens for routers; first give one an [[input]] with sflow or ipfix");
+  }
+  return replicas;
+}
+
+/// `status` is the replica's answer to /v1/status.
+bool has_owned(const Json& status, const Json& sender, NodeName replica) {
+  return std::ranges::any_of(status.value("exporters", Json::array()), [&](const Json& one) {
+    return one.at("from") == sender.at("from") &&
+           (one.value("owner", Json()) == replica.id || one.value("last_owner", Json()) == replica.id);
+  });
+}
+
+Hearing hearing_of(const Json& sender, Time answered) {
+  Hearing hearing{.sender = {address_in(sender.at("from"))}, .measurements = sender.at("measurements")};
+  if (!sender.at("agent").is_null()) {
+    const auto answered_ms = static_cast<std::uint32_t>(answered.time_since_epoch() / std::chrono::milliseconds(1));
+    hearing.sender.agent = address_in(sender.at("agent"));
+    hearing.started_ms = answered_ms - sender.at("uptime_ms").get<std::uint32_t>();
+  }
+  sender.at("keys").get_to(hearing.proposal.keys);
+  sender.at("notes").get_to(hearing.proposal.notes);
+  for (const auto& port : sender.at("flows").items()) {
+    port.value().get_to(hearing.proposal.flows[static_cast<std::uint32_t>(std::stoul(port.key()))]);
+  }
+  return hearing;
+}
+
+void add_hearings(const Answer& survey, const Answer& status, NodeName replica, const service::Settings& settings,
+                  const DraftOptions& options, std::vector<Hearing>& hearings) {
+  const std::string& name = replica.in(settings.cluster).name;
+  for (const Json& sender : survey.body.value("senders", Json::array())) {
+    Hearing& hearing = hearings.emplace_back(hearing_of(sender, survey.midway));
+    hearing.replica = name.empty() ? std::to_string(replica.id) : toml_string(name);
+    hearing.has_owned = has_owned(status.body, sender, replica);
+    const ingest::Router* const router = options.all ? nullptr : settings.routers->find(hearing.sender);
+    hearing.declared = router != nullptr ? router->name : "";
+  }
+}
+
+}  // namespace
+
+int draft_exporters(const std::filesystem::path& cluster, const DraftOptions& options) {
+  const auto settings = running_settings(service::Settings::load(cluster));
+  settings.require_detector();
+  const std::vector<NodeName> replicas = listeners_of(settings);
+  const service::Client client = service::operator_client(settings);
+  const auto begun = client.ask_all(replicas, {.path = std::string(service::kBeginSurveyPath),
+                                               .query = {{"count", std::to_string(options.seconds)}},
+                                               .method = service::Method::kPost,
+                                               .timeout = kSurveyCallLimit});
+  if (std::ranges::none_of(begun, &Answer::ok)) {
+    throw Error(fmt::format("{} cannot listen: {}", replicas.front().in_full(settings.cluster), begun.front().error()));
+  }
+  fmt::print(stderr, "Listening for {} s.\n", options.seconds);
+  std::this_thread::sleep_for(std::chrono::seconds(options.seconds));
+  const auto found = client.ask_all(replicas, {.path = std::string(service::kSurveyPath), .timeout = kSurveyCallLimit});
+  const auto statuses = client.ask_all(replicas, {.path = "/v1/status", .timeout = kSurveyCallLimit});
+
+  std::vector<Hearing> hearings;
+  bool is_whole = true;
+  for (std::size_t nth = 0; nth < replicas.size(); ++nth) {
+    const Answer& answer = begun[nth].ok() ? found[nth] : begun[nth];
+    if (!answer.ok() || answer.body.at("crowded").get<bool>()) {
+      is_whole = false;
+      fmt::print(stderr, "The draft may lack routers of {}: {}.\n", replicas[nth].in_full(settings.cluster),
+                 answer.ok() ? fmt::format("it hears over {} senders", ingest::Survey::kMostSenders) : answer.error());
+    }
+    add_hearings(answer, statuses[nth], replicas[nth], settings, options, hearings);
+  }
+  if (std::ranges::none_of(hearings, [](const Hearing& one) { return one.declared.empty(); })) {
+    const bool has_declared = !hearings.empty();
+    fmt::print(stderr, "{}\n",
+               has_declared ? "Every router that was heard is declared. With --all, those are drafted too."
+                            : "No router was heard. Check their collector address and the firewall, or listen for "
+                              "longer with --seconds.");
+    return has_declared && is_whole ? 0 : 1;
+  }
+  fmt::print("{}", draft_of(hearings));
+  return is_whole ? 0 : 1;
+}
+
+}  // namespace tallycast::cli

@@ -1,0 +1,25 @@
+#include "detector/config/provable_limits.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tallycast::service {
+
+void require_provable(const act::TargetRules& limits, const ingest::Routers& routers) {
+  const auto joining = std::ranges::find_if(routers.all(), [](const ingest::Router& router) {
+    return router.measuring.sends == ingest::Sends::kFlows && router.measuring.has_border();
+  });
+  const auto of_flags = std::ranges::find_if(limits.all(), [](const act::TargetRule& one) {
+    return one.match.tcp_flags && (one.rule.limit.packets_per_s > 0 || one.rule.limit.bits_per_s > 0);
+  });
+  if (joining != routers.all().end() && of_flags != limits.all().end()) {
+    throw Error(fmt::format(
+        "the limit on {} cannot be proved, since the exporter {} sends flows. A flow's record joins the TCP flags of "
+        "all its packets, so one ACK hides any flood. Limit TCP by its protocol and ports instead, or have that router "
+        "send sFlow or sampled headers",
+        act::describe(of_flags->match), joining->name));
+  }
+}
+
+}  // namespace tallycast::service

@@ -1,0 +1,78 @@
+// The counts of a router's datagrams, from their arrival until it is known who is to count them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "detector/inputs/handover.hpp"
+#include "detector/prefixes/matcher.hpp"
+
+namespace tallycast::ingest {
+
+/// Of some samples or records with one key, which is kNoKey for an untracked address.
+struct KeptCount {
+  Key key{};
+  /// They have entered the rates, and so the counters of what was matched.
+  bool is_signalled = false;
+  std::uint64_t samples = 1;
+  Counts counts;
+};
+
+/// One datagram, or a pile of the oldest ones of a stream.
+struct Kept {
+  /// The one that has its counts.
+  Kept& self() { return pile ? *pile : *this; }
+  void add(const KeptCount& count);
+
+  Arrived first;
+  Arrived last;
+  std::optional<Fate> fate;
+  std::shared_ptr<Kept> pile;
+  std::vector<KeptCount> counts;
+  /// When there are so many, those with one key are summed.
+  std::size_t sum_at = 4096;
+};
+
+/// What becomes of one datagram's samples. It holds for records that can be read only later, too.
+struct Ticket {
+  /// Unless it is kept.
+  Fate fate = Fate::kCounted;
+  std::shared_ptr<Kept> kept;
+  /// They are taken for this replica's at once. They then enter the rates if they are timed, and may be evidence.
+  bool signals = true;
+  bool is_timed = true;
+  bool proves = true;
+};
+
+class KeptDatagrams {
+ public:
+  using Decided = std::vector<std::pair<Fate, KeptCount>>;
+
+  std::shared_ptr<Kept> add(const Arrived& datagram);
+  /// Makes room. The oldest then shares its fate with others.
+  void pile_up_oldest();
+  /// Gives each its fate, in the order of arrival. A pile whose ends have different ones is left out.
+  void decide(const std::function<Fate(const Arrived&)>& judge, Decided& decided);
+  /// Gives the counts other keys, or none to drop them.
+  void move_keys(const std::function<std::optional<Key>(Key)>& move);
+
+  /// Of the datagrams that are kept apart.
+  [[nodiscard]] std::size_t size() const { return singles_.size(); }
+  [[nodiscard]] bool is_before(Time time) const { return singles_.empty() || singles_.back()->last.time < time; }
+  /// Those, and the ends of the piles, oldest first.
+  [[nodiscard]] std::vector<Arrived> arrivals() const;
+  /// When the first with any counts came.
+  [[nodiscard]] std::optional<Time> counts_since() const;
+
+ private:
+  std::map<std::uint64_t, std::shared_ptr<Kept>> piles_;
+  std::deque<std::shared_ptr<Kept>> singles_;
+};
+
+}  // namespace tallycast::ingest

@@ -1,0 +1,53 @@
+// Which replica holds each router, as the first shard's register records it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "detector/config/revision.hpp"
+#include "detector/inputs/handover.hpp"
+#include "protocol/control/register.hpp"
+
+namespace tallycast::service {
+
+inline constexpr std::string_view kOwnersCell = "routers/owners";
+
+/// By replica: how often routers have been forced from it.
+using Forcings = std::map<std::uint16_t, std::uint64_t>;
+
+struct Holding {
+  /// Only this replica counts the sender.
+  std::uint16_t holder = 0;
+  /// The declared owner, once it hears the router and keeps its datagrams.
+  std::optional<std::uint16_t> heir;
+  /// Its owner is stopping or has stopped, so its standby is to hold it.
+  bool is_lent = false;
+  /// The holder may not count yet, since the last one did not answer, and may still have a grant.
+  bool is_forced = false;
+  /// The last holder's, for as long as datagrams from before it may be on their way. Its times are Unix times.
+  std::optional<ingest::Cut> cut;
+  friend bool operator==(const Holding&, const Holding&) = default;
+};
+
+struct OwnerTable {
+  /// An empty cell has none. Throws Error for damage, or a later format.
+  static OwnerTable decode(const Cell& cell);
+  /// The value that follows `cell`. Where the room is short, cuts lose their streams, and say only when they were made.
+  [[nodiscard]] std::string encode(const Cell& cell) const;
+  friend bool operator==(const OwnerTable&, const OwnerTable&) = default;
+
+  /// The latest by which a replica has changed it. One with an earlier revision changes nothing.
+  RevisionId revision;
+  std::map<ingest::Sender, Holding> holdings;
+  Forcings forcings;
+};
+
+/// The cell in which releases up to 0.9.2 recorded the owner of this sender.
+std::string old_owners_cell(const ingest::Sender& sender);
+/// The replica that last counted it by that cell's value, if any.
+std::optional<std::uint16_t> old_owner_in(std::string_view value, const ingest::Sender& sender);
+
+}  // namespace tallycast::service

@@ -1,0 +1,50 @@
+#include "detector/node/survey_api.hpp"
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "detector/config/json.hpp"
+
+namespace tallycast::service {
+namespace {
+
+Json json_of_finding(const ingest::Survey::Finding& finding) {
+  Json flows = Json::object();
+  for (const auto& [port, hashes] : finding.proposal.flows) {
+    flows[std::to_string(port)] = hashes;
+  }
+  return {{"from", finding.sender.from.to_string()},
+          {"agent", finding.sender.agent ? Json(finding.sender.agent->to_string()) : Json()},
+          {"uptime_ms", finding.uptime_ms ? Json(*finding.uptime_ms) : Json()},
+          {"measurements", finding.measurements},
+          {"keys", finding.proposal.keys},
+          {"notes", finding.proposal.notes},
+          {"flows", flows}};
+}
+
+}  // namespace
+
+void add_survey_routes(Routes& routes, Inputs& inputs) {
+  routes[std::string(kBeginSurveyPath)] = {
+      Method::kPost, [&inputs](const Request& request) {
+        const std::chrono::seconds length(request.count(1, ingest::kLongestSurvey / std::chrono::seconds(1)));
+        inputs.with_tally([&](ingest::Tally& tally) { tally.survey().begin(Clock::now(), length); });
+        return Response::json(Json::object());
+      }};
+  routes[std::string(kSurveyPath)] = {Method::kGet, [&inputs](const Request& request) {
+                                        request.allow_only({});
+                                        std::vector<ingest::Survey::Finding> findings;
+                                        Json answer{{"senders", Json::array()}, {"crowded", false}};
+                                        inputs.with_tally([&](ingest::Tally& tally) {
+                                          findings = tally.survey().findings(Clock::now());
+                                          answer["crowded"] = tally.survey().is_crowded();
+                                        });
+                                        for (const auto& finding : findings) {
+                                          answer["senders"].push_back(json_of_finding(finding));
+                                        }
+                                        return Response::json(answer);
+                                      }};
+}
+
+}  // namespace tallycast::service
