@@ -154,7 +154,7 @@ Counts carry no numbers, so the register, the folder and the heir are the same i
 the loss at a dead ingress. The heir leaves out what came until 3 s after the restart, since it does not know the time of the death.
 
 **A list of bounded size.** Of n datagrams, any subset may have reached the owner, so an exact cut can need n bits, and an heir must keep each datagram's counts until it has the cut. Both have limits, since a sender chooses n.
-Only their being finite is forced, and the values in [the manual](../docs/traffic.md#one-owner-for-each-exporter) are a choice. Past them the heir leaves samples out.
+Only their being finite is forced, and the values in the manual are a choice. Past them the heir leaves samples out.
 
 ## A paused owner that counted its backlog
 

@@ -1,6 +1,6 @@
 # 4008. A restarted replica lacks its routers' templates
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -21,3 +21,10 @@ Neither half has a fix that never answers wrongly. This was reasoned, and no sto
 ## Test
 
 `KnownIssuesOfFlows.AFloodCountsBeforeItsRouterRepeatsItsTemplates` and `ASamplingThatIsSetTooHighProvesNoMoreThanPassed` in tests/unit/ingest/ipfix_known_issues_test.cpp are expected to fail.
+
+## Since routers are declared
+
+A replica stores its routers' templates, and uses them after a restart for as long as the standard forbids reusing their ids. [The design](../declared-measuring.md) says why the argument above was wrong. Under a range of rates, a record counts at the least until its options come. Only a router that a replica has never heard makes it wait.
+The lower of the stated and the declared rate counts. A rate that is declared too high for a router that states none falls under the assumption that a router does what its declaration says.
+
+The tests are `RecalledTemplates`, `test_a_restarted_replica_knows_the_templates_and_counts_no_departure` and `DeclaredFlows.ARateThatIsDeclaredTooHighCountsAtTheStatedOne`.

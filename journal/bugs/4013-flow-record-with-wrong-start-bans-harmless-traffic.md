@@ -1,6 +1,6 @@
 # 4013. A flow record with a wrong start bans harmless traffic
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -25,3 +25,9 @@ The assumption in the manual therefore stays.
 ## Cost
 
 Such an exporter needs `exporter_hold_ms` for its alerts.
+
+## Since routers are declared
+
+A flow's interval is at least the declared timeout, whatever start it states. That replaces the fix above. A router whose real timeout is longer, and whose starts are wrong too, falls under the assumption that a router does what its declaration says. See [the design](../declared-measuring.md).
+
+`DeclaredFlows.AWrongStartMakesTrafficNoDenser` was the expected failure, and passes.

@@ -1,6 +1,6 @@
 # 4014. Half of a biflow is not counted
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -24,3 +24,7 @@ That reverse is still not counted. The standard has the same packets as they lea
 ## Cost
 
 None.
+
+## Since routers are declared
+
+`reverse_in_out_counts` says what elements 23 and 24 hold. Without it, a router that reports more leaving than came is named. The test is `DeclaredFlows.AnswersInThePlaceOfDeparturesCountIfTheyAreDeclared`.

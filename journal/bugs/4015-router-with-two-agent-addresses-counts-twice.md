@@ -1,6 +1,6 @@
 # 4015. A router with two agent addresses counts twice
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,17 +16,8 @@ Records are compared only within one agent's cell, and a flow exporter's agent i
 
 ## Fix
 
-Samples now have prints too. Replicas read each other's from `status`, at once for a new exporter and rarely afterwards. Where two agents share one, the higher one's record gets `same_as`, and its gates take the lower agent's name.
-The rules for one router with two source addresses then apply, `--separate` among them. A replica that gets both drops each record that has come by the other.
+Joining agents by fingerprints left the first seconds and all plain traffic doubled. Under [declared owners](../declared-owners.md), one `[[exporter]]` lists all of a router's addresses, only its owner counts them, and an address that is not listed is not counted.
 
-A print joins agents only if its traffic has many sources and sizes. Two routers that share one plain stream evenly send what one router with two addresses sends, and joining them would hide a spread flood.
+## Test
 
-The first seconds still count twice, once in a cluster's life, and can ban. Holding them back would delay the first ban of every new router, and for one that sends batches by two of those.
-
-## Cost
-
-A listener with varied traffic asks the other listeners for their status every 30 s or more. A record has one more optional field. A joined router needs `--force` when its owner dies, as any other does.
-
-## Tests of the fix
-
-`test_such_a_router_gets_one_owner_once_its_traffic_is_varied`, the unit tests `Twins`, `Flows.RecordsThatTwoAddressesOfOneRouterPackApartCountOnce` and `SflowRuns.NorThoseOfASecondAgentThatIsTheSameRouter`.
+`test_a_router_that_names_another_agent_and_uptime_to_each_replica_counts_once_across_a_move`, in tests/cluster/test_owners.py, judges the total.

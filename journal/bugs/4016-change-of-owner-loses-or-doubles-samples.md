@@ -1,6 +1,6 @@
 # 4016. A change of owner loses or doubles samples
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 
@@ -12,19 +12,11 @@ Samples are lost or count twice. The manual of 0.9.0 excused this by the assumpt
 
 ## Fix
 
-`--force` is now safe at any time, and its assumption is gone. A handover leaves out less, and reports that by its weight. [What remains](../owners.md#what-has-no-fix) is a router that packs anew for each collector, a killed owner, and the limits of the lists.
+Under [declared owners](../declared-owners.md) a router changes its owner only by an `apply` or a clean stop. Such a move is exact if the router sends the same numbered datagrams to both replicas, or turns from one to the other, even with a clock in whole seconds.
 
-The assumptions do not excuse these cases, which [the manual describes](../../docs/traffic.md#what-is-left-out):
-
-- With an uptime in whole seconds, a short overlap can count twice.
-- A router that numbers its datagrams for each replica, and leaves its owner for under 3 s, loses what it sent elsewhere.
-- The list holds 1,024 entries for 20 s, so steady gaps fill it sooner than the promised 512 in 6 s.
+What is left is the assumption that samples around an owner's death may be left out, which is reported. Counts carry no numbers, so a datagram that the dead owner counted and one that it missed look the same to everybody else.
+The same holds for 2 s of a router that packs anew for each collector and sends to both: nothing in a datagram shows which of the other's samples it repeats.
 
 ## Test
 
-`SeededOwners` gives every packet an identity. It failed when unlisted datagrams all counted, and when one uptime barred all lower ones.
-`KnownIssuesOfOwners.WhatOnlyAnotherReplicaGotCountsAfterItsOwnerWasKilled` is expected to fail. The overlap that counts twice has no test.
-
-## Cost
-
-[The design](../owners.md) has the costs.
+`SeededOwners` gives every packet an identity, and demands that it counts once or is reported. `Routers/Move` and `Owners` script each kind of move. `test_a_frozen_owner_is_forced_away_and_the_gap_is_reported_in_packets`, in tests/cluster/test_owners.py, compares the gap with the report.

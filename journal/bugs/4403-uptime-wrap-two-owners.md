@@ -27,4 +27,4 @@ Starts are compared modulo 2^32 ms.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

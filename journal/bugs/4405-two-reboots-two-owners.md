@@ -27,4 +27,4 @@ Every write now merges the records of one agent that share a start, whoever owns
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ A gate takes a run's start from the first datagram that it gets of that run, and
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

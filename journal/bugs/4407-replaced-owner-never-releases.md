@@ -27,4 +27,4 @@ Every replica of a cluster that has a listener reads the owners at its start, an
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -19,7 +19,7 @@ The traffic should count once, with no flag. It is flagged, and the saved total 
 
 ## Fix
 
-Counts enter the totals only under a grant that the witnesses have confirmed within 3 s. Others are held, and are then judged against the other replicas' trails. A replica that goes by its list first asks the others which exporters they have, and leaves those out of the rates. Its samples prove no ban, and `status` says so. If it reaches a meter, but neither a witness nor the true owner, a false flag remains possible, for which there is [no fix](../owners.md#what-has-no-fix).
+Counts enter the totals only under a grant that the witnesses have confirmed within 3 s. Others are held, and are then judged against the other replicas' trails. A replica that goes by its list first asks the others which exporters they have, and leaves those out of the rates. Its samples prove no ban, and `status` says so. If it reaches a meter, but neither a witness nor the true owner, a false flag remains possible, for which there is [no fix](../replaced/owners-by-trails.md#what-has-no-fix).
 
 ## Test
 
@@ -27,4 +27,10 @@ Counts enter the totals only under a grant that the witnesses have confirmed wit
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.
+
+## Since routers are declared
+
+The folder has no list of routers any more. A replica that starts takes the newest revision that any node shows it, and flags only the routers of which that makes it the owner. tests/cluster/test_old_owner.py runs the steps above, and judges the total and the flags.
+
+One form remains. The replica has a revision from before the move, reaches a switch, and reaches neither two witnesses nor any node that has the newer one. It then knows just what a true owner that is cut off knows, which must flag. So the router's rate doubles until it hears one of them. Its samples prove no ban, and enter no total.

@@ -27,4 +27,4 @@ Counts enter the totals only under a grant that the witnesses have confirmed wit
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

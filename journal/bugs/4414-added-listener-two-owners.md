@@ -27,4 +27,4 @@ The only listener flags at once, but it too needs a grant for the totals.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ A retired owner's share stays open until it writes its trail, or its grant has r
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ Senders that name no agent all have the agent `0.0.0.0` at their gates, so their
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

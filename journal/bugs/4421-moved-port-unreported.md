@@ -27,4 +27,4 @@ An owner also lists the ports that have paused for 1.5 s. A replica at which suc
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

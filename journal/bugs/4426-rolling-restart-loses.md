@@ -27,4 +27,4 @@ A clean stop now releases every exporter, whether or not another replica is know
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

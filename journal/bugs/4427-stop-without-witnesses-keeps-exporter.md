@@ -27,4 +27,4 @@ A stop tries its releases until 10 s pass with no progress, and then fails.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

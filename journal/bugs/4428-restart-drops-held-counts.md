@@ -27,4 +27,4 @@ Shutting a gate drops nothing. What it holds is judged against the trails when i
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

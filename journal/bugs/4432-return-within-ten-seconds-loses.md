@@ -27,4 +27,4 @@ Datagrams are kept singly, and none is dropped while it is undecided.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ A stretch ends wherever numbers do not follow, and holds its range of times too.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ Each datagram is now judged by its own number and uptime, against the stretches 
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ A trail has every datagram that was counted, with whichever clock, so the new ow
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ A replica judges what it got against the owner's trail every few seconds. With o
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

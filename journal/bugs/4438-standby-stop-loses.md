@@ -27,4 +27,4 @@ A replica that stops first waits until its datagrams are decided. It takes the e
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

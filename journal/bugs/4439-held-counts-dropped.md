@@ -27,4 +27,4 @@ A replica claims what no other has counted, and counts it once the owner has see
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

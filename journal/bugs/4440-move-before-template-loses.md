@@ -27,4 +27,4 @@ Records wait for their template at every gate. The gate judges their datagram wh
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -1,6 +1,6 @@
 # 4441. A clean stop loses records that waited for a template, though the next owner had read them
 
-Status: partly fixed
+Status: assumption
 
 ## Found by
 
@@ -19,12 +19,10 @@ Nothing should be lost. All records of that template from those 3 s are in no to
 
 ## Fix
 
-A datagram of which nothing can be read yet enters no trail, so a replica that can read it claims it. One that is partly read is listed whole. If its owner stops before the template comes, the rest is still lost, and the stop says so in its log. Its weight cannot be known without the template.
+Under [declared owners](../declared-owners.md), records that wait keep their datagram's ticket. The old owner counts those from before its cut whenever their template comes, and the new owner counts the rest.
+
+An owner that ends before the template has come loses them, and logs that. Their weight cannot be known without the template, and the replica that could read them was not keeping them. That falls under the assumption about an owner's death.
 
 ## Test
 
-`Flows.WhatWaitedForItsTemplateCountsAtTheOwnerThatCanReadIt` shows it. It failed when unread datagrams were listed. The script that first showed it now passes.
-
-## Cost
-
-[The design](../owners.md) has the costs, and what failed on the way.
+`test_records_that_waited_for_a_template_count_once_across_a_move`, in tests/cluster/test_owners.py, judges the total.

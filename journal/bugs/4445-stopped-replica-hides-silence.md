@@ -27,4 +27,4 @@ An owner releases a silent exporter only for a replica that asks about datagrams
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

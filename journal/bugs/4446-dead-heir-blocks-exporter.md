@@ -27,4 +27,4 @@ An heir has only the first 3 s. After that any replica that gets the exporter ta
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

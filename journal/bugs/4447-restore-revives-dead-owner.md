@@ -27,4 +27,4 @@ A cell names the history in which it was written. In another, its owners and sha
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

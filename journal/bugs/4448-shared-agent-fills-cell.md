@@ -27,4 +27,4 @@ An agent has at most 512 records, and further senders join one of those. Records
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -27,4 +27,4 @@ A record lists the starts of all sub-agents that still send.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

@@ -1,6 +1,6 @@
 # 4450. Late copies of a new agent's first datagrams count again
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -19,13 +19,8 @@ Each should count once. All 150 count twice. It showed in 2 of 2 runs. In the la
 
 ## Fix
 
-Repeated bytes from number 1 on are now kept for 1.5 s, in `SflowRepeats`. They are copies if the first run goes on, or if they come faster than their uptimes allow. They are a restart if a datagram with new bytes follows them.
-With no such sign they are a restart only if the uptime is coarser than a millisecond and they come from another port, since a probe with whole seconds can really repeat every byte in a new process.
+A numbered datagram whose every byte has come from that router before is a copy. Nothing guesses at a restart any more, and `SflowRepeats` is gone. A probe that replays one file with the same numbers and uptimes counts once.
 
 ## Test
 
-`SflowRuns.NorDoLateCopiesOfAnAgentsFirstDatagrams` and `SflowRuns.NorCopiesAtTheirOwnPaceWhoseUptimesAgreeToTheMillisecond`, which both failed on the unfixed code. `SflowRuns.NorSuchCopiesWithACoarseUptimeFromTheSameSocket` tests the port.
-
-## Cost
-
-A restart that repeats every byte counts 1.5 s late, and its first datagrams are in `sflow_duplicates` too. Copies of a silent agent with a coarse uptime, from number 1, at their own pace and from another port of its address, look just like such a restart, and still count. A restart that keeps its port counts only once its bytes differ.
+`test_late_copies_of_an_agents_first_datagrams_count_once`, in tests/cluster/test_owners.py, has the case that was left: whole seconds, the original pace and another port. It judges the total.

@@ -27,4 +27,4 @@ An owner reports `sflow_silent` for an exporter that it has not heard within 10 
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

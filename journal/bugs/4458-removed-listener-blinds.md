@@ -27,4 +27,4 @@ An owner releases at once the exporters to which it no longer listens.
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

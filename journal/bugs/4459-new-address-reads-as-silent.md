@@ -28,3 +28,7 @@ A silent exporter is no longer reported if its sub-agent has since come from a n
 ## Cost
 
 A dead router is not reported once a newly started one has taken its agent address.
+
+## Since routers are declared
+
+A router is known by its declared addresses, so no newcomer stands in for a dead one, and the cost above is gone. `SflowRuns.AnExporterThatRestartsWithAnotherAddressIsNotMissed` now declares them, and any other address is named as undeclared.

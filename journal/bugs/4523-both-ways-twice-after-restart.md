@@ -1,6 +1,6 @@
 # 4523. A flow counts twice if the replica restarts between its two records
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -32,3 +32,7 @@ A port whose arrivals are over a minute apart while its departures go on looks l
 ## Cost
 
 After a start, such departures enter the totals up to a minute late, and raise no alert. Those of a port that then stays quiet are lost, and so is the rest of a large cache.
+
+## Since routers are declared
+
+A departure counts only at a router that is declared to measure departures alone, so a replica needs no memory of arrivals, and nothing waits. The tests are `DeclaredFlows.ADepartureNeverCountsAtARouterThatMeasuresArrivalsWhateverTheReplicaHasHeard` and `test_a_restarted_replica_knows_the_templates_and_counts_no_departure`, which both judge the total.

@@ -27,4 +27,4 @@ An input says when flow records wait, unless another replica owns their exporter
 
 ## Cost
 
-[The design](../owners.md) has the costs, and what failed on the way.
+[The design](../replaced/owners-by-trails.md) has the costs, and what failed on the way.

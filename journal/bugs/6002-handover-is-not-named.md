@@ -1,6 +1,6 @@
 # 6002. When a router turns to another replica, fresh answers lack 3 s of its traffic, and name nobody
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -19,12 +19,8 @@ Expected: stale answers that name replica 1 until it has counted. Got: about 100
 
 ## Fix
 
-A shut gate holds counts until the owner's trail shows that the owner gets them too. That is doubted again when numbers jump after a pause. If a router sent to both and then leaves only its owner, the other replica cannot know for up to 3 s, and only the owner's `sflow_silent` shows it.
+Under [declared owners](../declared-owners.md), a replica keeps counts only while it is to count them, and answers name it for all of that time. A router that turns with no `apply` is never counted there, and its owner reports it as silent within 2 s.
 
 ## Test
 
-`Turn.MakesTheReplicaHoldCountsButACopyDoesNot` shows it. It failed when a shut gate held no counts. The script that first showed it now passes.
-
-## Cost
-
-[The design](../owners.md) has the costs, and what failed on the way.
+`Owners.AnHeirSaysThatItHoldsCountsUntilTheyAreInTheTotals` compares the two at every step. `test_moves_lose_nothing_whether_the_router_sends_to_both_or_turns`, in tests/cluster/test_owners.py, judges the name and the total.

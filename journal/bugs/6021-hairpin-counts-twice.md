@@ -1,6 +1,6 @@
 # 6021. sFlow traffic that leaves by its port of arrival counts twice, and a harmless host is banned
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -33,3 +33,7 @@ Until then, or with no counters, the total has no fix. A router that samples onl
 ## Cost
 
 Where all of a port's traffic turns back, a ban needs twice the limit even if the port samples one direction. If such a port stops sampling departures, half of its traffic is missing until its next counter sample.
+
+## Since routers are declared
+
+Such a sample counts whole under `samples = "arrivals"`, and half under `"both"`, from the first one on. `BothWays` is gone. See [the design](../declared-measuring.md). The tests are `SflowPorts.TrafficThatLeavesByItsPortOfArrivalCountsAndProvesOnce` and `test_each_counts_exactly_and_only_the_flood_is_banned`, which judge the total.

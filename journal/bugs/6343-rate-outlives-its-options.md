@@ -1,6 +1,6 @@
 # 6343. A rate holds for good after its router has stopped stating it
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -26,3 +26,8 @@ A rate that was repeated for at least a minute ends after five times its longest
 ## Cost
 
 If a router's options are made over five times rarer, its records get a wider scope's rate or the input's, or else wait, until the next ones.
+
+## Since routers are declared
+
+No record counts at more than the declared rate, so the operator who turns sampling off ends the rate by declaring that. `DeclaredFlows.ARateThatARouterHasStoppedStatingEndsWithItsDeclaration` judges the total.
+A router that stops sampling while its declaration still gives the rate falls under the assumption that a router does what its declaration says. Its records equal those of a flood.

@@ -1,6 +1,6 @@
 # 6503. A sampler that no record uses scales unsampled flows, and a harmless host is banned
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -29,3 +29,7 @@ One with no name still scales the totals. Those datagrams equal the ones of bug 
 ## Cost
 
 A router like that of 4513 needs its true rate in `sampling` for alerts and bans.
+
+## Since routers are declared
+
+The declared rate of 1 is the lower, so it counts in the totals too. The router is named until `sampling_overrules` is written. A router like that of 4513 declares its true rate, and both are right. The tests are `DeclaredFlows.ASamplerThatNoRecordUsesScalesNothing` and `test_each_counts_exactly_and_only_the_flood_is_banned`, which judge the total.

@@ -1,6 +1,6 @@
 # 6504. sFlow between two VLANs of one trunk counts twice, and a harmless host is banned
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -30,3 +30,7 @@ One form remains: a trunk that gives its own number for untagged traffic, and a 
 ## Cost
 
 A flood at one member of a bundle may now need twice the limit for a ban, as one that is spread over several did.
+
+## Since routers are declared
+
+Under `samples = "both"` these samples count half. The form that remained needs `"twice"`. The tests are `SflowPorts.SoDoesThatBetweenTwoVlansOfATrunkOrTwoBundles`, `SflowPorts.WhatIsSampledTwiceCountsOnceWhateverItsSamplesShow` and `test_each_counts_exactly_and_only_the_flood_is_banned`, which judge the total.

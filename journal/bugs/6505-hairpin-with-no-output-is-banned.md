@@ -1,6 +1,6 @@
 # 6505. sFlow that turns back bans a harmless host if its arrivals give no output
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -28,3 +28,7 @@ Such samples are no longer halved for the proof. They add only to what all saw, 
 ## Cost
 
 With no other traffic, and until [its counters](6021-hairpin-counts-twice.md) show both directions, the total is still that of both directions, with a note in `status`. A port that samples only arrivals and discards half of them sends the same samples.
+
+## Since routers are declared
+
+Under `samples = "twice"` the total is exact. Under `"both"` it is 1.5 times the traffic, only the traffic itself proves, and the router is named with what to write. The tests are `SflowPorts.WhatIsSampledTwiceCountsOnceWhateverItsSamplesShow`, the one after it, and `test_each_counts_exactly_and_only_the_flood_is_banned`.

@@ -25,3 +25,7 @@ Senders that name no agent stay one router only while they send the same datagra
 ## Cost
 
 The second router raises no alert for its first 2 to 3 s. One router that names no agent, and packs anew for each of two addresses, counts twice, as it did before.
+
+## Since routers are declared
+
+Nothing is merged or separated by its start any more. Two routers have two tables, and count from their first samples. One router lists both of its addresses, and what both bring counts once however it is packed. The tests are `SflowExport.RoutersThatNameNoAgentCountAsTheyAreDeclared` and `SflowExport.CountsASampleOnceThoughItComesByTwoWaysInOtherDatagrams`.

@@ -1,6 +1,6 @@
 # 6544. A router that leaves its owner while the witnesses are down loses seconds
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,12 +16,8 @@ Read in the code. The backlog puts datagrams from both sides of the turn into on
 
 ## Fix
 
-A replica that waits for an owner's trail keeps its last 4,096 datagrams singly, however old they are. A turn that lies further back still costs one pile, which is reported. Keeping every datagram apart would take memory with no bound.
+Under [declared owners](../declared-owners.md), the old owner holds all that it heard until the witnesses return, counts it, and only then cuts. The new one keeps 131,072 datagrams apart. Past that, a turn among the older ones is left out and reported.
 
 ## Test
 
-`SharedExporter.LosesNothingIfItLeavesItsOwnerWhileTheWitnessesAreAway` failed before the fix. `tests/open/cases/grants/turn_without_witnesses_loses.py` now passes.
-
-## Cost
-
-While the owner or the witnesses are away, each shared router keeps that many datagrams in memory at the other replicas.
+`Routers/Move.IsExactIfTheRouterLeavesItsOwnerWhileTheWitnessesAreAway`, and `test_a_router_that_turns_while_the_witnesses_are_down_loses_nothing` in tests/cluster/test_owners.py, judge the total.

@@ -1,6 +1,6 @@
 # 6701. A quiet input's failure is reported after more than 2 s
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ P9 reports blindness within 2 s. An input that is usually quiet gets 16 times it
 
 ## Fix
 
-None has been tried. A shorter patience would call healthy exporters dead. The smallest true fix is to report an input that has been quiet for 2 s as unconfirmed, with the time that its failure would take to show.
+A router is silent after its declared `silent_after_ms`, and no longer after a multiple of its usual gap. The default for sFlow is 1.5 s. A router that is quiet for longer is called blind until its operator states how long it may be.
 
 ## Test
 
-`tests/open/cases/exporters/quiet_exporter_dies_unreported.py` shows it.
+`test_a_quiet_router_is_missed_after_its_declared_silence_even_by_an_owner_that_has_restarted`, in tests/cluster/test_owners.py.

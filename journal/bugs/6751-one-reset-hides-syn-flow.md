@@ -1,6 +1,6 @@
 # 6751. One RST in a flow hides its SYN flood from a limit on SYNs, and detection is full
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -32,3 +32,7 @@ Counting such records would flag ordinary clients, and reporting them would weak
 ## Cost
 
 None.
+
+## Since routers are declared
+
+`check`, `apply` and a starting node refuse a limit on TCP flags while a router with border ports is declared to send flows. The test is `test_a_limit_on_tcp_flags_is_refused_where_a_router_joins_them`.

@@ -1,6 +1,6 @@
 # 6860. A router that stamps each collector's datagram by itself counts twice
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ Read in the code. One equal datagram makes `TrailReading` go by numbers alone. `
 
 ## Fix
 
-None has been tried.
+Under [declared owners](../declared-owners.md), only the owner counts. At a move, a datagram is known by its number and a print of its body, which leaves the uptime out.
 
 ## Test
 
-`tests/open/cases/exporters/two_agents_count_twice.py restamped`.
+`Routers/Move` with `restamps`, and `test_a_router_that_names_another_agent_and_uptime_to_each_replica_counts_once_across_a_move` in tests/cluster/test_owners.py, judge the total.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An outside check of exporters, run by a model, found over forty histories in which a router's traffic counted twice or not at all: [4401](bugs/4401-restore-splits-router.md) and most of those after it. They had four causes.
+An outside check of exporters, run by a model, found over forty histories in which a router's traffic counted twice or not at all: [4401](../bugs/4401-restore-splits-router.md) and most of those after it. They had four causes.
 
 1. A router's identity was guessed once. Two records of one router were never compared again.
 2. Counts entered the totals on an ownership that nothing fenced: a list in a folder, or the memory of a replica that had been forced away or retired.
@@ -41,7 +41,7 @@ The seeded simulation and the older scripted tests found most of these before an
 - An uptime was taken to count whole seconds if two values differed by a multiple of 1,000, which zero is. One second counted twice.
 - A listed number that lagged by many seconds was taken for a restart, if its uptime fitted another stretch. A straggler 30 s late then counted twice.
 - Only numbers that went on *from* the other replica showed one series, so a router's first seconds at a replica that never became its owner were lost.
-- A restore was taken to restart all replicas at once. [They were seconds apart](bugs/3037-false-flags-after-three-empty-folders.md), which only real processes showed.
+- A restore was taken to restart all replicas at once. [They were seconds apart](../bugs/3037-false-flags-after-three-empty-folders.md), which only real processes showed.
 - Judging was linear in the trail. With a thousand stretches one test took 20 s, and in a replica that work holds the inputs' lock. Stretches are now searched by number.
 
 ## What has no fix
