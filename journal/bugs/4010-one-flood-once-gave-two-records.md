@@ -1,6 +1,6 @@
 # 4010. One flood once gave two records
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -26,3 +26,7 @@ None.
 ## Later
 
 Another way to get two records on a busy machine was traced as [bug 6386](6386-starved-ingress-leaves-no-victim.md).
+
+## The last fix
+
+[Records now go by the traffic's time](../records-by-traffic-time.md). A flood is split only where its own traffic pauses for longer than the hold. `SeededRecords.AreRightAtAnyDistanceAndOnStarvedCores` and `test_separate_floods_keep_their_own_victims_while_the_replicas_stall` demand one record for each flood.

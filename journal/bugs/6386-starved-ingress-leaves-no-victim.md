@@ -1,6 +1,6 @@
 # 6386. A starved ingress splits an attack, and its second part has no victim
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -33,3 +33,7 @@ Three copies of `test_records.py` ran beside 30 busy loops on two cores of a bus
 ## Cost
 
 If an ingress hangs or dies, its attacks' records stay active for up to 10 s longer. A lost call is repeated after 3 s, and an actor that stops may wait that long for a hung ingress.
+
+## The last fix
+
+[Records now go by the traffic's time](../records-by-traffic-time.md). They wait for every ingress however many attacks there are, and whatever alerts begin meanwhile. An ingress that is over 10 s late is named in `missing_ingresses`. `SeededRecords.SamplesThatComeSecondsLateLoseNothing` and `OnlyTheRecordsThatLackAnIngressSaySo` show it.

@@ -1,6 +1,6 @@
 # 6971. Starved cores inflate a victim's peak
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -19,3 +19,7 @@ The code was read again for [bug 7072](7072-late-call-loses-first-packets.md), w
 ## Test
 
 None shows it on demand. `test_each_victim_has_its_own_record_message_and_packets` fails when it happens.
+
+## The last fix
+
+[Records now go by the traffic's time](../records-by-traffic-time.md). No call dates a packet any more, and a peak comes from the times at which the traffic passed. `SeededRecords` holds each peak to 3% under stalls of up to 4 s. See also [8203](8203-pulses-inflate-a-peak.md).

@@ -1,6 +1,6 @@
 # 7072. A call that reaches its ingress late loses a flood's first packets, and can lose its victim and its ban
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -38,3 +38,7 @@ The script of the case above failed before the fix, and passed twice with it, wi
 ## Cost
 
 After a slow first answer, a ban waits for one more call. That takes at most as long as the first did, and an actor that stops may wait for it too.
+
+## The last fix
+
+[Records now go by the traffic's time](../records-by-traffic-time.md). An ingress sends on its own flag, a batch waits for its actor, and a wish names its start in the common time. The repeated call is gone. `SeededRecords.SamplesThatComeSecondsLateLoseNothing` and `test_late_samples_slow.py` show it.

@@ -9,6 +9,7 @@
 #include <utility>
 #include "cli/text_output.hpp"
 #include "detector/alerts/rules.hpp"
+#include "detector/attacks/attack_entry.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -69,6 +70,11 @@ void add_rows(Rows& rows, std::string title, const Json& parts, std::string (*de
   }
 }
 
+std::string name_of_ingress(const Json& ingress) {
+  return ingress.value("name", Json()).is_string() ? ingress.value("name", "")
+                                                   : "replica " + ingress.at("replica").dump();
+}
+
 std::string describe_action(const Json& action) {
   return fmt::format("{} {}{}{}", action.value("action", ""), action.value("prefix", ""),
                      action.contains("response") ? " by " + action.value("response", "") : "",
@@ -95,9 +101,8 @@ std::string report_on(const Json& attack) {
             {"Limit", fmt::format("{} ({})", describe_rate(attack.at("limit")), attack.value("rule", ""))}};
   add_rows(rows, "Victims", attack.at("victims"), [](const Json& it) { return it.value("address", ""); });
   add_rows(rows, "Traffic", attack.at("kinds"), describe_kind);
-  add_rows(rows, "Ingresses", attack.at("ingresses"), [](const Json& it) {
-    return it.value("name", Json()).is_string() ? it.value("name", "") : "replica " + it.at("replica").dump();
-  });
+  add_rows(rows, "Ingresses", attack.at("ingresses"), name_of_ingress);
+  add_rows(rows, "Lacks samples of", attack.value(service::kMissing, Json::array()), name_of_ingress);
   add_rows(rows, "Actions", attack.at("actions"), describe_action);
   if (const Json& rates = attack.at("rates"); !rates.is_null()) {
     rows.push_back(
@@ -134,8 +139,10 @@ std::string with_limit(const std::string& name, const Json& alert) {
 std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
   Rows rows{{"PREFIX", "STARTED", "LASTED", "PEAK", "ACTIONS", "VICTIM"}};
   for (const Json& attack : answer.at("attacks")) {
-    rows.push_back({subject_of(attack), attack.at("started"), lasted(attack), describe_rate(attack.at("peak")),
-                    describe_actions(attack), describe_findings(attack)});
+    rows.push_back(
+        {subject_of(attack), attack.at("started"), lasted(attack), describe_rate(attack.at("peak")),
+         describe_actions(attack),
+         describe_findings(attack) + (attack.contains(service::kMissing) ? " (an ingress is missing)" : "")});
   }
   return (rows.size() == 1 ? "No attacks.\n" : table("<<><<<", rows)) + doubt_in(answer, kDoubtOfAttacks);
 }

@@ -7,7 +7,7 @@ import socket
 import struct
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from ipaddress import ip_address
 
 import pytest
@@ -75,6 +75,18 @@ def calm(flows, per_s=50):
     """Ends an exporter's floods. One that fell silent would leave their bans unconfirmed."""
     flows.clear()
     flows[to(LAST)] = per_s
+
+
+def misdirect(cluster, replica, others):
+    """Restarts the replica, which then looks for the others on 127.0.0.3, and returns their ports."""
+    text, ports = cluster.file.read_text(), [int(other.url.rpartition(":")[2]) for other in others]
+    for port in ports:
+        text = text.replace(f'http = "127.0.0.1:{port}"', f'http = "127.0.0.3:{port}"')
+    own = cluster.dir / "own.toml"
+    own.write_text(text)
+    replica.argv = [own if it == str(cluster.file) else it for it in replica.argv]
+    replica.restart()
+    return ports
 
 
 class Exporter:
@@ -256,22 +268,20 @@ def test_samples_that_an_exporter_sends_in_batches_are_no_flood(exporting, log):
 
 def test_the_other_ingresses_prove_the_victim_while_one_does_not_answer(exporting, log):
     cluster, near, far = exporting(log.rules("pps = 10000"), at=(2, 3))
-    # It moves, and in its place is a socket that takes calls and never answers, as behind a firewall that drops.
-    ingress, address = cluster.replicas[3], cluster.replicas[3].url.removeprefix("http://")
-    moved = address.replace("127.0.0.1", "127.0.0.3")
-    cluster.file.write_text(cluster.file.read_text().replace(f'http = "{address}"', f'http = "{moved}"'))
-    ingress.url = f"http://{moved}"
-    ingress.restart()
+    ports = misdirect(cluster, cluster.replicas[3], cluster.replicas[:3])
     flows = {to(NEIGHBOUR): 5000}
-    with socket.create_server(("127.0.0.1", int(address.split(":")[1]))):
+    with ExitStack() as sockets:
+        # They take calls and never answer, as behind a firewall that drops.
+        for port in ports:
+            sockets.enter_context(socket.create_server(("127.0.0.3", port)))
         with far.running({to(VICTIM): 2_000_000}, 1024), near.running(flows, 256):
-            eventually(lambda: "replica 3 does not answer over HTTP" in problems(cluster.replicas[0]))
+            eventually(lambda: "no samples come from replica 3" in problems(cluster.replicas[0]))
             assert log.named() == []
             flows[to(VICTIM)] = 100_000
             assert eventually(log.named) == [VICTIM]
             # The silent ingress may have other victims, so a ban does not end the problem.
             time.sleep(1)
-            eventually(lambda: "replica 3 does not answer over HTTP" in problems(cluster.replicas[0]))
+            eventually(lambda: "no samples come from replica 3" in problems(cluster.replicas[0]))
 
 
 def parsed_records(packets, rate=4096):

@@ -10,7 +10,7 @@ from datetime import datetime
 import pytest
 from harness import eventually
 from packets import read_pcap, stream, udp, write_pcap
-from test_evidence import Exporter
+from test_evidence import Exporter, misdirect
 from test_records import ended_attacks
 from test_victims import download
 
@@ -78,13 +78,7 @@ def test_attacks_and_their_packets_outlast_a_restart_and_a_change_of_all_actors(
 def test_an_alert_has_its_victim_from_an_actor_that_restarted_and_knows_it(up):
     site = Site(up, 0, 1)
     first, second, *_ = site.replicas
-    # The first actor looks for the ingress at an address where nothing listens.
-    address = site.ingress.url.removeprefix("http://")
-    own = site.cluster.dir / "own.toml"
-    moved = address.replace("127.0.0.1", "127.0.0.3")
-    own.write_text(site.cluster.file.read_text().replace(f'http = "{address}"', f'http = "{moved}"'))
-    first.argv = [own if it == str(site.cluster.file) else it for it in first.argv]
-    first.restart()
+    misdirect(site.cluster, site.ingress, [first])
 
     def is_named():
         return [victim["address"] for victim in site.ingress.alerts()[0]["victims"]] == [VICTIM]
@@ -159,7 +153,6 @@ def test_the_backlog_of_a_paused_ingress_is_no_peak(up, tmp_path):
 
 def test_nor_are_the_slow_answers_of_an_ingress_to_another_replica(up, tmp_path):
     capture = write_pcap(tmp_path / "in.pcap", stream(lambda i: udp(VICTIM, 123, source=1), 5000, 0, 8))
-    # Where bans are possible, a call for samples comes early in each pause.
     banning = rules(0, 1).replace("1000", "4000") + f'json_lines = "{tmp_path}/lines"\n'
     replicas = up("--pcap", capture, replicas=2, rules=banning).replicas
     (attack,) = eventually(lambda: [it for it in replicas[0].get("/v1/attacks")["attacks"] if it["duration_ms"] > 1000])

@@ -9,6 +9,7 @@ import pytest
 from harness import A, eventually, router_tables, sflow_datagram
 from packets import SYN, ethernet, read_pcap, stream, tcp, udp, write_pcap
 from test_captures import DATA, needs_data
+from test_evidence import misdirect
 from test_rules import Speaker, rules
 
 WIDE, V6 = "198.18.0.0/16", "2001:db8::/32"
@@ -104,19 +105,18 @@ def test_no_neighbour_is_blackholed_for_an_ingress_that_gives_no_samples(up, tmp
     speaker = Speaker(tmp_path / "exabgp.in")
     cluster = up(replicas=4, prefixes=["198.18.7.0/24"], rules=acting(speaker).replace("= 200\n", "= 5000\n"))
     listen_at_last_replica(cluster, exporter)
-    # It moves to an address that the actors do not know, which to them is as if a firewall were in the way.
-    ingress, address = cluster.replicas[3], cluster.replicas[3].url.removeprefix("http://")
-    moved = address.replace("127.0.0.1", "127.0.0.3")
-    cluster.file.write_text(cluster.file.read_text().replace(f'http = "{address}"', f'http = "{moved}"'))
-    ingress.url = f"http://{moved}"
-    ingress.restart()
+    misdirect(cluster, cluster.replicas[3], cluster.replicas[:3])
 
     def is_reported():
         export_flood(exporter)
-        return "replica 3 does not answer over HTTP" in " ".join(cluster.replicas[0].get("/v1/status")["problems"])
+        return "no samples come from replica 3" in " ".join(cluster.replicas[0].get("/v1/status")["problems"])
 
     eventually(is_reported)
     assert speaker.commands() == []
+    eventually(lambda: "(an ingress is missing)" in cluster.run("attacks").stdout)
+    for attack in cluster.replicas[0].get("/v1/attacks")["attacks"]:
+        assert attack["victims"] == []
+    assert "Lacks samples of  replica 3" in cluster.run("attacks", "--full").stdout
 
 
 def test_counts_with_no_packets_name_no_victim_and_the_prefix_is_blackholed_if_a_rule_asks(up, tmp_path):

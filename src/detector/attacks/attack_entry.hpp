@@ -27,6 +27,9 @@ inline constexpr const char* kProved = "proved";
 inline constexpr const char* kMembers = "members";
 inline constexpr std::array kFieldsOfNodes{kClosed, kInterrupted, kExplained, kRest, kPartial, kProved, kMembers};
 
+/// Callers get this one. It lists the ingresses whose samples a record lacks, if there are any.
+inline constexpr const char* kMissing = "missing_ingresses";
+
 using WallTime = std::chrono::sys_time<std::chrono::milliseconds>;
 
 /// Of a field with a time in UTC. It is zero if that cannot be read.

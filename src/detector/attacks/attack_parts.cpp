@@ -5,6 +5,8 @@
 #include <functional>
 #include <map>
 #include <ranges>
+#include <set>
+#include <tuple>
 
 namespace tallycast::service {
 namespace {
@@ -145,8 +147,9 @@ std::vector<AttackPart> parts_of(std::span<const Json> reports) {
     // The plot of an open attack lacks its last steps.
     stretch.to = plot.empty() ? stretch.to : std::clamp(to_wall(plot.back().end), stretch.from, stretch.to);
   }
-  std::ranges::stable_sort(fullest, std::greater(),
-                           [](const AttackPart& it) { return std::pair(it.share, it.stretch.to - it.stretch.from); });
+  std::ranges::stable_sort(fullest, std::greater(), [](const AttackPart& it) {
+    return std::tuple(it.share, it.stretch.to - it.stretch.from, !it.report->contains(kMissing));
+  });
   std::vector<AttackPart> parts;
   for (const auto& [report, stretch, packets] : fullest) {
     for (const Stretch& gap : gaps_in(stretch, parts)) {
@@ -174,6 +177,14 @@ Json record_of(std::span<const Json> reports) {
     record[list] = parts.size() > 1 ? joined_list(parts, list, most) : parts.front().report->value(list, Json::array());
   }
   record["rates"] = parts.size() > 1 ? joined_rates(parts) : parts.front().report->value("rates", Json());
+  std::set<Json> missing;
+  for (const AttackPart& part : parts) {
+    std::ranges::copy(part.report->value(kMissing, Json::array()), std::inserter(missing, missing.end()));
+  }
+  record.erase(kMissing);
+  if (!missing.empty()) {
+    record[kMissing] = missing;
+  }
   Stretch whole = Stretch::of(record);
   whole.to = whole.from;
   for (const Json& report : reports) {

@@ -1,8 +1,5 @@
 #include "detector/attacks/attack_tracker.hpp"
 
-#include <poll.h>
-#include <sys/eventfd.h>
-
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -18,7 +15,8 @@ using std::chrono::seconds;
 
 /// Two more ticks of a flood tell its victim from a busy neighbour.
 constexpr Duration kFirstLook = milliseconds(20);
-/// An ingress keeps its samples for little over a second.
+/// For so long the looks stay that close, since the first samples may come from far.
+constexpr Duration kEarly = milliseconds(200);
 constexpr Duration kLateFirstLook = milliseconds(750);
 constexpr std::size_t kCrowd = 32;
 /// Where bans are possible, looks stay this close, so that a second victim is banned as soon as the first.
@@ -28,8 +26,6 @@ constexpr Duration kIdleInterval = milliseconds(400);
 /// Long enough for the last of the actors to act on a short alert.
 constexpr Duration kOpenAfterEnd = seconds(4);
 constexpr Duration kUndecidedTooLong = seconds(2);
-/// How far apart two replicas' alerts for one attack may start.
-constexpr Duration kFlagSpread = seconds(1);
 /// The samples that are kept for all attacks together, and the least and most for one.
 constexpr std::size_t kRoomForAll = 131'072;
 constexpr std::size_t kLeastRoom = 128;
@@ -37,15 +33,15 @@ constexpr std::size_t kMostRoom = 2048;
 /// A case whose alert has ended waits this long for a look, and among this many. Its packets are soon gone anyway.
 constexpr Duration kWaitAfterEnd = seconds(1);
 constexpr std::size_t kMostEnded = 16'384;
-/// A busy ingress may take three calls to give a flood's packets. Among up to so many cases, each waits for that.
-constexpr Duration kWaitForPackets = seconds(10);
+/// Among up to so many cases, each waits for a late ingress's packets.
 constexpr std::size_t kMostWaiting = 1024;
 constexpr Duration kTidyingForCase = std::chrono::microseconds(10);
 constexpr Duration kBacklogShown = seconds(10);
 constexpr std::size_t kMostRefreshed = 1024;
-constexpr std::size_t kMostKnown = 65'536;
 /// An ingress whose samples are later than this is not heard.
 constexpr Duration kLateSamples = seconds(1);
+constexpr std::size_t kCasesInTurn = 128;
+constexpr std::size_t kMostInboxBytes = std::size_t{64} << 20U;
 
 /// The JSON line of a sum's alert waits for this much of its traffic to show a victim, until kUndecidedTooLong.
 constexpr Duration kWaitForVictim = milliseconds(300);
@@ -70,47 +66,77 @@ Duration steady_interval(const act::Terms& terms, int calls) {
 }  // namespace
 
 AttackTracker::AttackTracker(Host host, act::Actions& actions, HistoryKeeper& keeper)
-    : host_(std::move(host)),
-      actions_(&actions),
-      keeper_(&keeper),
-      poller_(host_.sources),
-      wake_(checked(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd")),
-      thread_([this] { run(); }) {}
+    : host_(std::move(host)), actions_(&actions), keeper_(&keeper), thread_([this] { run(); }) {}
 
 AttackTracker::~AttackTracker() {
   stopping_ = true;
-  ::eventfd_write(wake_.fd(), 1);
+  mail_.wake();
   thread_.join();
-  const std::unique_ptr<Mail> unread(mail_.exchange(nullptr));
 }
 
-void AttackTracker::on_alert(const detect::Alert& alert) {
-  std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
-  mail = mail ? std::move(mail) : std::make_unique<Mail>();
-  // The detector bounds the active alerts. Only one that has come and gone unread may be dropped.
-  if (mail->size() >= kMostKnown && !alert.active() && mail->erase(alert.id) != 0) {
-    ++passed_over_;
-  } else {
-    mail->insert_or_assign(alert.id, alert);
+void AttackTracker::on_alert(const detect::Alert& alert) { passed_over_ += mail_.post(alert, alert) ? 0 : 1; }
+
+CommonTime AttackTracker::common_time() const {
+  const std::scoped_lock lock(mutex_);
+  return common_;
+}
+
+Response AttackTracker::take_samples(const Request& request) try {
+  const CommonTime common = common_time();
+  std::vector<Batch> batches = read_batches(request.body, common);
+  const std::scoped_lock lock(mutex_);
+  if (common.basis == ClockBasis::kNone || inbox_bytes_ > kMostInboxBytes) {
+    throw HttpError(http_status::kUnavailable, "it lacks the common time, or is far behind");
   }
-  mail_ = mail.release();
-  if (const std::optional<detect::HostProof> proof = alert.proof(); proof && proof->is_first) {
-    hurries_ = true;
+  inbox_bytes_ += request.body.size();
+  std::ranges::move(batches, std::back_inserter(inbox_));
+  return Response::json(Json::object());
+} catch (const Error& error) {
+  throw HttpError(http_status::kMalformed, error.what());
+}
+
+void AttackTracker::serve_feed(Time now) {
+  const SampleHost& host = host_.samples;
+  CommonTime common = common_time();
+  if (now >= next_follow_) {
+    feed_.follow(host.ingresses(), host.peers.silent_publishers(), now);
+    common = host.common_time();
+    next_follow_ = now + kSteadyInterval;
   }
-  ::eventfd_write(wake_.fd(), 1);
+  std::unique_lock lock(mutex_);
+  common_ = common;
+  std::vector<Batch> batches = std::exchange(inbox_, {});
+  inbox_bytes_ = 0;
+  lock.unlock();
+  for (Batch& batch : batches) {
+    feed_.take(std::move(batch), now);
+  }
+  for (const auto& [ingress, wishes] : feed_.take_wishes()) {
+    const Call call{.path = kWishesPath, .method = Method::kPost, .body = write_wishes(wishes, common)};
+    couriers_.send(ingress, [&host, id = ingress, call] { std::ignore = host.peers.ask({Role::kReplica, id}, call); });
+  }
 }
 
-std::shared_ptr<const act::Findings> AttackTracker::Case::findings() const {
-  return inquiry ? inquiry->findings() : std::make_shared<const act::Findings>();
+std::shared_ptr<const act::Findings> AttackTracker::findings_of(const Case& attack) const {
+  return recorder_.described(attack.alert.subject(), raised_at(attack.alert), Time::max()).findings;
 }
 
-void AttackTracker::Case::take_sums(const detect::MeteredSums& sums) {
-  const std::size_t fresh = sums.count - std::min(sums_taken, sums.count);
-  sums_taken += fresh;
+void AttackTracker::note_conviction(Case& attack, const ingest::Prefix& prefix) {
+  if (attack.convicted.size() < kMostNoted) {
+    attack.convicted.insert(prefix);
+  }
+  recorder_.convict(attack.alert.subject(), prefix);
+}
+
+void AttackTracker::take_sums(Case& attack, const detect::MeteredSums& sums) {
+  const std::size_t fresh = sums.count - std::min(attack.sums_taken, sums.count);
+  attack.sums_taken += fresh;
+  std::optional<act::Inquiry>& inquiry = attack.inquiry;
   const bool is_evidence = inquiry && inquiry->wants_counts() && inquiry->terms().may_be_published;
   for (const DatedSum& sum : std::span(sums.recent).last(std::min(fresh, sums.recent.size()))) {
     const act::Span span{sum.from, sum.to, act::Load::exactly(sum.packets, sum.bits)};
-    meter(span);
+    attack.rates.add(span);
+    recorder_.count(attack.alert.subject(), span);
     if (is_evidence) {
       inquiry->count(span);
     }
@@ -128,20 +154,15 @@ void AttackTracker::run() {
   for (bool stopping = false; !stopping;) {
     const bool is_idle =
         cases_.empty() && unstudied_ == 0 && (!configuration_ || configuration_->rules.actions.watch_only());
-    const Time wake =
-        std::min(Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval), agenda_.next_due().value_or(Time::max()));
-    pollfd woken{wake_.fd(), POLLIN};
-    ::poll(&woken, 1,
-           static_cast<int>(std::chrono::ceil<milliseconds>(std::max(wake - Clock::now(), Duration())).count()));
-    eventfd_t wakes = 0;
-    ::eventfd_read(wake_.fd(), &wakes);
+    const Time wake = std::min({Clock::now() + (is_idle ? kIdleInterval : kSteadyInterval),
+                                agenda_.next_due().value_or(Time::max()), recorder_.due().value_or(Time::max())});
+    mail_.wait(configuration_ ? wake - Clock::now() : Duration());
     stopping = stopping_;
-    hurries_ = false;
     // The mail has every alert that the meters had raised by then.
     const std::optional<detect::Heard> heard = host_.heard(Clock::now());
-    const std::unique_ptr<Mail> mail(mail_.exchange(nullptr));
+    const auto mail = mail_.take();
     follow_configuration();
-    for (const auto& [id, alert] : mail ? std::move(*mail) : Mail()) {
+    for (const detect::Alert& alert : std::views::values(mail)) {
       take(alert);
     }
     if (!cases_.empty() && (Clock::now() >= next_refresh || stopping)) {
@@ -149,15 +170,13 @@ void AttackTracker::run() {
       next_refresh = Clock::now() + kLongestInterval;
     }
     tell_actions();
-    if (const std::vector<std::uint64_t> due = agenda_.take(Clock::now(), kMostKeysInCall); !due.empty() && !stopping) {
+    serve_feed(Clock::now());
+    if (const std::vector<std::uint64_t> due = agenda_.take(Clock::now(), kCasesInTurn); !due.empty() && !stopping) {
       study(due);
     }
     shed(Clock::now());
     tell_actions();
-    for (const std::uint64_t serial : std::exchange(changed_, {})) {
-      Case& attack = cases_.at(serial);
-      attack.record.write(attack, archive(), Clock::now());
-    }
+    stopping ? recorder_.flush(feed_, archive(), Clock::now()) : recorder_.turn(feed_, archive(), Clock::now());
     if (Clock::now() >= next_tidy || stopping) {
       note_actions();
       tidy(Clock::now());
@@ -209,7 +228,7 @@ std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::H
     const Time looked = std::max(attack.looked, attack.alert.started);
     heard->until = std::min(heard->until, looked);
     for (const detect::IngressShare& ingress : attack.alert.ingresses) {
-      if (std::max(poller_.heard_until(attack.notes, ingress.replica), attack.alert.started) < looked - kLateSamples) {
+      if (std::max(feed_.heard_until(attack.alert.subject(), ingress.replica), attack.alert.started) < looked - kLateSamples) {
         heard->unheard.insert(ingress.replica);
       }
     }
@@ -231,9 +250,9 @@ void AttackTracker::enter_host(Case& attack, Time now) {
   for (act::Conviction& conviction : act::convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
     // A proof under a limit that has changed since is only a reading.
     conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
-    conviction.findings = attack.findings();
+    conviction.findings = findings_of(attack);
     if (conviction.is_proof) {
-      attack.convicted.insert(conviction.prefix);
+      note_conviction(attack, conviction.prefix);
     }
     sightings_.verdicts.push_back({std::move(conviction), attack.alert});
   }
@@ -257,12 +276,13 @@ void AttackTracker::apply_terms(Case& attack) {
   }
   if (terms) {
     terms->exempt_until = [this](const ingest::Prefix& prefix) { return actions_->exemption_end(prefix); };
+    recorder_.set_terms(alert.subject(), tracked, *terms);
   }
   if (terms && attack.inquiry) {
     attack.inquiry->set_terms(*terms);
   } else if (terms) {
     attack.inquiry.emplace(tracked, *terms, alert);
-    // Its packets only describe it, so in a crowd they wait for the bans, and are then fetched for many at once.
+    // No ban rests on its packets, so in a crowd they wait for the others.
     const bool can_wait = alert.is_host() && !terms->may_ban && cases_.size() > kCrowd;
     attack.interval = can_wait ? kLongestInterval : attack.interval;
     schedule(attack, alert.started + (can_wait ? kLateFirstLook : kFirstLook));
@@ -278,25 +298,26 @@ void AttackTracker::schedule(Case& attack, Time due) {
 
 void AttackTracker::close(Case& attack, Time now) {
   attack.closed = attack.closed.value_or(now);
-  if (attack.inquiry) {
-    attack.inquiry->finish();
-    keep_victims(attack, now);
-  }
   agenda_.remove(attack.serial);
-  changed_.insert(attack.serial);
 }
 
 void AttackTracker::take(const detect::Alert& alert) {
   const auto serial = serials_.find(alert.id);
   Case& attack = serial == serials_.end() ? open(alert) : cases_.at(serial->second);
   attack.alert.peak = highest(attack.alert.peak, alert.peak);
-  attack.take_sums(alert.metered);
+  const RulesFile& rules = configuration_->rules;
+  if (attack.inquiry) {
+    recorder_.flag(alert, attack.inquiry->tracked(), attack.inquiry->terms(), Clock::now());
+  } else {
+    recorder_.flag(alert, {}, {.allowance = {alert.limit, rules.actions.confirm}, .window = rules.window},
+                   Clock::now());
+  }
+  take_sums(attack, alert.metered);
   attack.alert.rule = alert.rule;
   attack.alert.limit = alert.limit;
   attack.alert.ingresses = alert.ingresses;
   attack.alert.ended = alert.ended;
   attack.alert.last_over = alert.last_over;
-  changed_.insert(attack.serial);
   if (alert.ended && attack.inquiry) {
     attack.inquiry->flagged(alert.last_over.value_or(alert.started));
     attack.interval = std::min(attack.interval, kSteadyInterval / 2);
@@ -312,21 +333,14 @@ void AttackTracker::take(const detect::Alert& alert) {
   if (has_new_proof || (alert.ended && alert.is_host())) {
     enter_host(attack, Clock::now());
   }
-  const std::scoped_lock lock(mutex_);
-  known_[{alert.subject(), alert.id}] = {alert.started, alert.ended, attack.findings(), attack.is_partial};
-  known_order_.emplace(alert.id, alert.subject());
-  if (known_order_.size() > kMostKnown) {
-    const auto [id, subject] = known_order_.extract(known_order_.begin()).value();
-    known_.erase({subject, id});
-  }
 }
 
 void AttackTracker::enter_sum(Case& attack, Time now) {
   const auto has_waited = [&] {
-    const Time heard = attack.inquiry ? std::min(now, poller_.laggard(attack.notes, attack.alert).heard_until) : now;
+    const Time heard = attack.inquiry ? feed_.laggard(attack.alert, now).heard_until : now;
     return heard > attack.alert.started + kWaitForVictim || now > attack.alert.started + kUndecidedTooLong;
   };
-  if (!attack.closed && attack.findings()->victims.empty() && !has_waited()) {
+  if (!attack.closed && findings_of(attack)->victims.empty() && !has_waited()) {
     return;
   }
   const detect::Alert& alert = attack.alert;
@@ -338,21 +352,18 @@ void AttackTracker::enter_sum(Case& attack, Time now) {
                                 .proved_from = alert.started,
                                 .last_over = alert.ended.value_or(now),
                                 .lasting = alert.active(),
-                                .findings = attack.findings()};
+                                .findings = findings_of(attack)};
     sightings_.verdicts.push_back({flood, alert, true});
   }
 }
 
 // Sparse samples may end an alert in the middle of a flood. The tracker weighs all of them, and knows better.
 AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
-  const auto next = known_.upper_bound({alert.subject(), UINT64_MAX});
-  const bool has_past = next != known_.begin() && std::prev(next)->first.first == alert.subject();
-  if (auto before = has_past ? serials_.find(std::prev(next)->first.second) : serials_.end();
-      before != serials_.end()) {
+  if (const auto before = latest_serials_.find(alert.subject()); before != latest_serials_.end()) {
     Case& attack = cases_.at(before->second);
     if (!attack.closed && attack.inquiry && !attack.inquiry->is_calm() && attack.alert.ended &&
         attack.looked >= *attack.alert.ended) {
-      serials_.erase(before);
+      serials_.erase(attack.latest_alert);
       serials_[attack.latest_alert = alert.id] = attack.serial;
       attack.sums_taken = 0;
       attack.inquiry->flagged(alert.started);
@@ -361,9 +372,8 @@ AttackTracker::Case& AttackTracker::open(const detect::Alert& alert) {
     }
     close(attack, Clock::now());
   }
-  const std::uint64_t serial = serials_[alert.id] = keeper_->history().next_serial();
-  Case& attack = cases_[serial] = {{.alert = alert, .serial = serial}, alert.id};
-  attack.notes = SamplePoller::Notes(has_past ? std::prev(next)->second.ended.value_or(alert.started) : started_);
+  const std::uint64_t serial = latest_serials_[alert.subject()] = serials_[alert.id] = ++last_serial_;
+  Case& attack = cases_[serial] = {alert, serial, alert.id};
   apply_terms(attack);
   return attack;
 }
@@ -386,28 +396,14 @@ void AttackTracker::shed(Time now) {
 
 void AttackTracker::study(std::span<const std::uint64_t> serials) {
   const Time now = Clock::now();
-  const auto file_of = [](Case& attack) {
-    return SamplePoller::File{attack.serial, &attack.alert, &*attack.inquiry, &attack.notes};
-  };
-  std::vector<SamplePoller::File> files;
   for (const std::uint64_t serial : serials) {
     Case& attack = cases_.at(serial);
     if (attack.inquiry->wants_counts() || cases_.size() > kMostRefreshed) {
-      attack.take_sums(host_.metered(attack.latest_alert));
+      take_sums(attack, host_.metered(attack.latest_alert));
     }
-    files.push_back(file_of(attack));
-  }
-  poller_.look(
-      files,
-      [&](std::uint64_t serial) {
-        const auto found = cases_.find(serial);
-        return found == cases_.end() || found->second.closed ? std::nullopt : std::optional(file_of(found->second));
-      },
-      hurries_);
-  const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
-  for (const std::uint64_t serial : serials) {
-    Case& attack = cases_.at(serial);
-    conclude(attack, {now, poller_.laggard(attack.notes, attack.alert).heard_until, room});
+    feed_.give(attack.alert, *attack.inquiry, now);
+    const std::size_t room = std::clamp(kRoomForAll / cases_.size(), kLeastRoom, kMostRoom);
+    conclude(attack, {now, feed_.laggard(attack.alert, now).heard_until, room});
   }
 }
 
@@ -422,7 +418,7 @@ bool AttackTracker::is_of_other_limit(const ingest::Prefix& prefix, const detect
 
 void AttackTracker::enter_floods(Case& attack, std::span<const act::Conviction> convictions) {
   for (const act::Conviction& conviction : convictions) {
-    sightings_.verdicts.push_back({conviction, attack.record.alert_for(conviction.prefix, attack)});
+    sightings_.verdicts.push_back({conviction, attack.inquiry->alert_for(conviction, attack.alert)});
   }
   for (const act::Conviction& reading : attack.inquiry->readings()) {
     if (!is_of_other_limit(reading.prefix, attack.alert)) {
@@ -433,27 +429,21 @@ void AttackTracker::enter_floods(Case& attack, std::span<const act::Conviction> 
 
 void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   act::Inquiry& inquiry = *attack.inquiry;
-  attack.is_partial = look.now - look.heard_until > kUndecidedTooLong;
   std::vector<act::Conviction> convictions = inquiry.judge(look);
   std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
-  bool has_news = keep_victims(attack, look.now);
   for (const act::Conviction& conviction : convictions) {
-    has_news = (attack.convicted.size() < kMostNoted && attack.convicted.insert(conviction.prefix).second) || has_news;
+    note_conviction(attack, conviction.prefix);
     attack.last_proved =
         std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
   }
-  const bool is_early = attack.interval < kSteadyInterval || inquiry.findings()->victims.empty();
-  if ((has_news || is_early || (inquiry.is_calm() && attack.examined < inquiry.last_over()) ||
-       look.now - attack.examined >= kLongestInterval) &&
-      (has_news || !poller_.lacks_most(attack.notes, attack.alert))) {
-    keep_findings(attack, look.now);
-  }
-  inquiry.make_room(look);
   enter_floods(attack, convictions);
+  inquiry.make_room(look);
   // However many attacks go on, looking at them again takes only a part of the time.
-  const auto calls = static_cast<int>(1 + cases_.size() / kMostKeysInCall);
+  const auto calls = static_cast<int>(1 + cases_.size() / kCasesInTurn);
   const Duration steady = steady_interval(inquiry.terms(), calls);
-  attack.interval = inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
+  const bool is_early = inquiry.terms().may_ban && look.now < attack.alert.started + kEarly;
+  attack.interval =
+      is_early || inquiry.in_a_hurry() ? kFirstLook * calls : std::clamp(2 * attack.interval, kFirstLook, steady);
   attack.looked = look.now;
   using enum Agenda::Stage;
   const bool is_proved = std::ranges::any_of(convictions, &act::Conviction::lasting);
@@ -466,37 +456,16 @@ void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
                               ? act::longest_around(configuration_->rules.policy.allow, *inquiry.tracked()) != nullptr
                               : !terms_for_sum(configuration_->rules, attack.alert.rule);
   const bool is_lifted = attack.alert.of_target && rule_of_target(attack.alert) == nullptr;
-  const bool waits = attack.alert.ended > look.now - kWaitForPackets && cases_.size() <= kMostWaiting &&
-                     poller_.awaits_packets(attack.notes, attack.alert);
+  const bool waits =
+      attack.alert.ended > look.now - kPatience && cases_.size() <= kMostWaiting && feed_.awaits_packets(attack.alert);
   if (attack.alert.ended && ((inquiry.is_calm() && !waits) || is_allowed || is_lifted)) {
     close(attack, look.now);
   }
   schedule(attack, look.now + attack.interval);
 }
 
-void AttackTracker::keep_findings(Case& attack, Time now) {
-  attack.examined = now;
-  if (!CaseRecord::examine(attack, archive())) {
-    return;
-  }
-  changed_.insert(attack.serial);
-  const std::scoped_lock lock(mutex_);
-  if (const auto known = known_.find({attack.alert.subject(), attack.latest_alert}); known != known_.end()) {
-    known->second.findings = attack.findings();
-    known->second.is_partial = attack.is_partial;
-  }
-}
-
-bool AttackTracker::keep_victims(Case& attack, Time now) {
-  const bool has_new_victim = attack.record.take_victims(attack, archive(), now);
-  if (attack.record.has_news()) {
-    changed_.insert(attack.serial);
-  }
-  return has_new_victim;
-}
-
 Archive AttackTracker::archive() {
-  const auto roster = host_.sources.peers.roster->get();
+  const auto roster = host_.samples.peers.roster->get();
   return {&keeper_->history(),      &action_notes_, configuration_->table.get(), &configuration_->rules.policy.groups,
           {roster, &roster->names}, keeper_->id(),  keeper_->to_wall()};
 }
@@ -510,7 +479,7 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
     return fmt::format("Nothing is banned for the alert on {}, since its addresses are not yours.",
                        tracked.to_string());
   }
-  if (!attack.closed && attack.inquiry->terms().may_ban && attack.notes.is_crowded()) {
+  if (!attack.closed && attack.inquiry->terms().may_ban && feed_.is_crowded(attack.alert.subject())) {
     return fmt::format("{} has more victims than an ingress can name, so lighter ones may not be banned.",
                        tracked.to_string());
   }
@@ -520,11 +489,11 @@ std::string AttackTracker::why_nothing_is_done(const Case& attack, Time now) con
   }
   const act::Terms& terms = attack.inquiry->terms();
   const std::string prefix = tracked.to_string();
-  const SamplePoller::Laggard laggard = poller_.laggard(attack.notes, attack.alert);
+  const SampleFeed::Laggard laggard = feed_.laggard(attack.alert, now);
   if (attack.looked - laggard.heard_until > kUndecidedTooLong &&
-      (terms.may_ban || attack.inquiry->findings()->victims.empty())) {
-    return fmt::format("The attack on {} may have victims that are not known, as {} does not answer over HTTP.", prefix,
-                       laggard.name.to_string());
+      (terms.may_ban || findings_of(attack)->victims.empty())) {
+    return fmt::format("The attack on {} may have victims that are not known, as no samples come from {} over HTTP.",
+                       prefix, NodeName{Role::kReplica, laggard.ingress}.to_string());
   }
   const Time unbanned_since =
       attack.last_proved ? *attack.last_proved + configuration_->rules.actions.linger : attack.alert.started;
@@ -546,7 +515,14 @@ void AttackTracker::tidy(Time now) {
       attack.alert.is_sum() ? enter_sum(attack, now) : enter_host(attack, now);
     }
     undecided = undecided.empty() ? why_nothing_is_done(attack, now) : undecided;
-    if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd)) {
+    // A subject's latest case keeps the terms of its records up to date.
+    const auto latest = latest_serials_.find(attack.alert.subject());
+    const bool is_latest = latest != latest_serials_.end() && latest->second == attack.serial;
+    if (attack.closed && attack.alert.ended && (attack.convicted.empty() || now - *attack.closed > kOpenAfterEnd) &&
+        !(is_latest && recorder_.follows(latest->first))) {
+      if (is_latest) {
+        latest_serials_.erase(latest);
+      }
       serials_.erase(attack.latest_alert);
       next = cases_.erase(next);
     } else {
@@ -577,18 +553,6 @@ void AttackTracker::note_actions() {
   if (const auto bans = action_notes_.empty() ? nullptr : actions_->bans()) {
     action_notes_.note(*bans, configuration_->rules.policy.groups, keeper_->history(), Clock::now());
   }
-}
-
-std::optional<AttackTracker::Known> AttackTracker::known(Subject subject, Time started, Time last_over) const {
-  const std::scoped_lock lock(mutex_);
-  for (auto it = known_.lower_bound({subject, 0}); it != known_.end() && it->first.first == subject; ++it) {
-    // An earlier attack's findings must not pass for those of one that this actor has yet to flag.
-    if (started < it->second.ended.value_or(Time::max()) &&
-        it->second.started < std::max(started + kFlagSpread, last_over)) {
-      return it->second;
-    }
-  }
-  return std::nullopt;
 }
 
 std::vector<std::string> AttackTracker::problems() const {

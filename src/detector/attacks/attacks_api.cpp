@@ -11,11 +11,11 @@
 #include "detector/bans/json_input.hpp"
 #include "detector/config/log.hpp"
 #include "detector/http/unparsed_answer.hpp"
+#include "protocol/fast/signal/messages.hpp"
 
 namespace tallycast::service {
 namespace {
 
-using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 /// An actor that has only just stopped must not hold a list of alerts up for long.
@@ -143,16 +143,17 @@ Response list_bans(const act::Actions& actions) {
 }
 
 Response list_findings(const AttackTracker& tracker, const Request& request) try {
-  const Time now = Clock::now();
-  const auto time_of = [now](std::uint64_t age_us) {
-    return now - microseconds(std::min<std::uint64_t>(age_us, now.time_since_epoch() / microseconds(1)));
-  };
+  const CommonTime common = tracker.common_time();
   Json list = Json::array();
-  for (const auto& [subject, started, last_over] :
-       act::parse_json<Json>(request.body).get<std::vector<std::array<std::uint64_t, 3>>>()) {
-    const auto known = tracker.known(Subject{subject}, time_of(started), time_of(last_over));
-    list.push_back(known && !known->findings->victims.empty() ? act::findings_json(*known->findings) : Json::object());
-    if (!list.back().empty() && known->is_partial) {
+  for (const auto& [subject, era, raised, last_over] :
+       act::parse_json<Json>(request.body).get<std::vector<std::array<std::uint64_t, 4>>>()) {
+    const auto time_of = [&, id = era](std::uint64_t time_us) {
+      return Moment{static_cast<std::uint32_t>(id), time_us}.local(common).value_or(Time{});
+    };
+    const auto [findings, is_partial] =
+        tracker.recorder().described(Subject{subject}, time_of(raised), time_of(last_over));
+    list.push_back(findings->victims.empty() ? Json::object() : act::findings_json(*findings));
+    if (is_partial) {
       list.back()[kPartial] = true;
     }
   }
@@ -221,17 +222,16 @@ Answer AttacksApi::ask_actors(const Call& call) const {
   throw HttpError(http_status::kUnavailable, "no actor can answer; " + cause);
 }
 
-std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts) const {
+std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts, const CommonTime& common) const {
   std::vector<Json> found(alerts.size(), Json::object());
   for (const NodeName actor : actors()) {
     std::vector<std::size_t> places;
     Json body = Json::array();
     for (std::size_t i = 0; i < std::min(alerts.size(), kMostFindings); ++i) {
       if (found[i].empty() || found[i].contains(kPartial)) {
-        const Time now = Clock::now();
         places.push_back(i);
-        body.push_back({raw(alerts[i].subject()), (now - alerts[i].started) / microseconds(1),
-                        (now - std::min(alerts[i].last_over.value_or(now), now)) / microseconds(1)});
+        body.push_back({raw(alerts[i].subject()), common.era, Moment::of(raised_at(alerts[i]), common).time_us,
+                        Moment::of(alerts[i].last_over.value_or(Clock::now()), common).time_us});
       }
     }
     if (places.empty()) {
@@ -287,6 +287,8 @@ void add_actor_routes(Routes& routes, const std::function<Actor()>& actor) {
       [](const Actor& at, const Request& request) { return carry_out(at, command_in(request, false)); });
   add("board", Method::kPost, exchange);
   add("bans", Method::kGet, [](const Actor& at, const Request&) { return list_bans(*at.actions); });
+  add("samples", Method::kPost,
+      [](const Actor& at, const Request& request) { return at.tracker->take_samples(request); });
   add("findings", Method::kPost,
       [](const Actor& at, const Request& request) { return list_findings(*at.tracker, request); });
 }

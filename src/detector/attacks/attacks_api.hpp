@@ -23,7 +23,7 @@ class AttacksApi {
       : peers_(std::move(peers)), configuration_(std::move(configuration)) {}
 
   /// The fields "victims" and "kinds" for each alert, or an empty object where they are not known.
-  [[nodiscard]] std::vector<Json> findings(std::span<const detect::Alert> alerts) const;
+  [[nodiscard]] std::vector<Json> findings(std::span<const detect::Alert> alerts, const CommonTime& common) const;
   void add_to(Routes& routes) const;
 
  private:
@@ -41,7 +41,7 @@ class AttacksApi {
 struct Actor {
   NodeName name;
   act::Actions* actions = nullptr;
-  const AttackTracker* tracker = nullptr;
+  AttackTracker* tracker = nullptr;
   std::shared_ptr<const Configuration> configuration;
 };
 /// `actor` throws HttpError if the replica is not an actor that is at work.

@@ -143,7 +143,7 @@ Response Detection::alerts(std::size_t count, bool by_size) const {
   std::ranges::move(std::span(ended).last(std::min(ended.size(), count - shown.size())), std::back_inserter(shown));
   std::vector<std::string> texts;
   texts.reserve(shown.size());
-  const std::vector<Json> findings = attacks_.findings(shown);
+  const std::vector<Json> findings = attacks_.findings(shown, host_.common_time());
   const auto roster = roster_->get();
   for (std::size_t i = 0; i < shown.size(); ++i) {
     Json alert = act::alert_json(shown[i], *table, roster->names);

@@ -29,6 +29,7 @@ class Detection {
     /// Whether clients may be answered.
     std::function<bool()> serving;
     Peers peers;
+    std::function<CommonTime()> common_time;
     /// Completes the options.
     std::function<std::unique_ptr<detect::Detector>(detect::DetectorOptions)> make_detector;
   };

@@ -2,6 +2,7 @@
 
 #include "detector/config/host_rules.hpp"
 #include "detector/config/log.hpp"
+#include "runtime/api/common_time.hpp"
 #include "runtime/api/control_register.hpp"
 
 namespace tallycast::service {
@@ -15,6 +16,7 @@ TrafficAggregator::TrafficAggregator(const Settings& settings, const Roster& ros
       detection_(Configuration::of(prefixes_.table(), HostRules::load(settings).rules), roster,
                  {.serving = [this] { return has_prefixes(); },
                   .peers = {.roster = &roster, .silent_publishers = [] { return std::vector<std::uint16_t>(); }},
+                  .common_time = [this] { return common_time_of(aggregator_); },
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}) {
   detection_.detector().attach(aggregator_);
   const NodeName self{Role::kAggregator, id};

@@ -13,6 +13,7 @@
 #include "detector/node/variables_api.hpp"
 #include "protocol/wire/layout.hpp"
 #include "runtime/api/catalog.hpp"
+#include "runtime/api/common_time.hpp"
 #include "runtime/api/control_register.hpp"
 
 namespace tallycast::service {
@@ -76,6 +77,7 @@ TrafficReplica::TrafficReplica(const Settings& settings, const Roster& roster, R
                  {.freshness = [this] { return counts_.freshness(); },
                   .serving = [this] { return is_serving(); },
                   .peers = peers(),
+                  .common_time = sample_host().common_time,
                   .make_detector = [this](detect::DetectorOptions some) { return make_detector(std::move(some)); }}),
       counts_(
           replica_, settings.cluster, [this] { return table_for_clients(); },
@@ -114,6 +116,7 @@ std::unique_ptr<detect::Detector> TrafficReplica::make_detector(detect::Detector
 }
 
 void TrafficReplica::on_alert(const detect::Alert& alert) {
+  pusher_.on_alert(alert);
   // A tracker outlives its replica's time as an actor, and must still see its alerts end.
   if (tracker_ && (is_actor_ || !alert.active())) {
     tracker_->on_alert(alert);
@@ -196,6 +199,11 @@ Peers TrafficReplica::peers() const {
   return {.roster = roster_, .silent_publishers = [this] { return replica_.freshness().silent_publishers; }};
 }
 
+SampleHost TrafficReplica::sample_host() const {
+  return {peers(), [this] { return common_time_of(replica_); },
+          [this](std::uint16_t id) { return inputs_.may_have_input(id); }};
+}
+
 act::ActionSettings TrafficReplica::action_settings(const Configuration& configuration) const {
   const RulesFile& rules = configuration.rules;
   // Actors with the same applied rules may still have other paths.
@@ -212,11 +220,10 @@ act::ActionSettings TrafficReplica::action_settings(const Configuration& configu
 
 std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
   const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
-  const auto may_have_input = [this](std::uint16_t id) { return inputs_.may_have_input(id); };
   return std::make_unique<AttackTracker>(
       AttackTracker::Host{[this] { return detection_.configuration(); },
                           active_alerts,
-                          {peers(), may_have_input},
+                          sample_host(),
                           [this](std::uint64_t id) { return detection_.detector().metered(id); },
                           [this](Time now) { return detection_.detector().heard(now); }},
       actions, *history_);
@@ -356,11 +363,7 @@ Routes TrafficReplica::routes() {
   });
   routes.merge(counts_.routes());
   add_survey_routes(routes, inputs_);
-  routes[std::string(kSamplesPath)] = {
-      Method::kPost, [this](const Request& request) {
-        return Response::json(
-            answer_queries(request.body, inputs_.sampler(), Clock::now(), *detection_.configuration()));
-      }};
+  routes[kWishesPath] = {Method::kPost, std::bind_front(&SamplePusher::take_wishes, &pusher_)};
   add_keeper_routes(routes, [this] {
     if (!active_) {
       throw HttpError(http_status::kUnavailable, "it is starting");

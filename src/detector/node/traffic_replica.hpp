@@ -58,6 +58,7 @@ class TrafficReplica final : public NodeService {
   /// Starts acting, which relies on what the keys mean.
   void activate();
   [[nodiscard]] Peers peers() const;
+  [[nodiscard]] SampleHost sample_host() const;
   [[nodiscard]] act::ActionSettings action_settings(const Configuration& configuration) const;
   /// Studies alerts from now on if the rules make this replica an actor, and otherwise no longer.
   void follow_actors();
@@ -74,6 +75,8 @@ class TrafficReplica final : public NodeService {
   PrefixMap prefixes_;
   Detection detection_;
   CountsApi counts_;
+  SamplePusher pusher_{id_, sample_host(), [this] { return detection_.configuration(); },
+                       [this] { return inputs_.sampler(); }};
   GroupTraffic groups_{traffic_};
   /// Both are set before `active_`.
   std::unique_ptr<HistoryKeeper> history_;

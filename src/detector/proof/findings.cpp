@@ -29,9 +29,8 @@ constexpr int kFewestBatches = 3;
 constexpr double kLeftByThinning = 0.75;
 /// Of the room for samples, one part in this many may go to runs that time has cut short.
 constexpr std::size_t kRoomForEachRun = 8;
-/// A window that is to tell a lull from a flood has room for this many samples, and there must be so many windows.
+/// A time with room for this many samples that has none is a lull.
 constexpr double kSamplesInWindow = 8;
-constexpr int kFewestWindows = 4;
 constexpr Duration kShortestSureFlood = std::chrono::milliseconds(100);
 constexpr double kSurpriseOfSureFlood = 8;
 /// Traffic has risen if it is this many times the usual. A rise by less than this share of the limit explains no alert.
@@ -62,11 +61,6 @@ Load load_of(std::span<const Sample> samples) {
   }
   return load;
 }
-
-/// When its traffic passed, however late it was reported.
-Span passage_of(const Sample& sample) { return {sample.since, sample.time - sample.delay, Load::of(sample)}; }
-
-bool is_dated_flow(const Sample& sample) { return is_flow(sample) && sample.time - sample.since < kLongestInterval; }
 
 /// New rules may have taken the limit away, and traffic must still weigh something.
 detect::Rate weighing_by(const detect::Rate& limit) {
@@ -193,8 +187,9 @@ void thin(std::vector<Sample>& samples, std::size_t most, const detect::Rate& li
   if (samples.size() <= most) {
     return;
   }
-  static thread_local std::minstd_rand random(std::random_device{}());
-  const auto chance = [] { return std::uniform_real_distribution<>()(random); };
+  // Equal samples must be thinned alike at every actor.
+  std::minstd_rand random(samples.size());
+  const auto chance = [&random] { return std::uniform_real_distribution<>()(random); };
   const auto weight_of = [unit = weighing_by(limit)](const Sample& it) { return Load::of(it).seconds_at(unit); };
   std::ranges::stable_sort(samples, {}, &Sample::time);
   double step = 0;
@@ -235,6 +230,10 @@ Duration usual_interval(std::span<const Sample> samples) {
 bool is_flow(const Sample& sample) {
   return sample.rest_of_flow != 0 || sample.time - sample.delay - sample.since > kLongestHold;
 }
+
+bool is_dated_flow(const Sample& sample) { return is_flow(sample) && sample.time - sample.since < kLongestInterval; }
+
+Span passage_of(const Sample& sample) { return {sample.since, sample.time - sample.delay, Load::of(sample)}; }
 
 std::optional<std::vector<Sample>> with_flows_cut(std::span<const Sample> samples, const detect::Rate& limit) {
   if (std::ranges::none_of(samples, is_dated_flow) || std::ranges::all_of(samples, is_dated_flow)) {
@@ -283,29 +282,6 @@ std::span<const Sample> flood_in(std::span<const Sample> samples, const detect::
     }
   }
   return best;
-}
-
-std::vector<Sample> without_lulls(std::span<const Sample> samples, const detect::Rate& limit, Duration window) {
-  if (samples.empty()) {
-    return {};
-  }
-  const Seconds mean_weight(load_of(samples).seconds_at(limit) / static_cast<double>(samples.size()));
-  const auto length = std::max<Seconds>({window, usual_interval(samples), kSamplesInWindow * mean_weight});
-  if (samples.back().time - samples.front().time < kFewestWindows * length) {
-    return {samples.begin(), samples.end()};
-  }
-  std::vector<Sample> kept;
-  Load inside;
-  for (auto first = samples.begin(), unkept = first, last = first; last != samples.end(); ++last) {
-    for (inside += Load::of(*last); first != last && last->time - first->time >= length; ++first) {
-      inside += Load::exactly(-Load::of(*first).packets.sum, -Load::of(*first).bits.sum);
-    }
-    if (inside.seconds_at(limit) > length.count()) {
-      kept.insert(kept.end(), std::max(first, unkept), last + 1);
-      unkept = last + 1;
-    }
-  }
-  return kept;
 }
 
 bool is_sure_flood(const Span& traffic, const detect::Rate& limit, Duration window) {

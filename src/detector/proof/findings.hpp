@@ -49,6 +49,9 @@ Duration usual_interval(std::span<const ingest::Sample> samples);
 
 /// Whether its traffic took all of its interval.
 bool is_flow(const ingest::Sample& sample);
+bool is_dated_flow(const ingest::Sample& sample);
+/// When its traffic passed, however late it was reported.
+Span passage_of(const ingest::Sample& sample);
 /// A flow's record has all of its packets at its arrival. If the flows stay under the limit and the other samples pass
 /// it, returns the samples with only as much of each flow as passed during their flood. Both are in order of time.
 std::optional<std::vector<ingest::Sample>> with_flows_cut(std::span<const ingest::Sample> samples,
@@ -57,9 +60,6 @@ std::optional<std::vector<ingest::Sample>> with_flows_cut(std::span<const ingest
 /// `samples` are in order of time. Returns those of the stretch in which they most exceed 0.8 of the limit.
 std::span<const ingest::Sample> flood_in(std::span<const ingest::Sample> samples, const detect::Rate& limit);
 
-/// Returns those that lie in a window whose traffic passes the limit, or all if they are too few to tell.
-std::vector<ingest::Sample> without_lulls(std::span<const ingest::Sample> samples, const detect::Rate& limit,
-                                          Duration window);
 /// Whether it passes the limit over the window, and by more than a late tick or the chance of sampling explains.
 bool is_sure_flood(const Span& traffic, const detect::Rate& limit, Duration window = {});
 

@@ -1,4 +1,4 @@
-// Decides from one attack's evidence whom to ban, and keeps a record of each victim. It has no I/O and no clock.
+// Decides from one attack's evidence whom to ban. It has no I/O and no clock.
 #pragma once
 
 #include <cstddef>
@@ -7,20 +7,18 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
 #include "detector/alerts/alert.hpp"
 #include "detector/proof/evidence.hpp"
 #include "detector/proof/filter_choice.hpp"
-#include "detector/proof/flood_record.hpp"
-#include "detector/proof/remainder.hpp"
+#include "detector/proof/findings.hpp"
 #include "detector/proof/verdict.hpp"
 
 namespace tallycast::act {
 
-/// What one ingress has seen of a tracked prefix since it was last asked.
+/// What one ingress has seen of a tracked prefix in some of its ticks.
 struct SampledTraffic {
   struct Share {
     /// Empty for the sum of the addresses that were too light to list.
@@ -29,19 +27,17 @@ struct SampledTraffic {
     /// As in Sample.
     Duration delay{};
   };
-  /// Together they are all the traffic that it sampled, and none of it is in another answer.
+  /// Together they are all the traffic that it sampled, and none of it is in another piece.
   std::vector<Share> shares;
   /// Some packets, which stand for that same traffic.
   std::vector<ingest::Sample> samples;
   /// The largest stride of its sampler meanwhile.
   std::uint32_t stride = 1;
-  /// The shares lack traffic that the meters may have: it was asked too late, or the time or source is in doubt.
+  /// The shares lack traffic that the meters may have: they were cut too late, or the time or source is in doubt.
   bool has_gap = false;
   /// The meters have bytes that only their senders state.
   bool has_claims = false;
   std::uint16_t ingress = 0;
-  /// It answers a query about the past.
-  bool is_past = false;
 };
 
 /// What the rules say about an address, or another part of a prefix.
@@ -90,11 +86,8 @@ class Inquiry {
   [[nodiscard]] bool wants_counts() const;
 
   void hear(const SampledTraffic& sampled);
-  /// It is to hear the traffic from this time on. The meters may have taken longer to flag a weak flood, and it then
-  /// wants the past as well. That dates the flood, and proves nothing.
+  /// It is to hear the traffic from this time on.
   [[nodiscard]] Time heard_from() const;
-  [[nodiscard]] bool wants_past() const { return wants_past_; }
-  void hear_past(const SampledTraffic& sampled);
   /// What the meters have counted for the prefix. The spans may overlap, but not their traffic.
   void count(const Span& sum);
   /// The detector saw the prefix over its limit at this time.
@@ -112,25 +105,11 @@ class Inquiry {
   std::vector<Conviction> judge(const Look& look);
   /// As of the last judge(): what was over its limit, and is not among those.
   [[nodiscard]] const std::vector<Conviction>& readings() const { return readings_; }
-  /// Renews the findings, which are of the whole attack so far. Returns the packets that they rest on, if any.
-  std::span<const ingest::Sample> examine();
   /// Drops what is too old, or too much. Call it at the end of each look.
   void make_room(const Look& look);
-  /// There will be no more looks, so no more victims.
-  void finish();
 
-  [[nodiscard]] const std::shared_ptr<const Findings>& findings() const { return findings_; }
-  /// A record that is over stays until make_room().
-  [[nodiscard]] const std::map<ingest::Address, VictimRecord>& records() const { return records_; }
-  /// The flood of all the alert's traffic, and the one beside the floods that have records. `metered` is what the
-  /// meters have counted during the alert.
-  [[nodiscard]] Figures whole(const Course& metered) const;
-  [[nodiscard]] std::optional<Figures> rest(const Course& metered) const;
-  [[nodiscard]] std::span<const ingest::Sample> packets_of_rest() const { return remainder_.trace().packets(); }
-  /// As of the last examine(): in both units, nearly all of the traffic was to addresses that have records.
-  [[nodiscard]] bool has_only_victims() const { return has_only_victims_; }
-  /// The samples' intervals are longer than the rule's window, so the meters understate the rate.
-  [[nodiscard]] bool has_held_samples() const { return hold_ > terms_.window; }
+  /// `alert` with the figures of the convicted address's own flood.
+  [[nodiscard]] detect::Alert alert_for(const Conviction& conviction, detect::Alert alert) const;
   /// An address is well on its way to a proof, so the next look should come soon.
   [[nodiscard]] bool in_a_hurry() const { return in_a_hurry_; }
   /// Whether the address has a flood that is proved.
@@ -152,9 +131,8 @@ class Inquiry {
     std::optional<FilterChoice> choice;
     Time chosen_from;
     detect::IngressLoads carried;
-    /// The traffic that may yet turn out to be part of a flood.
-    Course unrecorded;
-    RateCurve past;
+    /// About when its flood began.
+    Time began;
     /// When its last flood was last over the limit.
     std::optional<Time> last_over;
   };
@@ -165,24 +143,6 @@ class Inquiry {
   void choose_by(const ingest::Sample& packet);
   [[nodiscard]] bool is_near_proof(const Suspect& suspect) const;
   void judge_address(const ingest::Address& address, Suspect& suspect);
-  /// For an address whose flood has just moved on.
-  void renew_record(const ingest::Address& address, Suspect& suspect, std::span<const ingest::Sample> packets);
-  void describe_victims(Time now);
-  /// When the flood in `rates` began, if they show that to be earlier than `noticed`.
-  [[nodiscard]] Time start_of(const RateCurve& rates, const detect::Rate& limit, Time last_over, Time noticed) const;
-  /// The same for its end, which an ingress may report late.
-  [[nodiscard]] Time end_of(const RateCurve& rates, const detect::Rate& limit, Time noticed) const;
-  [[nodiscard]] Time onset_in(const RateCurve& rates, const detect::Rate& limit, Time until) const;
-  /// Moves a flood's start back, and adds to its rates and its trace, as far as it reaches into the suspect's past.
-  void add_past(Suspect& suspect, std::span<const ingest::Sample> packets, Time& began, RateCurve& rates, Trace& trace);
-  void use_past();
-  /// Traffic from before this time starts no record, unless its address has kept up with the limit since.
-  [[nodiscard]] Time settled() const;
-  /// Gives the remainder what the suspect had before `time`.
-  void release(Suspect& suspect, Time time);
-  void review_remainder(Time settled);
-  void follow_whole(bool goes_on);
-  void extend_trace(Time now);
   /// Whether all of its traffic together can lead to a ban.
   [[nodiscard]] bool judges_all() const;
   void judge_counts(Time known);
@@ -200,14 +160,11 @@ class Inquiry {
   Time started_;
   Time looked_;
   Time heard_until_;
-  /// The usual length of a sample's interval, and how much of that its exporter may have held it.
+  /// The usual length of a sample's interval.
   Duration hold_{};
-  Duration wait_{};
 
   Suspect whole_;
   std::map<ingest::Address, Suspect> addresses_;
-  /// It has the traffic of the addresses that were too light to be named.
-  Suspect nameless_;
   /// All the traffic, where that is one victim's or a sum's. Unlike `whole_`, it has a flood only once that is proved.
   Suspect all_;
   /// The traffic by the meters, which also have what was published with no packets.
@@ -234,27 +191,8 @@ class Inquiry {
 
   /// The newest, in order of time after a judge().
   std::vector<ingest::Sample> samples_;
-  /// Of all the prefix's traffic while it was over the limit.
-  Trace trace_;
-  std::optional<Time> first_found_;
-  /// The start of the trace is no longer chosen anew.
-  bool is_settled_ = false;
-  std::shared_ptr<const Findings> findings_ = std::make_shared<const Findings>();
-  std::map<ingest::Address, VictimRecord> records_;
-  /// The addresses in the trace that have or had a record.
-  std::set<ingest::Address> victims_;
-  Remainder remainder_;
-  /// All that was sampled. Its ingresses are only those of the times over the limit.
-  Course course_;
-  Time began_;
-  /// When the samples last showed it over the limit, and when that traffic passed.
+  /// When the samples last showed the prefix over the limit.
   Time reported_;
-  Time passed_;
-  bool wants_past_ = false;
-  std::vector<ingest::Sample> past_samples_;
-  /// When the last answer about the past came, until that is of no more use.
-  std::optional<Time> past_heard_;
-  bool has_only_victims_ = false;
   bool in_a_hurry_ = false;
   bool has_suspect_ = false;
   bool is_calm_ = false;

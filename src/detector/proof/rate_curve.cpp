@@ -8,11 +8,9 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr double kSamplesInStep = 64;
+constexpr double kSamplesInStep = 256;
 constexpr std::size_t kFewestSteps = 4;
 constexpr double kDeviationsOfPeak = 3;
-/// A flood may fall this many samples behind the limit by chance.
-constexpr double kSamplesInLull = 4;
 /// A flow's span may begin too early by this much, and by one part in so many of its length.
 constexpr Duration kClockError = std::chrono::milliseconds(2500);
 constexpr int kPartOfRounding = 32;
@@ -31,14 +29,6 @@ void RateCurve::add(const Span& span) {
     spread(begin, begin + seam, {.early = span.load.scaled(Seconds(seam) / length)});
     seam_ = std::max(seam_, seam);
   }
-}
-
-void RateCurve::add(const RateCurve& other) {
-  for (Time begin(other.first_ * other.length_); const Step& step : other.steps_) {
-    spread(begin, begin + other.length_, step);
-    begin += other.length_;
-  }
-  seam_ = std::max(seam_, other.seam_);
 }
 
 RateCurve::Step& RateCurve::Step::operator+=(const Step& other) {
@@ -92,14 +82,6 @@ void RateCurve::subtract(const RateCurve& other) {
              {std::max(own.bits.sum - load.bits.sum, 0.0), own.bits.variance + load.bits.variance}};
     }
   }
-}
-
-RateCurve RateCurve::take_before(Time time) {
-  RateCurve taken = between(Time::min(), time);
-  if (!taken.steps_.empty()) {
-    *this = between(Time((taken.last() + 1) * length_), Time::max());
-  }
-  return taken;
 }
 
 RateCurve RateCurve::between(Time from, Time to) const {
@@ -168,23 +150,6 @@ std::optional<Span> RateCurve::flood(const detect::Rate& limit) const {
     }
   }
   return best;
-}
-
-Time RateCurve::onset(const detect::Rate& limit, Time time, Duration lull) const {
-  const double most_behind = Seconds(lull).count() + (kSamplesInLull * total().weight(limit));
-  Time onset = time;
-  double most = 0;
-  Load load;
-  for (const std::vector<Span> earlier = between(Time::min(), time).steps();
-       const Span& step : std::views::reverse(earlier)) {
-    if (const double ahead = (load += step.load).seconds_at(limit) - Seconds(time - step.begin).count(); ahead > most) {
-      most = ahead;
-      onset = step.begin;
-    } else if (ahead < most - most_behind) {
-      break;
-    }
-  }
-  return onset;
 }
 
 void RateCurve::cover(Time time) {

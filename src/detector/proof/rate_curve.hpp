@@ -18,11 +18,8 @@ class RateCurve {
 
   /// Spreads the traffic evenly over its span.
   void add(const Span& span);
-  void add(const RateCurve& other);
   /// No step falls under zero.
   void subtract(const RateCurve& other);
-  /// Removes and returns the steps that begin before `time`.
-  RateCurve take_before(Time time);
 
   /// The steps that overlap these times.
   [[nodiscard]] RateCurve between(Time from, Time to) const;
@@ -37,9 +34,6 @@ class RateCurve {
   [[nodiscard]] detect::Rate peak() const;
   /// The steps in which the traffic gets furthest ahead of the limit, if it ever passes that.
   [[nodiscard]] std::optional<Span> flood(const detect::Rate& limit) const;
-  /// The moment from which the traffic until `time` is furthest ahead of the limit, or else `time`. It looks no
-  /// further back than a lull in which the traffic falls `lull` behind the limit.
-  [[nodiscard]] Time onset(const detect::Rate& limit, Time time, Duration lull) const;
 
  private:
   struct Step {

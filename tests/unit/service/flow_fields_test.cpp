@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "../ingest/flow_router.hpp"
-#include "detector/attacks/sample_exchange.hpp"
 #include "detector/inputs/ipfix/ipfix_decoder.hpp"
 #include "detector/inputs/scale.hpp"
 #include "detector/inputs/target_counter.hpp"
 #include "detector/proof/filter_choice.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
+#include "unit/service/sent_samples.hpp"
 
 namespace tallycast::ingest {
 namespace {
@@ -36,19 +36,17 @@ act::SampledTraffic fetched(const Packet& packet, const std::string& match = "")
   Sampler sampler;
   sampler.offer(packet, 1);
   sampler.end_tick(kNow - 10ms, kNow);
-  service::SampleCall call{0, {{.since = kNow - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
+  service::Interest interest;
   service::Configuration configuration;
   if (!match.empty()) {
     service::Settings settings{.rules_file = "rules.toml"};
     settings.cluster.replicas.resize(3);
     configuration.rules =
         service::RulesFile::parse(settings, "version = 1\n[[detect.limit]]\nhost_pps = 1\nmatch = {" + match + "}");
-    call.queries[0].target =
+    interest.target =
         target_of({packet.destination, packet.destination.width()}, configuration.rules.policy.targets.all()[0].id);
   }
-  const auto answer =
-      service::answer_queries(service::encode_queries(call.queries, kNow), &sampler, kNow, configuration);
-  return service::decode_reply(call, answer, kNow, kNow).value().by_ticket.at(0).second;
+  return service::sent_by(sampler, kNow, interest, configuration);
 }
 
 std::vector<TrafficKind> rules_for(const Packet& flood) {

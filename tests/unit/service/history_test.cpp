@@ -25,8 +25,7 @@ TEST(RateCurve, SpreadsTrafficOverItsSpanInAnyOrder) {
   EXPECT_EQ(rates_json(curve, {})["packets_per_s"], Json({10, 0, 0, 150, 50}));
   EXPECT_EQ(rates_json(curve.between(kZero, kZero + 300ms), {})["bits_per_s"], Json({800, 0, 0}));
   curve.add({kZero, kZero + 400ms, act::Load::exactly(4, 320)});
-  EXPECT_EQ(rates_json(curve.take_before(kZero + 150ms), {})["packets_per_s"], Json({20, 10}));
-  EXPECT_EQ(rates_json(curve, {})["packets_per_s"], Json({10, 160, 50}));
+  EXPECT_EQ(rates_json(curve, {})["packets_per_s"], Json({20, 10, 10, 160, 50}));
 }
 
 TEST(RateCurve, ADayTakesNoMoreRoomAndLosesNoPacket) {

@@ -155,7 +155,7 @@ TEST(Inquiry, UnderAStatedHoldABanAndItsRecordHaveTheFloodsRate) {
       // One batch does not show how long its traffic took.
       EXPECT_GT(told, batch == kTick ? 0.8 * per_s : 10'000);
       EXPECT_LT(told, 1.2 * per_s);
-      EXPECT_NEAR(scene.records.begin()->second.peak.packets_per_s, per_s, 0.2 * per_s);
+      EXPECT_NEAR(scene.books.listed().at(0).at("peak").value("packets_per_s", 0.0), per_s, 0.2 * per_s);
     }
   }
 }
@@ -511,47 +511,6 @@ TEST(Inquiry, AVictimInABusyPrefixIsNamedAndALaterFloodIsANewOne) {
   EXPECT_EQ(scene.findings.victims[0].address.to_string(), "192.0.2.7");
 }
 
-TEST(Inquiry, EachVictimOfOneAlertHasItsOwnRecordWhetherOrNotAnythingIsBanned) {
-  for (const bool bans : {true, false}) {
-    Scene scene;
-    scene.config.exabgp.pipe = bans ? "/pipe" : "";
-    scene.sampling = 16;
-    scene.flows = {{9, 9, 1000, 0s, 12s, kHttps}, {7, 7, 90'000, 1s, 5s}, {8, 8, 30'000, 5s, 8s, kSyn}};
-    scene.run(1010ms, 12s);
-    EXPECT_EQ(scene.names().size(), bans ? 2U : 0U);
-    EXPECT_FALSE(scene.has_other_flood);
-    ASSERT_EQ(scene.records.size(), 2U);
-    const VictimRecord& first = scene.records.begin()->second;
-    const VictimRecord& second = scene.records.rbegin()->second;
-    EXPECT_NEAR(first.peak.packets_per_s, 90'000, 9000);
-    EXPECT_NEAR(second.peak.packets_per_s, 30'000, 3000);
-    EXPECT_EQ(first.findings->kinds.at(0).kind, (TrafficKind{17, 123}));
-    EXPECT_EQ(second.findings->kinds.at(0).kind, (TrafficKind{6, {}, 0x02}));
-    EXPECT_LT(std::chrono::abs(second.began - kZero - 5s), 150ms);
-    EXPECT_LT(std::chrono::abs(first.last_over - kZero - 5s), 150ms);
-    EXPECT_TRUE(first.is_over && second.is_over);
-    ASSERT_EQ(scene.findings.victims.size(), 2U);
-    EXPECT_NEAR(scene.findings.victims[0].share, 0.79, 0.03);
-    EXPECT_NEAR(scene.findings.kinds.at(1).share, 0.2, 0.03);
-  }
-}
-
-TEST(Inquiry, ARecordWeighsEachPartOfItsFloodByItsTrafficAndLeavesOutWhatCameAround) {
-  for (const Duration hold : {0s, 1s}) {
-    Scene scene;
-    scene.sampling = 16;
-    scene.hold = hold;
-    scene.flows = {{7, 7, 5000, 0s, 25s, kHttps}, {7, 7, 200'000, 2s, 10s}, {7, 7, 50'000, 10s, 19s, kSyn}};
-    scene.run(2010ms, 25s);
-    ASSERT_EQ(scene.records.size(), 1U);
-    for (const Findings& findings : {scene.findings, *scene.records.begin()->second.findings}) {
-      EXPECT_EQ(findings.kinds.at(0).kind, (TrafficKind{17, 123}));
-      EXPECT_NEAR(findings.kinds.at(0).share, 1600.0 / 2135, 0.04);
-      EXPECT_NEAR(findings.kinds.at(1).share, 450.0 / 2135, 0.04);
-    }
-  }
-}
-
 TEST(Inquiry, ABanDescribesItsOwnHostsFloodInAPrefixThatIsAlwaysOverItsLimit) {
   Scene scene;
   scene.sampling = 100;
@@ -561,25 +520,7 @@ TEST(Inquiry, ABanDescribesItsOwnHostsFloodInAPrefixThatIsAlwaysOverItsLimit) {
   ASSERT_EQ(told.victims.size(), 1U);
   EXPECT_EQ(told.victims[0].address.to_string(), "192.0.2.7");
   EXPECT_EQ(told.kinds.at(0).kind, (TrafficKind{17, 123}));
-  EXPECT_TRUE(scene.has_other_flood);
-}
-
-TEST(Inquiry, ABurstThatIsTooShortForAProofStaysInItsAlertsFindings) {
-  Scene scene;
-  scene.flows = {{8, 8, 100'000, 1s, 1050ms, kSyn}, {7, 7, 20'000, 2s, 4s}};
-  scene.run(1010ms, 5s);
-  EXPECT_EQ(scene.records.size(), 1U);
-  EXPECT_EQ(scene.findings.victims.size(), 2U);
-  EXPECT_TRUE(scene.has_other_flood);
-}
-
-TEST(Inquiry, ASpreadFloodStaysOnRecordBesideALaterOneThatIsFarLarger) {
-  Scene scene;
-  scene.sampling = 16;
-  scene.flows = {{128, 255, 20'000, 1s, 3s, kSyn}, {7, 7, 3'000'000, 4s, 19s}};
-  scene.run(1010ms, 20s);
-  EXPECT_EQ(scene.records.size(), 1U);
-  EXPECT_TRUE(scene.has_other_flood);
+  EXPECT_TRUE(scene.books.listed().at(0).at("victim").is_null());
 }
 
 TEST(Inquiry, CountsProveNothingWhileTheirPacketsAreInDoubt) {
@@ -742,9 +683,7 @@ TEST(SampledTraffic, BytesThatAreOnlyClaimedDoNotPassForCountsWithNoPackets) {
                   1);
     sampler.end_tick(kZero, kZero);
     const Time now = kZero + kTick;
-    const service::SampleCall call{0, {{0, Key{0}, std::nullopt, kZero - 1s, 100ms, 256, 256}}};
-    const service::Json answer = service::answer_queries(service::encode_queries(call.queries, now), &sampler, now);
-    const SampledTraffic sampled = service::decode_reply(call, answer, now, now).value().by_ticket.at(0).second;
+    const SampledTraffic sampled = service::sent_by(sampler, now);
     EXPECT_EQ(sampled.shares.at(0).span.load.bits.sum, 800);
     EXPECT_EQ(sampled.has_claims, claimed != 0);
     EXPECT_FALSE(sampled.has_gap);
@@ -756,9 +695,7 @@ TEST(SampledTraffic, SamplesWithNoTimeProveNothing) {
   sampler.backdate(Time{});
   sampler.offer({.kind = ingest::Packet::Kind::kIp, .ip_bytes = 100}, 256);
   sampler.end_tick(kZero, kZero);
-  const service::SampleCall call{0, {{.since = kZero - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
-  const service::Json answer = service::answer_queries(service::encode_queries(call.queries, kZero), &sampler, kZero);
-  const SampledTraffic sampled = service::decode_reply(call, answer, kZero, kZero).value().by_ticket.at(0).second;
+  const SampledTraffic sampled = service::sent_by(sampler, kZero);
   EXPECT_THAT(sampled.shares, IsEmpty());
   EXPECT_TRUE(sampled.has_gap);
 }
@@ -815,13 +752,6 @@ TEST(Verdict, ABanMustLieWhollyInTrackedPrefixes) {
   EXPECT_THAT(why("203.0.113.7", {"0.0.0.0/0", "10.0.0.0/24"}), HasSubstr("only the default route"));
   EXPECT_EQ(why("10.0.0.7", {"0.0.0.0/0", "10.0.0.0/24"}), "");
   EXPECT_THAT(why("2001:db8::/48", {"2001:db8::/64"}), HasSubstr("in no tracked prefix"));
-}
-
-TEST(SampleExchange, AMalformedCallIsRefusedAndAMalformedAnswerIgnored) {
-  for (const char* body : {"", "[]", R"({"keys": []})", R"({"version": 2, "keys": [{"key": "x"}]})"}) {
-    EXPECT_THROW(service::answer_queries(body, nullptr, kZero), service::HttpError) << body;
-  }
-  EXPECT_FALSE(service::decode_reply({0, {{}}}, {{"cursor", 1}, {"behind", false}, {"keys", 3}}, kZero, kZero));
 }
 
 }  // namespace

@@ -1,8 +1,6 @@
 // What the history says of some traffic, in simulated time.
 #include <gmock/gmock.h>
 
-#include "detector/attacks/attack_merge.hpp"
-#include "detector/attacks/pcap_file.hpp"
 #include "unit/service/scene.hpp"
 
 namespace tallycast::act {
@@ -51,64 +49,30 @@ class Records : public testing::Test {
   Records() {
     scene.policy.limit = {.packets_per_s = 1000};
     scene.ingresses = 1;
-    scene.on_look = [this](Time now, std::span<const Conviction> convictions) { look(now, convictions); };
   }
 
-  void look(Time now, std::span<const Conviction> convictions) {
-    service::CaseState& attack = scene.attack;
-    attack.serial = serial;
-    metered = std::max(metered, attack.alert.started);
-    attack.meter({metered, now, Load::exactly(packets_between(metered - kZero, now - kZero), 0)});
-    metered = now;
-    std::ranges::transform(convictions, std::inserter(attack.convicted, attack.convicted.end()), &Conviction::prefix);
-    record.take_victims(attack, archive, now);
-    service::CaseRecord::examine(attack, archive);
-    record.write(attack, archive, now);
-  }
-
-  [[nodiscard]] double packets_between(Duration from, Duration to) const {
-    using Seconds = std::chrono::duration<double>;
-    double packets = scene.published_per_s * Seconds(to - from).count();
-    for (const Flow& flow : scene.flows) {
-      packets += flow.per_s * std::max(Seconds(std::min(to, flow.end) - std::max(from, flow.begin)).count(), 0.0);
-    }
-    return packets;
-  }
-
-  void close(Time now) {
-    scene.attack.closed = scene.attack.alert.ended = now;
-    scene.attack.inquiry->finish();
-    record.take_victims(scene.attack, archive, now);
-    record.write(scene.attack, archive, now);
-  }
-
+  /// The alert lasts for as long as the floods do.
   void run(Duration alert_at, Duration end) {
     scene.run(alert_at, end);
-    close(kZero + end);
+    Duration last_over = scene.published_per_s > 0 ? end : alert_at;
+    for (const Flow& flow : scene.flows) {
+      last_over = flow.end < end ? std::max(last_over, flow.end) : last_over;
+    }
+    scene.finish(last_over);
   }
 
   /// By victim, which is empty for none.
   [[nodiscard]] std::map<std::string, Json> listed() const {
-    std::vector<Json> entries;
-    for (const std::string& text : history.newest(service::AttackSearch(100))) {
-      entries.push_back(Json::parse(text));
-    }
     std::map<std::string, Json> records;
-    for (const auto& [one, reports, is_explained] : service::merge_attacks(std::move(entries))) {
-      EXPECT_TRUE(is_explained ||
-                  records.emplace(one.at("victim").is_null() ? "" : one.value("victim", ""), one).second);
+    for (const Json& one : scene.books.listed()) {
+      EXPECT_TRUE(records.emplace(one.at("victim").is_null() ? "" : one.value("victim", ""), one).second) << one;
     }
     return records;
   }
 
   Scene scene;
-  service::AttackHistory history{""};
-  service::ActionNotes notes;
-  service::Archive archive{&history, &notes, &scene.table, &scene.policy.groups,
-                           std::make_shared<std::vector<std::string>>()};
-  service::CaseRecord record;
-  std::uint64_t serial = history.next_serial();
-  Time metered;
+  service::AttackHistory& history = scene.books.history;
+  service::ActionNotes& notes = scene.books.notes;
 };
 
 TEST_F(Records, APublishedFloodHasItsOwnBesideASmallVictim) {
@@ -123,28 +87,20 @@ TEST_F(Records, TrafficThatCannotBeFetchedIsNotAVictims) {
   scene.ingresses = 2;
   scene.blocked = 1;
   scene.flows = {{7, 7, 8000, 0s, 6s}};
-  scene.on_look = [this](Time now, std::span<const Conviction> convictions) {
-    scene.attack.alert.ingresses = {{0, 0.5}, {1, 0.5}};
-    look(now, convictions);
-  };
   run(10ms, 9s);
   for (const auto& [victim, ingress] : {std::pair(kHost, 0), {"", 1}}) {
     expect_flood(listed().at(victim), 0, 6, 4000);
     EXPECT_EQ(listed().at(victim).at("ingresses"), Json({{{"replica", ingress}, {"name", nullptr}, {"share", 1.0}}}));
+    EXPECT_EQ(listed().at(victim).at("missing_ingresses"), Json({{{"replica", 1}, {"name", nullptr}}}));
   }
 }
 
 TEST_F(Records, AFloodInOneFlowRecordHasThatFlowsTimesAndPort) {
-  scene.attack.alert = {.key = Key{0}, .rule = "default", .limit = scene.policy.limit, .started = kZero + 13s};
-  Inquiry& inquiry = scene.attack.inquiry.emplace(Prefix::parse("192.0.2.0/24"), Terms{{scene.policy.limit, 1s}, 20ms},
-                                                  scene.attack.alert);
-  inquiry.hear(flow_record(50'000, 0s, 10s, 3s));
-  const Time now = kZero + 13'020ms;
-  look(now, inquiry.judge({now, now, 2048}));
-  close(now + 2s);
+  scene.flow_records = {{13s, flow_record(50'000, 0s, 10s, 3s)}};
+  run(13s, 15s);
   expect_flood(listed().at(kHost), 0, 10, 5000);
-  const Figures whole = inquiry.whole({});
-  EXPECT_LT(abs(whole.began - kZero) + abs(whole.last_over - kZero - 10s), 500ms);
+  EXPECT_EQ(listed().size(), 1U);
+  EXPECT_EQ(scene.findings.victims.at(0).address.to_string(), kHost);
   EXPECT_EQ(listed().at(kHost).at("kinds").at(0).at("source_port"), 123);
 }
 
@@ -166,18 +122,14 @@ TEST_F(Records, AFloodStartsBeforeALongWindowIsFull) {
 }
 
 TEST_F(Records, AnIngressThatExportsFlowsHasItsShare) {
-  scene.flows = {{7, 7, 2000, 0s, 8s}};
-  scene.on_look = [this, due = Duration(1s)](Time now, std::span<const Conviction> convictions) mutable {
-    scene.attack.alert.ingresses = {{0, 1}};
-    look(now, convictions);
-    if (due <= 8s && now >= kZero + due) {
-      scene.attack.inquiry->hear(flow_record(18'000, due - 1s, due));
-      due += 1s;
-    }
-  };
+  scene.ingresses = 2;
+  scene.flows = {{7, 7, 4000, 0s, 8s}};
+  for (Duration due = 1s; due <= 8s; due += 1s) {
+    scene.flow_records.emplace(due, flow_record(16'000, due - 1s, due));
+  }
   run(10ms, 12s);
   const Json largest = listed().at(kHost).at("ingresses").at(0);
-  EXPECT_EQ(largest.at("replica"), 3);
+  EXPECT_EQ(largest.at("replica"), 1);
   EXPECT_NEAR(largest.at("share").get<double>(), 0.9, 0.02);
 }
 
@@ -194,12 +146,23 @@ TEST_F(Records, ABurstIsNotBlamedOnANeighbourWhoseFlowIsReportedAroundIt) {
   }
 }
 
+TEST_F(Records, ABurstKeepsItsVictimThroughALongHoldHoweverLateItsSamplesAre) {
+  for (const Duration round_trip : {2ms, 12'000ms}) {
+    Scene burst;
+    burst.policy = scene.policy;
+    burst.round_trip = round_trip;
+    burst.flows = {{9, 9, 900, 0s, 12s, kHttps}, {7, 7, 3000, 1s, 1020ms}};
+    burst.run(1020ms, 12s);
+    EXPECT_EQ(burst.findings.victims.at(0).address.to_string(), kHost);
+  }
+}
+
 TEST_F(Records, AFlowUnderTheLimitDoesNotProlongAFlood) {
   scene.flows = {{7, 7, 2200, 18'500ms, 22'500ms}};
   scene.flow_records = {{20s, flow_record(8500, 10s, 20s)}, {30s, flow_record(8500, 20s, 30s)}};
   run(18'510ms, 32s);
   EXPECT_NEAR(second_of(listed().at(kHost).at("ended")), 22.5, 0.25);
-  EXPECT_LT(scene.attack.inquiry->last_over(), kZero + 23s);
+  EXPECT_LT(scene.last_over, 23s);
 }
 
 TEST_F(Records, AFlowOverTheLimitProlongsAFlood) {
@@ -230,6 +193,7 @@ TEST_F(Records, AFloodThatWasFlaggedLateDoesNotNameItEither) {
   run(8s, 12s);
   EXPECT_NEAR(second_of(listed().at("").at("started")), 4, 0.5);
   EXPECT_THAT(all(listed().at("").at("victims"), "address"), testing::Not(testing::Contains("192.0.2.5")));
+  expect_flood(listed().at(""), 4, 10, 1500, 0.5);
 }
 
 TEST_F(Records, HostsThatRiseALittleAreNamedBeforeOneWithAFewNewPackets) {
@@ -247,11 +211,10 @@ TEST_F(Records, ASparselySampledFloodBesideAVictimHasItsOwn) {
 
 TEST_F(Records, SamplesThatWereLostWithAnIngressAreNoFloodOfTheRest) {
   scene.flows = {{7, 7, 20'000, 0s, 8s}};
-  scene.on_look = [this](Time now, std::span<const Conviction> convictions) {
+  scene.on_look = [this](Time now, std::span<const Conviction>) {
     const Duration time = now - kZero;
     // The meters date a little of it differently at both ends.
     scene.published_per_s = (time > 4s && time < 5s) || time < 200ms || (time > 7800ms && time < 8s) ? 20'000 : 0;
-    look(now, convictions);
   };
   run(10ms, 10s);
   EXPECT_FALSE(listed().contains(""));
@@ -273,8 +236,7 @@ TEST_F(Records, ANeighboursBurstsDoNotLengthenAVictimsFlood) {
     scene.flows.push_back({9, 9, 3000, burst, burst + 30ms});
   }
   scene.run(10ms, 13s);
-  scene.attack.inquiry->flagged(kZero + 11s);
-  close(kZero + 13s);
+  scene.finish(11s);
   expect_flood(listed().at(kHost), 0, 3, 20'000);
 }
 
@@ -325,18 +287,18 @@ TEST_F(Records, ARestartInTheHoldEndsAnAttackWithItsFlood) {
     EXPECT_NEAR(second_of(entry.at("ended")), 2, 0.2);
     EXPECT_NEAR(entry.at("duration_ms").get<double>(), 2000, 200);
   }
-  close(kZero + 32s);
+  scene.finish(2s);
   expect_flood(listed().at(kHost), 0, 2, 5000);
 }
 
 TEST_F(Records, ALimitThatAFloodNeverPassedIsNotIts) {
   scene.flows = {{7, 7, 3000, 0s, 4s}};
-  scene.on_look = [this](Time now, std::span<const Conviction> convictions) {
+  scene.on_look = [this](Time now, std::span<const Conviction>) {
     if (now > kZero + 2s) {
-      scene.attack.alert.rule = "acme";
-      scene.attack.alert.limit = {.packets_per_s = 50'000};
+      scene.flag.rule = "acme";
+      scene.flag.limit = scene.terms.allowance.limit = {.packets_per_s = 50'000};
+      scene.books.recorder.set_terms(scene.flag.subject(), scene.table.prefix_of(Key{0}), scene.terms);
     }
-    look(now, convictions);
   };
   run(10ms, 6s);
   EXPECT_THAT(history.newest(service::AttackSearch(100)),
@@ -371,6 +333,59 @@ TEST_F(Records, ThePacketsHaveSomeOfAWeakPartBesideOneThatIsFarLarger) {
   run(10ms, 15s);
   EXPECT_THAT(history.packets().read(listed().at(kHost).at("sample")),
               testing::HasSubstr(std::string("\xC0\0\2\7\0\x35", 6)));
+}
+
+TEST_F(Records, EachVictimOfOneAlertHasItsOwnWhetherOrNotAnythingIsBanned) {
+  for (const bool bans : {true, false}) {
+    Scene two;
+    two.config.exabgp.pipe = bans ? "/pipe" : "";
+    two.sampling = 16;
+    two.flows = {{9, 9, 1000, 0s, 12s, kHttps}, {7, 7, 90'000, 1s, 5s}, {8, 8, 30'000, 5s, 8s, kSyn}};
+    two.run(1010ms, 12s);
+    EXPECT_EQ(two.names().size(), bans ? 2U : 0U);
+    const std::vector<Json> records = two.books.listed();
+    ASSERT_EQ(records.size(), 2U);
+    expect_flood(records[0], 1, 5, 90'000, 0.15);
+    expect_flood(records[1], 5, 8, 30'000, 0.15);
+    EXPECT_EQ(records[0].at("kinds").at(0).at("source_port"), 123);
+    EXPECT_EQ(records[1].at("kinds").at(0).at("tcp_flags"), "S");
+    ASSERT_EQ(two.findings.victims.size(), 2U);
+    EXPECT_NEAR(two.findings.victims[0].share, 0.79, 0.03);
+    EXPECT_NEAR(two.findings.kinds.at(1).share, 0.2, 0.03);
+  }
+}
+
+TEST_F(Records, EachPartOfAFloodWeighsByItsTrafficAndWhatCameAroundIsLeftOut) {
+  for (const Duration hold : {0s, 1s}) {
+    Scene parts;
+    parts.sampling = 16;
+    parts.hold = hold;
+    parts.flows = {{7, 7, 5000, 0s, 25s, kHttps}, {7, 7, 200'000, 2s, 10s}, {7, 7, 50'000, 10s, 19s, kSyn}};
+    parts.run(2010ms, 25s);
+    ASSERT_EQ(parts.books.listed().size(), 1U);
+    const Json kinds = parts.books.listed()[0].at("kinds");
+    EXPECT_EQ(kinds.at(0).at("source_port"), 123);
+    EXPECT_EQ(parts.findings.kinds.at(0).kind, (TrafficKind{17, 123}));
+    for (const auto& [place, share] : {std::pair(0, 1600.0 / 2135), {1, 450.0 / 2135}}) {
+      EXPECT_NEAR(kinds.at(place).value("share", 0.0), share, 0.04);
+      EXPECT_NEAR(parts.findings.kinds.at(place).share, share, 0.04);
+    }
+  }
+}
+
+TEST_F(Records, ABurstThatIsTooShortForAProofStaysInItsAlertsFindings) {
+  scene.flows = {{8, 8, 10'000, 1s, 1050ms, kSyn}, {7, 7, 2000, 2s, 4s}};
+  run(1010ms, 5s);
+  EXPECT_THAT(listed(), UnorderedElementsAre(testing::Key(""), testing::Key(kHost)));
+  EXPECT_EQ(scene.findings.victims.size(), 2U);
+}
+
+TEST_F(Records, ASpreadFloodStaysOnRecordBesideALaterOneThatIsFarLarger) {
+  scene.policy.limit = {.packets_per_s = 10'000};
+  scene.sampling = 16;
+  scene.flows = {{128, 255, 20'000, 1s, 3s, kSyn}, {7, 7, 3'000'000, 4s, 19s}};
+  run(1010ms, 20s);
+  EXPECT_THAT(listed(), UnorderedElementsAre(testing::Key(""), testing::Key(kHost)));
 }
 
 }  // namespace

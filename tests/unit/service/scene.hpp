@@ -1,4 +1,4 @@
-// Traffic, the ingresses' samplers and one actor's inquiry, in simulated time.
+// Traffic, the ingresses' samples, and one actor's inquiry and records, in simulated time.
 #pragma once
 
 #include <deque>
@@ -6,9 +6,10 @@
 #include <random>
 #include <ranges>
 
-#include "detector/attacks/case_record.hpp"
-#include "detector/attacks/sample_poller.hpp"
+#include "detector/attacks/attack_merge.hpp"
+#include "detector/attacks/recorder.hpp"
 #include "detector/bans/lessor.hpp"
+#include "unit/service/sent_samples.hpp"
 
 namespace tallycast::act {
 
@@ -34,7 +35,7 @@ struct Flow {
   double owed = 0;
 };
 
-/// One flow record to a host of 192.0.2.0/24, which arrives `delay` after its end through ingress 3.
+/// One flow record to a host of 192.0.2.0/24, which arrives `delay` after its end.
 inline SampledTraffic flow_record(std::uint64_t packets, Duration begin, Duration end, Duration delay = {},
                                   std::uint32_t host = 7) {
   ingest::Sampler sampler;
@@ -47,10 +48,35 @@ inline SampledTraffic flow_record(std::uint64_t packets, Duration begin, Duratio
   sampler.offer(packet, 1);
   const Time now = kZero + end + delay;
   sampler.end_tick(now, now);
-  const service::SampleCall call{3, {{0, Key{0}, std::nullopt, now - 1s, 125ms, 256, 256}}};
-  const service::Json answer = service::answer_queries(service::encode_queries(call.queries, now), &sampler, now);
-  return service::decode_reply(call, answer, now, now).value().by_ticket.at(0).second;
+  return service::sent_by(sampler, now);
 }
+
+/// An actor's records, as callers get them.
+struct Books {
+  /// Oldest first.
+  [[nodiscard]] std::vector<service::Json> listed() const {
+    std::vector<service::Json> entries;
+    for (const std::string& text : history.newest(service::AttackSearch(1000))) {
+      entries.push_back(service::Json::parse(text));
+    }
+    std::vector<service::Json> records;
+    for (const auto& [record, reports, is_explained] : service::merge_attacks(std::move(entries))) {
+      records.insert(records.begin(), is_explained ? 0 : 1, record);
+    }
+    return records;
+  }
+
+  void turn(const ingest::PrefixTable& table, Time now, Duration to_wall = {}) {
+    recorder.turn(feed, {&history, &notes, &table, &groups, names, 0, to_wall}, now);
+  }
+
+  service::SampleFeed feed;
+  service::Recorder recorder;
+  service::AttackHistory history{""};
+  service::ActionNotes notes;
+  Groups groups;
+  std::shared_ptr<const std::vector<std::string>> names = std::make_shared<std::vector<std::string>>();
+};
 
 /// Ingresses that share the flows evenly, and an actor that looks at them from its alert on.
 class Scene {
@@ -65,61 +91,53 @@ class Scene {
   explicit Scene(unsigned seed = 1) : random_(seed) { config.exabgp.pipe = "/pipe"; }
 
   void run(Duration alert_at, Duration end) {
-    std::deque<ingest::Sampler> samplers(ingresses);
-    std::vector<std::optional<std::int64_t>> cursors(ingresses);
     const BanRules ban_rules{&policy, &config, &table, window};
-    const detect::Alert alert{
-        .id = 1, .key = Key{0}, .rule = "default", .limit = policy.limit, .started = kZero + alert_at};
-    attack = {alert};
-    Terms terms = ban_rules.terms_for(*table.prefix_of(Key{0}));
+    flag = {.id = 1, .key = Key{0}, .rule = "default", .limit = policy.limit, .started = kZero + alert_at};
+    for (std::uint16_t i = 0; i < ingresses; ++i) {
+      ingresses_.emplace_back().sender = {i, 1};
+      ids_.push_back(i);
+      flag.ingresses.push_back({i, 1.0 / static_cast<double>(ingresses)});
+    }
+    const detect::Alert alert = flag;
+    terms = ban_rules.terms_for(*table.prefix_of(Key{0}));
     terms.exempt_until = [this](const ingest::Prefix&) { return exempt_until; };
-    Inquiry& inquiry = attack.inquiry.emplace(table.prefix_of(Key{0}), terms, alert);
-    service::SamplePoller::Notes notes;
+    Inquiry inquiry(table.prefix_of(Key{0}), terms, alert);
+    configuration_.rules.actions = config;
     lessor.configure({[ban_rules](const Prefix& victim, const std::string&) { return ban_rules.measures_for(victim); },
                       [](const Verdict&) { return ""; }, config.linger});
     Duration interval = 20ms;
-    bool has_past = false;
-    for (Time now = kZero, due = alert.started + interval; now < kZero + end; now += kTick) {
-      for (ingest::Sampler& sampler : samplers) {
-        tick(sampler, now);
-      }
+    for (Time due = alert.started + interval; now_ < kZero + end; now_ += kTick) {
+      const Time now = now_;
+      const bool is_paused = now >= kZero + pause.first && now < kZero + pause.second;
+      send(now);
       if (published_per_s > 0) {
         inquiry.count(
             {now - kTick, now, Load::exactly(published_per_s * std::chrono::duration<double>(kTick).count(), 0)});
       }
-      if (now < due || (now >= kZero + pause.first && now < kZero + pause.second)) {
+      if (now >= alert.started && !is_paused) {
+        record(now);
+      }
+      if (now < due || is_paused) {
         continue;
       }
-      for (std::size_t i = 0; i < ingresses - blocked; ++i) {
-        const Duration period = inquiry.terms().allowance.period;
-        service::SampleCall call{
-            static_cast<std::uint16_t>(i),
-            {{0, Key{0}, cursors[i], alert.started - period, period / 8, samples, shares + notes.more_shares(0)}}};
-        if (const auto past = service::SamplePoller::Notes(kZero).about_past(call.queries[0], inquiry);
-            past && !has_past) {
-          call.queries.push_back(*past);
-        }
-        const service::Json answer =
-            service::answer_queries(service::encode_queries(call.queries, now), &samplers[i], now);
-        const service::SampleReply reply = service::decode_reply(call, answer, now - round_trip, now).value();
-        cursors[i] = reply.cursor;
-        notes.take(reply, reply.by_ticket.at(0).second, inquiry);
-        inquiry.hear(reply.by_ticket.at(0).second);
-        if (reply.by_ticket.back().second.is_past) {
-          inquiry.hear_past(reply.by_ticket.back().second);
-        }
-      }
-      while (!flow_records.empty() && kZero + flow_records.begin()->first <= now) {
-        inquiry.hear(flow_records.extract(flow_records.begin()).mapped());
-      }
-      has_past = has_past || inquiry.wants_past();
+      books.feed.give(alert, inquiry, now);
       look(inquiry, alert, now + lateness);
-      interval = inquiry.in_a_hurry() ? 20ms : std::min<Duration>(2 * interval, 100ms);
+      interval = inquiry.in_a_hurry() || now < alert.started + 200ms ? 20ms : std::min<Duration>(2 * interval, 100ms);
       due = now + interval;
     }
-    inquiry.examine();
-    findings = *inquiry.findings();
-    has_other_flood = inquiry.rest({}).has_value();
+    last_over = inquiry.last_over() - kZero;
+    findings = *books.recorder.described(alert.subject(), alert.started, Time::max()).findings;
+  }
+
+  /// Ends the alert, and goes on until its records are closed.
+  void finish(Duration over_until) {
+    flag.last_over = kZero + over_until;
+    flag.ended = now_;
+    books.recorder.flag(flag, table.prefix_of(Key{0}), terms, now_);
+    for (const Time end = now_ + 1min; books.recorder.follows(flag.subject()) && now_ < end; now_ += kTick) {
+      send(now_);
+      record(now_);
+    }
   }
 
   [[nodiscard]] std::vector<std::string> names() const {
@@ -135,14 +153,14 @@ class Scene {
   std::size_t ingresses = 4;
   std::size_t blocked = 0;
   std::size_t shares = 1024;
-  std::size_t samples = 256;
+  std::size_t samples = 1024;
   std::uint32_t sampling = 1;
   /// An exporter sends its samples this often.
   Duration batch = kTick;
   /// How much longer it says that it may have held them.
   Duration hold{};
   Duration round_trip = 2ms;
-  /// How long an answer waits for the actor.
+  /// How long a batch waits for the actor.
   Duration lateness{};
   /// The actor does not look between these times.
   std::pair<Duration, Duration> pause;
@@ -157,14 +175,68 @@ class Scene {
   /// Called at each look, once the inquiry has judged.
   std::function<void(Time, std::span<const Conviction>)> on_look = [](Time, std::span<const Conviction>) {};
 
-  service::CaseState attack;
+  /// The records go by these two as they are at each turn.
+  detect::Alert flag;
+  Terms terms;
+  Books books;
   std::map<std::string, Banned> banned;
+  /// Those of the alert.
   Findings findings;
-  bool has_other_flood = false;
-  std::map<std::pair<std::string, Time>, VictimRecord> records;
+  Duration last_over{};
   std::optional<Duration> first_calm;
 
  private:
+  struct Ingress {
+    ingest::Sampler sampler;
+    service::SampleSender sender{0, 0};
+  };
+
+  void send(Time now) {
+    for (std::uint16_t id = 0; Ingress & ingress : ingresses_) {
+      tick(ingress.sampler, now);
+      if (now == flag.started) {
+        ingress.sender.flag(service::Interest::of(flag, id), true, now);
+      }
+      if (now >= ingress.sender.due() && id < ingresses - blocked) {
+        ingress.sender.cut({&ingress.sampler, &configuration_, service::kExactTime, ingresses, samples, shares}, now);
+        const service::SampleSender::Parcel parcel = ingress.sender.parcel_for(0);
+        ingress.sender.delivered(0, parcel);
+        ingress.sender.forget({}, now);
+        service::Batch sent = service::read_batches(parcel.bytes, service::kExactTime).at(0);
+        while (id + blocked + 1 == ingresses && !flow_records.empty() && kZero + flow_records.begin()->first <= now) {
+          auto flow = flow_records.extract(flow_records.begin());
+          flow.mapped().ingress = id;
+          sent.pieces.push_back({flag.subject(), kZero + flow.key() - Duration(1), false, std::move(flow.mapped())});
+        }
+        on_the_way_.push_back(std::move(sent));
+      }
+      ++id;
+    }
+  }
+
+  void record(Time now) {
+    books.feed.follow(ids_, {}, now);
+    for (; !on_the_way_.empty() && on_the_way_.front().until + (round_trip / 2) <= now + 1ms; on_the_way_.pop_front()) {
+      books.feed.take(std::move(on_the_way_.front()), now);
+    }
+    for (const auto& [id, wishes] : books.feed.take_wishes()) {
+      ingresses_.at(id).sender.wish(wishes.back(), now);
+    }
+    if (flag.active() && (metered_ == Time{} || now >= metered_ + 100ms)) {
+      books.recorder.flag(flag, table.prefix_of(Key{0}), terms, now);
+      const Duration from = std::exchange(metered_, now) - kZero;
+      double packets = published_per_s * std::chrono::duration<double>(now - kZero - from).count();
+      for (const Flow& flow : flows) {
+        const std::chrono::duration<double> overlap = std::min(now - kZero, flow.end) - std::max(from, flow.begin);
+        packets += flow.per_s * std::max(overlap.count(), 0.0);
+      }
+      if (from >= 0s) {
+        books.recorder.count(flag.subject(), {kZero + from, now, Load::exactly(packets, 0)});
+      }
+    }
+    books.turn(table, now);
+  }
+
   void tick(ingest::Sampler& sampler, Time now) {
     const bool sends = (now - kZero) % batch == Duration::zero();
     sampler.backdate(now - batch - hold);
@@ -192,16 +264,10 @@ class Scene {
   }
 
   void look(Inquiry& inquiry, const detect::Alert& alert, Time now) {
-    const Inquiry::Look look{now, blocked == 0 ? now : Time{}, 2048};
+    const Inquiry::Look look{now, books.feed.laggard(alert, now).heard_until, 2048};
     const std::vector<Conviction> convictions = inquiry.judge(look);
-    if (now - alert.started < 400ms || inquiry.records().size() != open_) {
-      inquiry.examine();
-    }
-    open_ = inquiry.records().size();
-    for (const auto& [address, record] : inquiry.records()) {
-      if (record.described == now) {
-        records[{address.to_string(), record.began}] = record;
-      }
+    for (const Conviction& conviction : convictions) {
+      books.recorder.convict(alert.subject(), conviction.prefix);
     }
     on_look(now, convictions);
     inquiry.make_room(look);
@@ -234,7 +300,12 @@ class Scene {
   }
 
   std::mt19937 random_;
-  std::size_t open_ = 0;
+  Time now_ = kZero;
+  std::deque<Ingress> ingresses_;
+  std::vector<std::uint16_t> ids_;
+  service::Configuration configuration_;
+  std::deque<service::Batch> on_the_way_;
+  Time metered_;
 };
 
 inline constexpr const char* kVictim = "192.0.2.7/32";

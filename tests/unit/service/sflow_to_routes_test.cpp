@@ -7,13 +7,13 @@
 #include <deque>
 #include <random>
 
-#include "detector/attacks/sample_exchange.hpp"
 #include "detector/inputs/ipfix/ipfix_exporter.hpp"
 #include "detector/inputs/sflow/sflow_exporter.hpp"
 #include "detector/proof/ban_rules.hpp"
 #include "unit/act/actors.hpp"
 #include "unit/detect/rig.hpp"
 #include "unit/ingest/flow_router.hpp"
+#include "unit/service/sent_samples.hpp"
 
 namespace tallycast::act {
 namespace {
@@ -195,15 +195,17 @@ class Study {
       : inquiry_(ban_rules.table->prefix_of(Key{0}), ban_rules.terms_for(*ban_rules.table->prefix_of(Key{0})), alert) {}
 
   std::vector<Conviction> look(const std::deque<Ingress>& ingresses, Time now) {
-    cursors_.resize(ingresses.size());
-    for (std::size_t i = 0; i < ingresses.size(); ++i) {
-      const service::SampleCall call{static_cast<std::uint16_t>(i),
-                                     {{0, Key{0}, cursors_[i], now - 1s, 125ms, 256, 256}}};
-      const service::Json answer =
-          service::answer_queries(service::encode_queries(call.queries, now), &ingresses[i].sampler(), now);
-      const service::SampleReply reply = service::decode_reply(call, answer, now - 2ms, now).value();
-      cursors_[i] = reply.cursor;
-      inquiry_.hear(reply.by_ticket.at(0).second);
+    const service::Configuration configuration;
+    for (std::uint16_t i = 0; i < ingresses.size(); ++i) {
+      service::SampleSender& sender = senders_.try_emplace(i, i, 1).first->second;
+      sender.flag(service::Interest::of(alert_, i), true, now);
+      sender.cut({&ingresses[i].sampler(), &configuration, service::kExactTime, ingresses.size()}, now);
+      const service::SampleSender::Parcel parcel = sender.parcel_for(0);
+      sender.delivered(0, parcel);
+      for (const std::vector batches = service::read_batches(parcel.bytes, service::kExactTime);
+           const service::Piece& piece : batches.at(0).pieces) {
+        inquiry_.hear(piece.traffic);
+      }
     }
     const Inquiry::Look look{now, now, 2048};
     std::vector<Conviction> floods = inquiry_.judge(look);
@@ -214,7 +216,7 @@ class Study {
 
  private:
   Inquiry inquiry_;
-  std::vector<std::optional<std::int64_t>> cursors_;
+  std::map<std::uint16_t, service::SampleSender> senders_;
 };
 
 class Site {

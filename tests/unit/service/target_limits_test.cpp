@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
-#include "detector/attacks/sample_exchange.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/inputs/tally.hpp"
 #include "detector/proof/ban_rules.hpp"
 #include "protocol/fast/ingress/target_adder.hpp"
+#include "unit/service/sent_samples.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -140,12 +140,9 @@ pps = 90000
   }
   nested.flush();
   nested.sampler().end_tick(kNow, kNow);
-  SampleCall call{0, {{.since = kNow - 1s, .slice = 100ms, .samples = 8, .shares = 8}}};
-  call.queries[0].target =
+  const RateTarget target =
       ingest::target_of(Prefix::parse("10.0.0.0/20"), configuration.rules.policy.targets.all()[0].id);
-  const Time now = kNow + 10ms;
-  const Json answer = answer_queries(encode_queries(call.queries, now), &nested.sampler(), now, configuration);
-  const act::SampledTraffic sampled = decode_reply(call, answer, now, now).value().by_ticket.at(0).second;
+  const act::SampledTraffic sampled = sent_by(nested.sampler(), kNow + 10ms, {.target = target}, configuration);
   ASSERT_EQ(sampled.shares.size(), 1);
   EXPECT_EQ(sampled.shares[0].address, Prefix::parse("10.0.0.7").address());
 }

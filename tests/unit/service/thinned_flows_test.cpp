@@ -1,4 +1,4 @@
-// What an ingress sends of more flow records than an actor has asked for.
+// What an ingress sends of more flow records than its quota.
 #include <gtest/gtest.h>
 
 #include "unit/service/scene.hpp"
@@ -19,9 +19,7 @@ TEST(ThinnedFlows, OneLargeFlowIsKeptAsItIsAmongHundredsOfSmallOnes) {
     sampler.offer(packet, 1);
   }
   sampler.end_tick(kZero, kZero);
-  const service::SampleCall call{0, {{0, Key{0}, {}, kZero - 2s, 125ms, 20, 16}}};
-  const service::Json answer = service::answer_queries(service::encode_queries(call.queries, kZero), &sampler, kZero);
-  const auto samples = service::decode_reply(call, answer, kZero, kZero).value().by_ticket.at(0).second.samples;
+  const auto samples = service::sent_by(sampler, kZero, {}, {}, 20).samples;
   EXPECT_EQ(std::ranges::count(samples, 200'000U, &ingest::Sample::packets), 1);
   EXPECT_LE(samples.size(), 22U);
 }

@@ -1,0 +1,23 @@
+# 8203. Pulses through different ingresses inflate a peak
+
+Status: fixed
+
+## Found by
+
+Ordinary use of release 0.9.2, by a model.
+
+## How it showed
+
+Three pulses of 10,000 pps, each through another ingress, had a peak of 11,100 to 11,400.
+
+## Cause
+
+Not traced in the old code, which took the highest of four estimates. One of them dated packets by the middle of each call.
+
+## Fix
+
+[Records now go by the traffic's time](../records-by-traffic-time.md). The peak is that of the traffic's own times.
+
+## Test
+
+`SeededRecords.PulsesThroughDifferentIngressesHaveTheirTruePeak`, and `test_pulses_through_different_ingresses_have_their_true_peak` on real processes.

@@ -1,0 +1,239 @@
+#include "detector/attacks/recorder.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "detector/actor/alert_json.hpp"
+#include "detector/attacks/pcap_file.hpp"
+
+namespace tallycast::service {
+namespace {
+
+using ingest::Prefix;
+using std::chrono::milliseconds;
+using Kind = Record::Kind;
+
+/// An id has the serial of its alert's entry, and then the actor in four digits. It stays exact in a double.
+constexpr std::uint64_t kActorsInId = 10'000;
+constexpr std::uint64_t kSerialsInId = 100'000'000'000;
+static_assert(kMaxReplicas <= kActorsInId);
+constexpr std::size_t kMostMembers = 64;
+constexpr std::size_t kMostDescribed = 65'536;
+/// The last steps of a flood that goes on may yet grow.
+constexpr int kUnfinishedSteps = 2;
+/// A new alert's victims are looked for often, and a record that goes on is written seldom. All three times grow with
+/// each so many chronicles, which is also how many one turn serves.
+constexpr Duration kEarlyTurnsLast = milliseconds(300);
+constexpr Duration kEarlyTurnInterval = milliseconds(20);
+constexpr Duration kTurnInterval = milliseconds(100);
+constexpr Duration kBetweenVersions = std::chrono::seconds(1);
+constexpr std::size_t kFilesInTurn = 64;
+constexpr int kMostSlowing = 20;
+/// The packets that are kept for all attacks together, and the least and most for one.
+constexpr std::size_t kPacketsForAll = 131'072;
+constexpr std::size_t kFewestKept = 128;
+constexpr std::size_t kMostKept = 2048;
+
+bool is_one_address(const Prefix& prefix) { return prefix.length() == prefix.address().width(); }
+
+act::RateCurve finished_plot(const Record& record) {
+  const act::RateCurve plot = record.rates.between(Time::min(), record.last_over).smoothed();
+  const act::RateCurve finished = plot.between(Time::min(), record.last_over - (kUnfinishedSteps * plot.step()));
+  return record.alert.active() && !finished.empty() ? finished : plot;
+}
+
+Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, Time now) {
+  const auto wall = [&](Time time) { return WallTime(floor<milliseconds>(time.time_since_epoch() + archive.to_wall)); };
+  const WallTime began = wall(record.began);
+  const WallTime last_over = std::max(began, wall(record.last_over));
+  const act::RateCurve plot = record.is_explained ? act::RateCurve() : finished_plot(record);
+  detect::Alert alert = record.alert;
+  alert.id = id;
+  alert.peak = highest(alert.peak, plot.highest_step());
+  Json json = act::alert_json(alert, *archive.table, *archive.names);
+  json.update(act::findings_json(record.is_explained ? act::Findings() : *record.findings));
+  json.update({{"started", to_utc(began)},
+               {"ended", alert.active() ? Json() : Json(to_utc(last_over))},
+               {"victim", record.victim ? Json(record.victim->to_string()) : Json()},
+               {"duration_ms", (last_over - began).count()},
+               {"actions", Json::array()},
+               {"rates", rates_json(plot, archive.to_wall)},
+               {"updated", to_utc(wall(now))},
+               {kClosed, alert.active() ? Json() : Json(to_utc(wall(*alert.ended)))}});
+  if (record.kind == Kind::kRest) {
+    json[kRest] = true;
+  }
+  if (record.is_explained || record.kind == Kind::kRest) {
+    json[kExplained] = record.is_explained;
+  }
+  for (const std::uint16_t ingress : record.missing) {
+    const bool is_named = ingress < archive.names->size() && !archive.names->at(ingress).empty();
+    json[kMissing].push_back({{"replica", ingress}, {"name", is_named ? Json(archive.names->at(ingress)) : Json()}});
+    json[kPartial] = true;
+  }
+  return json;
+}
+
+}  // namespace
+
+void Recorder::flag(const detect::Alert& alert, const std::optional<Prefix>& tracked, const act::Terms& terms,
+                    Time now) {
+  const Subject subject = alert.subject();
+  const auto known = files_.find(subject);
+  const bool is_new = known == files_.end() || alert.id != known->second.chronicle.latest_alert().id;
+  File& file = (known != files_.end() ? known : files_.emplace(subject, File{{tracked, terms, alert}}).first)->second;
+  file.chronicle.flag(alert);
+  if (is_new) {
+    schedule(subject, file, now);
+  }
+}
+
+void Recorder::set_terms(Subject subject, const std::optional<Prefix>& tracked, const act::Terms& terms) {
+  if (const auto file = files_.find(subject); file != files_.end()) {
+    file->second.chronicle.set_terms(tracked, terms);
+  }
+}
+
+void Recorder::count(Subject subject, const act::Span& sum) {
+  if (const auto file = files_.find(subject); file != files_.end()) {
+    file->second.chronicle.count(sum);
+  }
+}
+
+void Recorder::convict(Subject subject, const Prefix& prefix) {
+  const auto file = files_.find(subject);
+  if (file != files_.end() && file->second.convicted.size() < kMostNoted &&
+      file->second.convicted.insert(prefix).second) {
+    file->second.chronicle.touch();
+    file->second.written = {};
+  }
+}
+
+void Recorder::schedule(Subject subject, File& file, Time due) {
+  due_.erase({std::exchange(file.due, due), subject});
+  due_.emplace(due, subject);
+}
+
+std::optional<Time> Recorder::due() const { return due_.empty() ? std::nullopt : std::optional(due_.begin()->first); }
+
+void Recorder::turn(SampleFeed& feed, const Archive& archive, Time now) {
+  for (std::size_t left = kFilesInTurn; left > 0 && !due_.empty() && due_.begin()->first <= now; --left) {
+    serve(due_.begin()->second, feed, archive, now);
+  }
+}
+
+void Recorder::flush(SampleFeed& feed, const Archive& archive, Time now) {
+  for (const auto& [due, subject] : std::vector(due_.begin(), due_.end())) {
+    files_.at(subject).written = {};
+    serve(subject, feed, archive, now);
+  }
+}
+
+void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now) {
+  File& file = files_.at(subject);
+  Chronicle& chronicle = file.chronicle;
+  chronicle.set_room(std::clamp(kPacketsForAll / files_.size(), kFewestKept, kMostKept));
+  feed.give(chronicle.latest_alert(), chronicle, now);
+  const int slowing = std::min(1 + static_cast<int>(files_.size() / kFilesInTurn), kMostSlowing);
+  const bool is_early = slowing == 1 && now < chronicle.latest_alert().started + kEarlyTurnsLast;
+  const bool writes_all = is_early || chronicle.is_over() || now >= file.written + (slowing * kBetweenVersions);
+  file.written = writes_all ? now : file.written;
+  for (const Record& record : chronicle.take_news(writes_all)) {
+    remember(record);
+    write(file, record, archive, now);
+  }
+  if (chronicle.is_over()) {
+    due_.erase({file.due, subject});
+    files_.erase(subject);
+  } else {
+    schedule(subject, file, now + (is_early ? kEarlyTurnInterval : slowing * kTurnInterval));
+  }
+}
+
+void Recorder::write(File& file, const Record& record, const Archive& archive, Time now) {
+  AttackHistory& history = *archive.history;
+  const auto serial_of = [&](std::uint64_t number) {
+    std::uint64_t& serial = file.serials[number];
+    return serial = serial == 0 ? history.next_serial() : serial;
+  };
+  const std::uint64_t of_alert = serial_of(record.alert_number);
+  const std::uint64_t serial = serial_of(record.number);
+  if (file.serials.size() > kEntriesKept) {
+    file.serials.erase(std::next(file.serials.begin()));
+  }
+  if (!history.would_keep(serial)) {
+    return;
+  }
+  Json entry = entry_for(record, (of_alert % kSerialsInId * kActorsInId) + archive.actor, archive, now);
+  const std::optional<Prefix>& tracked = file.chronicle.tracked();
+  const bool is_one_host = tracked && is_one_address(*tracked);
+  if (!record.victim && is_one_host && (record.alert.proof() || !file.convicted.empty())) {
+    entry[kProved] = tracked->address().to_string();
+  }
+  const bool is_of_sum = record.alert.is_sum() && !record.victim;
+  if (const act::Group* const group = is_of_sum ? archive.groups->named(record.alert.rule) : nullptr) {
+    file.members.clear();
+    std::ranges::transform(group->prefixes | std::views::take(kMostMembers), std::back_inserter(file.members),
+                           &Prefix::to_string);
+  }
+  if (is_of_sum && !file.members.empty()) {
+    entry[kMembers] = file.members;
+  }
+
+  // The alert's entry notes every action from the start, since a short ban may be over before its flood has an entry.
+  const std::optional<Prefix> victim =
+      record.victim ? std::optional(Prefix(*record.victim, record.victim->width())) : std::nullopt;
+  const auto is_anothers = [&](const Prefix& banned) {
+    return victim ? !banned.contains(*victim) : record.kind == Kind::kRest && is_one_address(banned) && !is_one_host;
+  };
+  entry["actions"] = history.actions_of(serial);
+  Json inherited = history.actions_of(of_alert);
+  std::erase_if(inherited.get_ref<Json::array_t&>(),
+                [&](const Json& action) { return is_anothers(Prefix::parse(action.value("prefix", ""))); });
+  add_new_actions(entry, inherited);
+  if (!file.convicted.empty()) {
+    ActionNotes::Convicted convicted{victim ? std::set{*victim} : file.convicted, is_of_sum ? record.alert.rule : ""};
+    std::erase_if(convicted.prefixes, is_anothers);
+    archive.actions->follow(serial, subject_of_entry(entry), std::move(convicted), now);
+  }
+
+  history.put(serial, entry);
+  if (!record.packets.empty()) {
+    const bool is_of_key = record.alert.key.has_value() || record.kind == Kind::kRest;
+    const std::string whole = tracked ? (is_of_key ? packets_to_prefix : packets_to_victim)(*tracked) : kPacketsOfSum;
+    history.packets().put(serial, victim ? packets_to_victim(*victim) : whole,
+                          to_pcap(record.packets, archive.to_wall));
+  }
+}
+
+void Recorder::remember(const Record& record) {
+  if (record.kind != Kind::kAlert) {
+    return;
+  }
+  const std::pair name(record.alert.subject(), record.alert.id);
+  const std::scoped_lock lock(mutex_);
+  if (described_.insert_or_assign(name, std::pair(Extent(record), Described{record.findings, !record.missing.empty()}))
+          .second) {
+    described_order_.push_back(name);
+  }
+  if (described_order_.size() > kMostDescribed) {
+    described_.erase(described_order_.front());
+    described_order_.pop_front();
+  }
+}
+
+Recorder::Described Recorder::described(Subject subject, Time raised, Time last_over) const {
+  const std::scoped_lock lock(mutex_);
+  Described best;
+  int best_fit = 1;
+  for (auto it = described_.lower_bound({subject, 0}); it != described_.end() && it->first.first == subject; ++it) {
+    const auto& [extent, described] = it->second;
+    if (const int fit = fit_of(extent, raised, last_over); fit >= best_fit && !described.findings->victims.empty()) {
+      best = described;
+      best_fit = fit;
+    }
+  }
+  return best;
+}
+
+}  // namespace tallycast::service

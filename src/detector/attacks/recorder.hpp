@@ -1,0 +1,87 @@
+// Keeps a chronicle of each subject that is attacked, and writes their records into the history. It has no clock.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "detector/attacks/action_notes.hpp"
+#include "detector/attacks/sample_feed.hpp"
+#include "detector/prefixes/prefix_table.hpp"
+
+namespace tallycast::service {
+
+/// Where entries go, and what they are written with.
+struct Archive {
+  AttackHistory* history = nullptr;
+  ActionNotes* actions = nullptr;
+  const ingest::PrefixTable* table = nullptr;
+  const act::Groups* groups = nullptr;
+  /// By replica.
+  std::shared_ptr<const std::vector<std::string>> names;
+  std::uint16_t actor = 0;
+  /// As HistoryKeeper::to_wall().
+  Duration to_wall{};
+};
+
+/// For one thread, but for described().
+class Recorder {
+ public:
+  /// An alert has started, changed or ended. `tracked` is empty for a sum, or while the prefix is not known.
+  void flag(const detect::Alert& alert, const std::optional<ingest::Prefix>& tracked, const act::Terms& terms,
+            Time now);
+  void set_terms(Subject subject, const std::optional<ingest::Prefix>& tracked, const act::Terms& terms);
+  void count(Subject subject, const act::Span& sum);
+  /// The bans of this prefix are to be noted among the attack's actions.
+  void convict(Subject subject, const ingest::Prefix& prefix);
+
+  /// Gives the chronicles that are due their samples, and writes what has changed. Its work is bounded.
+  void turn(SampleFeed& feed, const Archive& archive, Time now);
+  /// The same for all of them, before the actor stops.
+  void flush(SampleFeed& feed, const Archive& archive, Time now);
+  [[nodiscard]] std::optional<Time> due() const;
+  [[nodiscard]] bool follows(Subject subject) const { return files_.contains(subject); }
+
+  struct Described {
+    std::shared_ptr<const act::Findings> findings = std::make_shared<const act::Findings>();
+    /// Some ingress is missing.
+    bool is_partial = false;
+  };
+  /// Of the flood that any node's alert was about, which was raised and last over its limit at these times.
+  [[nodiscard]] Described described(Subject subject, Time raised, Time last_over) const;
+
+ private:
+  struct File {
+    Chronicle chronicle;
+    Time due;
+    /// When all that had changed was last written.
+    Time written;
+    /// By the numbers of the records.
+    std::map<std::uint64_t, std::uint64_t> serials;
+    std::set<ingest::Prefix> convicted;
+    /// As kMembers. They outlast their group.
+    std::vector<std::string> members;
+  };
+
+  void schedule(Subject subject, File& file, Time due);
+  void serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now);
+  static void write(File& file, const Record& record, const Archive& archive, Time now);
+  void remember(const Record& record);
+
+  std::map<Subject, File> files_;
+  std::set<std::pair<Time, Subject>> due_;
+
+  mutable std::mutex mutex_;
+  /// By subject and alert id. `described_order_` has the same, oldest first.
+  std::map<std::pair<Subject, std::uint64_t>, std::pair<Extent, Described>> described_;
+  std::deque<std::pair<Subject, std::uint64_t>> described_order_;
+};
+
+}  // namespace tallycast::service
