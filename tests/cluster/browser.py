@@ -15,9 +15,9 @@ LOOPBACK_ONLY = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
 
 
 class Browser:
-    def __init__(self, profile):
+    def __init__(self, profile, *more):
         flags = [*FLAGS, LOOPBACK_ONLY, f"--user-data-dir={profile}"] + (["--no-sandbox"] if os.geteuid() == 0 else [])
-        options = {"binary": need("chromium"), "args": flags}
+        options = {"binary": need("chromium"), "args": [*flags, *more]}
         self.driver = subprocess.Popen([need("chromedriver"), "--port=0"], stdout=subprocess.PIPE, text=True)
         self.port = next(
             int(found[1]) for line in self.driver.stdout if (found := re.search(r"successfully on port (\d+)", line))

@@ -42,6 +42,8 @@ struct Request {
   std::string body;
   /// The name of its token, or kKeyHolder. Empty for a call that needs neither, and has neither.
   std::string caller;
+  /// The name of the caller's role.
+  std::string_view role;
 
   /// Every value of a parameter, in order.
   [[nodiscard]] std::vector<std::string_view> values(std::string_view name) const;

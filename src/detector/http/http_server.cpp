@@ -326,6 +326,7 @@ class HttpServer::Daemon {
     const std::optional<Caller> caller =
         call->signature ? Caller{std::string(kKeyHolder), TokenRole::kOperate} : bearer_of(credentials);
     call->request.caller = caller.value_or(Caller{}).name;
+    call->request.role = kTokenRoleNames.at(raw(caller.value_or(Caller{}).role));
     if (call->signature && !replays_.admit(call->signature->nonce())) {
       call->refusal = Response::json(
           {{"error", "the call is a repeat, or is for another run of this node"}, {"run", replays_.run()}},

@@ -1,5 +1,6 @@
 #include "detector/node/page.hpp"
 
+#include "detector/config/json.hpp"
 #include "page_files.hpp"
 
 namespace tallycast::service {
@@ -10,7 +11,12 @@ Routes page_routes() {
                    return Response{http_status::kOk, std::string(text), type + "; charset=utf-8"};
                  }};
   };
-  return {{"/", serve(kPageHtml, "text/html")},
+  const auto describe_token = [](const Request& request) {
+    request.allow_only({});
+    return Response::json({{"name", request.caller}, {"role", request.role}});
+  };
+  return {{"/v1/token", {Method::kGet, describe_token}},
+          {"/", serve(kPageHtml, "text/html")},
           {"/page.css", serve(kPageCss, "text/css")},
           {"/page.js", serve(kPageScript, "text/javascript")},
           {"/parts.js", serve(kPartsScript, "text/javascript")},

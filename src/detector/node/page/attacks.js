@@ -1,11 +1,12 @@
 // The search of past attacks, and the report on one.
-import { both, button, byId, describeKind, element, fill, keyed, largest, PLOT, rateAxis, row, shape, utc } from "./parts.js";
+import { both, button, byId, describeKind, element, fill, keyed, largest, moment, PLOT, rateAxis, row, shape, utc } from "./parts.js";
 
 const ROWS = 20;
 // So many are fetched at first, and ten times as many whenever the operator pages past them.
 const FEWEST = 100;
 const MOST = 10_000;
 const REFRESH_MS = 5000;
+const REPORT_MS = 2000;
 const FIELDS = ["since", "until", "prefix", "group"];
 
 const subjectOf = (attack) =>
@@ -26,7 +27,10 @@ function plot({ from, step_ms: stepMs }, rates, unit) {
   return picture;
 }
 
-function showReport(attack) {
+const nameOf = ({ name, replica }) => name ?? `replica ${replica}`;
+
+// `doubt` says why it may be out of date.
+function drawReport(attack, taken, doubt) {
   const all = (parts, describe) => largest(parts, describe, Infinity) || "unknown";
   const facts = {
     "Started (UTC)": utc(attack.started),
@@ -36,8 +40,10 @@ function showReport(attack) {
     Limit: `${both(attack.limit)} (${attack.rule})`,
     Victims: all(attack.victims, (victim) => victim.address),
     Traffic: all(attack.kinds, describeKind),
-    Ingresses: all(attack.ingresses, ({ name, replica }) => name ?? `replica ${replica}`),
+    Ingresses: all(attack.ingresses, nameOf),
+    ...(attack.missing_ingresses && { "Lacks samples of": all(attack.missing_ingresses, nameOf) }),
     Actions: attack.actions.map(describeAction).join("\n") || "none",
+    "As of": moment(taken.toISOString()) + (doubt ? `, since ${doubt}` : ""),
   };
   const { rates } = attack;
   byId("report-title").textContent = `Attack on ${subjectOf(attack)}`;
@@ -45,19 +51,45 @@ function showReport(attack) {
   byId("report-plots").replaceChildren(
     ...(rates ? [plot(rates, rates.bits_per_s, "bit/s"), plot(rates, rates.packets_per_s, "pps")] : ["Its rates were not recorded."]),
   );
-  byId("report").showModal();
+}
+
+// An active attack's start may move back, and its alert may turn out to be one on a victim.
+function laterVersion(attack, attacks) {
+  const since = attacks.filter((it) => it.active || it.ended >= attack.started).reverse();
+  const isOfAlert = (it) => ["prefix", "sum", "host", "match"].every((field) => it[field] === attack[field]);
+  const own = since.filter((it) => isOfAlert(it) && (!it.sum || it.rule === attack.rule));
+  return own.find((it) => it.victim === attack.victim) ?? (attack.victim === null ? own[0] : undefined);
 }
 
 // `ask` makes a call, or gives null while nobody is signed in. `download` saves a sample of packets.
 export function startAttacks(ask, download) {
   let [wanted, count, first, listed] = [{}, FEWEST, 0, []];
-  let underWay = null;
+  let [underWay, listedAt, report] = [null, null, null];
+
+  // It follows its attack until that has ended.
+  async function showReport(opened) {
+    const mine = (report = {});
+    let [attack, taken] = [opened, listedAt];
+    drawReport(attack, taken);
+    byId("report").showModal();
+    while (attack.active && report === mine && byId("report").open) {
+      const on = attack.victim ?? attack.prefix;
+      const query = new URLSearchParams({ since: attack.started, ...(on ? { prefix: on } : { group: attack.rule }) });
+      const { attacks = [], error } = (await ask(`v1/attacks?${query}`).catch((failure) => ({ error: failure }))) ?? {};
+      const later = laterVersion(attack, attacks);
+      if (report !== mine) return;
+      if (later) [attack, taken] = [later, new Date()];
+      drawReport(attack, taken, later ? "" : (error?.message ?? "it is no longer listed"));
+      await new Promise((resolve) => setTimeout(resolve, REPORT_MS));
+    }
+  }
 
   function attackRow(attack) {
     const pcap = attack.sample ? button("pcap", () => download({ name: attack.sample })) : "";
     const buttons = element("span", "", button("Report", () => showReport(listed.find((it) => keyOf(it) === keyOf(attack)))), " ", pcap);
     const actions = [...new Set(attack.actions.map(({ action }) => action))].join(", ");
-    const cells = [subjectOf(attack), utc(attack.started), lasted(attack), both(attack.peak), largest(attack.kinds, describeKind, 1)];
+    const length = lasted(attack) + (attack.missing_ingresses ? "\nan ingress is missing" : "");
+    const cells = [subjectOf(attack), utc(attack.started), length, both(attack.peak), largest(attack.kinds, describeKind, 1)];
     return keyed(keyOf(attack), row(attack.active ? "bad" : "", buttons, ...cells, actions));
   }
 
@@ -80,7 +112,7 @@ export function startAttacks(ask, download) {
     if (call !== underWay) return;
     // Later pages hold still while they are read.
     const top = first > 0 && listed[first] ? attacks.map(keyOf).indexOf(keyOf(listed[first])) : -1;
-    [underWay, listed, first] = [null, attacks, top < 0 ? first : top];
+    [underWay, listed, listedAt, first] = [null, attacks, new Date(), top < 0 ? first : top];
     byId("attacks-stale").hidden = fresh;
     draw(error && `Unknown: ${error.message}`);
   }

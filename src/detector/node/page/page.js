@@ -1,6 +1,7 @@
 import { startAttacks } from "./attacks.js";
 import {
-  bits, both, button, byId, describeKind, element, fill, keyed, largest, overlap, packets, PLOT, rateAxis, row, shape, utc,
+  bits, both, button, byId, describeKind, element, fill, isSame, keyed, largest, moment, overlap, packets, PLOT,
+  rateAxis, row, shape, utc,
 } from "./parts.js";
 
 const POLL_MS = 1000;
@@ -20,6 +21,8 @@ let listed = null;
 let firstBan = 0;
 // The latest answer about traffic, and why there is none about traffic or alerts.
 let freshness = null;
+let detection = null;
+let mayOrder = false;
 const losses = new Map();
 
 // Its message is for the operator. `status` is absent if the replica did not answer.
@@ -52,7 +55,10 @@ function showFreshness() {
   const count = (replicas, state) => (replicas.length ? `. ${replicas.length} of the replicas ${state}` : "");
   const silent = count(freshness.silent_publishers, "silent") + count(freshness.holding_publishers, "holding counts back");
   if (stale) return showState("stale", "warn", `${stale}Figures are a lower bound${silent}`);
-  return showState("", silent ? "warn" : "good", `Fresh, ${age(freshness)}${silent}`);
+  // Totals are fresh too while no input counts anything.
+  if (detection?.state === "blind") return showState("stale", "bad", `Detection is blind, and traffic may go uncounted${silent}`);
+  const weak = detection && detection.state !== "full" ? `, but detection is ${detection.state}` : "";
+  return showState("", silent || weak ? "warn" : "good", `Fresh, ${age(freshness)}${weak}${silent}`);
 }
 
 // A prefix keeps its colour for as long as it is among those with the highest peaks.
@@ -112,13 +118,18 @@ async function attempt(work) {
   try {
     showOutcome((await work()) ?? "");
   } catch (error) {
-    showOutcome(element("span", "bad", error.message));
+    showOutcome(notice("bad", error.message));
   }
+}
+
+function notice(className, text) {
+  const node = element("span", className, `${text} `, button("Dismiss", () => node.remove()));
+  return node;
 }
 
 // The warning about an order that is not confirmed stays until it is dismissed.
 function showOutcome(...latest) {
-  byId("outcome").replaceChildren(...byId("outcome").querySelectorAll(".unconfirmed"), ...latest);
+  byId("outcome").replaceChildren(...byId("outcome").querySelectorAll(".unconfirmed"), ...latest.filter(Boolean));
 }
 
 // Rows move under the pointer as bans and alerts come and go. The dialog does not, and it names what will be done.
@@ -155,19 +166,18 @@ async function order(verb, prefix, more = {}) {
   try {
     const answer = await call(`v1/${verb}`, 15 * POLL_MS, { prefix, ...more });
     const lifted = more.for_ms === 0 ? `The exemption of ${answer.prefix} was ended` : `The ban of ${answer.prefix} was lifted`;
-    const done = `${answer.banned ? `${answer.prefix} was banned` : lifted} at ${new Date().toISOString().slice(11, 19)} UTC`;
-    const exempt = answer.exempt_until ? ` No alert bans it until ${answer.exempt_until.slice(11, 19)} UTC.` : "";
-    return `${done}${answer.warning ? `, but ${answer.warning}` : ""}.${exempt}`;
+    const done = `${answer.banned ? `${answer.prefix} was banned` : lifted} at ${moment(new Date().toISOString())}`;
+    const exempt = answer.exempt_until ? ` No alert bans it until ${moment(answer.exempt_until)}.` : "";
+    return notice(answer.warning ? "warn" : "", `${done}${answer.warning ? `, but ${answer.warning}` : ""}.${exempt}`);
   } catch (error) {
     if (error.status < 500) throw error;
     if (error.status === 503) throw new CallError(`The ${verb} of ${prefix} was refused: ${error.message}.`);
-    const doubt = `The ${verb} of ${prefix} is not confirmed, and may still take effect: ${error.message}. `;
-    const warning = element("span", "warn unconfirmed", doubt, button("Dismiss", () => warning.remove()));
-    return warning;
+    const doubt = error.isInForce ? "" : " is not confirmed, and may still take effect";
+    return notice("warn unconfirmed", `The ${verb} of ${prefix}${doubt}: ${error.message}.`);
   }
 }
 
-const asks = (label, question, work) => button(label, () => confirm(question, label, work));
+const asks = (label, question, work) => (mayOrder ? button(label, () => confirm(question, label, work)) : "");
 const unbanButton = ({ prefix }) =>
   asks("Unban", `Lift the ban of ${prefix}? No alert then bans it for ten minutes.`, () => order("unban", prefix));
 
@@ -247,7 +257,8 @@ function alertRow(alert, isLatest) {
   );
 }
 
-function showAlerts({ alerts, active, ended, detection, ...rest }) {
+function showAlerts({ alerts, active, ended, ...rest }) {
+  ({ detection } = rest);
   const shown = [...alerts.filter((alert) => alert.active), ...alerts.filter((alert) => !alert.active).reverse()];
   // Only the packets of a prefix's latest attack can be fetched.
   const isLatest = (alert) => alerts.every((other) => other.prefix !== alert.prefix || other.id <= alert.id);
@@ -274,10 +285,17 @@ function showCluster({ nodes, problems }) {
   byId("ready").textContent = nodes.length ? `${nodes.filter((node) => node.state === "ready").length} of ${nodes.length}` : "–";
 }
 
+function showCaller({ name, role }) {
+  mayOrder = role === "operate";
+  byId("caller").textContent = mayOrder ? name : `${name}, who may not give orders`;
+  byId("ban").hidden = !mayOrder;
+  if (listed) drawBans();
+}
+
 function showView() {
   const signedIn = sessionStorage.getItem("token") !== null;
   byId("sign-in").hidden = signedIn;
-  document.querySelector("main").hidden = byId("outcome").hidden = !signedIn;
+  document.querySelector("main").hidden = byId("outcome").hidden = byId("account").hidden = !signedIn;
   if (!signedIn) document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
 }
 
@@ -311,7 +329,7 @@ async function call(path, timeoutMs, posted) {
   // A gateway that answers by itself may have passed the call on.
   if (!response.headers.has("Tallycast-Answer")) throw new CallError(`a gateway answered ${response.status}`);
   if (response.status === 401) throw refuse(token);
-  if (!response.ok) throw new CallError(body.error, response.status);
+  if (!response.ok) throw Object.assign(new CallError(body.error, response.status), { isInForce: body.in_force });
   return body;
 }
 
@@ -352,21 +370,43 @@ byId("cancel").addEventListener("click", () => byId("confirm").close());
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", byId("token").value.trim());
+  byId("token").value = "";
   losses.clear();
   showView();
 });
 
-byId("ban").addEventListener("submit", (event) => {
-  event.preventDefault();
-  const prefix = byId("ban-prefix").value.trim();
-  const ban = () => order("ban", prefix);
+// A new page has nothing that the token could read.
+byId("sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  location.reload();
+});
+
+// An order replaces an earlier one for the same prefix, with its time and its reason.
+async function doubtsAbout(prefix) {
   const isOneAddress = !prefix.includes("/") || prefix.endsWith(prefix.includes(":") ? "/128" : "/32");
-  if (isOneAddress) attempt(ban);
-  else confirm(`This cuts off every address in ${prefix}.`, "Ban them all", ban);
+  const { bans, suspended } = await call("v1/bans", 5 * POLL_MS).catch(() => listed ?? { bans: [], suspended: [] });
+  const earlier = [...bans.filter((ban) => ban.by_hand), ...suspended].find((ban) => isSame(ban.ordered ?? ban.prefix, prefix));
+  const end = earlier?.ends ? `ends at ${moment(earlier.ends)}` : "has no end";
+  return [
+    !isOneAddress && `This cuts off every address in ${prefix}.`,
+    earlier && `This replaces the ban of ${prefix} that ${end}, and was ordered by ${authorOf(earlier)}.`,
+  ].filter(Boolean);
+}
+
+byId("ban").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const [prefix, minutes, reason] = ["prefix", "minutes", "reason"].map((name) => byId(`ban-${name}`).value.trim());
+  const ban = () => order("ban", prefix, { ...(minutes && { for_ms: 60_000 * minutes }), ...(reason && { reason }) });
+  showOutcome(`Waiting for the ban of ${prefix}…`);
+  const doubts = await doubtsAbout(prefix);
+  if (doubts.length === 0) return attempt(ban);
+  showOutcome();
+  return confirm(`${doubts.join(" ")} The new ban ${minutes ? `lasts ${minutes} min` : "has no end"}.`, "Ban", ban);
 });
 
 showView();
 startAttacks(async (path) => (sessionStorage.getItem("token") === null ? null : call(path, 30 * POLL_MS).finally(release)), downloadSample);
+follow({ path: () => "v1/token", show: showCaller, fail: () => {} });
 follow({ path: () => "v1/bans", show: showBans, fail: loseBans });
 follow({ path: () => "v1/top?count=10", show: showTop, fail: loseTop, isVital: true, timeoutMs: POLL_MS });
 follow({

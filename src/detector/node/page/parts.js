@@ -46,9 +46,14 @@ export const bits = (rate) => scaled(rate.bits_per_s, "bit/s");
 export const packets = (rate) => scaled(rate.packets_per_s, "pps");
 export const both = (rate) => [rate.bits_per_s && bits(rate), rate.packets_per_s && packets(rate)].filter(Boolean).join("\n");
 export const utc = (time) => time?.replace("T", " ").replace("Z", "");
-const percent = (share) => `${Math.round(100 * share)}%`;
+export const moment = (time) => `${utc(time).slice(0, 19)} UTC`;
+// A spread flood has many victims with next to nothing each. Some records of release 0.9.2 have no shares.
+function percent(share) {
+  if (typeof share !== "number") return "";
+  return share < 0.01 ? ": under 1%" : `: ${Math.round(100 * share)}%`;
+}
 export const largest = (parts, describe, most = 3) =>
-  parts.slice(0, most).map((part) => `${describe(part)}: ${percent(part.share)}`).join("\n");
+  parts.slice(0, most).map((part) => `${describe(part)}${percent(part.share)}`).join("\n");
 
 export function describeKind({ protocol, source_port: port, tcp_flags: flags, fragment, destination_port: to }) {
   const words = [protocol ?? "unknown", fragment && "fragments", port !== null && `from port ${port}`];
@@ -78,6 +83,8 @@ function bitsOf(prefix) {
   const [head, tail = ""] = halves.map((half) => binary(half.split(":").filter(Boolean), 16, 16));
   return "6" + (head.padEnd(128 - tail.length, "0") + tail).slice(0, length || 128);
 }
+
+export const isSame = (one, other) => bitsOf(one) !== null && bitsOf(one) === bitsOf(other);
 
 export function overlap(...prefixes) {
   const [one, other] = prefixes.map(bitsOf);
