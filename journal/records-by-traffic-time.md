@@ -37,11 +37,14 @@ None of these was built or timed.
 - The past is sent in slices of 400 ms. With three packets of each address in a slice, their tight spans crowded into its middle, and 1,500 pps rippled up to 1,890. Those sums now take their whole slice.
 - Cutting the sampled traffic to the meters' first sum made held samples look like counts with no packets, and gave victims a second record.
 - A wish named only the latest alert, so an earlier flood came in the coarse past, and ended 120 ms late.
-- A plot of samples had 64 of them in a step, and its highest step is a floor for the peak. That made 30,000 pps into 34,528. It now has 256, so sparse floods have coarser plots.
+- The highest step of the plot was a floor for the peak, so the chance of sampling made 30,000 pps into 34,528. Coarser plots hid that in simulation. On real processes a stalled ingress samples its backlog, and 5,000 pps became 6,080. The peak is now what the samples are sure of over steps of any length, or else the mean, and the plot is cut off at it.
+- An actor did not wait for a replica that had been given an input since the actor read its file, and dropped its samples as late. Any replica that sends is now awaited.
 
 ## Costs
 
 - Ingresses now call the actors, and each holds a connection at every actor during a flood.
 - The first attack after an ingress dies has its victims' records 10 s late. Its alert's entry and its bans are not late.
 - A later victim's proof can wait for one batch more, which is 50 ms.
+- The short top of a sparsely sampled flood is understated, by up to three deviations.
+- `src/` is about 850 lines longer, where it was meant to be shorter. Sending, waiting and saying who is missing are new, and the old code had no machine for them.
 - Steps are counted on each actor's own clock, so two actors' plots may be cut at different times.

@@ -5,7 +5,7 @@
 | `LateCall.*` | Removed. | Nothing is asked for by its age, so no call is repeated. `SeededRecords.SamplesThatComeSecondsLateLoseNothing` demands the whole record, for faults of up to 9 s. |
 | `SampleExchange.AMalformedCallIsRefusedAndAMalformedAnswerIgnored` | Replaced by `SampleBatch.OneThatIsCutShortIsRefusedAndOneOfAnotherEraIsLeftOut`. | The call is gone. |
 | `Scene` | It runs the real sender and feed. `round_trip` delays a batch, and no longer stretches its spans. Its quota of packets is the product's. | The polling is gone. |
-| `Inquiry.EachVictimOfOneAlertHasItsOwnRecord…`, `ARecordWeighsEachPart…`, `ABurstThatIsTooShort…`, `ASpreadFloodStaysOnRecord…` | Moved to `Records`, and judged by the listed records. The third has a tenth of its rates and of its limit. The first allows a peak 15% off, where it allowed 10%. | `Inquiry` keeps no records. The 10% was of an inner figure. The listed peak is at least the plot's top, and other `Records` tests hold it to 15%. |
+| `Inquiry.EachVictimOfOneAlertHasItsOwnRecord…`, `ARecordWeighsEachPart…`, `ABurstThatIsTooShort…`, `ASpreadFloodStaysOnRecord…` | Moved to `Records`, and judged by the listed records. The third has a tenth of its rates and of its limit. | `Inquiry` keeps no records. |
 | `Records.AFloodInOneFlowRecordHasThatFlowsTimesAndPort` | It demands one record and the alert's victim, in place of the times of an inner figure. | That figure is gone. |
 | `Records.AnIngressThatExportsFlowsHasItsShare` | The flows come through the second of two ingresses, with the same share of 90%. | An ingress must now be one that sends batches. |
 | `RateCurve.SpreadsTrafficOverItsSpanInAnyOrder` | It no longer calls `take_before`. | That is gone. |

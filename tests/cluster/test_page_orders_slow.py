@@ -36,6 +36,7 @@ def test_an_order_names_whole_dates_and_replaces_another_only_when_told_to(brows
     def bans():
         return cluster.replicas[0].get("/v1/bans")["bans"]
 
+    cluster.run("ban", "192.0.2.0/26")
     cluster.run("unban", "192.0.2.0/26", "--for", "48h")
     (exemption,) = cluster.replicas[0].get("/v1/bans")["exemptions"]
     sign_in(browser, cluster)

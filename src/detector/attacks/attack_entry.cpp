@@ -65,7 +65,7 @@ void check_entry(const Json& entry) {
   steps_in(entry.at("rates"));
 }
 
-Json rates_json(const act::RateCurve& rates, Duration to_wall) {
+Json rates_json(const act::RateCurve& rates, Duration to_wall, const detect::Rate& peak) {
   const std::vector<act::Span> steps = rates.steps();
   if (steps.empty()) {
     return nullptr;
@@ -74,8 +74,8 @@ Json rates_json(const act::RateCurve& rates, Duration to_wall) {
   Json packets = Json::array();
   for (const act::Span& step : steps) {
     const detect::Rate rate = step.load.rate_over(rates.step());
-    bits.push_back(std::round(rate.bits_per_s));
-    packets.push_back(std::round(rate.packets_per_s));
+    bits.push_back(std::round(std::min(rate.bits_per_s, peak.bits_per_s)));
+    packets.push_back(std::round(std::min(rate.packets_per_s, peak.packets_per_s)));
   }
   return {{"from", to_utc(WallTime(floor<milliseconds>(steps.front().begin.time_since_epoch() + to_wall)))},
           {"step_ms", rates.step() / milliseconds(1)},

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <chrono>
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -48,7 +49,8 @@ void mend_shares(Json& entry);
 void check_entry(const Json& entry);
 
 /// The field "rates", for a curve whose times become those of the wall clock when `to_wall` is added. Null if empty.
-Json rates_json(const act::RateCurve& rates, Duration to_wall);
+/// No step is shown above the `peak`, since only the chance of sampling can have put it there.
+Json rates_json(const act::RateCurve& rates, Duration to_wall, const detect::Rate& peak = {HUGE_VAL, HUGE_VAL});
 /// The steps of such a field, with the times of the wall clock.
 std::vector<act::Span> steps_in(const Json& rates);
 

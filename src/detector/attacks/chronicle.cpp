@@ -199,7 +199,8 @@ void Chronicle::miss(std::uint16_t ingress, Time from, Time to) {
 
 void Chronicle::advance(std::span<const Heard> ingresses, Time now) {
   heard_.assign(ingresses.begin(), ingresses.end());
-  Time heard = now;
+  // A replica may have been given an input of which this one has yet to learn.
+  Time heard = now < opened_ + kFirstPacketsLast ? Time{} : now;
   for (const Heard& ingress : ingresses) {
     heard = ingress.is_awaited ? std::min(heard, ingress.until) : heard;
   }
@@ -476,7 +477,8 @@ void Chronicle::tell_flood(Flood& flood, const std::optional<Address>& victim, b
   alert.rule = flood.rule;
   alert.limit = flood.limit;
   alert.rate = flood.rate;
-  alert.peak = highest(flood.peak, by_arrivals.value_or(flood.peak));
+  const detect::Rate mean = flood.course.rates.total().rate_over(std::max(flood.last_over - flood.began, kStep));
+  alert.peak = highest(highest(flood.peak, mean), by_arrivals.value_or(mean));
   alert.ingresses = flood.course.ingresses.shares();
   alert.ended = is_active ? std::nullopt : std::optional(flood.resumes_by);
   record.missing = missing_in(record);

@@ -49,7 +49,7 @@ Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, T
   const act::RateCurve plot = record.is_explained ? act::RateCurve() : finished_plot(record);
   detect::Alert alert = record.alert;
   alert.id = id;
-  alert.peak = highest(alert.peak, plot.highest_step());
+  alert.peak = highest(alert.peak, plot.peak());
   Json json = act::alert_json(alert, *archive.table, *archive.names);
   json.update(act::findings_json(record.is_explained ? act::Findings() : *record.findings));
   json.update({{"started", to_utc(began)},
@@ -57,7 +57,7 @@ Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, T
                {"victim", record.victim ? Json(record.victim->to_string()) : Json()},
                {"duration_ms", (last_over - began).count()},
                {"actions", Json::array()},
-               {"rates", rates_json(plot, archive.to_wall)},
+               {"rates", rates_json(plot, archive.to_wall, alert.peak)},
                {"updated", to_utc(wall(now))},
                {kClosed, alert.active() ? Json() : Json(to_utc(wall(*alert.ended)))}});
   if (record.kind == Kind::kRest) {

@@ -38,7 +38,7 @@ act::SampledTraffic evidence_in(const act::SampledTraffic& traffic, Time from, D
 void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent, Time now) {
   ingresses_.resize(std::max<std::size_t>(ingresses_.size(), ingresses.empty() ? 0 : std::ranges::max(ingresses) + 1));
   for (std::uint16_t id = 0; Ingress & ingress : ingresses_) {
-    ingress.has_input = std::ranges::binary_search(ingresses, id);
+    ingress.has_input = std::ranges::binary_search(ingresses, id) || (ingress.has_input && ingress.arrived > deadline_);
     const bool is_silent = std::ranges::count(silent, id++) != 0;
     ingress.silent_since = is_silent ? std::optional(ingress.silent_since.value_or(now)) : std::nullopt;
   }
@@ -92,6 +92,7 @@ void SampleFeed::take(Batch batch, Time now) {
   }
   ingress.last = {batch.ingress, batch.run, batch.number, batch.until};
   ingress.arrived = now;
+  ingress.has_input = true;
 }
 
 void SampleFeed::give(const detect::Alert& alert, act::Inquiry& inquiry, Time now) {

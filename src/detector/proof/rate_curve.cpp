@@ -8,7 +8,7 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr double kSamplesInStep = 256;
+constexpr double kSamplesInStep = 64;
 constexpr std::size_t kFewestSteps = 4;
 constexpr double kDeviationsOfPeak = 3;
 /// A flow's span may begin too early by this much, and by one part in so many of its length.
@@ -125,7 +125,15 @@ Load RateCurve::total() const {
   return total;
 }
 
-detect::Rate RateCurve::peak() const { return without_seams().highest_step(-kDeviationsOfPeak); }
+detect::Rate RateCurve::peak() const {
+  RateCurve curve = without_seams();
+  detect::Rate peak = curve.highest_step(-kDeviationsOfPeak);
+  while (curve.steps_.size() > 2) {
+    curve.halve();
+    peak = highest(peak, curve.highest_step(-kDeviationsOfPeak));
+  }
+  return peak;
+}
 
 detect::Rate RateCurve::highest_step(double deviations) const {
   detect::Rate peak;

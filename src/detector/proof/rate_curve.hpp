@@ -29,7 +29,7 @@ class RateCurve {
   [[nodiscard]] Duration step() const { return length_; }
   [[nodiscard]] bool empty() const { return steps_.empty(); }
   [[nodiscard]] Load total() const;
-  /// For each unit. The peak is less what the chance of sampling could explain.
+  /// For each unit. The peak is over steps of any length, less what the chance of sampling could explain.
   [[nodiscard]] detect::Rate highest_step(double deviations = 0) const;
   [[nodiscard]] detect::Rate peak() const;
   /// The steps in which the traffic gets furthest ahead of the limit, if it ever passes that.

@@ -347,6 +347,8 @@ TEST_F(Records, EachVictimOfOneAlertHasItsOwnWhetherOrNotAnythingIsBanned) {
     ASSERT_EQ(records.size(), 2U);
     expect_flood(records[0], 1, 5, 90'000, 0.15);
     expect_flood(records[1], 5, 8, 30'000, 0.15);
+    EXPECT_NEAR(peak_of(records[0]), 90'000, 9000);
+    EXPECT_NEAR(peak_of(records[1]), 30'000, 3000);
     EXPECT_EQ(records[0].at("kinds").at(0).at("source_port"), 123);
     EXPECT_EQ(records[1].at("kinds").at(0).at("tcp_flags"), "S");
     ASSERT_EQ(two.findings.victims.size(), 2U);
