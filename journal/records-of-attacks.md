@@ -10,6 +10,8 @@ An outside check, run by a model, found 36 ways in which the history of attacks 
 
 ## Choice
 
+The figures of a record have since [gone by the traffic's time](records-by-traffic-time.md), which replaces the first paragraph below and the query about the past. The joining and the copying stand.
+
 **Figures come from the exact sums.** Each address that an inquiry follows has a curve of its recent traffic. When it is proved, that curve becomes its record's. Traffic that is too old to start a record goes to the remainder, which has a record once it is over the limit beyond doubt. What the meters counted beyond all samples joins that record.
 
 **Parts are joined.** The fullest report stands whole, and others fill only the times that it lacks. Shares are weighed by those times' traffic. The same parts make the plot and the pcap file, so any report's name for the packets leads to all of them.

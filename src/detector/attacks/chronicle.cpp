@@ -111,6 +111,32 @@ int Chronicle::Flag::fit(const Extent& flood) const {
   return fit_of(flood, began, alert.active() ? Time::max() : last_over);
 }
 
+std::vector<Chronicle::Part> Chronicle::Flag::own(std::vector<Part> parts) const {
+  int best = 1;
+  for (const Part& part : parts) {
+    best = std::max(best, fit(*part.flood));
+  }
+  std::erase_if(parts, [&](const Part& part) { return fit(*part.flood) < best; });
+  return parts;
+}
+
+void Chronicle::Flag::describe(std::span<const Sample> packets, std::span<const Part> parts,
+                               const act::UsualTraffic& usual) {
+  const bool has_victims = std::ranges::any_of(parts, [](const Part& part) { return part.victim.has_value(); });
+  std::set<Address> named;
+  for (const auto& [flood, victim] : parts) {
+    if (victim) {
+      named.insert(*victim);
+    } else if (has_victims && !flood->packets.empty()) {
+      if (const act::Victim busiest = act::describe(in_order(flood->packets), flood->limit).victims.at(0);
+          busiest.share >= kShareOfBurst) {
+        named.insert(busiest.address);
+      }
+    }
+  }
+  findings = std::make_shared<const act::Findings>(act::describe(packets, limit, named, usual));
+}
+
 Chronicle::Chronicle(const std::optional<ingest::Prefix>& tracked, act::Terms terms, const detect::Alert& first)
     : tracked_(tracked),
       terms_(std::move(terms)),
@@ -326,13 +352,15 @@ const Chronicle::Flag& Chronicle::flag_of(const Extent& flood) const {
   return *best;
 }
 
-std::vector<const Flood*> Chronicle::floods_of(const Flag& flag, std::vector<const Flood*> floods) {
-  int best = 1;
-  for (const Flood* const flood : floods) {
-    best = std::max(best, flag.fit(*flood));
+std::vector<Chronicle::Part> Chronicle::all_parts() const {
+  std::vector<Part> parts;
+  for (const auto& [address, host] : hosts_) {
+    for (const Flood& flood : host.finder.floods()) {
+      parts.push_back({&flood, address});
+    }
   }
-  std::erase_if(floods, [&](const Flood* flood) { return flag.fit(*flood) < best; });
-  return floods;
+  std::ranges::transform(rest_.floods(), std::back_inserter(parts), [](const Flood& it) { return Part{&it}; });
+  return parts;
 }
 
 void Chronicle::find_first_packets(bool only_final) {
@@ -382,66 +410,44 @@ bool Chronicle::is_news(std::uint64_t number, const Told& told, bool has_changed
 }
 
 void Chronicle::tell_flag(Flag& flag, bool all, std::vector<Record>& news) {
-  std::vector<const Flood*> parts;
-  std::map<const Flood*, Address> victims;
-  for (const auto& [address, host] : hosts_) {
-    for (const Flood& flood : host.finder.floods()) {
-      victims[parts.emplace_back(&flood)] = address;
-    }
-  }
-  std::ranges::transform(rest_.floods(), std::back_inserter(parts), [](const Flood& it) { return &it; });
-  parts = floods_of(flag, std::move(parts));
-  std::vector<const Flood*> wholes;
-  std::ranges::transform(whole_.floods(), std::back_inserter(wholes), [](const Flood& it) { return &it; });
-  wholes = floods_of(flag, std::move(wholes));
+  const std::vector<Part> parts = flag.own(all_parts());
+  std::vector<Part> wholes;
+  std::ranges::transform(whole_.floods(), std::back_inserter(wholes), [](const Flood& it) { return Part{&it}; });
+  wholes = flag.own(std::move(wholes));
 
   flag.is_explained = flag.is_explained || !parts.empty();
   const bool is_active = !is_over_ && (flag.alert.active() || taken_ <= flag.last_over + (2 * doubt()));
-  const bool has_changed = flag.has_changed || std::ranges::any_of(wholes, &Flood::has_changed) ||
-                           std::ranges::any_of(parts, &Flood::has_changed);
-  const bool has_new_part = std::ranges::count(parts, 0, &Flood::number) != 0;
+  const bool has_changed = flag.has_changed || std::ranges::any_of(wholes, &Flood::has_changed, &Part::flood);
+  const bool has_new_part = std::ranges::any_of(parts, [](const Part& part) { return part.flood->number == 0; });
   Record record{{flag.began, flag.last_over, flag.last_over}, Kind::kAlert, flag.number, flag.number};
   std::vector<Sample> first = std::exchange(flag.first_packets, {});
   record.packets = wholes.empty() ? std::move(first) : std::vector<Sample>();
-  const bool has_victims = !flag.findings->victims.empty() || !wholes.empty() || !record.packets.empty();
-  if (!is_news(flag.number, {is_active, flag.is_explained, has_victims},
+  if (!is_news(flag.number, {is_active, flag.is_explained, !wholes.empty()},
                has_new_part || !record.packets.empty() || (all && has_changed))) {
     return;
   }
   flag.has_changed = false;
-  std::set<Address> named;
-  for (const Flood* const part : parts) {
-    if (const auto victim = victims.find(part); victim != victims.end()) {
-      named.insert(victim->second);
-    }
-  }
-  for (const Flood* const part : named.empty() ? std::vector<const Flood*>() : parts) {
-    if (!victims.contains(part) && !part->packets.empty()) {
-      const act::Victim busiest = act::describe(in_order(part->packets), part->limit).victims.at(0);
-      named.insert(busiest.share >= kShareOfBurst ? busiest.address : *named.begin());
-    }
-  }
-  for (const Flood* const whole : wholes) {
+  record.began = wholes.empty() ? flag.began : Time::max();
+  for (const Flood* const whole : wholes | std::views::transform(&Part::flood)) {
     std::ranges::copy(whole->packets, std::back_inserter(record.packets));
-    record.began = whole == wholes.front() ? extent_of(*whole).began : std::min(record.began, extent_of(*whole).began);
-    record.last_over = std::max(record.last_over, whole->last_over);
+    record.began = std::min(record.began, extent_of(*whole).began);
+    record.reported = record.last_over = std::max(record.last_over, whole->last_over);
   }
   record.packets = in_order(std::move(record.packets));
   if (!record.packets.empty()) {
-    flag.findings = std::make_shared<const act::Findings>(
-        act::describe(record.packets, flag.limit, named, wholes.empty() ? act::UsualTraffic{} : wholes.front()->usual));
+    flag.describe(record.packets, parts, wholes.empty() ? act::UsualTraffic{} : wholes.front().flood->usual);
   }
-  record.reported = record.last_over;
   record.is_explained = flag.is_explained;
   record.alert = flag.alert;
   record.alert.rule = flag.rule;
   record.alert.limit = flag.limit;
   // An actor that heard nothing for a while learns of the end late.
   const Time due = record.last_over + terms_.hold + terms_.window;
-  record.alert.ended =
-      is_active
-          ? std::nullopt
-          : std::optional(*flag.alert.ended > due + kLateEnd ? due : std::max(*flag.alert.ended, record.last_over));
+  const Time ended = std::max(flag.alert.ended.value_or(due), record.last_over);
+  record.alert.ended = ended > due + kLateEnd ? due : ended;
+  if (is_active) {
+    record.alert.ended.reset();
+  }
   record.rates = flag.metered;
   record.findings = flag.findings;
   record.missing = missing_in(record);

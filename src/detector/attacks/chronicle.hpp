@@ -95,6 +95,10 @@ class Chronicle {
     FloodFinder finder;
     std::optional<act::Allowance> allowance;
   };
+  struct Part {
+    const Flood* flood = nullptr;
+    std::optional<ingest::Address> victim;
+  };
   struct Flag {
     detect::Alert alert;
     std::uint64_t number = 0;
@@ -113,12 +117,16 @@ class Chronicle {
     bool has_changed = true;
 
     [[nodiscard]] int fit(const Extent& flood) const;
+    /// Those that explain it best.
+    [[nodiscard]] std::vector<Part> own(std::vector<Part> parts) const;
+    /// Renews its findings from these packets.
+    void describe(std::span<const ingest::Sample> packets, std::span<const Part> parts, const act::UsualTraffic& usual);
   };
   /// What was last told of a record.
   struct Told {
     bool is_active = false;
     bool is_explained = false;
-    bool has_victims = false;
+    bool has_flood = false;
     friend bool operator==(const Told&, const Told&) = default;
   };
 
@@ -132,8 +140,8 @@ class Chronicle {
   [[nodiscard]] Duration doubt() const;
   [[nodiscard]] bool is_active(const Flood& flood, Record::Kind kind) const;
   [[nodiscard]] const Flag& flag_of(const Extent& flood) const;
-  /// The floods that explain the flag best.
-  [[nodiscard]] static std::vector<const Flood*> floods_of(const Flag& flag, std::vector<const Flood*> floods);
+  /// The floods of the victims and of the rest, with each one's victim.
+  [[nodiscard]] std::vector<Part> all_parts() const;
   /// Finds the first packets of each flag whose first steps have not all been taken yet, or with `only_final`, of each
   /// for which they just have.
   void find_first_packets(bool only_final);

@@ -42,6 +42,14 @@ act::RateCurve finished_plot(const Record& record) {
   return record.alert.active() && !finished.empty() ? finished : plot;
 }
 
+std::string subject_of_packets(const Record& record, const std::optional<Prefix>& tracked) {
+  if (record.victim) {
+    return packets_to_victim({*record.victim, record.victim->width()});
+  }
+  const bool is_of_prefix = record.alert.key || record.kind == Kind::kRest;
+  return tracked ? (is_of_prefix ? packets_to_prefix : packets_to_victim)(*tracked) : kPacketsOfSum;
+}
+
 Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, Time now) {
   const auto wall = [&](Time time) { return WallTime(floor<milliseconds>(time.time_since_epoch() + archive.to_wall)); };
   const WallTime began = wall(record.began);
@@ -152,57 +160,58 @@ void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, 
 
 void Recorder::write(File& file, const Record& record, const Archive& archive, Time now) {
   AttackHistory& history = *archive.history;
-  const auto serial_of = [&](std::uint64_t number) {
-    std::uint64_t& serial = file.serials[number];
-    return serial = serial == 0 ? history.next_serial() : serial;
-  };
-  const std::uint64_t of_alert = serial_of(record.alert_number);
-  const std::uint64_t serial = serial_of(record.number);
   if (file.serials.size() > kEntriesKept) {
-    file.serials.erase(std::next(file.serials.begin()));
+    std::erase_if(file.serials, [&](const auto& it) { return !history.would_keep(it.second); });
   }
+  for (const std::uint64_t number : {record.alert_number, record.number}) {
+    if (!file.serials.contains(number)) {
+      file.serials[number] = history.next_serial();
+    }
+  }
+  const std::uint64_t serial = file.serials.at(record.number);
   if (!history.would_keep(serial)) {
     return;
   }
-  Json entry = entry_for(record, (of_alert % kSerialsInId * kActorsInId) + archive.actor, archive, now);
+  const std::uint64_t id = (file.serials.at(record.alert_number) % kSerialsInId * kActorsInId) + archive.actor;
+  Json entry = entry_for(record, id, archive, now);
   const std::optional<Prefix>& tracked = file.chronicle.tracked();
-  const bool is_one_host = tracked && is_one_address(*tracked);
-  if (!record.victim && is_one_host && (record.alert.proof() || !file.convicted.empty())) {
+  if (!record.victim && tracked && is_one_address(*tracked) && (record.alert.proof() || !file.convicted.empty())) {
     entry[kProved] = tracked->address().to_string();
   }
-  const bool is_of_sum = record.alert.is_sum() && !record.victim;
-  if (const act::Group* const group = is_of_sum ? archive.groups->named(record.alert.rule) : nullptr) {
+  if (const act::Group* const group = record.alert.is_sum() ? archive.groups->named(record.alert.rule) : nullptr) {
     file.members.clear();
     std::ranges::transform(group->prefixes | std::views::take(kMostMembers), std::back_inserter(file.members),
                            &Prefix::to_string);
   }
-  if (is_of_sum && !file.members.empty()) {
+  if (!record.victim && !file.members.empty()) {
     entry[kMembers] = file.members;
   }
+  add_actions(entry, file, record, archive, now);
+  history.put(serial, entry);
+  if (!record.packets.empty()) {
+    history.packets().put(serial, subject_of_packets(record, tracked), to_pcap(record.packets, archive.to_wall));
+  }
+}
 
-  // The alert's entry notes every action from the start, since a short ban may be over before its flood has an entry.
-  const std::optional<Prefix> victim =
-      record.victim ? std::optional(Prefix(*record.victim, record.victim->width())) : std::nullopt;
+// The alert's entry notes every action from the start, since a short ban may be over before its flood has an entry.
+void Recorder::add_actions(Json& entry, const File& file, const Record& record, const Archive& archive, Time now) {
   const auto is_anothers = [&](const Prefix& banned) {
-    return victim ? !banned.contains(*victim) : record.kind == Kind::kRest && is_one_address(banned) && !is_one_host;
+    return record.victim ? !banned.contains(*record.victim)
+                         : record.kind == Kind::kRest && is_one_address(banned) && banned != file.chronicle.tracked();
   };
-  entry["actions"] = history.actions_of(serial);
-  Json inherited = history.actions_of(of_alert);
+  const std::uint64_t serial = file.serials.at(record.number);
+  entry["actions"] = archive.history->actions_of(serial);
+  Json inherited = archive.history->actions_of(file.serials.at(record.alert_number));
   std::erase_if(inherited.get_ref<Json::array_t&>(),
                 [&](const Json& action) { return is_anothers(Prefix::parse(action.value("prefix", ""))); });
   add_new_actions(entry, inherited);
-  if (!file.convicted.empty()) {
-    ActionNotes::Convicted convicted{victim ? std::set{*victim} : file.convicted, is_of_sum ? record.alert.rule : ""};
-    std::erase_if(convicted.prefixes, is_anothers);
-    archive.actions->follow(serial, subject_of_entry(entry), std::move(convicted), now);
+  ActionNotes::Convicted convicted{file.convicted, record.alert.is_sum() ? record.alert.rule : ""};
+  std::erase_if(convicted.prefixes, is_anothers);
+  if (record.victim) {
+    convicted = {{Prefix(*record.victim, record.victim->width())}};
   }
-
-  history.put(serial, entry);
-  if (!record.packets.empty()) {
-    const bool is_of_key = record.alert.key.has_value() || record.kind == Kind::kRest;
-    const std::string whole = tracked ? (is_of_key ? packets_to_prefix : packets_to_victim)(*tracked) : kPacketsOfSum;
-    history.packets().put(serial, victim ? packets_to_victim(*victim) : whole,
-                          to_pcap(record.packets, archive.to_wall));
+  if (!file.convicted.empty()) {
+    archive.actions->follow(serial, subject_of_entry(entry), std::move(convicted), now);
   }
 }
 

@@ -73,6 +73,7 @@ class Recorder {
   void schedule(Subject subject, File& file, Time due);
   void serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now);
   static void write(File& file, const Record& record, const Archive& archive, Time now);
+  static void add_actions(Json& entry, const File& file, const Record& record, const Archive& archive, Time now);
   void remember(const Record& record);
 
   std::map<Subject, File> files_;

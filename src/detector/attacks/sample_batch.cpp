@@ -126,7 +126,7 @@ Plain take_packed(std::string_view& bytes) {
     throw Error("a batch of samples is cut short");
   }
   Plain value;
-  std::memcpy(&value, bytes.data(), sizeof value);
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof value);
   bytes.remove_prefix(sizeof value);
   return value;
 }

@@ -120,7 +120,7 @@ void SampleFeed::give(const detect::Alert& alert, Chronicle& chronicle, Time now
   }
   flow.recorded_since = chronicle.opened();
   std::vector<Chronicle::Heard> heard;
-  for (std::uint16_t id = 0; id < ingresses_.size(); ++id) {
+  for (std::uint16_t id = 0; id < replicas(); ++id) {
     if (const Ingress& ingress = ingresses_[id]; ingress.has_input) {
       const Time until = heard_until(flow, id);
       const Time awaited_since = std::min(chronicle.opened(), ingress.silent_since.value_or(Time::max()));
@@ -141,7 +141,7 @@ void SampleFeed::wish(const detect::Alert& alert, std::uint16_t ingress, Flow& f
 }
 
 void SampleFeed::wish_for_the_missing(const detect::Alert& alert, Flow& flow, Time now) {
-  for (std::uint16_t id = 0; id < ingresses_.size() && now >= alert.started + kBeforeWish; ++id) {
+  for (std::uint16_t id = 0; id < replicas() && now >= alert.started + kBeforeWish; ++id) {
     const Ingress& ingress = ingresses_[id];
     const Stream& stream = flow.streams[id];
     if (ingress.has_input && now >= stream.next_wish &&
@@ -171,7 +171,7 @@ Time SampleFeed::heard_until(Subject subject, std::uint16_t ingress) const {
 SampleFeed::Laggard SampleFeed::laggard(const detect::Alert& alert, Time now) const {
   Laggard furthest{.heard_until = now};
   const auto flow = flows_.find(alert.subject());
-  for (std::uint16_t id = 0; id < ingresses_.size(); ++id) {
+  for (std::uint16_t id = 0; id < replicas(); ++id) {
     const Time until = flow == flows_.end() ? Time{} : heard_until(flow->second, id);
     if (ingresses_[id].has_input && until < furthest.heard_until &&
         (!ingresses_[id].silent_since || std::ranges::count(alert.ingresses, id, &IngressShare::replica) != 0)) {

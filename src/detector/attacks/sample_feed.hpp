@@ -7,7 +7,9 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "detector/attacks/chronicle.hpp"
@@ -82,6 +84,7 @@ class SampleFeed {
     bool is_crowded = false;
   };
 
+  [[nodiscard]] std::uint16_t replicas() const { return static_cast<std::uint16_t>(ingresses_.size()); }
   Flow& flow_of(Subject subject, Time now);
   [[nodiscard]] Time heard_until(const Flow& flow, std::uint16_t ingress) const;
   void wish(const detect::Alert& alert, std::uint16_t ingress, Flow& flow, Time now);

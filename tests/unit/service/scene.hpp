@@ -93,7 +93,7 @@ class Scene {
   void run(Duration alert_at, Duration end) {
     const BanRules ban_rules{&policy, &config, &table, window};
     flag = {.id = 1, .key = Key{0}, .rule = "default", .limit = policy.limit, .started = kZero + alert_at};
-    for (std::uint16_t i = 0; i < ingresses; ++i) {
+    for (std::uint16_t i = 0; ids_.size() < ingresses; ++i) {
       ingresses_.emplace_back().sender = {i, 1};
       ids_.push_back(i);
       flag.ingresses.push_back({i, 1.0 / static_cast<double>(ingresses)});

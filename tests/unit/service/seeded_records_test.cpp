@@ -160,7 +160,7 @@ class World {
     return static_cast<int>(per_s * Seconds(std::clamp(time, begin, end) - begin).count());
   }
 
-  void offer(Ingress& ingress, unsigned host, std::uint16_t port, double per_s, const Attack::Pulse& pulse) const {
+  static void offer(Ingress& ingress, unsigned host, std::uint16_t port, double per_s, const Attack::Pulse& pulse) {
     const Duration from = ingress.read_until;
     const int end = count_by(per_s, pulse.begin, pulse.end, from + kTick);
     for (int i = count_by(per_s, pulse.begin, pulse.end, from); i < end; ++i) {

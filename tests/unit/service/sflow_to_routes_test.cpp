@@ -196,7 +196,7 @@ class Study {
 
   std::vector<Conviction> look(const std::deque<Ingress>& ingresses, Time now) {
     const service::Configuration configuration;
-    for (std::uint16_t i = 0; i < ingresses.size(); ++i) {
+    for (std::uint16_t i = 0; i < static_cast<std::uint16_t>(ingresses.size()); ++i) {
       service::SampleSender& sender = senders_.try_emplace(i, i, 1).first->second;
       sender.flag(service::Interest::of(alert_, i), true, now);
       sender.cut({&ingresses[i].sampler(), &configuration, service::kExactTime, ingresses.size()}, now);
