@@ -39,6 +39,7 @@ None of these was built or timed.
 - A wish named only the latest alert, so an earlier flood came in the coarse past, and ended 120 ms late.
 - The highest step of the plot was a floor for the peak, so the chance of sampling made 30,000 pps into 34,528. Coarser plots hid that in simulation. On real processes a stalled ingress samples its backlog, and 5,000 pps became 6,080. The peak is now what the samples are sure of over steps of any length, or else the mean, and the plot is cut off at it.
 - An actor did not wait for a replica that had been given an input since the actor read its file, and dropped its samples as late. Any replica that sends is now awaited.
+- A test that kills all nodes lost an attack once. Its folder was gone, but the code showed a way: the entry that hides an alert could reach the disk 20 ms before its victim's. One turn's entries are now stored together.
 
 ## Costs
 

@@ -129,12 +129,17 @@ void AttackHistory::copy(std::span<Json> entries, WallTime now) {
   }
 }
 
-void AttackHistory::put(std::uint64_t serial, const Json& attack) {
-  Entry entry(attack);
+void AttackHistory::put(const std::map<std::uint64_t, Json>& attacks) {
+  std::map<std::uint64_t, Entry> entries;
+  for (const auto& [serial, attack] : attacks) {
+    entries.try_emplace(serial, attack);
+  }
   const std::scoped_lock lock(mutex_);
-  unwritten_.insert(serial);
-  keep(serial, std::move(entry));
-  changed_.notify_one();
+  for (auto& [serial, entry] : entries) {
+    unwritten_.insert(serial);
+    keep(serial, std::move(entry));
+    changed_.notify_one();
+  }
 }
 
 void AttackHistory::keep_file(const std::stop_token& stop) {

@@ -38,7 +38,9 @@ class AttackHistory {
   /// A number for a new attack.
   std::uint64_t next_serial() { return ++last_serial_; }
   /// `attack` has the fields of an alert.
-  void put(std::uint64_t serial, const Json& attack);
+  void put(std::uint64_t serial, const Json& attack) { put({{serial, attack}}); }
+  /// By serial. They reach readers and the file together, since one may hide another that it explains.
+  void put(const std::map<std::uint64_t, Json>& attacks);
   /// False once later attacks have taken its place.
   [[nodiscard]] bool would_keep(std::uint64_t serial) const;
   /// The field "actions" of an entry, which is empty if there is no such entry.

@@ -146,10 +146,12 @@ void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, 
   const bool is_early = slowing == 1 && now < chronicle.latest_alert().started + kEarlyTurnsLast;
   const bool writes_all = is_early || chronicle.is_over() || now >= file.written + (slowing * kBetweenVersions);
   file.written = writes_all ? now : file.written;
+  std::map<std::uint64_t, Json> entries;
   for (const Record& record : chronicle.take_news(writes_all)) {
     remember(record);
-    write(file, record, archive, now);
+    write(file, record, archive, now, entries);
   }
+  archive.history->put(entries);
   if (chronicle.is_over()) {
     due_.erase({file.due, subject});
     files_.erase(subject);
@@ -158,7 +160,8 @@ void Recorder::serve(Subject subject, SampleFeed& feed, const Archive& archive, 
   }
 }
 
-void Recorder::write(File& file, const Record& record, const Archive& archive, Time now) {
+void Recorder::write(File& file, const Record& record, const Archive& archive, Time now,
+                     std::map<std::uint64_t, Json>& entries) {
   AttackHistory& history = *archive.history;
   if (file.serials.size() > kEntriesKept) {
     std::erase_if(file.serials, [&](const auto& it) { return !history.would_keep(it.second); });
@@ -187,7 +190,7 @@ void Recorder::write(File& file, const Record& record, const Archive& archive, T
     entry[kMembers] = file.members;
   }
   add_actions(entry, file, record, archive, now);
-  history.put(serial, entry);
+  entries[serial] = std::move(entry);
   if (!record.packets.empty()) {
     history.packets().put(serial, subject_of_packets(record, tracked), to_pcap(record.packets, archive.to_wall));
   }

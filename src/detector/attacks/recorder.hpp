@@ -72,7 +72,9 @@ class Recorder {
 
   void schedule(Subject subject, File& file, Time due);
   void serve(Subject subject, SampleFeed& feed, const Archive& archive, Time now);
-  static void write(File& file, const Record& record, const Archive& archive, Time now);
+  /// Stores its packets, and adds its entry to those, which are by serial.
+  static void write(File& file, const Record& record, const Archive& archive, Time now,
+                    std::map<std::uint64_t, Json>& entries);
   static void add_actions(Json& entry, const File& file, const Record& record, const Archive& archive, Time now);
   void remember(const Record& record);
 
