@@ -228,7 +228,8 @@ std::optional<detect::Heard> AttackTracker::within_looks(std::optional<detect::H
     const Time looked = std::max(attack.looked, attack.alert.started);
     heard->until = std::min(heard->until, looked);
     for (const detect::IngressShare& ingress : attack.alert.ingresses) {
-      if (std::max(feed_.heard_until(attack.alert.subject(), ingress.replica), attack.alert.started) < looked - kLateSamples) {
+      if (std::max(feed_.heard_until(attack.alert.subject(), ingress.replica), attack.alert.started) <
+          looked - kLateSamples) {
         heard->unheard.insert(ingress.replica);
       }
     }

@@ -182,9 +182,7 @@ SampleFeed::Laggard SampleFeed::laggard(const detect::Alert& alert, Time now) co
 }
 
 bool SampleFeed::awaits_packets(const detect::Alert& alert) const {
-  const auto is_awaited = [&](std::uint16_t id) {
-    return heard_until(alert.subject(), id) < alert.last_over;
-  };
+  const auto is_awaited = [&](std::uint16_t id) { return heard_until(alert.subject(), id) < alert.last_over; };
   return std::ranges::any_of(alert.ingresses, is_awaited, &IngressShare::replica);
 }
 

@@ -221,9 +221,7 @@ act::ActionSettings TrafficReplica::action_settings(const Configuration& configu
 std::unique_ptr<AttackTracker> TrafficReplica::make_tracker(act::Actions& actions) const {
   const auto active_alerts = [this](std::size_t most) { return detection_.detector().active_alerts(most); };
   return std::make_unique<AttackTracker>(
-      AttackTracker::Host{[this] { return detection_.configuration(); },
-                          active_alerts,
-                          sample_host(),
+      AttackTracker::Host{[this] { return detection_.configuration(); }, active_alerts, sample_host(),
                           [this](std::uint64_t id) { return detection_.detector().metered(id); },
                           [this](Time now) { return detection_.detector().heard(now); }},
       actions, *history_);

@@ -389,7 +389,7 @@ TEST(SeededRecords, AnActorsOwnLongStallIsNotHeldAgainstTheIngresses) {
 
 TEST(SampleBatch, OneThatIsCutShortIsRefusedAndOneOfAnotherEraIsLeftOut) {
   service::BatchWriter writer({3, 1, 1, kZero}, service::kExactTime);
-  writer.add({Subject{}, kZero - 1s}, flow_record(100, -1s, 0s).samples, {100ms, 8, 8});
+  writer.add({subject_of(Key{0}), kZero - 1s}, flow_record(100, -1s, 0s).samples, {100ms, 8, 8});
   const std::string& bytes = writer.bytes();
   EXPECT_EQ(service::read_batches(bytes + bytes, service::kExactTime).size(), 2U);
   for (std::size_t size = 1; size < bytes.size(); ++size) {

@@ -198,7 +198,7 @@ class Study {
     const service::Configuration configuration;
     for (std::uint16_t i = 0; i < static_cast<std::uint16_t>(ingresses.size()); ++i) {
       service::SampleSender& sender = senders_.try_emplace(i, i, 1).first->second;
-      sender.flag(service::Interest::of(alert_, i), true, now);
+      sender.flag({.since = now}, true, now);
       sender.cut({&ingresses[i].sampler(), &configuration, service::kExactTime, ingresses.size()}, now);
       const service::SampleSender::Parcel parcel = sender.parcel_for(0);
       sender.delivered(0, parcel);
