@@ -108,7 +108,7 @@ def test_the_badge_is_not_green_while_an_input_counts_nothing(browser, up, tmp_p
         return browser.evaluate("document.querySelector('#freshness').className")
 
     eventually(lambda: tone() == "good")
-    cluster.add_input('sflow = "127.0.0.2:%s"' % cluster.replicas[0].url.rpartition(":")[2])
+    cluster.add_router(("127.0.0.2", int(cluster.replicas[0].url.rpartition(":")[2])))
     eventually(lambda: re.search("[Dd]etection is (weakened|blind)", browser.text("#freshness")) and tone() != "good")
 
 
