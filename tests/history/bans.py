@@ -2,14 +2,17 @@
 
 import math
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from exactness import Facts, Finding
+from exactness import Facts, Finding, Span
 from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, SHARED_KEY, History, host_of
 
 SLOTS_PER_S = 1000
 SLACK_S = 2  # To fetch samples, for another actor to take over, and to tell the others.
+RECOVERY_S = 15  # A replica that is back says that it is blind until it is sure of its routers.
+UNCONFIRMED_AFTER_S = 2
 BY_HAND = (host_of(SHARED_KEY, 5), host_of(SHARED_KEY, 6))  # orders.py bans these, and checks their bans.
 
 
@@ -31,7 +34,7 @@ def victims(history: History) -> dict[str, Victim]:
 
 
 class Hearing:
-    """When a flood may have gone unheard, by what was done to the cluster and not by what it said."""
+    """When a flood may have gone unheard. The cluster's own word counts only just after a fault."""
 
     def __init__(self, history: History) -> None:
         self.nodes = sorted(history("node"), key=lambda event: event["t"])
@@ -43,12 +46,16 @@ class Hearing:
             self.deaf.append((cut, min(healed, default=math.inf)))
         for rewind in history("rewind"):  # A restore has every replica start again.
             self.deaf.append((rewind["t0"], self.ready_at("replica 0", rewind["t1"])))
-        self.deaf.sort()
+        self.unconfirmed: dict[str, list[Span]] = defaultdict(list)
+        for answer in (*history("bans"), *history("watch")):
+            if any(since <= answer["t1"] and answer["t0"] < until + RECOVERY_S for since, until in self.deaf):
+                for prefix in answer.get("unconfirmed", ()):
+                    self.unconfirmed[prefix].append((answer["t0"] - UNCONFIRMED_AFTER_S, answer["t1"]))
 
     def ready_at(self, node: str, started: float) -> float:
         return min((each["t"] for each in self.ready if node in each["nodes"] and each["t"] > started), default=started)
 
-    def outages(self) -> Iterator[tuple[float, float]]:
+    def outages(self) -> Iterator[Span]:
         """Any replica may be an ingress, and any leaf may serve one. Of switches or aggregators, one is enough."""
         down: dict[str, float] = {}
         names = {event["node"] for event in self.nodes}
@@ -63,16 +70,16 @@ class Hearing:
                     yield max(down[each] for each in needed), back
                 del down[name]
 
-    def between(self, t0: float, t1: float) -> float:
+    def between(self, prefix: str, t0: float, t1: float) -> float:
         """The seconds in which nothing can have hidden a flood."""
         heard = 0.0
-        for since, until in self.deaf:
+        for since, until in sorted(self.deaf + self.unconfirmed[prefix]):
             heard += max(min(since, t1) - t0, 0)
             t0 = max(t0, until)
         return heard + max(t1 - t0, 0)
 
-    def past_linger(self, flood_ended: float, t: float) -> float:
-        return self.between(flood_ended, t) - CONFIRM_S - LINGER_S
+    def past_linger(self, prefix: str, flood_ended: float, t: float) -> float:
+        return self.between(prefix, flood_ended, t) - CONFIRM_S - LINGER_S
 
 
 def sightings(history: History) -> Iterator[tuple[str, float, float, str]]:
@@ -92,7 +99,7 @@ def check_bans(history: History, _: Facts) -> Iterator[Finding]:
         first_seen[prefix] = min(t1, first_seen.get(prefix, t1))
         if prefix not in proved or t1 < proved[prefix].since:
             yield Finding("P11 no proof", t0, f"{prefix} is banned in {where}")
-        elif (over := hearing.past_linger(proved[prefix].until, t0)) > SLACK_S:
+        elif (over := hearing.past_linger(prefix, proved[prefix].until, t0)) > SLACK_S:
             yield Finding("P11 ban ends", t0, f"{prefix} is in {where} {over:.1f} s after its linger", "late")
     for attack in history("attack"):
         prefix = attack["victim"]

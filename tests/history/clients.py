@@ -26,6 +26,10 @@ def ledger_stride(replicas: int) -> int:
     return -(-2 * replicas // TOPICS) * TOPICS
 
 
+def unconfirmed_in(answer: Event) -> list[str]:
+    return [ban["prefix"] for ban in answer.get("bans", []) if ban.get("confirmed") is False]
+
+
 def monotonic_of(utc: str) -> float:
     return datetime.fromisoformat(utc).timestamp() - time.time() + time.monotonic()
 
@@ -215,7 +219,8 @@ class Clients:
         while True:
             facts, answer = await self.call(node, "/v1/bans")
             if facts["status"] == 200:
-                self.recorder.add("bans", **facts, prefixes=[ban["prefix"] for ban in answer["bans"]])
+                prefixes = [ban["prefix"] for ban in answer["bans"]]
+                self.recorder.add("bans", **facts, prefixes=prefixes, unconfirmed=unconfirmed_in(answer))
             await asyncio.sleep(0.25)
 
     async def life_of(self, node: Node) -> object:

@@ -33,7 +33,7 @@ def check_watches(history: History) -> Iterator[Finding]:
                 yield Finding("P11 no proof", t0, f"{prefix} is banned {where}")
             elif diverted != bans[prefix]["bans"][prefix]:
                 yield Finding("P11 response", t0, f"{prefix} is {'diverted' if diverted else 'dropped'} {where}")
-            elif hearing.past_linger(bans[prefix]["t1"], t0) > SLACK_S:
+            elif hearing.past_linger(prefix, bans[prefix]["t1"], t0) > SLACK_S:
                 yield Finding("P11 ban ends", t0, f"{prefix} is still banned {where}", "late")
 
 

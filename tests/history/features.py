@@ -17,7 +17,7 @@ from typing import Any
 
 import operations
 import waves
-from clients import PATIENCE_S, Clients, monotonic_of
+from clients import PATIENCE_S, Clients, monotonic_of, unconfirmed_in
 from cluster import FIRST_IPFIX_PORT, Node
 from feature_checks import report, shortfall
 from operators import Operators, host
@@ -108,6 +108,7 @@ class Administrators(Operators):
         facts, answer = await self.clients.call(node, "/v1/bans")
         bans = {ban["prefix"]: "response" in ban for ban in answer.get("bans", [])}
         facts.update(t0=began, flags=[], bans={each: how for each, how in bans.items() if not each.startswith("10.1.")})
+        facts["unconfirmed"] = unconfirmed_in(answer)
         for alert in alerts:
             if alert["rule"] != "default" or alert["prefix"] in waves.TRACKED:
                 rule, _, edition = alert["rule"].partition("_")

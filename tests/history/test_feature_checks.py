@@ -54,6 +54,14 @@ FEATURE_CASES = {
         "late P11 ban ends",
         [*away("switch 0", 1, 2), *away("switch 1", 13, 20), watch(17, names=())],
     ),
+    "it is unconfirmed while its ingress recovers": (
+        "",
+        [*away("replica 1", 13, 20), *(watch(t, names=(), unconfirmed=[HOST, NET]) for t in range(21, 34))],
+    ),
+    "it is unconfirmed with no fault": (
+        "late P11 ban ends",
+        [watch(t, names=(), unconfirmed=[HOST, NET]) for t in range(13, 18)],
+    ),
     "it waits for a link": ("", [("link", {"is_cut": True, "t": 13}), watch(30, names=())]),
     "two replicas count a record": ("breach P1 counted once", [call("count", 13, "", totals={NET: [800, 8]})]),
     "bytes come without packets": ("breach P1 counted once", [call("count", 13, "", totals={NET: [700, 6]})]),
