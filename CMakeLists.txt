@@ -7,6 +7,9 @@ include(CMakeDependentOption)
 option(TALLYCAST_PROGRAM "Build the tallycast program" ${PROJECT_IS_TOP_LEVEL})
 option(TALLYCAST_INSTALL "Make install rules" ${PROJECT_IS_TOP_LEVEL})
 cmake_dependent_option(TALLYCAST_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL} TALLYCAST_PROGRAM OFF)
+# This saves over half of a whole build's time, so the presets turn it on. It is off otherwise, since each edit then
+# compiles a whole folder, and the linter needs a command for each file. See journal/ci-rounds.md.
+option(TALLYCAST_BY_FOLDER "Compile the sources of each folder as one" OFF)
 set(TALLYCAST_SANITIZE "" CACHE STRING "A value for -fsanitize, such as address,undefined")
 # Sanitizers cannot see into that library's assembly, so their builds test the other way.
 cmake_dependent_option(TALLYCAST_IPSEC_MB "Encrypt with intel-ipsec-mb, which is three times as fast as OpenSSL" ON

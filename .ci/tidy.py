@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 TIDY = "clang-tidy-22"
-BUILD = Path("build/release")
+BUILD = Path("build/by-file")
 PASSED = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "tallycast/tidy"
 
 

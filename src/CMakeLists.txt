@@ -5,6 +5,12 @@ add_library(tallycast::tallycast ALIAS tallycast_library)
 set_target_properties(tallycast_library PROPERTIES OUTPUT_NAME tallycast EXPORT_NAME tallycast
                                                    POSITION_INDEPENDENT_CODE ON)
 tallycast_defaults(tallycast_library)
+tallycast_by_folder(tallycast_library)
+# These have macros, one name for several instruction sets, or a false warning from GCC 12 among their neighbours.
+# The shared library has its own copy of the last.
+file(GLOB apart protocol/wire/*_avx*.cpp protocol/wire/gcm.cpp protocol/wire/sha256.cpp
+                protocol/control/cell_store.cpp c/c_api.cpp)
+set_source_files_properties(${apart} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 target_compile_features(tallycast_library PUBLIC cxx_std_20)
 # Position-independent code would otherwise forbid inlining the library's own functions.
 target_compile_options(tallycast_library PRIVATE -fno-semantic-interposition)

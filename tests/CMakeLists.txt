@@ -10,6 +10,8 @@ function(tallycast_test name)
   add_executable(${name} ${sources})
   tallycast_defaults(${name})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  # The time of a test is spent in the libraries.
+  target_compile_options(${name} PRIVATE -O1)
   target_compile_definitions(${name} PRIVATE TALLYCAST_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name} PRIVATE ${ARGN} fmt::fmt GTest::gmock GTest::gtest_main)
   set(label "")

@@ -29,7 +29,7 @@ using service::Json;
 using service::NodeName;
 using service::Revision;
 using service::Settings;
-namespace calls = service::apply_calls;
+namespace applying = service::apply_calls;
 
 /// A node with a full routing table and a busy host needs seconds to take new rules.
 constexpr Duration kNodeLimit = 30s;
@@ -157,7 +157,7 @@ class Change {
     }
     const Answer answer =
         send_change(settings_, followers_,
-                    {.path = calls::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
+                    {.path = applying::kCommit, .body = call_body(next_, prefixes_, plan_.value("prefix_base", ""))});
     if (!answer.ok() && !answer.body.value("has_revision", false)) {
       return report_failure(answer);
     }
@@ -176,7 +176,7 @@ class Change {
  private:
   void plan(const Revision& draft) {
     const Answer answer =
-        send_change(settings_, followers_, {.path = calls::kPlan, .body = call_body(draft, prefixes_)});
+        send_change(settings_, followers_, {.path = applying::kPlan, .body = call_body(draft, prefixes_)});
     if (!answer.ok()) {
       const bool is_outage = answer.status == 0 || answer.status == service::http_status::kUnavailable;
       throw Error(answer.error() +
@@ -193,7 +193,7 @@ class Change {
     const Json own =
         best == survey_.nodes.end()
             ? Json::object()
-            : service::Client(settings_.cluster).ask(*best, {.path = calls::kOwnTexts, .timeout = kNodeLimit}).body;
+            : service::Client(settings_.cluster).ask(*best, {.path = applying::kOwnTexts, .timeout = kNodeLimit}).body;
     return {{}, own.value("cluster", ""), own.value("rules", "")};
   }
 
@@ -214,8 +214,8 @@ class Change {
   }
 
   void try_out(const Cluster& cluster, std::span<const NodeName> nodes) {
-    const std::vector<Answer> answers =
-        service::Client(cluster).ask_all(nodes, {calls::kTry, {}, service::Method::kPost, next_.bytes(), kNodeLimit});
+    const std::vector<Answer> answers = service::Client(cluster).ask_all(
+        nodes, {applying::kTry, {}, service::Method::kPost, next_.bytes(), kNodeLimit});
     Remarks refusals;
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       const auto parts = answers[i].body.value("needs_restart", std::vector<std::string>());

@@ -48,7 +48,7 @@ std::string describe_actions(const Json& attack) {
                      named == banned.size() ? "" : fmt::format(" and {} more", banned.size() - named));
 }
 
-std::string subject_of(const Json& attack) {
+std::string attacked_subject(const Json& attack) {
   const std::string prefix = attack.at("prefix").is_null() ? "unknown" : attack.at("prefix").get<std::string>();
   return attack.at("sum") == true ? "sum of " + attack.at("rule").get<std::string>() : with_limit(prefix, attack);
 }
@@ -93,7 +93,7 @@ std::string plot(const std::vector<double>& rates, const char* unit) {
 }
 
 std::string report_on(const Json& attack) {
-  Rows rows{{"Attack on", subject_of(attack)},
+  Rows rows{{"Attack on", attacked_subject(attack)},
             {"Started", attack.at("started")},
             {"Ended", time_or(attack, "ended", "not yet")},
             {"Lasted", lasted(attack)},
@@ -140,7 +140,7 @@ std::string render_attacks(const Json& answer, const Cluster& /*cluster*/) {
   Rows rows{{"PREFIX", "STARTED", "LASTED", "PEAK", "ACTIONS", "VICTIM"}};
   for (const Json& attack : answer.at("attacks")) {
     rows.push_back(
-        {subject_of(attack), attack.at("started"), lasted(attack), describe_rate(attack.at("peak")),
+        {attacked_subject(attack), attack.at("started"), lasted(attack), describe_rate(attack.at("peak")),
          describe_actions(attack),
          describe_findings(attack) + (attack.contains(service::kMissing) ? " (an ingress is missing)" : "")});
   }

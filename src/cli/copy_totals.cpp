@@ -21,7 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t kKeysAtOnce = 16'384;
-constexpr Duration kPause = 2ms;
+constexpr Duration kCopyPause = 2ms;
 
 Cluster on_loopback(const Cluster& of, process::Ports& ports) {
   Cluster cluster{.key = make_cluster_key(),
@@ -123,7 +123,7 @@ class Workshop {
     await([&] {
       const std::vector<Entry> sent = std::exchange(unsaved, {});
       for (PublishPart& part : replica_->variable(variable.name).publish_in_parts(sent)) {
-        await([&] { return part.result.wait_for(kPause) == std::future_status::ready; });
+        await([&] { return part.result.wait_for(kCopyPause) == std::future_status::ready; });
         const Outcome outcome = part.result.get().outcome;
         if (outcome == Outcome::kUnknown) {
           throw Error("the totals could not be saved");
@@ -148,7 +148,7 @@ class Workshop {
 
  private:
   void await(const auto& done) const {
-    for (const Time limit = Clock::now() + kCopyPatience; !done(); std::this_thread::sleep_for(kPause)) {
+    for (const Time limit = Clock::now() + kCopyPatience; !done(); std::this_thread::sleep_for(kCopyPause)) {
       const bool overdue = Clock::now() > limit;
       for (const std::unique_ptr<Node>& node : nodes_) {
         const NodeStatus status = node->status();

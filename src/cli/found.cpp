@@ -20,12 +20,12 @@ using namespace std::chrono_literals;
 using service::Answer;
 using service::NodeName;
 
-constexpr auto kPatience = 60s;
+constexpr auto kFoundPatience = 60s;
 /// A witness syncs a file and every folder above it.
 constexpr auto kTimeToPrepare = 20s;
 /// Witnesses that share the file see it change in a fraction of this.
 constexpr auto kTimeToBegin = 3s;
-constexpr auto kPause = 50ms;
+constexpr auto kFoundPause = 50ms;
 
 class Witnesses {
  public:
@@ -40,7 +40,7 @@ class Witnesses {
 
   /// Repeats the call until all take it, or the time is up.
   [[nodiscard]] std::vector<Answer> insist(const service::Call& call, Duration patience) const {
-    for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kPause)) {
+    for (const Time deadline = Clock::now() + patience;; std::this_thread::sleep_for(kFoundPause)) {
       std::vector<Answer> answers = ask(call);
       const auto is_final = [](const Answer& one) {
         return one.status != 0 && one.status != service::http_status::kUnavailable;
@@ -70,7 +70,8 @@ class Witnesses {
 /// With no identity it only asks.
 std::vector<Answer> prepare(const Witnesses& witnesses, const std::string& identity) {
   std::vector<Answer> answers = witnesses.insist(
-      {.path = "/v1/found", .method = service::Method::kPost, .body = identity, .timeout = kTimeToPrepare}, kPatience);
+      {.path = "/v1/found", .method = service::Method::kPost, .body = identity, .timeout = kTimeToPrepare},
+      kFoundPatience);
   if (const std::string failures = witnesses.failures(answers); !failures.empty()) {
     throw Error("the cluster is not founded; start every witness, and run this again" + failures);
   }

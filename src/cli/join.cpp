@@ -61,14 +61,14 @@ Revision first_revision(const ClusterKey& key, std::span<const std::string> addr
 }
 
 /// The revision in force, its cluster, and a node that runs by it.
-struct Source {
+struct Informant {
   Revision revision;
   Cluster cluster;
   NodeName node;
 };
 
 /// A witness's own copy may lag, so every node is asked.
-Source find_source(const fs::path& file, const ClusterKey& key, Revision revision) {
+Informant find_source(const fs::path& file, const ClusterKey& key, Revision revision) {
   while (true) {
     KeyFiles unused;
     Section top = Section::parse(file, revision.cluster());

@@ -30,8 +30,8 @@ using service::Answer;
 using service::Json;
 using service::NodeName;
 
-constexpr Duration kPause = 50ms;
-constexpr Duration kCallLimit = 3s;
+constexpr Duration kRestorePause = 50ms;
+constexpr Duration kRestoreCallLimit = 3s;
 /// For a witness that an earlier, killed run of this command has just told to start again.
 constexpr Duration kRestartPatience = 10s;
 
@@ -187,14 +187,14 @@ class Restore {
             witness.in_full(*cluster_), answer.ok() ? "another restore is under way there" : answer.error()));
       }
       heard = answer.ok() ? Clock::now() : heard;
-      std::this_thread::sleep_for(kPause);
-      answer = client_.ask(witness, call_of(calls::kHoldings, Json::object(), kCallLimit));
+      std::this_thread::sleep_for(kRestorePause);
+      answer = client_.ask(witness, call_of(calls::kHoldings, Json::object(), kRestoreCallLimit));
     }
   }
 
   void find_nodes() {
     const std::vector<NodeName> nodes = service::names_of(*cluster_);
-    const service::Call holdings = call_of(calls::kHoldings, Json::object(), kCallLimit);
+    const service::Call holdings = call_of(calls::kHoldings, Json::object(), kRestoreCallLimit);
     std::vector<Answer> answers = client_.ask_all(nodes, holdings);
     const Time began = Clock::now();
     // One that is starting again lets go of its address for a moment, which a busy disk makes longer.
@@ -334,13 +334,14 @@ class Restore {
       const std::vector<Answer> answers = client_.ask_all(nodes, call);
       std::erase_if(nodes, [&](const NodeName& node) { return !keeps(node, answers[&node - nodes.data()]); });
     };
-    keep_if(call_of(calls::kJoin, {{"histories", histories_}}, kCallLimit), [&](NodeName node, const Answer& told) {
-      failed.insert(failed.end(), told.ok() ? 0 : 1, node);
-      return told.ok();
-    });
+    keep_if(call_of(calls::kJoin, {{"histories", histories_}}, kRestoreCallLimit),
+            [&](NodeName node, const Answer& told) {
+              failed.insert(failed.end(), told.ok() ? 0 : 1, node);
+              return told.ok();
+            });
     for (const Time limit = Clock::now() + patience; !nodes.empty() && Clock::now() < limit;) {
-      std::this_thread::sleep_for(kPause);
-      keep_if(call_of(calls::kHoldings, Json::object(), kCallLimit),
+      std::this_thread::sleep_for(kRestorePause);
+      keep_if(call_of(calls::kHoldings, Json::object(), kRestoreCallLimit),
               [](NodeName /*node*/, const Answer& state) { return state.body.value("restarting", true); });
     }
     failed.insert(failed.end(), nodes.begin(), nodes.end());
@@ -355,7 +356,7 @@ class Restore {
         if (Clock::now() > limit) {
           fail({&witness, 1});
         }
-        std::this_thread::sleep_for(kPause);
+        std::this_thread::sleep_for(kRestorePause);
       }
     }
   }

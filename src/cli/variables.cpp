@@ -19,10 +19,10 @@ using service::Json;
 namespace http_status = service::http_status;
 
 constexpr int kUnknownOutcome = 3;
-constexpr Duration kPatience = 3 * service::kVariablesLimit;
+constexpr Duration kVariablesPatience = 3 * service::kVariablesLimit;
 
 Answer ask(const ThinOptions& options, Call call) {
-  call.timeout = kPatience;
+  call.timeout = kVariablesPatience;
   return service::ask_url(options.url, options.ca_file, options.token, call);
 }
 
@@ -78,7 +78,7 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   for (std::size_t id = 0; id < kWitnesses && !listed.ok(); ++id) {
     if (answers[id].status != 0) {
       witness = witnesses[id];
-      listed = client.ask(witness, {.path = service::kVariablesPath, .timeout = kPatience});
+      listed = client.ask(witness, {.path = service::kVariablesPath, .timeout = kVariablesPatience});
     }
   }
   VariableSpec old;
@@ -93,8 +93,8 @@ int declare_variable(const std::filesystem::path& cluster_file, VariableChange c
   const service::Query query{{"variable", options.name},
                              {"keys", fmt::to_string(options.keys)},
                              {"schema", change == VariableChange::kAdd ? options.schema : old.schema}};
-  const int status =
-      exit_status_of(client.ask(witness, {service::kDeclarePath, query, service::Method::kPost, "", kPatience}));
+  const int status = exit_status_of(
+      client.ask(witness, {service::kDeclarePath, query, service::Method::kPost, "", kVariablesPatience}));
   if (status == 0) {
     fmt::print("{:?} has {} keys. Leave the cluster file as it is.\n", options.name, options.keys);
   }

@@ -33,3 +33,12 @@ foreach(file ${files})
 endforeach()
 set_tests_properties(cluster.captures_timed cluster.evidence_timed cluster.routers_timed cluster.demo
                      PROPERTIES RUN_SERIAL ON LABELS alone)
+
+# Under a sanitizer, CI runs these, which between them start every kind of thread. before_release.sh runs the others.
+set(chosen access apply backup demo exabgp faults http inputs ipfix orders records sflow sums)
+if(TALLYCAST_SANITIZE)
+  get_directory_property(others TESTS)
+  list(TRANSFORM chosen PREPEND cluster.)
+  list(REMOVE_ITEM others ${chosen})
+  set_property(TEST ${others} APPEND PROPERTY LABELS before_release)
+endif()

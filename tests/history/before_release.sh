@@ -28,5 +28,12 @@ large=(--replicas 100 --leaves 4 --aggregators 3 --registers 1024 --rate 300 --s
 check 100-sums run "${large[@]}" --shards 2 --faults mixture,saved_then_disks_lost,switch_down,replicas_restarted
 check 100-updates run "${large[@]}" --takes updates --faults site_lost,mixture
 
+# The cluster tests that CI leaves out under the sanitizers.
+for preset in asan tsan; do
+  verdict=passed
+  ./dev "$preset" -L before_release >"$logs/$preset.log" 2>&1 || verdict=FAILED
+  echo "$preset $verdict at $SECONDS s" | tee -a "$logs/verdicts"
+done
+
 echo "The logs are in $logs."
 ! grep -q FAILED "$logs/verdicts"

@@ -11,34 +11,34 @@
 namespace tallycast::act {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using AlertJson = nlohmann::ordered_json;
 
 double to_thousandths(double value) { return std::round(value * 1000) / 1000; }
 
-Json rate_json(const detect::Rate& rate) {
+AlertJson rate_json(const detect::Rate& rate) {
   return {{"bits_per_s", std::round(rate.bits_per_s)}, {"packets_per_s", std::round(rate.packets_per_s)}};
 }
 
-Json limit_json(const detect::Rate& limit) {
-  const auto or_null = [](double value) { return value > 0 ? Json(value) : Json(); };
+AlertJson limit_json(const detect::Rate& limit) {
+  const auto or_null = [](double value) { return value > 0 ? AlertJson(value) : AlertJson(); };
   return {{"bits_per_s", or_null(limit.bits_per_s)}, {"packets_per_s", or_null(limit.packets_per_s)}};
 }
 
 }  // namespace
 
-Json kind_json(const TrafficKind& kind) {
-  Json json{{"protocol", kind.protocol ? Json(protocol_name(*kind.protocol)) : Json()},
-            {"source_port", kind.source_port ? Json(*kind.source_port) : Json()},
-            {"tcp_flags", kind.tcp_flags ? Json(flag_letters(*kind.tcp_flags)) : Json()},
-            {"fragment", kind.fragment}};
+AlertJson kind_json(const TrafficKind& kind) {
+  AlertJson json{{"protocol", kind.protocol ? AlertJson(protocol_name(*kind.protocol)) : AlertJson()},
+                 {"source_port", kind.source_port ? AlertJson(*kind.source_port) : AlertJson()},
+                 {"tcp_flags", kind.tcp_flags ? AlertJson(flag_letters(*kind.tcp_flags)) : AlertJson()},
+                 {"fragment", kind.fragment}};
   if (kind.destination_port) {
     json["destination_port"] = *kind.destination_port;
   }
   return json;
 }
 
-Json findings_json(const Findings& findings) {
-  Json json{{"victims", Json::array()}, {"kinds", Json::array()}};
+AlertJson findings_json(const Findings& findings) {
+  AlertJson json{{"victims", AlertJson::array()}, {"kinds", AlertJson::array()}};
   for (const auto& [address, share] : findings.victims) {
     json["victims"].push_back({{"address", address.to_string()}, {"share", to_thousandths(share)}});
   }
@@ -49,8 +49,8 @@ Json findings_json(const Findings& findings) {
   return json;
 }
 
-Json author_json(const Author& author) {
-  Json json = Json::object();
+AlertJson author_json(const Author& author) {
+  AlertJson json = AlertJson::object();
   for (const auto& [field, text] : {std::pair("by", author.name), {"reason", author.reason}}) {
     if (!text.empty()) {
       json[field] = text;
@@ -59,10 +59,10 @@ Json author_json(const Author& author) {
   return json;
 }
 
-Json bans_json(const BanList& list) {
-  const auto time_json = [](std::optional<Time> time) { return time ? Json(wall_time(*time)) : Json(); };
+AlertJson bans_json(const BanList& list) {
+  const auto time_json = [](std::optional<Time> time) { return time ? AlertJson(wall_time(*time)) : AlertJson(); };
   const auto terms_json = [&](const Ban& ban) {
-    Json terms{{"started", time_json(ban.started)}, {"ends", time_json(ban.ends)}};
+    AlertJson terms{{"started", time_json(ban.started)}, {"ends", time_json(ban.ends)}};
     terms.update(author_json(ban.author));
     if (ban.ordered && ban.ordered != ban.prefix) {
       terms["ordered"] = ban.ordered->to_string();
@@ -72,10 +72,12 @@ Json bans_json(const BanList& list) {
     }
     return terms;
   };
-  Json json{
-      {"bans", Json::array()}, {"exemptions", Json::array()}, {"suspended", Json::array()}, {"fresh", list.is_fresh}};
+  AlertJson json{{"bans", AlertJson::array()},
+                 {"exemptions", AlertJson::array()},
+                 {"suspended", AlertJson::array()},
+                 {"fresh", list.is_fresh}};
   for (const Ban& ban : list.bans) {
-    Json filters = Json::array();
+    AlertJson filters = AlertJson::array();
     std::ranges::transform(ban.filters, std::back_inserter(filters), kind_json);
     json["bans"].push_back({{"prefix", ban.prefix.to_string()},
                             {"by_hand", ban.by_hand},
@@ -105,34 +107,34 @@ std::optional<ingest::Prefix> prefix_of(const detect::Alert& alert, const ingest
   return alert.key ? table.prefix_of(*alert.key) : std::nullopt;
 }
 
-Json alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {
+AlertJson alert_json(const detect::Alert& alert, const ingest::PrefixTable& table, std::span<const std::string> names) {
   const std::optional<ingest::Prefix> prefix = prefix_of(alert, table);
   const detect::Alert::OfTarget* const target = alert.of_target.get();
-  Json ingresses = Json::array();
+  AlertJson ingresses = AlertJson::array();
   for (const detect::IngressShare& ingress : alert.ingresses) {
     const bool is_named = ingress.replica < names.size() && !names[ingress.replica].empty();
     ingresses.push_back({{"replica", ingress.replica},
-                         {"name", is_named ? Json(names[ingress.replica]) : Json()},
+                         {"name", is_named ? AlertJson(names[ingress.replica]) : AlertJson()},
                          {"share", to_thousandths(ingress.share)}});
   }
   using Milliseconds = std::chrono::duration<double, std::milli>;
   return {{"id", alert.id},
-          {"prefix", prefix ? Json(prefix->to_string()) : Json()},
+          {"prefix", prefix ? AlertJson(prefix->to_string()) : AlertJson()},
           {"rule", alert.rule},
           {"sum", alert.is_sum()},
           {"host", target != nullptr && target->is_host},
-          {"match", target != nullptr && !target->match.empty() ? Json(target->match) : Json()},
+          {"match", target != nullptr && !target->match.empty() ? AlertJson(target->match) : AlertJson()},
           {"active", alert.active()},
           {"rate", rate_json(alert.rate)},
           {"peak", rate_json(alert.peak)},
           {"limit", limit_json(alert.limit)},
           {"started", wall_time(alert.started)},
-          {"ended", alert.ended ? Json(wall_time(*alert.ended)) : Json()},
+          {"ended", alert.ended ? AlertJson(wall_time(*alert.ended)) : AlertJson()},
           {"fresh", alert.fresh},
-          {"age_ms", alert.age ? Json(to_thousandths(Milliseconds(*alert.age).count())) : Json()},
+          {"age_ms", alert.age ? AlertJson(to_thousandths(Milliseconds(*alert.age).count())) : AlertJson()},
           {"ingresses", std::move(ingresses)},
-          {"victims", Json::array()},
-          {"kinds", Json::array()}};
+          {"victims", AlertJson::array()},
+          {"kinds", AlertJson::array()}};
 }
 
 std::string wall_time(Time time) {

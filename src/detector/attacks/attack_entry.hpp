@@ -23,10 +23,10 @@ inline constexpr const char* kRest = "rest";
 /// Some ingress did not give its samples to this actor.
 inline constexpr const char* kPartial = "partial";
 /// The victim of an alert on one address, where the proof needed no packets.
-inline constexpr const char* kProved = "proved";
+inline constexpr const char* kProvedVictim = "proved";
 /// The first prefixes that the group of a sum had.
 inline constexpr const char* kMembers = "members";
-inline constexpr std::array kFieldsOfNodes{kClosed, kInterrupted, kExplained, kRest, kPartial, kProved, kMembers};
+inline constexpr std::array kFieldsOfNodes{kClosed, kInterrupted, kExplained, kRest, kPartial, kProvedVictim, kMembers};
 
 /// Callers get this one. It lists the ingresses whose samples a record lacks, if there are any.
 inline constexpr const char* kMissing = "missing_ingresses";

@@ -122,8 +122,9 @@ void absorb(Json& record, const Json& report) {
       record[field] = report.at(field);
     }
   }
-  if (report.contains(kProved)) {
-    record.update({{"victim", report.at(kProved)}, {"victims", {{{"address", report.at(kProved)}, {"share", 1.0}}}}});
+  if (report.contains(kProvedVictim)) {
+    record.update(
+        {{"victim", report.at(kProvedVictim)}, {"victims", {{{"address", report.at(kProvedVictim)}, {"share", 1.0}}}}});
   }
 }
 

@@ -27,7 +27,7 @@ constexpr Duration kSettlingLimit = std::chrono::seconds(3);
 constexpr Duration kRetryPause = std::chrono::milliseconds(50);
 constexpr std::size_t kLongestRequest = 100;
 constexpr std::size_t kMostValuesInOrder = 16;
-constexpr std::size_t kMostFindings = 4096;
+constexpr std::size_t kAttacksMostFindings = 4096;
 
 /// The field that stands in place of a prefix.
 const char* all_of(bool ban) { return ban ? "suspended" : "all"; }
@@ -227,7 +227,7 @@ std::vector<Json> AttacksApi::findings(std::span<const detect::Alert> alerts, co
   for (const NodeName actor : actors()) {
     std::vector<std::size_t> places;
     Json body = Json::array();
-    for (std::size_t i = 0; i < std::min(alerts.size(), kMostFindings); ++i) {
+    for (std::size_t i = 0; i < std::min(alerts.size(), kAttacksMostFindings); ++i) {
       if (found[i].empty() || found[i].contains(kPartial)) {
         places.push_back(i);
         body.push_back({raw(alerts[i].subject()), common.era, Moment::of(raised_at(alerts[i]), common).time_us,

@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kBetweenWrites = std::chrono::milliseconds(200);
-constexpr Duration kLongestWait = std::chrono::seconds(30);
+constexpr Duration kPacketBetweenWrites = std::chrono::milliseconds(200);
+constexpr Duration kPacketLongestWait = std::chrono::seconds(30);
 
 std::uint64_t serial_in(std::string_view name) {
   std::uint64_t serial = 0;
@@ -69,7 +69,7 @@ void PacketStore::put(std::uint64_t serial, const std::string& subject, std::str
   bytes_ += pcap.size() - std::exchange(file.bytes, pcap.size());
   Unwritten& change = unwritten_[serial];
   if (!change.pcap) {
-    change.due = Clock::now() + std::exchange(file.wait, std::min(2 * file.wait, kLongestWait));
+    change.due = Clock::now() + std::exchange(file.wait, std::min(2 * file.wait, kPacketLongestWait));
   }
   bytes_in_memory_ += pcap.size() - (change.pcap ? change.pcap->size() : 0);
   change.pcap = std::make_shared<const std::string>(std::move(pcap));
@@ -101,7 +101,7 @@ void PacketStore::make_room() {
 void PacketStore::keep_folder(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   for (bool is_last = false; !is_last && changed_.wait(lock, stop, [this] { return !unwritten_.empty(); });) {
-    changed_.wait_for(lock, stop, kBetweenWrites, [] { return false; });
+    changed_.wait_for(lock, stop, kPacketBetweenWrites, [] { return false; });
     is_last = stop.stop_requested();
     try {
       write_due(lock, is_last || bytes_in_memory_ > room_.bytes_in_memory / 2 ? Time::max() : Clock::now());

@@ -179,7 +179,7 @@ void Recorder::write(File& file, const Record& record, const Archive& archive, T
   Json entry = entry_for(record, id, archive, now);
   const std::optional<Prefix>& tracked = file.chronicle.tracked();
   if (!record.victim && tracked && is_one_address(*tracked) && (record.alert.proof() || !file.convicted.empty())) {
-    entry[kProved] = tracked->address().to_string();
+    entry[kProvedVictim] = tracked->address().to_string();
   }
   if (const act::Group* const group = record.alert.is_sum() ? archive.groups->named(record.alert.rule) : nullptr) {
     file.members.clear();

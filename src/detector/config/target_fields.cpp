@@ -10,7 +10,7 @@
 namespace tallycast::service {
 namespace {
 
-constexpr double kBitsInMegabit = 1e6;
+constexpr double kTargetBitsInMegabit = 1e6;
 constexpr unsigned kWidestHost = 48;
 
 /// Reads `<lead>pps` and `<lead>mbps`. False if there is neither.
@@ -18,7 +18,7 @@ bool read_rate(Section& section, const std::string& lead, Rate& rate) {
   std::optional<double> megabits;
   section.read(lead + "mbps", megabits);
   section.read(lead + "pps", rate.packets_per_s);
-  rate.bits_per_s = megabits ? *megabits * kBitsInMegabit : rate.bits_per_s;
+  rate.bits_per_s = megabits ? *megabits * kTargetBitsInMegabit : rate.bits_per_s;
   return megabits || section.has(lead + "pps");
 }
 

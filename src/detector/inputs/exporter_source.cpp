@@ -22,7 +22,7 @@ namespace {
 constexpr int kSocketBufferBytes = 4 << 20;
 /// More than the socket's buffer holds, so no backlog outlasts a pull. It stops a flood from holding the thread.
 constexpr unsigned kMaxDatagramsPerPull = 16'384;
-constexpr Duration kSweepInterval = std::chrono::milliseconds(100);
+constexpr Duration kExporterSweepInterval = std::chrono::milliseconds(100);
 
 Descriptor listen_on(const std::string& text, std::string_view protocol, bool may_be_in_use = false) {
   const std::optional<HostPort> parts = HostPort::split(text);
@@ -98,7 +98,7 @@ void ExporterSource::read(Time now, Tally& tally) {
   }
   (is_backlog ? tally.counters().skipped : tally.counters().dropped) += new_drops();
   if (now >= next_sweep_) {
-    next_sweep_ = now + kSweepInterval;
+    next_sweep_ = now + kExporterSweepInterval;
     for (const Router& router : options_.routers->all()) {
       if (tally.gates().is_counted_here(router.name)) {
         left_.erase(router.name);

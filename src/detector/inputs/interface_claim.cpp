@@ -24,7 +24,7 @@ namespace {
 constexpr std::size_t kDigits = 16;
 
 /// How long either side of an offer waits for the other.
-constexpr timeval kPatience{.tv_sec = 1};
+constexpr timeval kInterfacePatience{.tv_sec = 1};
 
 /// A new socket to which `call` has given the claim's name. It is closed if the call fails. Each type has its own
 /// names, so an offer is a socket of packets with the name of its claim.
@@ -34,7 +34,7 @@ Descriptor socket_by(decltype(::connect) call, std::string_view cluster, const s
   fmt::format_to_n(&name.sun_path[1], sizeof name.sun_path - 1, "tallycast/{}/{}",
                    sha256_hex({std::as_bytes(std::span(cluster))}).substr(0, kDigits), first_name_of(interface));
   Descriptor socket(checked(::socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "cannot make a Unix socket"));
-  ::setsockopt(socket.fd(), SOL_SOCKET, SO_SNDTIMEO, &kPatience, sizeof kPatience);
+  ::setsockopt(socket.fd(), SOL_SOCKET, SO_SNDTIMEO, &kInterfacePatience, sizeof kInterfacePatience);
   return call(socket.fd(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0 ? std::move(socket)
                                                                                        : Descriptor(-1);
 }
@@ -62,8 +62,6 @@ struct Grant {
   }
 };
 
-Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
-
 /// It is never too early, and a step of the wall clock cannot make it late.
 Time time_of(Duration stamp) {
   const Duration ahead = std::clamp<Duration>(stamp - wall_clock(), {}, 2 * kHandoverLead);
@@ -88,7 +86,7 @@ std::vector<std::string> rivals_of(std::string_view cluster, const std::string& 
 Descriptor ask(const Descriptor& giver, Duration& stamp) {
   pollfd answer{giver.fd(), POLLIN};
   if (::send(giver.fd(), &stamp, sizeof stamp, MSG_NOSIGNAL) > 0) {
-    ::poll(&answer, 1, static_cast<int>(kPatience.tv_sec * 1000));
+    ::poll(&answer, 1, static_cast<int>(kInterfacePatience.tv_sec * 1000));
   }
   // An answer has now either come, or cannot be sent.
   ::shutdown(giver.fd(), SHUT_RD);
@@ -125,7 +123,7 @@ InterfaceOffer::InterfaceOffer(std::string_view cluster, const std::string& inte
 
 void InterfaceOffer::answer(const Descriptor& taker, int claim, Duration lead, const LetGo& let_go) {
   Duration wish{};
-  ::setsockopt(taker.fd(), SOL_SOCKET, SO_RCVTIMEO, &kPatience, sizeof kPatience);
+  ::setsockopt(taker.fd(), SOL_SOCKET, SO_RCVTIMEO, &kInterfacePatience, sizeof kInterfacePatience);
   if (::recv(taker.fd(), &wish, sizeof wish, 0) != sizeof wish) {
     return;
   }

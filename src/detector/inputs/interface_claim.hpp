@@ -14,6 +14,9 @@
 
 namespace tallycast::ingest {
 
+/// The kernel stamps frames by it.
+inline Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
+
 /// Where a handover has more than two sides, its moment lies this far ahead, so that all can learn of it.
 inline constexpr Duration kHandoverLead = std::chrono::seconds(1);
 

@@ -31,8 +31,6 @@ constexpr Duration kLongestInKernel = std::chrono::milliseconds(100);
 /// Network cards take frames that are a little over the MTU.
 constexpr int kMtuSlackBytes = 512;
 
-Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
-
 /// False if the frame's packets cannot be told apart. The kernel may have joined those of a UDP tunnel, or those in it.
 bool split_merged(Packet& packet, const FrameRing::Arrival& frame) {
   const bool is_inner = packet.captured.data() != frame.packet.captured.data();

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* kCachePath = "/v1/peer/prefixes/cache";
 constexpr Duration kChangeLimit = 3s;
-constexpr Duration kFollowLimit = 10s;
+constexpr Duration kPrefixFollowLimit = 10s;
 /// A silent node must not hold up another's start for long.
 constexpr Duration kLendLimit = 300ms;
 constexpr std::size_t kMostLenders = 8;
@@ -118,7 +118,7 @@ std::vector<NodeName> followers_of(const Cluster& cluster) {
 }
 
 std::vector<NodeName> await_followers(const Settings& settings, std::vector<NodeName> behind, std::size_t changes) {
-  for (const Time deadline = Clock::now() + kFollowLimit; !behind.empty() && Clock::now() < deadline;) {
+  for (const Time deadline = Clock::now() + kPrefixFollowLimit; !behind.empty() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
     const auto answers = Client(settings.cluster).ask_all(behind, {.path = "/v1/status"});
     const std::vector<NodeName> asked = std::exchange(behind, {});

@@ -24,7 +24,7 @@ using ingest::KeyLog;
 using ingest::KeyRecord;
 using ingest::PrefixTable;
 
-constexpr Duration kFollowEvery = 500ms;
+constexpr Duration kPrefixFollowEvery = 500ms;
 /// A replica holds a shard's counts back until it has read the shard once.
 constexpr Duration kRetryEvery = 50ms;
 constexpr Duration kReadLimit = 5s;
@@ -263,7 +263,7 @@ void PrefixMap::run(std::uint8_t shard, const std::stop_token& stop) {
     }
     std::unique_lock lock(mutex_);
     failures_[shard] = failure;
-    resting_.wait_for(lock, stop, was_answered ? kFollowEvery : kRetryEvery,
+    resting_.wait_for(lock, stop, was_answered ? kPrefixFollowEvery : kRetryEvery,
                       [&] { return std::exchange(heeded, hurried_) != hurried_; });
   }
 }
@@ -322,7 +322,7 @@ bool PrefixMap::follow(std::uint8_t shard, Duration limit) {
   // Counts that are held for this shard may belong to a prefix whose key is in another.
   for (std::uint8_t other = 0; is_first && other < settings_->cluster.shards; ++other) {
     if (other != shard && !before->shards[other].is_confirmed) {
-      if (std::optional<CellLog> also = fetch(other, kFollowEvery)) {
+      if (std::optional<CellLog> also = fetch(other, kPrefixFollowEvery)) {
         logs.emplace(other, *std::move(also));
       }
     }
@@ -399,8 +399,8 @@ bool PrefixMap::introduce_others(std::uint8_t shard) const {
       has_any = true;
     }
   }
-  return now->table->is_confirmed() &&
-         (!has_any || announce_log_versions(host_.register_of(shard), versions, Announce::kIfUnknown, kFollowEvery));
+  return now->table->is_confirmed() && (!has_any || announce_log_versions(host_.register_of(shard), versions,
+                                                                          Announce::kIfUnknown, kPrefixFollowEvery));
 }
 
 std::pair<std::uint64_t, std::optional<Duration>> PrefixMap::last_read(std::uint8_t shard) const {
@@ -432,7 +432,7 @@ std::optional<CellLog> PrefixMap::fetch(std::uint8_t shard, Duration limit) {
   }
   // No other shard waits long for the first.
   if (shard != 0 && was_read && log.head().version != version) {
-    host_.follow_rules(kFollowEvery);
+    host_.follow_rules(kPrefixFollowEvery);
   }
   return log;
 }
@@ -570,7 +570,7 @@ void PrefixMap::keep(std::span<const KeyRecord> presumed, const PrefixTable& aft
     }
     kept_->lost_list.store(std::move(lines));
     // The old cache is the only other record of them.
-    kept_->lost_list.await(kFollowEvery);
+    kept_->lost_list.await(kPrefixFollowEvery);
   }
   kept_->cache.store(cache());
 }
@@ -686,7 +686,7 @@ std::optional<PrefixMap::Outcome> PrefixMap::change_a_shard(Changing& call, cons
   }
   if (!records.empty()) {
     // Any rules that come after these are followed by a fence.
-    host_.follow_rules(2 * kFollowEvery);
+    host_.follow_rules(2 * kPrefixFollowEvery);
     call.check(*now.table, now.table->with(records));
     require_room(now, records);
   }

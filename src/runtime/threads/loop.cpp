@@ -17,7 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Input that never lets up must not starve the timers, or a reader who waits for the lock.
-constexpr Duration kMostReceiving = 6ms;
+constexpr Duration kMostLoopReceiving = 6ms;
 /// Callers who keep coming must not starve the timers either.
 constexpr Duration kMostGivingWay = 20ms;
 constexpr Duration kStaleLook = 1ms;
@@ -243,7 +243,7 @@ bool Loop::receive(Queue queue, Time& limit) {
     }
     const Time done = Clock::now();
     began = std::min(began, done);
-    limit = std::min(limit, began + kMostReceiving);
+    limit = std::min(limit, began + kMostLoopReceiving);
     // An answer that came in the meantime must be seen before its timer is, or a busy node would only add to its load.
     const bool more = is_full || done - began > kStaleLook;
     if (!more || done >= limit) {

@@ -8,7 +8,7 @@ namespace tallycast {
 namespace {
 
 /// From each socket in a turn, so that no flood of updates holds up a signal or a rise for longer.
-constexpr Duration kMostReceiving = std::chrono::milliseconds(1);
+constexpr Duration kMostSwitchReceiving = std::chrono::milliseconds(1);
 constexpr std::size_t kPortsPerSender = 50;
 /// A port that meters costs a send in every batch, and signals that fill a sender leave nothing for the updates.
 constexpr std::size_t kMetersPerSender = 14;
@@ -46,9 +46,9 @@ void SwitchLoop::take_input(bool with_updates) {
     return receive(queue, limit);
   };
   read(SwitchQueues::kStrangers, {});
-  const bool is_unfinished = !with_updates || read(SwitchQueues::kUpdates, kMostReceiving);
-  read(SwitchQueues::kSignals, kMostReceiving);
-  read(SwitchQueues::kRises, kMostReceiving);
+  const bool is_unfinished = !with_updates || read(SwitchQueues::kUpdates, kMostSwitchReceiving);
+  read(SwitchQueues::kSignals, kMostSwitchReceiving);
+  read(SwitchQueues::kRises, kMostSwitchReceiving);
   end_receiving(is_unfinished);
 }
 

@@ -1,13 +1,28 @@
 # Each mutant is the scripted tests linked with an edited copy of a source file, which takes the place of the library's
 # own. Its test passes only if a checker then reports the named promise as broken.
 
+# The same files are in the list of compile commands already.
+set(CMAKE_EXPORT_COMPILE_COMMANDS OFF)
+
+# A file can be replaced only in a library that has an object for each.
+get_target_property(sources tallycast_library SOURCES)
+list(FILTER sources EXCLUDE REGEX "/src/c/")
+add_library(library_by_file STATIC EXCLUDE_FROM_ALL ${sources})
+tallycast_defaults(library_by_file)
+target_compile_options(library_by_file PRIVATE -O1 -w)
+target_link_libraries(library_by_file PUBLIC Threads::Threads fmt::fmt absl::flat_hash_set absl::flat_hash_map
+                                             absl::random_distributions OpenSSL::Crypto isal tomlplusplus::tomlplusplus)
+
 file(GLOB scripts CONFIGURE_DEPENDS ../*rules_test.cpp)
 add_library(mutant_scripts OBJECT EXCLUDE_FROM_ALL ${scripts} ../signals_test.cpp)
 tallycast_defaults(mutant_scripts)
-target_link_libraries(mutant_scripts PUBLIC tallycast_simulator GTest::gtest_main)
-# The same file is in the list of compile commands already.
-set(CMAKE_EXPORT_COMPILE_COMMANDS OFF)
-set_target_properties(mutant_scripts PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
+target_compile_options(mutant_scripts PRIVATE -O1)
+target_include_directories(mutant_scripts PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+# As files, since the targets would bring the usual library with them.
+foreach(module tallycast_simulator tallycast_testing tallycast_workload)
+  target_link_libraries(mutant_scripts PUBLIC $<TARGET_FILE:${module}>)
+endforeach()
+target_link_libraries(mutant_scripts PUBLIC library_by_file GTest::gtest_main)
 
 add_custom_target(mutants)
 add_test(NAME mutants.build COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)

@@ -318,7 +318,7 @@ void OverloadRun::lose() {
 }
 
 void OverloadRun::calm_down() {
-  constexpr Duration kSteady = 200ms;
+  constexpr Duration kOverloadSteady = 200ms;
   world_->tell("the load is ordinary again");
   const Time began = world_->now();
   Time normal_since = began;
@@ -328,9 +328,9 @@ void OverloadRun::calm_down() {
       complaint = std::move(now_wrong);
       normal_since = world_->now();
     }
-    return world_->now() - normal_since >= kSteady;
+    return world_->now() - normal_since >= kOverloadSteady;
   };
-  if (!simulation_->run_until(steady, kDrainBound + kSteady)) {
+  if (!simulation_->run_until(steady, kDrainBound + kOverloadSteady)) {
     throw Violation("P10", "{} s after the overload, {}", kDrainBound / 1s, complaint);
   }
   world_->tell("the cluster returned to normal after {:.1f} ms", to_ms(normal_since - began));

@@ -7,7 +7,7 @@ namespace tallycast::sim {
 namespace {
 
 /// Coding a rollup takes a turn for each segment, and signing it a few more.
-constexpr unsigned kMostSpins = 2000;
+constexpr unsigned kMostSumsSpins = 2000;
 
 }  // namespace
 
@@ -109,7 +109,7 @@ void SumsThread::turn() {
     }
   }
   spins_ = due <= now + kAtLeisure && !had_input ? spins_ + 1 : 0;
-  if (spins_ > kMostSpins) {
+  if (spins_ > kMostSumsSpins) {
     throw Violation("bounds", "the second thread of {} spins", name_of(process_->node()));
   }
   if (due != kNever) {

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMostWakeDelay = 60us;
 constexpr unsigned kMostSpins = 200;
 /// As in the runtime: how much a node receives before it reads its clock again, and before it runs its timers.
-constexpr Duration kMostInBatch = 1ms;
+constexpr Duration kLongestBatch = 1ms;
 constexpr Duration kMostReceiving = 6ms;
 /// As in a TrainQueue.
 constexpr std::size_t kMostPassed = 4096;
@@ -154,7 +154,7 @@ Duration Thread::receive_some(Lane of_socket) {
   const std::optional<Capacity>& capacity = world_->plan.capacity;
   const Time now = local_now();
   Duration work{};
-  for (Inbox& box = inbox(of_socket); !box.packets.empty() && work < kMostInBatch; box.packets.pop_front()) {
+  for (Inbox& box = inbox(of_socket); !box.packets.empty() && work < kLongestBatch; box.packets.pop_front()) {
     const auto& [packet, came] = box.packets.front();
     if (world_->now() >= world_->telling.datagrams_from) {
       world_->tell("  {} gets from {}: {}", name_of(node_), name_of(packet.from), describe(packet.frame()));

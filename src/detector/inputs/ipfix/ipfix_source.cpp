@@ -11,7 +11,7 @@
 namespace tallycast::ingest {
 namespace {
 
-constexpr ExporterSource::Protocol kProtocol{
+constexpr ExporterSource::Protocol kFlowProtocol{
     .name = "IPFIX",
     .expected = "IPFIX or NetFlow 9 or 5, or is damaged. sFlow needs an [[input]] with sflow.",
     .unreadable_cause = "ipfix_unreadable"};
@@ -56,7 +56,7 @@ struct FlowRouter {
 
 class IpfixSource final : public DecodingSource<FlowRouter> {
  public:
-  explicit IpfixSource(const ExporterOptions& options) : DecodingSource(kProtocol, options) {}
+  explicit IpfixSource(const ExporterOptions& options) : DecodingSource(kFlowProtocol, options) {}
 
  private:
   bool take(const Delivery& delivery, Time now, Tally& tally) override {

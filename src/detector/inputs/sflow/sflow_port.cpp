@@ -8,7 +8,7 @@
 namespace tallycast::ingest {
 namespace {
 
-constexpr std::uint32_t kLargestGap = 1U << 20U;
+constexpr std::uint32_t kLargestPortGap = 1U << 20U;
 constexpr Duration kShortestRound = std::chrono::milliseconds(500);
 /// The first round leaves time for a sparser sampler to show itself.
 constexpr Duration kFirstRound = std::chrono::milliseconds(1500);
@@ -22,7 +22,7 @@ bool is_below(std::uint32_t one, std::uint32_t other) { return static_cast<std::
 SflowPort::News SflowPort::add(const FlowSample& sample, bool is_overtaken, Time now) {
   const std::optional<std::uint32_t> previous = std::exchange(sequence_, sample.sequence);
   News news{.is_numbered = previous ? *previous != sample.sequence : sample.sequence > 1};
-  const bool follows = sample.pool == 0 || sample.sequence - previous.value_or(0) - 1 < kLargestGap;
+  const bool follows = sample.pool == 0 || sample.sequence - previous.value_or(0) - 1 < kLargestPortGap;
   if (sample.drops > drops_ && follows) {
     news.drops = sample.drops - drops_;
   }

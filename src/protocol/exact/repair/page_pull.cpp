@@ -8,9 +8,9 @@
 namespace tallycast {
 namespace {
 
-constexpr double kLeastWindow = 2;
+constexpr double kLeastPages = 2;
 /// What a socket can hold. A far node may have this many on their way for each timers::kAssumedRoundTrip.
-constexpr double kMostWindow = 1024;
+constexpr double kMostPages = 1024;
 /// For each page that arrives, and each that is lost with or without a queue.
 constexpr double kFirstGrowth = 0.5;
 constexpr double kGrowth = 0.125;
@@ -79,7 +79,7 @@ void PullPace::on_arrived(Time asked) {
   if (queue_ <= timers::kMostQueueing || window_ < kFirstWindow / 4) {
     const double distance = round_trip_ ? 1.0 * quickest_.least() / timers::kAssumedRoundTrip : 0;
     window_ += starting_ ? kFirstGrowth : std::max(kGrowth, 1 / window_);
-    window_ = std::min(window_, kMostWindow * std::max(1.0, distance));
+    window_ = std::min(window_, kMostPages * std::max(1.0, distance));
   }
 }
 
@@ -93,7 +93,7 @@ void PullPace::on_lost(Time asked, Time now) {
   // One round trip's losses can be many times the window that would have fitted.
   if (asked > round_began_) {
     round_began_ = now;
-    least_in_round_ = std::max(kLeastWindow, window_ / 2);
+    least_in_round_ = std::max(kLeastPages, window_ / 2);
     lost_in_round_ = 0;
   }
   overflowed_at_ = ++lost_in_round_ >= kFirstWindow * kGrowth ? now : overflowed_at_;
@@ -104,7 +104,7 @@ void PullPace::on_lost(Time asked, Time now) {
 void PullPace::back_off(Time now) {
   if (now - backed_off_ >= round_trip_.value_or(Duration{})) {
     backed_off_ = now;
-    window_ = std::max(kLeastWindow, window_ * 3 / 4);
+    window_ = std::max(kLeastPages, window_ * 3 / 4);
   }
 }
 

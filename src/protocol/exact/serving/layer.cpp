@@ -11,7 +11,7 @@ namespace tallycast {
 namespace {
 
 /// In all buckets together.
-constexpr std::size_t kMostWaiting = std::size_t{2} << 20U;
+constexpr std::size_t kMostUnmerged = std::size_t{2} << 20U;
 /// With an entry for every cache line, fetching the whole segment ahead pays.
 constexpr std::size_t kKeysInLine = kCacheLine / sizeof(std::uint32_t);
 constexpr std::size_t kWriteAhead = 48;
@@ -125,7 +125,7 @@ TALLYCAST_CLONES void move_counts(std::span<Counts> from, std::uint32_t* __restr
 /// An odd size keeps the buckets' ends out of each other's way in the cache.
 std::size_t bucket_size_for(const Segments& segments) {
   return std::min(
-             {kMostWaiting / segments.all().size(), std::size_t{segments.keys()}, std::size_t{Segment::kMostKeys}}) |
+             {kMostUnmerged / segments.all().size(), std::size_t{segments.keys()}, std::size_t{Segment::kMostKeys}}) |
          31U;
 }
 

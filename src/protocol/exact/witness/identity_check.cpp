@@ -12,7 +12,7 @@
 namespace tallycast {
 namespace {
 
-constexpr Duration kAskInterval = std::chrono::milliseconds(5);
+constexpr Duration kIdentityAskInterval = std::chrono::milliseconds(5);
 
 auto given(const std::array<std::optional<Identity>, kWitnesses>& answers) {
   return answers | std::views::filter([](const auto& answer) { return answer.has_value(); }) |
@@ -266,7 +266,7 @@ Time IdentityCheck::poll(Time now) {
         context_->send(node_id(Role::kWitness, witness), describe());
       }
     }
-    ask_due_ = now + kAskInterval;
+    ask_due_ = now + kIdentityAskInterval;
   }
   return ask_due_;
 }

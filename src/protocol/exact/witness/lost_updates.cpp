@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 /// Those that answer first may have no mark. So the rest get the time in which one with the longest round trip could
 /// answer one of five questions.
 constexpr Duration kBriefWait = 500ms + timers::kHeartbeat;
-constexpr Duration kAskInterval = 20ms;
+constexpr Duration kLostAskInterval = 20ms;
 
 /// How far the publisher had seen the stream saved, by the last update that waits behind a hole.
 std::uint64_t saved_by_its_word(const Stream& stream) {
@@ -159,7 +159,7 @@ bool LostUpdates::waits() const {
 void LostUpdates::ask(NodeId node) { context_->send(node, Published{.token = token_}); }
 
 void LostUpdates::ask_all(Time now) {
-  ask_due_ = now + (is_known() || needs_replicas_ ? timers::kHeartbeat : kAskInterval);
+  ask_due_ = now + (is_known() || needs_replicas_ ? timers::kHeartbeat : kLostAskInterval);
   if (!is_known()) {
     std::ranges::for_each(unheard(), [this](std::uint16_t replica) { ask(node_id(Role::kReplica, replica)); });
     return;

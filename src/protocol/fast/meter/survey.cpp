@@ -21,12 +21,12 @@ constexpr std::uint32_t kPhaseStep = 0x9E37'79B9;
 constexpr double kMomentS = 0.01;
 constexpr std::size_t kMostBursts = 4;
 
-constexpr std::size_t kRun = 16;
+constexpr std::size_t kSurveyRun = 16;
 
 /// Where the first run from `first` on begins that may have a record which passes either figure.
 TALLYCAST_CLONES std::size_t skip_small(const Slice& slice, std::size_t first, Amount least) {
-  for (; first + kRun <= slice.size(); first += kRun) {
-    std::array<std::uint64_t, kRun> words{};
+  for (; first + kSurveyRun <= slice.size(); first += kSurveyRun) {
+    std::array<std::uint64_t, kSurveyRun> words{};
     std::memcpy(words.data(), &slice.records[first * DatedCounts::kBytes], sizeof(words));
     int found = 0;
     for (const std::uint64_t word : words) {
@@ -81,8 +81,8 @@ void Survey::add(const Slice& slice, Time now) {
   }
   const float phase = static_cast<float>(phase_ += kPhaseStep) * 0x1p-32F;
   const Amount least{step_.bytes * phase, step_.packets * phase};
-  for (std::size_t index = 0; (index = index % kRun == 0 ? skip_small(slice, index, least) : index) < slice.size();
-       ++index) {
+  for (std::size_t index = 0;
+       (index = index % kSurveyRun == 0 ? skip_small(slice, index, least) : index) < slice.size(); ++index) {
     const DatedCounts record = slice[index];
     if ((record.bytes() > least.bytes || record.packets() > least.packets) && raw(record.key()) < kMaxKeys) {
       ++taken_;
