@@ -28,6 +28,8 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [register](register.md) | The few things that must be agreed are cells at the witnesses, and the caller proposes. |
 | [histories-and-marks](histories-and-marks.md) | Only a command begins a history, and replicas' marks show when folders are old. |
 | [backup-and-restore](backup-and-restore.md) | A backup is one saved cut from any node that holds it, and a restore is one rename at each witness. |
+| [whole-publishes](whole-publishes.md) | The updates of a call wait for each other before they are applied, so no disk or total has a part of one. |
+| [probed-sizes](probed-sizes.md) | A size of datagram is used only while its probes come back. |
 
 ## The fast lane
 
@@ -96,6 +98,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [giving-data-up](giving-data-up.md) | Only an explicit act that names its shards gives saved data up. |
 | [background-copies](background-copies.md) | A node takes a change first, and stores its copy in the background. |
 | [witnesses-apart](witnesses-apart.md) | Witnesses that cannot hear each other overhear the Progress that the switches bring. |
+| [copied-folders](copied-folders.md) | A witness's folder records its inodes and birth times, so that a copy counts as lost. |
 
 ## Speed
 
@@ -131,7 +134,6 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [whom-to-ban](whom-to-ban.md) | An address is banned on proof of its own rate, from the samples of all ingresses. |
 | [leases](leases.md) | Routes are a desired state that every actor announces, under a lease. |
 | [true-to-the-routers](true-to-the-routers.md) | The bridge reads ExaBGP's table before it changes anything, and is judged by FRR and GoBGP. |
-| [keeping-the-list](replaced/keeping-the-list.md) | The bridge keeps ExaBGP's list of routes until the routers are sent an update that is not its own. |
 | [actors-that-disagree](actors-that-disagree.md) | Only bans that all actors' rules allow are in force, and the host that banned also unbans. |
 | [rules-for-parts](rules-for-parts.md) | Part of a tracked prefix can be allowed but not limited, and a backlog in the totals proves nothing. |
 | [victims](victims.md) | Ingresses always keep a sample of packets, from which the actors name the victim. Its bans by share were **replaced** by whom-to-ban. |
@@ -146,12 +148,17 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [history](history.md) | Past attacks can be searched, and keep their rates and packets on bounded disk. |
 | [terms-by-address](terms-by-address.md) | An address's limits and response come from one place. |
 | [doubt-and-neighbours](doubt-and-neighbours.md) | Doubt about a host never counts against its neighbours. |
-| [stored-proofs](replaced/stored-proofs.md) | Actors store proofs, and derive the bans from them. |
 | [orders-as-given](orders-as-given.md) | An order is kept under the prefix that was typed. |
-| [owners](owners.md) | Each datagram of an exporter counts once, under a grant or a claim. |
 | [lives-of-flow-exporters](lives-of-flow-exporters.md) | A template or a rate belongs to one life and one scope of its exporter. |
-| [lifted-for-good](replaced/lifted-for-good.md) | A proof remembers what rules have lifted. |
 | [records-of-attacks](records-of-attacks.md) | A record of an attack has its own traffic's figures. |
+| [declared-owners](declared-owners.md) | The operator names each router's owner. A move is an apply, and the old owner passes on its last numbers. |
+| [declared-measuring](declared-measuring.md) | A router's declaration decides its directions, rate and times. |
+| [own-ring](own-ring.md) | An interface is read without libpcap, for merged segments, departures and long headers. |
+| [prefix-versions](prefix-versions.md) | A starting replica learns when its copy of another shard's prefixes is old. |
+| [bans-as-leases](bans-as-leases.md) | A ban is decided once, on a declared unit, and its linger runs only while its ingresses are heard. |
+| [grants](grants.md) | An actor that is cut off starts no ban, and only every actor's word confirms an unban. The model broke the plan to confirm by a quorum and a wait. |
+| [own-exabgp](own-exabgp.md) | An ExaBGP with any other source of routes is refused, in place of telling its routes apart. |
+| [records-by-traffic-time](records-by-traffic-time.md) | Ingresses push dated samples, and records wait for all of them. |
 
 ## The program
 
@@ -165,10 +172,10 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [safe-guest](safe-guest.md) | The library takes no signals and fails cleanly after a fork. Clocks, captures and routes are trusted only on evidence. |
 | [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
-| [stamped-files](replaced/stamped-files.md) | Each file names its revision, and nodes remember revoked tokens. |
 | [followed-variables](followed-variables.md) | Every replica follows the list of variables. |
 | [versioned-prefix-changes](versioned-prefix-changes.md) | A change of prefixes names the version that its command saw. |
-| [relocations](replaced/relocations.md) | A restore moves nodes, and makes no revision. |
+| [one-configuration](one-configuration.md) | The applied revision is the only configuration, and a starting node catches up before it takes a token. |
+| [idempotency-keys](idempotency-keys.md) | `Idempotency-Key` is refused, since it could not be kept. |
 
 ## Evidence
 
@@ -210,6 +217,12 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [acting-once](replaced/acting-once.md) | A few actors recorded their bans in a replicated variable. **Replaced** by leases. |
 | [peers](replaced/peers.md) | The brokers shared our generator, merge and detector, and were tuned before they were compared. **Replaced** by summing-tier. |
 | [one-receipt-a-tick](replaced/one-receipt-a-tick.md) | Witnesses sent each block of publishers one receipt a tick. **Replaced** by digest. |
+| [keeping-the-list](replaced/keeping-the-list.md) | The bridge keeps ExaBGP's list of routes until the routers are sent an update that is not its own. **Replaced** by own-exabgp. |
+| [stored-proofs](replaced/stored-proofs.md) | Actors store proofs, and derive the bans from them. **Replaced** by bans-as-leases. |
+| [lifted-for-good](replaced/lifted-for-good.md) | A proof remembers what rules have lifted. **Replaced** by bans-as-leases. |
+| [stamped-files](replaced/stamped-files.md) | Each file names its revision, and nodes remember revoked tokens. **Replaced** by one-configuration. |
+| [relocations](replaced/relocations.md) | A restore moves nodes, and makes no revision. **Replaced** by one-configuration. |
+| [owners-by-trails](replaced/owners-by-trails.md) | Each datagram of an exporter counted once, under a grant or a claim. **Replaced** by declared-owners. |
 
 ## Logs of runs
 
@@ -247,3 +260,11 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [seeds-0.5.0](runs/seeds-0.5.0.md) | Every failing seed of 0.5.0 is listed with its cause, and so are those that are open. |
 | [seeds-0.9.2](runs/seeds-0.9.2.md) | Fresh seeds on 0.9.2. |
 | [thirty-seeds](runs/thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
+| [changed-tests-owners](runs/changed-tests-owners.md) | The tests that 0.10.0 removed or changed for routers' owners. |
+| [changed-tests-flows](runs/changed-tests-flows.md) | The tests that 0.10.0 removed or changed for the decoding of flows. |
+| [changed-tests-leases](runs/changed-tests-leases.md) | The tests that 0.10.0 removed or changed for leases. |
+| [changed-tests-actors](runs/changed-tests-actors.md) | The tests that 0.10.0 removed or changed for grants and ExaBGP. |
+| [changed-tests-records](runs/changed-tests-records.md) | The tests that 0.10.0 removed or changed for records of attacks. |
+| [changed-tests-config](runs/changed-tests-config.md) | The tests that 0.10.0 removed or changed for the one configuration. |
+| [changed-tests-saving](runs/changed-tests-saving.md) | The tests that 0.10.0 removed or changed for copied folders and whole publishes. |
+| [changed-tests-paths](runs/changed-tests-paths.md) | The tests that 0.10.0 removed or changed for interfaces and paths. |

@@ -64,7 +64,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 137 | [The threat model understated what the API token can do](137-threat-model-and-token.md) | fixed |
 | 139 | [An unban script that fails is never run again](139-failed-unban-not-retried.md) | fixed |
 | 140 | [A large cluster whose switches dropped datagrams collapsed for good](140-collapse-under-dropping-switches.md) | no longer shows |
-| 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | partly fixed |
+| 141 | [Totals do not converge while every witness is dead](141-no-convergence-without-witnesses.md) | assumption |
 | 142 | [Totals take over a second to converge after heavy loss](142-slow-convergence-after-loss.md) | partly fixed |
 | 144 | [Traffic under the limit was flagged as it moved during a stall](144-moving-traffic-in-a-stall.md) | fixed |
 | 147 | [A stop can drop counts, and the destructor says nothing](147-stop-drops-counts.md) | fixed |
@@ -72,7 +72,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 149 | [A forked or restored process repeats its nonces](149-fork-repeats-nonces.md) | fixed |
 | 150 | [Memory grows with restarts](150-memory-grows-with-restarts.md) | open |
 | 151 | [A witness that needs a snapshot under load may never catch up](151-witness-snapshot-under-load.md) | fixed |
-| 152 | [A script or a JSON line is repeated when an actor stalls or dies](152-two-actors-run-one-unban.md) | partly fixed |
+| 152 | [A script or a JSON line is repeated when an actor stalls or dies](152-two-actors-run-one-unban.md) | assumption |
 | 153 | [Keys that 0.3.0 reused can show wrong totals after a loss](153-reused-keys-after-partial-loss.md) | fixed |
 | 154 | [An added ingress is never asked for repairs, and a retired one still is](154-peers-listed-once.md) | fixed |
 | 155 | [A fresh answer does not name a publisher whose counts are late](155-open-seeds.md) | fixed |
@@ -429,27 +429,27 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 3028 | [An absolute HTTP target gets 404](3028-absolute-target-not-found.md) | fixed |
 | 3031 | [An unban can be undone with no disk lost](3031-two-stores-confirm-orders.md) | fixed |
 | 3036 | [A group's sum is missed, and an added prefix is banned for it](3036-sum-taken-for-a-grown-key.md) | fixed |
-| 3037 | [False flags and unproved bans after all three folders were lost](3037-false-flags-after-three-empty-folders.md) | partly fixed |
-| 4001 | [A flag comes late through two opposite queues](4001-flag-comes-late-through-two-opposite-queues.md) | partly fixed |
+| 3037 | [False flags and unproved bans after all three folders were lost](3037-false-flags-after-three-empty-folders.md) | fixed |
+| 4001 | [A flag comes late through two opposite queues](4001-flag-comes-late-through-two-opposite-queues.md) | assumption |
 | 4002 | [Moving an input to an overlapping interface loses traffic](4002-moving-input-to-overlapping-interface-loses-traffic.md) | fixed |
 | 4003 | [A node with an empty folder accepts a revoked token](4003-node-with-empty-folder-accepts-revoked-token.md) | fixed |
-| 4004 | [A ban was once lifted under load](4004-ban-once-lifted-under-load.md) | open |
-| 4005 | [Bans outlast their traffic, or lapse during it](4005-bans-outlast-their-traffic-or-lapse-during-it.md) | open |
+| 4004 | [A ban was once lifted under load](4004-ban-once-lifted-under-load.md) | fixed |
+| 4005 | [Bans outlast their traffic, or lapse during it](4005-bans-outlast-their-traffic-or-lapse-during-it.md) | fixed |
 | 4006 | [Stale answers go unnamed under extreme load](4006-stale-answers-go-unnamed-under-extreme-load.md) | partly fixed |
 | 4007 | [A flood was missed after a leaf returned](4007-flood-missed-after-leaf-returned.md) | open |
-| 4008 | [A restarted replica lacks its routers' templates](4008-restarted-replica-lacks-its-routers-templates.md) | open |
+| 4008 | [A restarted replica lacks its routers' templates](4008-restarted-replica-lacks-its-routers-templates.md) | fixed |
 | 4009 | [Some replicas miss added variables and revisions](4009-some-replicas-miss-added-variables-and-revisions.md) | open |
-| 4010 | [One flood once gave two records](4010-one-flood-once-gave-two-records.md) | partly fixed |
-| 4011 | [A ban ends while its ingresses cannot be reached](4011-ban-ends-while-its-ingresses-cannot-be-reached.md) | open |
-| 4012 | [An exempt address is banned while witnesses are away](4012-exempt-address-banned-while-witnesses-away.md) | partly fixed |
-| 4013 | [A flow record with a wrong start bans harmless traffic](4013-flow-record-with-wrong-start-bans-harmless-traffic.md) | partly fixed |
-| 4014 | [Half of a biflow is not counted](4014-half-of-biflow-not-counted.md) | partly fixed |
-| 4015 | [A router with two agent addresses counts twice](4015-router-with-two-agent-addresses-counts-twice.md) | partly fixed |
-| 4016 | [A change of owner loses or doubles samples](4016-change-of-owner-loses-or-doubles-samples.md) | partly fixed |
-| 4017 | [Unsynchronised clocks misdate traffic](4017-unsynchronised-clocks-misdate-traffic.md) | partly fixed |
-| 4018 | [An unban withdraws the operator's own route](4018-unban-withdraws-operators-own-route.md) | partly fixed |
-| 4019 | [A starting replica saves traffic under another prefix](4019-starting-replica-saves-traffic-under-another-prefix.md) | partly fixed |
-| 4020 | [Several old folders turn saved totals back](4020-several-old-folders-turn-saved-totals-back.md) | open |
+| 4010 | [One flood once gave two records](4010-one-flood-once-gave-two-records.md) | fixed |
+| 4011 | [A ban ends while its ingresses cannot be reached](4011-ban-ends-while-its-ingresses-cannot-be-reached.md) | assumption |
+| 4012 | [An exempt address is banned while witnesses are away](4012-exempt-address-banned-while-witnesses-away.md) | fixed |
+| 4013 | [A flow record with a wrong start bans harmless traffic](4013-flow-record-with-wrong-start-bans-harmless-traffic.md) | fixed |
+| 4014 | [Half of a biflow is not counted](4014-half-of-biflow-not-counted.md) | fixed |
+| 4015 | [A router with two agent addresses counts twice](4015-router-with-two-agent-addresses-counts-twice.md) | fixed |
+| 4016 | [A change of owner loses or doubles samples](4016-change-of-owner-loses-or-doubles-samples.md) | assumption |
+| 4017 | [Unsynchronised clocks misdate traffic](4017-unsynchronised-clocks-misdate-traffic.md) | assumption |
+| 4018 | [An unban withdraws the operator's own route](4018-unban-withdraws-operators-own-route.md) | fixed |
+| 4019 | [A starting replica saves traffic under another prefix](4019-starting-replica-saves-traffic-under-another-prefix.md) | fixed |
+| 4020 | [Several old folders turn saved totals back](4020-several-old-folders-turn-saved-totals-back.md) | fixed |
 | 4021 | [A full machine misses floods](4021-full-machine-misses-floods.md) | open |
 | 4022 | [The fast thread waits for memory](4022-fast-thread-waits-for-memory.md) | partly fixed |
 | 4023 | [Short floods get no ban on a full host](4023-short-floods-get-no-ban-on-full-host.md) | open |
@@ -457,7 +457,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4025 | [A fleet on small links does not recover](4025-fleet-on-small-links-does-not-recover.md) | partly fixed |
 | 4026 | [A replica is late to ask for a detour](4026-replica-late-to-ask-for-detour.md) | fixed |
 | 4027 | [Long intervals are reported long after a fault](4027-long-intervals-reported-long-after-fault.md) | open |
-| 4028 | [An overloaded machine flags floods after their end](4028-overloaded-machine-flags-floods-after-their-end.md) | partly fixed |
+| 4028 | [An overloaded machine flags floods after their end](4028-overloaded-machine-flags-floods-after-their-end.md) | assumption |
 | 4029 | [Replicas grow without bound in an overload](4029-replicas-grow-without-bound-in-overload.md) | fixed |
 | 4030 | [An overloaded benchmark counts totals that are too high](4030-overloaded-benchmark-counts-totals-too-high.md) | fixed |
 | 4031 | [Three outside checks are not in CI](4031-three-outside-checks-not-in-ci.md) | fixed |
@@ -607,7 +607,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4438 | [A clean stop drops what a replica has set aside for a handover, and exits with 0](4438-standby-stop-loses.md) | fixed |
 | 4439 | [Held counts that only one replica has are thrown away](4439-held-counts-dropped.md) | fixed |
 | 4440 | [Records that reach a new owner before their template are lost](4440-move-before-template-loses.md) | fixed |
-| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | partly fixed |
+| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | assumption |
 | 4442 | [Retiring a healthy owner loses and doubles samples, where a clean stop does neither](4442-retire-plain.md) | fixed |
 | 4443 | [An interface is not handed over if the same `apply` retires its reader](4443-retire-and-move-interface.md) | fixed |
 | 4444 | [An input whose only replica is retired is not read, and nothing says so](4444-retired-interface-unreported.md) | fixed |
@@ -616,7 +616,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4447 | [A restore gives exporters back to a dead replica](4447-restore-revives-dead-owner.md) | fixed |
 | 4448 | [About 1,300 senders with one agent address keep other new routers from being counted](4448-shared-agent-fills-cell.md) | fixed |
 | 4449 | [A router with over 16 sub-agents briefly has two owners when it gains a collector](4449-many-sub-agents-count-twice.md) | fixed |
-| 4450 | [Late copies of a new agent's first datagrams count again](4450-late-copy-of-first-datagrams.md) | partly fixed |
+| 4450 | [Late copies of a new agent's first datagrams count again](4450-late-copy-of-first-datagrams.md) | fixed |
 | 4451 | [A datagram that comes to a replica's second input over 10 s late counts again](4451-late-copy-at-second-input.md) | fixed |
 | 4452 | [Two inputs that come to see the same packets count twice for up to half a second](4452-bridged-inputs-count-twice.md) | fixed |
 | 4453 | [ARP on a mirror hides the frames that the port drops](4453-chatter-hides-port-drops.md) | fixed |
@@ -649,7 +649,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4520 | [A NetFlow 9 exporter is no longer counted once it has used 65 source ports for its template](4520-many-ports-lose-template.md) | fixed |
 | 4521 | [A rate that is stated as a probability is ignored](4521-sampling-probability-ignored.md) | fixed |
 | 4522 | [A flow counts twice if its departure comes first and its records have no usable start](4522-both-ways-twice.md) | fixed |
-| 4523 | [A flow counts twice if the replica restarts between its two records](4523-both-ways-twice-after-restart.md) | partly fixed |
+| 4523 | [A flow counts twice if the replica restarts between its two records](4523-both-ways-twice-after-restart.md) | fixed |
 | 4524 | [Padding that is not zero makes a whole datagram unreadable](4524-padding-drops-datagram.md) | fixed |
 | 4525 | [A rate that is no whole number gives low totals](4525-rate-rounded-down.md) | fixed |
 | 4601 | [Sampled traffic at 0.9 of its limit is flagged, and a host is banned, if it mixes jumbo and small packets](4601-mixed-sizes-flag-harmless-samples.md) | fixed |
@@ -837,7 +837,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 5023 | [A stream of bans by hand starves the JSON lines, and most of those bans are never logged](5023-many-orders-starve-lines.md) | fixed |
 | 5024 | [During a stream of bans by hand, a flood's ban script does not run, and nothing reports it](5024-many-orders-hold-up-flood-script.md) | fixed |
 | 6001 | [After a rolling restart, fresh answers lack all flow records that wait for a template, and name nobody](6001-uncounted-records-are-not-named.md) | fixed |
-| 6002 | [When a router turns to another replica, fresh answers lack 3 s of its traffic, and name nobody](6002-handover-is-not-named.md) | partly fixed |
+| 6002 | [When a router turns to another replica, fresh answers lack 3 s of its traffic, and name nobody](6002-handover-is-not-named.md) | fixed |
 | 6003 | [When one shard dies, publishes to a healthy shard are refused for over a second](6003-dead-shard-blocks-other-publishes.md) | fixed |
 | 6004 | [A replica whose two leaves are cut from the switches flags nothing, though it hears the switches itself](6004-blind-behind-deaf-leaves.md) | fixed |
 | 6005 | [A replica that lists topics of a dead shard flags no flood in a healthy one after a restart](6005-listed-topic-in-dead-shard.md) | fixed |
@@ -845,12 +845,12 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6007 | [With the first tier of leaves dead, nothing is acknowledged, and `status` says that traffic takes another path](6007-second-tier-without-first.md) | fixed |
 | 6008 | [On separate hosts a dead witness is not outlived in 3 s, so a restart that the manual allows stops all saving](6008-closed-port-goes-unnoticed.md) | fixed |
 | 6009 | [A cut-off replica that takes sums names no silent publisher, and under a raised bound its answers stay fresh](6009-sums-name-nobody-without-witnesses.md) | fixed |
-| 6021 | [sFlow traffic that leaves by its port of arrival counts twice, and a harmless host is banned](6021-hairpin-counts-twice.md) | partly fixed |
+| 6021 | [sFlow traffic that leaves by its port of arrival counts twice, and a harmless host is banned](6021-hairpin-counts-twice.md) | fixed |
 | 6022 | [IPFIX options that waited for their template replace a later rate, and a harmless host is banned](6022-waiting-options-restore-old-rate.md) | fixed |
 | 6023 | [A duplicated IPFIX datagram brings an old sampling rate back, and a harmless host is banned](6023-late-options-restore-old-rate.md) | fixed |
 | 6024 | [After a failed reload of ExaBGP, bans are listed as blackholed with no route, and lifted blackholes stay](6024-failed-exabgp-reload-fakes-routes.md) | fixed |
 | 6025 | [After the pipe gets another path, a blackhole stays at the router after its unban, with no report](6025-moved-pipe-strands-route.md) | fixed |
-| 6026 | [On an interface, IPv6 options hide a flood from a limit on its kind, and detection is full](6026-long-ipv6-headers-evade-limit.md) | partly fixed |
+| 6026 | [On an interface, IPv6 options hide a flood from a limit on its kind, and detection is full](6026-long-ipv6-headers-evade-limit.md) | fixed |
 | 6027 | [With over 128 IPFIX domains at one exporter no flood is flagged, and detection is full](6027-many-domains-hide-flood.md) | fixed |
 | 6028 | [After an IPFIX router's clock is set forward, a flood of 1,000 times the limit is missed with no report](6028-clock-step-hides-flood.md) | fixed |
 | 6029 | [Applying the advised sampling setting does not count the flow records that waited for a rate](6029-applied-sampling-skips-waiting.md) | fixed |
@@ -881,10 +881,10 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6083 | [Diverting an exempt host silently ends its exemption, and it is blackholed again](6083-diverting-exempt-host-blackholes-it.md) | fixed |
 | 6084 | [A diversion by hand loses every route while one actor has another `announce_length`](6084-other-length-withdraws-diversion.md) | fixed |
 | 6085 | [A new `announce_length` diverts prefixes again that were unbanned](6085-new-length-revives-lifted-parts.md) | fixed |
-| 6086 | [After an upgrade, a new end for a diversion is confirmed, and the diversion never ends](6086-upgraded-diversion-ignores-new-end.md) | partly fixed |
+| 6086 | [After an upgrade, a new end for a diversion is confirmed, and the diversion never ends](6086-upgraded-diversion-ignores-new-end.md) | fixed |
 | 6087 | [After an upgrade, a retried diversion is said to be lifted while it stands](6087-retry-after-upgrade-says-lifted.md) | fixed |
 | 6088 | [A flood's ban script waits for the unban scripts of all lifted bans by hand](6088-unbans-hold-up-flood-script.md) | fixed |
-| 6121 | [Some revocations and edits can still be undone by an old file](6121-some-revocations-are-forgotten.md) | partly fixed |
+| 6121 | [Some revocations and edits can still be undone by an old file](6121-some-revocations-are-forgotten.md) | fixed |
 | 6221 | [In a rolling upgrade, the first nodes answer every token with 503](6221-upgraded-nodes-refuse-tokens.md) | fixed |
 | 6222 | [A restore that moves one ingress brings back a token that the hosts' files had revoked](6222-restore-with-new-host-revives-token.md) | fixed |
 | 6223 | [After a restore onto a new host, no edit can revoke a token, and the next `apply` is refused](6223-restore-outdates-own-folder.md) | fixed |
@@ -908,23 +908,23 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6265 | [With a clock that is behind, `reshard` turns folders from before a restore into fresh totals](6265-slow-clock-hides-reshard-of-old-folders.md) | fixed |
 | 6266 | [Restoring shard 0 before the replicas start makes grown keys of shard 1 answer 404](6266-restore-before-replicas-hides-grown-keys.md) | fixed |
 | 6267 | [`accept-loss --shard 0` makes grown keys of shard 1 answer 404](6267-accepted-loss-hides-grown-keys.md) | fixed |
-| 6319 | [A sound shard gets no counts if the first shard is lost just after a listener's start](6319-first-grant-is-never-renewed.md) | partly fixed |
+| 6319 | [A sound shard gets no counts if the first shard is lost just after a listener's start](6319-first-grant-is-never-renewed.md) | fixed |
 | 6341 | [About half of softflowd's flows are left out as repeats](6341-softflowd-half-dropped.md) | fixed |
 | 6342 | [A section from inside a frame is read as the frame's start](6342-section-offset-ignored.md) | fixed |
-| 6343 | [A rate holds for good after its router has stopped stating it](6343-rate-outlives-its-options.md) | partly fixed |
+| 6343 | [A rate holds for good after its router has stopped stating it](6343-rate-outlives-its-options.md) | fixed |
 | 6361 | [With samples, the sure rate is too low for jumbo packets, and far too high for long windows](6361-sampled-sure-rate-is-wrong.md) | fixed |
 | 6362 | [Under a long window, 1.15 times a limit on packets can be missed](6362-rounding-hides-weakest-long-flood.md) | fixed |
 | 6363 | [A sampled flood at the sure rate is missed if its ingress is later than another](6363-late-ingress-dilutes-samples.md) | fixed |
 | 6364 | [With `min_samples`, floods are missed under long windows, with rare jumbo samples, or after an outlier](6364-min-samples-forgets-entries.md) | fixed |
 | 6365 | [Limits for hosts are reported as if their window were 20 ms and `min_samples` were 1](6365-host-limits-judged-by-default-window.md) | fixed |
 | 6366 | [An ingress that reports in batches gets the others' shares of an alert](6366-batches-take-others-shares.md) | fixed |
-| 6367 | [Under a window of 5 ms, 0.9 of the limit can be flagged if it comes in short batches](6367-overhang-flags-shortest-window.md) | partly fixed |
+| 6367 | [Under a window of 5 ms, 0.9 of the limit can be flagged if it comes in short batches](6367-overhang-flags-shortest-window.md) | fixed |
 | 6381 | [A history that cannot be read is listed as empty and fresh](6381-unreadable-history-is-listed-as-fresh.md) | fixed |
 | 6382 | [The backlog of a paused ingress makes a false peak](6382-backlog-makes-a-false-peak.md) | fixed |
 | 6383 | [An ingress's slow answer makes a false peak](6383-slow-answer-makes-false-peak.md) | fixed |
 | 6384 | [A sum's JSON line names no victim if its ingress is slow](6384-sums-line-lacks-victim.md) | fixed |
 | 6385 | [A victim's sample has its neighbours' packets](6385-victims-sample-is-its-alerts.md) | fixed |
-| 6386 | [A starved ingress splits an attack, and its second part has no victim](6386-starved-ingress-leaves-no-victim.md) | partly fixed |
+| 6386 | [A starved ingress splits an attack, and its second part has no victim](6386-starved-ingress-leaves-no-victim.md) | fixed |
 | 6401 | [A clean stop saves nothing over a sound link, if the replica started cut off and missed an `apply`](6401-missed-apply-spoils-clean-stop.md) | fixed |
 | 6402 | [One large `prefixes add` that loses races fills the register for good](6402-lost-races-fill-register.md) | fixed |
 | 6421 | [Restarting one actor blackholes a host again, after a shorter linger had ended its ban](6421-restart-revives-expired-ban.md) | fixed |
@@ -959,9 +959,9 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6484 | [Undoing a renumbering drops added prefixes, and lists none](6484-undone-renumbering-lists-no-prefixes.md) | fixed |
 | 6501 | [A one-armed router that translates addresses counts twice, and a harmless host is banned](6501-one-armed-nat-is-banned.md) | fixed |
 | 6502 | [A one-armed router that samples short flows both ways counts twice](6502-one-armed-router-counts-twice.md) | fixed |
-| 6503 | [A sampler that no record uses scales unsampled flows, and a harmless host is banned](6503-unused-sampler-bans.md) | partly fixed |
-| 6504 | [sFlow between two VLANs of one trunk counts twice, and a harmless host is banned](6504-hairpin-by-other-names-is-banned.md) | partly fixed |
-| 6505 | [sFlow that turns back bans a harmless host if its arrivals give no output](6505-hairpin-with-no-output-is-banned.md) | partly fixed |
+| 6503 | [A sampler that no record uses scales unsampled flows, and a harmless host is banned](6503-unused-sampler-bans.md) | fixed |
+| 6504 | [sFlow between two VLANs of one trunk counts twice, and a harmless host is banned](6504-hairpin-by-other-names-is-banned.md) | fixed |
+| 6505 | [sFlow that turns back bans a harmless host if its arrivals give no output](6505-hairpin-with-no-output-is-banned.md) | fixed |
 | 6506 | [One lost template of port names takes away a router's known rate, and hides a flood](6506-lost-options-template-hides-flood.md) | fixed |
 | 6507 | [An unused flow template in the samplers' domain leaves all records with no rate](6507-idle-template-stops-sampler.md) | fixed |
 | 6508 | [After an exporter's quick restart its new template is thrown away, and a flood is hidden](6508-quick-restart-loses-new-template.md) | fixed |
@@ -970,14 +970,14 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6522 | [Thousands of huge counts stall a replica's tick](6522-huge-counts-stall-a-tick.md) | fixed |
 | 6542 | [Two routers that name no agent and started together pass for one](6542-unnamed-routers-merge.md) | fixed |
 | 6543 | [After an upgrade, a router that names no agent is called silent while it sends](6543-upgrade-calls-unnamed-router-silent.md) | fixed |
-| 6544 | [A router that leaves its owner while the witnesses are down loses seconds](6544-turn-without-witnesses-loses.md) | partly fixed |
+| 6544 | [A router that leaves its owner while the witnesses are down loses seconds](6544-turn-without-witnesses-loses.md) | fixed |
 | 6561 | [A filter on the capture port makes a healthy input report drops and blindness](6561-ingress-hook-makes-false-drops.md) | fixed |
 | 6562 | [After the actors restart during an attack, `count` lists too few attacks](6562-count-lists-too-few-after-restarts.md) | fixed |
 | 6563 | [Beside a hung actor, `attacks` takes 13 s or more after the others restart](6563-hung-actor-stalls-history.md) | fixed |
 | 6581 | [A host with an old file takes a deleted token, if it returns while another host is down](6581-removed-token-works-with-a-host-down.md) | fixed |
 | 6582 | [A rebuild of the right folders stops all saving, if one replica missed the run after an undone one](6582-absent-replica-objects-to-sound-rebuild.md) | fixed |
 | 6583 | [A rebuild of old folders in the stop for an upgrade drops saved totals in silence](6583-upgrade-hides-old-folders.md) | fixed |
-| 6584 | [After a restore onto spare hosts, edited files cannot bring the witnesses back to their own](6584-edit-cannot-undo-a-move.md) | partly fixed |
+| 6584 | [After a restore onto spare hosts, edited files cannot bring the witnesses back to their own](6584-edit-cannot-undo-a-move.md) | fixed |
 | 6585 | [A rebuild after a restore onto a new host sends a witness's folder to the dead one](6585-rebuild-after-restore-keeps-dead-addresses.md) | fixed |
 | 6586 | [A plain renumbering lists a retired prefix as lost](6586-renumbering-calls-removed-prefix-lost.md) | fixed |
 | 6587 | [A second restore puts a replica back on a host that it has left, and it cannot start](6587-old-move-outranks-later-files.md) | fixed |
@@ -987,11 +987,11 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6604 | [Under a long window, splitting off a busy part flags the rest](6604-split-prefix-is-flagged.md) | fixed |
 | 6605 | [A prefix that leaves with its allowed host is flagged](6605-leaving-allowed-is-flagged.md) | fixed |
 | 6606 | [With Flowspec, published counts over a host's limit ban nobody](6606-published-flowspec-host-not-banned.md) | fixed |
-| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | open |
-| 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | open |
-| 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | open |
+| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | fixed |
+| 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | assumption |
+| 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | fixed |
 | 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | open |
-| 6705 | [An unknown publish can be saved in part](6705-unknown-publish-saved-in-part.md) | open |
+| 6705 | [An unknown publish can be saved in part](6705-unknown-publish-saved-in-part.md) | fixed |
 | 6720 | [With every leaf dead, nothing is saved, though the switches and witnesses run](6720-no-leaf-stops-saving.md) | fixed |
 | 6721 | [With over two switches, floods are missed though every node reaches a common switch](6721-signals-miss-the-common-switch.md) | fixed |
 | 6722 | [A last witness that is behind keeps a replica that takes sums from converging](6722-lagging-witness-splits-totals.md) | fixed |
@@ -1007,7 +1007,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6748 | [A short attack is recorded as a neighbour's, if that one's flow record has just come](6748-neighbours-flow-takes-the-blame.md) | fixed |
 | 6749 | [A flow record of over 2^32 packets proves no ban, though a smaller one does](6749-largest-flow-is-not-banned.md) | fixed |
 | 6750 | [SYNs from and to port 0 in flow records pass a limit on SYNs, and detection is full](6750-flows-with-zero-ports-lose-flags.md) | fixed |
-| 6751 | [One RST in a flow hides its SYN flood from a limit on SYNs, and detection is full](6751-one-reset-hides-syn-flow.md) | partly fixed |
+| 6751 | [One RST in a flow hides its SYN flood from a limit on SYNs, and detection is full](6751-one-reset-hides-syn-flow.md) | fixed |
 | 6752 | [A harmless flow record makes a host's flood of 4 s last 11 s](6752-harmless-flow-prolongs-attack.md) | fixed |
 | 6753 | [The Python module takes a gateway's own 200 for a saved publish](6753-python-takes-gateway-for-saved.md) | fixed |
 | 6754 | [A flood of IP protocol 255 gets its victim blackholed in spite of Flowspec](6754-protocol-255-forces-blackhole.md) | fixed |
@@ -1015,7 +1015,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6820 | [Later rebuilds hide old folders from a replica that was away](6820-later-rebuilds-hide-old-folders.md) | fixed |
 | 6840 | [`apply --prefixes` takes back the very prefix on which a new ban rests](6840-apply-takes-back-a-bans-own-prefix.md) | fixed |
 | 6841 | [A response with a new name and a wider length covers a diversion that was unbanned](6841-replaced-response-covers-unbanned-diversion.md) | fixed |
-| 6860 | [A router that stamps each collector's datagram by itself counts twice](6860-restamped-datagrams-count-twice.md) | open |
+| 6860 | [A router that stamps each collector's datagram by itself counts twice](6860-restamped-datagrams-count-twice.md) | fixed |
 | 6900 | [A restore that is run again fails if a witness is about to restart](6900-restore-meets-a-restarting-witness.md) | fixed |
 | 6901 | [A rebuild can delete its own working copies, and fail](6901-rebuild-deletes-its-own-copies.md) | fixed |
 | 6940 | [The tests of the clock no longer needed a new keeper](6940-clock-tests-lost-their-ring.md) | fixed |
@@ -1026,7 +1026,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6951 | [A host's ban outlasts its linger while nothing is heard](6951-ban-stands-while-nothing-is-heard.md) | fixed |
 | 6952 | [A ban ends late if its counts were heard before its packets](6952-unfollowed-counts-put-off-calm.md) | fixed |
 | 6970 | [Slow answers leave an attack's sample empty](6970-slow-answers-leave-an-empty-sample.md) | fixed |
-| 6971 | [Starved cores inflate a victim's peak](6971-starved-cores-inflate-a-peak.md) | open |
+| 6971 | [Starved cores inflate a victim's peak](6971-starved-cores-inflate-a-peak.md) | fixed |
 | 6980 | [An sFlow record with a protocol above 255 is read as protocol 255](6980-sflow-protocol-above-255.md) | fixed |
 | 6981 | [A second `apply --prefixes` lets a split prefix be flagged for its earlier traffic](6981-second-apply-ends-the-first-ones-wait.md) | fixed |
 | 6982 | [Floods are missed while each aggregator is cut from another pair of switches](6982-aggregators-cut-from-different-switches.md) | open |
@@ -1034,14 +1034,47 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 7002 | [With the witnesses down, a replica that takes sums of a topic stays behind one that takes its updates](7002-listed-sums-stay-behind.md) | open |
 | 7003 | [A witness that is cut from the other two never fills an old hole, and one hung disk then stops saving](7003-cut-witness-gets-no-answers.md) | fixed |
 | 7004 | [A replica that takes updates and reaches no witness stays behind peers that take sums](7004-updates-cut-from-witnesses-stay-behind.md) | fixed |
-| 7020 | [An equal route that the operator announces just after an unban is withdrawn](7020-route-after-unban-is-withdrawn.md) | partly fixed |
+| 7020 | [An equal route that the operator announces just after an unban is withdrawn](7020-route-after-unban-is-withdrawn.md) | fixed |
 | 7021 | [A restarted ExaBGP loses a static route that equals a ban of its earlier run](7021-restarted-exabgp-loses-static-route.md) | fixed |
-| 7022 | [A spread flood of few large flows is not banned until 32 records have come](7022-few-flows-escape-prefix-ban.md) | open |
+| 7022 | [A spread flood of few large flows is not banned until 32 records have come](7022-few-flows-escape-prefix-ban.md) | fixed |
 | 7040 | [After a renumbering, a node bans and flags by superseded rules for 30 s](7040-renumbered-cluster-awaits-prefixes.md) | fixed |
-| 7070 | [A burst of packets ends the ban of a flood in published counts, which goes on](7070-packets-end-ban-of-counts.md) | partly fixed |
-| 7071 | [Renaming a group ends its host's ban while the flood goes on](7071-renamed-group-ends-ban.md) | open |
-| 7072 | [A call that reaches its ingress late loses a flood's first packets, and can lose its victim and its ban](7072-late-call-loses-first-packets.md) | partly fixed |
-| 7090 | [A node that starts first from old files keeps a revoked token after the others have started](7090-first-starter-keeps-revoked-token.md) | partly fixed |
+| 7070 | [A burst of packets ends the ban of a flood in published counts, which goes on](7070-packets-end-ban-of-counts.md) | fixed |
+| 7071 | [Renaming a group ends its host's ban while the flood goes on](7071-renamed-group-ends-ban.md) | fixed |
+| 7072 | [A call that reaches its ingress late loses a flood's first packets, and can lose its victim and its ban](7072-late-call-loses-first-packets.md) | fixed |
+| 7090 | [A node that starts first from old files keeps a revoked token after the others have started](7090-first-starter-keeps-revoked-token.md) | fixed |
 | 7100 | [One victim with long flow records gets its whole prefix banned](7100-slow-records-of-victim-ban-prefix.md) | fixed |
-| 7101 | [A neighbour with longer flow records is taken into a spread flood's ban](7101-long-records-of-neighbour-widen-ban.md) | open |
-| 7110 | [One timed run on a busy host missed 106 floods](7110-floods-missed-on-a-busy-host.md) | open |
+| 7101 | [A neighbour with longer flow records is taken into a spread flood's ban](7101-long-records-of-neighbour-widen-ban.md) | fixed |
+| 7110 | [One timed run on a busy host missed 106 floods](7110-floods-missed-on-a-busy-host.md) | partly fixed |
+| 8001 | [Floods are missed when two neighbouring switches fail together](8001-neighbouring-switches-fail-together.md) | open |
+| 8002 | [Traffic that crosses two routers counts twice, and its host is banned](8002-routers-in-series-count-twice.md) | fixed |
+| 8003 | [A router that measures both ways and states no direction counts twice](8003-both-ways-with-no-direction.md) | fixed |
+| 8101 | [A router that samples 1 in 1,000 is counted at 1 in 1](8101-interval-beside-population.md) | fixed |
+| 8102 | [Receive offload below a VXLAN interface hides a flood](8102-offload-below-a-tunnel-hides-a-flood.md) | fixed |
+| 8103 | [Frames that are dropped below a VXLAN interface are not reported](8103-drops-below-a-tunnel-are-not-reported.md) | fixed |
+| 8104 | [A router's wrong rate bans a host at a hundredth of the limit](8104-swapped-rate-bans-host.md) | fixed |
+| 8105 | [An exporter that multiplies its own samples gets hosts under the limit banned](8105-multiplied-counts-ban-hosts.md) | fixed |
+| 8106 | [With jumbo hosts and a path of 1,500 bytes, nine floods in ten are missed](8106-jumbo-hosts-miss-floods-on-an-ordinary-path.md) | fixed |
+| 8107 | [On hosts with a second address, the guide's firewall stops bans](8107-calls-leave-from-another-address.md) | fixed |
+| 8108 | [A route that narrows while the nodes run is not reported](8108-narrowed-route-is-not-reported.md) | fixed |
+| 8109 | [A lone replica counts records as left to another owner](8109-lone-replica-leaves-records-to-owner.md) | fixed |
+| 8110 | [On a router's own port, departures fill the ring](8110-departures-fill-the-ring.md) | fixed |
+| 8201 | [Removing a limit during an attack breaks `alerts` and `attacks`](8201-removed-limit-breaks-lists.md) | fixed |
+| 8202 | [A host's flood gets a second record for its whole prefix](8202-extra-record-of-the-prefix.md) | fixed |
+| 8203 | [Pulses through different ingresses inflate a peak](8203-pulses-inflate-a-peak.md) | fixed |
+| 8204 | [Stalls join two floods, and give an alert an earlier victim](8204-stalls-join-floods.md) | fixed |
+| 8205 | [The page gives an exemption's end with no date](8205-page-omits-the-date.md) | fixed |
+| 8206 | [A ban on the page replaces a timed one without a word](8206-page-replaces-a-ban-unasked.md) | fixed |
+| 8207 | [An open report stays active after its attack has ended](8207-open-report-stays-active.md) | fixed |
+| 8208 | [A publish that is repeated with one `Idempotency-Key` counts twice](8208-repeated-publish-ignores-its-key.md) | fixed |
+| 8209 | [The refusal of too many limits for hosts names the wrong number](8209-refusal-names-wrong-number-of-host-limits.md) | fixed |
+| 8210 | [In Python, `read([])` is an error](8210-python-cannot-read-no-keys.md) | fixed |
+| 8211 | [A read of a million keys at a taker of updates is never fresh](8211-long-read-is-never-fresh.md) | fixed |
+| 8212 | [A node was ready before it could take tokens](8212-ready-node-takes-no-token.md) | fixed |
+| 9051 | [An IPFIX exporter that numbers its templates is reported as losing datagrams](9051-numbered-templates-read-as-loss.md) | fixed |
+| 9151 | [A leader that gives way drops JSON lines, or says that it has](9151-leader-that-gives-way-drops-lines.md) | fixed |
+| 9301 | [A negative count subtracts](9301-negative-counts-subtract.md) | fixed |
+| 9302 | [A host that has lost an update which nobody keeps is stale for up to 0.3 s](9302-host-waits-for-snapshots.md) | open |
+| 9351 | [An interface's long alternative name is refused, and a short one passes for another interface](9351-long-alternative-name-is-refused.md) | fixed |
+| 9352 | [A replica whose UDP port is translated is told to copy a file that is the same already](9352-translated-port-gets-a-useless-remedy.md) | fixed |
+| 9353 | [Two of 3,600 fresh seeds fail](9353-two-fresh-seeds-fail.md) | open |
+| 9401 | [A fresh answer lacks updates that a far switch has stamped](9401-far-stamps-missing-from-fresh.md) | open |
