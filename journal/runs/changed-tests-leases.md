@@ -35,4 +35,4 @@ The scripts of bugs 3037, 4011 and 7071 became tests in `leases_test.cpp` and `t
 | `test_another_replica_acts_for_a_dead_one`, `test_a_kill_in_the_middle_of_an_action…` | The flood enters at a replica that is not killed. | A ban waits for a dead ingress. |
 | `test_nor_does_it_convict_the_prefix_around_it` | It demands that only the host is banned, and no longer that `status` is silent. | The prefix's other traffic is over the limit, so `status` rightly says why the prefix is spared. |
 | `KnownIssues` of bug 6702 | They pass, and the second demands that the alert stays while nothing is heard. | See the bug. |
-| The history checker's "P11 ban ends" | Its 2 s of slack are unchanged, and it leaves out the time in which a replica or leaf was down, all switches or aggregators were, or a link was cut. It takes that from its own faults. For 15 s after such a fault, it also leaves out the time in which the ban was listed as unconfirmed. | The linger does not run then. Without the 15 s, three runs of three failed: replicas that had restarted said for up to 10 s that they were blind, while owners of routers settled. |
+| The history checker's "P11 ban ends" | Its 2 s of slack are unchanged, and it leaves out the time in which a replica or leaf was down, all switches or aggregators were, or a link was cut. It takes that from its own faults. For 3 s after such a fault, it also leaves out the time in which the ban was listed as unconfirmed. | The linger does not run then. Four runs failed at first, since the replicas were blind for their routers: some had no tracked traffic, and owners took seconds to settle. `features.py` now declares its idle routers as quiet. |

@@ -11,7 +11,7 @@ from record import ALLOWED_KEY, CONFIRM_S, LINGER_S, SHARED_KEY, History, host_o
 
 SLOTS_PER_S = 1000
 SLACK_S = 2  # To fetch samples, for another actor to take over, and to tell the others.
-RECOVERY_S = 15  # A replica that is back says that it is blind until it is sure of its routers.
+RECOVERY_S = 3  # The meters call a replica silent for a second or two after it is back.
 UNCONFIRMED_AFTER_S = 2
 BY_HAND = (host_of(SHARED_KEY, 5), host_of(SHARED_KEY, 6))  # orders.py bans these, and checks their bans.
 

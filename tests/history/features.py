@@ -49,6 +49,8 @@ class Administrators(Operators):
         self.at_desk = asyncio.Lock()
         self.rules = re.sub("allow = .*", waves.detect_keys(), (options.dir / "rules.toml").read_text())
         text = re.sub("rules_file = .*", 'rules_file = "rules.toml"', self.file.read_text())
+        # These routers have no traffic here. As silent ones, they would keep every ban unconfirmed.
+        text = re.sub("^agent = .*", r"\g<0>\nsilent_after_ms = 3600000", text, flags=re.MULTILINE)
         for node in self.replicas:
             listener = f'ipfix = "127.0.0.1:{FIRST_IPFIX_PORT + node.id}"'
             text += f"[[input]]\nreplicas = [{node.id}]\n{listener}\n"

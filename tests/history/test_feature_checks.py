@@ -56,7 +56,7 @@ FEATURE_CASES = {
     ),
     "it is unconfirmed while its ingress recovers": (
         "",
-        [*away("replica 1", 13, 20), *(watch(t, names=(), unconfirmed=[HOST, NET]) for t in range(21, 34))],
+        [*away("replica 1", 13, 20), *(watch(t, names=(), unconfirmed=[HOST, NET]) for t in range(21, 25))],
     ),
     "it is unconfirmed with no fault": (
         "late P11 ban ends",
