@@ -47,5 +47,5 @@ None of these was built or timed.
 - The first attack after an ingress dies has its victims' records 10 s late. Its alert's entry and its bans are not late.
 - A later victim's proof can wait for one batch more, which is 50 ms.
 - The short top of a sparsely sampled flood is understated, by up to three deviations.
-- `src/` is about 850 lines longer, where it was meant to be shorter. Sending, waiting and saying who is missing are new, and the old code had no machine for them.
+- `src/` is about 900 lines longer, where it was meant to be shorter. Sending, waiting and saying who is missing are new, and the old code had no machine for them.
 - Steps are counted on each actor's own clock, so two actors' plots may be cut at different times.
