@@ -21,3 +21,4 @@ Not traced in the old code, which took the highest of four estimates. One of the
 ## Test
 
 `SeededRecords.PulsesThroughDifferentIngressesHaveTheirTruePeak`, and `test_pulses_through_different_ingresses_have_their_true_peak` on real processes.
+The second replays a capture, and passed on 0.9.2 in its one run there. So no test was seen to fail for this bug, and the steps above have not been repeated on the new code.

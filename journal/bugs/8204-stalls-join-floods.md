@@ -21,3 +21,4 @@ Read in the code. A record followed its actor's alert, and other nodes asked for
 ## Test
 
 `SeededRecords.AreRightAtAnyDistanceAndOnStarvedCores`, and `test_separate_floods_keep_their_own_victims_while_the_replicas_stall` on real processes.
+The second was not run on 0.9.2.
