@@ -232,6 +232,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
     active.metered = peak.limit.rate;
     active.interval = peak.interval;
     active.began = peak.at - peak.limit.window - peak.interval;
+    const MeteredSums metered{.last_over = peak.at, .interval = peak.interval};
     const Alert& alert = active.alert = {.id = ++started_,
                                          .key = key_of(peak.subject),
                                          .rule = rule.name,
@@ -243,7 +244,7 @@ void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const 
                                          .age = report.age,
                                          .ingresses = peak.ingresses,
                                          .name = peak.name,
-                                         .metered = {.last_over = peak.at, .interval = peak.interval},
+                                         .metered = metered,
                                          .of_target = describe_target(peak, rules.target_rule(peak.target.limit))};
     take_sum(active, peak, report);
     if (on_alert_) {
