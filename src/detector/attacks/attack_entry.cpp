@@ -22,8 +22,9 @@ std::string to_utc(WallTime time) {
 }
 
 std::string subject_of_entry(const Json& entry) {
-  return to_text(Json::array({entry.at(entry.at("sum") == true ? "rule" : "prefix"), entry.value("victim", Json()),
-                              entry.value("host", Json(false)), entry.value("match", Json()), entry.contains(kRest)}));
+  return to_text(
+      Json::array({entry.at(entry.at("sum") == true ? "rule" : "prefix"), entry.value("victim", Json()),
+                   entry.value("host", Json(false)), entry.value("match", Json()), entry.contains(kOfRest)}));
 }
 
 void interrupt(Json& entry, WallTime closed) {

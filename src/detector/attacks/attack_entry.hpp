@@ -19,14 +19,15 @@ inline constexpr const char* kInterrupted = "interrupted";
 /// Of an alert that has victims, or of its rest. If it is true, other entries say all, and this one is not shown.
 inline constexpr const char* kExplained = "explained";
 /// It describes the traffic beside its alert's victims.
-inline constexpr const char* kRest = "rest";
+inline constexpr const char* kOfRest = "rest";
 /// Some ingress did not give its samples to this actor.
 inline constexpr const char* kPartial = "partial";
 /// The victim of an alert on one address, where the proof needed no packets.
 inline constexpr const char* kProvedVictim = "proved";
 /// The first prefixes that the group of a sum had.
 inline constexpr const char* kMembers = "members";
-inline constexpr std::array kFieldsOfNodes{kClosed, kInterrupted, kExplained, kRest, kPartial, kProvedVictim, kMembers};
+inline constexpr std::array kFieldsOfNodes{kClosed,  kInterrupted,  kExplained, kOfRest,
+                                           kPartial, kProvedVictim, kMembers};
 
 /// Callers get this one. It lists the ingresses whose samples a record lacks, if there are any.
 inline constexpr const char* kMissing = "missing_ingresses";

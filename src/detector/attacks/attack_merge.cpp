@@ -75,7 +75,7 @@ void explain_unfetched(std::span<MergedAttack> attacks) {
       }
     }
   }
-  const auto is_partial_rest = [](const Json& report) { return report.contains(kRest) && report.contains(kPartial); };
+  const auto is_partial_rest = [](const Json& report) { return report.contains(kOfRest) && report.contains(kPartial); };
   for (MergedAttack& attack : attacks) {
     if (std::ranges::all_of(attack.reports, is_partial_rest)) {
       const auto [first, last] = fetched.equal_range(attack.record.at("id"));

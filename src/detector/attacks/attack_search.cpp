@@ -52,7 +52,7 @@ AttackPlace AttackPlace::of(const Json& attack) {
                     .started = text("started").value_or(""),
                     .ended = text("ended"),
                     .subject = subject_of_entry(attack),
-                    .is_rest = attack.contains(kRest)};
+                    .is_rest = attack.contains(kOfRest)};
   const auto add = [&](std::vector<Prefix>& list, const std::string& name) {
     if (const std::optional<Prefix> prefix = Prefix::try_parse(name, cause)) {
       list.push_back(*prefix);

@@ -32,8 +32,8 @@ constexpr Duration kRecent = std::chrono::seconds(3);
 /// Less traffic than this does not show what is usual.
 constexpr Duration kShortestCalm = milliseconds(200);
 
-Duration in_time(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::min<Seconds>(Seconds(seconds), kLongestDoubt));
+Duration in_time(double length_s) {
+  return std::chrono::duration_cast<Duration>(std::min<Seconds>(Seconds(length_s), kLongestDoubt));
 }
 
 /// How far this traffic may fall behind the limit by chance, in seconds. Even exact counts come in whole packets.

@@ -69,7 +69,7 @@ Json entry_for(const Record& record, std::uint64_t id, const Archive& archive, T
                {"updated", to_utc(wall(now))},
                {kClosed, alert.active() ? Json() : Json(to_utc(wall(*alert.ended)))}});
   if (record.kind == Kind::kRest) {
-    json[kRest] = true;
+    json[kOfRest] = true;
   }
   if (record.is_explained || record.kind == Kind::kRest) {
     json[kExplained] = record.is_explained;

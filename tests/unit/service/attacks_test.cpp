@@ -359,7 +359,7 @@ TEST(AttackHistory, ThePacketsOfAPrefixAreThoseOfItsLatestAlertUnderAnyLimit) {
   AttackHistory history("");
   history.put(1, entry(0, 1, {{"id", 1}, {"match", "udp"}}));
   history.put(2, entry(10, 12, {{"id", 2}, {kExplained, true}}));
-  history.put(3, entry(11, 12, {{"id", 2}, {kRest, true}}));
+  history.put(3, entry(11, 12, {{"id", 2}, {kOfRest, true}}));
   history.put(4, entry(11, 12, {{"id", 2}, {"victim", "192.0.2.7"}}));
   EXPECT_THAT(found_in(history, {{"of", "192.0.2.0/24"}, {"count", "1"}}),
               ElementsAre(entry(10, 12, {{"id", 2}, {kExplained, true}, {"sample", nullptr}})));
@@ -376,7 +376,7 @@ TEST(AttackHistory, TheRecordsOfOneAlertHaveOneIdWhicheverActorDatedThemFirst) {
 }
 
 TEST(AttackHistory, WhatOneActorCouldNotFetchIsNoAttackIfAnotherCould) {
-  const Json unfetched = entry(0, 9, {{kRest, true}, {kExplained, false}, {kPartial, true}});
+  const Json unfetched = entry(0, 9, {{kOfRest, true}, {kExplained, false}, {kPartial, true}});
   EXPECT_THAT(durations({unfetched, entry(0, 9, {{kExplained, true}, {kPartial, true}})}), ElementsAre(9));
   EXPECT_THAT(durations({unfetched, entry(0, 9, {{kExplained, true}})}), IsEmpty());
 }

@@ -33,7 +33,7 @@ class RouterReport {
 
   void add(const Router& router, const Standing& gate) {
     const auto found = known_->holders.find(router.senders.front());
-    const auto holder = found == known_->holders.end() ? std::nullopt : std::optional(found->second);
+    const auto* const holder = found == known_->holders.end() ? nullptr : &found->second;
     if (gate.heard) {
       Json& json = report_->exporters.emplace_back(json_of(router.senders.front()));
       json.update({{"name", router.name}, {"owner", or_null(holder)}, {"declared_owner", router.owner}});
@@ -61,7 +61,7 @@ class RouterReport {
           fmt::format("The exporter {} raises alerts, but its counts are held back until two witnesses answer. If "
                       "other replicas have listeners too, it proves no ban until then.",
                       router.name));
-    } else if (gate.state == State::kHeir && holder && now_ - gate.expected > kMoveTakes) {
+    } else if (gate.state == State::kHeir && holder != nullptr && now_ - gate.expected > kMoveTakes) {
       note(fmt::format("The exporter {} is still counted by replica {}. It moves here once {}.", router.name, *holder,
                        is_silent ? "it sends here" : "two witnesses have recorded that"));
     }
@@ -77,7 +77,7 @@ class RouterReport {
       return;
     }
     const auto old = known_->old_owners.find(sender);
-    const std::optional<std::uint16_t> last_owner = old == known_->old_owners.end() ? std::nullopt : old->second;
+    const auto* const last_owner = old != known_->old_owners.end() && old->second ? &*old->second : nullptr;
     Json& json = report_->exporters.emplace_back(json_of(sender));
     json.update({{"name", nullptr}, {"owner", nullptr}, {"last_owner", or_null(last_owner)}});
     const bool has_own_agent = sender.agent && sender.agent != sender.from;
@@ -87,7 +87,7 @@ class RouterReport {
                        "`tallycast exporters draft` writes one.",
                        has_own_agent ? sender.to_string() : sender.from.to_string(), sender.from.to_string(),
                        has_own_agent ? fmt::format(R"(agent = "{}", )", sender.agent->to_string()) : "",
-                       last_owner.value_or(id_), is_sflow ? "sflow" : "flows"));
+                       last_owner != nullptr ? *last_owner : id_, is_sflow ? "sflow" : "flows"));
   }
 
   void finish() const {
