@@ -12,6 +12,7 @@
 #include <mutex>
 #include <utility>
 
+#include "detector/inputs/interface_claim.hpp"
 #include "detector/inputs/interface_stack.hpp"
 #include "detector/inputs/links.hpp"
 #include "detector/inputs/port_drops.hpp"
