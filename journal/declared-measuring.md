@@ -67,12 +67,13 @@ By the meter's arithmetic, a flood of short flows at k times the limit is then p
 
 [4008](bugs/4008-restarted-replica-lacks-its-routers-templates.md) had argued that stored templates could be stale. But a running replica keeps them through any loss of datagrams, and a restart is such a loss.
 RFC 7011, section 8.4, lets an exporter reuse an id over UDP only after three times its delay between repeats, so a stored template is used only within that time, by the router's own clock. The stored header shows a restart of the router in the usual way.
+That argument failed its check ([9601](bugs/9601-stored-templates-misread-a-restarted-router.md)). A router that restarts owes no delay, and IPFIX shows a restart only by lower numbers, which may have passed the old ones by the time the replica is back. So stored templates are used only for a router that is declared with `fixed_templates`.
 Rates are not stored, since they may change at any time. Under a range, records at first waited for the options, which left the replica as blind as before. They now count at the least rate at once, and the rest follows. Letting stored templates feed only the rates was set aside: it needs a second decoder, and the flood would still not be banned.
 
 ## The draft
 
 A replica decodes undeclared flow exporters all the time, because templates may be minutes apart, and gathers figures only while a draft listens. Guessing is allowed there, since a person reads the result and nothing is counted by it.
-The dangerous guess is a border port, because a link from another router that carries only inbound traffic looks the same. So each port keeps its 8 lowest hashes of flows, and ports of two routers that share one are named. Under sparse sampling they often share none, so the draft's first comment asks for a check.
+The dangerous guess is a border port, because a link from another router that carries only inbound traffic looks the same. So each port keeps its 8 lowest hashes of flows, and ports of two routers that share one are named. Under sparse sampling they often share none, and a comment that asked for a check left a draft that doubled traffic ([9602](bugs/9602-draft-doubles-routers-in-series.md)). So wherever it has more than one port, `check` refuses it until the operator has taken each list.
 A value that is unknown is written as `"?"` and not left out, or a router would silently take it from `[exporter_defaults]`.
 
 ## What a declaration cannot do

@@ -1,6 +1,6 @@
 # 4008. A restarted replica lacks its routers' templates
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -28,3 +28,8 @@ A replica stores its routers' templates, and uses them after a restart for as lo
 The lower of the stated and the declared rate counts. A rate that is declared too high for a router that states none falls under the assumption that a router does what its declaration says.
 
 The tests are `RecalledTemplates`, `test_a_restarted_replica_knows_the_templates_and_counts_no_departure` and `DeclaredFlows.ARateThatIsDeclaredTooHighCountsAtTheStatedOne`.
+
+## Checked by another model
+
+The argument under "Why it stays" was right: see [9601](9601-stored-templates-misread-a-restarted-router.md). Stored templates now need `fixed_templates`. Without it, a restarted replica still raises no alert until the templates come. It reports that, and its totals are exact.
+tests/open/cases/routers/restart_waits_for_templates.py shows it.

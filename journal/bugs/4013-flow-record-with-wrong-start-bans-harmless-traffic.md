@@ -31,3 +31,5 @@ Such an exporter needs `exporter_hold_ms` for its alerts.
 A flow's interval is at least the declared timeout, whatever start it states. That replaces the fix above. A router whose real timeout is longer, and whose starts are wrong too, falls under the assumption that a router does what its declaration says. See [the design](../declared-measuring.md).
 
 `DeclaredFlows.AWrongStartMakesTrafficNoDenser` was the expected failure, and passes.
+
+Another model checked the argument, and it holds. Under a true timeout, no flow is longer than its interval. Past that, the record equals that of a real pulse.

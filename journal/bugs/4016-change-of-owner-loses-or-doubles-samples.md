@@ -20,3 +20,7 @@ The same holds for 2 s of a router that packs anew for each collector and sends 
 ## Test
 
 `SeededOwners` gives every packet an identity, and demands that it counts once or is reported. `Routers/Move` and `Owners` script each kind of move. `test_a_frozen_owner_is_forced_away_and_the_gap_is_reported_in_packets`, in tests/cluster/test_owners.py, compares the gap with the report.
+
+## Checked by another model
+
+The argument holds: no survivor can tell what a dead owner had counted. The 2 s of a router that packs for each collector are no death, so the assumption must name them apart. They cannot be told either, and are reported.

@@ -1,6 +1,6 @@
 # 4408. A replica that returns with an old folder doubles the totals, and causes a false flag
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -34,3 +34,5 @@ Counts enter the totals only under a grant that the witnesses have confirmed wit
 The folder has no list of routers any more. A replica that starts takes the newest revision that any node shows it, and flags only the routers of which that makes it the owner. tests/cluster/test_old_owner.py runs the steps above, and judges the total and the flags.
 
 One form remains. The replica has a revision from before the move, reaches a switch, and reaches neither two witnesses nor any node that has the newer one. It then knows just what a true owner that is cut off knows, which must flag. So the router's rate doubles until it hears one of them. Its samples prove no ban, and enter no total.
+
+Another model reproduced that form, with tests/open/cases/routers/old_revision_flags.py: 0.7 of the limit is flagged. It needs no old folder, only a replica that was down during the move. Keeping such a replica from flagging would also blind a true owner, so it stays open.

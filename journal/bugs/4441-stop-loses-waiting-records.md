@@ -1,6 +1,6 @@
 # 4441. A clean stop loses records that waited for a template, though the next owner had read them
 
-Status: assumption
+Status: open
 
 ## Found by
 
@@ -26,3 +26,8 @@ An owner that ends before the template has come loses them, and logs that. Their
 ## Test
 
 `test_records_that_waited_for_a_template_count_once_across_a_move`, in tests/cluster/test_owners.py, judges the total.
+
+## Checked by another model
+
+The argument holds for an owner that dies. It does not cover the steps above, a clean stop with a standby that has the template, since the standby could keep those records and count them.
+In tests/open/cases/routers/stop_loses_waiting_records.py, 68 of 120 packets counted. The owner exited with 0, and only a line in its log told of the loss, with no number. A fix must have the cut name the datagrams that still wait.

@@ -31,3 +31,5 @@ If a router's options are made over five times rarer, its records get a wider sc
 
 No record counts at more than the declared rate, so the operator who turns sampling off ends the rate by declaring that. `DeclaredFlows.ARateThatARouterHasStoppedStatingEndsWithItsDeclaration` judges the total.
 A router that stops sampling while its declaration still gives the rate falls under the assumption that a router does what its declaration says. Its records equal those of a flood.
+
+Another model checked the argument, and it holds. A router that states no rate sends the same records for a flood as for unsampled traffic, so only its declaration can tell them apart.

@@ -36,3 +36,4 @@ None.
 ## Since routers are declared
 
 `check`, `apply` and a starting node refuse a limit on TCP flags while a router with border ports is declared to send flows. The test is `test_a_limit_on_tcp_flags_is_refused_where_a_router_joins_them`.
+The report described under "Fix" and its test have gone, since no accepted limit needs them.

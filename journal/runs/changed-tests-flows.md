@@ -30,3 +30,12 @@
 | `ARouterThatSendsOnlyTemplatesIsSilentAfterTwoBatches`, `NamesEachWayInWhichAnExporterFails`, `RefusesAStranger` | The decoder names a silent part. A silent or undeclared router is named with its owner. |
 | The tests of two addresses in `SflowExport` and `SflowRuns` | They declare both. A namesake at a third address is undeclared. |
 | `FlowsToRoutes` in tests/unit/service | Its routers declare their timeouts, and their starts are not trusted. Its limits and seeds are the same. |
+
+## Checked by another model
+
+It compared the names of all removed tests with this list, and sent seven shapes of samples under three declarations to a real replica. It did not read each removed unit test.
+
+- The removed tests judged inferences that are gone. With a true declaration each shape counted exactly, which is stricter than before.
+- `RecalledTemplates` lacked a router whose new life has passed its old numbers. That is [9601](../bugs/9601-stored-templates-misread-a-restarted-router.md). These tests and the cluster test of a restart now declare `fixed_templates`, and the expected failure for other routers is back in tests/open.
+- `ALongFlowWithNoConnectionThatMayHideSynsIsReported` has gone with its code, since `check` refuses such a limit.
+- The tests that draft several routers now confirm the proposed ports first.

@@ -15,3 +15,13 @@
 | test_http.py | No longer calls `/v1/exporters/move` | The call is gone. |
 | tests/open: 4015, 4441, 4450, 6002, 6544, 6701, 6860 | Moved to test_owners.py | Each judges the total, or for 6701 the report. 4441 moves the router and lets the template come, where it stopped the owner before that. |
 | tests/open: `upgrade_calls_unnamed_router_silent.py` | Removed | Stored records no longer make a router expected. |
+
+## Checked by another model
+
+It compared the names of all removed tests with this list, and read the changes to the rigs and the new `SeededOwners`. It did not read each removed unit test.
+
+- The rigs, tests/history and the changed messages are as strict.
+- The rewritten tests of moves are weaker where the list says so. Those cases follow from the design, and their loss must be reported. `SeededOwners` still allows no packet to count twice.
+- The test of a forced move is stricter than the old one, which only bounded the total from above.
+- **The test for 4441 was weaker without need,** since it no longer stops the owner. The old steps still lose packets, and are back in tests/open/cases/routers.
+- A stop just after a restart, and a restore from a backup, are now played only in simulated time.

@@ -27,7 +27,8 @@ constexpr auto kOwnKeys = std::to_array<const char*>({"owner", "border_ports"});
 constexpr std::string_view kPreface =
     "Drafted by `tallycast exporters draft`. Check each router's border_ports before you apply this. They must be the "
     "ports by which traffic enters your network. A port that was quiet is missing, and a link from another of your "
-    "routers may be listed, whose traffic would then count twice. Replace each \"?\".";
+    "routers may be listed, whose traffic would then count twice. Replace each \"?\", by what follows it if that is "
+    "right.";
 
 struct Drafted {
   [[nodiscard]] std::string name() const {
@@ -122,6 +123,20 @@ void note_shared_flows(std::vector<Drafted>& routers) {
   }
 }
 
+/// A link inside the network looks like a border port, and sparse samples of two ports seldom share a flow. So where
+/// a packet could pass two of the ports, only the operator can say that it does not.
+void leave_borders_to_operator(std::vector<Drafted>& routers) {
+  std::size_t ports = 0;
+  for (const Drafted& router : routers) {
+    ports += std::max<std::size_t>(router.proposal.flows.size(), router.declared.empty() ? 0 : 1);
+  }
+  for (Drafted& router : routers) {
+    if (ports > 1 && !router.proposal.flows.empty()) {
+      router.proposal.keys["border_ports"].insert(0, fmt::format("{} # ", ingest::kUntold));
+    }
+  }
+}
+
 std::string comment(std::string_view text) {
   std::string lines = "#";
   std::size_t line_start = 0;
@@ -180,6 +195,7 @@ std::string draft_of(const std::vector<Hearing>& hearings) {
   std::map<std::string, std::uint64_t> loads;
   std::ranges::for_each(routers, [&](Drafted& router) { choose_owner(router, loads); });
   note_shared_flows(routers);
+  leave_borders_to_operator(routers);
 
   std::string text = fmt::format("\n{}", comment(kPreface));
   for (const Drafted& router : routers) {

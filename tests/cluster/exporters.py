@@ -104,6 +104,11 @@ def free_collector(host: str) -> Collector:
         return probe.getsockname()
 
 
+def confirmed(draft: str) -> str:
+    """With the border ports that it proposes."""
+    return draft.replace('"?" # ', "")
+
+
 def drafted(cluster: Cluster, send: Callable[[], object]) -> str:
     """What `exporters draft` prints. It calls `send` again and again while that listens."""
     with ThreadPoolExecutor(1) as pool:

@@ -1,5 +1,6 @@
 """Ordinary routers that would be miscounted without their declarations, and the command that drafts those."""
 
+import itertools
 import random
 import time
 import tomllib
@@ -7,7 +8,7 @@ from collections import Counter
 from unittest.mock import ANY
 
 import pytest
-from exporters import FLOW_BYTES, SAMPLED_BYTES, FlowRouter, SflowRouter, drafted, free_collector
+from exporters import FLOW_BYTES, SAMPLED_BYTES, FlowRouter, SflowRouter, confirmed, drafted, free_collector
 from harness import eventually, exporter_table, listener_table
 
 LIMIT, TURN_S = 10_000, 0.1
@@ -136,7 +137,7 @@ def test_the_draft_for_400_routers_is_short_and_counts_each_once(listening):
             meter.flow(host(third), 1, (10, 4, 5), (61, 1, 0), (34, 4, 100), age=4, port=nth + 1)
             time.sleep(0.0002)
 
-    text = drafted(cluster, lambda: send_all(0))
+    text = confirmed(drafted(cluster, lambda: send_all(0)))
     tables = tomllib.loads(text)["exporter"]
     assert {table["from"] for table in tables} == {router.address for router in samplers + meters}
     assert [table for table in tables if "like" not in table] == [
@@ -170,7 +171,7 @@ def test_the_draft_says_what_it_cannot_tell_and_is_refused_until_that_is_written
                 router.send(host(third), [(1, 1, 2)])
         unrated.flow(host(9), 1)
 
-    text = drafted(cluster, send)
+    text = confirmed(drafted(cluster, send))
     assert [(table["from"], table.get("agent")) for table in tomllib.loads(text)["exporter"]] == [
         ("127.4.0.1", None),
         ("127.4.0.2", None),
@@ -195,5 +196,24 @@ def test_a_new_router_is_drafted_beside_those_that_are_declared(listening):
     text = drafted(cluster, lambda: [router.send(host(0), [(1, 1, 2)]) for router in (edge, other_way, core)])
     assert [(table["from"], table["agent"]) for table in tomllib.loads(text)["exporter"]] == [("127.5.0.9", "10.7.7.0")]
     assert "flows that port 1 of edge has too" in text and 'edge sends from "127.5.0.1" too' in text
-    cluster.file.write_text(cluster.file.read_text() + text)
+    assert 'border_ports = "?" # [1]' in text
+    cluster.file.write_text(cluster.file.read_text() + confirmed(text))
     cluster.run("check")
+
+
+def test_a_draft_of_routers_in_series_that_sample_different_flows_is_refused_until_its_ports_are_chosen(listening):
+    cluster, sflow, _ = listening()
+    edge, core = (SflowRouter(f"127.6.0.{nth}", sflow, 1000) for nth in (1, 2))
+    sources = itertools.count()
+
+    def send(third: int) -> None:
+        for router in (edge, core):
+            router.send(host(third), [(1, 1, 2)], source=next(sources))
+
+    start, text = cluster.file.read_text(), drafted(cluster, lambda: send(0))
+    cluster.file.write_text(start + text)
+    assert "border_ports" in cluster.run("apply", status=1).stderr
+    cluster.file.write_text(start + text.replace('"?" # [1]', "[1]", 1).replace('"?" # [1]', "[]"))
+    cluster.run("apply")
+    send(1)
+    cluster.await_totals({NETS[1]: (1000 * SAMPLED_BYTES, 1000)})

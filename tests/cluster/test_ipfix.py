@@ -117,7 +117,7 @@ def test_a_router_that_sends_to_two_replicas_counts_once_from_before_its_templat
 
 
 def test_a_restarted_replica_knows_the_templates_and_counts_no_departure(collecting):
-    cluster, collectors = collecting(sampling=1, samples="both")
+    cluster, collectors = collecting(sampling=1, samples="both", fixed_templates=True)
     replica, router, arrived = cluster.replicas[0], FlowRouter("127.0.0.1", collectors), 5000
     # By its clock, the router repeats its template every five minutes.
     router.skew = -300
@@ -140,3 +140,22 @@ def test_a_restarted_replica_knows_the_templates_and_counts_no_departure(collect
 
     assert eventually(bans_after_a_flood) == [f"{HOST}/32"]
     cluster.await_totals({NET: (FLOW_BYTES * arrived, arrived)})
+
+
+def test_a_router_that_restarts_with_another_template_while_its_replica_is_down_is_not_misread(collecting):
+    cluster, collectors = collecting(sampling=[1, 1000])
+    replica, router = cluster.replicas[0], FlowRouter("127.0.0.1", collectors)
+    for skew in (-300, 0):
+        router.skew = skew
+        router.flow(HOST, 100, (34, 4, 1))
+    cluster.await_totals({NET: (FLOW_BYTES * 200, 200)})
+    replica.stop(signal.SIGTERM)
+    replica.start()
+    eventually(replica.fresh)
+    # The numbers of its new life have passed the old ones, and a port's index stands where the rate stood.
+    router.number += 10
+    for nth in range(1, 31):
+        time.sleep(0.1)
+        router.flow(HOST, 100, (10, 4, 600), with_template=nth == 30)
+    assert replica.get("/v1/bans")["bans"] == []
+    cluster.await_totals({NET: (FLOW_BYTES * 3200, 3200)})

@@ -21,6 +21,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                               .sampling = {size % 3 == 0 ? 1U : 2U, UINT32_MAX},
                                               .multiplied = size % 5 == 0,
                                               .timeout = std::chrono::seconds(1),
+                                              .fixed_templates = true,
                                               .reverse_in_out_counts = size % 7 == 0}};
     ingest::RouterCounter counter(router.measuring);
     ingest::Unwrapper unwrapper({});

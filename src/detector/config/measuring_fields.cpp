@@ -118,6 +118,8 @@ Measuring read_measuring(std::span<Section> tables) {
               "sampling to be one number");
   read_switch("multiplied", measuring.multiplied, has_flows, R"(sends = "flows")");
   read_switch("trust_flow_starts", measuring.trust_flow_starts, has_flows, R"(sends = "flows")");
+  read_switch("fixed_templates", measuring.fixed_templates, measuring.sends != Sends::kSflow,
+              R"(sends = "flows" or "headers")");
   read_switch("reverse_in_out_counts", measuring.reverse_in_out_counts, has_flows, R"(sends = "flows")");
   return measuring;
 }

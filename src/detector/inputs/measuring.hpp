@@ -80,6 +80,10 @@ struct Measuring {
   /// flows up to a timeout sooner. It is off because a wrong start makes harmless traffic look like a flood. Turn it on
   /// for a router with a long timeout whose times are known to be true. See journal/declared-measuring.md.
   bool trust_flow_starts = false;
+  /// A template's id always means the same, so a restarted replica may use the templates that it stored, and flags at
+  /// once. It is off because a router that was reconfigured meanwhile is then misread, which spoils totals and can ban.
+  /// Turn it on for a router that cannot repeat its templates often. See journal/declared-measuring.md.
+  bool fixed_templates = false;
   /// Elements 23 and 24 count the answers to a flow, and not its own packets as they leave. If it is absent they do
   /// not count, and a router whose records look as if they should is named.
   std::optional<bool> reverse_in_out_counts;

@@ -7,10 +7,6 @@
 namespace tallycast::ingest {
 namespace {
 
-constexpr unsigned kAck = 0x10;
-/// A client sends fewer before it gives up on a connection.
-constexpr std::uint64_t kMostPacketsOfAttempt = 16;
-
 bool has_ports(std::uint8_t protocol) { return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP; }
 
 MatchedFields as_given(const Packet& packet) {
@@ -38,7 +34,6 @@ MatchedFields as_given(const Packet& packet) {
   fields.destination_port = given.destination_port;
   if (fields.protocol == IPPROTO_TCP && !given.lacks.tcp_flags && (given.tcp_flags != 0 || !may_be_later_fragment)) {
     fields.tcp_flags = given.tcp_flags;
-    fields.is_unconnected = (given.tcp_flags & kAck) == 0 && packet.counts(1).packets > kMostPacketsOfAttempt;
   }
   return fields;
 }
@@ -83,11 +78,9 @@ KindFit TrafficMatch::fit(const MatchedFields& packet) const {
     return KindFit::kNo;
   }
   const bool only_seems = (tcp_flags && packet.may_join(kFlagsCompared)) || (fragment && packet.lacks.fragment);
-  // A connection's record may hide such packets too, but so does that of every ordinary one.
-  const bool may_hide = tcp_flags && packet.is_unconnected && (packet.tcp_flags.value_or(0) & *tcp_flags) == *tcp_flags;
   return std::min({of_protocol, by(fragment.value_or(packet.fragment) == packet.fragment, packet.lacks.fragment),
                    by(!tcp_flags || (packet.tcp_flags && (*packet.tcp_flags & kFlagsCompared) == *tcp_flags),
-                      packet.lacks.tcp_flags || may_hide),
+                      packet.lacks.tcp_flags),
                    by(lists(source_ports, packet.source_port), packet.lacks.source_port),
                    by(lists(destination_ports, packet.destination_port), packet.lacks.destination_port),
                    only_seems ? KindFit::kSeeming : KindFit::kSure});

@@ -25,8 +25,6 @@ struct MatchedFields {
   bool shows_ports = false;
   /// The flags are those of several packets together.
   bool is_of_flow = false;
-  /// Those packets are too many for an attempt at a connection, and none has an ACK.
-  bool is_unconnected = false;
   bool lacks_protocol = false;
 
   static MatchedFields of(const Packet& packet);

@@ -267,6 +267,7 @@ class RecalledTemplates : public DeclaredFlows, public testing::WithParamInterfa
  protected:
   RecalledTemplates() {
     router.version = GetParam();
+    declared.fixed_templates = true;
     for (int nth = 0; nth <= 42; ++nth) {
       send(nth % 20 == 0 ? std::vector{router.templates(), flow(1)} : std::vector{flow(1)});
     }
@@ -293,6 +294,12 @@ TEST_P(RecalledTemplates, AFloodCountsAndProvesBeforeItsRouterRepeatsThem) {
   EXPECT_EQ(heir.evidence(now), 3000U);
   EXPECT_NE(heir.last_interval(), Period{});
   EXPECT_THAT(heir.causes(now), testing::Not(testing::Contains("ipfix_no_template")));
+}
+
+TEST_P(RecalledTemplates, AreNotUsedUnlessTheyAreDeclaredFixed) {
+  heir.declared.fixed_templates = false;
+  EXPECT_EQ(counted_after(10s), 0U);
+  EXPECT_THAT(heir.causes(now), ElementsAre("ipfix_no_template"));
 }
 
 TEST_P(RecalledTemplates, AreNotUsedOnceTheirIdsMayHaveBeenTakenAgain) {

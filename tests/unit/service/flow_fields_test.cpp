@@ -127,13 +127,6 @@ TEST(FlowFields, FlagsCountBesidePortsOfZero) {
   EXPECT_EQ(effect({.protocol = 6, .tcp_flags = 2}, flow_with({kTcp, {7, 2}, {11, 2}})), "nothing, reported");
 }
 
-TEST(FlowFields, ALongFlowWithNoConnectionThatMayHideSynsIsReported) {
-  const TrafficMatch syn{.protocol = 6, .tcp_flags = 2};
-  EXPECT_EQ(effect(syn, flow_with({kTcp, kFrom, kTo, {6, 1, 0x06}})), "nothing, reported");
-  EXPECT_EQ(effect(syn, flow_with({kTcp, kFrom, kTo, {6, 1, 0x06}}, 2)), "nothing");
-  EXPECT_EQ(effect(syn, flow_with({kTcp, kFrom, kTo, {6, 1, 0x05}})), "nothing");
-}
-
 TEST(FlowFields, Ipv6FragmentsProveTheirRule) {
   Packet fragments = flow_with({kUdp, {7, 2}, {11, 2}, {88, 2, 185}});
   fragments.source = fragments.destination = Prefix::parse("2001:db8::9").address();

@@ -67,7 +67,7 @@ void FlowExporter::count(const FlowMessage& message, const Delivery& delivery, T
   const FlowHeader& header = message.header;
   const auto& [address, port] = delivery.sender;
   const std::uint64_t hash = absl::HashOf(router_->name, hash_of(delivery.bytes));
-  if (!std::exchange(address_, address)) {
+  if (!std::exchange(address_, address) && declared().fixed_templates) {
     decoder_.recall(tally.memos()[address], header);
   }
   datagrams_.beat(now);
@@ -252,7 +252,7 @@ void FlowExporter::sweep(Time now, Tally& tally) {
   }
   if (address_ && (now >= next_memo_ || decoder_.revision() != tried_.first)) {
     next_memo_ = now + kMemoEvery;
-    tally.memos()[*address_] = decoder_.memos();
+    tally.memos()[*address_] = declared().fixed_templates ? decoder_.memos() : std::vector<FlowMemo>();
   }
   // Nothing more is stated for a life that has ended.
   const auto is_hopeless = [now](const Waiting& waiting) {
