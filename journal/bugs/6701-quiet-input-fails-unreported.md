@@ -1,6 +1,6 @@
 # 6701. A quiet input's failure is reported after more than 2 s
 
-Status: fixed
+Status: open
 
 ## Found by
 
@@ -21,3 +21,7 @@ A router is silent after its declared `silent_after_ms`, and no longer after a m
 ## Test
 
 `test_a_quiet_router_is_missed_after_its_declared_silence_even_by_an_owner_that_has_restarted`, in tests/cluster/test_owners.py.
+
+## What is left
+
+An interface that is usually quiet, and keeps its carrier, still gets 16 times its usual gap. It has no `silent_after_ms`.

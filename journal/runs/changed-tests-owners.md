@@ -21,7 +21,8 @@
 It compared the names of all removed tests with this list, and read the changes to the rigs and the new `SeededOwners`. It did not read each removed unit test.
 
 - The rigs, tests/history and the changed messages are as strict.
-- The rewritten tests of moves are weaker where the list says so. Those cases follow from the design, and their loss must be reported. `SeededOwners` still allows no packet to count twice.
+- The rewritten tests of moves are weaker where the list says so. Those cases follow from the design, and their loss must be reported.
 - The test of a forced move is stricter than the old one, which only bounded the total from above.
 - **The test for 4441 was weaker without need,** since it no longer stops the owner. The old steps still lose packets, and are back in tests/open/cases/routers.
 - A stop just after a restart, and a restore from a backup, are now played only in simulated time.
+- **The list leaves out two ways in which `SeededOwners` was eased.** Under faults it excuses a packet that was lost on any path or never reached the holder, which follows from counting only at the owner. Routers with their own numbers start them at offsets, which hides [9603](../bugs/9603-own-numbers-count-twice-at-a-move.md). Neither was restored.

@@ -1,4 +1,4 @@
-"""An owner that lacks a template stops cleanly, and its standby, which could read those records, does not count them."""
+"""An owner that lacks a template stops, and its standby, which has it, does not count the records that waited."""
 
 import signal
 import sys
