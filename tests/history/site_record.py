@@ -57,6 +57,7 @@ class Clients:
         self.keys = iter(random.sample(range(FIRST_COUNTER, KEYS - 1), KEYS - 1 - FIRST_COUNTER))
         self.victims, self.ordered, self.added = map(itertools.count, (FIRST_VICTIM, FIRST_ORDER, FIRST_ADDED))
         self.sizes, self.datagrams, self.born = itertools.count(9), itertools.count(1), now()
+        self.samples = itertools.count(7)
         self.counters: list[str] = []
         self.tokens: list[str] = []
         self.standing: list[str] = []
@@ -220,15 +221,22 @@ class Clients:
         self.flooded, end = host_in(next(self.victims)), now() + 1.5
         self.hosts.note("flood", prefix=self.flooded)
         headers = [sampled_header(victim) for victim in (self.flooded, *self.unbanned[-2:])]
+        self.export(headers, 7, 0.008, end)
+
+    def calm(self, seconds: float) -> None:
+        """The router goes on with a trickle. If it fell silent, its last floods' bans would stay, unconfirmed."""
+        self.export([sampled_header("192.0.2.9/32")], 1, 0.2, now() + seconds)
+
+    def export(self, headers: list[bytes], samples: int, gap: float, end: float) -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as router:
             while now() < end:
                 for header in headers:
                     number, uptime = next(self.datagrams), int((now() - self.born + 1000) * 1000)
-                    data = struct.pack("!7I", 5, 1, 0x0AFF0001, 0, number, uptime, 7)
-                    for nth in range(7 * number, 7 * number + 7):
+                    data = struct.pack("!7I", 5, 1, 0x0AFF0001, 0, number, uptime, samples)
+                    for nth in itertools.islice(self.samples, samples):
                         data += struct.pack("!10I", 1, 32 + len(header), nth, 1, 200, 200 * nth, 0, 1, 99, 1) + header
                     router.sendto(data, (self.hosts.address(("replica", 3)), 6343))
-                sleep(0.008)
+                sleep(gap)
 
     def back_up(self) -> None:
         file = self.hosts.root / f"backup-{now()}"
@@ -302,7 +310,7 @@ def record(hosts: Hosts, options: argparse.Namespace) -> None:
             clients.is_busy = False
     for task in tasks:
         task.result()
-    sleep(7)
+    clients.calm(7)
     clients.compare_routes()
     for id in range(REPLICAS):
         hosts.note("final", **clients.state(id))
