@@ -82,7 +82,8 @@ class Checks:
     def judge_variables(self, promise: str, variables: dict, since: float, until: float) -> None:
         possible = {("first", 8, "")}
         for event in self.of["declare"]:
-            if event["code"] in (200, *UNKNOWN) and event["t0"] < until:
+            # A variable of the cluster file may keep its growth through a restore. Its later counts may not.
+            if event["code"] in (200, *UNKNOWN) and (event["t0"] < until or event["name"] == "first"):
                 possible.add((event["name"], event["keys"], event["schema"]))
             if event["code"] == 200 and event["t1"] < since:
                 holds = is_within({event["name"]: [event["keys"], event["schema"]]}, variables)
