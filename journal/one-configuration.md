@@ -32,7 +32,8 @@ These were reasoned about, and only the chosen ones were built.
 | What the operator's folder notes | An id and a digest | A restore then has to rebuild a lost revision from files that may be edited. |
 | | **The whole revision** | It also gives a three-way comparison, and moves a cluster in which no node can start. |
 | A restore that moves nodes | [Rank addresses apart from texts](replaced/relocations.md) | It is a second source, and could not be undone (6584). |
-| | **A revision of a later generation** | See the cost. |
+| | A revision of a later generation, and no more | It lost the rules of a later revision that only stopped nodes had ([9501](bugs/9501-moved-restore-loses-later-rules.md)). |
+| | **That, and it notes its base and its addresses** | A merge puts the addresses onto later texts. It is still one value, and the next `apply` ends it. |
 
 A first plan confirmed a revocation once every node had it. A node that restarts on an old folder reads only the register, which the witnesses' own processes may not have written yet, so the register counts as one more that must confirm.
 A second mistake was to judge only the command that revokes: run again, it would have succeeded with the node still away. The note now keeps who is owed.
@@ -42,7 +43,6 @@ A second mistake was to judge only the command that revokes: run again, it would
 - With the first shard's witnesses down, a node that starts takes no token, so thin clients and the page cannot use it. Commands sign, and still work.
 - A switch is not ready until it has reached a witness by TCP.
 - An edit on a host, followed by a signal or a restart, no longer changes rules.
-- A restore that moves nodes outranks a later revision that only stopped nodes have, as in 6443. Now its revocations hold, and `status` names it. The operator's own folder prevents that if it is the latest.
 - Three special cases are left. A new host's node runs by its file's addresses until a restore moves it, and takes no token meanwhile. A revision names the witnesses that a rehearsal left behind. A revision from before a resharding gives only tokens and rules.
 
 ## Tests

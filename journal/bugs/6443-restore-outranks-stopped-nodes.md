@@ -22,6 +22,8 @@ The replicas' later revision should hold. All 8 nodes took the revoked token, te
 
 A restore keeps the id of the revision, and adds only addresses, which nodes merge with any later texts. [The design](../replaced/relocations.md) has the reasons. Nor can a majority undo a revocation that a revision has made.
 
+Release 0.10.0 keeps this in [another way](9501-moved-restore-loses-later-rules.md).
+
 ## Test
 
 `test_stopped_nodes_keep_their_later_revision` in tests/cluster/test_moved_restores_slow.py. It fails on 0.9.1.

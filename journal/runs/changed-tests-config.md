@@ -25,3 +25,13 @@
 | site_checks.py | No restart excuses a revoked token or an earlier revision. `apply` may exit with 4 only for a revocation that it names, and must not exit with 0 if one misses a node. | Stricter. |
 | test_sick_folders: a token beside a sick disk | The lone node answers 503 and must have the revision. It answers 401 once the others run. | It cannot catch up alone. |
 | feature_checks.py | Before the first `apply`, `join` must give the files that `found` applied. | It used to refuse then. |
+
+## Checked by another model
+
+The list was compared with the diff of tests/. These had lost strictness without need, and have it again:
+
+- test_moved_restores demands the stopped nodes' rules again ([9501](../bugs/9501-moved-restore-loses-later-rules.md)), and also that the restore's folder cannot undo them.
+- `test_the_first_format_of_a_nodes_record_is_read` was removed and not listed. The code still reads that format, and test_old_revisions.py now tests it.
+
+test_unstamped_revisions.py also had the only test of a revision that leaves a witness's `data_dir` to its host. It has no successor.
+Every other change is as strict, or follows from a removed mechanism. Each 503 in place of 401 still refuses the token, and site_checks.py is stricter.

@@ -208,8 +208,9 @@ class Change {
     others.insert(survey_.known.begin(), survey_.known.end());
     next.revoked.merge(service::grants_beyond(std::move(others), listed));
     next.revoked.insert(own.begin(), own.end());
-    // The nodes may have this folder's revocations already, from a command that was cut short.
-    revokes_ = !is_within(next.revoked, present_) || !is_within(own, noted);
+    // The nodes may have this folder's revocations already, from a command that was cut short. A folder with no
+    // noted revision cannot tell which are its own.
+    revokes_ = !is_within(next.revoked, present_) || !is_within(noted.is_applied() ? own : next.revoked, noted);
     next_ = Revision(std::move(next));
   }
 

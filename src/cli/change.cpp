@@ -23,10 +23,8 @@
 #include "detector/node/reports/node_report.hpp"
 #include "detector/prefixes/prefix_file.hpp"
 #include "protocol/fast/signal/view.hpp"
-#include "runtime/config/host_port.hpp"
 #include "runtime/disk/founding.hpp"
 #include "runtime/disk/lineage.hpp"
-#include "runtime/net/port_probe.hpp"
 
 namespace tallycast::cli {
 namespace {
@@ -58,12 +56,6 @@ std::string objection(const Settings& settings, const service::Json& expected, c
                         : fmt::format("it has other {} than {}. {}", others, settings.file.string(), service::kRemedy);
 }
 
-/// It will read its files when it starts. One that is only silent may run on by its old tokens and addresses.
-bool is_stopped(const NodeSpec& node) {
-  return PortProbe(HostPort::parse(node.http).socket_address(), SOCK_STREAM).outcome(std::chrono::seconds(1)) ==
-         ECONNREFUSED;
-}
-
 struct Reloaded {
   bool is_whole = true;
   /// Some node answered, and each that did takes exactly the tokens of these files.
@@ -81,12 +73,7 @@ Reloaded reload_nodes(const Settings& settings, service::Loaded loaded, std::opt
   const std::vector<service::Answer> answers = client.ask_all(nodes, call);
   std::map<std::string, std::vector<service::NodeName>> objections;
   // A retired replica that still runs stops when it reloads.
-  std::vector<service::NodeName> retired;
-  for (std::size_t id = 0; id < settings.cluster.replicas.size(); ++id) {
-    if (settings.cluster.replicas[id].retired) {
-      retired.push_back({Role::kReplica, static_cast<std::uint16_t>(id)});
-    }
-  }
+  const std::vector<service::NodeName> retired = retired_servers_of(settings.cluster);
   const std::vector<service::Answer> farewells = client.ask_all(retired, {.path = call.path, .method = call.method});
   for (std::size_t i = 0; i < retired.size(); ++i) {
     if (farewells[i].body.value("nodes", digests.nodes) != digests.nodes) {

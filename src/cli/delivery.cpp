@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "runtime/config/host_port.hpp"
+#include "runtime/net/port_probe.hpp"
+
 namespace tallycast::cli {
 namespace {
 
@@ -25,6 +28,19 @@ std::vector<NodeName> servers_of(const Cluster& cluster) {
   return nodes;
 }
 
+/// Returns those that may still run without it. One that is stopping takes the revocations, though it refuses the rest.
+std::vector<NodeName> give_to_retired(const service::Client& client, std::span<const NodeName> nodes,
+                                      const Revision& revision) {
+  const std::vector<service::Answer> answers = service::give_revision(client, nodes, revision, kSurveyLimit);
+  std::vector<NodeName> silent;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (answers[i].status == 0 && !is_stopped(nodes[i].in(client.cluster()))) {
+      silent.push_back(nodes[i]);
+    }
+  }
+  return silent;
+}
+
 bool save(const service::Client& client, std::vector<NodeName> nodes, const Revision& revision) {
   std::erase_if(nodes, std::not_fn(service::reads_witnesses));
   nodes.resize(std::min(nodes.size(), kWitnesses));
@@ -39,6 +55,20 @@ void note(const Settings& files, const Revision& revision, const std::set<std::s
 }
 
 }  // namespace
+
+std::vector<NodeName> retired_servers_of(const Cluster& cluster) {
+  std::vector<NodeName> nodes;
+  for (std::size_t id = 0; id < cluster.replicas.size(); ++id) {
+    if (cluster.replicas[id].retired && !cluster.replicas[id].http.empty()) {
+      nodes.push_back({Role::kReplica, static_cast<std::uint16_t>(id)});
+    }
+  }
+  return nodes;
+}
+
+bool is_stopped(const NodeSpec& node) {
+  return PortProbe(HostPort::parse(node.http).socket_address(), SOCK_STREAM).outcome(1s) == ECONNREFUSED;
+}
 
 Survey Survey::of(const Settings& files) {
   const Revision noted = service::FolderNote::read(files).revision;
@@ -62,7 +92,9 @@ Delivery Delivery::make(const Settings& files, const Survey& survey, const Revis
   const service::Client client(files.cluster);
   Delivery delivery{.missing = servers_of(files.cluster)};
   std::set<std::string> owed = service::FolderNote::read(files).owed;
+  std::vector<NodeName> retired = retired_servers_of(files.cluster);
   if (options.revokes) {
+    std::ranges::transform(retired, std::inserter(owed, owed.end()), &NodeName::to_string);
     owed.insert(kTheWitnesses);
     std::ranges::transform(delivery.missing, std::inserter(owed, owed.end()), &NodeName::to_string);
   }
@@ -80,7 +112,11 @@ Delivery Delivery::make(const Settings& files, const Survey& survey, const Revis
   }
   std::set<std::string> left;
   std::vector<std::string> names;
-  for (const NodeName node : delivery.missing) {
+  std::erase_if(retired, [&](NodeName node) { return !owed.contains(node.to_string()); });
+  retired = give_to_retired(client, retired, revision);
+  std::vector<NodeName> unreached = delivery.missing;
+  unreached.insert(unreached.end(), retired.begin(), retired.end());
+  for (const NodeName node : unreached) {
     if (owed.contains(node.to_string())) {
       left.insert(node.to_string());
       names.push_back(node.in_full(files.cluster));
@@ -94,8 +130,9 @@ Delivery Delivery::make(const Settings& files, const Survey& survey, const Revis
   note(files, revision, left);
   if (!left.empty()) {
     delivery.failure = fmt::format(
-        "a revocation has not reached {}, so the token may still work somewhere. Run this again once they answer",
-        fmt::join(names, ", "));
+        "a revocation has not reached {}, so the token may still work somewhere. Run this again once they answer{}",
+        fmt::join(names, ", "),
+        retired.empty() ? "" : ". If a retired replica is gone for good, delete the `http` line of its table instead");
   }
   return delivery;
 }

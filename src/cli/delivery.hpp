@@ -9,6 +9,13 @@
 
 namespace tallycast::cli {
 
+/// A retired replica that was cut off has not heard of it, and still takes tokens. Only the operator can know that a
+/// silent one is gone, and says so by deleting its `http`.
+std::vector<service::NodeName> retired_servers_of(const Cluster& cluster);
+
+/// Its host refuses the connection. One that is only silent may run on by its old tokens and addresses.
+bool is_stopped(const NodeSpec& node);
+
 /// What the running nodes have.
 struct Survey {
   /// Those that answer. A dead host would hold up each later call for its whole limit.

@@ -197,6 +197,10 @@ int found(const std::filesystem::path& cluster) {
 int accept_loss(const std::filesystem::path& cluster, const NamedShards& shards) {
   const auto settings = running_settings(service::Settings::load(cluster), Lenders::kAll);
   require_shards(shards, settings.cluster);
+  // This folder may be all that is left of the latest revision, and the nodes take tokens once the witnesses begin.
+  if (const service::Revision noted = service::FolderNote::read(settings).revision; !noted.bytes().empty()) {
+    service::give_revision(service::Client(settings.cluster), Survey::of(settings).nodes, noted, kTimeToPrepare);
+  }
   Acceptance outcome;
   for (std::uint8_t shard = 0; shard < settings.cluster.shards; ++shard) {
     if (shards.empty() || shards.contains(shard)) {

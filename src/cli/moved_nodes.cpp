@@ -77,16 +77,18 @@ std::vector<NodeName> moved_nodes(const Cluster& applied, const Cluster& listed)
   return moved;
 }
 
-/// Its generation is later than that of any revision from before the restore, which may have the old addresses.
+/// It names every witness, since a revision that turns up later may have them elsewhere.
 Revision moved_revision(const Revision& known, const Cluster& applied, const Cluster& listed,
                         std::span<const NodeName> moved, std::uint64_t unix_s) {
   service::Places places;
+  for (const NodeName witness : service::names_of(applied, Role::kWitness)) {
+    places[witness] = NodePlace::of(witness.in(applied));
+  }
   for (const NodeName node : moved) {
     places[node] = NodePlace::of(node.in(listed));
     fmt::print("{} moves from {} to {}.\n", node.to_string(), node.in(applied).address, node.in(listed).address);
   }
-  Revision::Parts next = known.successor(service::with_places(known.cluster(), places), known.rules());
-  next.id.generation = std::max(unix_s, next.id.generation + 1);
+  Revision::Parts next = known.moving(std::move(places), unix_s);
   if (std::ranges::equal(moved, service::names_of(applied))) {
     std::ranges::transform(applied.witnesses, std::inserter(next.left, next.left.end()), &NodeSpec::address);
   }

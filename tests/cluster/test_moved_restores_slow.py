@@ -4,17 +4,7 @@ import shutil
 import subprocess
 
 from harness import eventually, run
-from hosted import (  # noqa: F401
-    HIGH,
-    LOW,
-    address,
-    await_problem,
-    await_ready,
-    hosted,
-    lose_folders,
-    own_network,
-    start,
-)
+from hosted import HIGH, LOW, address, await_ready, hosted, lose_folders, own_network, start  # noqa: F401
 from test_revoked_tokens import add_token, revoke, takers
 from test_rules import rules
 
@@ -78,20 +68,21 @@ def await_later_revision(site, token, digest):
     assert {replica.get("/v1/status")["rules"] for replica in site.replicas} == {digest}
 
 
-def test_stopped_nodes_bring_their_revocations_back_and_report_the_revision_that_has_lost(hosted):  # noqa: F811
+def test_stopped_nodes_keep_their_later_revision(hosted):  # noqa: F811
     site = hosted(*APART, hosts=5)
-    token, digest = back_up_and_revoke(site)
+    later = back_up_and_revoke(site)
     site.stop()
     replace(site, [1, 2, 3])
     site.run("restore", site.root / "backup")
     start(nodes_on(site, [4, 5]))
-    await_problem(site.nodes, "Revision 3 (")
-    await_ready(site.nodes)
-    assert not takers(site.nodes, token)
-    (site.dir / "rules.toml").write_text(rules())
+    await_later_revision(site, *later)
+    eventually(lambda: "Nothing is wrong" in site.run("status").stdout)
+    # The folder of the restore lacks the later rules, and must not undo them.
     site.run("tokens", "remove", "leaver")
+    assert "--overwrite" in site.run("apply", status=1).stderr
+    (site.dir / "rules.toml").write_text(rules())
     site.run("apply")
-    await_later_revision(site, token, digest)
+    await_later_revision(site, *later)
 
 
 def test_new_witnesses_start_from_older_files_and_the_others_need_none(hosted):  # noqa: F811

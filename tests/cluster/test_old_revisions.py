@@ -57,3 +57,13 @@ def test_a_backup_brings_its_revision_back(folder, resume):
     await_ready(cluster.nodes)
     shutil.copy(ROOT / "tests/fixtures/revisions-0.9.2/rules.toml", folder)
     check(cluster)
+
+
+def test_the_first_format_of_a_nodes_tokens_is_read(folder, resume):
+    shutil.copy(folder / "older.toml", folder / "cluster.toml")
+    (folder / "cluster.toml.applied").unlink()
+    file, token = folder / "switch-0/tokens", json.loads((folder / "tokens.json").read_text())["kept"]
+    names = "".join(file.read_text().splitlines(keepends=True)[2:5])
+    record = f"tokens 1\n{names}{hashlib.sha256(token.encode()).hexdigest()} 1 0.0 0\n"
+    file.write_text(f"{hashlib.sha256(record.encode()).hexdigest()[:12]}\n{record}")
+    assert resume(folder).switches[0].call("/v1/status", headers=bearer(token))[0] == 401

@@ -118,6 +118,55 @@ def test_a_revocation_fails_until_every_node_has_it(site):
     desk.run("apply")
 
 
+def test_a_folder_that_has_noted_nothing_takes_no_revocation_for_confirmed(up):
+    cluster = up(replicas=1)
+    without, away = cluster.file.read_text(), cluster.switches[1]
+    add_token(cluster)
+    cluster.run("apply")
+    desk = Desk(cluster)
+    desk.file.write_text(without)
+    away.stop()
+    desk.run("apply", "--overwrite", 1, status=NOT_IN_FORCE)
+    # As if the command had lost contact once the witnesses had the revision.
+    (desk.dir / "cluster.toml.applied").unlink()
+    assert "not reached switch 1," in desk.run("apply", status=NOT_IN_FORCE).stderr
+
+
+def test_an_accepted_loss_keeps_the_revision_that_only_the_operators_folder_has(site):
+    cluster, desk, token = site
+    desk.rules.write_text(rules())
+    revoke(desk)
+    applied = cluster.replicas[0].get("/v1/status")["rules"]
+    stop(cluster.nodes, loses_folders=True)
+    start(cluster.nodes)
+    eventually(desk.run, "accept-loss")
+    eventually(lambda: all(node.ready() for node in cluster.nodes))
+    assert not takers(cluster.nodes, token) and cluster.replicas[0].get("/v1/status")["rules"] == applied
+
+
+@pytest.mark.parametrize("is_gone", [False, True])
+def test_a_revocation_names_a_retired_replica_that_may_still_run(up, is_gone):
+    cluster = up(replicas=2)
+    token, retired = add_token(cluster), cluster.replicas[1]
+    cluster.run("apply")
+    desk = Desk(cluster)
+    retired.pause()
+    desk.run("ingress", "retire", 1, "--no-reload")
+    desk.run("apply", "--overwrite", 1)
+    assert "not reached replica 1" in revoke(desk, status=NOT_IN_FORCE).stderr
+    assert "delete the `http` line" in desk.run("apply", status=NOT_IN_FORCE).stderr
+    if is_gone:
+        desk.file.write_text(desk.file.read_text().replace(f'http = "{retired.url.removeprefix("http://")}"', ""))
+    else:
+        retired.stop()
+    desk.run("apply")
+    desk.run("reload")
+    desk.await_health()
+    assert not takers([node for node in cluster.nodes if node is not retired], token)
+    if is_gone:
+        retired.stop()
+
+
 def test_an_operator_revokes_and_changes_rules_without_witnesses(site):
     cluster, desk, token = site
     other, replica, others = desk.copy("other"), cluster.replicas[0], [*cluster.switches, *cluster.replicas]

@@ -13,6 +13,7 @@
 #include "detector/config/json.hpp"
 #include "detector/config/migrations/revisions.hpp"
 #include "detector/config/roster.hpp"
+#include "detector/config/settings.hpp"
 #include "detector/prefixes/text.hpp"
 
 namespace tallycast::service {
@@ -51,10 +52,12 @@ Json json_of(const std::set<RevisionMark>& marks) {
   return all;
 }
 
+RevisionMark mark_in(const Json& mark) { return {{mark.at(0), mark.at(1)}, mark.at(2)}; }
+
 std::set<RevisionMark> marks_in(const Json& all) {
   std::set<RevisionMark> marks;
   for (const Json& mark : all) {
-    marks.insert({{mark.at(0), mark.at(1)}, mark.at(2)});
+    marks.insert(mark_in(mark));
   }
   return marks;
 }
@@ -82,6 +85,10 @@ Revision::Revision(Parts parts) : parts_(std::move(parts)), digest_(digest_of_te
             {"revoked", parts_.revoked}};
   if (const auto& [changes, unix_s, earlier] = parts_.coming; changes != 0) {
     rest["prefixes"] = {changes, unix_s, absl::Base64Escape(earlier)};
+  }
+  for (const auto& [node, place] : parts_.moved) {
+    rest["base"] = json_of({parts_.base});
+    rest["moved"].push_back({node.role, node.id, place.address, place.http});
   }
   const std::string rest_text = to_text(rest);
   const std::string both = cluster() + rules();
@@ -135,6 +142,10 @@ Revision Revision::decode(std::string_view bytes) try {
     parts.replaced = marks_in(rest.at("replaced"));
     parts.lost = marks_in(rest.at("lost"));
     parts.revoked = rest.at("revoked").get<Grants>();
+    for (const Json& move : rest.value("moved", Json::array())) {
+      parts.base = mark_in(rest.at("base").at(0));
+      parts.moved[{move.at(0), move.at(1)}] = {move.at(2), move.at(3)};
+    }
   } else {
     migrate_revision(parts, rest);
   }
@@ -150,8 +161,8 @@ RevisionMark Revision::mark() const {
 }
 
 std::string Revision::variant() const {
-  return short_digest(to_text({json_of({mark()}), parts_.coming.changes, json_of(parts_.replaced), parts_.left,
-                               json_of(parts_.lost), revoked()}));
+  return short_digest(to_text({json_of({mark(), origin()}), parts_.coming.changes, json_of(parts_.replaced),
+                               parts_.left, json_of(parts_.lost), revoked()}));
 }
 
 bool Revision::follows(const Revision& other) const {
@@ -161,15 +172,38 @@ bool Revision::follows(const Revision& other) const {
 // Two operators may apply the same texts under one id. Any order of those serves, if all nodes agree on it.
 bool Revision::loses_to(const Revision& other) const {
   const auto rank = [](const Revision& one) {
-    return std::tuple(one.mark(), one.parts_.coming.changes, one.parts_.replaced, one.parts_.left);
+    return std::tuple(one.id(), one.parts_.base, one.mark(), one.parts_.coming.changes, one.parts_.replaced,
+                      one.parts_.left);
   };
   return rank(*this) < rank(other);
+}
+
+RevisionMark Revision::origin() const { return parts_.moved.empty() ? mark() : parts_.base; }
+
+// The nodes of a resharded cluster are others, and its revision would give no addresses.
+bool Revision::has_missed(const Revision& other) const {
+  return !parts_.moved.empty() && origin() < other.origin() &&
+         top_value(cluster(), "name") == top_value(other.cluster(), "name");
+}
+
+Revision Revision::with_texts_of(const Revision& other) const {
+  Parts parts = parts_;
+  parts.cluster = with_places(other.cluster(), parts.moved);
+  parts.rules = other.rules();
+  parts.base = other.origin();
+  parts.replaced.insert(other.parts_.replaced.begin(), other.parts_.replaced.end());
+  parts.replaced.insert({mark(), other.mark()});
+  return Revision(std::move(parts));
 }
 
 std::set<RevisionMark> Revision::lost_with(const Revision& other) const {
   std::set<RevisionMark> lost = other.parts_.lost;
   lost.insert(parts_.lost.begin(), parts_.lost.end());
-  lost.insert(other.mark());
+  // A restore's revision with other texts is no fork, if this knows both the restore and the texts.
+  if (other.parts_.moved.empty() || !parts_.replaced.contains(other.origin()) ||
+      std::ranges::count(parts_.replaced, other.id(), &RevisionMark::id) == 0) {
+    lost.insert(other.mark());
+  }
   std::uint64_t oldest = id().number;
   for (const RevisionMark& replaced : parts_.replaced) {
     oldest = std::min(oldest, replaced.id.number);
@@ -182,7 +216,8 @@ std::set<RevisionMark> Revision::lost_with(const Revision& other) const {
 }
 
 bool Revision::covers(const Revision& other) const {
-  return !loses_to(other) && std::ranges::includes(revoked(), other.revoked()) && lost_with(other) == parts_.lost;
+  return !loses_to(other) && !has_missed(other) && std::ranges::includes(revoked(), other.revoked()) &&
+         lost_with(other) == parts_.lost;
 }
 
 Revision Revision::merged(const Revision& other) const {
@@ -192,8 +227,9 @@ Revision Revision::merged(const Revision& other) const {
   if (winner.covers(loser)) {
     return winner;
   }
-  Parts parts = winner.parts_;
-  parts.lost = winner.lost_with(loser);
+  const Revision texts = winner.has_missed(loser) ? winner.with_texts_of(loser) : winner;
+  Parts parts = texts.parts_;
+  parts.lost = texts.lost_with(loser);
   parts.revoked.insert(loser.revoked().begin(), loser.revoked().end());
   return Revision(std::move(parts));
 }
@@ -218,6 +254,16 @@ Revision::Parts Revision::successor(std::string cluster, std::string rules) cons
   while (next.replaced.size() > kMostReplaced) {
     next.replaced.erase(next.replaced.begin());
   }
+  return next;
+}
+
+// Its generation is later than that of any revision from before the restore, which may have the old addresses.
+Revision::Parts Revision::moving(Places places, std::uint64_t unix_s) const {
+  Parts next = successor(with_places(cluster(), places), rules());
+  next.id.generation = std::max(unix_s, id().generation + 1);
+  next.base = origin();
+  next.moved = std::move(places);
+  next.moved.insert(parts_.moved.begin(), parts_.moved.end());
   return next;
 }
 

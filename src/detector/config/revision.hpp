@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "detector/config/places.hpp"
 #include "detector/config/tokens.hpp"
 
 namespace tallycast::service {
@@ -59,6 +60,10 @@ class Revision {
     /// A merge adds to these two, whichever texts win. The first has the revisions that were made apart and have lost.
     std::set<RevisionMark> lost;
     Grants revoked;
+    /// Only a restore's revision has these. It is the revision `base` with these addresses. A merge with a revision
+    /// that is later than `base`, and earlier than the restore, takes its texts and keeps the addresses.
+    RevisionMark base;
+    Places moved;
   };
 
   /// That of a cluster in which nothing has been applied or revoked. It has no bytes.
@@ -94,9 +99,16 @@ class Revision {
   [[nodiscard]] Revision with_coming(ComingPrefixes coming) const;
   /// The parts of the next revision, which has these texts, and replaces this one and those that have lost to it.
   [[nodiscard]] Parts successor(std::string cluster, std::string rules) const;
+  /// The revision of a restore, which differs from this one only in these addresses.
+  [[nodiscard]] Parts moving(Places places, std::uint64_t unix_s) const;
 
  private:
   [[nodiscard]] bool loses_to(const Revision& other) const;
+  /// The revision in which an operator wrote its texts.
+  [[nodiscard]] RevisionMark origin() const;
+  /// Whether this is a restore's revision that did not know the other's later texts.
+  [[nodiscard]] bool has_missed(const Revision& other) const;
+  [[nodiscard]] Revision with_texts_of(const Revision& other) const;
   /// What `lost` is once the other has been merged, if this one's texts win.
   [[nodiscard]] std::set<RevisionMark> lost_with(const Revision& other) const;
 

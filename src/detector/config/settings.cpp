@@ -134,7 +134,9 @@ void check_addresses(Section& top, bool needs_http) {
       if (read_address(node, "address").starts_with("0.0.0.0:")) {
         node.fail("address", "must be one at which the other nodes reach this one");
       }
-      if (needs_http || node.has("http")) {
+      bool is_retired = false;
+      node.read("retired", is_retired);
+      if ((needs_http && !is_retired) || node.has("http")) {
         read_address(node, "http");
       }
     }

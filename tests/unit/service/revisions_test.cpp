@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 #include <random>
 
+#include "detector/config/migrations/revisions.hpp"
 #include "detector/revisions/follower.hpp"
 #include "unit/control/memory_register.hpp"
 
@@ -66,6 +68,58 @@ TEST(Revision, TheLoserIsReportedUntilARevisionIsMadeInTheKnowledgeOfIt) {
   Revision::Parts restored = base.successor("", "moved");
   restored.id.generation = 8;
   EXPECT_THAT(winner.merged(Revision(restored)).parts().lost, ElementsAre(winner.mark()));
+}
+
+/// With one witness, at that port.
+std::string witness_at(int port, std::string_view name = "c") {
+  return fmt::format("name = '{}'\n[[witness]]\naddress = '127.0.0.1:{}'\n", name, port);
+}
+
+Revision restored_at(const Revision& known, int port, std::uint64_t unix_s) {
+  const std::string address = fmt::format("127.0.0.1:{}", port);
+  return Revision::decode(Revision(known.moving({{{Role::kWitness, 0}, {address, address}}}, unix_s)).bytes());
+}
+
+TEST(Revision, ARestoresAddressesJoinTheLatestTextsInAnyOrder) {
+  const Revision base({7, 1}, witness_at(1001), "base");
+  const Revision later(base.successor(witness_at(1001), "later"));
+  const Revision latest(later.successor(witness_at(1002), "latest"));
+  const Revision moved = restored_at(base, 1003, 100);
+  const std::array all{base, later, latest, moved, restored_at(moved, 1004, 200), moved.merged(later)};
+  std::array<std::size_t, all.size()> order{0, 1, 2, 3, 4, 5};
+  std::set<RevisionMark> ends;
+  do {
+    Revision end;
+    std::ranges::for_each(order, [&](std::size_t place) { end = end.merged(all.at(place)); });
+    ASSERT_EQ(end.rules(), "latest");
+    ASSERT_THAT(end.cluster(), testing::HasSubstr(":1004"));
+    ASSERT_TRUE(std::ranges::all_of(all, [&end](const Revision& one) { return end.covers(one); }));
+    ASSERT_THAT(end.parts().lost, IsEmpty());
+    ends.insert(end.mark());
+  } while (std::ranges::next_permutation(order).found);
+  EXPECT_EQ(ends.size(), 1U);
+}
+
+TEST(Revision, ARestoresAddressesEndWithTheNextApplyAndJoinNoReshardedCluster) {
+  const Revision base({7, 1}, witness_at(1001), "base");
+  const Revision moved = restored_at(base, 1003, 100);
+  const Revision applied(moved.successor(witness_at(1001), "applied"));
+  EXPECT_EQ(moved.merged(applied).bytes(), applied.bytes());
+  const Revision resharded(base.successor(witness_at(1002, "resharded"), "resharded"));
+  EXPECT_EQ(moved.merged(resharded).mark(), moved.mark());
+  EXPECT_THAT(moved.merged(resharded).parts().lost, ElementsAre(resharded.mark()));
+}
+
+TEST(Revision, ARestoreOfFormat2KeepsTheTextsThatItMissed) {
+  const Revision base({7, 1}, witness_at(1001), "base");
+  Revision::Parts moved = base.parts();
+  const Json move{Role::kWitness, 0, "127.0.0.1:1001", "127.0.0.1:1001", "127.0.0.1:1003", "127.0.0.1:1003"};
+  migrate_revision(moved, {{"unix_s", 100}, {"moves", Json::array({move})}});
+  EXPECT_TRUE(Revision(moved).covers(base));
+  const Revision both = Revision(moved).merged({{7, 2}, witness_at(1001), "later"});
+  EXPECT_EQ(both.rules(), "later");
+  EXPECT_THAT(both.cluster(), testing::HasSubstr(":1003"));
+  EXPECT_THAT(both.parts().lost, IsEmpty());
 }
 
 TEST(Revision, AnAncestorFromLongAgoIsNoFork) {

@@ -28,8 +28,14 @@ void migrate_revision(Revision::Parts& parts, const Json& rest) {
   for (const Json& move : rest.value("moves", Json::array())) {
     places[{move.at(0), move.at(1)}] = {move.at(4), move.at(5)};
   }
-  parts.cluster = with_places(unstamped(parts.cluster), places);
+  parts.cluster = unstamped(parts.cluster);
   parts.rules = unstamped(parts.rules);
+  if (!places.empty()) {
+    parts.base = Revision(parts.id, parts.cluster, parts.rules).mark();
+    parts.replaced = {parts.base};
+    parts.cluster = with_places(parts.cluster, places);
+    parts.moved = std::move(places);
+  }
   // So it still outranks its own copy from before that restore.
   parts.id.generation = std::max(parts.id.generation, rest.value("unix_s", std::uint64_t{0}));
 }
