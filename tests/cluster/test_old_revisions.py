@@ -5,9 +5,10 @@ import hashlib
 import json
 import re
 import shutil
+import tomllib
 
 import pytest
-from harness import ROOT, A
+from harness import PROGRAM, ROOT, A, Node, eventually, run
 from hosted import await_ready
 from test_access import bearer
 from test_revoked_tokens import start, stop
@@ -67,3 +68,37 @@ def test_the_first_format_of_a_nodes_tokens_is_read(folder, resume):
     record = f"tokens 1\n{names}{hashlib.sha256(token.encode()).hexdigest()} 1 0.0 0\n"
     file.write_text(f"{hashlib.sha256(record.encode()).hexdigest()[:12]}\n{record}")
     assert resume(folder).switches[0].call("/v1/status", headers=bearer(token))[0] == 401
+
+
+@pytest.fixture
+def short_windows(tmp_path):
+    """A running cluster, to which the same release applied a usual window of 5 ms and a group's of 2 ms."""
+    folder = shutil.copytree(ROOT / "tests/fixtures/short-windows-0.9.2", tmp_path / "cluster")
+    file, token, nodes = folder / "cluster.toml", (folder / "api-token").read_text().strip(), []
+    for role in ("switch", "witness", "replica"):
+        for number, spec in enumerate(tomllib.loads(file.read_text())[role]):
+            argv = [PROGRAM, role, "--cluster", str(file), "--id", str(number)]
+            files = dict(data_dir=folder / spec["data_dir"], log=tmp_path / f"{role}-{number}.log")
+            nodes.append(
+                Node(dict(role=role, id=number, pid=0, http=f"http://{spec['http']}", argv=argv, **files), token)
+            )
+            nodes[-1].start()
+    yield nodes[-1]
+    for node in nodes:
+        node.process.kill()
+        node.process.wait()
+
+
+def test_applied_windows_under_10_ms_run_with_10_until_others_are_applied(short_windows):
+    replica, file, rules = short_windows, short_windows.file("cluster.toml"), short_windows.file("rules.toml")
+
+    def is_reported():
+        return "run with 10 in its place" in " ".join(replica.get("/v1/status")["problems"])
+
+    eventually(is_reported)
+    eventually(lambda: replica.publish({A: (1500, 10**6)}) and replica.alerts())
+    for command in ("check", "apply"):
+        assert "must be from 10" in run(command, "--cluster", file, status=1).stderr
+    rules.write_text(re.sub(r"window_ms = \d+", "window_ms = 10", rules.read_text()))
+    run("apply", "--cluster", file)
+    eventually(lambda: not is_reported())

@@ -18,9 +18,9 @@ Section own_actions(const Settings& settings) try {
 
 /// Null if they do not fit the new cluster file.
 std::shared_ptr<const RulesFile> earlier_rules(const Settings& settings, const ComingPrefixes& coming) try {
-  return coming.earlier.empty()
-             ? nullptr
-             : std::make_shared<const RulesFile>(RulesFile::parse(settings, Revision::decode(coming.earlier).rules()));
+  return coming.earlier.empty() ? nullptr
+                                : std::make_shared<const RulesFile>(RulesFile::parse(
+                                      settings, Revision::decode(coming.earlier).rules(), RulesFile::Origin::kApplied));
 } catch (const Error&) {
   return nullptr;
 }
@@ -49,7 +49,7 @@ HostRules HostRules::load(const Settings& settings) {
   if (!settings.applied) {
     return {settings.host.rules ? RulesFile::parse(settings, *settings.host.rules) : RulesFile::load(settings)};
   }
-  HostRules host{RulesFile::parse(settings, settings.applied->rules())};
+  HostRules host{RulesFile::parse(settings, settings.applied->rules(), RulesFile::Origin::kApplied)};
   host.rules.revision = settings.applied->id();
   add_coming_prefixes(settings, host.rules);
   std::vector<std::string> others;

@@ -26,9 +26,13 @@ std::optional<double> read_bits(Section& section, std::string_view key) {
   return megabits ? std::optional(*megabits * kBitsInMegabit) : std::nullopt;
 }
 
-std::optional<Duration> read_window(Section& section) {
+std::optional<Duration> read_window(Section& section, RulesFile::Origin origin, RulesFile& rules) {
   std::optional<Duration> window;
   section.read("window_ms", window);
+  if (window && *window < kMinWindow && origin == RulesFile::Origin::kApplied) {
+    rules.has_raised_window = true;
+    return kMinWindow;
+  }
   if (window && (*window < kMinWindow || *window > kMaxWindow)) {
     const auto ms = [](Duration span) { return span / std::chrono::milliseconds(1); };
     section.fail("window_ms", fmt::format("must be from {} to {}", ms(kMinWindow), ms(kMaxWindow)));
@@ -52,8 +56,8 @@ std::optional<act::BanUnit> read_unit(Section& section) {
   return unit ? std::optional(unit == "host" ? act::BanUnit::kHost : act::BanUnit::kPrefix) : std::nullopt;
 }
 
-void read_detect(Section section, RulesFile& rules) {
-  rules.window = read_window(section).value_or(rules.window);
+void read_detect(Section section, RulesFile::Origin origin, RulesFile& rules) {
+  rules.window = read_window(section, origin, rules).value_or(rules.window);
   act::Policy& policy = rules.policy;
   section.read("pps", policy.limit.packets_per_s);
   policy.limit.bits_per_s = read_bits(section, "mbps").value_or(0);
@@ -69,7 +73,7 @@ void read_detect(Section section, RulesFile& rules) {
   section.finish();
 }
 
-act::Group read_group(Section& section, act::Policy& policy, const act::ExabgpConfig& exabgp) {
+act::Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rules) {
   act::Group group;
   section.require("name", group.name);
   group.prefixes = read_prefixes(section, "prefixes");
@@ -78,11 +82,11 @@ act::Group read_group(Section& section, act::Policy& policy, const act::ExabgpCo
   section.read("sum_pps", group.sum_limit.packets_per_s);
   group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
   section.read("hold_ms", group.hold);
-  group.window = read_window(section);
+  group.window = read_window(section, origin, rules);
   group.ban_unit = read_unit(section);
   section.read("alert_only", group.alert_only);
-  read_target_limits(section, group, policy);
-  read_choice_of_responses(section, exabgp, group);
+  read_target_limits(section, group, rules.policy);
+  read_choice_of_responses(section, rules.actions.exabgp, group);
   section.finish();
   return group;
 }
@@ -125,17 +129,17 @@ void read_actions(Section section, const Cluster& cluster, act::ActionConfig& ac
 
 RulesFile RulesFile::load(const Settings& settings) { return parse(settings, read_text_file(settings.rules_file)); }
 
-RulesFile RulesFile::parse(const Settings& settings, std::string_view text) {
+RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Origin origin) {
   RulesFile rules{.file = settings.rules_file, .text = std::make_shared<const std::string>(text)};
   rules.digest = ingest::sha256_hex({std::as_bytes(std::span(text))});
   Section top = Section::parse(rules.file, text);
   top.require_version(kVersion);
-  read_detect(top.table("detect"), rules);
+  read_detect(top.table("detect"), origin, rules);
   read_actions(top.table("actions"), settings.cluster, rules.actions);
   read_responses(top, rules.actions.exabgp);
   std::vector<act::Group> groups;
   for (Section& group : top.tables("group")) {
-    groups.push_back(read_group(group, rules.policy, rules.actions.exabgp));
+    groups.push_back(read_group(group, origin, rules));
   }
   rules.policy.groups = act::Groups(std::move(groups));
   rules.policy.targets.resolve(rules.policy.groups, rules.policy.allow);

@@ -31,11 +31,15 @@ struct RulesFile {
   RevisionId revision;
   /// Its `apply` makes no more changes, so a table that the witnesses have confirmed is not waiting for any.
   bool is_apply_over = false;
+  /// An earlier release applied them with a window under kMinWindow, and they run with that instead.
+  bool has_raised_window = false;
+
+  enum class Origin : std::uint8_t { kNew, kApplied };
 
   /// Checks all that needs no prefixes. Throws Error with the file, the line where there is one, and the cause.
   static RulesFile load(const Settings& settings);
-  /// As if the rules file held this text.
-  static RulesFile parse(const Settings& settings, std::string_view text);
+  /// As if the rules file held this text. One that has been applied must open, though a new one like it is refused.
+  static RulesFile parse(const Settings& settings, std::string_view text, Origin origin = Origin::kNew);
   /// A file with default limits and nothing else. Zero means no limit.
   static std::string text_for(double pps, double mbps, double window_ms);
 
