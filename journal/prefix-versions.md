@@ -23,7 +23,7 @@ Before a shard's log gains a tracked prefix, its coming version is written to ea
 
 The notice comes first, so a death between the two writes errs on the safe side. Until that shard's next change, a replica that starts while it is down then waits needlessly. Retiring needs no notice: an old copy counts under the retired key, which is held anyway.
 
-Clusters of earlier releases have no such cell, and a restore or a resharding makes it out of date. The first replica that has read every shard writes it.
+Clusters of earlier releases have no such cell, and a restore or a resharding makes it out of date. The first replica that has read every shard writes it. A restored cell looks like a current one, so it names the history in which that was last done ([9452](bugs/9452-restored-shard-keeps-old-prefix-versions.md)).
 
 ## Past the bound
 

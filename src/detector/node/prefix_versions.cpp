@@ -1,5 +1,7 @@
 #include "detector/node/prefix_versions.hpp"
 
+#include <utility>
+
 #include "detector/config/cell_log.hpp"
 
 namespace tallycast::service {
@@ -11,7 +13,9 @@ struct Versions {
   static constexpr std::uint8_t kFormat = 1;
   std::uint8_t format = kFormat;
   std::vector<LogVersion> of_shards;
-  static void fields(auto& io, auto& m) { io(m.format, m.of_shards); }
+  /// This shard's history when they were last compared with every log. A restore brings back older ones.
+  ClusterId compared_in{};
+  static void fields(auto& io, auto& m) { io(m.format, m.of_shards, m.compared_in); }
 
   /// Those from before a resharding are of other logs.
   static Versions in(const Cell& cell, std::size_t shards) {
@@ -33,9 +37,10 @@ std::optional<std::vector<LogVersion>> read_log_versions(ControlRegister& from, 
 bool announce_log_versions(ControlRegister& to, const std::vector<LogVersion>& versions, Announce how, Duration limit) {
   const auto raise = [&](const Cell& cell) {
     Versions known = Versions::in(cell, versions.size());
-    bool has_news = false;
+    const bool raises_all = how == Announce::kComing || std::exchange(known.compared_in, cell.history) != cell.history;
+    bool has_news = how == Announce::kIfUnknown && raises_all;
     for (auto news = versions.begin(); LogVersion & old : known.of_shards) {
-      if (!old.covers(*news) && (how == Announce::kComing || old.version == 0 || old.history != news->history)) {
+      if (!old.covers(*news) && (raises_all || old.version == 0 || old.history != news->history)) {
         old = *news;
         has_news = true;
       }

@@ -27,7 +27,7 @@ std::optional<std::vector<LogVersion>> read_log_versions(ControlRegister& from, 
 enum class Announce : std::uint8_t {
   /// Before a log gains a prefix, so that no death leaves the prefix without its notice.
   kComing,
-  /// Only where the register has nothing of that history, as after an upgrade, a resharding or a restore.
+  /// Only where the register may have missed a notice, as after an upgrade, a resharding or a restore.
   kIfUnknown,
 };
 /// Makes the register's versions cover these. False if the witnesses do not answer.

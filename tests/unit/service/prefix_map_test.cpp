@@ -58,6 +58,21 @@ class PrefixMaps : public testing::Test {
     return map;
   }
 
+  /// A replica that has run until it wrote to the first shard's versions of the others.
+  std::unique_ptr<PrefixMap> run_until_introduced() {
+    const auto version = [this] { return registers[0].back_up()["prefix-versions"].version; };
+    const std::uint64_t before = version();
+    auto map = node();
+    map->connect({.register_of = [this](std::uint8_t shard) -> ControlRegister& { return registers.at(shard); },
+                  .read = [](auto, auto) { return std::vector<Counts>(); }});
+    map->start();
+    for (const Time end = Clock::now() + (60 * kLimit); version() == before && Clock::now() < end;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    map->stop();
+    return map;
+  }
+
   std::uint32_t spare_keys = 3;
   unsigned numbering = 0;
   std::string lent;
@@ -312,17 +327,22 @@ TEST_F(PrefixMaps, ShardsThatHaveNoVersionsOfEachOtherGetThemFromTheFirstReplica
     ASSERT_EQ(cells.erase("prefix-versions"), 1U);
     shard.restore(cells);
   }
-  const auto first = node();
-  first->connect({.register_of = [this](std::uint8_t shard) -> ControlRegister& { return registers.at(shard); },
-                  .read = [](auto, auto) { return std::vector<Counts>(); }});
-  first->start();
-  for (const Time end = Clock::now() + (60 * kLimit);
-       registers[0].back_up()["prefix-versions"].version == 0 && Clock::now() < end;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  first->stop();
+  const auto first = run_until_introduced();
   registers[1].set_link(Link::kDown);
   EXPECT_FALSE(node()->follow(0, kLimit));
+  EXPECT_TRUE(node(first->cache())->follow(0, kLimit));
+}
+
+TEST_F(PrefixMaps, AShardThatWasRestoredAloneLearnsWhatTheOthersHaveGainedSinceItsBackup) {
+  const auto map = node();
+  ASSERT_EQ(change(*map, {adding(1).front(), {.prefix = Prefix::parse("2001:db9::/32")}}), kDone);
+  const std::string old = map->cache();
+  const MemoryRegister::Cells backup = registers[0].back_up();
+  ASSERT_EQ(change(*map, {{.prefix = Prefix::parse("2001:db8::/32")}}), kDone);
+  registers[0].restore(backup);
+  const auto first = run_until_introduced();
+  registers[1].set_link(Link::kDown);
+  EXPECT_FALSE(node(old)->follow(0, kLimit)) << "it would save the new prefix's traffic under the one around it";
   EXPECT_TRUE(node(first->cache())->follow(0, kLimit));
 }
 
