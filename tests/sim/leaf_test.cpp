@@ -1,6 +1,4 @@
 // Many replicas on one host, whose leaf stalls, dies or is cut off.
-#include <gtest/gtest-spi.h>
-
 #include "sim/storm.hpp"
 #include "sim/sums_script.hpp"
 
@@ -266,18 +264,10 @@ bool is_fresh_from_snapshots(std::uint64_t seed, Duration limit) {
          sim.metrics(kR0).snapshots_installed > installed;
 }
 
-constexpr std::array kSeeds{1U, 2U, 3U, 4U, 5U, 6U};
-
 TEST(Leaves, AHostThatLostWhatNobodyKeepsIsSoonFreshFromSnapshots) {
-  for (const std::uint64_t seed : kSeeds) {
-    EXPECT_TRUE(is_fresh_from_snapshots(seed, timers::kBehind)) << seed;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    EXPECT_TRUE(is_fresh_from_snapshots(seed, 100ms)) << seed;
   }
-}
-
-TEST(KnownIssues, AHostThatLostWhatNobodyKeepsIsFreshWithin100Ms) {
-  const bool always =
-      std::ranges::all_of(kSeeds, [](std::uint64_t seed) { return is_fresh_from_snapshots(seed, 100ms); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
 }
 
 TEST(Leaves, OneReplicaThatHasLostItsLeafCostsTheLinkOneCopy) {

@@ -309,7 +309,7 @@ void Follower::on_snapshot_page(NodeId from, const SnapshotPage& page, Time now)
   const std::optional<ImageLead> lead = lead_of(*image, ledger.streams);
   // Installing it would cost a witness a checkpoint, during which it acknowledges nothing.
   if (lead && !lead->has_updates) {
-    repairer.on_snapshot();
+    repairer.on_useless_snapshot();
     snapshot_client_.on_useless(now);
     return;
   }

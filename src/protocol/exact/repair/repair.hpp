@@ -41,6 +41,11 @@ class Repairer {
   [[nodiscard]] bool follows_image() const { return keeper_.has_value(); }
   /// Only the streams that it has advanced get more time before they are given up.
   void on_snapshot();
+  /// Its server had nothing that this node lacks, so the others' word that an update is gone need not wait for its.
+  void on_useless_snapshot() {
+    keeper_.reset();
+    on_snapshot();
+  }
 
  private:
   /// What one turn asks of one node.

@@ -62,6 +62,13 @@ std::shared_ptr<const Buffer> SnapshotServer::image(std::uint64_t id) const {
   return found == images_.end() ? nullptr : found->bytes;
 }
 
+void SnapshotServer::abandon() {
+  builder_.reset();
+  for (Image& image : images_) {
+    image.is_outdated = true;
+  }
+}
+
 std::size_t SnapshotServer::bytes_in_demand() const {
   std::size_t most = 0;
   for (const Image& image : images_) {
@@ -78,7 +85,8 @@ bool SnapshotServer::has_room_for(NodeId client, Time now) {
 
 void SnapshotServer::serve(NodeId to, const SnapshotRequest& request, Time now) {
   const auto found = std::ranges::find_if(images_, [&](const Image& image) {
-    return request.image == 0 ? now - image.captured <= request.most_age_us * 1us : image.id == request.image;
+    return request.image == 0 ? !image.is_outdated && now - image.captured <= request.most_age_us * 1us
+                              : image.id == request.image;
   });
   if (request.image == 0 && (!scope_.covers(request.scope) || !has_room_for(to, now))) {
     context_->send(to, SnapshotWait{false});

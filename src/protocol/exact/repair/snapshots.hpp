@@ -31,8 +31,9 @@ class SnapshotServer {
   [[nodiscard]] bool building() const { return builder_ != nullptr; }
   /// A finished image, which is kept for a while after its last use.
   [[nodiscard]] std::shared_ptr<const Buffer> image(std::uint64_t id) const;
-  /// The totals have been replaced, so the one being built is void.
-  void abandon() { builder_.reset(); }
+  /// The totals have been replaced, so the one being built is void. The finished ones lack what this node lacked, as
+  /// its neighbours most likely do, so only those who have begun to pull them get more of them.
+  void abandon();
   /// The size of the largest image that some node is pulling, or zero.
   [[nodiscard]] std::size_t bytes_in_demand() const;
 
@@ -43,6 +44,7 @@ class SnapshotServer {
     Time used;
     std::shared_ptr<const Buffer> bytes;
     bool is_served = false;
+    bool is_outdated = false;
   };
 
   bool has_room_for(NodeId client, Time now);
