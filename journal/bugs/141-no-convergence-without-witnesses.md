@@ -31,3 +31,8 @@ For (b) and (c), two `KnownIssues` tests in that file are expected to fail. [Bug
 ## Cost
 
 See bug 403. Without receipts, an aggregator fetches one more vector in each round.
+
+## Checked by another model
+
+The argument holds. From a sum with u and a sum with v, nobody can make the sum with both without u, v or what the two share. Keeping those until every replica has them is unbounded while one is away.
+In the assumption, a node "has" an update only while it keeps its body, or totals that also cover all that the other node has dropped. This was a reading, and nothing was run.

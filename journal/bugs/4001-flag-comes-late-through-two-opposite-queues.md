@@ -27,3 +27,8 @@ For queues that stand from the nodes' start, or for longer than that, [no fix ex
 ## Cost
 
 If the new switch is truly farther, that node's traffic counts for less for 20 s, and `status` says `clock_error`.
+
+## Checked by another model
+
+The argument holds. Its two worlds differ only in the clocks' offsets and in how each round trip divides, which no node can see. P8 lets a far replica add its delay, so it does demand the flag in the first world, and forbids it in the second.
+Giving up flags between far sites would meet the second demand, and break the first. This was a reading, and nothing was run.

@@ -21,3 +21,7 @@ That of bug 4001.
 ## Cost
 
 That of bug 4001.
+
+## Checked by another model
+
+The check in bug 4001 covers it. A wrong date follows from the same two worlds, with one queue.

@@ -46,3 +46,10 @@ Of the two sides, going on doubles nothing and bans nobody. A mark that turns up
 ## Test
 
 `test_totals_do_not_go_back_though_every_folder_does` in tests/cluster/test_copied_folders.py, and tests/unit/library/copied_folders_test.cpp for each way to make a copy.
+
+## Checked by another model
+
+The argument holds: nodes that see the same bytes, inodes and birth times must do the same. A replica that has lost its folder counts as rolled back, since it has no mark either.
+
+It needs no snapshot, though. After a move by copying and `adopt`, the originals are still the witnesses' own files from time T. With all three put back and the replica's folder deleted, a saved total of 110 came back as a fresh 10.
+That is the same case, so the assumption must name it, and the manual now says to delete the originals.

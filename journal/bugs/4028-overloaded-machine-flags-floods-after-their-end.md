@@ -36,3 +36,7 @@ Over twenty more overloaded runs, of 50 to 160 replicas on four cores, had no fl
 ## Why the rest is an assumption
 
 The reading of the clock and the callback are two steps, and the kernel may stop a thread between any two. A second check only moves the gap. The flag is true, and carries its traffic's time, so the caller can tell that it is late.
+
+## Checked by another model
+
+The argument holds, and `Alert::started` and `Alert::age` do date the flag. It excuses only the one flag that a stopped thread holds. The run with 371 late flags was never reproduced, so a run with many would be a bug, and no case of this assumption.

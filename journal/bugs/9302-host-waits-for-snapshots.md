@@ -1,6 +1,6 @@
 # 9302. A host that has lost an update which nobody keeps is stale for up to 0.3 s
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -15,9 +15,13 @@ Unchanged, it took over 100 ms on 12 of 24 seeds, and up to 270 ms. The new code
 
 ## Cause
 
-Not fully traced. In the slow runs the host's first replica has a snapshot at once, and the others take theirs over 100 ms later. That fits `Repairer::on_gone`, which takes a neighbour's word that an update is gone only after that long.
-Most are then refused their first snapshot, and wait 20 ms or more for another.
+The host's first replica had made an image for a neighbour while it still lacked the update itself. Once it had caught up, it went on serving that image, which was recent enough, and which brought nothing.
+Each replica that had pulled it then took the first for the keeper of what follows the image, and for 100 ms ignored every other node's word that the update was gone.
+
+## Fix
+
+A node that installs a snapshot offers its earlier images to nobody new. An image that brings nothing makes its server no keeper. The first alone left 14 of the 24 seeds over 100 ms. With both, they take 12 to 62 ms.
 
 ## Test
 
-`KnownIssues.AHostThatLostWhatNobodyKeepsIsFreshWithin100Ms` in tests/sim/leaf_test.cpp is expected to fail.
+`Leaves.AHostThatLostWhatNobodyKeepsIsSoonFreshFromSnapshots` demands 100 ms on six seeds.

@@ -13,11 +13,12 @@ Seeds 93510000 to 93511199 and 93520000 to 93522399, which a model ran after pro
 
 ## Cause
 
-Neither was traced.
+The probes are not the cause of the first. All 92 probes and answers pass in its first 5 ms, and with their results ignored the run has the same trace, to the last bit. It passes without them only because every datagram changes a seed's draws.
 
-In the first, sockets overflow throughout the run: 105,418 datagrams are dropped. It passes without probes, with 97,151 drops, but every further datagram changes a seed's draws. No probe is sent after the first 10 ms, and the failure comes at 426 ms.
+Its plan has aligned ticks, and sockets with room for 256 datagrams. Eight replicas each send about 128 signals at once, so even in health the switches get under half of them. The dead leaf then takes away one of two copies, and a flood of 1.15 times the limit is missed and reported.
+So the simulator demands P8 of sockets that do not keep up. Its plans were left as they are.
 
-The second fails in just the same way without probes.
+The second was not traced. It fails in just the same way without probes.
 
 ## Test
 

@@ -1,14 +1,14 @@
-# 9451. An applied window under 10 ms stops replicas after an upgrade
+# 9451. Applied rules that are now refused stop replicas after an upgrade
 
 Status: fixed
 
 ## Found by
 
-A review of the change that refuses such windows.
+A review of the changes that refuse windows under 10 ms, and `ban_prefixes = true`.
 
 ## How it showed
 
-By the code, a replica could not start by a revision that 0.9.2 had applied with `window_ms = 5`. No `apply` could mend that in the usual way, since one needs a running replica.
+By the code, a replica could not start by a revision that 0.9.2 had applied with either.
 
 ## Cause
 
@@ -16,8 +16,8 @@ Applied rules were read as strictly as new ones.
 
 ## Fix
 
-A node runs such a window, a group's too, as 10 ms, and `status` says so. `check`, `apply` and `up` still refuse a file that has one.
+A node runs such a window, a group's too, as 10 ms. It runs `ban_prefixes = true` as `ban_unit = "host"`, which bans no bystander. `status` says so. `check`, `apply` and `up` still refuse a file that has either.
 
 ## Test
 
-`test_applied_windows_under_10_ms_run_with_10_until_others_are_applied` in tests/cluster/test_old_revisions.py, on folders that 0.9.2 wrote.
+`test_applied_rules_that_are_now_refused_run_amended_until_others_are_applied` in tests/cluster/test_old_revisions.py, on folders that 0.9.2 wrote.

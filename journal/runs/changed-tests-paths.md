@@ -12,3 +12,7 @@
 | `PrefixMaps.AChangeThatStopsHalfWaySaysSoAndCanBeRepeated` | The second shard fails after the first has changed, and not just before. | A change now needs that shard before its first write, so it stopped with nothing changed. |
 | `Trunks.NeedTheRoutesOfBothEndsAndNeverGoToAReplica` | It demands the same sizes, after probes have been answered. | `trunk_size` is gone. |
 | `tests/open/cases/connectors/long_ipv6_headers_evade_limit.py` | Replaced by a test in `test_paths.py`, which demands the alert where the script took a report. | The bug is fixed. |
+
+## Checked by another model
+
+The changes to the tests of windows, relays and prefix maps were read against the diff, and are as strict. The test of batches is stricter. That of trunks was not read.

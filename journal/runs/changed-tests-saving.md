@@ -15,3 +15,11 @@
 | The simulator's bound on early updates | It rises by the largest call of several updates that each life has made. With no such calls it is as before. | A node holds the call that is next in turn beyond its room. |
 | `Leaves.AHostThatLostWhatNobodyKeepsIsSoonFreshFromSnapshots` | **Weaker in time.** It demands 500 ms on six seeds, and demanded 100 ms on one. The 100 ms stay as an expected failure. | It passed by luck, and the new version byte changed that luck. The fault is [9302](../bugs/9302-host-waits-for-snapshots.md), and is not fixed. |
 | The mutant `partial_passes_unsaved` | Its text to replace is longer. | The shorter text now occurs twice. |
+
+## Checked by another model
+
+The changes to the history checker, the simulator and the tests of old folders were read against the diff. They are as strict as the list says: a copy that passes for a snapshot still tests the marks, and the checker demands more than before.
+The bound on early updates is looser only by what the design holds. The tests of counts of 2^63 were not read.
+
+The test of a host that lost an update had been weakened without need. Its cause is [fixed](../bugs/9302-host-waits-for-snapshots.md), and it demands 100 ms again, on six seeds.
+That it had passed by luck was not run on the earlier code, whose build here crashed. But both faulty rules are there unchanged.

@@ -72,7 +72,7 @@ def test_the_first_format_of_a_nodes_tokens_is_read(folder, resume):
 
 @pytest.fixture
 def short_windows(tmp_path):
-    """A running cluster, to which the same release applied a usual window of 5 ms and a group's of 2 ms."""
+    """A running cluster, to which the same release applied windows of 5 and 2 ms, and `ban_prefixes = true`."""
     folder = shutil.copytree(ROOT / "tests/fixtures/short-windows-0.9.2", tmp_path / "cluster")
     file, token, nodes = folder / "cluster.toml", (folder / "api-token").read_text().strip(), []
     for role in ("switch", "witness", "replica"):
@@ -89,16 +89,17 @@ def short_windows(tmp_path):
         node.process.wait()
 
 
-def test_applied_windows_under_10_ms_run_with_10_until_others_are_applied(short_windows):
+def test_applied_rules_that_are_now_refused_run_amended_until_others_are_applied(short_windows):
     replica, file, rules = short_windows, short_windows.file("cluster.toml"), short_windows.file("rules.toml")
 
-    def is_reported():
-        return "run with 10 in its place" in " ".join(replica.get("/v1/status")["problems"])
+    def amendments():
+        return re.findall(r"run with (.*?) in its place", " ".join(replica.get("/v1/status")["problems"]))
 
-    eventually(is_reported)
+    eventually(lambda: amendments() == ["10", 'ban_unit = "host"'])
     eventually(lambda: replica.publish({A: (1500, 10**6)}) and replica.alerts())
-    for command in ("check", "apply"):
-        assert "must be from 10" in run(command, "--cluster", file, status=1).stderr
-    rules.write_text(re.sub(r"window_ms = \d+", "window_ms = 10", rules.read_text()))
+    for cause, old, new in ("must be from 10", r"window_ms = \d+", "window_ms = 10"), ("ban_unit", "ban_pre.*", ""):
+        for command in ("check", "apply"):
+            assert cause in run(command, "--cluster", file, status=1).stderr
+        rules.write_text(re.sub(old, new, rules.read_text()))
     run("apply", "--cluster", file)
-    eventually(lambda: not is_reported())
+    eventually(lambda: not amendments())

@@ -30,7 +30,7 @@ std::optional<Duration> read_window(Section& section, RulesFile::Origin origin, 
   std::optional<Duration> window;
   section.read("window_ms", window);
   if (window && *window < kMinWindow && origin == RulesFile::Origin::kApplied) {
-    rules.has_raised_window = true;
+    rules.amendments.insert("a window_ms under 10, and run with 10 in its place");
     return kMinWindow;
   }
   if (window && (*window < kMinWindow || *window > kMaxWindow)) {
@@ -40,10 +40,12 @@ std::optional<Duration> read_window(Section& section, RulesFile::Origin origin, 
   return window;
 }
 
-std::optional<act::BanUnit> read_unit(Section& section) {
+std::optional<act::BanUnit> read_unit(Section& section, RulesFile::Origin origin, RulesFile& rules) {
   bool bans_prefixes = false;
   section.read("ban_prefixes", bans_prefixes);
-  if (bans_prefixes) {
+  if (bans_prefixes && origin == RulesFile::Origin::kApplied) {
+    rules.amendments.insert(R"(ban_prefixes = true, and run with ban_unit = "host" in its place)");
+  } else if (bans_prefixes) {
     section.fail("ban_prefixes",
                  R"(has given way to ban_unit. Take it out to ban only addresses, or write ban_unit = "prefix" to ban )"
                  "the whole tracked prefix, even for a flood on one address");
@@ -64,7 +66,7 @@ void read_detect(Section section, RulesFile::Origin origin, RulesFile& rules) {
   section.read("hold_ms", policy.hold);
   section.read("min_samples", policy.min_samples);
   section.read("detect_within_ms", policy.detect_within);
-  policy.ban_unit = read_unit(section).value_or(policy.ban_unit);
+  policy.ban_unit = read_unit(section, origin, rules).value_or(policy.ban_unit);
   policy.allow = act::with_wholes(read_prefixes(section, "allow"));
   if (const std::vector<ingest::Prefix> own = read_prefixes(section, "bannable"); section.has("bannable")) {
     policy.bannable = act::with_wholes(own);
@@ -83,7 +85,7 @@ act::Group read_group(Section& section, RulesFile::Origin origin, RulesFile& rul
   group.sum_limit.bits_per_s = read_bits(section, "sum_mbps").value_or(0);
   section.read("hold_ms", group.hold);
   group.window = read_window(section, origin, rules);
-  group.ban_unit = read_unit(section);
+  group.ban_unit = read_unit(section, origin, rules);
   section.read("alert_only", group.alert_only);
   read_target_limits(section, group, rules.policy);
   read_choice_of_responses(section, rules.actions.exabgp, group);

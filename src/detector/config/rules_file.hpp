@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "detector/config/settings.hpp"
@@ -31,8 +32,8 @@ struct RulesFile {
   RevisionId revision;
   /// Its `apply` makes no more changes, so a table that the witnesses have confirmed is not waiting for any.
   bool is_apply_over = false;
-  /// An earlier release applied them with a window under kMinWindow, and they run with that instead.
-  bool has_raised_window = false;
+  /// Each setting that an earlier release applied and this one refuses, with what runs in its place.
+  std::set<std::string> amendments;
 
   enum class Origin : std::uint8_t { kNew, kApplied };
 

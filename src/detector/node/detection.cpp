@@ -92,9 +92,9 @@ void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) 
   if (!current->misfit.empty() && current->table->is_confirmed()) {
     report.status.weaken("prefix_changes", fmt::format("A rule does not apply in full: {}.", current->misfit));
   }
-  if (current->rules.has_raised_window) {
-    report.status.problems.emplace_back(
-        "The applied rules have a window_ms under 10, and run with 10 in its place. Raise it, and apply the rules.");
+  for (const std::string& amendment : current->rules.amendments) {
+    report.status.problems.push_back(
+        fmt::format("The applied rules have {}. Change the rules file, and apply it.", amendment));
   }
   transition_.add_weakness(report.status, Clock::now());
   report.freshness = host_.freshness ? std::optional(host_.freshness()) : std::nullopt;
