@@ -39,6 +39,12 @@ Duration renewal_for(Duration term, std::ptrdiff_t drafts) {
   return std::min(term / 3, std::max(kLeastRenewal, std::min(kRenewalForDraft * drafts, term / 8)));
 }
 
+/// Whether the one, for the same target, acts on all the traffic that the other does, and in the same way.
+bool takes_in(const Remedy& one, const Remedy& other) {
+  return one.handling.diverts == other.handling.diverts &&
+         (!one.filter || (other.filter && one.filter->covers(*other.filter)));
+}
+
 }  // namespace
 
 void Lessor::configure(Rules rules) {
@@ -226,6 +232,20 @@ std::vector<Lessor::Drafts::iterator> Lessor::review(const Turn& turn) {
       }
     }
   }
+  // A further or wider rule is a new route, so it needs the same leave. Until then its proof extends the rules that
+  // stand.
+  std::erase_if(renewals, [&](Drafts::iterator it) {
+    const Remedy& remedy = it->first;
+    const auto holds_it = [&](const Lease& lease) {
+      return takes_in(lease.remedy, remedy) && !exemptions_->voids(lease);
+    };
+    if (!remedy.target.prefix || turn.may_start(*remedy.target.prefix, remedy.handling) ||
+        std::ranges::any_of(board_->leases_of(remedy.target), holds_it)) {
+      return false;
+    }
+    enter_reading({.prefix = *remedy.target.prefix, .handling = remedy.handling}, it->second.verdict, now);
+    return true;
+  });
   // A sum's line bans nobody.
   std::erase_if(starts, [&](Drafts::iterator it) {
     const auto& [target, filter, handling] = it->first;

@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "detector/bans/roll_call.hpp"
 #include "unit/act/actors.hpp"
@@ -52,6 +54,30 @@ TEST(Grant, AnActorThatIsCutOffKeepsItsBansAndStartsNoneUntilItIsBack) {
   world.actors[2].link = Link::kUp;
   world.run(1s);
   EXPECT_THAT(world.routes(2), ElementsAre(victim(1), victim(3)));
+}
+
+TEST(Grant, AnActorThatIsCutOffKeepsARuleWhileItsFloodGoesOnAndDoesNotWidenIt) {
+  const TrafficKind ntp{17, 123};
+  for (const std::vector<TrafficKind>& wider : {std::vector<TrafficKind>{ntp, {17, 53}}, {{17}}, {}}) {
+    World world;
+    world.config.exabgp.flowspec = true;
+    world.reload();
+    const auto routes = [&] { return std::views::keys(world.at(2).plan(world.clock(2)).routes); };
+    world.floods = {victim(1)};
+    world.filters = {ntp};
+    world.run(1s);
+    isolate(world, 2);
+    world.run(Grant::kLength);
+    world.filters = wider;
+    for (int round = 0; round < 8; ++round) {
+      world.run(kLinger / 2);
+      ASSERT_TRUE(std::ranges::equal(routes(), std::vector{Route{victim(1), ntp}})) << wider.size() << " " << round;
+    }
+    world.actors[2].link = Link::kUp;
+    world.run(1s);
+    const Route widest{victim(1), wider.empty() ? std::nullopt : std::optional(wider.back())};
+    EXPECT_EQ(std::ranges::count(routes(), widest), 1);
+  }
 }
 
 TEST(Grant, MostActorsBanAndUnbanWithTheWitnessesDown) {
