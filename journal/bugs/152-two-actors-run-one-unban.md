@@ -33,3 +33,7 @@ So a script runs at least once, and each run has an id by which to drop a repeat
 
 A wrapper around each script could note its exit for the actor's next life. That would help only where the script outlives the actor, which the
 shipped unit prevents, and it was not built.
+
+## Checked by another model
+
+The argument holds. A script's effect and the note of it cannot be one step, so after a silent host either a repeat or a loss must be risked. The id lets a script drop a repeat only where its hosts share a record of ids, since the repeat may run on another host.

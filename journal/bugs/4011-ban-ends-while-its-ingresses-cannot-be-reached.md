@@ -34,3 +34,7 @@ tests/open/cases/doubts/ban_ends_while_ingress_is_blind.py
 
 The ban now stays, listed as unconfirmed, for up to ten minutes. What is left is the assumption that a flood's ingresses are not unheard for longer. The argument above holds for that: the actors hear the same whether the flood goes on or not, and a blackhole must end. See [bans as leases](../bans-as-leases.md).
 `Leased.TheLingerWaitsForTheFloodsIngress`, `Leased.AFloodThatGoesOnUnheardKeepsItsBanUpToTheCap` and `test_a_ban_waits_for_its_own_ingress_and_for_no_other_replica` show it.
+
+## Checked by another model
+
+The argument holds: without word from the ingress the two rows cannot be told apart, so any cap lifts some ban too early and no cap keeps some for ever. It does not cover the time before an ingress notices that it is blind, which is [bug 9552](9552-ban-lapses-before-silence-shows.md).

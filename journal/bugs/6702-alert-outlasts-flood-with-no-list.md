@@ -1,6 +1,6 @@
 # 6702. An alert outlasts its flood while the list is full or nothing is heard
 
-Status: assumption
+Status: open
 
 ## Found by
 
@@ -26,3 +26,8 @@ None has been tried. A meter could keep a bit for each key that it has flagged, 
 
 No ban rests on an alert that merely stays. A full list now ends the alert of a flood that was over twice its floor and is no longer on it, which `AlertBook.AFullListEndsTheAlertOfAFloodThatItWouldStillShow` shows. If that flood goes on under the floor, it is one of those that `too_many_floods` says may be missed.
 What is left is blindness, which is reported: no meter is heard, or the flood is too small for a full list to show. Its alert stays until it can be seen, as `Sums.AnAlertStaysWhileNoMeterIsHeardAndEndsOnceOneIs` shows. The bit for each key was not built, since cells under the floor are not reviewed at all.
+
+## Checked by another model
+
+The argument holds while no meter is heard. For a flood that is too small for a full list it shows only that the fix is dear, since a meter could go on reviewing the cells that it has flagged. So that half is a limit of this design and no impossibility.
+That half therefore stays open, with no script. It needs over 131,072 listed prefixes, is reported, and holds no ban.

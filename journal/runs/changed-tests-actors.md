@@ -31,3 +31,16 @@
 | The two expected failures in `test_stalled_actor_slow.py` | A script runs at least once. They now require the repeat, and that it has the first run's id. |
 | `AHostsProofIsDatedByItsAlertOnlyIfThatHadTrafficEnough` | A proof is never dated by its alert. The expected failure of 6703 now passes, and demands more. |
 | The open script of 6086 | It needed the program of 0.9.0. `AHostsDiversionThatOneOfRelease090WouldOutlastIsRefusedAndNamesThat` builds the same order. |
+
+## Checked by another model
+
+I read the changes to the cluster tests, the site's checks and `orders_test.cpp`. Those to `speaker_test.cpp` I judged only by the tests with real routers.
+
+| tests | verdict |
+| --- | --- |
+| Unbans while an actor is away | Stricter, as they name who lacks the order. `unban_while_first_may_be_away` takes either answer, rightly, since the kill races with the call. |
+| The operator's routes | As strict about those routes. That bans go out beside them is withdrawn by the design. |
+| The moved pipe | Looser: a route stays until a restart, and is named. It needs a reload that the shipped unit refuses. |
+| Actors that all start without witnesses, and the flood in another shard | Looser by the design, and the manual says so. |
+| Repeated scripts | They could not fail before, and now can. |
+| `tally.unconfirmed > count / 4` in the seeded test of grants | The test is new. The bound only shows that the case arises, and each step is judged whatever it is. |

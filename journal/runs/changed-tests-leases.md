@@ -36,3 +36,14 @@ The scripts of bugs 3037, 4011 and 7071 became tests in `leases_test.cpp` and `t
 | `test_nor_does_it_convict_the_prefix_around_it` | It demands that only the host is banned, and no longer that `status` is silent. | The prefix's other traffic is over the limit, so `status` rightly says why the prefix is spared. |
 | `KnownIssues` of bug 6702 | They pass, and the second demands that the alert stays while nothing is heard. | See the bug. |
 | The history checker's "P11 ban ends" | Its 2 s of slack are unchanged, and it leaves out the time in which a replica or leaf was down, all switches or aggregators were, or a link was cut. It takes that from its own faults. For 3 s after such a fault, it also leaves out the time in which the ban was listed as unconfirmed. | The linger does not run then. Four runs failed at first, since the replicas were blind for their routers: some had no tracked traffic, and owners took seconds to settle. `features.py` now declares its idle routers as quiet. |
+
+## Checked by another model
+
+I read the changes to the cluster tests, the history checker and the seeded model's faults. The removed unit tests I judged by this list, and not line by line.
+
+| tests | verdict |
+| --- | --- |
+| Those in which rules ended or converted a ban | Withdrawn by the design. With a real router, `allow` still lifted a ban, and bans of an old unit or response ran out during their flood. |
+| The seeded model | Stricter: three times the seeds, with bursts and lost ingresses. |
+| The two that kill an actor | As strict about the takeover. The death of the flood's own ingress has moved to `test_a_ban_waits_for_its_own_ingress…` and the suite `Leased`. |
+| "P11 ban ends" | Looser than the design needs. It excuses the time in which any replica was down, though only the flood's ingresses count, and after a fault it takes the cluster's word. The cluster test above covers the loss of another replica. |
