@@ -36,6 +36,8 @@ constexpr std::size_t kMostAbsences = 64;
 constexpr double kShareOfBurst = 0.75;
 /// Less than this much traffic at the limit, or a window's if that is shorter, explains no alert.
 constexpr Duration kLeastFlood = milliseconds(8);
+/// Makes up for flood_in(), which looks for 0.8 of a limit.
+constexpr double kUpToLimit = 1.25;
 constexpr Duration kFirstPacketsLast = milliseconds(300);
 /// By how much an alert may end after it was due to.
 constexpr Duration kLateEnd = seconds(1);
@@ -397,11 +399,16 @@ std::vector<Sample> Chronicle::first_packets(const Flag& flag, Time after) {
   });
   packets = in_order(std::move(packets));
   packets = act::with_flows_cut(packets, flag.limit).value_or(packets);
-  const std::span<const Sample> flood = act::flood_in(packets, flag.limit);
   const Seconds least = std::min(kLeastFlood, terms_.window * 4 / 5);
-  return flood.empty() || act::span_of(flood).load.seconds_at(flag.limit) < least.count()
-             ? std::vector<Sample>()
-             : std::vector(flood.begin(), flood.end());
+  // Steady traffic just under the limit would join a burst's stretch and outweigh it, so the limit itself comes first.
+  for (const double times : {kUpToLimit, 1.0}) {
+    const std::span<const Sample> flood =
+        act::flood_in(packets, {times * flag.limit.bits_per_s, times * flag.limit.packets_per_s});
+    if (!flood.empty() && act::span_of(flood).load.seconds_at(flag.limit) >= least.count()) {
+      return {flood.begin(), flood.end()};
+    }
+  }
+  return {};
 }
 
 bool Chronicle::is_news(std::uint64_t number, const Told& told, bool has_changed) {

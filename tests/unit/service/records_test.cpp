@@ -151,7 +151,7 @@ TEST_F(Records, ABurstKeepsItsVictimThroughALongHoldHoweverLateItsSamplesAre) {
     Scene burst;
     burst.policy = scene.policy;
     burst.round_trip = round_trip;
-    burst.flows = {{9, 9, 700, 0s, 12s, kHttps}, {7, 7, 3000, 1s, 1020ms}};
+    burst.flows = {{9, 9, 900, 0s, 12s, kHttps}, {7, 7, 3000, 1s, 1020ms}};
     burst.run(1020ms, 12s);
     EXPECT_EQ(burst.findings.victims.at(0).address.to_string(), kHost);
   }
