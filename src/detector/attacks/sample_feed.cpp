@@ -16,7 +16,8 @@ constexpr Duration kBetweenWishes = milliseconds(250);
 /// An ingress that sends nothing for this long may have been restarted.
 constexpr Duration kLongSilence = seconds(1);
 constexpr std::size_t kMostWishes = 4096;
-/// How long a piece waits for this actor's own flag, and how long a subject is remembered.
+/// How long a piece waits for a proof, and how long a subject is remembered. A piece waits that long for its record,
+/// whose turn comes seldom among thousands.
 constexpr Duration kPieceLasts = seconds(5);
 constexpr Duration kFlowLasts = seconds(20);
 /// No turn of a running actor takes longer.
@@ -51,8 +52,9 @@ void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<cons
   next_tidy_ = now + kLongestTurn;
   std::erase_if(flows_, [this](const auto& it) { return it.second.used < deadline_ + kPatience - kFlowLasts; });
   for (Flow& flow : std::views::values(flows_)) {
-    for (auto& unread : flow.unread) {
-      std::erase_if(unread, [this](const auto& it) { return it->arrived < deadline_ + kPatience - kPieceLasts; });
+    for (const auto& [reader, lasts] : {std::pair(kProof, kPieceLasts), {kRecord, kFlowLasts}}) {
+      const Time oldest = deadline_ + kPatience - lasts;
+      std::erase_if(flow.unread[reader], [oldest](const auto& it) { return it->arrived < oldest; });
     }
   }
 }

@@ -59,6 +59,8 @@ class World {
     Books books;
     std::size_t flags_seen = 0;
     Duration metered_until{};
+    /// Meanwhile it takes batches, and other records have all the turns.
+    std::pair<Duration, Duration> crowded;
     /// The share of its calls that are lost, half of them only on the way back.
     double loss = 0;
     struct Call {
@@ -253,7 +255,9 @@ class World {
                                                   Load::exactly(packets + (0.3 * usual_per_s), 0)});
       }
     }
-    books.turn(table_, now, -actor.lead);
+    if (time < actor.crowded.first || time >= actor.crowded.second) {
+      books.turn(table_, now, -actor.lead);
+    }
     for (const auto& [to, wishes] : books.feed.take_wishes()) {
       if (Ingress& ingress = ingresses.at(to); ingress.runs(time) && !is_cut(ingress, time)) {
         const std::string text = service::write_wishes(wishes, actor.common());
@@ -383,6 +387,14 @@ TEST(SeededRecords, AnActorsOwnLongStallIsNotHeldAgainstTheIngresses) {
   world.attacks = {{7, 10'000, {{2s, 9s, {0.6, 0.3, 0.1}}}}};
   world.actors[0].stalls = {{4s, 16s}};
   world.actors[0].distance = 170ms;
+  world.run();
+  world.expect_right_records(world.actors[0]);
+}
+
+TEST(SeededRecords, SamplesWaitForARecordWhoseTurnComesLate) {
+  World world(1);
+  world.attacks = {{7, 10'000, {{2s, 9s, {0.6, 0.3, 0.1}}}}};
+  world.actors[0].crowded = {4s, 16s};
   world.run();
   world.expect_right_records(world.actors[0]);
 }
