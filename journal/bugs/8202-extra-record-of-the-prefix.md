@@ -21,3 +21,5 @@ Not traced in the old code. It judged the rest of the traffic, and compared the 
 ## Test
 
 `SeededRecords.FloodsThroughUnequalIngressesHaveNoRecordBesideTheirOwn` plays the case with stalls. It drives the new machines, so it was not seen to fail on 0.9.2.
+
+Another model played the steps once on each release, over sFlow at one in ten. Both listed the right 14 records, so the bug has still not been reproduced, and the fix rests on the design.
