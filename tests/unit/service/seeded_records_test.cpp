@@ -69,6 +69,8 @@ class World {
       service::SampleSender::Parcel parcel;
     };
     std::array<std::optional<Call>, 3> calls;
+
+    [[nodiscard]] bool is_crowded(Duration time) const { return time >= crowded.first && time < crowded.second; }
   };
 
   explicit World(unsigned seed) : random(seed) {
@@ -255,7 +257,7 @@ class World {
                                                   Load::exactly(packets + (0.3 * usual_per_s), 0)});
       }
     }
-    if (time < actor.crowded.first || time >= actor.crowded.second) {
+    if (!actor.is_crowded(time)) {
       books.turn(table_, now, -actor.lead);
     }
     for (const auto& [to, wishes] : books.feed.take_wishes()) {
