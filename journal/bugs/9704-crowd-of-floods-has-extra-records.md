@@ -19,3 +19,7 @@ What the meters counted beyond the samples then gets a record of its own, which 
 ## Test
 
 `tests/open/cases/record_figures.py crowd`.
+
+## After the fix of 9702
+
+One run, at a similar load, had no second record for any host. But it had only 872 records after 25 s, so it shows little. Its log had no ban by then either, as in the second run above. The first run, and that of 0.9.2, had logged all 2,000.
