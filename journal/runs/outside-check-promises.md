@@ -31,6 +31,10 @@ Two clusters shared four cores of a machine whose load was 140 to 245, so wrong 
 - Each flood's record had to begin and end within 0.5 s of the truth, with a peak within 25%. Actors were killed, stopped and paused, switches stopped and paused, and ingresses and witnesses paused.
 - `library.py --aggregators 1 --shards 2` did not start. It waits for `read_local` of keys that it also reads with `read`, which the manual says not to do with sums.
 
+A last record, `site_record.py --shards 2 --sums --seed 96530`, ran on the commit "Record what is left of declared routers as open bugs", and so lacks the later fixes. It had 6 faults, 500 publishes and 866 reads.
+**It failed one check.** Two bans still stood 7 s after the last flood, and again after the restore, while the router was silent. Both were listed as unconfirmed, as their ingress was not heard in time.
+Its log names no lost datagram, so this may be starvation and not 9652. It was not traced. Every other check held.
+
 ## What no check here covers
 
 - The times of P3, P8 and P11, and P4's clause on stamped updates, which need a quiet machine.
