@@ -253,6 +253,12 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [outside-check-core-0.9.2](runs/outside-check-core-0.9.2.md) | Recorded runs under faults, and four ways in which nodes stayed behind. |
 | [outside-check-of-last-fixes-0.9.2](runs/outside-check-of-last-fixes-0.9.2.md) | Attempts to break the last fixes of 0.9.2. |
 | [outside-check-tools-0.9.2](runs/outside-check-tools-0.9.2.md) | Upgrades from every release, and the operator's commands on separate hosts. |
+| [outside-check-promises](runs/outside-check-promises.md) | A model that had not written it tried to break each promise in 0.10.0. |
+| [outside-check-routers](runs/outside-check-routers.md) | A model that had not written it tried to break the declared routers in 0.10.0. |
+| [outside-check-bans](runs/outside-check-bans.md) | A model that had not written it tried to break leases, grants and routes in 0.10.0. |
+| [outside-check-records](runs/outside-check-records.md) | A model that had not written it tried to break the records of attacks in 0.10.0. |
+| [outside-check-config](runs/outside-check-config.md) | A model that had not written it tried to break the one configuration in 0.10.0. |
+| [outside-check-saving](runs/outside-check-saving.md) | A model that had not written it tried to break saving, interfaces and paths in 0.10.0. |
 | [peers-0.3.0](runs/peers-0.3.0.md) | Release 0.3.0 against Valkey and NATS, with how to run the comparison. |
 | [repro-0.6.0](runs/repro-0.6.0.md) | The finders' first scripts, run again on 0.6.0. |
 | [repro-0.7.0](runs/repro-0.7.0.md) | The scripts for bugs 3001 to 3030, their replacements, and upgrades from four releases. |

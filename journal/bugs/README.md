@@ -437,7 +437,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4005 | [Bans outlast their traffic, or lapse during it](4005-bans-outlast-their-traffic-or-lapse-during-it.md) | fixed |
 | 4006 | [Stale answers go unnamed under extreme load](4006-stale-answers-go-unnamed-under-extreme-load.md) | partly fixed |
 | 4007 | [A flood was missed after a leaf returned](4007-flood-missed-after-leaf-returned.md) | open |
-| 4008 | [A restarted replica lacks its routers' templates](4008-restarted-replica-lacks-its-routers-templates.md) | fixed |
+| 4008 | [A restarted replica lacks its routers' templates](4008-restarted-replica-lacks-its-routers-templates.md) | open |
 | 4009 | [Some replicas miss added variables and revisions](4009-some-replicas-miss-added-variables-and-revisions.md) | open |
 | 4010 | [One flood once gave two records](4010-one-flood-once-gave-two-records.md) | fixed |
 | 4011 | [A ban ends while its ingresses cannot be reached](4011-ban-ends-while-its-ingresses-cannot-be-reached.md) | assumption |
@@ -574,7 +574,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4405 | [A router that has once sent to each replica gets two owners for good when it sends to both](4405-two-reboots-two-owners.md) | fixed |
 | 4406 | [A source address that changes within 5 s of the first datagram leads to two owners for good](4406-early-address-change-two-owners.md) | fixed |
 | 4407 | [A replaced owner with no listener keeps its exporter for ever, with no report](4407-replaced-owner-never-releases.md) | fixed |
-| 4408 | [A replica that returns with an old folder doubles the totals, and causes a false flag](4408-old-folder-two-owners.md) | fixed |
+| 4408 | [A replica that returns with an old folder doubles the totals, and causes a false flag](4408-old-folder-two-owners.md) | open |
 | 4409 | [A `--force` that kept to the manual counts twice when the old owner starts before its link is back](4409-forced-owner-returns.md) | fixed |
 | 4410 | [After a restore, two replicas count the same samples](4410-restore-two-owners.md) | fixed |
 | 4411 | [Long after a restore, a router's next batch counts twice](4411-quiet-router-after-restore.md) | fixed |
@@ -607,7 +607,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 4438 | [A clean stop drops what a replica has set aside for a handover, and exits with 0](4438-standby-stop-loses.md) | fixed |
 | 4439 | [Held counts that only one replica has are thrown away](4439-held-counts-dropped.md) | fixed |
 | 4440 | [Records that reach a new owner before their template are lost](4440-move-before-template-loses.md) | fixed |
-| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | assumption |
+| 4441 | [A clean stop loses records that waited for a template, though the next owner had read them](4441-stop-loses-waiting-records.md) | open |
 | 4442 | [Retiring a healthy owner loses and doubles samples, where a clean stop does neither](4442-retire-plain.md) | fixed |
 | 4443 | [An interface is not handed over if the same `apply` retires its reader](4443-retire-and-move-interface.md) | fixed |
 | 4444 | [An input whose only replica is retired is not read, and nothing says so](4444-retired-interface-unreported.md) | fixed |
@@ -987,8 +987,8 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 6604 | [Under a long window, splitting off a busy part flags the rest](6604-split-prefix-is-flagged.md) | fixed |
 | 6605 | [A prefix that leaves with its allowed host is flagged](6605-leaving-allowed-is-flagged.md) | fixed |
 | 6606 | [With Flowspec, published counts over a host's limit ban nobody](6606-published-flowspec-host-not-banned.md) | fixed |
-| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | fixed |
-| 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | assumption |
+| 6701 | [A quiet input's failure is reported after more than 2 s](6701-quiet-input-fails-unreported.md) | open |
+| 6702 | [An alert outlasts its flood while the list is full or nothing is heard](6702-alert-outlasts-flood-with-no-list.md) | open |
 | 6703 | [A host's proof can rest on traffic from its exemption](6703-host-proof-reaches-into-exemption.md) | fixed |
 | 6704 | [A ban outlasts its linger under flow records, or after an actor's death](6704-ban-outlasts-short-linger.md) | open |
 | 6705 | [An unknown publish can be saved in part](6705-unknown-publish-saved-in-part.md) | fixed |
@@ -1073,8 +1073,27 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9051 | [An IPFIX exporter that numbers its templates is reported as losing datagrams](9051-numbered-templates-read-as-loss.md) | fixed |
 | 9151 | [A leader that gives way drops JSON lines, or says that it has](9151-leader-that-gives-way-drops-lines.md) | fixed |
 | 9301 | [A negative count subtracts](9301-negative-counts-subtract.md) | fixed |
-| 9302 | [A host that has lost an update which nobody keeps is stale for up to 0.3 s](9302-host-waits-for-snapshots.md) | open |
+| 9302 | [A host that has lost an update which nobody keeps is stale for up to 0.3 s](9302-host-waits-for-snapshots.md) | fixed |
 | 9351 | [An interface's long alternative name is refused, and a short one passes for another interface](9351-long-alternative-name-is-refused.md) | fixed |
 | 9352 | [A replica whose UDP port is translated is told to copy a file that is the same already](9352-translated-port-gets-a-useless-remedy.md) | fixed |
 | 9353 | [Two of 3,600 fresh seeds fail](9353-two-fresh-seeds-fail.md) | open |
 | 9401 | [A fresh answer lacks updates that a far switch has stamped](9401-far-stamps-missing-from-fresh.md) | open |
+| 9451 | [Applied rules that are now refused stop replicas after an upgrade](9451-applied-short-window-stops-nodes.md) | fixed |
+| 9452 | [A shard that is restored alone keeps old versions of the others' prefixes](9452-restored-shard-keeps-old-prefix-versions.md) | fixed |
+| 9501 | [A restore that moved nodes lost the later rules of stopped nodes](9501-moved-restore-loses-later-rules.md) | fixed |
+| 9502 | [A revocation succeeded while a retired replica still took the token](9502-revocation-skips-retired-replica.md) | fixed |
+| 9503 | [An accepted loss brought back a revoked token and old rules](9503-accepted-loss-revives-token.md) | fixed |
+| 9504 | [A repeated apply could confirm a revocation that a node lacked](9504-repeated-apply-confirms-revocation.md) | fixed |
+| 9551 | [An actor that is cut off widens a Flowspec rule to a blackhole](9551-cut-off-actor-widens-ban.md) | fixed |
+| 9552 | [A ban with a short linger lapses when its router falls silent](9552-ban-lapses-before-silence-shows.md) | open |
+| 9553 | [An actor that is removed while it is cut off keeps a ban after a confirmed unban](9553-removed-actor-keeps-ban.md) | open |
+| 9601 | [Stored templates misread a router that restarted while its replica was down](9601-stored-templates-misread-a-restarted-router.md) | fixed |
+| 9602 | [A draft counts routers in series twice, and names neither](9602-draft-doubles-routers-in-series.md) | fixed |
+| 9603 | [A router that numbers its datagrams for each replica can count twice at a move](9603-own-numbers-count-twice-at-a-move.md) | open |
+| 9604 | [One stray datagram makes an ingress blind for 70 s](9604-stray-datagram-blinds-an-ingress.md) | open |
+| 9651 | [The manual does not say that a growth can outlast a restore](9651-manual-omits-growth-through-restore.md) | fixed |
+| 9652 | [One lost datagram keeps its ingress's bans for 30 s more](9652-lost-datagram-prolongs-bans.md) | open |
+| 9701 | [A very short burst is blamed on a neighbour near the limit](9701-short-burst-names-neighbour.md) | fixed |
+| 9702 | [Samples expire before their record has its turn](9702-samples-expire-before-their-record.md) | fixed |
+| 9703 | [Short sampled pulses have a peak that is a fifth too low](9703-sampled-pulses-have-low-peak.md) | open |
+| 9704 | [Thousands of floods on starved cores have extra records](9704-crowd-of-floods-has-extra-records.md) | open |
