@@ -45,7 +45,7 @@ Its log names no lost datagram, so this may be starvation and not 9652. It was n
 ## Two checks that changed
 
 - The site's router now sends a trickle after its last flood. A ban rightly stays while its router is silent, so the old ending could not pass. The 7 s that bans have to end are the same.
-- A restored variable may have a later size, as 9651 explains. That is weaker. Another model read the change against bugs 6066 and 6267, and found that it allows only sizes that were declared.
+- A restored variable may have a later size, as 9651 explains. That is weaker. Another model read the change against bug 6267, and found that it allows only sizes that were declared.
 
 All 52 spoiled records are still caught.
 
