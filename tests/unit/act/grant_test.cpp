@@ -75,7 +75,7 @@ TEST(Grant, AnActorThatIsCutOffKeepsARuleWhileItsFloodGoesOnAndDoesNotWidenIt) {
     }
     world.actors[2].link = Link::kUp;
     world.run(1s);
-    const Route widest{victim(1), wider.empty() ? std::nullopt : std::optional(wider.back())};
+    const Route widest = wider.empty() ? Route{victim(1)} : Route{victim(1), wider.back()};
     EXPECT_EQ(std::ranges::count(routes(), widest), 1);
   }
 }

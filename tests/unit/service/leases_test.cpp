@@ -520,9 +520,10 @@ TEST_F(Leased, ARestartLiftsNoBanBeforeTheNextReportIsDue) {
 }
 
 TEST(Message, ItCarriesAllOfALeaseAndOfASpell) {
+  const Carriers entered_by{{8, 9}, true};
+  const Lease::Flood flood{Time(5s), Time(6s), Time(7s), entered_by, 10, 11, "{}"};
   const Lease lease{
-      {{victim(7)}, TrafficKind{17, 123}, {"scrub", true}},         1,        2, UINT64_MAX, {3, Time(4s)},
-      {Time(5s), Time(6s), Time(7s), {{8, 9}, true}, 10, 11, "{}"}, Time(12s)};
+      {{victim(7)}, TrafficKind{17, 123}, {"scrub", true}}, 1, 2, UINT64_MAX, {3, Time(4s)}, flood, Time(12s)};
   const Spell spell{1, 2, Time(3s), Time(4s), {5}, Time(6s)};
   Message message;
   message.leases = {{lease}, {spell}};
