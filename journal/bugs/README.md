@@ -1078,6 +1078,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9352 | [A replica whose UDP port is translated is told to copy a file that is the same already](9352-translated-port-gets-a-useless-remedy.md) | fixed |
 | 9353 | [Two of 3,600 fresh seeds fail](9353-two-fresh-seeds-fail.md) | open |
 | 9401 | [A fresh answer lacks updates that a far switch has stamped](9401-far-stamps-missing-from-fresh.md) | open |
+| 9402 | [A replica that starts under an overloaded input and starved cores is not ready](9402-starved-replica-never-ready.md) | open |
 | 9451 | [Applied rules that are now refused stop replicas after an upgrade](9451-applied-short-window-stops-nodes.md) | fixed |
 | 9452 | [A shard that is restored alone keeps old versions of the others' prefixes](9452-restored-shard-keeps-old-prefix-versions.md) | fixed |
 | 9501 | [A restore that moved nodes lost the later rules of stopped nodes](9501-moved-restore-loses-later-rules.md) | fixed |
