@@ -34,14 +34,14 @@ def test_bans_are_found_by_address_and_fit_the_window_and_a_doubt_about_one_stay
     for witness in cluster.witnesses:
         witness.pause()
     browser.submit("#ban-prefix", "192.0.2.1")
-    eventually(lambda: "192.0.2.1 is not confirmed" in browser.text("#outcome"))
+    eventually(lambda: "ban of 192.0.2.1:" in browser.text("#outcome .unconfirmed"))
     for witness in cluster.witnesses:
         witness.send(signal.SIGCONT)
     browser.submit("#ban-prefix", "192.0.2.2")
     eventually(lambda: "192.0.2.2" in browser.text("#outcome") and "Waiting" not in browser.text("#outcome"))
-    assert "192.0.2.1 is not confirmed" in browser.text("#outcome")
+    assert "ban of 192.0.2.1:" in browser.text("#outcome .unconfirmed")
     click(browser, "#outcome button")
-    assert "192.0.2.1 " not in browser.text("#outcome")
+    assert "192.0.2.1:" not in browser.text("#outcome")
 
 
 def test_a_sum_has_packets_and_neither_a_search_nor_a_report_outlives_its_cause(browser, up, tmp_path):

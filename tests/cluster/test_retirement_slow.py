@@ -12,6 +12,11 @@ from test_rules import exporting
 LONGER_THAN_A_STOP_S = 23
 
 
+def retire_with_its_router(cluster):
+    cluster.file.write_text(cluster.file.read_text().partition("[[exporter]]")[0])
+    cluster.run("ingress", "retire", 0, "--no-reload")
+
+
 @pytest.mark.parametrize("end", ["the witnesses return", "it is stopped"])
 def test_a_retired_replica_keeps_its_counts_while_a_shard_is_down(up, end):
     cluster = up("--shards", 2, "--spare-keys", 0)
@@ -20,7 +25,7 @@ def test_a_retired_replica_keeps_its_counts_while_a_shard_is_down(up, end):
         eventually(lambda: ingress.publish({V6: (0, 0)})[0] == 503)
         sample(V6)
         eventually(ingress.metric, "held_keys")
-        cluster.run("ingress", "retire", 0, "--no-reload")
+        retire_with_its_router(cluster)
         assert "cannot save yet" in cluster.run("apply", status=1).stderr
         ingress.send(signal.SIGHUP)
         eventually(lambda: "is stopping" in problems(ingress))
@@ -44,7 +49,7 @@ def test_a_restore_ends_the_wait_of_a_retired_replica(up, tmp_path, aggregators)
             witness.stop()
             shutil.rmtree(witness.data_dir)
         eventually(lambda: sample(V6) or ingress.metric("held_keys"))
-    cluster.run("ingress", "retire", 0, "--no-reload")
+    retire_with_its_router(cluster)
     ingress.send(signal.SIGHUP)
     eventually(lambda: "is stopping" in problems(ingress))
     for witness in lost:

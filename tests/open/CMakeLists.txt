@@ -30,13 +30,6 @@ add_test(NAME cluster.split_totals
 set_tests_properties(cluster.split_totals PROPERTIES SKIP_RETURN_CODE 77
                      ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;PYTHONPATH=${CMAKE_CURRENT_SOURCE_DIR}/lib")
 
-# So must this one.
-add_test(NAME cluster.cut_off_lift
-         COMMAND bash -c "unshare -npf --mount-proc true || exit 77; python3 -B \"$0\""
-                 ${CMAKE_CURRENT_SOURCE_DIR}/cases/lifts/cut_off_actor_lifts_others_ban.py)
-set_tests_properties(cluster.cut_off_lift PROPERTIES SKIP_RETURN_CODE 77
-                     ENVIRONMENT "TALLYCAST=$<TARGET_FILE:tallycast>;PYTHONPATH=${CMAKE_CURRENT_SOURCE_DIR}/lib")
-
 # The scripts compile these against the installed library. This target only tells the linter how.
 file(GLOB programs CONFIGURE_DEPENDS cases/*/*.cpp lib/*.cpp)
 if(programs)

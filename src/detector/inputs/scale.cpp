@@ -96,7 +96,7 @@ std::uint64_t Scale::split(const Measurement& measured, const Measuring& declare
   const Sampling& sampling = declared.sampling;
   // A router that has multiplied its counts may well state that nothing is left to multiply.
   const bool is_stated =
-      measured.rate.is_known() && !declared.sampling_overrules && !(declared.multiplied && measured.rate.most == 1);
+      measured.rate.is_known() && !declared.sampling_overrules && (!declared.multiplied || measured.rate.most != 1);
   const StatedRate stated =
       is_stated ? measured.rate : StatedRate::exactly(declared.multiplied ? sampling.most : sampling.least);
   compare(stated, sampling, now);
