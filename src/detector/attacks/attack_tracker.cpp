@@ -277,9 +277,14 @@ void AttackTracker::apply_terms(Case& attack) {
   }
   if (terms) {
     terms->exempt_until = [this](const ingest::Prefix& prefix) { return actions_->exemption_end(prefix); };
-    recorder_.set_terms(alert.subject(), tracked, *terms);
+    // Allowed traffic has no limit to be over, so its records end.
+    const bool is_allowed = tracked && act::longest_around(configuration_->rules.policy.allow, *tracked) != nullptr;
+    const act::Terms unlimited{
+        .allowance = {{}, terms->allowance.period}, .window = terms->window, .hold = terms->hold};
+    recorder_.set_terms(alert.subject(), tracked, is_allowed ? unlimited : *terms);
   }
   if (terms && attack.inquiry) {
+    attack.bans_from = terms->may_ban && !attack.inquiry->terms().may_ban ? Clock::now() : attack.bans_from;
     attack.inquiry->set_terms(*terms);
   } else if (terms) {
     attack.inquiry.emplace(tracked, *terms, alert);
@@ -431,7 +436,9 @@ void AttackTracker::enter_floods(Case& attack, std::span<const act::Conviction> 
 void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   act::Inquiry& inquiry = *attack.inquiry;
   std::vector<act::Conviction> convictions = inquiry.judge(look);
-  std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
+  std::erase_if(convictions, [&](const act::Conviction& it) {
+    return it.last_over < attack.bans_from || is_of_other_limit(it.prefix, attack.alert);
+  });
   for (const act::Conviction& conviction : convictions) {
     note_conviction(attack, conviction.prefix);
     attack.last_proved =

@@ -85,6 +85,8 @@ class AttackTracker {
     std::optional<Time> last_proved;
     /// When the actions must next be told of a sum's alert, or of what the meters say of a host.
     std::optional<Time> verdict_due;
+    /// Rules forbade its bans until then, so a flood that had ended by then gets none.
+    Time bans_from = Time::min();
   };
 
   void run();

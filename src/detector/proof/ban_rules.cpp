@@ -76,6 +76,11 @@ Allowance allowance_of(const detect::Rule& rule, std::uint32_t kind, const BanRu
   return {rule.limit, std::max(rules.config->confirm, rule.window.value_or(rules.window)), kind};
 }
 
+/// As much as the rule's own periods could allow within one that long.
+detect::Rate limit_within(Duration period, const detect::Rule& rule, const BanRules& rules) {
+  return rule.limit * (Seconds(periods_over(period, allowance_of(rule, 0, rules).period)) / period);
+}
+
 Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefix, bool is_whole,
                const BanRules& rules) {
   return {.allowance = allowance_of(rule, kind, rules),
@@ -94,7 +99,13 @@ Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefi
 }  // namespace
 
 Terms BanRules::terms_for(const Prefix& tracked) const {
-  return terms_of(policy->rule_for(tracked), 0, tracked, is_one_victim(tracked, *policy), *this);
+  Terms terms = terms_of(policy->rule_for(tracked), 0, tracked, is_one_victim(tracked, *policy), *this);
+  // A part's limit goes by its address, since a restore may have taken away the tracked prefix that the limit is for.
+  terms.of_part = [rules = *this](const Prefix& part, Allowance wider) {
+    wider.limit = limit_within(wider.period, rules.policy->rule_for(part), rules);
+    return rules.own_terms(part, wider);
+  };
+  return terms;
 }
 
 Terms BanRules::terms_for(const TargetRule& rule, const Prefix& target) const {
@@ -112,9 +123,7 @@ OwnTerms BanRules::own_terms(const Prefix& part, const Allowance& wider) const {
     if (rule->kind != wider.kind || !rule->takes_for_host(part) || !is_one_host(part)) {
       continue;
     }
-    // As much as the host's own periods could allow within one of the wider.
-    const Duration periods = periods_over(wider.period, allowance_of(rule->rule, rule->kind, *this).period);
-    const detect::Rate limit = rule->rule.limit * (Seconds(periods) / wider.period);
+    const detect::Rate limit = limit_within(wider.period, rule->rule, *this);
     for (const auto unit : {&detect::Rate::bits_per_s, &detect::Rate::packets_per_s}) {
       own.allowance.limit.*unit = limit.*unit > 0 ? limit.*unit : wider.limit.*unit;
     }
