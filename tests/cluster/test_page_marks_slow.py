@@ -35,6 +35,7 @@ def test_bans_are_found_by_address_and_fit_the_window_and_a_doubt_about_one_stay
         witness.pause()
     browser.submit("#ban-prefix", "192.0.2.1")
     eventually(lambda: "ban of 192.0.2.1:" in browser.text("#outcome .unconfirmed"))
+    assert "not confirmed" in browser.text("#outcome .unconfirmed")
     for witness in cluster.witnesses:
         witness.send(signal.SIGCONT)
     browser.submit("#ban-prefix", "192.0.2.2")

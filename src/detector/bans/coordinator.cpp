@@ -22,6 +22,7 @@ void Coordinator::configure(Rules rules, Time now) {
   }
   if (rules.digest != rules_.digest) {
     vouched_ = {};
+    lessor_.doubt_floods(now);
   }
   rules_ = std::move(rules);
   lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger});

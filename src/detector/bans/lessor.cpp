@@ -52,6 +52,12 @@ void Lessor::configure(Rules rules) {
   refused_until_ = {};
 }
 
+void Lessor::doubt_floods(Time now) {
+  for (Draft& draft : std::views::values(drafts_)) {
+    draft.lasts_until = std::min(draft.lasts_until, now);
+  }
+}
+
 bool Lessor::take(Sightings sightings, Time now) {
   const std::size_t before = drafts_.size();
   heard_ = sightings.heard ? std::move(sightings.heard) : heard_;

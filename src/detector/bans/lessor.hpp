@@ -40,6 +40,8 @@ class Lessor {
       : life_(life), board_(&board), exemptions_(&exemptions), stamp_(std::move(stamp)) {}
 
   void configure(Rules rules);
+  /// No flood is taken to go on until a verdict says so again. One whose limit is gone gets no verdict of its end.
+  void doubt_floods(Time now);
   /// True if they call for a remedy that is new here.
   bool take(Sightings sightings, Time now);
   /// Writes the leases that are due.

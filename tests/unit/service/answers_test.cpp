@@ -112,9 +112,8 @@ TEST_F(DiagnosisTest, DifferentReleasesAreNamedOnceANodeHasTrouble) {
   answer(Role::kWitness, 1).body["version"] = "0.4.0";
   EXPECT_THAT(problems(), ElementsAre());
   answer(Role::kWitness, 1).body["ready"] = false;
-  EXPECT_THAT(problems(),
-              testing::UnorderedElementsAre(HasSubstr("Not caught up"), HasSubstr("witness 1: Release 0.4.0"),
-                                            HasSubstr("finish the upgrade")));
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("Not caught up"), HasSubstr("finish the upgrade"),
+                                      HasSubstr("witness 1: Release 0.4.0")));
 }
 
 TEST_F(DiagnosisTest, OneCauseGivesOneLine) {
