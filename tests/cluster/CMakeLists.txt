@@ -34,8 +34,8 @@ endforeach()
 set_tests_properties(cluster.captures_timed cluster.evidence_timed cluster.routers_timed cluster.demo
                      PROPERTIES RUN_SERIAL ON LABELS alone)
 
-# Under a sanitizer, CI runs these, which between them start every kind of thread. before_release.sh runs the others.
-set(chosen access apply backup demo exabgp faults http inputs ipfix orders records sflow sums)
+# Under a sanitizer, CI runs these, which between them start most kinds of thread. before_release.sh runs the others.
+set(chosen access apply backup demo faults http inputs ipfix orders records sflow sums)
 if(TALLYCAST_SANITIZE)
   get_directory_property(others TESTS)
   list(TRANSFORM chosen PREPEND cluster.)
