@@ -266,6 +266,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [seeds-0.5.0](runs/seeds-0.5.0.md) | Every failing seed of 0.5.0 is listed with its cause, and so are those that are open. |
 | [seeds-0.9.2](runs/seeds-0.9.2.md) | Fresh seeds on 0.9.2. |
 | [thirty-seeds](runs/thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
+| [changed-tests-last](runs/changed-tests-last.md) | The tests that changed after the first whole run of 0.10.0. |
 | [changed-tests-owners](runs/changed-tests-owners.md) | The tests that 0.10.0 removed or changed for routers' owners. |
 | [changed-tests-flows](runs/changed-tests-flows.md) | The tests that 0.10.0 removed or changed for the decoding of flows. |
 | [changed-tests-leases](runs/changed-tests-leases.md) | The tests that 0.10.0 removed or changed for leases. |
