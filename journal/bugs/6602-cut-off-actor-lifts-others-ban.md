@@ -25,7 +25,7 @@ The first fix went by the number of actors, and left the bug for two. For three,
 
 ## Test
 
-`CutOffActor.EndsNoBanByALingerThatTheOthersHaveReplaced` fails on the first fix, for two actors and for three. Earlier tries at a unit test passed on unfixed code, since the lone actor had proved the flood too, and the others kept that wish.
+A unit test, which went with the lifts, failed on the first fix, for two actors and for three. Earlier tries at a unit test passed on unfixed code, since the lone actor had proved the flood too, and the others kept that wish.
 Since [leases](../bans-as-leases.md), rules lift no ban, so its test on real processes is gone.
 
 ## Cost
