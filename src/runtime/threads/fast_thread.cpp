@@ -271,6 +271,10 @@ void FastThread::run(const std::function<void()>& work) {
     return;
   }
   const std::scoped_lock alone(callers_);
+  give_order(work);
+}
+
+void FastThread::give_order(const std::function<void()>& work) {
   if (!thread_.joinable()) {
     work();
     return;
@@ -363,18 +367,24 @@ RateCallback FastThread::on_first_thread(RateCallback callback) {
 }
 
 NodeStatus FastThread::status() {
-  const std::scoped_lock alone(status_callers_);
-  run([&] {
-    const Time now = Clock::now();
-    context_.metrics.dropped_receive = receiver_.overflows();
-    status_ = machine_->status(now);
-    if (now - report_dropped_ <= timers::kRecurrence) {
-      status_.weaken("reports_dropped",
-                     "The application's observers are too slow, so reports of rates are dropped before they get them. "
-                     "Keep their calls short, or take the reports on the fast thread.");
-    }
-  });
+  if (is_callers_own()) {
+    return make_status();
+  }
+  const std::scoped_lock alone(callers_);
+  give_order([this] { status_ = make_status(); });
   return status_;
+}
+
+NodeStatus FastThread::make_status() {
+  const Time now = Clock::now();
+  context_.metrics.dropped_receive = receiver_.overflows();
+  NodeStatus status = machine_->status(now);
+  if (now - report_dropped_ <= timers::kRecurrence) {
+    status.weaken("reports_dropped",
+                  "The application's observers are too slow, so reports of rates are dropped before they get them. "
+                  "Keep their calls short, or take the reports on the fast thread.");
+  }
+  return status;
 }
 
 }  // namespace tallycast

@@ -87,6 +87,9 @@ class FastThread final : private Network {
   /// Returns whether the first thread should wake for what it has been passed.
   bool deliver(const Delivery& delivery, Time not_before, Time now);
   void note_backlog(bool unfinished);
+  /// For a caller that holds `callers_`.
+  void give_order(const std::function<void()>& work);
+  NodeStatus make_status();
   /// Returns whether there was one.
   bool obey_order();
   [[nodiscard]] bool is_callers_own() const;
@@ -118,7 +121,6 @@ class FastThread final : private Network {
   std::vector<SharedShortfall> shortfalls_;
   /// Callers get a copy. One that freed this thread's memory would hold the lock of its heap, maybe without a core.
   NodeStatus status_;
-  std::mutex status_callers_;
 
   /// Held by the one caller of run() or exclusively() whose turn it is, and while the thread starts or ends.
   std::mutex callers_;
