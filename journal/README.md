@@ -170,7 +170,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [packaging](packaging.md) | The library is static, CPack packs the tested build, and the deployment guide is run as a test. |
 | [shared-library](shared-library.md) | C gets stamps and names, and a shared library that leaves `-ltallycast` as it was. |
 | [safe-guest](safe-guest.md) | The library takes no signals and fails cleanly after a fork. Clocks, captures and routes are trusted only on evidence. |
-| [ci-rounds](ci-rounds.md) | CI does all its computing first, and then lets the cluster tests of three builds share the machine. |
+| [ci-rounds](ci-rounds.md) | Folders are compiled as one, and work that only computes gets the cores that the clusters leave idle. |
 | [tests-that-share-a-machine](tests-that-share-a-machine.md) | Each cluster test has its own network namespace, and those that time a short flood run alone. |
 | [followed-variables](followed-variables.md) | Every replica follows the list of variables. |
 | [versioned-prefix-changes](versioned-prefix-changes.md) | A change of prefixes names the version that its command saw. |
@@ -189,6 +189,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [spin-model](spin-model.md) | The models are kept small enough to search on every change. |
 | [independent-check](independent-check.md) | The promises are checked from outside, on real processes, with totals that show what is in them. |
 | [outside-assumptions](outside-assumptions.md) | Each belief about the kernel and the libraries was read against its manual. |
+| [where-the-time-goes](where-the-time-goes.md) | The time of a flag in `kestrel`, beside its limit, and what each kind of thread does. |
 | [maps](maps.md) | One pure function gives what lies between two nodes, to the benchmark, its judge and the simulator. |
 | [benchmark-truth](benchmark-truth.md) | The benchmark works out the true totals without asking the system. |
 | [benchmark-harness](benchmark-harness.md) | Load is drawn ahead and added on the replica's own thread, to keep the harness out of its figures. |
@@ -266,6 +267,7 @@ The decisions in this folder still hold, at least in part. `replaced/` has those
 | [seeds-0.5.0](runs/seeds-0.5.0.md) | Every failing seed of 0.5.0 is listed with its cause, and so are those that are open. |
 | [seeds-0.9.2](runs/seeds-0.9.2.md) | Fresh seeds on 0.9.2. |
 | [thirty-seeds](runs/thirty-seeds.md) | Each seed that failed on 0.3.0 is traced to its cause, and kept as a script. |
+| [figures-0.10.0](runs/figures-0.10.0.md) | Release 0.10.0 against 0.9.2, with `swamped` and the first runs on maps. |
 | [changed-tests-last](runs/changed-tests-last.md) | The tests that changed after the first whole run of 0.10.0. |
 | [changed-tests-owners](runs/changed-tests-owners.md) | The tests that 0.10.0 removed or changed for routers' owners. |
 | [changed-tests-flows](runs/changed-tests-flows.md) | The tests that 0.10.0 removed or changed for the decoding of flows. |

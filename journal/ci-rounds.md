@@ -84,3 +84,19 @@ The builds' cluster tests now share the machine, each with a few places. Tests t
 `test_an_outage_gives_504_then_503_and_starves_no_other_call` failed once under the address sanitizer, because all of its publishes had ended before its reads. The cause was not found.
 The first guess was that the replica refuses calls 100 ms after the switches stop, but the test passed with half a second's delay there. The second was that it was still accepting the test's 200 idle connections. That took up to 0.33 s on busy cores, yet seven runs of the old test passed on such cores.
 A stalled disk would also explain it. The test now waits for a fresh answer before it pauses the switches, which rules out both of those beforehand, and keeps every assertion.
+
+## Folders as one, and fewer clusters under the sanitizers
+
+Release 0.9.2's run took 43 minutes, and its program 67 minutes of CPU to build, with the installing of packages.
+
+| change | result |
+| --- | --- |
+| Compile each folder as one | Chosen. The program takes 23 minutes of CPU. About 25 names had to differ within their folders, and GCC 12 gave five false warnings. Files for other instruction sets stay apart. The mutants need an object for each file, and so have a library of their own. |
+| Compile the tests at `-O1` | Chosen, and not measured apart. It brought two more false warnings. |
+| Run only a chosen set of cluster files under the sanitizers | Chosen. Their stage still takes about 11 minutes, much of it in unit tests that only compute. |
+| Run the linter and the simulator at idle priority beside the release's clusters | Chosen. Those clusters took 9 minutes at nine places. |
+| Run all three builds' clusters beside that work | Failed. A script of an open bug ran a benchmark at a high priority, which starved a recorded run and the upgrade. Those scripts now run beside the builds, and the sanitizers' clusters have the machine. |
+| Give the idle work a session of its own | Taken out. Idle priority yields at once only within a session, and the tests share the script's. |
+| Run the tests that need idle cores four at a time | Chosen. They take 2 minutes. |
+
+With warm caches, the stages before the last took 16 minutes. No run from cold caches was timed to its end. The simulator under the address sanitizer is the longest part of the last stage.

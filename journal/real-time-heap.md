@@ -34,3 +34,10 @@ In a trial on 0.9.2, the kernel's stamp alone turned 192 misses into none.
 The stamp is on the wall clock, which may step, so it is still bounded, but by the last time that the socket was found empty. This has no test of its own: it shows only when a thread loses its core between a system call and the next reading of the clock.
 
 A replica whose tick has waited 2.5 ms in real time also does not give way for the next 300 ms. We did not make that 10 s, as after starving, because one stolen time slice would then keep real time on a host whose tunnel it starves. Neither rule has run on separate machines.
+
+## What it gained and cost
+
+It was timed only [together with the rest of 0.10.0](runs/figures-0.10.0.md), and neither release missed a flood in those runs of `kestrel` or `kestrel-margins`, so they show no gain. `swamped` missed as many as before.
+A replica grew from 119 to 123 MiB in `kestrel`, and from about 395 to between 432 and 495 in `swamped`. This heap is the likely cause, since it gives nothing back.
+
+The copy of the status first had a lock of its own. The thread sanitizer showed that it could deadlock against a status from inside `exclusively`, so it now uses the lock that callers already take.

@@ -14,7 +14,7 @@ bench/thread_times.py build/release/tallycast scenarios/kestrel.toml --verbose
 build/release/tallycast bench scenarios/kestrel-margins.toml --verbose
 ```
 
-Both releases ran under the script of d2a5bc90. It gave no table of threads: five runs printed no row, and the first ended with an error when a thread exited as it looked. The cause of the empty tables was not found.
+Both releases ran under the script of d2a5bc90, which has since been removed. It gave no table of threads: five runs printed no row, and the first ended with an error when a thread exited as it looked. The cause of the empty tables was not found.
 The benchmark finished every time, so the figures stand, but they include whatever the script cost.
 
 | Both scenarios together | 0.9.2 | 0.10.0 |
