@@ -101,8 +101,10 @@ Terms terms_of(const detect::Rule& rule, std::uint32_t kind, const Prefix& prefi
 Terms BanRules::terms_for(const Prefix& tracked) const {
   Terms terms = terms_of(policy->rule_for(tracked), 0, tracked, is_one_victim(tracked, *policy), *this);
   // A part's limit goes by its address, since a restore may have taken away the tracked prefix that the limit is for.
-  terms.of_part = [rules = *this](const Prefix& part, Allowance wider) {
-    wider.limit = limit_within(wider.period, rules.policy->rule_for(part), rules);
+  terms.of_part = [rules = *this, usual = terms.allowance.limit](const Prefix& part, Allowance wider) {
+    if (const detect::Rule own = rules.policy->rule_for(part); own.limit != usual) {
+      wider.limit = limit_within(wider.period, own, rules);
+    }
     return rules.own_terms(part, wider);
   };
   return terms;
