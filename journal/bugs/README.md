@@ -1083,6 +1083,7 @@ Each file says how a bug was found, its cause, and what was done about it. `./de
 | 9404 | [A record stays active after its prefix is allowed](9404-record-outlasts-allow.md) | fixed |
 | 9405 | [A flood that ended under `alert_only` is banned when that is taken away](9405-ban-for-flood-under-alert-only.md) | partly fixed |
 | 9406 | [A ban lasts 3.5 s too long when new rules take its flood's limit away](9406-ban-outlasts-its-removed-limit.md) | fixed |
+| 9407 | [A killed rebuild can leave a folder behind](9407-killed-rebuild-leaves-folder.md) | partly fixed |
 | 9451 | [Applied rules that are now refused stop replicas after an upgrade](9451-applied-short-window-stops-nodes.md) | fixed |
 | 9452 | [A shard that is restored alone keeps old versions of the others' prefixes](9452-restored-shard-keeps-old-prefix-versions.md) | fixed |
 | 9501 | [A restore that moved nodes lost the later rules of stopped nodes](9501-moved-restore-loses-later-rules.md) | fixed |

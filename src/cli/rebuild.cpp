@@ -238,10 +238,11 @@ Cluster Rebuild::make_target(const Ancestor& parent) {
 }
 
 std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
-  // A command that was killed may have left a draft half written.
+  // A command that was killed may have left a draft half written, and folders to work in.
   for (const fs::directory_entry& entry : fs::directory_iterator(home_.path())) {
-    if (entry.path().filename().string().starts_with(draft().filename().string())) {
-      fs::remove(entry.path());
+    if (entry.path().filename().string().starts_with(draft().filename().string()) ||
+        entry.path() == scratch_of(entry.path().parent_path() / entry.path().stem())) {
+      fs::remove_all(entry.path());
     }
   }
   lock_witnesses();
