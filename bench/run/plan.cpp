@@ -7,6 +7,7 @@
 
 #include "bench/judge/truth.hpp"
 #include "bench/node/harness.hpp"
+#include "bench/workload/atlas.hpp"
 #include "protocol/fast/signal/view.hpp"
 #include "protocol/wire/frame.hpp"
 #include "protocol/wire/sha256.hpp"
@@ -174,6 +175,7 @@ Cluster write_cluster(const Scenario& scenario, const Options& options, const Ho
           scenario.cluster.takes_sums() && subscription != Subscription::kNone ? Takes::kSums : Takes::kUpdates;
     }
   }
+  declare_map(scenario, cluster);
   size_retention(cluster);
   cluster.validate();
   // Every host writes a file of its own, and all have the run's key.

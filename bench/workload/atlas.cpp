@@ -5,6 +5,7 @@
 
 #include "bench/workload/floods.hpp"
 #include "bench/workload/random.hpp"
+#include "protocol/base/node_lists.hpp"
 
 namespace tallycast::bench {
 namespace {
@@ -45,6 +46,26 @@ Place place_of(const Scenario& scenario, NodeId node) {
     rank -= count;
   }
   return {static_cast<std::uint8_t>(rank % scenario.regions.size())};
+}
+
+void declare_map(const Scenario& scenario, Cluster& cluster) {
+  const std::size_t regions = scenario.regions.size();
+  if (regions == 0) {
+    return;
+  }
+  // A scenario's own names can be any text.
+  const auto name = [](std::size_t region) { return "region-" + std::to_string(region); };
+  for (const Role role : kAllRoles) {
+    std::uint16_t id = 0;
+    for (NodeSpec& node : tallycast::nodes_of(cluster, role)) {
+      node.region = name(place_of(scenario, {role, id++}).region);
+    }
+  }
+  for (std::size_t to = 1; to < regions; ++to) {
+    for (std::size_t from = 0; from < to; ++from) {
+      cluster.paths.push_back({{name(from), name(to)}, scenario.paths[(from * regions) + to].round_trip});
+    }
+  }
 }
 
 Pool pool_of(const Scenario& scenario, const std::vector<std::uint8_t>& regions) {

@@ -20,6 +20,9 @@ struct Place {
 /// the regions in turn. A scenario with no map is one region, in which nothing takes any time.
 Place place_of(const Scenario& scenario, NodeId node);
 
+/// Tells the cluster what an operator would: each node's region, and the paths' round trips. It must have its nodes.
+void declare_map(const Scenario& scenario, Cluster& cluster);
+
 /// The replicas of those regions, in order. Null for no regions, which stands for all replicas.
 using Pool = std::shared_ptr<const std::vector<std::uint16_t>>;
 Pool pool_of(const Scenario& scenario, const std::vector<std::uint8_t>& regions);

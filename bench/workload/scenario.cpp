@@ -134,8 +134,8 @@ Region read_region(Section& in, const std::vector<Region>& earlier) {
   out.witnesses = whole<std::uint16_t>(in, "witnesses", 0, kWitnesses).value_or(0);
   out.delay = span(in, "delay_ms", 0, 10'000).value_or(Duration{});
   finish(in, {"name"});
-  if (std::ranges::count(earlier, out.name, &Region::name) > 0 || earlier.size() == kMostRegions) {
-    in.fail("name", fmt::format("must differ from the other regions', of which there can be {}", kMostRegions));
+  if (std::ranges::count(earlier, out.name, &Region::name) > 0 || earlier.size() == kMaxRegions) {
+    in.fail("name", fmt::format("must differ from the other regions', of which there can be {}", kMaxRegions));
   }
   return out;
 }

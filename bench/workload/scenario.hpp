@@ -69,8 +69,6 @@ struct Detection {
   bool hosts = false;
 };
 
-inline constexpr std::size_t kMostRegions = 64;
-
 struct Region {
   std::string name;
   std::uint16_t replicas = 0;

@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxShards = 16;
 inline constexpr std::size_t kWitnesses = 3;
 inline constexpr std::size_t kMaxSwitches = 16;
 inline constexpr std::size_t kMaxLeaves = 256;
+inline constexpr std::size_t kMaxRegions = 64;
 /// Three are enough for any number of shards.
 inline constexpr std::size_t kMaxAggregators = 128;
 /// A witness's receipt names every replica in one datagram.
@@ -66,8 +67,21 @@ struct NodeSpec {
   std::string name;
   /// Replicas only. A retired one keeps its id, and its counts stay in the totals, but no node expects it to run.
   bool retired = false;
+  /// Nodes of one region serve each other. Either every node names one or none does. Names have a replica's form.
+  std::string region;
+  /// Optional. Nodes of one site, within a region, may fail together.
+  std::string site;
 
   friend bool operator==(const NodeSpec&, const NodeSpec&) = default;
+};
+
+/// The way between two regions. A pair that has none is reached through others.
+struct PathSpec {
+  std::array<std::string, 2> between;
+  /// From a switch of one to a switch of the other, and back. It orders the regions, and no promise rests on it.
+  Duration round_trip{};
+
+  friend bool operator==(const PathSpec&, const PathSpec&) = default;
 };
 
 struct VariableSpec {
@@ -143,6 +157,8 @@ struct Cluster {
   std::string identity;
   /// Written by `tallycast reshard` and its like. Replicas tell by it whether the command was given old folders.
   std::string lineage;
+  /// They must join all regions, if there are several.
+  std::vector<PathSpec> paths;
 
   [[nodiscard]] const std::vector<NodeSpec>& nodes(Role role) const&;
   [[nodiscard]] std::vector<NodeSpec> nodes(Role role) const&& { return nodes(role); }

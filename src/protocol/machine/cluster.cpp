@@ -9,6 +9,7 @@
 #include <set>
 #include <span>
 
+#include "protocol/machine/places.hpp"
 #include "protocol/wire/frame.hpp"
 #include "protocol/wire/layout.hpp"
 #include "protocol/wire/messages.hpp"
@@ -71,6 +72,19 @@ void validate_roster(const Cluster& cluster) {
   if (std::ranges::all_of(cluster.replicas, &NodeSpec::retired)) {
     throw Error("a cluster needs a replica that is not retired");
   }
+}
+
+void validate_places(const Cluster& cluster) {
+  for (const PathSpec& path : cluster.paths) {
+    require_range("a path's round trip", path.round_trip, 0ms, 20s);
+  }
+  for (const Role role : kAllRoles) {
+    for (const NodeSpec& node : cluster.nodes(role)) {
+      validate_name(node.region);
+      validate_name(node.site);
+    }
+  }
+  const Places checked(cluster);
 }
 
 void validate_tuning(const Tuning& tuning) {
@@ -179,6 +193,7 @@ void Cluster::validate() const {
   validate_name(name);
   validate_reach(addresses);
   validate_roster(*this);
+  validate_places(*this);
   validate_variables(variables);
   validate_tuning(tuning);
   require_range("with datagrams of this size, the number of replicas", replicas.size(), 1,

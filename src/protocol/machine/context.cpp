@@ -54,6 +54,7 @@ std::string name_of(NodeId node) { return fmt::format("{} {}", name_of(role_of(n
 
 Context::Context(Cluster of_cluster, NodeId node, Network& to_network, const Seed& seed)
     : cluster_(std::move(of_cluster)),
+      places_(cluster_),
       encrypting_(to_network, cipher_),
       layout(cluster.variables, shard(), cluster.shards, cluster.tuning),
       self(node),
@@ -79,6 +80,7 @@ void Context::set_replicas(const std::vector<NodeSpec>& replicas) {
   for (std::size_t index = 0; index < replicas.size(); ++index) {
     if (index == cluster_.replicas.size()) {
       cluster_.replicas.push_back(replicas[index]);
+      places_.add(Role::kReplica, replicas[index]);
     }
     cluster_.replicas[index].retired = replicas[index].retired;
     has_takers_of_updates_ = has_takers_of_updates_ || replicas[index].takes == Takes::kUpdates;

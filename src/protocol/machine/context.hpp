@@ -14,6 +14,7 @@
 #include "protocol/machine/encrypting_network.hpp"
 #include "protocol/machine/machine.hpp"
 #include "protocol/machine/mark_keeper.hpp"
+#include "protocol/machine/places.hpp"
 #include "protocol/wire/history.hpp"
 #include "protocol/wire/layout.hpp"
 #include "protocol/wire/messages.hpp"
@@ -33,6 +34,7 @@ constexpr bool fills_holes(Kind kind) {
 class Context {
   /// First, because the public members are made from it.
   Cluster cluster_;
+  Places places_;
   bool has_takers_of_updates_ = false;
   EncryptingNetwork encrypting_;
 
@@ -110,6 +112,8 @@ class Context {
   const Cluster& cluster = cluster_;
   const Layout layout;
   const NodeId self;
+  /// It knows a replica from the moment that `cluster` lists it.
+  const Places& places = places_;
   Metrics metrics;
   CountingNetwork network;
   /// None at first, and always at a switch or leaf. A witness takes it from its folder, and any other node from two

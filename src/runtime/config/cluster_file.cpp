@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
 
@@ -48,6 +49,8 @@ void node_fields(Fields& node, Visit visit) {
   visit("name", node.name);
   visit("address", node.address);
   visit("http", node.http);
+  visit("region", node.region);
+  visit("site", node.site);
   visit("data_dir", node.data_dir);
   visit("serves_peers", node.serves_peers);
   visit("leaf", node.leaf);
@@ -113,6 +116,19 @@ void read_nodes(Section& top, Role role, std::vector<NodeSpec>& nodes) {
   }
 }
 
+PathSpec read_path(Section& section) {
+  PathSpec path;
+  std::vector<std::string> between;
+  section.require("between", between);
+  if (between.size() != path.between.size()) {
+    section.fail("between", "must name two regions");
+  }
+  std::ranges::copy(between, path.between.begin());
+  section.require("rtt_ms", path.round_trip);
+  section.finish();
+  return path;
+}
+
 }  // namespace
 
 ClusterKey load_key(const std::filesystem::path& file) {
@@ -146,6 +162,10 @@ std::string cluster_text(const Cluster& cluster, const KeyFiles& keys) {
   for (const VariableSpec& variable : cluster.variables) {
     text += "\n[[variable]]\n";
     variable_fields(variable, write);
+  }
+  for (const PathSpec& path : cluster.paths) {
+    text += fmt::format("\n[[path]]\nbetween = [{}, {}]\n", as_toml(path.between[0]), as_toml(path.between[1]));
+    write("rtt_ms", path.round_trip);
   }
   for (const Role role : kAllRoles) {
     for (const NodeSpec& node : cluster.nodes(role)) {
@@ -193,6 +213,9 @@ Cluster read_cluster(Section& top, KeyFiles& keys) {
   for (Section& section : top.tables("variable")) {
     variable_fields(cluster.variables.emplace_back(), reader(section));
     section.finish();
+  }
+  for (Section& section : top.tables("path")) {
+    cluster.paths.push_back(read_path(section));
   }
   for (const Role role : kAllRoles) {
     read_nodes(top, role, nodes_of(cluster, role));

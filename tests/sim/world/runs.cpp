@@ -227,6 +227,7 @@ Plan plan_of(const bench::Scenario& scenario, bench::Traffic& traffic) {
   if (const std::size_t aggregators = shape.aggregators.value_or(0); aggregators > 0) {
     plan = with_sums(std::move(plan), aggregators);
   }
+  bench::declare_map(scenario, plan.cluster);
   plan.inspections_per_read = 10;
   plan.window = scenario.detect.window;
   plan.threshold_gbps = scenario.detect.threshold_gbps;
