@@ -226,6 +226,8 @@ struct SignalHealth {
   Duration interval{};
   /// These have taken publishes with no times, which are in no rate.
   SomeReplicas untimed;
+  /// Those of the silent that would not show a flood now. The others only report that they have lost some traffic.
+  SomeReplicas blind;
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.

@@ -1,6 +1,6 @@
 # 9604. One stray datagram makes an ingress blind for 70 s
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -10,10 +10,10 @@ The model that wrote declared owners.
 
 One well-formed header from an undeclared address reaches a listener. Its ingress is called blind for 70 s, though its declared routers still count and flag. Bans whose floods enter there are held meanwhile, up to their cap.
 
-## Why it stays
+## Fix
 
-An undeclared router that exports once a minute looks the same, and must be named. A fix would name it without holding bans, since no ban rests on its traffic. Until then, let only routers reach the listeners.
+An undeclared router that exports once a minute looks the same, so it is still named for 70 s, as traffic that is not counted. It holds no ban, since none rests on its traffic. See [what holds a ban](../what-holds-a-ban.md).
 
 ## Test
 
-tests/open/cases/routers/stray_datagram_blinds.py
+`test_a_ban_ends_while_a_mishap_is_still_reported`, with a stray datagram.

@@ -1,6 +1,6 @@
 # 9652. One lost datagram keeps its ingress's bans for 30 s more
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -24,10 +24,10 @@ The same holds for kernel drops, and for every other weakness of an input but a 
 
 The first guess was the meters' own memory of recurring trouble. Two stalls 12 s apart did not lengthen a ban, since that memory reaches only 3 s.
 
-## What a fix needs
+## Fix
 
-Signals must tell "this ingress has lately lost something" from "this ingress would not see a flood now". P9 needs the first and leases the second, so dropping the mark would trade one promise for another.
+Each trouble of an input says whether a flood could pass unseen now, and signals and lists carry that apart from the report. Only it stops a linger. See [what holds a ban](../what-holds-a-ban.md).
 
 ## Test
 
-`tests/open/cases/lost_datagram_prolongs_ban.py`.
+`test_a_ban_ends_while_a_mishap_is_still_reported` failed before. `test_a_ban_waits_while_most_datagrams_are_lost` shows that heavy loss still holds a ban.

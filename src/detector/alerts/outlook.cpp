@@ -280,7 +280,7 @@ std::optional<Heard> Outlook::heard(const RuleTable& rules, Time now) const {
   if (source == nullptr || !source->coverage.current_to) {
     return std::nullopt;
   }
-  const auto& [count, named] = source->coverage.health.silent;
+  const auto& [count, named] = source->coverage.health.blind;
   return count > named.size()
              ? std::nullopt
              : std::optional(Heard{source->began, *source->coverage.current_to, {named.begin(), named.end()}});

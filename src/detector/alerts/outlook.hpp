@@ -30,7 +30,7 @@ class Outlook {
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now,
                       const Coarseness& expected = {}) const;
   [[nodiscard]] bool has_lists(const RuleTable& rules, Time now) const { return best(rules, now) != nullptr; }
-  /// By the best source. Empty if that hears nobody, or more ingresses are silent than it names.
+  /// By the best source. Empty if that hears nobody, or more ingresses are blind than it names.
   [[nodiscard]] std::optional<Heard> heard(const RuleTable& rules, Time now) const;
   /// By the latest list of that meter.
   [[nodiscard]] bool hears_signals(std::uint16_t source) const;

@@ -78,6 +78,11 @@ Border::Verdict Border::judge_at_border(const Passage& passage, Samples samples,
   return {Share::kHalf, !is_mixed(passage.way, now)};
 }
 
+bool Border::counts_nothing(const Measuring& declared) const {
+  return (of_border_.is_long() && declared.has_border()) ||
+         std::ranges::any_of(by_port_, [](const auto& port) { return port.second.is_long(); });
+}
+
 std::optional<std::string> Border::contradiction(const Measuring& declared, Time now) const {
   if (other_way_.at(now)) {
     return fmt::format(

@@ -27,6 +27,8 @@ class Border {
   Verdict judge(const Passage& passage, const Measuring& declared, Time now);
   /// How the router has lately contradicted its declaration, as the rest of a sentence that begins with its name.
   [[nodiscard]] std::optional<std::string> contradiction(const Measuring& declared, Time now) const;
+  /// Whether none of the traffic of some border port counts.
+  [[nodiscard]] bool counts_nothing(const Measuring& declared) const;
 
  private:
   /// A run of measurements of which none counts.

@@ -138,7 +138,8 @@ void ExporterSource::admit(Bytes bytes, const ExporterSocket& socket, Time arriv
 void ExporterSource::add_unreadable(Time now, std::vector<Trouble>& troubles) const {
   if (unreadable_sender_ && unreadable_.at(now)) {
     troubles.push_back({protocol_.unreadable_cause,
-                        fmt::format("What {} sends is not {}", unreadable_sender_->to_string(), protocol_.expected)});
+                        fmt::format("What {} sends is not {}", unreadable_sender_->to_string(), protocol_.expected),
+                        unreadable_.goes_on(now)});
   }
 }
 

@@ -235,14 +235,18 @@ class InterfaceSource final : public Source {
                        dropping_)});
     }
     if (!merging_.empty()) {
-      troubles.push_back({"input_offload", fmt::format("The interface {0} merges packets, so packet rates may read too "
-                                                       "low. Run `ethtool -K {0} gro off lro off rx-gro-hw off`.",
-                                                       merging_.front())});
+      troubles.push_back({"input_offload",
+                          fmt::format("The interface {0} merges packets, so packet rates may read too "
+                                      "low. Run `ethtool -K {0} gro off lro off rx-gro-hw off`.",
+                                      merging_.front()),
+                          false});
     } else if (merged_.at(now)) {
-      troubles.push_back({"input_offload", fmt::format("Packets come merged to {}, so packet rates read too low. Run "
-                                                       "`ethtool -K PORT gro off lro off rx-gro-hw off` for the port "
-                                                       "at which they enter the host.",
-                                                       interface_)});
+      troubles.push_back({"input_offload",
+                          fmt::format("Packets come merged to {}, so packet rates read too low. Run "
+                                      "`ethtool -K PORT gro off lro off rx-gro-hw off` for the port "
+                                      "at which they enter the host.",
+                                      interface_),
+                          false});
     }
     const std::optional<Trouble> outage = outage_of(device_);
     if (overlaps_) {
@@ -259,10 +263,11 @@ class InterfaceSource final : public Source {
     } else if (dead_port_) {
       troubles.push_back(*dead_port_);
     } else if (now < lapse_shown_until_) {
-      troubles.push_back(
-          {"input_down", fmt::format("The interface {}, or a port below it, has just been down or without "
-                                     "a carrier, so a flood may have been missed.",
-                                     interface_)});
+      troubles.push_back({"input_down",
+                          fmt::format("The interface {}, or a port below it, has just been down or without "
+                                      "a carrier, so a flood may have been missed.",
+                                      interface_),
+                          false});
     } else if (silent()) {
       troubles.push_back(
           {"input_silent",

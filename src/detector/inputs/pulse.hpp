@@ -48,9 +48,52 @@ class Lately {
  public:
   void note(Time now) { last_ = now; }
   [[nodiscard]] bool at(Time now) const { return last_ && now - *last_ < std::chrono::seconds(30); }
+  /// It has only just happened, so it may not be over.
+  [[nodiscard]] bool goes_on(Time now) const { return last_ && now - *last_ < std::chrono::seconds(2); }
 
  private:
   std::optional<Time> last_;
+};
+
+/// Follows how much of a stream of datagrams, samples or frames is lost.
+class Losses {
+ public:
+  void note_arrived(std::uint64_t count, Time now) { round_at(now).arrived += count; }
+  void note_lost(std::uint64_t count, Time now) {
+    any_.note(now);
+    round_at(now).lost += count;
+    if (kArrivedForLost * (older_.lost + newer_.lost) > older_.arrived + newer_.arrived) {
+      heavy_.note(now);
+    }
+  }
+
+  [[nodiscard]] bool at(Time now) const { return any_.at(now); }
+  /// Over a fifth is being lost, which could hide a flood that is well over its limit.
+  [[nodiscard]] bool are_heavy(Time now) const { return heavy_.goes_on(now); }
+
+ private:
+  static constexpr std::uint64_t kArrivedForLost = 4;
+  /// A missing datagram is awaited for a while, and what came beside it must still count then.
+  static constexpr Duration kRound = std::chrono::seconds(2);
+  struct Round {
+    std::uint64_t arrived = 0;
+    std::uint64_t lost = 0;
+  };
+
+  Round& round_at(Time now) {
+    if (now >= round_ends_) {
+      older_ = now < round_ends_ + kRound ? newer_ : Round{};
+      newer_ = {};
+      round_ends_ = now + kRound;
+    }
+    return newer_;
+  }
+
+  Round older_;
+  Round newer_;
+  Time round_ends_;
+  Lately any_;
+  Lately heavy_;
 };
 
 /// The highest value of the last two to four minutes in which there were any.

@@ -65,12 +65,12 @@ bool RouterCounter::count(const Measurement& measured, const Dating& dating, con
 }
 
 void RouterCounter::add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
-  const auto add = [&](std::string_view cause, std::string_view what) {
-    troubles.push_back({cause, fmt::format("{} {}", name, what)});
+  const auto add = [&](std::string_view cause, std::string_view what, bool blinds = false) {
+    troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
   for (const auto& what : {border_.contradiction(declared_, now), scale_.contradiction(declared_, now)}) {
     if (what) {
-      add(kMisdeclared, *what);
+      add(kMisdeclared, *what, border_.counts_nothing(declared_));
     }
   }
   if (const std::uint64_t factor = scale_.hidden_factor(); factor != 0 && declared_.sampling.most == 1) {

@@ -54,8 +54,9 @@ void Source::pull(Time now, Tally& tally) {
   if (after.hearsay != before.hearsay) {
     hearsay_.note(now);
   }
+  dropped_.note_arrived(packets + (after.not_entering - before.not_entering), now);
   if (after.dropped != before.dropped) {
-    dropped_.note(now);
+    dropped_.note_lost(after.dropped - before.dropped, now);
   }
   round_packets_ += packets;
   round_overstated_ += after.overstated - before.overstated;
@@ -99,16 +100,19 @@ std::vector<Trouble> Source::troubles() const {
                                                     *router, name_)});
   }
   // A source that knows of another cause has named it.
-  if (dropped_.at(now_) && std::ranges::count(troubles, "input_drops", &Trouble::cause) == 0) {
-    troubles.push_back(
-        {"input_drops",
-         fmt::format("The kernel has dropped traffic of {}, as it came faster than it was read.", name_)});
+  if (const auto named = std::ranges::find(troubles, "input_drops", &Trouble::cause); named != troubles.end()) {
+    named->blinds = dropped_.are_heavy(now_);
+  } else if (dropped_.at(now_)) {
+    troubles.push_back({"input_drops",
+                        fmt::format("The kernel has dropped traffic of {}, as it came faster than it was read.", name_),
+                        dropped_.are_heavy(now_)});
   }
   if (overstated_.at(now_)) {
-    troubles.push_back(
-        {"input_truncated", fmt::format("Many packets of {} are shorter than their IP headers state, and count only as "
-                                        "long as they are. Turn truncation off if the mirror has it on.",
-                                        name_)});
+    troubles.push_back({"input_truncated",
+                        fmt::format("Many packets of {} are shorter than their IP headers state, and count only as "
+                                    "long as they are. Turn truncation off if the mirror has it on.",
+                                    name_),
+                        false});
   }
   if (hearsay_.at(now_)) {
     troubles.push_back({"", fmt::format("The copies that {} takes out of its tunnel ban nobody, since anyone could "

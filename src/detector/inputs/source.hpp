@@ -28,6 +28,8 @@ struct Trouble {
   /// A constant, for a metric's label. Empty if nothing is lost.
   std::string_view cause;
   std::string sentence;
+  /// A flood could pass unseen now, so bans must wait. A fault that is past, or only skews rates, is just reported.
+  bool blinds = true;
 };
 
 /// The one cause that hides no flood. It may only show one that never was.
@@ -111,7 +113,7 @@ class Source {
   Pulse matches_;
   std::uint64_t unmatched_in_a_row_ = 0;
   TunnelWatch tunnels_;
-  Lately dropped_;
+  Losses dropped_;
   /// Of the packets that have not been judged yet.
   std::uint64_t round_packets_ = 0;
   std::uint64_t round_overstated_ = 0;

@@ -20,12 +20,19 @@ void InputSnapshot::add(const ingest::Source& source) {
   std::ranges::move(source.troubles(), std::back_inserter(troubles));
 }
 
+bool InputSnapshot::is_overdue(Time now) const { return is_reading && now - taken > kOverdue; }
+
+bool InputSnapshot::is_blind(Time now) const {
+  return is_overdue(now) ||
+         std::ranges::any_of(troubles, [](const ingest::Trouble& it) { return it.blinds && !it.cause.empty(); });
+}
+
 void InputSnapshot::report(NodeStatus& status, Time now) const {
-  for (const auto& [cause, sentence] : troubles) {
+  for (const auto& [cause, sentence, blinds] : troubles) {
     const auto unseen = cause == ingest::kLongerHold ? std::optional(Counts{}) : std::nullopt;
     cause.empty() ? status.problems.push_back(sentence) : status.weaken(cause, sentence, unseen);
   }
-  if (is_reading && now - taken > kOverdue) {
+  if (is_overdue(now)) {
     status.weaken("input_late",
                   "Its inputs are read over a second late, so floods there are not flagged. Give the replica a free "
                   "core, or less traffic.");

@@ -16,6 +16,9 @@ struct InputSnapshot {
   void add(const ingest::Source& source);
   /// Adds the counters and problems.
   void report(NodeStatus& status, Time now) const;
+  /// Whether a flood could pass unseen now.
+  [[nodiscard]] bool is_blind(Time now) const;
+  [[nodiscard]] bool is_overdue(Time now) const;
 
   Time taken;
   /// The sources were being read, so a newer one should follow soon.

@@ -15,6 +15,7 @@
 #include "runtime/api/catalog.hpp"
 #include "runtime/api/common_time.hpp"
 #include "runtime/api/control_register.hpp"
+#include "runtime/api/signal_adder.hpp"
 
 namespace tallycast::service {
 namespace {
@@ -321,11 +322,17 @@ NodeReport TrafficReplica::report() const {
   const std::shared_ptr<const InputSnapshot> inputs = inputs_.snapshot();
   const auto of_node = std::ssize(status.weaknesses);
   inputs->report(status, Clock::now());
+  const auto of_inputs = std::ssize(status.weaknesses);
   owners_.report(*inputs, report);
   // A flood that its inputs miss is missed everywhere. A meter shows this for longer than the monitor takes to return.
-  if (std::any_of(status.weaknesses.begin() + of_node, status.weaknesses.end(),
-                  [](const Weakness& weakness) { return !weakness.unseen; })) {
-    replica_.variable(kTrafficVariable).note_omitted();
+  // Only blindness holds bans. No ban rests on the traffic of a router that is not declared.
+  if (inputs->is_blind(Clock::now()) ||
+      std::any_of(status.weaknesses.begin() + of_inputs, status.weaknesses.end(),
+                  [](const Weakness& weakness) { return weakness.cause != "exporter_undeclared"; })) {
+    traffic_.note_omitted();
+  } else if (std::any_of(status.weaknesses.begin() + of_node, status.weaknesses.end(),
+                         [](const Weakness& weakness) { return !weakness.unseen; })) {
+    note_lapse(replica_, traffic_);
   }
   if (active_) {
     std::ranges::copy(actions_->metrics(), std::back_inserter(status.metrics));

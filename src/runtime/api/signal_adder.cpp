@@ -15,4 +15,8 @@ void note_signalled_until(const Replica& replica, Time time) {
   dynamic_cast<ReplicaDriver&>(driver_of(replica)).ticks().note_signalled_until(time);
 }
 
+void note_lapse(const Replica& replica, const Variable& variable) {
+  dynamic_cast<ReplicaDriver&>(driver_of(replica)).ticks().note_lapse(variable.index());
+}
+
 }  // namespace tallycast

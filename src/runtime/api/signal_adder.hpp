@@ -9,5 +9,7 @@ namespace tallycast {
 Adder& make_signal_adder(const Replica& replica, const Variable& variable);
 /// As Replica::note_added_until, for the rates alone. Meters then still call the replica heard.
 void note_signalled_until(const Replica& replica, Time time);
+/// As Variable::note_omitted, for a loss that is past or small. Meters then report the replica, but not as blind.
+void note_lapse(const Replica& replica, const Variable& variable);
 
 }  // namespace tallycast

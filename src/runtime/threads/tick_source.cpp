@@ -244,6 +244,9 @@ void TickSource::signal_tick() {
     if (variable.has_untimed.load(std::memory_order_relaxed) && variable.has_untimed.exchange(false)) {
       signaller.note_untimed(index);
     }
+    if (variable.has_lapsed.load(std::memory_order_relaxed) && variable.has_lapsed.exchange(false)) {
+      signaller.note_lapse(index);
+    }
     if ((variable.omits.load(std::memory_order_relaxed) && variable.omits.exchange(false)) || is_stalled) {
       signaller.note_omitted(index);
     }

@@ -36,6 +36,7 @@ class TickSource final : private Ticker::Host {
   void set_limits(std::uint32_t variable, KeyLimits limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets, std::uint32_t largest_sample);
   void note_omitted(std::uint32_t variable) { variables_[variable].omits = true; }
+  void note_lapse(std::uint32_t variable) { variables_[variable].has_lapsed = true; }
   void note_added_until(Time time) { added_until_ = time; }
   void note_signalled_until(Time time) { signalled_until_ = time; }
   TargetSignaller& targets() { return ticker_->targets(Clock::now()); }
@@ -88,6 +89,7 @@ class TickSource final : private Ticker::Host {
     Highest sampling;
     Highest largest_sample;
     std::atomic<bool> omits{false};
+    std::atomic<bool> has_lapsed{false};
     std::atomic<bool> has_untimed{false};
   };
 

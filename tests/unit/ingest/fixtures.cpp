@@ -83,7 +83,7 @@ PrefixChange retiring(std::string_view prefix) { return {PrefixChange::Kind::kRe
 
 std::vector<std::string> troubles_of(const Source& source) {
   std::vector<std::string> texts;
-  for (const auto& [cause, sentence] : source.troubles()) {
+  for (const auto& [cause, sentence, blinds] : source.troubles()) {
     texts.push_back(std::string(cause) + ": " + sentence);
   }
   return texts;

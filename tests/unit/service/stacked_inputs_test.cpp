@@ -79,7 +79,7 @@ class StackedInputs : public testing::Test {
   std::string troubles(std::uint16_t id) {
     inputs.at(id)->poll();
     std::string all;
-    for (const auto snapshot = inputs.at(id)->snapshot(); const auto& [cause, sentence] : snapshot->troubles) {
+    for (const auto snapshot = inputs.at(id)->snapshot(); const auto& [cause, sentence, blinds] : snapshot->troubles) {
       all += fmt::format("{}: {}\n", cause, sentence);
     }
     return all;

@@ -86,6 +86,8 @@ void FlowExporter::count(const FlowMessage& message, const Delivery& delivery, T
   const bool is_all_read = flows.unread.empty() && flows.misfits == 0;
   Domain& domain = domain_of(header, now);
   domain.sequence.add(header, port, is_all_read ? std::optional(flows.size()) : std::nullopt, flows.templates, now);
+  // NetFlow 9 numbers its datagrams, and the others their records.
+  skipped_.note_arrived(header.version == 9 ? 1 : flows.size(), now);
   // IPFIX has no uptime, and that of NetFlow 9 may differ between a router's templates and its records.
   const auto clock_ms = static_cast<std::uint32_t>(header.unix_ms);
   const ExporterClock::Timing sent =
@@ -247,7 +249,7 @@ void FlowExporter::sweep(Time now, Tally& tally) {
   for (Domain& domain : std::views::values(domains_)) {
     if (const std::uint64_t missed = domain.sequence.take_missed(now); missed != 0) {
       tally.counters().flows_missed += missed;
-      skipped_.note(now);
+      skipped_.note_lost(missed, now);
     }
   }
   if (address_ && (now >= next_memo_ || decoder_.revision() != tried_.first)) {

@@ -89,7 +89,7 @@ class FlowExporter {
   void give_up(const Waiting& waiting, Tally& tally) const;
 
   /// Takes a cause, and the rest of a sentence.
-  using AddTrouble = std::function<void(std::string_view, std::string_view)>;
+  using AddTrouble = std::function<void(std::string_view cause, std::string_view what, bool blinds)>;
   /// A router may send all its records in one batch for each timeout.
   [[nodiscard]] bool is_silent(const Pulse& traffic, Time now) const {
     return traffic.overdue(now) && traffic.quiet_for(now) > std::max(2 * interval(), router_->silent_after);
@@ -125,7 +125,7 @@ class FlowExporter {
   Lately lacks_rate_;
   Lately crowded_;
   Lately undated_;
-  Lately skipped_;
+  Losses skipped_;
   Lately late_;
   Lately untimed_;
   /// The longest that a record has been since one was last too long for the declaration.

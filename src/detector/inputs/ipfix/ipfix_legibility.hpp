@@ -39,6 +39,9 @@ class FlowLegibility {
   [[nodiscard]] bool poor(Time now, bool is_sending) const {
     return by_packets_.at(now) || (is_sending && by_records_.poor(now));
   }
+  [[nodiscard]] bool stays_poor(Time now, bool is_sending) const {
+    return by_packets_.goes_on(now) || (is_sending && by_records_.poor(now));
+  }
 
  private:
   static constexpr Duration kRound = std::chrono::seconds(2);

@@ -93,6 +93,8 @@ void SflowExporter::count(SflowArrival arrival, const Ticket& ticket, Time now, 
       run.sequence.add(datagram, arrival.time, now + (run.moved == now ? kMoveInDoubt : kReorderingLasts));
   run.clock.declare_hold(hold());
   datagrams_.beat(now);
+  skipped_.note_arrived(1, now);
+  dropped_.note_arrived(datagram.samples.size(), now);
   samples_.begin(now);
   if (datagram.samples.empty()) {
     legibility_.note({.malformed = datagram.lacking}, now);
@@ -154,7 +156,7 @@ bool SflowExporter::follow_sample(Run& run, FlowSample& sample, bool is_overtake
       run.ports.try_emplace(sample.source, sample).first->second.add(sample, is_overtaken, now);
   if (news.drops != 0) {
     tally.counters().exporter_drops += news.drops;
-    dropped_.note(now);
+    dropped_.note_lost(news.drops, now);
   }
   return news.is_numbered;
 }
@@ -179,7 +181,7 @@ void SflowExporter::sweep(Time now, Tally& tally) {
   for (Run& run : runs_) {
     if (const std::uint32_t missed = run.sequence.take_missed(now); missed != 0) {
       tally.counters().missed += missed;
-      skipped_.note(now);
+      skipped_.note_lost(missed, now);
     }
     youngest = is_steady(run) ? std::max(youngest, run.began) : youngest;
   }
@@ -208,8 +210,8 @@ void SflowExporter::add_troubles(const std::string& name, std::optional<Duration
 
 void SflowExporter::add_losses(const std::string& name, std::optional<Duration> patience, Time now,
                                std::vector<Trouble>& troubles) const {
-  const auto add = [&](std::string_view cause, std::string_view what) {
-    troubles.push_back({cause, fmt::format("{} {}", name, what)});
+  const auto add = [&](std::string_view cause, std::string_view what, bool blinds = true) {
+    troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
   // Counter samples may be half a minute apart, so any that came after the last flow sample count as a sign of life.
   const bool has_sent_counters = datagrams_.quiet_for(now) < samples_.quiet_for(now) || !samples_.beaten();
@@ -232,31 +234,35 @@ void SflowExporter::add_losses(const std::string& name, std::optional<Duration> 
         "sends numbers and uptimes that do not follow each other, so its samples may raise no alert. Give each of its "
         "senders a sub-agent of its own.");
   }
-  const auto is_capped = [now](const Run& run) {
-    return std::ranges::any_of(run.ports, [now](const auto& port) { return port.second.is_capped(now); });
+  const auto is_capped = [&](bool (Lately::*when)(Time) const) {
+    return std::ranges::any_of(runs_, [&](const Run& run) {
+      return std::ranges::any_of(run.ports, [&](const auto& port) { return (port.second.capped().*when)(now); });
+    });
   };
   if (dropped_.at(now)) {
-    add("sflow_drops", "reports drops, so rates read too low. Make it sample less often.");
-  } else if (!skipped_.at(now) && std::ranges::any_of(runs_, is_capped)) {
+    add("sflow_drops", "reports drops, so rates read too low. Make it sample less often.", dropped_.are_heavy(now));
+  } else if (!skipped_.at(now) && is_capped(&Lately::at)) {
     add("sflow_drops",
         "sends fewer samples than its sample pool calls for, so rates read too low. Make it sample less often, or "
-        "raise its cap on samples.");
+        "raise its cap on samples.",
+        is_capped(&Lately::goes_on));
   }
   if (skipped_.at(now)) {
-    add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.");
+    add("sflow_missed", "skips sequence numbers, so its datagrams are being lost on the way.", skipped_.are_heavy(now));
   }
   if (merged_.at(now)) {
     add("input_offload",
         fmt::format("samples packets of over {} bytes. If its links carry those, raise mtu "
                     "in its [[exporter]]. If not, receive offload merges packets, and several count as "
                     "one: turn that off at its ports, as with ethtool -K PORT gro off lro off.",
-                    counter_->declared().mtu));
+                    counter_->declared().mtu),
+        false);
   }
 }
 
 void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<Trouble>& troubles) const {
-  const auto add = [&](std::string_view cause, std::string_view what) {
-    troubles.push_back({cause, fmt::format("{} {}", name, what)});
+  const auto add = [&](std::string_view cause, std::string_view what, bool blinds = true) {
+    troubles.push_back({cause, fmt::format("{} {}", name, what), blinds});
   };
   if (std::ranges::any_of(runs_, [now](const Run& run) { return run.samples(now) && run.clock.dates_nothing(); })) {
     add("sflow_no_uptime",
@@ -265,16 +271,20 @@ void SflowExporter::add_doubts(const std::string& name, Time now, std::vector<Tr
   } else if (late_.at(now)) {
     add("sflow_late",
         "is heard late, by its own uptime, so floods are flagged late or not at all. Check the path from it, and that "
-        "its uptime counts milliseconds.");
+        "its uptime counts milliseconds.",
+        late_.goes_on(now) || undated_.goes_on(now));
   } else if (undated_.at(now)) {
     add("sflow_late",
         "has an uptime that gains on its datagrams' arrivals, so some samples raise no alert. Check its clock, and the "
-        "path from it.");
+        "path from it.",
+        undated_.goes_on(now));
   }
   if (held_longer_.at(now)) {
-    add(kLongerHold, fmt::format("keeps pausing and then sending in a rush. If it holds those samples, an alert from "
-                                 "them is false: set timeout_ms in its [[exporter]] to at least {}.",
-                                 std::chrono::ceil<milliseconds>(needed_hold_).count()));
+    add(kLongerHold,
+        fmt::format("keeps pausing and then sending in a rush. If it holds those samples, an alert from "
+                    "them is false: set timeout_ms in its [[exporter]] to at least {}.",
+                    std::chrono::ceil<milliseconds>(needed_hold_).count()),
+        false);
   }
 }
 

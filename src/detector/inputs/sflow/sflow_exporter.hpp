@@ -97,8 +97,8 @@ class SflowExporter {
   Legibility legibility_;
   Pulse datagrams_;
   Pulse samples_;
-  Lately skipped_;
-  Lately dropped_;
+  Losses skipped_;
+  Losses dropped_;
   Lately late_;
   /// A fading sum of the time whose samples got no interval.
   Duration undated_for_{};

@@ -23,7 +23,7 @@ class SflowPort {
   };
   News add(const FlowSample& sample, bool is_overtaken, Time now);
   /// Its samples have lately stood for fewer packets than its pool has counted.
-  [[nodiscard]] bool is_capped(Time now) const { return capped_.at(now); }
+  [[nodiscard]] const Lately& capped() const { return capped_; }
 
  private:
   /// A time in which the pool is compared with the packets that the samples stand for.

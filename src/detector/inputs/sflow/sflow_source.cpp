@@ -68,9 +68,11 @@ struct SflowRouter {
     const std::string name = "The sFlow exporter " + router.name;
     counter.add_troubles(name, now, troubles);
     if (crowded.at(now)) {
-      troubles.push_back({"sflow_refused", fmt::format("{} has over {} sub-agents, and the rest are refused. "
-                                                       "Give each router an [[exporter]] of its own.",
-                                                       name, kMostSubAgents)});
+      troubles.push_back({"sflow_refused",
+                          fmt::format("{} has over {} sub-agents, and the rest are refused. "
+                                      "Give each router an [[exporter]] of its own.",
+                                      name, kMostSubAgents),
+                          crowded.goes_on(now)});
     }
     // An agent may divide its work among sub-agents, of which some send only counters.
     const bool has_sampled = std::ranges::any_of(std::views::values(parts), &SflowExporter::has_sampled);

@@ -183,7 +183,8 @@ bool Signaller::is_repeated(const Head& head, std::uint64_t tick) {
 }
 
 bool Signaller::is_busy(const Variable& variable, std::uint64_t tick) {
-  return !variable.counts.empty() || tick <= std::max(variable.omits_until, variable.untimed_until) ||
+  return !variable.counts.empty() ||
+         tick <= std::max({variable.omits_until, variable.untimed_until, variable.lapsed_until}) ||
          std::ranges::any_of(variable.heads, [tick](const Head& head) { return is_repeated(head, tick); });
 }
 
@@ -262,6 +263,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
   signal_.tick.frame = static_cast<std::uint8_t>(frame_count_);
   signal_.interval_us = static_cast<std::uint32_t>(in_us(variable.counts.dating().longest)) |
                         (ticks_ <= variable.omits_until ? Signal::kOmits : 0) |
+                        (ticks_ <= variable.lapsed_until ? Signal::kLapsed : 0) |
                         (ticks_ <= variable.untimed_until ? Signal::kUntimed : 0);
   signal_.sums_digest = limits.sums().digest();
   std::tie(signal_.totals, signal_.lasting) = variable.counts.totals();

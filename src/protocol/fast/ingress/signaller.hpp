@@ -48,6 +48,8 @@ class Signaller {
   void note_untimed(std::uint32_t variable);
   /// Some traffic of this tick will be in no rate, so the meters must not call this ingress heard.
   void note_omitted(std::uint32_t variable);
+  /// The meters must report this ingress as after note_omitted(), but not call it blind.
+  void note_lapse(std::uint32_t variable) { variables_[variable].lapsed_until = ticks_ + 1 + kTicksRepeated; }
   void end_tick(const Ways& ways, Time now);
   /// What the tick that ended last has for the exact lane: one entry for each key, in key order.
   [[nodiscard]] std::span<const Entry> ended(std::uint32_t variable) const { return variables_[variable].ended; }
@@ -78,6 +80,7 @@ class Signaller {
     /// Signals say up to the ticks with these numbers that it has omitted counts, and has had some with no times.
     std::uint64_t omits_until = 0;
     std::uint64_t untimed_until = 0;
+    std::uint64_t lapsed_until = 0;
     /// By the tick's number.
     std::array<Head, kTicksRepeated + 1> heads;
     std::span<const Entry> ended;

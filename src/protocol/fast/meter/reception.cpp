@@ -134,6 +134,9 @@ void Reception::note_dating(Ingress& ingress, const Signal& signal, Time now) {
   if (signal.has_untimed()) {
     ingress.untimed.note(kBin, now);
   }
+  if (signal.has_lapsed()) {
+    ingress.lapsed.note(kBin, now);
+  }
   if (signal.omits()) {
     ingress.unseen.note(timers::kTooOld, now);
   }
@@ -283,6 +286,9 @@ void Reception::add_troubles(const Ingress& ingress, std::uint16_t index, Signal
   const Duration gap = ingress.gap.worst(now);
   const bool is_unseen = ingress.unseen.worst(now) > Duration{};
   if (is_unseen) {
+    health.blind.add(index);
+  }
+  if (is_unseen || ingress.lapsed.worst(now) > Duration{}) {
     health.silent.add(index);
   }
   if (gap > Duration{} || (!is_unseen && delay > Duration{})) {
@@ -322,6 +328,7 @@ Reception::Review Reception::review(Time now) {
     if (now - ingress.heard > timers::kFastSilence) {
       if (!cluster_->replicas[index].retired && now - *began_ > timers::kFastSilence) {
         health.silent.add(index);
+        health.blind.add(index);
       }
       continue;
     }

@@ -119,6 +119,8 @@ class Reception {
     Trouble misdated;
     Trouble untimed;
     Trouble misnamed;
+    /// As Signal::kLapsed.
+    Trouble lapsed;
     LongestInterval interval;
     /// By number, modulo their count.
     std::array<Tick, kTicksKept> ticks{};

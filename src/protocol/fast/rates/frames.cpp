@@ -173,7 +173,7 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
 void health_fields(auto& io, auto& health) {
   io.single(health.loss);
   for (auto* const some : {&health.silent, &health.late, &health.unsure, &health.lossy, &health.misnamed,
-                           &health.coarse, &health.untimed}) {
+                           &health.coarse, &health.untimed, &health.blind}) {
     io.whole(some->count);
     for (auto& replica : io.list(some->named, SomeReplicas::kMostNamed)) {
       io.whole(replica);

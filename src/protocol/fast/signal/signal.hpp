@@ -168,13 +168,15 @@ struct Signal {
   static constexpr std::uint32_t kOmits = 1U << 31U;
   /// The same for publishes that gave no times.
   static constexpr std::uint32_t kUntimed = 1U << 30U;
+  /// The same for a report that its inputs have lost some traffic, though they would still show a flood.
+  static constexpr std::uint32_t kLapsed = 1U << 29U;
 
   std::uint32_t run = 0;
   TickLabel tick;
   SignalClock clock;
   /// How many variables the tick has frames of.
   std::uint8_t variables = 1;
-  /// The longest interval of this variable's counts that lies across bins. The top bits are kOmits and kUntimed.
+  /// The longest interval of this variable's counts that lies across bins. The top three bits are those above.
   std::uint32_t interval_us = 0;
   std::uint32_t variable = 0;
   /// Counts the frames of this variable in this tick. Those with larger entries come first.
@@ -193,9 +195,10 @@ struct Signal {
   std::vector<TickHead> heads;
   std::vector<Slice> slices;
 
-  [[nodiscard]] Duration interval() const { return std::chrono::microseconds(interval_us % kUntimed); }
+  [[nodiscard]] Duration interval() const { return std::chrono::microseconds(interval_us % kLapsed); }
   [[nodiscard]] bool omits() const { return (interval_us & kOmits) != 0; }
   [[nodiscard]] bool has_untimed() const { return (interval_us & kUntimed) != 0; }
+  [[nodiscard]] bool has_lapsed() const { return (interval_us & kLapsed) != 0; }
 
   static void fields(auto& io, auto& m) {
     io(m.run, m.tick, m.clock, m.variables, m.interval_us, m.variable, m.rank, m.cut_share, m.cut_bits, m.cut_packets,
