@@ -44,6 +44,17 @@ struct HistoryStatus {
   std::string backup;
 };
 
+/// A region's switches and meters, as one node's fast lane finds them.
+struct RegionStatus {
+  std::string name;
+  /// The quickest to one of its switches of late. Empty until one has answered.
+  std::optional<Duration> round_trip;
+  bool heard = false;
+  /// Why it is not heard: "no_switch" answers, those that do have "no_meter", or its meters' sums are missing,
+  /// "no_sums".
+  std::string_view cause;
+};
+
 struct NodeStatus {
   Role role{};
   std::uint16_t id = 0;
@@ -65,6 +76,8 @@ struct NodeStatus {
   std::vector<std::uint16_t> heard_replicas;
   /// At a witness, and for shard 0 at a replica, once the node knows it.
   std::optional<HistoryStatus> history;
+  /// In a cluster with regions, nearest first: at an aggregator all that have meters, and at a replica those in use.
+  std::vector<RegionStatus> regions;
 
   /// Adds a problem that is also a weakness.
   void weaken(std::string_view cause, std::string_view problem, std::optional<Counts> unseen = {}) {

@@ -1,6 +1,4 @@
 // A part of the cluster is down or cut off, and a path around it remains.
-#include <gtest/gtest-spi.h>
-
 #include "sim/watched.hpp"
 
 namespace tallycast::sim {
@@ -152,21 +150,22 @@ TEST(OtherPaths, AWitnessWithAFullDiskLeavesTheRollupsToTheOthers) {
   sim.finish();
 }
 
-// Expected to fail: journal/bugs/6982-aggregators-cut-from-different-switches.md.
-TEST(KnownIssues, AFloodIsFlaggedWhileEachAggregatorIsCutFromAnotherPairOfSwitches) {
-  Script sim(with_sums(with_leaves({}, 6), 2));
-  const auto flags_after_cut = [&sim](std::uint32_t nth) {
-    const std::set aggregator{node_id(Role::kAggregator, nth)};
-    const std::set pair{switch_id(2 * std::size_t{nth}), switch_id((2 * std::size_t{nth}) + 1)};
-    sim.fabric.drop(from(aggregator) & to(pair));
-    sim.fabric.drop(from(pair) & to(aggregator));
-    sim.run_for(2s);
-    return flags_weakest_flood(sim, kR0, Key{nth});
-  };
-  EXPECT_TRUE(flags_after_cut(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(flags_after_cut(1)), "flags_after_cut");
-  const NodeStatus status = sim.hosts.process(kR0).status();
-  EXPECT_GT(std::ranges::count(status.weaknesses, std::string_view("silent_ingress"), &Weakness::cause), 0);
+TEST(OtherPaths, AFloodIsFlaggedWhileEachAggregatorIsCutFromAnotherPairOfSwitches) {
+  // With four, no switch hears both.
+  for (const std::size_t switches : {6U, 4U}) {
+    SCOPED_TRACE(switches);
+    Script sim(with_sums(with_leaves({}, switches), 2));
+    for (const std::uint32_t nth : {0U, 1U}) {
+      const std::set aggregator{node_id(Role::kAggregator, nth)};
+      const std::set pair{switch_id(2 * std::size_t{nth}), switch_id((2 * std::size_t{nth}) + 1)};
+      sim.fabric.drop(from(aggregator) & to(pair));
+      sim.fabric.drop(from(pair) & to(aggregator));
+      sim.run_for(2s);
+      for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+        EXPECT_TRUE(flags_weakest_flood(sim, replica, Key{(4 * nth) + index_of(replica)}));
+      }
+    }
+  }
 }
 
 }  // namespace

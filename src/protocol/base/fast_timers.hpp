@@ -19,6 +19,16 @@ inline constexpr Duration kFastSilence = 3 * kFastBeat;
 /// A long path may be a queue that has never emptied. So a node whose time rests on one greets this often, as does one
 /// whose time is unsure and has lost its keeper.
 inline constexpr Duration kDoubtfulBeat = kFastBeat / 4;
+/// With regions, a meter greets its own switches this often, and is missed after this long. Their replicas then turn to
+/// another region within 150 ms.
+inline constexpr Duration kMeterBeat = kFastBeat / 4;
+inline constexpr Duration kMeterSilence = 5 * kMeterBeat;
+/// A switch is overdue this long after its last answer, which leaves the next 30 ms more than the round trip before.
+inline constexpr Duration kOverdue = kFastBeat + 30ms;
+/// A way that takes over gets the signals of this time before the old ones were found dead.
+inline constexpr Duration kSentAgain = 300ms;
+/// A replica goes on using another region until its own has worked for this long, and has heard from all the others.
+inline constexpr Duration kRecovered = 1s;
 /// A subscription outlasts any likely run of lost Hellos.
 inline constexpr Duration kFastLapse = 3s;
 /// A node that learns of a new switch or keeper greets again this soon, so that the common time spreads within a beat.

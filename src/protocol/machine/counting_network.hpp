@@ -65,6 +65,7 @@ class CountingNetwork final : public Network {
       case Kind::kReply:
         return metrics_->sent_reads;
       case Kind::kSignal:
+      case Kind::kSums:
         return metrics_->sent_signals;
       case Kind::kRates:
       case Kind::kRatesAgain:

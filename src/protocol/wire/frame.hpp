@@ -127,13 +127,15 @@ enum class Kind : std::uint8_t {
   kValuePage,
   /// From a switch or a leaf, in a datagram of the size that it tries, and back.
   kProbe,
-  // The fast lane. A switch copies the first four without a stamp.
+  // The fast lane. A switch copies the first five without a stamp.
   kSignal = 64,
   kRates,
   /// Frequent repeats of rises, for the replicas that lose frames.
   kRatesAgain,
   /// Lists, and spare copies of rises. They wake nobody.
   kRatesLater,
+  /// A meter's sums of its region, for the other meters.
+  kSums,
   kFastHello,
   kFastWelcome,
   kFastProbe,
@@ -143,7 +145,7 @@ constexpr bool carries_update(Kind kind) { return kind == Kind::kUpdate || kind 
 constexpr bool is_multicast(Kind kind) { return kind >= Kind::kUpdate && kind <= Kind::kRollup; }
 constexpr bool is_probe(Kind kind) { return kind == Kind::kProbe || kind == Kind::kFastProbe; }
 constexpr bool is_fast(Kind kind) { return kind >= Kind::kSignal; }
-constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kRatesLater; }
+constexpr bool is_relayed(Kind kind) { return kind >= Kind::kSignal && kind <= Kind::kSums; }
 constexpr bool may_make_relayed(Role role, Kind kind) {
   return role == (kind == Kind::kSignal ? Role::kReplica : Role::kAggregator);
 }

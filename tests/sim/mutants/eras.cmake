@@ -1,4 +1,4 @@
-mutant(eras_spread_by_beats OfTwoErasOneIsEverybodysSoonAfterAnOutage P8 fast/lane/relay.cpp "is_news && node" "false && node")
+mutant(eras_spread_by_beats OfTwoErasOneIsEverybodysSoonAfterAnOutage P8 fast/lane/relay.cpp "welcome_all(from, now, remeasure);" "")
 mutant(steps_spread_by_beats ASettledNodePassesAStepOnToItsOtherSwitch P8 fast/lane/link.cpp
        "has_stepped_ || puts_right(held.line, taken.line)" "false")
 mutant(young_steps_spread_by_beats AYoungNodePassesAStepOnToItsOtherSwitch P8 fast/lane/link.cpp

@@ -12,7 +12,7 @@ mutant(leaves_pass_copies ALeafPassesEachRepeatOnceForAllMetersAndSwitches P10 f
 
 # A meter does without a copy of a signal only while another meter has it.
 mutant(last_switch_halves AnyMeterAndAnySwitchOfALargeClusterMayDieAtOnce P8 fast/lane/halves.cpp "!is_of_both && " "")
-mutant(lone_meter_halved TheLastMeterOfALargeClusterGetsBothCopies P8 fast/lane/halves.cpp "{kEven, kOdd, kBoth}" "{*spared_}")
+mutant(lone_meter_halved TheLastMeterOfALargeClusterGetsBothCopies P8 fast/lane/halves.cpp "all_of(meters_, agrees)" "all_of(std::array{*spared_}, agrees)")
 mutant(only_copy_halved SignalsThatHaveOnlyOneWayGoToEveryMeter P8 fast/lane/halves.cpp "agrees(replica) && " "")
 
 # A host that is behind does no more work for it.

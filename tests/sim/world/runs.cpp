@@ -352,6 +352,9 @@ Report run_scenario(const bench::Scenario& scenario, Telling telling) {
   bench::Traffic traffic(scenario);
   const std::vector<bench::Fault> faults = bench::plan_faults(scenario);
   Simulation simulation(plan_of(scenario, traffic), telling);
+  for (const NodeId node : scenario.regions.empty() ? std::vector<NodeId>{} : simulation.hosts.nodes()) {
+    simulation.world.host_clocks.of(node) = {true, bench::clock_offset_of(scenario, {role_of(node), index_of(node)})};
+  }
   return report_on(simulation, [&] {
     // Farther sites owe exact totals and flags, but no fresh answers.
     const Duration hop = bench::longest_hop(scenario);

@@ -4,29 +4,26 @@
 
 #include "protocol/base/fast_timers.hpp"
 #include "protocol/fabric/link/peers.hpp"
+#include "protocol/fast/lane/cores.hpp"
 
 namespace tallycast {
-namespace {
-
-constexpr NodeId kEven = node_id(Role::kAggregator, 0);
-constexpr NodeId kOdd = node_id(Role::kAggregator, 1);
-constexpr NodeId kBoth = node_id(Role::kAggregator, 2);
-
-}  // namespace
 
 Halves::Halves(const Context& context) {
   const Cluster& cluster = context.cluster;
-  if (role_of(context.self) != Role::kSwitch || cluster.replicas.size() < kFewestReplicas ||
-      cluster.aggregators.size() <= index_of(kBoth)) {
+  const Core core = core_of(context, context.places.region_of(context.self));
+  if (role_of(context.self) != Role::kSwitch || core.meters.size() < meters_.size() ||
+      context.places.nodes_in(core.region, Role::kReplica).size() < kFewestReplicas) {
     return;
   }
-  const std::size_t last = cluster.switches.size() - 1;
-  const bool is_even = index_of(context.self) % 2 == 0;
+  std::copy_n(core.meters.begin(), meters_.size(), meters_.begin());
+  const auto [of_even, of_odd, of_both] = meters_;
+  const std::ptrdiff_t last = std::ssize(core.switches) - 1;
+  const std::ptrdiff_t place = std::ranges::find(core.switches, context.self) - core.switches.begin();
   // Of an odd number, the last and the first are a pair with no odd one.
-  const bool is_of_both = last % 2 == 0 && (index_of(context.self) == 0 || index_of(context.self) == last);
-  const bool may_be_left_alone = share_host(cluster, kEven, kBoth) != share_host(cluster, kOdd, kBoth);
+  const bool is_of_both = last % 2 == 0 && (place == 0 || place == last);
+  const bool may_be_left_alone = share_host(cluster, of_even, of_both) != share_host(cluster, of_odd, of_both);
   if (!is_of_both && !may_be_left_alone) {
-    spared_ = is_even ? kOdd : kEven;
+    spared_ = place % 2 == 0 ? of_odd : of_even;
   }
 }
 
@@ -36,7 +33,7 @@ void Halves::on_hello(NodeId from, const FastHello& hello, Time now) {
 
 bool Halves::spares_signals_of(NodeId replica, Time now) const {
   const auto agrees = [&](NodeId node) { return now <= agrees_until_[raw(node)]; };
-  return spared_ && agrees(replica) && std::ranges::all_of(std::array{kEven, kOdd, kBoth}, agrees);
+  return spared_ && agrees(replica) && std::ranges::all_of(meters_, agrees);
 }
 
 }  // namespace tallycast

@@ -1,6 +1,7 @@
 // Sparing two meters of a large cluster the second copy of each signal.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,8 @@ class Halves {
   [[nodiscard]] bool spares_signals_of(NodeId replica, Time now) const;
 
  private:
+  /// The first three of its core.
+  std::array<NodeId, 3> meters_{};
   std::optional<NodeId> spared_;
   /// By node id.
   std::vector<Time> agrees_until_ = std::vector<Time>(kNodeIds, kLongAgo);

@@ -10,15 +10,36 @@
 namespace tallycast {
 
 FastLane::FastLane(Context& context, Time now)
-    : context_(&context), link_(context, now), open_(role_of(context.self) == Role::kAggregator) {}
+    : context_(&context),
+      link_(context, now),
+      open_(role_of(context.self) == Role::kAggregator),
+      may_share_sums_(role_of(context.self) == Role::kAggregator && context.places.regions() > 1),
+      sums_heard_(context.cluster.aggregators.size(), kLongAgo) {}
 
 void FastLane::add_meter(RateMeter& meter) {
+  const auto send_sums = [this](Bytes body) {
+    Buffer& frame = sums_made_ < sums_.size() ? sums_[sums_made_] : sums_.emplace_back();
+    ++sums_made_;
+    Context::begin(frame, {});
+    Writer(frame).append(body);
+    context_->finish(frame, Kind::kSums);
+    context_->encrypt(frame);
+  };
+  meter.sink().set_place(context_->places.region_of(context_->self), index_of(context_->self),
+                         may_share_sums_ ? std::function<void(Bytes)>(send_sums) : nullptr);
   meter.sink().join(context_->cluster);
   meters_.push_back(&meter.sink());
   seen_.make_room_for_signals();
 }
 
 void FastLane::add_listener(RateCallback listener) { listeners_.push_back(std::move(listener)); }
+
+void FastLane::send_rates(const RateReport& report, Time now) {
+  sender_.send(report, now);
+  if (has_spare_ways(*context_)) {
+    past_rises_.keep(report, now);
+  }
+}
 
 void FastLane::receive(NodeId from, Bytes datagram, Time now) {
   split_trunk(datagram, [&](Bytes frame) { receive_frame(from, frame, now); });
@@ -36,15 +57,40 @@ void FastLane::receive_frame(NodeId from, Bytes datagram, Time now) {
   const std::optional<Frame> frame = context_->admit(from, datagram, now);
   if (frame && frame->kind() == Kind::kFastWelcome) {
     link_.on_welcome(*frame, now);
+    if (link_.take_recall()) {
+      past_rises_.ask(now);
+    }
   } else if (frame && frame->kind() == Kind::kFastProbe) {
     answer_probe(*context_, *frame);
   } else if (frame && is_relayed(frame->kind())) {
     seen_.add(*frame);
     if (frame->kind() == Kind::kSignal) {
       on_signal(*frame, now);
+    } else if (frame->kind() == Kind::kSums) {
+      on_sums(*frame, now);
     } else {
       on_rates(*frame, now);
     }
+  }
+}
+
+SignalArrival FastLane::arrival_of(const Frame& frame, const CommonTime& common, Time now) const {
+  return {index_of(frame.sender()),
+          context_->backlogged,
+          now,
+          common,
+          context_->waited,
+          context_->places.region_of(frame.sender())};
+}
+
+void FastLane::on_sums(const Frame& frame, Time now) {
+  const SignalArrival arrival = arrival_of(frame, link_.common(now), now);
+  if (frame.sender() == context_->self || arrival.publisher >= sums_heard_.size()) {
+    return;
+  }
+  sums_heard_[arrival.publisher] = now;
+  for (SignalSink* const meter : meters_) {
+    meter->receive_sums(frame.body(), arrival);
   }
 }
 
@@ -59,7 +105,7 @@ void FastLane::on_signal(const Frame& frame, Time now) {
   CommonTime common = link_.common(now);
   // Its age rests on the clocks at both ends.
   common.error += std::chrono::microseconds(signal_.clock.error_us);
-  const SignalArrival arrival{index_of(frame.sender()), context_->backlogged, now, common, context_->waited};
+  const SignalArrival arrival = arrival_of(frame, common, now);
   // A signal of another era could be of any age.
   if (!signal_.clock.end.local(arrival.common)) {
     return;
@@ -101,14 +147,23 @@ void FastLane::on_rates(const Frame& frame, Time now) {
   });
 }
 
+bool FastLane::shares_sums() const {
+  return may_share_sums_ && !meters_.empty() && std::ranges::all_of(meters_, &SignalSink::shares_sums);
+}
+
 Time FastLane::poll(Time now) {
-  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
+  link_.want((meters_.empty() ? kNoFeed : kSignalFeed) | (shares_sums() ? kSumsFeed : kNoFeed) |
+             (listeners_.empty() ? kNoFeed : kRateFeed | kRepeatFeed));
   Time next = link_.poll(now);
   if (open_.load(std::memory_order_relaxed)) {
     for (SignalSink* const meter : meters_) {
       next = std::min(next, meter->poll(now));
     }
   }
+  if (sums_made_ > 0) {
+    link_.send_to_all_meters(std::span(sums_).first(std::exchange(sums_made_, 0)), now);
+  }
+  next = std::min(next, past_rises_.poll(now, [&](const RateReport& report) { sender_.send(report, now); }));
   return std::min(next, sender_.poll(now));
 }
 
@@ -118,11 +173,9 @@ NodeStatus FastLane::status(Time now) const {
   if (!open_.load(std::memory_order_relaxed) && !(meters_.empty() && listeners_.empty())) {
     status.weaknesses.push_back({"not_ready"});
   }
-  if (!link_.hears_a_switch(now)) {
-    status.weaken("no_switch",
-                  "No switch answers, so floods are not flagged here, and what enters here may not be seen. Check the "
-                  "switches and the way to them.");
-  }
+  link_.add_status(status, now, [&](NodeId meter) {
+    return !shares_sums() || meter == context_->self || now - sums_heard_[index_of(meter)] <= timers::kFastSilence;
+  });
   if (const std::optional<std::string> advice = meters_.empty() ? std::nullopt : advice_on_meters(context_->cluster)) {
     status.problems.push_back(*advice);
   }
@@ -131,6 +184,9 @@ NodeStatus FastLane::status(Time now) const {
 
 void add_fast_status(NodeStatus& status, const NodeStatus& fast) {
   add_up(status.metrics, fast.metrics);
+  if (!fast.regions.empty()) {
+    status.regions = fast.regions;
+  }
   for (const std::string& problem : fast.problems) {
     if (std::ranges::count(status.problems, problem) == 0) {
       status.problems.push_back(problem);

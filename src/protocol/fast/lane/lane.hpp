@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/fast/lane/link.hpp"
+#include "protocol/fast/lane/past_rises.hpp"
 #include "protocol/fast/lane/rate_sender.hpp"
 #include "protocol/fast/lane/recent_tags.hpp"
 #include "protocol/fast/signal/signal_sink.hpp"
@@ -26,10 +27,11 @@ class FastLane final : public Machine {
   void set_open(bool open) { open_.store(open, std::memory_order_relaxed); }
 
   /// At an aggregator. The next poll sends the report, or starts to.
-  void send_rates(const RateReport& report, Time now) { sender_.send(report, now); }
+  void send_rates(const RateReport& report, Time now);
   /// For the replica's Signaller.
   [[nodiscard]] Ways ways(Time now) const { return link_.ways(now); }
   [[nodiscard]] CommonTime common(Time now) const { return link_.common(now); }
+  std::optional<Rumour> exchange(const Rumour& own, Time now) { return link_.exchange(own, now); }
   bool greet_early(Time now) { return link_.greet_early(now); }
 
   void receive(NodeId from, Bytes datagram, Time now) override;
@@ -41,17 +43,27 @@ class FastLane final : public Machine {
 
  private:
   void receive_frame(NodeId from, Bytes datagram, Time now);
+  [[nodiscard]] SignalArrival arrival_of(const Frame& frame, const CommonTime& common, Time now) const;
+  [[nodiscard]] bool shares_sums() const;
+  void on_sums(const Frame& frame, Time now);
   void on_signal(const Frame& frame, Time now);
   void on_rates(const Frame& frame, Time now);
 
   Context* context_;
   FastLink link_;
   RateSender sender_{*context_, link_};
+  PastRises past_rises_;
   RecentRises rises_;
   RecentTags seen_;
   std::vector<SignalSink*> meters_;
   std::vector<RateCallback> listeners_;
   std::atomic<bool> open_;
+  bool may_share_sums_;
+  /// By aggregator.
+  std::vector<Time> sums_heard_;
+  /// The first so many are the frames of this turn, which leave as one train to each switch.
+  std::vector<Buffer> sums_;
+  std::size_t sums_made_ = 0;
   /// Kept for the sake of its memory.
   Signal signal_;
 };

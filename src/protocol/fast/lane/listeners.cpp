@@ -1,7 +1,6 @@
 #include "protocol/fast/lane/listeners.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "protocol/base/fast_timers.hpp"
 #include "protocol/fast/signal/signal.hpp"
@@ -19,29 +18,56 @@ Role listening_role(const Cluster& cluster) {
 }  // namespace
 
 Listeners::Listeners(const Context& context, Time now)
-    : cluster_(&context.cluster), role_(listening_role(context.cluster)), started_(now) {}
+    : cluster_(&context.cluster),
+      role_(listening_role(context.cluster)),
+      meters_(core_of(context, context.places.region_of(context.self)).meters),
+      has_rivals_(role_of(context.self) == Role::kSwitch && has_spare_ways(context)),
+      silence_(role_ == Role::kAggregator ? meter_silence(context) : timers::kFastSilence),
+      started_(now),
+      // They get time to find a switch that has just started.
+      listeners_(context.cluster.nodes(role_).size(), {now}) {}
 
 void Listeners::on_hello(NodeId from, const FastHello& hello, Time now) {
-  if (cluster_->switches.size() <= kWays) {
+  listeners_.resize(cluster_->nodes(role_).size(), {started_});
+  if (role_of(from) != role_ || index_of(from) >= listeners_.size() || (hello.feeds & kSignalFeed) == 0) {
     return;
   }
-  // They get time to find a switch that has just started.
-  heard_.resize(cluster_->nodes(role_).size(), started_);
-  const auto is_missing = [now](Time heard) { return now - heard > timers::kFastSilence; };
-  if (role_of(from) == role_ && index_of(from) < heard_.size() &&
-      (hello.feeds & (kSignalFeed | kIsDeaf)) == kSignalFeed &&
-      is_missing(std::exchange(heard_[index_of(from)], now))) {
+  Listener& listener = listeners_[index_of(from)];
+  const bool was_missing = is_missing(listener, now);
+  listener = {(hello.feeds & kIsDeaf) != 0 ? started_ : now, (hello.feeds & kHearsAll) != 0};
+  if (role_ == Role::kAggregator || was_missing != is_missing(listener, now)) {
     recount_due_ = now;
   }
-  if (now >= recount_due_) {
-    std::size_t missing = 0;
-    for (std::size_t index = 0; const NodeSpec& node : cluster_->nodes(role_)) {
-      const bool is_expected = !node.retired && (role_ != Role::kLeaf || !node.leaf);
-      missing += is_missing(heard_[index++]) && is_expected ? 1 : 0;
-    }
-    missing_ = static_cast<std::uint16_t>(role_ == Role::kAggregator ? missing / heard_.size() : missing);
-    recount_due_ = now + timers::kNewsBeat;
+}
+
+Time Listeners::review(Time now) {
+  if (has_rivals_ && now >= recount_due_) {
+    role_ == Role::kAggregator ? count_meters(now) : count_others(now);
   }
+  return has_rivals_ && role_ == Role::kAggregator ? recount_due_ : kNever;
+}
+
+void Listeners::count_meters(Time now) {
+  missing_ = kNoMeter;
+  recount_due_ = kNever;
+  std::size_t heard = 0;
+  for (std::uint16_t place = 1; const NodeId meter : meters_) {
+    if (const Listener& listener = listeners_[index_of(meter)]; !is_missing(listener, now)) {
+      missing_ = listener.hears_all || ++heard == meters_.size() ? 0 : std::min(missing_, place);
+      recount_due_ = std::min(recount_due_, listener.heard + silence_);
+    }
+    ++place;
+  }
+}
+
+void Listeners::count_others(Time now) {
+  missing_ = 0;
+  for (std::size_t index = 0; index < listeners_.size(); ++index) {
+    const NodeSpec& node = cluster_->nodes(role_)[index];
+    const bool is_expected = !node.retired && (role_ != Role::kLeaf || !node.leaf);
+    missing_ += is_missing(listeners_[index], now) && is_expected ? 1 : 0;
+  }
+  recount_due_ = now + timers::kNewsBeat;
 }
 
 }  // namespace tallycast

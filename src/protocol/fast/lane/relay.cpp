@@ -5,6 +5,7 @@
 
 #include "protocol/fabric/switch/batches.hpp"
 #include "protocol/fabric/switch/trains.hpp"
+#include "protocol/fast/signal/view.hpp"
 
 namespace tallycast {
 namespace {
@@ -56,7 +57,7 @@ const FastRelay::Ports& FastRelay::Audience::ports(Time now) {
 FastRelay::FastRelay(Context& context, Time now)
     : context_(&context),
       epoch_(role_of(context.self) == Role::kLeaf ? Epoch{} : Epoch{std::max<std::uint64_t>(context.random(), 1)}),
-      clock_(context.random(), now),
+      clock_(context.places.regions() > 1, context.random(), now),
       listeners_(context, now) {
   const Duration patience = Batches(context).patience();
   batch_of(Kind::kRates).wait = kRisesGather;
@@ -89,6 +90,9 @@ void FastRelay::receive(NodeId from, Bytes datagram, Time now) {
 NodeStatus FastRelay::status(Time now) const {
   NodeStatus status = context_->status(now);
   paths_.add_problems(status.problems, now);
+  if (!upstream_ && context_->places.regions() > 1) {
+    add_clock_problem(status, context_->host_clock());
+  }
   return status;
 }
 
@@ -114,7 +118,7 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
   const bool is_halved = kind == Kind::kSignal && halves_.spares_signals_of(from, now);
   Batch& batch = is_halved ? halved_ : batch_of(is_copy ? Kind::kRatesAgain : kind);
   // After a long pause, the meters would still be reading old signals when flags are owed again.
-  const bool is_old = kind == Kind::kSignal && context_->waited > timers::kFastSilence;
+  const bool is_old = (kind == Kind::kSignal || kind == Kind::kSums) && context_->waited > timers::kFastSilence;
   if (is_old || batch.frames.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
     return;
@@ -134,10 +138,13 @@ void FastRelay::enqueue(NodeId from, const Frame& frame, Time now) {
 void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   halves_.on_hello(from, hello, now);
   listeners_.on_hello(from, hello, now);
+  review_listeners(now);
+  rumour_.merge(hello.rumour);
   const std::size_t trunk_bytes = paths_.on_hello(from, hello.route_bytes, now);
   const Feeds half = from == halves_.spared() ? kNoFeed : kSignalFeed;
   for (const auto& [feed, audience] : {std::pair(kSignalFeed, &for_signals_),
                                        {half, &for_half_},
+                                       {kSumsFeed, &for_sums_},
                                        {kRateFeed, &for_rates_},
                                        {kRepeatFeed, &for_repeats_}}) {
     if ((hello.feeds & feed) != 0) {
@@ -145,6 +152,7 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
     }
   }
   const Reckoning before = clock_.reckoning(now);
+  clock_.read_host(context_->host_clock(), now);
   if (!upstream_ && hello.epoch == epoch_) {
     clock_.hear(hello.run, hello.time, now);
     clock_.keep_if_unkept((hello.feeds & kNewKeeper) != 0 ? hello.time.keeper : 0, now);
@@ -153,11 +161,37 @@ void FastRelay::on_hello(NodeId from, const FastHello& hello, Time now) {
   // Clocks that disagree cost flags, so this news waits for nobody's next Hello.
   const bool remeasure = hello.stepped && !upstream_ && now - remeasured_at_ > timers::kFastBeat;
   remeasured_at_ = remeasure ? now : remeasured_at_;
-  const bool is_news = remeasure || is_other_time(before, clock_.reckoning(now));
-  for (std::size_t node = 0; is_news && node < greetings_.size(); ++node) {
-    if (node != raw(from) && now - greetings_[node].read <= timers::kFastSilence) {
-      welcome(static_cast<NodeId>(node), greetings_[node], now, remeasure);
+  if (remeasure || is_other_time(before, clock_.reckoning(now))) {
+    welcome_all(from, now, remeasure);
+  }
+  if ((hello.feeds & kPastRises) != 0) {
+    ++recalls_;
+    for (const NodeId meter : listeners_.meters()) {
+      welcome_again(meter, now);
     }
+  }
+}
+
+Time FastRelay::review_listeners(Time now) {
+  const bool had_meter = listeners_.missing() != kNoMeter;
+  const Time due = listeners_.review(now);
+  if (had_meter && listeners_.missing() == kNoMeter) {
+    welcome_all(context_->self, now);
+  }
+  return due;
+}
+
+void FastRelay::welcome_all(NodeId but, Time now, bool greet_again) {
+  for (std::size_t node = 0; node < greetings_.size(); ++node) {
+    if (node != raw(but)) {
+      welcome_again(static_cast<NodeId>(node), now, greet_again);
+    }
+  }
+}
+
+void FastRelay::welcome_again(NodeId to, Time now, bool greet_again) {
+  if (const Greeting& greeting = greetings_.at(raw(to)); now - greeting.read <= timers::kFastSilence) {
+    welcome(to, greeting, now, greet_again);
   }
 }
 
@@ -166,7 +200,7 @@ void FastRelay::welcome(NodeId to, const Greeting& greeting, Time now, bool gree
   const auto since = std::chrono::duration_cast<Duration>((now - greeting.read) * (1 - kMostDrift));
   context_->send(to, FastWelcome{greeting.run, greeting.asked, epoch_, clock_.reckoning(now), context_->host_clock(),
                                  greeting.waited + since, greet_again,
-                                 upstream_ ? upstream_->unheard(now) : listeners_.missing()});
+                                 upstream_ ? upstream_->unheard(now) : listeners_.missing(), rumour_, recalls_});
 }
 
 Time FastRelay::send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now) {
@@ -204,11 +238,12 @@ Time FastRelay::send_rises(Time now) {
 }
 
 Time FastRelay::poll(Time now) {
-  Time next =
-      std::min({send_rises(now), send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),
-                send(halved_, for_half_.ports(now), TrafficClass::kUpdates, now),
-                send(batch_of(Kind::kRatesLater), for_rates_.ports(now), TrafficClass::kBulk, now),
-                send(batch_of(Kind::kRatesAgain), for_repeats_.ports(now), TrafficClass::kBulk, now)});
+  Time next = std::min({send_rises(now), review_listeners(now),
+                        send(batch_of(Kind::kSums), for_sums_.ports(now), TrafficClass::kPrompt, now),
+                        send(batch_of(Kind::kSignal), for_signals_.ports(now), TrafficClass::kUpdates, now),
+                        send(halved_, for_half_.ports(now), TrafficClass::kUpdates, now),
+                        send(batch_of(Kind::kRatesLater), for_rates_.ports(now), TrafficClass::kBulk, now),
+                        send(batch_of(Kind::kRatesAgain), for_repeats_.ports(now), TrafficClass::kBulk, now)});
   if (upstream_) {
     upstream_->want((for_signals_.ports(now).empty() ? kNoFeed : kSignalFeed) |
                     (for_rates_.ports(now).empty() ? kNoFeed : kRateFeed) |

@@ -15,8 +15,8 @@
 
 namespace tallycast {
 
-/// Copies signals and rates to those who have asked for them. It shares no queue or register with the updates, and
-/// numbers nothing, because nothing here is ever repaired.
+/// Copies signals, sums and rates to those who have asked for them. It shares no queue or register with the updates,
+/// and numbers nothing, because nothing here is ever repaired.
 class FastRelay final : public Machine {
  public:
   /// A leaf if the context's node is one. The context must be of the fast_view(), and must outlive it.
@@ -72,6 +72,11 @@ class FastRelay final : public Machine {
   void enqueue(NodeId from, const Frame& frame, Time now);
   void on_hello(NodeId from, const FastHello& hello, Time now);
   void welcome(NodeId to, const Greeting& greeting, Time now, bool greet_again = false);
+  /// These answer Hellos that are recent once more, since news waits for nobody's next.
+  void welcome_again(NodeId to, Time now, bool greet_again = false);
+  void welcome_all(NodeId but, Time now, bool greet_again = false);
+  /// Tells everybody when the last meter has gone.
+  Time review_listeners(Time now);
   /// Empties a batch that is due.
   Time send(Batch& batch, const Ports& ports, TrafficClass traffic_class, Time now);
 
@@ -79,10 +84,13 @@ class FastRelay final : public Machine {
   Epoch epoch_;
   CommonClock clock_;
   Listeners listeners_;
+  Rumour rumour_;
   /// By node id.
   std::vector<Greeting> greetings_{kNodeIds};
   /// When it last asked all nodes to greet again.
   Time remeasured_at_ = kLongAgo;
+  /// As in FastWelcome.
+  std::uint32_t recalls_ = 0;
   /// At a leaf.
   std::optional<FastLink> upstream_;
   RecentTags passed_;
@@ -93,10 +101,11 @@ class FastRelay final : public Machine {
   /// The same without the meter that Halves spares, and the signals that it is spared.
   Audience for_half_;
   Batch halved_;
+  Audience for_sums_;
   Audience for_rates_;
   Audience for_repeats_;
   /// By kind, since a whole train goes to the socket of its first frame.
-  std::array<Batch, 4> batches_;
+  std::array<Batch, 5> batches_;
   std::vector<Bytes> leaving_;
 };
 

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "protocol/fast/signal/common_clock.hpp"
+#include "protocol/fast/signal/rumour.hpp"
 #include "protocol/wire/frame.hpp"
 
 namespace tallycast {
 
 /// What a node asks a switch or a leaf for, a bit each.
-enum Feeds : std::uint8_t {
+enum Feeds : std::uint16_t {
   kNoFeed = 0,
   kSignalFeed = 1,
   kRateFeed = 2,
@@ -24,13 +25,22 @@ enum Feeds : std::uint8_t {
   kHearsNeighbours = 16,
   /// This switch's answers have stopped, so what it passes on may not arrive either.
   kIsDeaf = 32,
+  /// The other meters' sums.
+  kSumsFeed = 64,
+  /// All switches of this one's region answer the node.
+  kHearsAll = 128,
+  /// The rises that have lately passed this switch. The node's own switches were dead.
+  kPastRises = 256,
 };
+
+/// As Listeners::missing().
+inline constexpr std::uint16_t kNoMeter = UINT16_MAX;
 
 struct FastHello {
   static constexpr Kind kKind = Kind::kFastHello;
   std::uint64_t run = 0;
   Time asked;
-  std::uint8_t feeds = kNoFeed;
+  std::uint16_t feeds = kNoFeed;
   /// As in Context.
   std::uint16_t route_bytes = kMaxDatagram;
   /// The common time against the clock of this run of the switch. The epoch is zero if it has not answered lately.
@@ -38,9 +48,10 @@ struct FastHello {
   Reckoning time;
   /// Since its last Hello the node's time has made a step that no error foretold, so the others' may be wrong too.
   bool stepped = false;
+  Rumour rumour;
   static void fields(auto& io, auto& m) {
     wide_fields(io, m.run, m.asked);
-    io(m.feeds, m.route_bytes, m.epoch, m.time, m.stepped);
+    io(m.feeds, m.route_bytes, m.epoch, m.time, m.stepped, m.rumour);
   }
 };
 
@@ -59,11 +70,14 @@ struct FastWelcome {
   bool greet_again = false;
   /// At a leaf, a bit for each switch whose frames cannot come there. At a switch, as Listeners::missing() says.
   std::uint16_t unheard = 0;
+  Rumour rumour;
+  /// Counts the Hellos that have asked this switch for kPastRises. Its meters send those when this changes.
+  std::uint32_t recalls = 0;
   static void fields(auto& io, auto& m) {
     wide_fields(io, m.run, m.asked);
     io(m.epoch, m.time, m.host.synchronised);
     wide_fields(io, m.host.offset, m.host.error, m.host.worst_error, m.held);
-    io(m.greet_again, m.unheard);
+    io(m.greet_again, m.unheard, m.rumour, m.recalls);
   }
 };
 

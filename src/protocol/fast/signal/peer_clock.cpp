@@ -14,8 +14,6 @@ constexpr Duration kLongestPath = 300ms;
 constexpr double kWander = 15e-6;
 /// What P8 allows for a path's two directions, halved. A synchronised clock may be off by as much.
 constexpr Duration kAssumed = 1ms;
-/// The difference of two wall clocks within this cannot overflow.
-constexpr Duration kLongestEpoch = std::chrono::years(140);
 
 }  // namespace
 
@@ -47,10 +45,7 @@ void PeerClock::sample(const FastWelcome& welcome, const HostClock& own, Time no
   best_ = line_of(sample, now).error <= line_of(best_, now).error ? sample : best_;
 
   by_hosts_.reset();
-  const auto is_usable = [](const HostClock& host) {
-    return host.synchronised && host.offset > -kLongestEpoch && host.offset < kLongestEpoch && host.error >= 0s &&
-           host.error < 1s && ClockLine::is_sane_span(host.worst_error);
-  };
+  host_ = welcome.host;
   if (is_usable(own) && is_usable(welcome.host) && ClockLine::is_sane_span(own.offset - welcome.host.offset)) {
     by_hosts_ = {now, own.offset - welcome.host.offset, own.error + welcome.host.error, {}, rate_, doubt_};
     hosts_worst_error_ = own.worst_error + welcome.host.worst_error;
@@ -76,6 +71,15 @@ void PeerClock::measure_rate(const Sample& sample) {
 ClockLine PeerClock::line_of(const Sample& sample, Time now) const {
   const Duration least = least_half(sample);
   return ClockLine{sample.at, sample.offset, sample.half - least, least, rate_, doubt_}.moved_to(now);
+}
+
+std::optional<bool> PeerClock::bears_out(const HostClock& own, Time now) const {
+  if (!is_usable(own) || !is_usable(host_)) {
+    return std::nullopt;
+  }
+  const ClockLine measured = line_of(best_, now);
+  const Duration allowed = measured.error + measured.span + own.error + host_.error + (2 * kAssumed);
+  return std::chrono::abs(own.offset - host_.offset - measured.offset) <= allowed;
 }
 
 ClockLine PeerClock::line(Time now) const {

@@ -20,6 +20,10 @@ class PeerClock {
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   /// From this node's clock to the switch's.
   [[nodiscard]] ClockLine line(Time now) const;
+  /// Whether the round trips allow both hosts' clocks to be right. Empty unless both are synchronised.
+  [[nodiscard]] std::optional<bool> bears_out(const HostClock& own, Time now) const;
+  /// The quickest of late, without the wait in the switch's socket.
+  [[nodiscard]] Duration round_trip() const { return 2 * std::min(quickest_[0].half, quickest_[1].half); }
   /// How much longer the last round trip took than the quickest.
   [[nodiscard]] Duration queue() const { return queue_; }
 
@@ -47,6 +51,8 @@ class PeerClock {
   Duration queue_{};
   double rate_ = 0;
   double doubt_ = kMostDrift;
+  /// The switch's, at the last sample.
+  HostClock host_;
   /// By the hosts' clocks, at the last sample.
   std::optional<ClockLine> by_hosts_;
   Duration hosts_worst_error_{};

@@ -17,6 +17,8 @@ struct SignalArrival {
   CommonTime common;
   /// How long it lay in this node's socket.
   Duration waited{};
+  /// Its sender's home, by the cluster file, whichever way it came.
+  std::uint8_t region = 0;
 };
 
 class SignalSink {
@@ -24,6 +26,15 @@ class SignalSink {
   /// Calls the job once for each of a divided meter's sectors, on any threads, and returns when all are done.
   using Crew = std::function<void(const std::function<void(std::size_t)>& job)>;
 
+  /// Call before join(). `send_sums` takes a body for all other aggregators, and is for poll() to call. It is empty
+  /// except at an aggregator of a cluster with regions.
+  virtual void set_place(std::uint8_t /*region*/, std::uint16_t /*aggregator*/,
+                         std::function<void(Bytes body)> /*send_sums*/) {
+  }  // NOLINT(performance-unnecessary-value-param)
+  /// If so, and it has `send_sums`, it is given only the signals that come through its own region's switches.
+  [[nodiscard]] virtual bool shares_sums() const { return false; }
+  /// The arrival's publisher is the aggregator that sent it. A body may be repeated, reordered or a recording.
+  virtual void receive_sums(Bytes /*body*/, const SignalArrival& /*arrival*/) {}
   /// Call once, before the others. It takes the memory. The cluster must outlive the sink's last use.
   /// Throws Error if the cluster lacks the meter's variable.
   virtual void join(const Cluster& cluster) = 0;

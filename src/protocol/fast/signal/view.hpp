@@ -5,7 +5,9 @@
 #include <optional>
 #include <string>
 
+#include "protocol/base/clock_line.hpp"
 #include "tallycast/cluster.hpp"
+#include "tallycast/node.hpp"
 
 namespace tallycast {
 
@@ -30,6 +32,17 @@ inline std::optional<std::string> advice_on_meters(const Cluster& cluster) {
          " subscribers meters every signal, which can overload the switches. Past " + std::to_string(kMostOwnMeters) +
          ", add three [[aggregator]] sections to the cluster file and restart every node. Replicas can still take "
          "updates.";
+}
+
+/// For a node of a cluster with regions. `is_wrong` if its switches contradict the host's clock.
+inline void add_clock_problem(NodeStatus& status, const HostClock& host, bool is_wrong = false) {
+  if (!host.synchronised || is_wrong) {
+    status.problems.push_back(
+        std::string(host.synchronised ? "This host's clock is called synchronised, but its switches contradict it"
+                                      : "This host's clock is not synchronised") +
+        ", so it takes the time from other nodes, and its traffic may count for less. A cluster with regions needs "
+        "chrony or ntpd to keep every host within 1 ms.");
+  }
 }
 
 }  // namespace tallycast

@@ -1,0 +1,422 @@
+// The ways that signals, sums and rises take on a map, and the time that they are dated by.
+#include "sim/watched.hpp"
+
+namespace tallycast::sim {
+namespace {
+
+class RegionalWaysRules : public testing::TestWithParam<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, RegionalWaysRules, testing::Values(1, 2));
+
+void insist(bool holds, const std::string& otherwise, std::string_view promise = "P8") {
+  if (!holds) {
+    throw Violation(promise, "{}", otherwise);
+  }
+}
+
+constexpr RegionId kHome = 0;
+constexpr RegionId kNear = 1;
+constexpr RegionId kFar = 2;
+constexpr std::size_t kInRegion = 3;
+/// One way, from a core to its last replica.
+constexpr Duration kReach = 15ms;
+/// The last replica of kHome.
+constexpr NodeId kOutpost = replica_id(kInRegion - 1);
+
+/// Each region has two switches, a meter and three replicas, numbered region by region. The witnesses are in kNear.
+class ThreeRegions : public Simulation {
+ public:
+  explicit ThreeRegions(const std::function<void(Cluster&)>& change = [](Cluster&) {})
+      : Simulation(plan_for(change)), places_(world.plan.cluster) {
+    service.overloaded = true;
+    for (const NodeId node : hosts.nodes()) {
+      world.host_clocks.of(node) = {true, world.dice.between(-500us, 500us)};
+    }
+    world.fabric.map = [this](const Packet& one) {
+      const bool is_longer = region_of(one.from) == kNear && region_of(one.to) == kHome;
+      return Way{reach_of(one.from) + reach_of(one.to) + (places_.round_trip(one.from, one.to) / 2) +
+                 (is_longer ? lengthened : 0ms)};
+    };
+    await_ready();
+    run_for(timers::kLossAssumed + timers::kFastLapse);
+    run_for(world.dice.between(0ms, timers::kFastBeat));
+  }
+
+  void await_ready() {
+    const auto is_ready = [this](NodeId node) { return hosts.process(node).status().ready; };
+    ASSERT_TRUE(run_until([&] { return std::ranges::all_of(hosts.nodes(Role::kReplica), is_ready); }, 10s));
+  }
+  [[nodiscard]] RegionId region_of(NodeId node) const { return places_.region_of(node); }
+  [[nodiscard]] std::vector<NodeId> nodes(RegionId region, Role role) const {
+    std::vector<NodeId> found = hosts.nodes(role);
+    std::erase_if(found, [&](NodeId node) { return region_of(node) != region; });
+    return found;
+  }
+  [[nodiscard]] Match crossing() const {
+    return [this](const Packet& one) { return region_of(one.from) != region_of(one.to); };
+  }
+  void kill(RegionId region, std::initializer_list<Role> roles) {
+    for (const Role role : roles) {
+      std::ranges::for_each(nodes(region, role), [this](NodeId node) { hosts.kill(node); });
+    }
+  }
+
+  /// Evenly through those replicas. Any flag is false if its strength is at most 0.9.
+  Key attack(const std::vector<NodeId>& ingresses, double strength, Duration length, std::optional<Key> key = {}) {
+    std::vector<std::uint16_t> pool(ingresses.size());
+    std::ranges::transform(ingresses, pool.begin(), index_of);
+    const Duration now = world.now().time_since_epoch();
+    const auto count = static_cast<std::uint16_t>(pool.size());
+    world.attacks.push_back({.begin = now,
+                             .end = now + length,
+                             .key = key.value_or(Key{floods_++}),
+                             .ingresses = count,
+                             .replicas = count,
+                             .bytes_per_s = bench::gbps_to_bytes_per_s(world.plan.threshold_gbps) * strength / count,
+                             .strength = strength,
+                             .pool = std::make_shared<const std::vector<std::uint16_t>>(std::move(pool))});
+    return world.attacks.back().key;
+  }
+  /// The weakest flood that is promised a flag, which needs all of the region's replicas.
+  Key attack(RegionId region) { return attack(nodes(region, Role::kReplica), 1.15, 30ms); }
+  void require_flags(Key key, RegionId region, Duration within) {
+    const auto has_flagged = [&](NodeId node) { return hosts.replica(node).has_flagged(key); };
+    insist(run_until([&] { return std::ranges::all_of(nodes(region, Role::kReplica), has_flagged); }, within),
+           fmt::format("region {} has not flagged key {} in time", region, raw(key)));
+  }
+  /// The same as light takes from any replica of one to any of the other, and the rest of P8's 50 ms.
+  [[nodiscard]] Duration prompt(RegionId from, RegionId to) const {
+    return (2 * kReach) + (places_.round_trip(from, to) / 2) + 45ms;
+  }
+  std::size_t count(const Match& match, Duration length) {
+    std::size_t count = 0;
+    const Fabric::RuleId counter = world.fabric.drop(match & [&count](const Packet&) { return ++count == 0; });
+    run_for(length);
+    world.fabric.lift(counter);
+    return count;
+  }
+  [[nodiscard]] bool says(NodeId node, std::string_view words) const {
+    return std::ranges::any_of(hosts.process(node).status().problems,
+                               [words](const std::string& one) { return one.find(words) != std::string::npos; });
+  }
+  /// A flood of 0.9 times the limit moves between the two, so a misdated one overlaps the other.
+  void move_a_crowd_between(NodeId one, NodeId other) {
+    const Key key{floods_++};
+    for (int turn = 0; turn < 12; ++turn) {
+      attack({turn % 2 == 0 ? one : other}, 0.9, 70ms, key);
+      run_for(70ms);
+    }
+    run_for(500ms);
+  }
+
+  /// What the way from kNear to kHome takes beyond its half of the round trip.
+  Duration lengthened{};
+
+ private:
+  static Duration reach_of(NodeId node) {
+    return role_of(node) == Role::kReplica ? kReach * (index_of(node) % 3) / 2 : Duration{};
+  }
+  static Plan plan_for(const std::function<void(Cluster&)>& change) {
+    Plan plan = with_sums(small_plan(3 * kInRegion), 3);
+    plan.seed = RegionalWaysRules::GetParam();
+    Cluster& cluster = plan.cluster;
+    cluster.switches.resize(6);
+    const std::array names{"home", "near", "far"};
+    for (std::vector<NodeSpec>* const role : {&cluster.switches, &cluster.aggregators, &cluster.replicas}) {
+      for (std::size_t index = 0; index < role->size(); ++index) {
+        (*role)[index].region = names.at(3 * index / role->size());
+      }
+    }
+    std::ranges::for_each(cluster.witnesses, [](NodeSpec& witness) { witness.region = "near"; });
+    cluster.paths = {{{"home", "near"}, 86ms}, {{"home", "far"}, 173ms}, {{"near", "far"}, 236ms}};
+    change(cluster);
+    return plan;
+  }
+
+  Places places_;
+  std::uint32_t floods_ = 0;
+};
+
+TEST_P(RegionalWaysRules, EveryRegionFlagsAFloodAsSoonAsLightAllows) {
+  ThreeRegions sim;
+  for (const RegionId from : {kHome, kNear, kFar}) {
+    for (const RegionId to : {kHome, kNear, kFar}) {
+      sim.require_flags(sim.attack(from), to, sim.prompt(from, to));
+    }
+  }
+}
+
+TEST_P(RegionalWaysRules, AReplicaDealsOnlyWithItsOwnRegionAndIsNotLossyForItsDistance) {
+  ThreeRegions sim;
+  const Match of_replicas = [](const Packet& one) {
+    return is_fast(one.kind()) && (role_of(one.from) == Role::kReplica || role_of(one.to) == Role::kReplica);
+  };
+  sim.attack(sim.hosts.nodes(Role::kReplica), 4, 1s);
+  const Match repeats = of_kind({Kind::kRatesAgain}) & to({kOutpost});
+  insist(sim.count(((of_replicas | reports()) & sim.crossing()) | repeats, 2s) == 0, "needless datagrams", "P10");
+  EXPECT_LE(sim.count(of_kind({Kind::kFastHello}) & from({kOutpost}), 1s), 22U);
+  EXPECT_LE(sim.hosts.process(kOutpost).status().metric("clock_error_us"), 200U);
+}
+
+TEST_P(RegionalWaysRules, ASwitchOfEachRegionMayDieAtOnce) {
+  ThreeRegions sim;
+  for (const std::size_t index : {0U, 3U, 4U}) {
+    sim.hosts.kill(switch_id(index));
+  }
+  sim.require_flags(sim.attack(kHome), kNear, sim.prompt(kHome, kNear));
+  sim.require_flags(sim.attack(kNear), kFar, sim.prompt(kNear, kFar));
+}
+
+TEST_P(RegionalWaysRules, ARegionWithNoMeterOrNoSwitchUsesTheNearest) {
+  for (const auto role : {&Cluster::aggregators, &Cluster::switches}) {
+    ThreeRegions sim([role](Cluster& cluster) {
+      std::erase_if(cluster.*role, [](const NodeSpec& node) { return node.region == "home"; });
+    });
+    sim.require_flags(sim.attack(kHome), kHome, sim.prompt(kHome, kNear) + 43ms);
+    sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kNear, kFar) + 43ms);
+  }
+}
+
+TEST_P(RegionalWaysRules, WithNoAggregatorsEveryReplicaHearsTheWorld) {
+  ThreeRegions sim([](Cluster& cluster) {
+    cluster.aggregators.clear();
+    std::ranges::for_each(cluster.replicas, [](NodeSpec& replica) { replica.takes = Takes::kUpdates; });
+  });
+  sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kHome, kFar));
+  sim.kill(kHome, {Role::kSwitch});
+  sim.run_for(500ms);
+  sim.require_flags(sim.attack(kHome), kHome, sim.prompt(kHome, kNear) + 43ms);
+}
+
+TEST_P(RegionalWaysRules, FloodsThatALostCoreTookWithItAreLateAndNotMissed) {
+  for (const bool are_switches_lost : {true, false}) {
+    for (const Duration after : {0ms, 35ms, 70ms}) {
+      ThreeRegions sim;
+      sim.run_for(after);
+      // Its rise has passed the switches of kNear before anybody turns to those.
+      const Key earlier = sim.attack(kNear);
+      sim.run_for(50ms);
+      are_switches_lost ? sim.kill(kHome, {Role::kSwitch, Role::kAggregator}) : sim.kill(kHome, {Role::kAggregator});
+      const Key own = sim.attack(kHome);
+      sim.require_flags(earlier, kHome, 150ms + 86ms + (2 * kReach) + 20ms);
+      sim.require_flags(own, kHome, 5ms + (2 * kReach) + timers::kFastBeat);
+      sim.require_flags(own, kFar, 118ms);
+      EXPECT_TRUE(sim.says(kOutpost, are_switches_lost ? "No switch of home" : "No aggregator of home"));
+    }
+  }
+}
+
+TEST_P(RegionalWaysRules, AReplicaTurnsToAnotherRegionWithin150Milliseconds) {
+  for (const Role lost : {Role::kSwitch, Role::kAggregator}) {
+    ThreeRegions sim;
+    for (int round = 0; round < 5; ++round) {
+      sim.kill(kHome, {lost});
+      insist(sim.count(signals() & from({kOutpost}) & sim.crossing(), 150ms) > 0, "it has not turned to another");
+      std::ranges::for_each(sim.nodes(kHome, lost), [&sim](NodeId node) { sim.hosts.start(node); });
+      sim.run_for(timers::kRecovered + 423ms);
+      insist(sim.count(signals() & from({kOutpost}) & sim.crossing(), 200ms) == 0, "it has not returned", "P10");
+    }
+  }
+}
+
+TEST_P(RegionalWaysRules, TheNextRegionStandsInIfTheNearestIsLostToo) {
+  ThreeRegions sim;
+  sim.kill(kNear, {Role::kSwitch, Role::kAggregator});
+  sim.kill(kHome, {Role::kSwitch, Role::kAggregator});
+  sim.require_flags(sim.attack(kHome), kHome, 550ms);
+}
+
+TEST_P(RegionalWaysRules, NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns) {
+  ThreeRegions sim;
+  sim.attack(sim.nodes(kHome, Role::kReplica), 0.9, 5s);
+  sim.run_for(500ms);
+  sim.kill(kHome, {Role::kSwitch, Role::kAggregator});
+  sim.run_for(1s);
+  for (const Role role : {Role::kSwitch, Role::kAggregator}) {
+    std::ranges::for_each(sim.nodes(kHome, role), [&sim](NodeId node) { sim.hosts.start(node); });
+  }
+  for (int flood = 0; flood < 20; ++flood) {
+    const RegionId from = flood % 2 == 0 ? kHome : kFar;
+    sim.require_flags(sim.attack(from), kHome, sim.prompt(from, kNear) + 43ms);
+  }
+}
+
+TEST_P(RegionalWaysRules, EachSideOfACutFlagsWhatEntersItAndSaysWhatItLacks) {
+  ThreeRegions sim;
+  const NodeId meter = sim.nodes(kHome, Role::kAggregator).front();
+  const std::vector<RegionStatus> before = sim.hosts.process(meter).status().regions;
+  ASSERT_EQ(before.size(), 3U);
+  EXPECT_TRUE(std::ranges::all_of(before, &RegionStatus::heard));
+  EXPECT_NEAR(to_ms(before[kFar].round_trip.value_or(0ms)), 173, 1);
+
+  sim.world.fabric.drop(sim.crossing() & [&sim](const Packet& one) {
+    return sim.region_of(one.from) == kFar || sim.region_of(one.to) == kFar;
+  });
+  for (const Duration wait : {0ms, 200ms, 2000ms}) {
+    sim.run_for(wait);
+    sim.require_flags(sim.attack(kFar), kFar, sim.prompt(kFar, kFar));
+    sim.require_flags(sim.attack(kHome), kNear, sim.prompt(kHome, kNear));
+  }
+  sim.kill(kNear, {Role::kAggregator});
+  sim.run_for(500ms);
+  const std::vector<RegionStatus> after = sim.hosts.process(meter).status().regions;
+  EXPECT_TRUE(after[kHome].heard && !after[kNear].heard && !after[kFar].heard);
+  EXPECT_EQ(after[kNear].cause, "no_meter");
+  EXPECT_EQ(after[kFar].cause, "no_switch");
+}
+
+TEST_P(RegionalWaysRules, ARestartedReplicasSignalsCountBeforeItHasCaughtUp) {
+  ThreeRegions sim;
+  sim.world.fabric.drop(to({kOutpost}));
+  sim.hosts.kill(kOutpost);
+  sim.run_for(500ms);
+  sim.hosts.start(kOutpost);
+  sim.run_for(20ms);
+  const Key key = sim.attack(kHome);
+  sim.require_flags(key, kNear, sim.prompt(kHome, kNear));
+  EXPECT_FALSE(sim.hosts.process(kOutpost).status().ready);
+}
+
+TEST_P(RegionalWaysRules, ALopsidedPathMisdatesNothing) {
+  ThreeRegions sim;
+  const NodeId other = sim.nodes(kNear, Role::kReplica).back();
+  sim.lengthened = 30ms;
+  sim.move_a_crowd_between(kOutpost, other);
+  sim.require_flags(sim.attack({kOutpost, other}, 1.2, 30ms), kHome, sim.prompt(kNear, kHome) + sim.lengthened);
+}
+
+TEST_P(RegionalWaysRules, AClockThatIsNotSynchronisedIsNamedAndRaisesNoFalseFlag) {
+  ThreeRegions sim;
+  EXPECT_FALSE(sim.says(kOutpost, "clock"));
+  // All of its round trip is in one direction.
+  sim.world.fabric.queueing = [](const Packet& one) { return one.from == kOutpost ? 20ms : 0ms; };
+  for (const NodeId node : {kR0, kOutpost}) {
+    sim.world.host_clocks.of(node) = {.ahead = 3s};
+    sim.hosts.kill(node);
+    sim.hosts.start(node);
+  }
+  sim.await_ready();
+  insist(sim.says(kR0, "not synchronised") && sim.says(kOutpost, "not synchronised"), "no clock is named", "P9");
+  sim.move_a_crowd_between(kOutpost, kR1);
+  // One that is beside its switches loses nothing, and a large flood shows through any.
+  sim.require_flags(sim.attack({kR0, kR1}, 1.15, 30ms), kHome, sim.prompt(kHome, kHome));
+  sim.require_flags(sim.attack({kOutpost}, 4, 100ms), kHome, 150ms);
+}
+
+TEST_P(RegionalWaysRules, AHostsClockThatBothSwitchesContradictIsNotBelieved) {
+  for (const NodeId node : {kR0, kA0}) {
+    ThreeRegions sim;
+    sim.world.host_clocks.of(node).ahead = -1h;
+    sim.run_for(500ms);
+    sim.require_flags(sim.attack(kHome), kHome, sim.prompt(kHome, kHome));
+    EXPECT_TRUE(sim.says(node, "contradict"));
+  }
+}
+
+TEST_P(RegionalWaysRules, ASwitchesWrongClockMisleadsNobody) {
+  ThreeRegions sim;
+  sim.world.host_clocks.of(kS0).ahead = 1h;
+  sim.run_for(500ms);
+  sim.require_flags(sim.attack(kHome), kHome, sim.prompt(kHome, kHome));
+}
+
+TEST_P(RegionalWaysRules, ARegionGoesOnWhenNoHostIsSynchronisedAnyMore) {
+  ThreeRegions sim(
+      [](Cluster& cluster) { std::ranges::for_each(cluster.paths, [](PathSpec& path) { path.round_trip = 200us; }); });
+  for (const NodeId node : sim.hosts.nodes()) {
+    sim.world.host_clocks.of(node).synchronised = false;
+  }
+  sim.run_for(20s);
+  sim.require_flags(sim.attack({kR0}, 2, 100ms), kFar, 100ms);
+}
+
+TEST_P(RegionalWaysRules, ARecordingRaisesNothingOnAMap) {
+  ThreeRegions sim;
+  std::vector<Packet> recording;
+  const Fabric::RuleId recorder = sim.world.fabric.drop([&](const Packet& packet) {
+    if (is_relayed(packet.kind())) {
+      recording.push_back(packet);
+    }
+    return false;
+  });
+  sim.require_flags(sim.attack(kHome), kFar, sim.prompt(kHome, kFar));
+  sim.world.fabric.lift(recorder);
+  sim.run_for(1s);
+  for (const Role role : {Role::kSwitch, Role::kAggregator, Role::kReplica}) {
+    for (const NodeId node : sim.hosts.nodes(role)) {
+      sim.hosts.kill(node);
+      sim.hosts.start(node);
+    }
+  }
+  sim.await_ready();
+  std::ranges::for_each(recording, [&sim](const Packet& packet) { sim.world.fabric.send(packet); });
+  sim.run_for(1s);
+  EXPECT_EQ(sim.hosts.replica(kR0).flags().alerts(), 0U);
+}
+
+/// Four switches in one region.
+Plan with_four_switches(const std::array<const char*, 4>& sites) {
+  Plan plan = with_sums(small_plan(4), 2);
+  plan.seed = RegionalWaysRules::GetParam();
+  plan.cluster.switches.resize(sites.size());
+  for (std::size_t index = 0; index < sites.size(); ++index) {
+    plan.cluster.switches[index].site = sites.at(index);
+  }
+  return plan;
+}
+
+TEST_P(RegionalWaysRules, ASiteOfTwoNeighbouringSwitchesMayDieAndNoFlagIsLate) {
+  Watched sim(with_four_switches({"east", "east", "west", "west"}));
+  for (const NodeId node : {kS0, kS1}) {
+    sim.service.doubt(node);
+    sim.hosts.kill(node);
+  }
+  sim.expect_flags();
+}
+
+TEST_P(RegionalWaysRules, EveryPairOfSitesGetsEveryList) {
+  Watched sim(with_four_switches({"east", "east", "west", "west"}));
+  sim.hosts.kill(kA1);
+  std::map<NodeId, std::set<std::uint64_t>> lists;
+  sim.fabric.drop(of_kind({Kind::kRatesLater}) & [&lists](const Packet& one) {
+    return !lists[role_of(one.to) == Role::kReplica ? one.to : kA0].insert(Frame(one.bytes).tag()).second && false;
+  });
+  sim.run_for(2s);
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    insist(lists[replica].size() + 1 >= lists[kA0].size(), "a replica misses lists");
+  }
+}
+
+TEST_P(RegionalWaysRules, WithNoSitesFloodsAreLateAndNotMissedWhenTwoNeighboursDie) {
+  Watched sim(with_four_switches({"", "", "", ""}));
+  sim.service.trust_all(kNever);
+  sim.hosts.kill(kS0);
+  sim.hosts.kill(kS1);
+  sim.flood(kVictim, 1.15, 30ms, 4);
+  sim.run_for(250ms);
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    insist(sim.hosts.replica(replica).has_flagged(kVictim), "the flood was missed");
+  }
+}
+
+TEST_P(RegionalWaysRules, AReplicaThatWasLateInfersNoLoss) {
+  Watched sim(with_four_switches({"", "", "", ""}));
+  sim.service.trust_all(kNever);
+  sim.run_for(timers::kLossAssumed + timers::kFastLapse);
+  std::size_t needless = 0;
+  const Match spares = from({switch_id(2), switch_id(3)}) & reports();
+  sim.fabric.drop(to({kR0}) & (of_kind({Kind::kRatesAgain}) | spares) & [&](const Packet&) { return ++needless == 0; });
+  for (const Duration late : {70ms, 130ms, 190ms, 450ms}) {
+    sim.hosts.process(kR0).pause(true);
+    sim.run_for(late);
+    sim.hosts.process(kR0).pause(false);
+    sim.run_for(230ms);
+  }
+  sim.flood(kVictim, 2, 30ms, 4);
+  sim.run_for(100ms);
+  EXPECT_TRUE(sim.hosts.replica(kR0).has_flagged(kVictim));
+  insist(needless == 0, "it takes the repeats, or rates from more switches", "P10");
+}
+
+}  // namespace
+}  // namespace tallycast::sim
