@@ -1,6 +1,6 @@
 # 9704. Thousands of floods on starved cores have extra records
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -13,13 +13,19 @@ In the second run a host often had two that overlapped: a part of the flood by i
 
 ## Cause
 
-It is not proved. [9702](9702-samples-expire-before-their-record.md) loses samples in this way. So may an ingress that packs its batch after the sampler has thinned them.
+The first guess follows, and the fix has the rest. [9702](9702-samples-expire-before-their-record.md) loses samples in this way. So may an ingress that packs its batch after the sampler has thinned them.
 What the meters counted beyond the samples then gets a record of its own, which under a host's limit names the same victim.
+
+## Fix
+
+The same run on one starved core gave records of 3 s for floods of 6 s, with no mark. Samples were lost in silence in two places, and what the meters had beyond them became a second record.
+
+- An actor dropped the samples that had waited 20 s for their record, and forgot their subject. It now keeps the subject, and the record names the ingress as missing.
+- A busy ingress keeps only a thin sample of what is over a second old, so one that learnt of a small flood late no longer had its start. It now says for which time it has too little.
+- A subject of one address has one victim. What the meters or unlisted samples add is now a part of that victim's attack.
+
+A starved actor still writes its records late: 2,000 took over a minute on two cores shared with other work.
 
 ## Test
 
-`tests/open/cases/record_figures.py crowd`.
-
-## After the fix of 9702
-
-One run, at a similar load, had no second record for any host. But it had only 872 records after 25 s, so it shows little. Its log had no ban by then either, as in the second run above. The first run, and that of 0.9.2, had logged all 2,000.
+Three tests of `SeededRecords`: `ARecordWhoseSamplesWaitedTooLongSaysSo` and `OneHostsFloodHasOneWholeRecordThoughItsSamplesAreLost`, which failed before, and `ARecordSaysSoIfABusyIngressNoLongerHadTheStartOfItsFlood`.

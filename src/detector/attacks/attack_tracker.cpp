@@ -99,7 +99,8 @@ void AttackTracker::serve_feed(Time now) {
   const SampleHost& host = host_.samples;
   CommonTime common = common_time();
   if (now >= next_follow_) {
-    feed_.follow(host.ingresses(), host.peers.silent_publishers(), now);
+    feed_.follow(
+        host.ingresses(), host.peers.silent_publishers(), [this](Subject it) { return recorder_.follows(it); }, now);
     common = host.common_time();
     next_follow_ = now + kSteadyInterval;
   }

@@ -209,9 +209,19 @@ void Chronicle::hear(const act::SampledTraffic& sampled, Time from) {
       step->packets.emplace_back(sampled.ingress, packet);
     }
   }
-  if (sampled.has_gap || sampled.has_claims) {
+  if ((sampled.has_gap && !only_address()) || sampled.has_claims) {
     step_at(std::max(from, taken_) + kStep).has_gap = true;
   }
+}
+
+std::optional<Address> Chronicle::only_address() const {
+  const bool is_one = tracked_ && tracked_->length() == tracked_->address().width();
+  return is_one ? std::optional(tracked_->address()) : std::nullopt;
+}
+
+std::optional<Address> Chronicle::only_victim() const {
+  const auto host = only_address() ? hosts_.find(tracked_->address()) : hosts_.end();
+  return host != hosts_.end() && !host->second.finder.floods().empty() ? only_address() : std::nullopt;
 }
 
 void Chronicle::miss(std::uint16_t ingress, Time from, Time to) {
@@ -490,8 +500,7 @@ void Chronicle::tell_flood(Flood& flood, const std::optional<Address>& victim, b
   alert.rule = flood.rule;
   alert.limit = flood.limit;
   alert.rate = flood.rate;
-  const detect::Rate mean = flood.course.rates.total().rate_over(std::max(flood.last_over - flood.began, kStep));
-  alert.peak = highest(highest(flood.peak, mean), by_arrivals.value_or(mean));
+  alert.peak = highest(flood.best_peak(), by_arrivals.value_or(detect::Rate{}));
   alert.ingresses = flood.course.ingresses.shares();
   alert.ended = is_active ? std::nullopt : std::optional(flood.resumes_by);
   record.missing = missing_in(record);
@@ -503,6 +512,10 @@ void Chronicle::compare_counts() {
     return;
   }
   if (std::optional<Flood> flood = flood_beyond(sampled_, metered_, latest_alert(), terms_.allowance)) {
+    // With one victim, this is no other flood. The two entries then overlap, and are listed as one.
+    if (const auto whole = only_victim() ? flood_beyond({}, metered_, latest_alert(), terms_.allowance) : flood) {
+      flood = whole;
+    }
     flood->number = counts_ ? counts_->number : 0;
     flood->began = std::min(flood->began, counts_ ? counts_->began : Time::max());
     flood->closes = flood->resumes_by = flood->last_over + terms_.hold;
@@ -532,12 +545,12 @@ std::vector<Record> Chronicle::take_news(bool all) {
   for (auto& [address, host] : hosts_) {
     std::ranges::for_each(host.finder.floods(), [&](Flood& flood) { tell_flood(flood, address, all, news); });
   }
-  std::ranges::for_each(rest_.floods(), [&](Flood& flood) { tell_flood(flood, std::nullopt, all, news); });
+  std::ranges::for_each(rest_.floods(), [&](Flood& flood) { tell_flood(flood, only_victim(), all, news); });
   if (all || is_over_) {
     compare_counts();
   }
   if (counts_) {
-    tell_flood(*counts_, std::nullopt, all, news);
+    tell_flood(*counts_, only_victim(), all, news);
   }
   for (Flood& flood : whole_.floods()) {
     flood.has_changed = flood.has_changed && !all;

@@ -130,6 +130,9 @@ class Chronicle {
     friend bool operator==(const Told&, const Told&) = default;
   };
 
+  /// If the subject is one address. The second is that address once its samples have proved a flood.
+  [[nodiscard]] std::optional<ingest::Address> only_address() const;
+  [[nodiscard]] std::optional<ingest::Address> only_victim() const;
   Step& step_at(Time time);
   void take(Step step);
   void judge();

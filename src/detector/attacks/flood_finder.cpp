@@ -25,6 +25,7 @@ constexpr double kSamplesBehind = 6;
 constexpr double kSamplesInLull = 12;
 constexpr double kStrongFlood = 3;
 constexpr double kDeviationsOfPeak = 3;
+constexpr double kSamplesOfMean = 256;
 /// No proof takes longer.
 constexpr Duration kLongestDoubt = std::chrono::seconds(90);
 /// Longer than the overlap of two records of one flow.
@@ -69,6 +70,25 @@ Duration usual_wait(std::span<const Sample> packets) {
 void Course::add(const Passage& passage, const detect::Rate& limit) {
   rates.add(passage.span);
   ingresses.add(passage.ingress, passage.span.load.seconds_at(limit));
+}
+
+void Pulses::add(std::span<const Span> steps) {
+  for (const Span& step : steps) {
+    load += step.load;
+    length += step.end - step.begin;
+  }
+}
+
+detect::Rate Pulses::rate() const {
+  const auto is_sure = [](const Load::Estimate& it) { return it.sum * it.sum >= kSamplesOfMean * it.variance; };
+  return length > Duration() && is_sure(load.packets) && is_sure(load.bits) ? load.moved_by(-1).rate_over(length)
+                                                                            : detect::Rate{};
+}
+
+detect::Rate Flood::best_peak() const {
+  Pulses all = pulses;
+  all.add(recent.inner_steps(limit, Time::max()));
+  return highest(highest(peak, all.rate()), course.rates.total().rate_over(std::max(last_over - began, kStep)));
 }
 
 void FloodFinder::add(const Passage& passage) {
@@ -272,6 +292,7 @@ void FloodFinder::take_traffic(Flood& flood) {
   std::ranges::for_each(left, [this](const Passage& passage) { add(passage); });
   if (taken != 0) {
     flood.peak = highest(flood.peak, flood.recent.peak());
+    flood.pulses.add(flood.recent.inner_steps(flood.limit, flood.last_over - kRecent));
     flood.recent = flood.recent.between(flood.last_over - kRecent, Time::max());
     flood.has_changed = true;
   }

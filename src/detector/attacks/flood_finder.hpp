@@ -44,6 +44,16 @@ struct Extent {
   Time reported;
 };
 
+/// A flood's pulses, end to end and without their edges.
+struct Pulses {
+  act::Load load;
+  Duration length{};
+
+  void add(std::span<const act::Span> steps);
+  /// Zero while the samples are too few.
+  [[nodiscard]] detect::Rate rate() const;
+};
+
 struct Flood : Extent {
   /// How much later than `began` it most likely did, as its exporters may have held their samples.
   Duration wait{};
@@ -63,10 +73,15 @@ struct Flood : Extent {
   Time closes;
   /// Its last seconds, whose steps stay short.
   act::RateCurve recent;
+  /// Those before that.
+  Pulses pulses;
 
   // For its keeper.
   std::uint64_t number = 0;
   bool has_changed = true;
+
+  /// The highest rate that its samples are sure of, or else its mean, with or without its lulls.
+  [[nodiscard]] detect::Rate best_peak() const;
 };
 
 /// What traffic is held against.

@@ -23,7 +23,7 @@ using ingest::Sample;
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-constexpr std::uint16_t kBatchVersion = 7;
+constexpr std::uint16_t kBatchVersion = 8;
 /// Each of the busiest addresses gets an even share of the packets, which is at least this many, so that the kind of a
 /// small flood is proved beside a large one.
 constexpr std::size_t kSamplesForAddress = 16;
@@ -52,6 +52,8 @@ struct PackedPiece {
 
   std::uint64_t subject = 0;
   std::uint32_t from = 0;
+  std::uint32_t unseen_from = 0;
+  std::uint32_t unseen_until = 0;
   std::uint32_t stride = 0;
   std::uint32_t shares = 0;
   std::uint16_t samples = 0;
@@ -264,7 +266,8 @@ Piece take_piece(std::string_view& bytes, const BatchHead& batch) {
               {.stride = head.stride,
                .has_gap = (head.marks & PackedPiece::kGap) != 0,
                .has_claims = (head.marks & PackedPiece::kClaims) != 0,
-               .ingress = batch.ingress}};
+               .ingress = batch.ingress},
+              {time_of(head.unseen_from), time_of(head.unseen_until)}};
   for (std::uint32_t i = 0; i < head.shares; ++i) {
     const auto [begin, end, width, delay_ms, high, low, load] = take_packed<PackedShare>(bytes);
     const Address address{width == 32 ? ingest::Family::kIpv4 : ingest::Family::kIpv6, high, low};
@@ -324,6 +327,8 @@ void BatchWriter::add(const Piece& piece, std::span<const Sample> samples, const
   const PackedPiece head{
       raw(piece.subject),
       age_of(piece.from, until_),
+      age_of(piece.unseen.first, until_),
+      age_of(piece.unseen.second, until_),
       piece.traffic.stride,
       static_cast<std::uint32_t>(shares.size()),
       static_cast<std::uint16_t>(drawer.drawn.size()),

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "detector/proof/inquiry.hpp"
@@ -44,6 +45,8 @@ struct Piece {
   /// Until a last piece, a batch that has no piece of the subject says that it had no traffic.
   bool is_last = false;
   act::SampledTraffic traffic;
+  /// Between these times the ingress has kept too few samples to tell what passed.
+  std::pair<Time, Time> unseen;
 };
 
 struct BatchHead {

@@ -36,7 +36,8 @@ act::SampledTraffic evidence_in(const act::SampledTraffic& traffic, Time from, D
 
 }  // namespace
 
-void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent, Time now) {
+void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent,
+                        const std::function<bool(Subject)>& has_record, Time now) {
   ingresses_.resize(std::max<std::size_t>(ingresses_.size(), ingresses.empty() ? 0 : std::ranges::max(ingresses) + 1));
   for (std::uint16_t id = 0; Ingress & ingress : ingresses_) {
     ingress.has_input = std::ranges::binary_search(ingresses, id) || (ingress.has_input && ingress.arrived > deadline_);
@@ -50,11 +51,15 @@ void SampleFeed::follow(std::span<const std::uint16_t> ingresses, std::span<cons
     return;
   }
   next_tidy_ = now + kLongestTurn;
-  std::erase_if(flows_, [this](const auto& it) { return it.second.used < deadline_ + kPatience - kFlowLasts; });
+  const Time present = deadline_ + kPatience;
+  std::erase_if(flows_, [&](const auto& it) { return it.second.used < present - kFlowLasts && !has_record(it.first); });
   for (Flow& flow : std::views::values(flows_)) {
-    for (const auto& [reader, lasts] : {std::pair(kProof, kPieceLasts), {kRecord, kFlowLasts}}) {
-      const Time oldest = deadline_ + kPatience - lasts;
-      std::erase_if(flow.unread[reader], [oldest](const auto& it) { return it->arrived < oldest; });
+    std::erase_if(flow.unread[kProof], [&](const auto& it) { return it->arrived < present - kPieceLasts; });
+    for (auto& unread = flow.unread[kRecord]; !unread.empty() && unread.front()->arrived < present - kFlowLasts;
+         unread.pop_front()) {
+      const Delivery& dropped = *unread.front();
+      Stream& stream = flow.streams[dropped.piece.traffic.ingress];
+      stream.dropped = {stream.dropped ? stream.dropped->first : dropped.lost_from, dropped.until};
     }
   }
 }
@@ -87,7 +92,8 @@ void SampleFeed::take(Batch batch, Time now) {
     const Time lost_from = stream.breaks == ingress.breaks || stream.until == Time{} ? piece.from : stream.until;
     stream.until = batch.until;
     stream.breaks = piece.is_last ? 0 : ingress.breaks;
-    const auto delivery = std::make_shared<const Delivery>(Delivery{std::move(piece), batch.error, now, lost_from});
+    const auto delivery =
+        std::make_shared<const Delivery>(Delivery{std::move(piece), batch.error, now, lost_from, batch.until});
     for (auto& unread : flow.unread) {
       unread.push_back(delivery);
     }
@@ -116,8 +122,14 @@ void SampleFeed::give(const detect::Alert& alert, act::Inquiry& inquiry, Time no
 
 void SampleFeed::give(const detect::Alert& alert, Chronicle& chronicle, Time now) {
   Flow& flow = flow_of(alert.subject(), now);
+  for (std::uint16_t id = 0; id < replicas(); ++id) {
+    if (const auto dropped = std::exchange(flow.streams[id].dropped, {})) {
+      chronicle.miss(id, dropped->first, dropped->second);
+    }
+  }
   for (const auto& delivery : std::exchange(flow.unread[kRecord], {})) {
     chronicle.miss(delivery->piece.traffic.ingress, delivery->lost_from, delivery->piece.from);
+    chronicle.miss(delivery->piece.traffic.ingress, delivery->piece.unseen.first, delivery->piece.unseen.second);
     chronicle.hear(delivery->piece.traffic, delivery->piece.from);
   }
   flow.recorded_since = chronicle.opened();

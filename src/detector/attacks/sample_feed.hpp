@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -21,8 +22,10 @@ namespace tallycast::service {
 /// A piece that comes before this actor's own flag waits for that.
 class SampleFeed {
  public:
-  /// Call it at each turn, with the replicas that have inputs and those whose counts are not heard.
-  void follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent, Time now);
+  /// Call it at each turn, with the replicas that have inputs and those whose counts are not heard. A subject
+  /// with an open record is remembered, however long that waits for its turn.
+  void follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent,
+              const std::function<bool(Subject)>& has_record, Time now);
   /// A batch may come twice, and some may never come.
   void take(Batch batch, Time now);
 
@@ -64,6 +67,8 @@ class SampleFeed {
     /// While this equals the ingress's, the stream is open, and each batch speaks for it.
     std::uint32_t breaks = 0;
     std::uint32_t more_shares = 0;
+    /// The times of the pieces that waited too long for their record, which has yet to learn of that.
+    std::optional<std::pair<Time, Time>> dropped;
   };
   struct Delivery {
     Piece piece;
@@ -71,6 +76,7 @@ class SampleFeed {
     Time arrived;
     /// The traffic from then until the piece's start is lost.
     Time lost_from;
+    Time until;
   };
   enum Reader : std::uint8_t { kProof, kRecord };
   struct Flow {

@@ -36,6 +36,8 @@ constexpr Duration kFinePast = seconds(1);
 constexpr Duration kLongestPast = seconds(60);
 constexpr Duration kSliceOfPast = milliseconds(400);
 constexpr std::size_t kQuotasForPast = 4;
+/// With fewer than this, the sampler's thin past does not show a flood.
+constexpr std::ptrdiff_t kThinSamplesOfFlood = 32;
 /// The oldest slice that reaches out of a period is lost to its proof.
 constexpr int kSlicesInPeriod = 8;
 constexpr Duration kLongestSlice = milliseconds(100);
@@ -228,9 +230,15 @@ std::string SampleSender::pack(const Source& source, Time now) {
                 {kSliceOfPast, quota.samples, kQuotasForPast * quota.shares, 0, from});
     }
     const bool is_last = !stream->is_flagged && now >= stream->lasts_until;
-    if (std::exchange(stream->must_show, false) || is_last || past != samples.begin()) {
-      batch.add({subject, from, is_last, {.stride = stride, .has_gap = kept.after > from}}, {samples.begin(), past},
-                quota);
+    const bool is_unseen = kept.after > stream->sent_until && std::ranges::count_if(samples, [&](const Sample& it) {
+                                                                return it.time <= kept.after;
+                                                              }) < kThinSamplesOfFlood;
+    // A flood that seems to begin just after that time may have begun within it.
+    const auto unseen = is_unseen ? std::pair(stream->sent_until, std::min(kept.after + kLongestSlice, kept.until))
+                                  : std::pair(now, now);
+    if (std::exchange(stream->must_show, false) || is_last || is_unseen || past != samples.begin()) {
+      batch.add({subject, from, is_last, {.stride = stride, .has_gap = kept.after > from}, unseen},
+                {samples.begin(), past}, quota);
     }
     stream->has_begun = true;
     stream->sent_until = std::max(stream->sent_until, kept.until);

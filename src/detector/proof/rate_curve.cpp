@@ -160,6 +160,18 @@ std::optional<Span> RateCurve::flood(const detect::Rate& limit) const {
   return best;
 }
 
+std::vector<Span> RateCurve::inner_steps(const detect::Rate& limit, Time until) const {
+  const std::vector<Span> all = without_seams().steps();
+  const auto is_over = [&](const Span& step) { return step.load.seconds_at(limit) > Seconds(length_).count(); };
+  std::vector<Span> inner;
+  for (std::size_t i = 1; i + 1 < all.size() && all[i].begin <= until; ++i) {
+    if (is_over(all[i - 1]) && is_over(all[i + 1])) {
+      inner.push_back(all[i]);
+    }
+  }
+  return inner;
+}
+
 void RateCurve::cover(Time time) {
   first_ = steps_.empty() ? number_of(time) : first_;
   while (std::max(last(), number_of(time)) - std::min(first_, number_of(time)) >= kMostSteps) {

@@ -35,6 +35,10 @@ class RateCurve {
   /// The steps in which the traffic gets furthest ahead of the limit, if it ever passes that.
   [[nodiscard]] std::optional<Span> flood(const detect::Rate& limit) const;
 
+  /// The steps that begin by `until`, and lie between two that are over the limit. They are chosen by their neighbours,
+  /// so the chance of sampling does not favour high ones.
+  [[nodiscard]] std::vector<Span> inner_steps(const detect::Rate& limit, Time until) const;
+
  private:
   struct Step {
     Load load;

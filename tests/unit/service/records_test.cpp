@@ -390,5 +390,34 @@ TEST_F(Records, ASpreadFloodStaysOnRecordBesideALaterOneThatIsFarLarger) {
   EXPECT_THAT(listed(), UnorderedElementsAre(testing::Key(""), testing::Key(kHost)));
 }
 
+double sampled_peak(unsigned seed, std::uint32_t sampling, std::vector<Flow> flows) {
+  Scene scene(seed);
+  scene.policy.limit = {.packets_per_s = 3000};
+  scene.ingresses = 1;
+  scene.sampling = sampling;
+  scene.flows = std::move(flows);
+  scene.run(scene.flows.front().begin + 50ms, scene.flows.back().end + 1s);
+  scene.finish(scene.flows.back().end);
+  return peak_of(scene.books.listed().at(0));
+}
+
+TEST(SampledPeaks, AreThoseOfThePulsesHoweverLongTheseGoOn) {
+  for (const int pulses : {3, 20}) {
+    std::vector<Flow> flows;
+    for (Duration begin = 2030ms; std::ssize(flows) < pulses; begin += 1210ms) {
+      flows.push_back({7, 7, 10'000, begin, begin + 500ms});
+    }
+    for (unsigned seed = 1; seed <= 3; ++seed) {
+      EXPECT_NEAR(sampled_peak(seed, 10, flows), 10'000, 1000) << pulses << " pulses, seed " << seed;
+    }
+  }
+}
+
+TEST(SampledPeaks, AreNotInflatedBySparseSamples) {
+  for (unsigned seed = 1; seed <= 10; ++seed) {
+    EXPECT_LT(sampled_peak(seed, 100, {{7, 7, 4000, 2s, 22s}}), 4500) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tallycast::act

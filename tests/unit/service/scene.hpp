@@ -66,6 +66,10 @@ struct Books {
     return records;
   }
 
+  void follow(std::span<const std::uint16_t> ingresses, std::span<const std::uint16_t> silent, Time now) {
+    feed.follow(ingresses, silent, [this](tallycast::Subject it) { return recorder.follows(it); }, now);
+  }
+
   void turn(const ingest::PrefixTable& table, Time now, Duration to_wall = {}) {
     recorder.turn(feed, {&history, &notes, &table, &groups, names, 0, to_wall}, now);
   }
@@ -215,7 +219,7 @@ class Scene {
   }
 
   void record(Time now) {
-    books.feed.follow(ids_, {}, now);
+    books.follow(ids_, {}, now);
     for (; !on_the_way_.empty() && on_the_way_.front().until + (round_trip / 2) <= now + 1ms; on_the_way_.pop_front()) {
       books.feed.take(std::move(on_the_way_.front()), now);
     }

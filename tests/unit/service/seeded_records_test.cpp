@@ -10,7 +10,6 @@ using service::Json;
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kHold = 1s;
-constexpr double kLimit = 3000;
 
 /// Pulses of exact packets to one host, from a port of their own.
 struct Attack {
@@ -92,7 +91,7 @@ class World {
   }
 
   void run() {
-    for (Duration time{}; time < attacks.back().end() + 25s; time += kTick) {
+    for (Duration time{}; time < attacks.back().end() + length; time += kTick) {
       for (std::uint16_t id = 0; id < 3; ++id) {
         run_ingress(id, time);
       }
@@ -131,7 +130,13 @@ class World {
   std::vector<Attack> attacks;
   /// To a neighbour, through each ingress.
   double usual_per_s = 100;
+  /// To another prefix.
+  double elsewhere_per_s = 0;
+  double limit = 3000;
+  Duration flags_after = 20ms;
   Duration hold = kHold;
+  Duration length = 25s;
+  Prefix tracked = Prefix::parse("192.0.2.0/24");
   std::array<Ingress, 3> ingresses;
   std::array<Actor, 2> actors;
 
@@ -142,11 +147,11 @@ class World {
       return std::nullopt;
     }
     const Attack& attack = attacks[seen / 2];
-    const Duration raised = attack.begin() + 20ms;
+    const Duration raised = attack.begin() + flags_after;
     if (time < (seen % 2 == 0 ? raised : attack.end() + hold) + place.distance) {
       return std::nullopt;
     }
-    detect::Alert alert{.id = 1 + (seen / 2), .key = Key{0}, .rule = "default", .limit = {.packets_per_s = kLimit}};
+    detect::Alert alert{.id = 1 + (seen / 2), .key = Key{0}, .rule = "default", .limit = {.packets_per_s = limit}};
     Duration started = raised + place.distance;
     for (; !place.runs(started); started += kTick) {
     }
@@ -170,11 +175,14 @@ class World {
     for (int i = count_by(per_s, pulse.begin, pulse.end, from); i < end; ++i) {
       const Time passed = ingress.clock(pulse.begin + std::chrono::duration_cast<Duration>(Seconds((i + 0.5) / per_s)));
       ingress.sampler.backdate(passed, passed);
-      ingress.sampler.offer({.kind = ingest::Packet::Kind::kIp,
-                             .ip_bytes = 100,
-                             .destination = ingest::Address::ipv4(0xC000'0200 + host),
-                             .fields = ingest::ParsedFields{17, 0, port, 9}},
-                            1);
+      ingest::Sample* const sample = ingress.sampler.offer({.kind = ingest::Packet::Kind::kIp,
+                                                            .ip_bytes = 100,
+                                                            .destination = ingest::Address::ipv4(0xC000'0200 + host),
+                                                            .fields = ingest::ParsedFields{17, 0, port, 9}},
+                                                           1);
+      if (sample != nullptr) {
+        sample->key = Key{host / 256};
+      }
     }
   }
 
@@ -187,6 +195,7 @@ class World {
     const Time now = ingress.clock(time);
     for (; ingress.read_until < time; ingress.read_until += kTick) {
       offer(ingress, 200, 443, usual_per_s, {0s, 1h});
+      offer(ingress, 300, 443, elsewhere_per_s, {0s, 1h});
       for (const Attack& attack : attacks) {
         for (const Attack::Pulse& pulse : attack.pulses) {
           offer(ingress, attack.host, attack.port(), attack.per_s * pulse.shares[id], pulse);
@@ -229,7 +238,7 @@ class World {
     }
     const Time now = actor.clock(time);
     Books& books = actor.books;
-    books.feed.follow(std::array<std::uint16_t, 3>{0, 1, 2}, {}, now);
+    books.follow(std::array<std::uint16_t, 3>{0, 1, 2}, {}, now);
     for (std::optional<Actor::Call>& call : actor.calls) {
       if (call && !call->parcel.bytes.empty() && time >= call->arrives && is_lost(actor)) {
         call.reset();
@@ -240,9 +249,9 @@ class World {
         call->ends = time + actor.distance;
       }
     }
-    const Terms terms{.allowance = {{.packets_per_s = kLimit}, 1s}, .window = 20ms, .hold = hold};
+    const Terms terms{.allowance = {{.packets_per_s = limit}, 1s}, .window = 20ms, .hold = hold};
     while (const auto alert = next_flag(actor, actor.flags_seen, time)) {
-      books.recorder.flag(*alert, table_.prefix_of(Key{0}), terms, now);
+      books.recorder.flag(*alert, tracked, terms, now);
     }
     // The meters have all the traffic, however late its samples are.
     for (Duration& from = actor.metered_until; from + 100ms + actor.distance <= time; from += 100ms) {
@@ -269,7 +278,7 @@ class World {
     }
   }
 
-  ingest::PrefixTable table_{ingest::PrefixList(std::vector{Prefix::parse("192.0.2.0/24")})};
+  ingest::PrefixTable table_{ingest::PrefixList(std::vector{tracked})};
   service::Configuration configuration_;
 };
 
@@ -401,6 +410,48 @@ TEST(SeededRecords, SamplesWaitForARecordWhoseTurnComesLate) {
   world.expect_right_records(world.actors[0]);
 }
 
+TEST(SeededRecords, ARecordWhoseSamplesWaitedTooLongSaysSo) {
+  World world(1);
+  world.attacks = {{7, 10'000, {{2s, 9s, {0.6, 0.3, 0.1}}}}};
+  world.actors[0].crowded = {4s, 40s};
+  world.length = 50s;
+  world.run();
+  const std::vector<Json> records = world.actors[0].books.listed();
+  ASSERT_FALSE(records.empty());
+  for (const Json& record : records) {
+    EXPECT_TRUE(record.contains(service::kMissing)) << record;
+  }
+}
+
+TEST(SeededRecords, OneHostsFloodHasOneWholeRecordThoughItsSamplesAreLost) {
+  World world(1);
+  world.tracked = Prefix::parse("192.0.2.7/32");
+  world.usual_per_s = 0;
+  world.attacks = {{7, 10'000, {{2s, 12s, {0.6, 0.3, 0.1}}}}};
+  world.actors[0].crowded = {5s, 40s};
+  world.length = 50s;
+  world.run();
+  const std::vector<Json> records = world.actors[0].books.listed();
+  ASSERT_EQ(records.size(), 1U) << Json(records);
+  EXPECT_EQ(records[0].at("victim"), "192.0.2.7");
+  EXPECT_NEAR(records[0].value("duration_ms", 0), 10'000, 500);
+  EXPECT_NEAR(records[0].at("peak").value("packets_per_s", 0.0), 10'000, 500);
+}
+
+TEST(SeededRecords, ARecordSaysSoIfABusyIngressNoLongerHadTheStartOfItsFlood) {
+  World world(1);
+  world.usual_per_s = 0;
+  world.elsewhere_per_s = 20'000;
+  world.tracked = Prefix::parse("192.0.2.7/32");
+  world.attacks = {{7, 40, {{2s, 9s, {1, 0, 0}}}}};
+  world.limit = 10;
+  world.flags_after = 3s;
+  world.run();
+  const std::vector<Json> records = world.actors[0].books.listed();
+  ASSERT_EQ(records.size(), 1U) << Json(records);
+  EXPECT_TRUE(records[0].contains(service::kMissing)) << records[0];
+}
+
 TEST(SampleBatch, OneThatIsCutShortIsRefusedAndOneOfAnotherEraIsLeftOut) {
   service::BatchWriter writer({3, 1, 1, kZero}, service::kExactTime);
   writer.add({subject_of(Key{0}), kZero - 1s}, flow_record(100, -1s, 0s).samples, {100ms, 8, 8});
@@ -411,7 +462,7 @@ TEST(SampleBatch, OneThatIsCutShortIsRefusedAndOneOfAnotherEraIsLeftOut) {
   }
   EXPECT_THROW(service::read_batches('\6' + bytes.substr(1), service::kExactTime), Error);
   EXPECT_THAT(service::read_batches(bytes, {.basis = ClockBasis::kHosts, .era = 1}), testing::IsEmpty());
-  for (const char* text : {"", "[]", R"({"version": 6})", R"({"version": 7, "era": 0, "wishes": [["x"]]})"}) {
+  for (const char* text : {"", "[]", R"({"version": 6})", R"({"version": 8, "era": 0, "wishes": [["x"]]})"}) {
     EXPECT_THROW(service::read_wishes(text, service::kExactTime, kZero), Error) << text;
   }
 }
