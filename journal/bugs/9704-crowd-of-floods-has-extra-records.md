@@ -24,6 +24,7 @@ The same run on one starved core gave records of 3 s for floods of 6 s, with no 
 - A busy ingress keeps only a thin sample of what is over a second old, so one that learnt of a small flood late no longer had its start. It now says for which time it has too little.
 - A subject of one address has one victim. What the meters or unlisted samples add is now a part of that victim's attack.
 
+With those, 64 records were still short and unmarked, since their first sample came just after the loss. A loss next to a record now marks it too.
 A starved actor still writes its records late: 2,000 took over a minute on two cores shared with other work.
 
 ## Test

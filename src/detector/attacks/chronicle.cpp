@@ -523,11 +523,13 @@ void Chronicle::compare_counts() {
   }
 }
 
+// A flood that seems to begin just after an absence, or to end just before one, may have gone on within it.
 std::vector<std::uint16_t> Chronicle::missing_in(const Extent& extent) const {
   std::vector<std::uint16_t> missing;
   for (const auto& [ingress, absences] : missing_) {
-    if (std::ranges::any_of(
-            absences, [&](const auto& it) { return it.first <= extent.last_over && it.second >= extent.began; })) {
+    if (std::ranges::any_of(absences, [&](const auto& it) {
+          return it.first <= extent.last_over + kStep && it.second >= extent.began - (2 * kStep);
+        })) {
       missing.push_back(ingress);
     }
   }

@@ -233,9 +233,7 @@ std::string SampleSender::pack(const Source& source, Time now) {
     const bool is_unseen = kept.after > stream->sent_until && std::ranges::count_if(samples, [&](const Sample& it) {
                                                                 return it.time <= kept.after;
                                                               }) < kThinSamplesOfFlood;
-    // A flood that seems to begin just after that time may have begun within it.
-    const auto unseen = is_unseen ? std::pair(stream->sent_until, std::min(kept.after + kLongestSlice, kept.until))
-                                  : std::pair(now, now);
+    const auto unseen = is_unseen ? std::pair(stream->sent_until, kept.after) : std::pair(now, now);
     if (std::exchange(stream->must_show, false) || is_last || is_unseen || past != samples.begin()) {
       batch.add({subject, from, is_last, {.stride = stride, .has_gap = kept.after > from}, unseen},
                 {samples.begin(), past}, quota);
