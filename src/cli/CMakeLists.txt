@@ -5,4 +5,4 @@ add_executable(tallycast ${sources})
 tallycast_defaults(tallycast)
 tallycast_by_folder(tallycast)
 target_link_libraries(tallycast PRIVATE tallycast_service tallycast_heap tallycast_process tallycast_bench CLI11::CLI11
-                                        tomlplusplus::tomlplusplus absl::time)
+                                        tomlplusplus::tomlplusplus absl::time csv)

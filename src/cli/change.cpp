@@ -11,6 +11,7 @@
 #include "cli/delivery.hpp"
 #include "cli/followers.hpp"
 #include "cli/own_folders.hpp"
+#include "cli/region_plan.hpp"
 #include "cli/running.hpp"
 #include "cli/text_output.hpp"
 #include "detector/config/configuration.hpp"
@@ -181,6 +182,9 @@ int check(const std::filesystem::path& cluster) {
   std::ignore = Lineage::read(settings.cluster.lineage);
   refuse_clashes(settings);
   require_own_folders(settings.cluster);
+  for (const std::string& warning : weak_places(settings.cluster)) {
+    fmt::print(stderr, "Warning: {}\n", warning);
+  }
   if (!settings.detects()) {
     fmt::print("The configuration is valid, for replicas that embed the library.\n");
     return 0;

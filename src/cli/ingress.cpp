@@ -74,14 +74,24 @@ std::string with_line(const std::string& text, std::size_t replica, const std::s
 
 }  // namespace
 
-NodeName add_ingress(const std::filesystem::path& file, const std::string& name, const std::string& host) {
+NodeName add_ingress(const std::filesystem::path& file, const std::string& name, const std::string& host,
+                     const std::string& region, const std::string& site) {
   const ClusterEdit edit(file);
   require_current(edit.settings());
   const Cluster& cluster = edit.settings().cluster;
   const NodeName added{Role::kReplica, static_cast<std::uint16_t>(cluster.replicas.size())};
-  NodeSpec node{.address = address_for(cluster, host), .takes = usual_intake(cluster), .name = name};
+  NodeSpec node{.address = address_for(cluster, host),
+                .takes = usual_intake(cluster),
+                .name = name,
+                .region = region,
+                .site = site};
   std::string text = fmt::format("{}\n[[replica]]\nname = {}\naddress = {}\n", edit.text(), toml_string(name),
                                  toml_string(node.address));
+  if (region.empty() && !cluster.switches.front().region.empty()) {
+    throw Error("this cluster has regions; say with --region which is the new replica's");
+  }
+  text += region.empty() ? "" : fmt::format("region = {}\n", toml_string(region));
+  text += site.empty() ? "" : fmt::format("site = {}\n", toml_string(site));
   // A program that embeds the library serves no HTTP.
   if (edit.settings().detects()) {
     node.http = node.address;

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "cli/placement.hpp"
+#include "cli/region_plan.hpp"
 #include "detector/config/rules_file.hpp"
 #include "detector/http/certificates.hpp"
 #include "detector/http/http_client.hpp"
@@ -49,6 +49,9 @@ void print_next_steps(const Cluster& cluster, const std::filesystem::path& dir) 
   if (witness_hosts.size() < cluster.witnesses.size()) {
     fmt::print("Warning: witnesses share a host, so losing that host can lose saved totals.\n");
   }
+  for (const std::string& warning : weak_places(cluster)) {
+    fmt::print("Warning: {}\n", warning);
+  }
 }
 
 }  // namespace
@@ -60,7 +63,7 @@ int init(const InitOptions& options) {
                             (dir / kClusterFileName).string()));
   }
   const ingest::PrefixList prefixes = ingest::read_prefix_file(options.deployment.prefixes);
-  const Placement placement = place_nodes(options, prefixes.size());
+  Placement placement = (options.hosts_file.empty() ? place_nodes : place_listed_hosts)(options, prefixes.size());
   DeploymentOptions deployment = options.deployment;
   deployment.shards = placement.shards;
   Cluster cluster = new_cluster(prefixes, deployment);
@@ -70,7 +73,8 @@ int init(const InitOptions& options) {
     for (const std::string& text : placement.hosts.at(role)) {
       // Nodes accept datagrams by source address, so a name is resolved once, here.
       const std::string host = HostPort{text.substr(text.find('=') + 1)}.resolved().host;
-      NodeSpec node{.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++)};
+      NodeSpec node = placement.specs[role].empty() ? NodeSpec() : placement.specs[role].at(nodes.size());
+      node.address = fmt::format("{}:{}", host, options.first_port + ports_used[host]++);
       HostPort::parse(node.address);
       node.http = node.address;
       node.name = role == Role::kReplica ? name_for(text, nodes) : "";

@@ -17,6 +17,9 @@ struct InitOptions {
   /// Stands in for each role that has no list: the first two are switches, the first three witnesses, all replicas.
   std::vector<std::string> hosts;
   std::map<Role, std::vector<std::string>> hosts_by_role;
+  /// In place of those two.
+  std::filesystem::path hosts_file;
+  std::filesystem::path paths_file;
   /// With no prefixes in a tick, no load was given.
   Load load;
   std::uint16_t first_port = kFirstPort;

@@ -39,7 +39,9 @@ void require_room(std::string_view node, double datagrams, double part, const Lo
 Needs needs_of(const Ingresses& ingresses, const Load& load) {
   const auto replicas = static_cast<double>(ingresses.replicas);
   const auto in_tick = static_cast<double>(std::min(load.prefixes_per_tick, ingresses.prefixes));
-  const double updates = replicas * kTicksPerSecond * in_tick / kEntriesInUpdate;
+  const double of_replica = kTicksPerSecond * in_tick / kEntriesInUpdate;
+  const double updates = replicas * of_replica;
+  const double all_updates = updates + (static_cast<double>(ingresses.elsewhere) * of_replica);
   const double signals = replicas * kTicksPerSecond * std::min(in_tick / kEntriesInSignal, kMostSignalFrames);
   const bool takes_sums = ingresses.aggregators > 0;
   const bool is_halved = ingresses.aggregators >= 3 && ingresses.replicas >= Halves::kFewestReplicas;
@@ -52,9 +54,11 @@ Needs needs_of(const Ingresses& ingresses, const Load& load) {
 
   const double usable = kUsedPart * static_cast<double>(load.host_datagrams);
   const double of_switch = kUsedPartOfSwitch * static_cast<double>(load.host_datagrams);
-  Needs needs{.shards = std::max<std::size_t>(1, times(updates, std::min(usable, kEntriesOfShard / kEntriesInUpdate)))};
-  const double fed = takes_sums ? std::min(updates, kMostPages) + (kDigestsOfShard * static_cast<double>(needs.shards))
-                                : updates + (kWays * signals);
+  Needs needs{.shards =
+                  std::max<std::size_t>(1, times(all_updates, std::min(usable, kEntriesOfShard / kEntriesInUpdate)))};
+  const double fed = takes_sums
+                         ? std::min(all_updates, kMostPages) + (kDigestsOfShard * static_cast<double>(needs.shards))
+                         : all_updates + (kWays * signals);
   require_room("each replica", fed, kUsedPart / 2, load);
   // Signals are halved only in pairs of switches.
   needs.switches = 2 * times(static_cast<double>(times(at_switches, of_switch) + 1), 2);

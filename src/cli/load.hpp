@@ -10,8 +10,9 @@ namespace tallycast {
 struct Load {
   /// How many prefixes the average ingress sees in a tick.
   std::size_t prefixes_per_tick = 0;
-  /// What a host carries each way, in datagrams of 1,472 bytes a second.
-  std::size_t host_datagrams = 130'000;
+  /// What a host carries each way, in datagrams of 1,472 bytes a second. This is an ordinary server with 25 Gbit/s, by
+  /// arithmetic and not by measurement. A small virtual machine behind a tunnel carried 130,000.
+  std::size_t host_datagrams = 2'000'000;
 };
 
 /// What is not chosen by the load.
@@ -22,6 +23,8 @@ struct Ingresses {
   /// The hosts on which several replicas have a leaf, and the replicas on those.
   std::size_t crowds = 0;
   std::size_t in_crowds = 0;
+  /// The replicas of other regions. They add to what the witnesses save and to what each replica takes.
+  std::size_t elsewhere = 0;
 };
 
 struct Needs {

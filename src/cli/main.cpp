@@ -181,6 +181,14 @@ class CommandLine {
     add_hosts("--aggregators", init_.hosts_by_role[Role::kAggregator],
               "The aggregators' hosts, or 0 for none [the witnesses' hosts, in a large cluster]");
     add_hosts("--replicas", init_.hosts_by_role[Role::kReplica], "The replicas' hosts, each as HOST or NAME=HOST");
+    CLI::Option* const listed =
+        command
+            .add_option("--hosts-file", init_.hosts_file, "A CSV file of hosts, with their roles, regions and sites")
+            ->type_name("FILE")
+            ->excludes("--hosts", "--switches", "--leaves", "--witnesses", "--aggregators", "--replicas");
+    command.add_option("--paths-file", init_.paths_file, "A CSV file of the round trips between those regions")
+        ->type_name("FILE")
+        ->needs(listed);
     CLI::Option* const load =
         command
             .add_option("--prefixes-per-tick", init_.load.prefixes_per_tick,
@@ -188,7 +196,7 @@ class CommandLine {
             ->check(between(1, kMaxKeys));
     command
         .add_option("--host-datagrams", init_.load.host_datagrams,
-                    "How many datagrams a host can send in a second, and receive [130000]")
+                    "How many datagrams a host can send in a second, and receive [2000000]")
         ->check(between(1000, 100'000'000))
         ->needs(load);
     command.add_option("--port", init_.first_port, "The first port on each host, for UDP and TCP [7400]")
@@ -452,12 +460,15 @@ class CommandLine {
   void add_ingress_changes() {
     CLI::App& group =
         *app_.add_subcommand("ingress", "Add or retire replicas on a running cluster")->require_subcommand(1);
-    CLI::App& add = add_cluster_command(group, "add", "Add a replica",
-                                        [this] { return reload_after(add_ingress(look_.cluster, id_, host_)); });
+    CLI::App& add = add_cluster_command(group, "add", "Add a replica", [this] {
+      return reload_after(add_ingress(look_.cluster, id_, host_, region_, site_));
+    });
     add.add_option("name", id_, "What alerts will call it")->required();
     add.add_option("host", host_, "Where it will run [the host's first free port from 7400]")
         ->required()
         ->type_name("HOST[:PORT]");
+    add.add_option("--region", region_, "Its region, if the cluster has them");
+    add.add_option("--site", site_, "Its site in that region");
     CLI::App& retire = add_cluster_command(group, "retire", "Stop a replica for good, and keep its counts",
                                            [this] { return reload_after(retire_ingress(look_.cluster, id_)); });
     retire.add_option("replica", id_, "Its name or id")->required();
@@ -513,6 +524,8 @@ class CommandLine {
   VariableOptions variable_;
   std::string id_;
   std::string host_;
+  std::string region_;
+  std::string site_;
   std::string role_;
   std::vector<std::uint32_t> topics_;
   std::vector<std::string> prefixes_;

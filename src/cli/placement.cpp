@@ -114,11 +114,12 @@ Hosts set_apart(Placement& placement, const InitOptions& options, const std::map
 }  // namespace
 
 void Placement::connect(Cluster& cluster) const {
+  cluster.paths = paths;
+  if (spreads || (first_tier && cluster.switches.size() > kDefaultSwitches)) {
+    cluster.tuning.spread_over_switches = true;
+  }
   if (!first_tier) {
     return;
-  }
-  if (cluster.switches.size() > kDefaultSwitches) {
-    cluster.tuning.spread_over_switches = true;
   }
   const auto crowds = crowds_of(*this);
   std::vector<std::uint16_t> above;

@@ -16,6 +16,10 @@ struct Placement {
   std::uint16_t shards = 1;
   /// How many leaves feed the others. Empty if no load was given.
   std::optional<std::size_t> first_tier;
+  /// These are for a list of hosts. Each node has its region, its site and its leaf, in the order of `hosts`.
+  std::map<Role, std::vector<NodeSpec>> specs;
+  std::vector<PathSpec> paths;
+  bool spreads = false;
 
   /// Once the cluster has its nodes: spreads them over the switches, and gives each its leaf.
   void connect(Cluster& cluster) const;
