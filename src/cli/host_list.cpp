@@ -21,13 +21,15 @@ using Cells = std::vector<std::string>;
 /// By column. A cell that the file lacks is empty.
 using Row = std::map<std::string, std::string>;
 
-Cells cells_of(absl::string_view line) {
+Cells cells_of(absl::string_view line, char separator) {
   Cells cells;
   const auto add = [](void* text, std::size_t size, void* to) {
     static_cast<Cells*>(to)->emplace_back(absl::StripAsciiWhitespace({static_cast<const char*>(text), size}));
   };
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  csv_set_delim(&parser, separator);
+  csv_set_space_func(&parser, [](unsigned char it) { return static_cast<int>(it == ' '); });
   const bool is_whole = csv_parse(&parser, line.data(), line.size(), add, nullptr, &cells) == line.size() &&
                         csv_fini(&parser, add, nullptr, &cells) == 0;
   csv_free(&parser);
@@ -40,15 +42,35 @@ Cells cells_of(absl::string_view line) {
   return cells;
 }
 
+char separator_in(absl::string_view header) {
+  const std::size_t first = header.find_first_of(",;\t");
+  return first == absl::string_view::npos ? ',' : header[first];
+}
+
+Row row_of(const Cells& cells, const Cells& header, const Cells& needed) {
+  if (cells.size() > header.size()) {
+    throw Error(fmt::format("it has {} cells, and the first row has {}", cells.size(), header.size()));
+  }
+  Row row;
+  for (std::size_t column = 0; column < cells.size(); ++column) {
+    row[header[column]] = cells[column];
+  }
+  for (const std::string& name : needed) {
+    if (row[name].empty()) {
+      throw Error(fmt::format("its {:?} is empty", name));
+    }
+  }
+  return row;
+}
+
 /// A column that is not known may be a known one, misspelt.
 void check_header(const Cells& header, const Cells& needed, const Cells& optional) {
   const auto is_in = [](const Cells& list, const std::string& name) { return std::ranges::count(list, name); };
   for (const std::string& name : header) {
     if (is_in(needed, name) + is_in(optional, name) == 0 || is_in(header, name) > 1) {
-      throw Error(
-          fmt::format("the column {:?} is unknown or repeated. The first row must name the columns, with "
-                      "commas between: {}, and optionally {}",
-                      name, fmt::join(needed, ", "), fmt::join(optional, ", ")));
+      throw Error(fmt::format(
+          "the column {:?} is unknown or repeated. The first row must name the columns: {}, and optionally {}", name,
+          fmt::join(needed, ", "), fmt::join(optional, ", ")));
     }
   }
   for (const std::string& name : needed) {
@@ -61,32 +83,26 @@ void check_header(const Cells& header, const Cells& needed, const Cells& optiona
 void for_rows(const std::filesystem::path& file, const Cells& needed, const Cells& optional, const auto& take) {
   const std::string text = read_text_file(file);
   Cells header;
+  char separator = ',';
   std::size_t rows = 0;
   std::size_t number = 0;
-  for (const absl::string_view line : absl::StrSplit(text, text.find('\n') == std::string::npos ? '\r' : '\n')) try {
+  for (const absl::string_view line : absl::StrSplit(text, text.find('\n') == std::string::npos ? '\r' : '\n')) {
+    try {
       ++number;
-      Cells cells = absl::StartsWith(line, "#") ? Cells() : cells_of(line);
+      separator = header.empty() ? separator_in(line) : separator;
+      Cells cells = absl::StartsWith(line, "#") ? Cells() : cells_of(line, separator);
       if (header.empty() && !cells.empty()) {
         std::ranges::for_each(cells, [](std::string& name) { absl::AsciiStrToLower(&name); });
         check_header(header = std::move(cells), needed, optional);
-      } else if (cells.size() > header.size()) {
-        throw Error(fmt::format("it has {} cells, and the first row has {}", cells.size(), header.size()));
       } else if (!cells.empty()) {
-        Row row;
-        for (std::size_t column = 0; column < cells.size(); ++column) {
-          row[header[column]] = cells[column];
-        }
-        for (const std::string& name : needed) {
-          if (row[name].empty()) {
-            throw Error(fmt::format("its {:?} is empty", name));
-          }
-        }
+        Row row = row_of(cells, header, needed);
         take(row);
         ++rows;
       }
     } catch (const Error& error) {
       throw Error(fmt::format("{}, line {}: {}", file.string(), number, error.what()));
     }
+  }
   if (rows == 0) {
     throw Error(fmt::format("{} has no rows", file.string()));
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <set>
 #include <span>
@@ -102,11 +103,17 @@ Places places_of(const std::vector<ListedHost>& hosts, const std::vector<PathSpe
   return Places(map);
 }
 
+std::vector<RegionId> all_regions(const Places& places) {
+  std::vector<RegionId> all(places.regions());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
 /// The regions in which the mean update reaches its second witness soonest. They differ, if the cores allow that.
 std::array<RegionId, kWitnesses> regions_of_witnesses(const Places& places, const Dealer& dealer) {
   std::vector<RegionId> cores;
   std::vector<std::size_t> replicas;
-  for (RegionId region = 0; region < places.regions(); ++region) {
+  for (const RegionId region : all_regions(places)) {
     cores.insert(cores.end(), std::min(dealer.cores(places.name_of(region)), kWitnesses), region);
     replicas.push_back(dealer.count(Role::kReplica, places.name_of(region)));
   }
@@ -116,7 +123,7 @@ std::array<RegionId, kWitnesses> regions_of_witnesses(const Places& places, cons
   cores.resize(std::max(cores.size(), kWitnesses), cores.front());
   const auto cost = [&](const std::array<RegionId, kWitnesses>& chosen) {
     Duration sum{};
-    for (RegionId from = 0; from < places.regions(); ++from) {
+    for (const RegionId from : all_regions(places)) {
       std::array<Duration, kWitnesses> trips{};
       std::ranges::transform(chosen, trips.begin(), [&](RegionId to) { return places.round_trip(from, to); });
       std::ranges::sort(trips);
@@ -139,7 +146,7 @@ std::array<RegionId, kWitnesses> regions_of_witnesses(const Places& places, cons
 std::map<std::string, Needs> needs_by_region(const Places& places, const Dealer& dealer, Ingresses each,
                                              const Load& load) {
   std::map<std::string, std::size_t> served;
-  for (RegionId region = 0; region < places.regions(); ++region) {
+  for (const RegionId region : all_regions(places)) {
     const std::vector<RegionId> nearest = places.regions_from(region, Role::kSwitch);
     const auto core = std::ranges::find_if(nearest, [&](RegionId it) {
       return dealer.cores(places.name_of(it)) + dealer.count(Role::kSwitch, places.name_of(it)) > 0;
@@ -158,6 +165,21 @@ std::map<std::string, Needs> needs_by_region(const Places& places, const Dealer&
   return needs;
 }
 
+/// If any region has leaves, all do.
+void deal_senders(Dealer& dealer, const std::string& region, const Needs& need, bool has_leaves, const Load& load) {
+  const std::size_t leaves = need.first_tier + need.leaves;
+  dealer.fill(Role::kSwitch, region, need.switches);
+  dealer.fill(Role::kLeaf, region, has_leaves ? std::max(leaves, kDefaultSwitches) : 0);
+  // Witnesses and aggregators mostly receive, so they can share a host with a node that mostly sends.
+  if (need.are_apart &&
+      (dealer.senders(region) < need.switches + leaves || dealer.count(Role::kLeaf, region) < leaves)) {
+    throw Error(
+        fmt::format("this load needs {} switches and {} leaves{}, each on a host of its own. List more core "
+                    "hosts, or give a higher --host-datagrams if they carry over {} a second",
+                    need.switches, leaves, region.empty() ? "" : " in " + region, load.host_datagrams));
+  }
+}
+
 /// Leaves of the first tier feed the region's other leaves, and those its replicas.
 void connect_region(Placement& placement, const std::string& region, std::size_t first_tier) {
   std::vector<std::uint16_t> leaves;
@@ -173,6 +195,27 @@ void connect_region(Placement& placement, const std::string& region, std::size_t
   }
 }
 
+/// Each site, with its region, and each region with no site.
+std::set<std::pair<std::string, std::string>> core_places(const Cluster& cluster) {
+  std::set<std::pair<std::string, std::string>> places;
+  for (const Role role : {Role::kSwitch, Role::kWitness, Role::kAggregator}) {
+    for (const NodeSpec& node : cluster.nodes(role)) {
+      if (!cluster.paths.empty()) {
+        places.emplace(node.region, "");
+      }
+      if (!node.site.empty()) {
+        places.emplace(node.region, node.site);
+      }
+    }
+  }
+  return places;
+}
+
+std::string name_of_place(const std::string& region, const std::string& site) {
+  const std::string within = region.empty() ? "" : " in " + region;
+  return site.empty() ? "the region " + region : "the site " + site + within;
+}
+
 }  // namespace
 
 Placement place_listed_hosts(const InitOptions& options, std::size_t prefixes) {
@@ -186,17 +229,7 @@ Placement place_listed_hosts(const InitOptions& options, std::size_t prefixes) {
   const bool has_leaves = std::ranges::any_of(needs, [](const auto& it) { return it.second.leaves > 0; });
   std::size_t shards = 1;
   for (const auto& [region, need] : needs) {
-    const std::size_t leaves = need.first_tier + need.leaves;
-    dealer.fill(Role::kSwitch, region, need.switches);
-    dealer.fill(Role::kLeaf, region, has_leaves ? std::max(leaves, kDefaultSwitches) : 0);
-    // Witnesses and aggregators mostly receive, so they can share a host with a node that mostly sends.
-    if (need.are_apart &&
-        (dealer.senders(region) < need.switches + leaves || dealer.count(Role::kLeaf, region) < leaves)) {
-      throw Error(
-          fmt::format("this load needs {} switches and {} leaves{}, each on a host of its own. List more core "
-                      "hosts, or give a higher --host-datagrams if they carry over {} a second",
-                      need.switches, leaves, region.empty() ? "" : " in " + region, options.load.host_datagrams));
-    }
+    deal_senders(dealer, region, need, has_leaves, options.load);
     shards = std::max(shards, need.shards);
   }
   const std::size_t listed = dealer.of(Role::kWitness).size();
@@ -230,26 +263,12 @@ Placement place_listed_hosts(const InitOptions& options, std::size_t prefixes) {
 }
 
 std::vector<std::string> weak_places(const Cluster& cluster) {
-  // A region has no site.
-  std::set<std::pair<std::string, std::string>> places;
-  for (const Role role : {Role::kSwitch, Role::kWitness, Role::kAggregator}) {
-    for (const NodeSpec& node : cluster.nodes(role)) {
-      if (!cluster.paths.empty()) {
-        places.emplace(node.region, "");
-      }
-      if (!node.site.empty()) {
-        places.emplace(node.region, node.site);
-      }
-    }
-  }
   std::vector<std::string> warnings;
-  for (const auto& place : places) {
+  for (const auto& place : core_places(cluster)) {
     const auto is_there = [&](const NodeSpec& node) {
       return node.region == place.first && (place.second.empty() || node.site == place.second);
     };
-    const std::string name = place.second.empty()  ? "the region " + place.first
-                             : place.first.empty() ? "the site " + place.second
-                                                   : fmt::format("the site {} in {}", place.second, place.first);
+    const std::string name = name_of_place(place.first, place.second);
     for (std::size_t first = 0; first < cluster.witnesses.size(); first += kWitnesses) {
       if (std::ranges::count_if(std::span(cluster.witnesses).subspan(first, kWitnesses), is_there) > 1) {
         warnings.push_back(

@@ -135,14 +135,14 @@ def test_check_names_the_region_whose_loss_would_stop_saving(listed, tmp_path):
 
 def test_a_list_from_a_spreadsheet_gives_the_same_cluster(listed):
     saved = '\ufeffHost,Role,Region,\r\n,,,\r\n"127.4.0.1","Core, Ingress", East ,\r\n127.4.0.2,core,east\r\n'
-    cluster = listed(saved + "127.4.0.3,core ingress,WEST,\r\n\r\n", PATH)
+    cluster = listed(saved + "127.4.0.3,core ingress,WEST,\r\n\r\n", PATH.replace(",", ";"))
     assert [(host_of(it), it["region"]) for it in cluster["replica"]] == [("127.4.0.1", "east"), ("127.4.0.3", "west")]
 
 
 @pytest.mark.parametrize(
     "hosts_text, paths_text, complaint",
     [
-        (THREE.replace(",", ";"), PATH, "with commas between"),
+        ("Our hosts\n" + THREE, PATH, "The first row must name the columns"),
         (THREE.replace("region", "regoin"), PATH, 'line 1: the column "regoin"'),
         (THREE.replace("core,", "hub,"), PATH, 'line 3: the role "hub"'),
         (THREE + "127.4.0.1,,east", PATH, "line 5: 127.4.0.1 is listed twice"),
