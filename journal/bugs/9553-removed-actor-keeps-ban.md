@@ -1,6 +1,6 @@
 # 9553. An actor that is removed while it is cut off keeps a ban after a confirmed unban
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,9 +17,11 @@ The roll call asks the actors of the present rules. The one that was removed has
 
 ## Fix
 
-None is simple. To wait for former actors would leave no unban confirmed after a host has died for good, which is what the removal is for. To have an actor without a grant withdraw its bans was [rejected](../grants.md).
-What would do is for `apply` to refuse to remove an actor that does not answer, unless the operator states that its host or its BGP session is down. The manual says to shut that session first.
+To wait for former actors would leave no unban confirmed after a host has died for good, which is what the removal is for. To have an actor without a grant withdraw its bans was [rejected](../grants.md).
+So `apply` and `reload` refuse to remove an actor that does not answer, unless `--actor-is-down` names it. A refused connection is not enough, since that actor could start again by its old rules while it is cut off.
+The same holds for an actor that is retired, for all actors when the rules lose their outputs, and for one that is given another address while its old host is silent.
+`apply` exits with 4, and names it, if it answered at first and then did not confirm the revision. An operator who edits each host's files and restarts the nodes passes no such check.
 
 ## Test
 
-tests/open/cases/bans/removed_actor_keeps_ban.py
+`test_an_actor_that_does_not_answer_leaves_only_on_the_operators_word` failed before. No test cuts an actor off between the two calls.

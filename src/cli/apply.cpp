@@ -6,6 +6,7 @@
 #include <future>
 #include <map>
 
+#include "cli/actor_removal.hpp"
 #include "cli/clashes.hpp"
 #include "cli/delivery.hpp"
 #include "cli/difference.hpp"
@@ -106,10 +107,11 @@ class Change {
     }
     survey_ = survey.get();
     present_ = present_.merged(survey_.revision);
-    shown_ = present_.is_applied() ? present_ : first_files();
+    shown_ = present_.is_applied() ? present_ : own_texts(settings_.cluster, survey_);
     make_next();
     try_out(settings_.cluster, survey_.nodes);
     try_out_at_old_addresses();
+    removal_ = ActorRemoval(settings_, shown_, options.actors_down);
   }
 
   void print() const {
@@ -186,17 +188,6 @@ class Change {
     present_ = Revision::decode(service::unescaped(plan_.at("present")));
   }
 
-  /// What stands for the cluster's texts until something has been applied. A replica has the rules too.
-  [[nodiscard]] Revision first_files() const {
-    const auto best =
-        std::ranges::max_element(survey_.nodes, {}, [](NodeName it) { return it.role == Role::kReplica; });
-    const Json own =
-        best == survey_.nodes.end()
-            ? Json::object()
-            : service::Client(settings_.cluster).ask(*best, {.path = applying::kOwnTexts, .timeout = kNodeLimit}).body;
-    return {{}, own.value("cluster", ""), own.value("rules", "")};
-  }
-
   void make_next() {
     Revision::Parts next = revision_from(settings_, present_);
     next.id.generation = std::max(next.id.generation, plan_.value("generation", std::uint64_t{0}));
@@ -255,7 +246,7 @@ class Change {
       missing.insert(missing.end(), std::ranges::count(missing, behind) == 0 ? 1 : 0, behind);
     }
     Remarks problems;
-    bool is_in_force = delivery.failure.empty();
+    bool is_in_force = true;
     for (std::size_t i = 0; i < survey_.nodes.size(); ++i) {
       const Json& answer = delivery.answers[i].body;
       for (const std::string& problem : answer.value("problems", std::vector<std::string>())) {
@@ -275,8 +266,11 @@ class Change {
     }
     fmt::print("Applied as revision {}, which {} of {} nodes have.{}\n", next_.id().number, all - missing.size(), all,
                text_of(problems, settings_.cluster));
-    if (!delivery.failure.empty()) {
-      fmt::print(stderr, "tallycast: {}\n", delivery.failure);
+    for (const std::string& failure : {delivery.failure, removal_.failure(settings_, saved)}) {
+      if (!failure.empty()) {
+        fmt::print(stderr, "tallycast: {}\n", failure);
+        is_in_force = false;
+      }
     }
     return is_in_force ? 0 : kNotInForce;
   }
@@ -293,6 +287,7 @@ class Change {
   Revision next_;
   bool revokes_ = false;
   Remarks restarts_;
+  ActorRemoval removal_;
 };
 
 }  // namespace

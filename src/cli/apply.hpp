@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
+#include <vector>
 
 namespace tallycast::cli {
 
@@ -17,6 +19,8 @@ struct ApplyOptions {
   /// is off because two such revisions can fork, and an old folder can then give a starting node a revoked token. Turn
   /// it on only during such an outage. See journal/one-configuration.md.
   bool without_witnesses = false;
+  /// The ids or names of actors whose hosts or BGP sessions are down, so that they may leave without answering.
+  std::vector<std::string> actors_down;
 };
 
 /// Returns the exit status.

@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "cli/apply.hpp"
+#include "cli/actor_removal.hpp"
 #include "cli/clashes.hpp"
 #include "cli/delivery.hpp"
 #include "cli/followers.hpp"
@@ -220,7 +220,8 @@ int check(const std::filesystem::path& cluster) {
   return 0;
 }
 
-int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused, bool without_witnesses) {
+int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused,
+           const ApplyOptions& options) {
   const Settings settings = Settings::load(cluster);
   // The nodes would only ask for a restart.
   require_own_folders(settings.cluster);
@@ -228,11 +229,16 @@ int reload(const std::filesystem::path& cluster, std::optional<service::NodeName
   const Survey survey = Survey::of(settings);
   const service::FolderNote note = service::FolderNote::read(settings);
   if (!survey.revision.is_applied() && !note.revision.is_applied()) {
+    if (settings.detects()) {
+      std::ignore = ActorRemoval(settings, own_texts(settings.cluster, survey), options.actors_down);
+    }
     const Reloaded reloaded = reload_nodes(settings, loaded, excused);
-    return revoke_unlisted(settings, survey, reloaded.has_these_tokens, without_witnesses) && reloaded.is_whole ? 0 : 1;
+    return revoke_unlisted(settings, survey, reloaded.has_these_tokens, options.without_witnesses) && reloaded.is_whole
+               ? 0
+               : 1;
   }
   const bool is_applied = survey.revision.digest() == settings.as_revision().digest() && note.owed.empty();
-  const int status = is_applied && !without_witnesses ? 0 : apply(cluster, {.without_witnesses = without_witnesses});
+  const int status = is_applied && !options.without_witnesses ? 0 : apply(cluster, options);
   return reload_nodes(settings, loaded, excused).is_whole ? status : 1;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/apply.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/prefixes/prefix_table.hpp"
 
@@ -15,9 +16,9 @@ namespace tallycast::cli {
 int check(const std::filesystem::path& cluster);
 
 /// Has every node read its files again, and revokes the tokens that these lack. In a cluster that has a revision, it
-/// first applies any change. The node `excused` need not be running. See ApplyOptions for the last.
+/// first applies any change. The node `excused` need not be running.
 int reload(const std::filesystem::path& cluster, std::optional<service::NodeName> excused = {},
-           bool without_witnesses = false);
+           const ApplyOptions& options = {});
 
 /// Those on the command line, and those in the prefix file `list` if there is one.
 ingest::PrefixList named_prefixes(const std::vector<std::string>& prefixes, const std::filesystem::path& list);

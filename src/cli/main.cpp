@@ -347,10 +347,14 @@ class CommandLine {
         ->type_name("REVISION");
     applying.add_flag("--dry-run", apply_.dry_run, "Only show the difference, and what would be refused");
     CLI::App& reloading = add_cluster_command(app_, "reload", "Have every node read its own host's files again",
-                                              [this] { return reload(look_.cluster, {}, apply_.without_witnesses); });
+                                              [this] { return reload(look_.cluster, {}, apply_); });
     const std::string outage = "While the witnesses are down, go straight to the nodes, and let those take tokens";
     applying.add_flag("--without-witnesses", apply_.without_witnesses, outage)->excludes("--prefixes");
     reloading.add_flag("--without-witnesses", apply_.without_witnesses, outage);
+    for (CLI::App* const command : {&applying, &reloading}) {
+      command->add_option("--actor-is-down", apply_.actors_down, "Remove this actor, whose host or BGP is down")
+          ->type_name("REPLICA");
+    }
     CLI::App& resharding = add_cluster_command(app_, "reshard", "Change the number of shards of a stopped cluster",
                                                [this] { return reshard(look_.cluster, reshard_); });
     resharding.add_option("--shards", reshard_.shards, "The new number")->required()->check(between(1, kMaxShards));

@@ -1,0 +1,103 @@
+#include "cli/actor_removal.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <memory>
+
+#include "detector/config/rules_file.hpp"
+#include "detector/node/apply/apply_api.hpp"
+
+namespace tallycast::cli {
+namespace {
+
+constexpr Duration kActorAnswers = std::chrono::seconds(5);
+
+/// Files that differ too much from the running ones are refused for that, elsewhere.
+service::Settings running_settings(const service::Settings& files, const service::Revision& before) try {
+  return files.with(std::make_shared<const service::Revision>(service::RevisionId{.number = 1}, before.cluster(), ""));
+} catch (const Error&) {
+  return files;
+}
+
+/// None if the rules only watch, or are not known.
+std::vector<std::uint16_t> actors_of(const service::Settings& settings, std::string_view rules) try {
+  const act::ActionConfig actions =
+      service::RulesFile::parse(settings, rules, service::RulesFile::Origin::kApplied).actions;
+  return actions.watch_only() ? std::vector<std::uint16_t>() : actions.actors_in(settings.cluster);
+} catch (const Error&) {
+  return {};
+}
+
+}  // namespace
+
+ActorRemoval::ActorRemoval(const service::Settings& files, const service::Revision& before,
+                           std::span<const std::string> down) {
+  if (before.rules().empty()) {
+    return;
+  }
+  const service::Settings old = running_settings(files, before);
+  cluster_ = old.cluster;
+  std::vector<std::uint16_t> actors = actors_of(old, before.rules());
+  for (const std::string& name : down) {
+    std::erase(actors, service::NodeName::find(cluster_, Role::kReplica, name).id);
+  }
+  const std::vector<std::uint16_t> staying = actors_of(files, files.as_revision().rules());
+  std::vector<service::NodeName> asked;
+  for (const std::uint16_t id : actors) {
+    const service::NodeName actor{Role::kReplica, id};
+    if (std::ranges::count(staying, id) == 0) {
+      asked.push_back(leaving_.emplace_back(actor));
+    } else if (actor.in(cluster_).http != actor.in(files.cluster).http && !is_stopped(actor.in(cluster_))) {
+      asked.push_back(actor);
+    }
+  }
+  const std::vector<service::Answer> answers =
+      service::Client(cluster_).ask_all(asked, {.path = "/v1/status", .timeout = kActorAnswers});
+  for (std::size_t i = 0; i < asked.size(); ++i) {
+    if (!answers[i].ok()) {
+      throw Error(fmt::format(
+          "{} is an actor that does not answer, and your routers could keep its bans after every unban. Bring it "
+          "back first. Or, once its host is down or you have shut its BGP sessions, add --actor-is-down {}",
+          asked[i].in_full(cluster_), asked[i].id));
+    }
+  }
+}
+
+std::string ActorRemoval::failure(const service::Settings& files, const service::Revision& revision) const {
+  if (leaving_.empty()) {
+    return "";
+  }
+  const std::vector<service::Answer> answers =
+      service::give_revision(service::Client(cluster_), leaving_, revision, kActorAnswers);
+  std::vector<service::NodeName> unconfirmed;
+  for (std::size_t i = 0; i < leaving_.size(); ++i) {
+    const service::NodeName actor = leaving_[i];
+    // A retired replica stops when it has the revision.
+    const bool is_retired = actor.id >= files.cluster.replicas.size() || actor.in(files.cluster).retired;
+    if (is_retired ? answers[i].status == 0 && !is_stopped(actor.in(cluster_))
+                   : !answers[i].ok() || !answers[i].body.value("in_force", true)) {
+      unconfirmed.push_back(actor);
+    }
+  }
+  return unconfirmed.empty() ? ""
+                             : fmt::format(
+                                   "{} may still announce bans as an actor, and unbans no longer wait for it. "
+                                   "Shut its BGP sessions until it runs by this revision",
+                                   service::list(unconfirmed, cluster_));
+}
+
+service::Revision own_texts(const Cluster& cluster, const Survey& survey) {
+  // A node with a full routing table and a busy host is slow to answer.
+  constexpr Duration kLimit = std::chrono::seconds(30);
+  const auto best =
+      std::ranges::max_element(survey.nodes, {}, [](service::NodeName it) { return it.role == Role::kReplica; });
+  const service::Json own =
+      best == survey.nodes.end()
+          ? service::Json::object()
+          : service::Client(cluster).ask(*best, {.path = service::apply_calls::kOwnTexts, .timeout = kLimit}).body;
+  return {{}, own.value("cluster", ""), own.value("rules", "")};
+}
+
+}  // namespace tallycast::cli
