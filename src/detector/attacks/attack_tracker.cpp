@@ -206,6 +206,9 @@ act::BanRules AttackTracker::ban_rules() const {
 
 void AttackTracker::follow_configuration() {
   if (auto latest = host_.configuration(); latest != configuration_) {
+    if (configuration_ && configuration_->rules.digest != latest->rules.digest) {
+      past_rules_.note_replaced(configuration_->rules.policy, configuration_->rules.actions, Clock::now());
+    }
     configuration_ = std::move(latest);
     for (Case& attack : std::views::values(cases_)) {
       apply_terms(attack);
@@ -251,7 +254,8 @@ void AttackTracker::enter_host(Case& attack, Time now) {
   const RateLimit needed{terms.allowance.limit, terms.allowance.period};
   for (act::Conviction& conviction : act::convictions_by(attack.alert, host_.metered(attack.latest_alert), now)) {
     // A proof under a limit that has changed since is only a reading.
-    conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed;
+    conviction.is_proof = conviction.is_proof && attack.alert.proof()->passed == needed &&
+                          past_rules_.allow(conviction, attack.alert.rule, *configuration_->table);
     conviction.findings = findings_of(attack);
     if (conviction.is_proof) {
       note_conviction(attack, conviction.prefix);
@@ -285,7 +289,6 @@ void AttackTracker::apply_terms(Case& attack) {
     recorder_.set_terms(alert.subject(), tracked, is_allowed ? unlimited : *terms);
   }
   if (terms && attack.inquiry) {
-    attack.bans_from = terms->may_ban && !attack.inquiry->terms().may_ban ? Clock::now() : attack.bans_from;
     attack.inquiry->set_terms(*terms);
   } else if (terms) {
     attack.inquiry.emplace(tracked, *terms, alert);
@@ -437,11 +440,12 @@ void AttackTracker::enter_floods(Case& attack, std::span<const act::Conviction> 
 void AttackTracker::conclude(Case& attack, const act::Inquiry::Look& look) {
   act::Inquiry& inquiry = *attack.inquiry;
   std::vector<act::Conviction> convictions = inquiry.judge(look);
-  std::erase_if(convictions, [&](const act::Conviction& it) {
-    return it.last_over < attack.bans_from || is_of_other_limit(it.prefix, attack.alert);
-  });
-  for (const act::Conviction& conviction : convictions) {
-    note_conviction(attack, conviction.prefix);
+  std::erase_if(convictions, [&](const act::Conviction& it) { return is_of_other_limit(it.prefix, attack.alert); });
+  for (act::Conviction& conviction : convictions) {
+    conviction.is_proof = past_rules_.allow(conviction, attack.alert.rule, *configuration_->table);
+    if (conviction.is_proof) {
+      note_conviction(attack, conviction.prefix);
+    }
     attack.last_proved =
         std::max(attack.last_proved, std::optional(conviction.lasting ? look.now : conviction.last_over));
   }

@@ -23,6 +23,7 @@
 #include "detector/attacks/sample_pusher.hpp"
 #include "detector/config/configuration.hpp"
 #include "detector/proof/ban_rules.hpp"
+#include "detector/proof/past_rules.hpp"
 
 namespace tallycast::service {
 
@@ -85,8 +86,6 @@ class AttackTracker {
     std::optional<Time> last_proved;
     /// When the actions must next be told of a sum's alert, or of what the meters say of a host.
     std::optional<Time> verdict_due;
-    /// Rules forbade its bans until then, so a flood that had ended by then gets none.
-    Time bans_from = Time::min();
   };
 
   void run();
@@ -127,6 +126,7 @@ class AttackTracker {
   act::Actions* actions_;
   HistoryKeeper* keeper_;
   Time started_ = Clock::now();
+  act::PastRules past_rules_{started_};
   // The thread's own.
   std::shared_ptr<const Configuration> configuration_;
   SampleFeed feed_;

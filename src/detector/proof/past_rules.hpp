@@ -1,0 +1,35 @@
+// The rules that an actor has lately had. It has no I/O and no clock.
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "detector/proof/ban_rules.hpp"
+#include "detector/proof/verdict.hpp"
+
+namespace tallycast::act {
+
+/// A proof can come long after its traffic. It starts a ban only if the rules of that traffic's time allowed one too.
+class PastRules {
+ public:
+  /// Of the rules before `start` nothing is known, so a flood that had ended by then gets no ban.
+  explicit PastRules(Time start) : known_from_(start) {}
+
+  /// These have been in force until now.
+  void note_replaced(Policy policy, ActionConfig config, Time now);
+  /// `group` is that of a flood on a sum.
+  [[nodiscard]] bool allow(const Conviction& flood, const std::string& group, const ingest::PrefixTable& table) const;
+
+ private:
+  struct Past {
+    Policy policy;
+    ActionConfig config;
+    Time until;
+  };
+
+  Time known_from_;
+  /// Oldest first.
+  std::deque<Past> past_;
+};
+
+}  // namespace tallycast::act
