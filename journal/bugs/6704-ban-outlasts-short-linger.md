@@ -1,6 +1,6 @@
 # 6704. A ban outlasts its linger under flow records, or after an actor's death
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,12 +16,8 @@ P11 ends a ban `linger_ms` after its flood. Under flow records a ban lasts for t
 
 ## Fix
 
-None has been tried. The grace could count from the last proof and not from the linger's end, so that any linger of over 3 s holds it. Until a router's next record is due, a flood that has ended looks like one that goes on. That wait could shrink from two intervals towards one, but no further without lifting bans during their floods.
+The grace went when [bans became leases](../bans-as-leases.md), as in bug 3037. A linger that is shorter than the wait for the next flow record is now refused, along with that of bug 9552. See [what holds a ban](../what-holds-a-ban.md#the-least-linger).
 
 ## Test
 
-tests/open/cases/doubts/ban_outlasts_linger_after_kill.py, the script of bug 3037, shows the case of a dead actor. The case of flow records has no test.
-
-## Since bans are leases
-
-The grace is gone, as in bug 3037. What is left is that under flow records a lease ends no sooner than its next record is due, even where `linger_ms` is shorter. The manual says so, but `check` does not yet refuse such a linger. See [bans as leases](../bans-as-leases.md).
+`test_a_linger_that_an_input_cannot_honour_is_refused` failed before. `Leased.ABanEndsOnTimeWhicheverActorsDieOrPauseAsItsFloodEnds` has the dead actor.

@@ -1,6 +1,6 @@
 # 9552. A ban with a short linger lapses when its router falls silent
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -17,9 +17,8 @@ An ingress counts as heard until it says that it is blind, which it does only af
 
 ## Fix
 
-None was built. `check` could refuse such a linger, along with that of [bug 6704](6704-ban-outlasts-short-linger.md). Or a lease could last at least as long as its ingresses take to notice silence, as it already waits for the next flow record.
-The manual states the rule for now.
+A stated linger that is too short for an input is refused, and the default is as long as each ingress needs. See [what holds a ban](../what-holds-a-ban.md#the-least-linger).
 
 ## Test
 
-tests/open/cases/bans/ban_lapses_before_silence_shows.py
+`test_a_linger_that_an_input_cannot_honour_is_refused` failed before. `test_the_least_linger_outlasts_a_router_that_falls_silent` and `Leased.TheDefaultLingerIsLongerOnlyThroughAnIngressThatNeedsIt` judge the bans.

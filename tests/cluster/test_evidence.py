@@ -300,7 +300,7 @@ def parsed_records(packets, rate=4096):
 
 def test_a_sparsely_sampled_flood_is_one_attack_of_a_known_kind(exporting, log):
     # Such a short hold ends the alert between one proof and the next.
-    cluster, exporter = exporting(log.rules("pps = 50000\nhold_ms = 20", "linger_ms = 0"))
+    cluster, exporter = exporting(log.rules("pps = 50000\nhold_ms = 20", "linger_ms = 4000"))
     replica = cluster.replicas[0]
     flows = {to(VICTIM): 200_000}
     with exporter.running(flows, 4096, encode=parsed_records):

@@ -4,9 +4,9 @@ import socket
 import time
 
 import pytest
-from harness import eventually, sflow_datagram
+from harness import eventually, router_tables, sflow_datagram
 from packets import Agent
-from test_evidence import LAST, VICTIM, calm, exporting, log, to  # noqa: F401
+from test_evidence import LAST, NET, VICTIM, calm, exporting, log, to  # noqa: F401
 from test_standing_bans_slow import listed
 
 LIMIT = "pps = 2000\nwindow_ms = 100\nhold_ms = 500"
@@ -61,3 +61,24 @@ def test_a_ban_waits_while_most_datagrams_are_lost(exporting, log):  # noqa: F81
         assert listed(cluster) == {f"{VICTIM}/32": False}
         exporter.send = send
         eventually(log.named, "unban")
+
+
+def test_a_linger_that_an_input_cannot_honour_is_refused(up, tmp_path, log):  # noqa: F811
+    cluster = up(replicas=1, prefixes=[NET], rules=log.rules(LIMIT, "linger_ms = 5000"))
+    plain = cluster.file.read_text()
+    for keys, least in [({"silent_after_ms": 60_000}, 62_500), ({"sends": "flows", "timeout_ms": 10_000}, 33_500)]:
+        tables = router_tables(0, ("127.0.0.2", 6343), **keys)
+        cluster.file.write_text(plain + tables.replace("sflow = ", "ipfix = " if "sends" in keys else "sflow = "))
+        for command in [("check",), ("apply",), ("replica", "--id", 0)]:
+            assert f"needs {least} ms" in cluster.run(*command, status=1).stderr
+    for linger in ("linger_ms = 33500", ""):
+        (tmp_path / "rules.toml").write_text(log.rules(LIMIT, linger))
+        cluster.run("check")
+
+
+def test_the_least_linger_outlasts_a_router_that_falls_silent(exporting, log):  # noqa: F811
+    cluster, exporter = exporting(log.rules(LIMIT, "linger_ms = 4000"))
+    with exporter.running({to(VICTIM): 20_000}, 10):
+        eventually(log.named)
+    time.sleep(6)
+    assert listed(cluster) == {f"{VICTIM}/32": False}

@@ -17,7 +17,7 @@ def listed(cluster, replica=0):
 def test_a_renamed_group_keeps_the_ban_of_a_flood_that_takes_long_to_prove(exporting, tmp_path, log):  # noqa: F811
     def rules(name):
         group = f'[[group]]\nname = "{name}"\nprefixes = ["{NET}"]\nhost_pps = 1000\nwindow_ms = 200\n'
-        return log.rules("pps = 1000000", "confirm_ms = 10000\nlinger_ms = 3000", group)
+        return log.rules("pps = 1000000", "confirm_ms = 10000\nlinger_ms = 4000", group)
 
     cluster, exporter = exporting(rules("acme"))
     flows = {to(VICTIM): 1500}
@@ -33,13 +33,13 @@ def test_a_renamed_group_keeps_the_ban_of_a_flood_that_takes_long_to_prove(expor
 
 @pytest.mark.parametrize("limit", ["pps", "host_pps"])
 def test_a_ban_waits_for_its_own_ingress_and_for_no_other_replica(exporting, log, limit):  # noqa: F811
-    cluster, exporter = exporting(log.rules(f"{limit} = 500\nwindow_ms = 200", "linger_ms = 1500"))
+    cluster, exporter = exporting(log.rules(f"{limit} = 500\nwindow_ms = 200", "linger_ms = 4000"))
     flows = {to(VICTIM): 2000}
     with exporter.running(flows, 1):
         eventually(log.named)
         cluster.replicas[3].pause()
         eventually(lambda: listed(cluster) == {f"{VICTIM}/32": False})
-        time.sleep(2)
+        time.sleep(4.5)
         assert "an alert, unconfirmed" in cluster.run("bans").stdout
         cluster.replicas[3].send(signal.SIGCONT)
         eventually(lambda: listed(cluster) == {f"{VICTIM}/32": True})

@@ -63,7 +63,7 @@ def flooding(sample, prefix):
 @pytest.mark.parametrize("shards", [1, 2])
 def test_an_accepted_loss_ends_no_ban_and_no_count_at_an_added_prefix(up, outputs, shards, aggregators):  # noqa: F811
     shape = ("--spare-keys", 2, "--shards", shards, "--aggregators", aggregators)
-    cluster = up(*shape, replicas=3, rules=outputs.rules("linger_ms = 1500\nactors = [0, 1]"))
+    cluster = up(*shape, replicas=3, rules=outputs.rules("linger_ms = 4000\nactors = [0, 1]"))
     ingress, other, dead = cluster.replicas
     lost = cluster.witnesses[:2]
     added = NEW[1:3]

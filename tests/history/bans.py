@@ -78,8 +78,8 @@ class Hearing:
             t0 = max(t0, until)
         return heard + max(t1 - t0, 0)
 
-    def past_linger(self, prefix: str, flood_ended: float, t: float) -> float:
-        return self.between(prefix, flood_ended, t) - CONFIRM_S - LINGER_S
+    def past_linger(self, prefix: str, flood_ended: float, t: float, linger_s: int = LINGER_S) -> float:
+        return self.between(prefix, flood_ended, t) - CONFIRM_S - linger_s
 
 
 def sightings(history: History) -> Iterator[tuple[str, float, float, str]]:

@@ -8,7 +8,7 @@ import operation_checks
 from bans import SLACK_S, Hearing
 from exactness import Finding
 from operation_checks import may_be_last
-from record import CONFIRM_S, PACKET_BYTES, Event, History
+from record import FLOWS_LINGER_S, CONFIRM_S, PACKET_BYTES, Event, History
 from report import print_findings, spread_ms, tally
 
 PROOF_S = CONFIRM_S / 3  # No flood has more than three times its limit.
@@ -33,7 +33,7 @@ def check_watches(history: History) -> Iterator[Finding]:
                 yield Finding("P11 no proof", t0, f"{prefix} is banned {where}")
             elif diverted != bans[prefix]["bans"][prefix]:
                 yield Finding("P11 response", t0, f"{prefix} is {'diverted' if diverted else 'dropped'} {where}")
-            elif hearing.past_linger(prefix, bans[prefix]["t1"], t0) > SLACK_S:
+            elif hearing.past_linger(prefix, bans[prefix]["t1"], t0, FLOWS_LINGER_S) > SLACK_S:
                 yield Finding("P11 ban ends", t0, f"{prefix} is still banned {where}", "late")
 
 

@@ -22,7 +22,7 @@ from cluster import FIRST_IPFIX_PORT, Node
 from feature_checks import report, shortfall
 from operators import Operators, host
 from probes import some
-from record import Event
+from record import FLOWS_LINGER_S, Event
 from run import record_and_check
 from traffic import Worker
 
@@ -48,9 +48,10 @@ class Administrators(Operators):
         self.latest = {"edition": 0, "revision": 0}
         self.at_desk = asyncio.Lock()
         self.rules = re.sub("allow = .*", waves.detect_keys(), (options.dir / "rules.toml").read_text())
+        self.rules = re.sub("linger_ms = .*", f"linger_ms = {FLOWS_LINGER_S * 1000}", self.rules)
         text = re.sub("rules_file = .*", 'rules_file = "rules.toml"', self.file.read_text())
         # These routers have no traffic here. As silent ones, they would keep every ban unconfirmed.
-        text = re.sub("^agent = .*", r"\g<0>\nsilent_after_ms = 3600000", text, flags=re.MULTILINE)
+        text = text.replace('border_ports = "all"', "border_ports = []")
         for node in self.replicas:
             listener = f'ipfix = "127.0.0.1:{FIRST_IPFIX_PORT + node.id}"'
             text += f"[[input]]\nreplicas = [{node.id}]\n{listener}\n"

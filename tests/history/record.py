@@ -26,7 +26,7 @@ PACKET_BYTES = 100  # Of every packet of the crowd, a spray or a flood.
 # The rules.
 HOLD_S = 0.5
 CONFIRM_S = 1
-LINGER_S = 1
+LINGER_S, FLOWS_LINGER_S = 4, 7  # The least that sFlow allows, and the routers of the features.
 ALLOWED_KEY = CROWD_KEY + 1
 
 

@@ -30,7 +30,7 @@ pps = 20000
 hold_ms = 500
 [actions]
 actors = [0, 1, 2]
-linger_ms = 2000
+linger_ms = 4000
 [actions.exabgp]
 pipe = "/mnt/commands"
 max_announcements = 1000

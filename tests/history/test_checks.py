@@ -307,7 +307,7 @@ CASES: dict[str, tuple[str, list[Callable[[Events], None]]]] = {
     ),
     "a confirmed unban is undone": ("breach P11 order stands", orders((True, 504), (False, 200))),
     "a refused ban takes effect": ("breach P11 order stands", orders((True, 503))),
-    "a ban outlasts its linger": ("late P11 ban ends", [add("bans", bans(47, 1))]),
+    "a ban outlasts its linger": ("late P11 ban ends", [add("bans", bans(50, 1))]),
     "the victim is not banned": ("late P11 victim is banned", [change("bans", prefixes=[])]),
     "one shard makes another stale": ("late shards apart", [change("other_shard", fresh=False)]),
     "it stays weakened": ("late P10 recovers", [change("recovery", answers=[detection("cuts", fresh=True)])]),

@@ -25,7 +25,7 @@ void Coordinator::configure(Rules rules, Time now) {
     lessor_.doubt_floods(now);
   }
   rules_ = std::move(rules);
-  lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger});
+  lessor_.configure({rules_.judge, rules_.describe, rules_.config.linger, rules_.config.longer_lingers});
   const bool was_actor = crew_.is_actor();
   crew_.configure(rules_.actors, rules_.config.takeover, now);
   if (crew_.is_actor() && !was_actor) {

@@ -27,7 +27,7 @@ Carriers Carriers::of(std::span<const IngressShare> shares, const std::set<std::
 }
 
 bool Carriers::include_any(const std::set<std::uint16_t>& others) const {
-  return std::ranges::any_of(others, [this](std::uint16_t it) { return ingresses.contains(it) != are_all_but; });
+  return std::ranges::any_of(others, [this](std::uint16_t it) { return include(it); });
 }
 
 void Leases::append(Leases more) {

@@ -176,7 +176,11 @@ void Lessor::refuse(std::string sentence, Time now) {
 
 // Nothing hides the flood of a sum, so its line ends with its alert.
 Time Lessor::end_of(const Remedy& remedy, const Draft& draft, Time now) const {
-  return std::max({draft.flood.last_over + (remedy.target.prefix ? rules_.linger : Duration()), draft.least_end,
+  Duration linger = rules_.linger;
+  for (const auto& [ingress, longer] : rules_.longer_lingers) {
+    linger = draft.flood.carriers.include(ingress) ? std::max(linger, longer) : linger;
+  }
+  return std::max({draft.flood.last_over + (remedy.target.prefix ? linger : Duration()), draft.least_end,
                    draft.lasts_until > now ? now + kLead : Time::min()});
 }
 

@@ -25,6 +25,8 @@ class Lessor {
     /// The JSON of a verdict's alert.
     std::function<std::string(const Verdict&)> describe;
     Duration linger{};
+    /// As ActionConfig's.
+    std::map<std::uint16_t, Duration> longer_lingers;
   };
   /// What the actor knows at one step.
   struct Turn {

@@ -109,7 +109,11 @@ bool Coordinator::follows_orders() const {
 }
 
 void Coordinator::drop_old_orders(Time now) {
-  Time oldest_proof = now - rules_.config.linger - kLongestUnconfirmed - kLatestProof;
+  Duration linger = rules_.config.linger;
+  for (const auto& [ingress, longer] : rules_.config.longer_lingers) {
+    linger = std::max(linger, longer);
+  }
+  Time oldest_proof = now - linger - kLongestUnconfirmed - kLatestProof;
   const ExemptionEnds& exemptions = plan(now).exemption_ends;
   for (const Lease& lease : board_.leases()) {
     if (lease.flood.proved_from < oldest_proof && exemptions.voids(lease)) {

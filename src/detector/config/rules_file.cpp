@@ -4,6 +4,7 @@
 
 #include "detector/alerts/detector.hpp"
 #include "detector/alerts/rule_table.hpp"
+#include "detector/config/lingers.hpp"
 #include "detector/config/prefix_fields.hpp"
 #include "detector/config/provable_limits.hpp"
 #include "detector/config/replica_fields.hpp"
@@ -103,6 +104,29 @@ void read_exabgp(Section section, act::ExabgpConfig& exabgp) {
   section.finish();
 }
 
+/// A linger that is stated holds exactly, or is refused.
+void fit_linger(const Section& section, const Settings& settings, RulesFile::Origin origin, RulesFile& rules) {
+  act::ActionConfig& actions = rules.actions;
+  LeastLinger longest;
+  for (const auto& [ingress, least] : least_lingers(settings)) {
+    if (least.span > actions.linger) {
+      actions.longer_lingers[ingress] = least.span;
+      longest = least.span > longest.span ? least : longest;
+    }
+  }
+  if (actions.longer_lingers.empty() || actions.watch_only() || !section.has("linger_ms")) {
+    return;
+  }
+  const auto ms = std::chrono::ceil<std::chrono::milliseconds>(longest.span).count();
+  if (origin == RulesFile::Origin::kNew) {
+    section.fail("linger_ms", fmt::format("is too short for {}, which needs {} ms to show that a flood has ended, and "
+                                          "that it has not fallen silent. Write at least that, or leave linger_ms out",
+                                          longest.input, ms));
+  }
+  rules.amendments.insert(
+      fmt::format("a linger_ms that is too short for {}, and run with {} for its floods", longest.input, ms));
+}
+
 void read_actions(Section section, const Cluster& cluster, act::ActionConfig& actions) {
   section.read("json_lines", actions.json_lines);
   section.read("json_lines", actions.json_lines_text);
@@ -138,6 +162,7 @@ RulesFile RulesFile::parse(const Settings& settings, std::string_view text, Orig
   top.require_version(kVersion);
   read_detect(top.table("detect"), origin, rules);
   read_actions(top.table("actions"), settings.cluster, rules.actions);
+  fit_linger(top.table("actions"), settings, origin, rules);
   read_responses(top, rules.actions.exabgp);
   std::vector<act::Group> groups;
   for (Section& group : top.tables("group")) {

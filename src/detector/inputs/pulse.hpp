@@ -15,6 +15,8 @@ namespace tallycast::ingest {
 /// Follows something that should keep happening, at whatever pace it has.
 class Pulse {
  public:
+  static constexpr Duration kLeastPatience = std::chrono::milliseconds(1500);
+
   /// The first call starts the wait for the first beat.
   void begin(Time now) { last_ = last_.value_or(now); }
 
@@ -35,7 +37,7 @@ class Pulse {
  private:
   /// With random arrivals, one gap in nine million is 16 times the mean. sFlow exporters may hold samples for 1 s.
   [[nodiscard]] Duration patience() const {
-    return std::clamp<Duration>(16 * mean_gap_, std::chrono::milliseconds(1500), std::chrono::minutes(2));
+    return std::clamp<Duration>(16 * mean_gap_, kLeastPatience, std::chrono::minutes(2));
   }
 
   std::optional<Time> last_;

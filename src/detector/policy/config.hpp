@@ -64,6 +64,8 @@ struct ActionConfig {
   Duration confirm = std::chrono::seconds(1);
   /// How long a ban outlasts its flood. A blackhole hides the attack, so this sets how often it is let in again.
   Duration linger = std::chrono::seconds(60);
+  /// By ingress, for the floods of those whose inputs need more.
+  std::map<std::uint16_t, Duration> longer_lingers;
   /// The paths as the rules file has them, which is the same on hosts that keep it in different folders.
   std::string script_text;
   std::string json_lines_text;

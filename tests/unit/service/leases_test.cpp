@@ -116,6 +116,31 @@ TEST_F(Leased, OnlyItsOwnIngressesHoldABan) {
   }
 }
 
+TEST_F(Leased, TheDefaultLingerIsLongerOnlyThroughAnIngressThatNeedsIt) {
+  ingest::Routers declared;
+  declared.add(
+      {.name = "slow", .owner = 2, .silent_after = 77s, .measuring = {.sends = ingest::Sends::kFlows, .timeout = 60s}});
+  routers = std::make_shared<const ingest::Routers>(declared);
+  states_linger = false;
+  load("");
+  flood({.victim = victim(7), .ingress = 1});
+  expect_end_after(60s);
+  flood({.victim = victim(8), .ingress = 2});
+  expect_end_after(183'500ms);
+}
+
+TEST_F(Leased, AShortLingerThatWasAppliedEarlierOpensAndIsReported) {
+  ingest::Routers declared;
+  declared.add({.name = "quiet", .owner = 0, .silent_after = 30s});
+  service::Settings node{.rules_file = "rules.toml", .routers = std::make_shared<const ingest::Routers>(declared)};
+  node.cluster.replicas.resize(1);
+  const std::string text = "version = 1\n[actions]\nlinger_ms = 5000\njson_lines = '/lines'\n";
+  EXPECT_THROW(service::RulesFile::parse(node, text), Error);
+  const auto file = service::RulesFile::parse(node, text, service::RulesFile::Origin::kApplied);
+  EXPECT_EQ(file.actions.longer_lingers.at(0), 32'500ms);
+  EXPECT_THAT(file.amendments, testing::ElementsAre(HasSubstr("the exporter quiet, and run with 32500")));
+}
+
 TEST_F(Leased, OneActorThatHearsIsEnoughToEndABanEverywhere) {
   set_linger(3s);
   flood({victim(7)});

@@ -27,12 +27,13 @@ class RuledWorld : public World {
 
   /// `groups` and `detect` are parts of the file. Its response "scrub" diverts a prefix of `length`.
   void load(std::string_view groups, std::string_view detect = "pps = 1000") {
-    service::Settings node{.rules_file = "rules.toml"};
+    service::Settings node{.rules_file = "rules.toml", .routers = routers};
     node.cluster.replicas.resize(3);
     const std::string text = fmt::format(
-        "version = 1\n[detect]\n{}\n[actions]\nlinger_ms = {}\nconfirm_ms = {}\nactors = [{}]\n[actions.exabgp]\n{}\n"
+        "version = 1\n[detect]\n{}\n[actions]\n{}linger_ms = {}\nconfirm_ms = {}\nactors = [{}]\n[actions.exabgp]\n{}\n"
         "[[response]]\nname = 'scrub'\nannounce_length_v4 = {}\nnext_hop_v4 = '192.0.2.9'\n{}",
-        detect, linger / 1ms, confirm / 1ms, fmt::join(chosen, ", "), acts ? "pipe = '/pipe'" : "", length, groups);
+        detect, states_linger ? "" : "#", linger / 1ms, confirm / 1ms, fmt::join(chosen, ", "),
+        acts ? "pipe = '/pipe'" : "", length, groups);
     const service::RulesFile file = service::RulesFile::parse(node, text);
     settings_ = std::make_shared<const ActionSettings>(
         ActionSettings{file.actions, file.policy, table, node.cluster, text, 20ms});
@@ -108,6 +109,8 @@ class RuledWorld : public World {
   }
 
   Duration linger = 600s;
+  bool states_linger = true;
+  std::shared_ptr<const ingest::Routers> routers = std::make_shared<const ingest::Routers>();
   Duration confirm = 1s;
   unsigned length = 24;
   std::shared_ptr<const ingest::PrefixTable> table = table_of({"10.0.0.0/24", "10.0.1.0/24", "10.0.2.0/24"});
