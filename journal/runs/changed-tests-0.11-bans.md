@@ -1,6 +1,6 @@
-# Tests that changed with the least linger
+# Tests of bans that changed
 
-A linger that an input cannot honour is now refused, so these tests could no longer start. None demands less of a ban, measured from its linger.
+A linger that an input cannot honour is now refused, so most of these tests could no longer start. None demands less of a ban, measured from its linger.
 
 | test | change |
 | --- | --- |
@@ -8,6 +8,7 @@ A linger that an input cannot honour is now refused, so these tests could no lon
 | `test_a_ban_waits_for_its_own_ingress_and_for_no_other_replica` | The linger is 4 s, not 1.5, and the wait that must outlast it is 4.5 s, not 2. |
 | `test_a_sparsely_sampled_flood_is_one_attack_of_a_known_kind` | The linger is 4 s, not 0. A gap of under 4 s between proofs no longer shows as an unban, but still as a second attack. |
 | tests/cluster/test_unread_keys.py | The linger is 4 s, not 1.5. |
-| tests/history | The linger is 4 s, not 1 or 2, and 7 s with flow records. The slack after it is the same. The features' idle routers have no border ports, in place of an hour's `silent_after_ms`. |
+| `test_an_unban_holds_when_a_dead_actor_is_replaced_by_another_replica` | Its reload names the dead actor with `--actor-is-down`. |
+| tests/history | The linger is 4 s, not 1 or 2, and 7 s with flow records. The slack after it is the same, and the doctored records are later by as much. The features' idle routers have no border ports, in place of an hour's `silent_after_ms`. |
 
 The scripts of bugs 9552, 9553, 9604 and 9652 left tests/open for tests/cluster/test_lingers.py and test_changed_rules.py.

@@ -215,7 +215,7 @@ def test_an_unban_holds_when_a_dead_actor_is_replaced_by_another_replica(site, o
         time.sleep(HIDDEN_S)
         cluster.replicas[0].stop()
         (tmp_path / "rules.toml").write_text(out.rules("actors = [3]"))
-        cluster.run("reload", status=1)
+        cluster.run("reload", "--actor-is-down", 0, status=1)
         eventually(lambda: "192.0.2.7" in cluster.run("attacks").stdout)
         time.sleep(3)
         assert out.told() == UNBANNED
