@@ -118,6 +118,7 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     note_loss(*source, welcome, was_known, now);
     source->heard = now;
     rumour_.merge(welcome.rumour);
+    rumoured_at_ = welcome.epoch != Epoch{} ? now : rumoured_at_;
     if (welcome.epoch == Epoch{}) {
       note_relayed(welcome.unheard, now);
       return;

@@ -73,7 +73,7 @@ class FastLink {
   /// Adds to what its Hellos tell, and gives the whole if a switch answers.
   std::optional<Rumour> exchange(const Rumour& own, Time now) {
     rumour_.merge(own);
-    return hears_a_switch(now) ? std::optional(rumour_) : std::nullopt;
+    return now - rumoured_at_ <= timers::kFastSilence ? std::optional(rumour_) : std::nullopt;
   }
   /// As in FastWelcome.
   [[nodiscard]] std::uint16_t unheard(Time now) const;
@@ -153,6 +153,8 @@ class FastLink {
   std::uint64_t run_;
   std::uint16_t feeds_ = kNoFeed;
   Rumour rumour_;
+  /// When a switch last told it. A source is taken to answer before it has, and across a pause.
+  Time rumoured_at_ = kLongAgo;
   /// Core by core, and its own pair first.
   std::vector<Source> switches_;
   /// Nearest first. It takes rates from the first so many, and signals through them.
