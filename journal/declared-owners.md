@@ -36,7 +36,7 @@ An `[[exporter]]` names the owner, so a replica that is not named keeps nothing.
 - A datagram that only another replica got is no longer added to the totals. The owner reports it as missed.
 - A router that turns raises no alert for about 2 s.
 - A clean stop passes routers on only if they have a standby.
-- An owner that was forced away while it was cut off from everybody signals again from the healing until its next read of the table, so rates can be doubled for that round trip.
+- An owner with no witnesses must learn [by the fast lane](rival-owners.md) that it has lost a router.
 - Anyone who can reach a listener can make its ingress blind by one well-formed header, since that is how an undeclared router shows.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 # 4408. A replica that returns with an old folder doubles the totals, and causes a false flag
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -33,6 +33,6 @@ Counts enter the totals only under a grant that the witnesses have confirmed wit
 
 The folder has no list of routers any more. A replica that starts takes the newest revision that any node shows it, and flags only the routers of which that makes it the owner. tests/cluster/test_old_owner.py runs the steps above, and judges the total and the flags.
 
-One form remains. The replica has a revision from before the move, reaches a switch, and reaches neither two witnesses nor any node that has the newer one. It then knows just what a true owner that is cut off knows, which must flag. So the router's rate doubles until it hears one of them. Its samples prove no ban, and enter no total.
+One form remained until 0.11.0. The replica has a revision from before the move, reaches a switch, and reaches neither two witnesses nor any node that has the newer one. Another model reproduced it: 0.7 of the limit was flagged. It needs no old folder, only a replica that was down during the move.
 
-Another model reproduced that form, with tests/open/cases/routers/old_revision_flags.py: 0.7 of the limit is flagged. It needs no old folder, only a replica that was down during the move. Keeping such a replica from flagging would also blind a true owner, so it stays open.
+That was held to have no fix, since the replica seemed to know just what a true owner that is cut off knows. But the two owners meet in a meter, so [the fast lane can tell it](../rival-owners.md). `test_one_that_missed_the_move_and_reaches_only_switches_raises_no_false_flag` judges the flags, and fails on 0.10.0. `Owners.OneThatMissedAMoveAndStartsWithOnlySwitchesDoublesNoRate` and the tests after it count each packet's signals.

@@ -42,14 +42,16 @@ class ExporterGate {
     [[nodiscard]] bool is_counted_here() const {
       return state == State::kHolder || state == State::kForcing || (state == State::kUnknown && is_declared);
     }
-    /// A holder that is no longer declared may have been forced away, unless it has just heard that it has not.
+    /// A holder that is no longer declared, or has a rival, may have lost it, unless it has just heard that it has not.
     [[nodiscard]] bool signals(Time time) const {
-      return is_counted_here() && (is_declared || time < confirmed + kGrantLasts);
+      return is_counted_here() && ((is_declared && !is_rivalled) || time < confirmed + kGrantLasts);
     }
 
     State state = State::kUnknown;
     /// This replica is the declared owner, or a standby to which that has lent it.
     bool is_declared = false;
+    /// By the fast lane's word, another replica may be signalling it.
+    bool is_rivalled = false;
     /// When it began to wait for the router.
     Time expected;
     std::optional<Time> heard;
@@ -62,6 +64,7 @@ class ExporterGate {
   /// For each datagram. `is_crowded` says that too many are kept, in all gates together.
   Ticket hear(const Arrived& datagram, bool is_crowded);
   void declare(bool is_here, Time now);
+  void set_rivalled(bool is_rivalled) { standing_.is_rivalled = is_rivalled; }
 
   /// The witnesses named this replica as the holder when it asked. `cut` is the previous holder's, given once.
   void hold(const std::optional<Cut>& cut, Time asked);

@@ -10,6 +10,7 @@
 
 #include "detector/config/log.hpp"
 #include "runtime/api/control_register.hpp"
+#include "runtime/api/rumour.hpp"
 #include "runtime/os/thread.hpp"
 
 namespace tallycast::service {
@@ -21,8 +22,15 @@ using ingest::ExporterGates;
 
 constexpr Duration kStopPoll = 10ms;
 constexpr Duration kFencePoll = 500ms;
+constexpr Duration kRumourPoll = 100ms;
 /// A stop waits no longer for what it can do without. An heir that hears the router asks sooner.
 constexpr Duration kCourtesy = 5s;
+
+void sleep_unless_stopped(const std::stop_token& stop, Duration length) {
+  std::mutex unused;
+  std::unique_lock lock(unused);
+  std::condition_variable_any().wait_for(lock, stop, length, [] { return false; });
+}
 
 }  // namespace
 
@@ -30,7 +38,7 @@ ExporterOwners::ExporterOwners(const Settings& settings, std::uint16_t id, Repli
     : id_(id), shards_(settings.cluster.shards), replica_(&replica), inputs_(&inputs) {}
 
 void ExporterOwners::poll() try {
-  if (threads_.size() == shards_ || !inputs_->has_routers()) {
+  if (threads_.size() > shards_ || !inputs_->has_routers()) {
     return;
   }
   if (threads_.empty()) {
@@ -46,6 +54,7 @@ void ExporterOwners::poll() try {
     const auto shard = static_cast<std::uint8_t>(threads_.size());
     threads_.push_back(start_thread([this, shard](const std::stop_token& stop) { watch_fence(shard, stop); }));
   }
+  threads_.push_back(start_thread([this](const std::stop_token& stop) { watch_rivals(stop); }));
 } catch (const std::system_error& error) {
   const std::scoped_lock lock(mutex_);
   known_.error = fmt::format("this replica cannot start a thread ({})", error.what());
@@ -104,17 +113,27 @@ void ExporterOwners::find_old_owners() {
   known_.old_owners.swap(found);
 }
 
+// The other threads wait for the witnesses just when this is needed.
+void ExporterOwners::watch_rivals(const std::stop_token& stop) {
+  for (Rumour told; !stop.stop_requested();) {
+    const std::optional<Rumour> heard = exchange_rumour(*replica_, told);
+    with_gates([&](ExporterGates& gates, RevisionId revision, Time now) {
+      told = ownership_->rivals().turn(heard, gates, revision, now);
+    });
+    // Its signals count from a switch's first answer on.
+    sleep_unless_stopped(stop, heard ? kRumourPoll : kRumourPoll / 10);
+  }
+}
+
 void ExporterOwners::watch_fence(std::uint8_t shard, const std::stop_token& stop) {
   FenceWatch fence(register_of(*replica_, shard), id_);
-  std::condition_variable_any never;
-  std::mutex unused;
-  for (std::unique_lock lock(unused); !stop.stop_requested();) {
+  while (!stop.stop_requested()) {
     std::optional<GrantBasis> basis;
     with_gates([&](ExporterGates&, RevisionId, Time) { basis = ownership_->basis(); });
     if (const Time asked = Clock::now(); basis && fence.allows(*basis)) {
       with_gates([&](ExporterGates& gates, RevisionId, Time) { ownership_->renew(gates, *basis, asked); });
     }
-    never.wait_for(lock, stop, kFencePoll, [] { return false; });
+    sleep_unless_stopped(stop, kFencePoll);
   }
 }
 

@@ -101,6 +101,9 @@ bool Ownership::step(Time now) {
       follow(router, gate, revision >= table_.revision, {now, time});
     });
     gates.note_answer(now);
+    const auto is_overdue = [time](Time since) { return time - since > kHolderAnswers - ingest::kGrantLasts; };
+    rivals_.note_table(table_.revision,
+                       is_forcing_ || std::ranges::any_of(std::views::values(heir_since_), is_overdue));
   });
   if (!is_forcing_) {
     fenced_.reset();

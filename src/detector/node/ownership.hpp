@@ -12,6 +12,7 @@
 #include "detector/inputs/exporter_gate.hpp"
 #include "detector/node/grant_fence.hpp"
 #include "detector/node/owner_table.hpp"
+#include "detector/node/rivals.hpp"
 
 namespace tallycast::service {
 
@@ -51,6 +52,8 @@ class Ownership {
   [[nodiscard]] std::optional<GrantBasis> basis() const { return basis_; }
   /// Also within with_gates(), once a fence has allowed that basis.
   void renew(ingest::ExporterGates& gates, const GrantBasis& basis, Time asked) const;
+  /// Also within with_gates().
+  [[nodiscard]] Rivals& rivals() { return rivals_; }
   /// How long the next step may wait.
   [[nodiscard]] Duration rest() const { return rest_; }
   /// As of the last step that was answered.
@@ -73,6 +76,7 @@ class Ownership {
   std::uint16_t id_;
   std::vector<ControlRegister*> shards_;
   Host* host_;
+  Rivals rivals_{id_};
   Cell cell_;
   OwnerTable table_;
   std::optional<GrantBasis> basis_;

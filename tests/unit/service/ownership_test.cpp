@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <span>
+
 #include "router_world.hpp"
 
 namespace tallycast::service::owners_test {
@@ -24,6 +26,12 @@ class Owners : public testing::Test, public World {
           << (packet.sent - packets.front().sent) / 1ms << " ms:" << packet.story;
     }
     return kStep * counted(0);
+  }
+  /// Over the next while, the meters must have each packet once.
+  void expect_each_signalled_once(Duration length) {
+    const std::size_t first = packets.size();
+    run(length);
+    EXPECT_THAT(std::span(packets).subspan(first), testing::Each(testing::Field(&Packet::signalled, 1)));
   }
   State state(std::uint16_t id) { return nodes[id].state_of(router().declared); }
   void cut_off(std::uint16_t id, Way way = Way::kDown) { nodes[id].ways[0].state = nodes[id].ways[1].state = way; }
@@ -353,6 +361,87 @@ TEST_F(Owners, AHolderThatMissedARestoreOfTheTableLosesItsGrant) {
   const Time lapsed = now;
   run(10s);
   EXPECT_EQ(counted(1, lapsed), 10s / kStep);
+}
+
+TEST_F(Owners, OneThatMissedAMoveAndStartsWithOnlySwitchesDoublesNoRate) {
+  router().sends_to = {0, 1};
+  nodes[0].kill();
+  cut_off(0);
+  move(1);
+  run(30s);
+  nodes[0].start();
+  expect_each_signalled_once(10s);
+  set_witnesses(Way::kDown);
+  expect_each_signalled_once(10s);
+}
+
+TEST_F(Owners, NorDoesOneThatRanThroughTheMoveWhetherOrNotItHeardTheSwitches) {
+  router().sends_to = {0, 1};
+  for (const std::uint16_t old : {0, 1}) {
+    cut_off(old);
+    nodes[old].hears_switches = old == 0;
+    move(1 - old);
+    run(30s);
+    nodes[old].hears_switches = true;
+    expect_each_signalled_once(10s);
+    cut_off(old, Way::kUp);
+    run(5s);
+  }
+  EXPECT_TRUE(std::ranges::all_of(packets, [](const Packet& packet) { return packet.signalled <= 1; }));
+}
+
+TEST_F(Owners, NorDoesOneThatStartsWithNoWitnessesWhileItsStandbyHasTheRouter) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  run(1s);
+  nodes[0].stop(5s);
+  run(10s);
+  set_witnesses(Way::kDown);
+  nodes[0].start();
+  expect_each_signalled_once(10s);
+  nodes[1].kill();
+  run(3s);
+  expect_each_signalled_once(10s);
+}
+
+TEST_F(Owners, NorDoesAStandbyThatIsCutOffWhileTheOwnerTakesTheRouterBack) {
+  router().sends_to = {0, 1};
+  router().declared.standby = 1;
+  apply();
+  run(1s);
+  nodes[0].stop(5s);
+  run(10s);
+  cut_off(1);
+  expect_each_signalled_once(10s);
+  nodes[0].start();
+  run(10s);
+  expect_each_signalled_once(10s);
+  EXPECT_TRUE(std::ranges::all_of(packets, [](const Packet& packet) { return packet.signalled <= 1; }));
+}
+
+TEST_F(Owners, WitnessesThatFailDuringAForcingLeaveTheNewOwnerFlagging) {
+  router().sends_to = {0, 1};
+  nodes[0].kill();
+  move(1);
+  run(9s);
+  EXPECT_EQ(state(1), State::kForcing);
+  set_witnesses(Way::kDown);
+  expect_each_signalled_once(10s);
+}
+
+TEST_F(Owners, ATrueOwnerThatStartsWithNoWitnessesFlagsWhateverMovedBefore) {
+  router().sends_to = {0, 1};
+  move(1);
+  run(10s);
+  nodes[1].kill();
+  move(0);
+  run(30s);
+  set_witnesses(Way::kDown);
+  nodes[0].kill();
+  nodes[0].start();
+  run(600ms);
+  expect_each_signalled_once(10s);
 }
 
 TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {

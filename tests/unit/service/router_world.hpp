@@ -116,8 +116,13 @@ struct Router {
 
 class Node final : public Ownership::Host {
  public:
-  Node(std::uint16_t id, std::array<MemoryRegister, 2>& shards, std::vector<Packet>& packets, const Time& now)
-      : ways{WayToWitnesses(shards[0]), WayToWitnesses(shards[1])}, id_(id), packets_(&packets), now_(&now) {}
+  Node(std::uint16_t id, std::array<MemoryRegister, 2>& shards, std::vector<Packet>& packets, Rumour& lane,
+       const Time& now)
+      : ways{WayToWitnesses(shards[0]), WayToWitnesses(shards[1])},
+        id_(id),
+        packets_(&packets),
+        lane_(&lane),
+        now_(&now) {}
 
   void start() {
     if (!ownership) {
@@ -126,6 +131,7 @@ class Node final : public Ownership::Host {
       fence_.emplace(ways[1], id_);
       is_stopping = false;
       stops_.reset();
+      told_ = {};
       gates.declare(routers_, id_, true, *now_);
     }
   }
@@ -171,6 +177,9 @@ class Node final : public Ownership::Host {
     if (!ownership) {
       return;
     }
+    lane_->merge(hears_switches ? told_ : Rumour{});
+    told_ =
+        ownership->rivals().turn(hears_switches ? std::optional(*lane_) : std::nullopt, gates, {1, revision_}, *now_);
     is_stopping = is_stopping || (stops_ && *now_ >= *stops_);
     if (is_stopping) {
       ownership->begin_to_stop();
@@ -216,6 +225,7 @@ class Node final : public Ownership::Host {
   Duration skew{};
   /// How long a revision takes to reach it.
   Duration lag{};
+  bool hears_switches = true;
   bool is_paused = false;
   bool is_stopping = false;
 
@@ -241,7 +251,7 @@ class Node final : public Ownership::Host {
     packet.story += fmt::format(" At {}, replica {} in state {} heard number {} of stream {} of router {}.",
                                 arrival.time_since_epoch() / 1ms, id_, raw(state), datagram.mark.number,
                                 datagram.mark.stream, router->name);
-    packet.signalled += ticket.signals && ticket.is_timed ? 1 : 0;
+    packet.signalled += ticket.signals && ticket.is_timed && hears_switches ? 1 : 0;
     packet.is_owed = packet.is_owed || state == State::kForcing ||
                      (state == State::kHolder && (ticket.kept || ticket.fate != Fate::kOthers));
     if (ticket.kept) {
@@ -253,6 +263,8 @@ class Node final : public Ownership::Host {
 
   std::uint16_t id_;
   std::vector<Packet>* packets_;
+  Rumour* lane_;
+  Rumour told_;
   const Time* now_;
   std::shared_ptr<const ingest::Routers> routers_;
   std::uint64_t revision_ = 0;
@@ -276,7 +288,7 @@ class World {
     }
     apply();
     for (std::uint16_t id = 0; id < kReplicas; ++id) {
-      nodes.emplace_back(id, shards, packets, now).take(revisions_.back().second, 1);
+      nodes.emplace_back(id, shards, packets, lane, now).take(revisions_.back().second, 1);
       nodes.back().start();
     }
   }
@@ -326,6 +338,8 @@ class World {
   Time now{10'000s};
   std::array<MemoryRegister, 2> shards;
   std::vector<Packet> packets;
+  /// As the switches have it.
+  Rumour lane;
   std::deque<Node> nodes;
   std::vector<Router> routers;
   /// The further delay of a datagram to a replica. Empty if it is lost.
