@@ -1,6 +1,6 @@
 # 9402. A replica that starts under an overloaded input and starved cores is not ready
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ Read in the code, and not traced. The thread that reads the inputs holds one loc
 
 ## Fix
 
-None yet. The lock should be fair. CI no longer runs that benchmark beside recorded runs, which hides the trigger and does not end the bug.
+The lock is a `FairMutex`, which threads get in the order in which they asked. So another thread waits for one pull at most, and the reader no longer leaves a gap. It can now be held up by a waiter that has no core, as it always could by a holder that has none.
 
 ## Test
 
-The project has none.
+`FairMutex.AllWhoWaitGetItInTurnBeforeItsHolderDoesAgain` fails with a `std::mutex`. The starved replica itself was not reproduced.

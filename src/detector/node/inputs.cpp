@@ -26,7 +26,7 @@ namespace {
 
 /// While traffic flows, the thread wakes this often and no more.
 constexpr Duration kPullInterval = std::chrono::milliseconds(1);
-/// It spends at most one part in so many on snapshots. Under overload it leaves the lock to others for as long.
+/// It spends at most one part in so many on snapshots.
 constexpr int kSmallPart = 32;
 /// With no traffic, sources are pulled so that they notice their silence.
 constexpr Duration kIdleInterval = std::chrono::milliseconds(100);
@@ -336,8 +336,7 @@ void Inputs::run(const std::stop_token& stop) {
         due = std::min(due, source->due());
       }
     }
-    const Duration took = std::min(Clock::now() - began, kIdleInterval);
-    std::this_thread::sleep_for(std::max(kPullInterval - took, took / kSmallPart));
+    std::this_thread::sleep_for(began + kPullInterval - Clock::now());
     const timespec patience{.tv_nsec = std::max(due - Clock::now(), Duration::zero()).count()};
     if (eventfd_t wakes = 0;
         !is_last && ::ppoll(waits.data(), waits.size(), &patience, nullptr) > 0 && waits[0].revents != 0) {

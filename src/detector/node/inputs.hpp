@@ -25,6 +25,7 @@
 #include "detector/node/template_store.hpp"
 #include "runtime/api/targets.hpp"
 #include "runtime/os/descriptor.hpp"
+#include "runtime/os/fair_mutex.hpp"
 #include "tallycast/rates.hpp"
 #include "tallycast/replica.hpp"
 
@@ -148,13 +149,13 @@ class Inputs {
   Time takeovers_end_;
   bool is_stopped_ = false;
 
-  /// Held for each pull, and to change what follows.
-  mutable std::mutex mutex_;
+  /// Held for each pull, and to change what follows. Under overload the thread asks for it again at once.
+  mutable FairMutex mutex_;
   std::vector<std::unique_ptr<ingest::Source>> sources_;
   std::condition_variable_any asked_;
   /// The thread clears it at its next turn.
   bool is_closing_ = false;
-  std::condition_variable turned_;
+  std::condition_variable_any turned_;
   /// While two interfaces have come to overlap, the interfaces' sources are null, and this says why.
   std::string overlap_;
   /// By place: why a source is null otherwise.

@@ -1,8 +1,9 @@
 // A lock for a thread that would otherwise take it again before anybody else has woken.
 #pragma once
 
-#include <atomic>
+#include <condition_variable>
 #include <cstdint>
+#include <mutex>
 
 namespace tallycast {
 
@@ -10,19 +11,21 @@ namespace tallycast {
 class FairMutex {
  public:
   void lock() {
-    const std::uint32_t ticket = next_++;
-    for (std::uint32_t served = served_; served != ticket; served = served_) {
-      served_.wait(served);
-    }
+    std::unique_lock held(mutex_);
+    const std::uint64_t ticket = next_++;
+    turned_.wait(held, [&] { return served_ == ticket; });
   }
   void unlock() {
+    const std::scoped_lock held(mutex_);
     ++served_;
-    served_.notify_all();
+    turned_.notify_all();
   }
 
  private:
-  std::atomic<std::uint32_t> next_ = 0;
-  std::atomic<std::uint32_t> served_ = 0;
+  std::mutex mutex_;
+  std::condition_variable turned_;
+  std::uint64_t next_ = 0;
+  std::uint64_t served_ = 0;
 };
 
 }  // namespace tallycast
