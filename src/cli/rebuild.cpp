@@ -1,6 +1,7 @@
 #include "cli/rebuild.hpp"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <set>
@@ -173,6 +174,25 @@ void Rebuild::lock_witnesses() {
   }
 }
 
+// The names that a killed command chose cannot be worked out: it may have had other shards, or another numbering.
+void Rebuild::remove_leftovers() const {
+  const auto remove_in = [](const fs::path& folder, const std::string& start, const std::string& rest) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+      const std::string name = entry.path().filename();
+      if (name.starts_with(start) && ::fnmatch(rest.c_str(), name.substr(start.size()).c_str(), 0) == 0) {
+        fs::remove_all(entry.path());
+      }
+    }
+  };
+  // What replace_file() had begun to write.
+  remove_in(home_.path(), draft().filename(), ".[0-9]*.new");
+  remove_in(home_.path(), file_.filename(), ".before-*.[0-9]*.new");
+  remove_in(home_.path(), "prefixes-", "[0-9]*.packed.[0-9]*.new");
+  for (const Folder& witness : witnesses_) {
+    remove_in(absolute(witness.path()).parent_path(), "witness-", scratch_of("[0-9]*-of-[0-9]*"));
+  }
+}
+
 void Rebuild::require_stopped() const {
   const auto settings = service::Settings::load(file_);
   refuse_answering_nodes(settings);
@@ -193,12 +213,6 @@ void Rebuild::write_draft() {
     next_ = load_cluster(draft());
     if (std::ranges::none_of(next_.witnesses, is_taken)) {
       return;
-    }
-    // A command that was killed while it put its folders in place has left the rest of them.
-    for (const NodeSpec& witness : next_.witnesses) {
-      if (const fs::path left = scratch_of(folder_of(witness)); std::ranges::count(scratch_, left) == 0) {
-        fs::remove_all(left);
-      }
     }
   }
 }
@@ -238,14 +252,8 @@ Cluster Rebuild::make_target(const Ancestor& parent) {
 }
 
 std::uint64_t Rebuild::build(const MovePlan& plan, const Fill& fill) {
-  // A command that was killed may have left a draft half written, and folders to work in.
-  for (const fs::directory_entry& entry : fs::directory_iterator(home_.path())) {
-    if (entry.path().filename().string().starts_with(draft().filename().string()) ||
-        entry.path() == scratch_of(entry.path().parent_path() / entry.path().stem())) {
-      fs::remove_all(entry.path());
-    }
-  }
   lock_witnesses();
+  remove_leftovers();
   if (old_.identity.empty()) {
     throw Error(fmt::format("{} has no identity; use the file that `tallycast found` changed", file_.string()));
   }

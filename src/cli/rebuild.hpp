@@ -61,6 +61,7 @@ class Rebuild {
   [[nodiscard]] Cluster load_up_to_date() const;
   void require_up_to_date(const Replica& source) const;
   void lock_witnesses();
+  void remove_leftovers() const;
   void require_stopped() const;
   void write_draft();
   /// Writes the draft, and begins an empty history for each shard in scratch folders, which the result names.

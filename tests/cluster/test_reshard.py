@@ -118,6 +118,25 @@ def test_a_witness_may_have_a_file_system_of_its_own(up, resume, command):
         assert not [*cluster.dir.glob("*.rebuilding"), *Path(other).glob("*.rebuilding")]
 
 
+@pytest.mark.parametrize("command", REBUILDS)
+def test_what_a_killed_renumbering_left_beside_any_witness_is_removed(up, resume, tmp_path, command):
+    """It was killed after it had written its prefixes, so the next command takes other names."""
+    cluster, other = stopped_with_totals(up), tmp_path / "other-disk"
+    other.mkdir()
+    moved = as_snapshot(Path(shutil.move(cluster.witnesses[1].data_dir, other)))
+    before = cluster.file.read_text().replace('"witness-1"', f'"{moved}"')
+    cluster.file.write_text(before)
+    cluster.run("prefixes", "renumber")
+    cluster.file.write_text(before)
+    for folder in [*cluster.dir.glob("witness-*-of-*"), *other.glob("witness-*-of-*")]:
+        folder.rename(f"{folder}.rebuilding")
+    for file in [*cluster.dir.glob("prefixes-*"), *cluster.dir.glob("*.before-renumber")]:
+        shutil.copy(file, f"{file}.77.new")
+    cluster.run(*command)
+    assert not [*cluster.dir.glob("*.rebuil*"), *other.glob("*.rebuil*"), *cluster.dir.glob("*.new")]
+    resume(cluster.dir).await_totals({**TOTALS, ADDED: (5, 1)})
+
+
 def at_work(cluster, command):
     """Starts the command, and returns once it has begun to copy the folders."""
     process = subprocess.Popen([PROGRAM, *command, "--cluster", cluster.file])
