@@ -12,7 +12,7 @@ An `[[exporter]]` names the owner, so a replica that is not named keeps nothing.
 
 - **One cell says who holds each address.** Whoever reads it first enters all declared routers, so 400 replicas that start together make one write. A replica whose revision is older than the table's changes nothing.
 - **The new owner asks, and only after it has heard the router for 2 s.** The holder counts until then, whatever its own revision says. So the cut always falls among datagrams that the new owner has kept, and the operator may point the router there a day after the `apply`.
-- **The cut is each stream's last number, clock, arrival and a print of its body.** If the new owner has had that very datagram, numbers decide. Otherwise it counts at once only if the numbers go on from the cut, or the router has plainly turned. It leaves out and reports the 2 s that remain in doubt.
+- **The cut is each stream's last number, clock, arrival and a print of its body.** If the new owner has had that very datagram, numbers decide. Otherwise it counts at once only if the router is declared with `same_datagrams`, and its numbers go on from the cut or it has plainly turned. Release 0.10.0 guessed that without the key, and [could count twice](bugs/9603-own-numbers-count-twice-at-a-move.md). It leaves out and reports the 2 s that remain in doubt.
 - **A holder that does not answer for 5 s is forced, with no command.** The operator has already said who is to count, and the fence makes it safe at any time. The 5 s count only while the witnesses answer the heir, so their outage forces nothing.
 - **The fence holds a count of forcings for each replica,** which the table has too. A grant stands while the fence's count is not above the table's. The old fence had only a version, so a first look could not tell an old rise from a new one.
 - **A ticket goes with each datagram.** Records that wait for a template keep it, so they count wherever the datagram does, however late they are read.

@@ -1,6 +1,6 @@
 # 9603. A router that numbers its datagrams for each replica can count twice at a move
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -14,10 +14,13 @@ The router sends to both replicas, with numbers of their own. If the first numbe
 
 `Handover::judge_by_time` takes such a number for the same stream going on, as when a router turns from one replica to the other.
 
-## Why it stays
+## Fix
 
-Distrusting the number would make such turns lose samples. A key that states how the router numbers would settle it, and was not built.
+The operator states it. Without `same_datagrams = true`, numbers decide only if the new owner has had the old owner's very last datagram. Otherwise it counts what came over 2 s after that one, and reports the rest. The guess from an earlier datagram's number is gone.
+
+So by default a router that turns loses 2 s. One that sends the same datagrams to both replicas still loses nothing.
 
 ## Test
 
-None. `SeededOwners` starts such numbers at 0, 1,000 or 2,000 for each replica, which makes the case rare there.
+`Owners.OneWhoseOwnNumbersHappenToGoOnFromTheCutCountsOnce` tries 60 offsets between the two replicas' numbers, and judges every packet. `SeededOwners` no longer starts such numbers apart, and no longer excuses a packet that was lost on the way to another replica than its holder.
+It still excuses one that never came to the holder. Only the holder counts, and such a packet shows as a gap in its numbers.

@@ -109,7 +109,7 @@ def test_moves_lose_nothing_whether_the_router_sends_to_both_or_turns(site: Site
         site.await_owner(2, at=(1, 2))
         router.collectors = site.to(2)
         time.sleep(0.1)
-        site.declare(1)
+        site.declare(1, same_datagrams=True)
         router.collectors = site.to(1)
         eventually(lambda: 1 in status(site.cluster, 0)["holding_publishers"])
         site.await_owner(1, at=(1, 2))

@@ -139,6 +139,7 @@ Router read_router(std::span<Section> tables, const Cluster& cluster, const List
     own.fail("name", fmt::format("must be one word of at most {} ASCII characters", kLongestName));
   }
   read_owners(tables, cluster, listeners, router);
+  table_with(tables, "same_datagrams").read("same_datagrams", router.same_datagrams);
 
   const Duration timeout = std::max<Duration>(router.measuring.timeout.value_or(1s), 1s);
   const bool has_flows = router.measuring.sends == ingest::Sends::kFlows;

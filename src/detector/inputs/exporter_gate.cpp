@@ -84,14 +84,14 @@ void ExporterGate::declare(bool is_here, Time now) {
   }
 }
 
-void ExporterGate::hold(const std::optional<Cut>& cut, Time asked) {
+void ExporterGate::hold(const Router& router, const std::optional<Cut>& cut, Time asked) {
   const State before = std::exchange(standing_.state, State::kHolder);
   if (cut || before == State::kHeir || before == State::kOthers || before == State::kForcing) {
     handover_.reset();
     since_ = std::max(asked, cut ? cut->since : asked);
   }
   if (cut) {
-    handover_.emplace(*cut, std::exchange(ends_before_, {}), kept_.arrivals(), asked);
+    handover_.emplace(*cut, router.same_datagrams, std::exchange(ends_before_, {}), kept_.arrivals(), asked);
     // A further owner must not count what the one before this has, even if that never came here.
     for (const auto& [stream, end] : cut->ends) {
       Arrived& own = ends_.try_emplace(stream, end).first->second;

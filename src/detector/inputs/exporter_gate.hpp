@@ -67,7 +67,7 @@ class ExporterGate {
   void set_rivalled(bool is_rivalled) { standing_.is_rivalled = is_rivalled; }
 
   /// The witnesses named this replica as the holder when it asked. `cut` is the previous holder's, given once.
-  void hold(const std::optional<Cut>& cut, Time asked);
+  void hold(const Router& router, const std::optional<Cut>& cut, Time asked);
   /// Nobody had begun to force the router away at that time.
   void renew(Time asked);
   /// Stops counting. Only just after hold(), so that all before the cut has counted.

@@ -46,8 +46,8 @@ bool precedes(const DatagramMark& first, const DatagramMark& second) {
          ms_past(first, second) >= -kLongestLag.count();
 }
 
-Handover::Handover(Cut cut, const Ends& before, std::span<const Arrived> kept, Time now)
-    : cut_(std::move(cut)), over_(std::max(now, cut_.since) + kLongestLag) {
+Handover::Handover(Cut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now)
+    : cut_(std::move(cut)), same_datagrams_(same_datagrams), over_(std::max(now, cut_.since) + kLongestLag) {
   Time last_there = cut_.since;
   for (const auto& [name, end] : cut_.ends) {
     last_there = std::max(last_there, end.time);
@@ -58,8 +58,6 @@ Handover::Handover(Cut cut, const Ends& before, std::span<const Arrived> kept, T
     const auto& [mark, time] = earlier->second;
     if (is_same(mark, end.mark) && mark.number != 0) {
       streams_[name] = {.end_came = time, .is_past_end = true};
-    } else if (numbers_past(mark, end.mark) >= 0) {
-      streams_[name].rival = mark;
     }
   }
   for (const auto& [mark, time] : kept) {
@@ -119,6 +117,10 @@ Fate Handover::judge_by_time(const Arrived& datagram, const Arrived& end, const 
   if (time < end.time - kPathsDiffer) {
     return Fate::kOthers;
   }
+  // Its numbers here may have nothing to do with those there. The old owner's last may still be on its way.
+  if (!same_datagrams_) {
+    return time > end.time + kPathsDiffer && !precedes(mark, end.mark) ? Fate::kCounted : Fate::kLeftOut;
+  }
   const std::int64_t ms = ms_past(mark, end.mark);
   // The router has begun its numbers anew for this replica, and perhaps its uptime.
   if (has_turned_ && first.number <= 1 && (ms >= 0 || ms < -kPathsDiffer / milliseconds(1))) {
@@ -128,9 +130,7 @@ Fate Handover::judge_by_time(const Arrived& datagram, const Arrived& end, const 
   if (precedes(mark, end.mark)) {
     return Fate::kLeftOut;
   }
-  const std::int32_t step = mark.numbers_records() ? kMostRecords : 1;
-  const bool is_next =
-      goes_on_from(first, end.mark, step) && !(stream.rival && goes_on_from(first, *stream.rival, step));
+  const bool is_next = goes_on_from(first, end.mark, mark.numbers_records() ? kMostRecords : 1);
   return is_next || (has_turned_ && ms > kSameBatchMs) || time > end.time + kPathsDiffer ? Fate::kCounted
                                                                                          : Fate::kLeftOut;
 }

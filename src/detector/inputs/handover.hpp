@@ -51,7 +51,8 @@ enum class Fate : std::uint8_t {
 class Handover {
  public:
   /// `kept` is what the new owner has kept so far, oldest first, and `before` the last that it heard before those.
-  Handover(Cut cut, const Ends& before, std::span<const Arrived> kept, Time now);
+  /// `same_datagrams` is as the router is declared.
+  Handover(Cut cut, bool same_datagrams, const Ends& before, std::span<const Arrived> kept, Time now);
 
   /// For each datagram in the order of arrival, beginning with the kept ones.
   Fate judge(const Arrived& datagram);
@@ -68,13 +69,12 @@ class Handover {
     std::optional<Time> passed;
     /// Several datagrams look like that one.
     bool is_ambiguous = false;
-    /// One that came here before the first, with a number that is not below that of the old owner's last.
-    std::optional<DatagramMark> rival;
   };
 
   [[nodiscard]] Fate judge_by_time(const Arrived& datagram, const Arrived& end, const Stream& stream) const;
 
   Cut cut_;
+  bool same_datagrams_;
   Time over_;
   /// The router stopped sending to the old owner before it began to send here.
   bool has_turned_ = false;

@@ -51,6 +51,11 @@ struct Router {
   std::uint16_t owner = 0;
   /// The replica to which the owner lends it while that is stopped.
   std::optional<std::uint16_t> standby;
+  /// It puts each sample in one numbered datagram, whether it sends that to one replica or several. A router that turns
+  /// from its old owner to its new one then loses nothing, and otherwise up to 2 s. It is off because a router that
+  /// numbers for each replica could then count twice. Turn it on for one that does not, or that only ever has one
+  /// collector. See journal/declared-owners.md.
+  bool same_datagrams = false;
   /// Its ingress is blind once it has sent nothing for so long.
   Duration silent_after{};
   Measuring measuring;

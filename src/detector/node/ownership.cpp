@@ -252,12 +252,13 @@ void Ownership::follow(const Router& router, ExporterGate& gate, bool is_current
     is_forcing_ = true;
     rest_ = std::min(rest_, kRestInMove);
   } else {
-    hold(own, is_declared, gate, is_current, step);
+    hold(router, own, gate, is_current, step);
   }
 }
 
-void Ownership::hold(std::span<const Entry* const> own, bool is_declared, ExporterGate& gate, bool is_current,
+void Ownership::hold(const Router& router, std::span<const Entry* const> own, ExporterGate& gate, bool is_current,
                      Period step) {
+  const bool is_declared = gate.standing().is_declared;
   std::optional<Cut> cut;
   bool has_heir = false;
   std::set<Time> cuts;
@@ -272,7 +273,7 @@ void Ownership::hold(std::span<const Entry* const> own, bool is_declared, Export
   const bool is_asked = is_current && !is_declared && (is_stopping_ || has_heir);
   // A release whose outcome is unknown may still take effect, until the cell has changed.
   if (cut || gate.state() != State::kLeaving || (!is_asked && cell_.version != left_at_)) {
-    gate.hold(cut, step.from);
+    gate.hold(router, cut, step.from);
   }
   if (is_asked && gate.state() == State::kHolder && gate.kept().size() == 0) {
     gate.leave(step.to);

@@ -68,8 +68,8 @@ class Ownership {
   void enter_routers(OwnerTable& table, const ingest::Routers& routers) const;
   [[nodiscard]] bool is_to_be_lent(const ingest::Router& router, const Holding& holding) const;
   void plan_as_holder(Holding& holding, std::uint16_t wanted, const ingest::ExporterGate& gate, Time now) const;
-  void hold(std::span<const Entry* const> own, bool is_declared, ingest::ExporterGate& gate, bool is_current,
-            Period step);
+  void hold(const ingest::Router& router, std::span<const Entry* const> own, ingest::ExporterGate& gate,
+            bool is_current, Period step);
   void follow(const ingest::Router& router, ingest::ExporterGate& gate, bool is_current, Period step);
   void raise_fences();
 

@@ -33,6 +33,10 @@ class Owners : public testing::Test, public World {
     run(length);
     EXPECT_THAT(std::span(packets).subspan(first), testing::Each(testing::Field(&Packet::signalled, 1)));
   }
+  void declare_same_datagrams() {
+    router().declared.same_datagrams = true;
+    apply();
+  }
   State state(std::uint16_t id) { return nodes[id].state_of(router().declared); }
   void cut_off(std::uint16_t id, Way way = Way::kDown) { nodes[id].ways[0].state = nodes[id].ways[1].state = way; }
   void set_witnesses(Way way) {
@@ -74,6 +78,7 @@ TEST_F(Owners, WithNoWitnessesItFlagsAndThenCountsAllThatItHeld) {
 }
 
 TEST_F(Owners, TheHolderCountsOnUntilTheDeclaredOwnerHearsTheRouter) {
+  declare_same_datagrams();
   move(1);
   run(30s);
   EXPECT_EQ(state(0), State::kHolder);
@@ -85,6 +90,7 @@ TEST_F(Owners, TheHolderCountsOnUntilTheDeclaredOwnerHearsTheRouter) {
 }
 
 TEST_F(Owners, AnHeirSaysThatItHoldsCountsUntilTheyAreInTheTotals) {
+  declare_same_datagrams();
   move(1);
   run(1s);
   router().sends_to = {1};
@@ -132,6 +138,7 @@ TEST_P(Move, IsExactIfTheRouterSendsToBoth) {
 }
 
 TEST_P(Move, IsExactIfTheRouterTurns) {
+  declare_same_datagrams();
   move(1);
   run(1s);
   router().sends_to = {1};
@@ -186,6 +193,7 @@ TEST_F(Owners, AMoveIsExactThoughTheRouterIsRenamedAndGivenAnAgentWithIt) {
 }
 
 TEST_F(Owners, ARouterThatBeginsNewNumbersAsItTurnsLosesNothing) {
+  declare_same_datagrams();
   router().numbers_apart = true;
   router().tick_ms = 1000;
   run(1s);
@@ -197,6 +205,7 @@ TEST_F(Owners, ARouterThatBeginsNewNumbersAsItTurnsLosesNothing) {
 }
 
 TEST_F(Owners, NorDoesOneThatIsRestartedToTurn) {
+  declare_same_datagrams();
   move(1);
   run(1s);
   router().reboot(now);
@@ -211,6 +220,28 @@ TEST_F(Owners, ARouterThatSendsOtherNumbersToEachLosesTwoSecondsAndThatIsReporte
   move(1);
   run(10s);
   EXPECT_LE(expect_once_or_reported(), 2s);
+}
+
+TEST_F(Owners, OneWhoseOwnNumbersHappenToGoOnFromTheCutCountsOnce) {
+  router().numbers_apart = true;
+  for (std::uint32_t ahead = 0; ahead < 60; ++ahead) {
+    const std::uint16_t old = router().declared.owner;
+    move(1 - old);
+    run(1s);
+    router().cards[0].numbers.at(1 - old) = router().cards[0].numbers.at(old) + ahead;
+    router().sends_to = {0, 1};
+    run(5s);
+    router().sends_to = {router().declared.owner};
+  }
+  EXPECT_LE(expect_once_or_reported(), 60 * 2s);
+}
+
+TEST_P(Move, OfARouterThatTurnsAndDeclaresNothingLosesTwoSecondsAndThatIsReported) {
+  move(1);
+  run(1s);
+  router().sends_to = {1};
+  run(20s);
+  EXPECT_LE(expect_once_or_reported(), 2s + GetParam().old_delay);
 }
 
 TEST_F(Owners, ADeadOwnerIsForcedAwayAndTheGapIsReported) {
@@ -302,6 +333,7 @@ TEST_F(Owners, AnotherShardRenewsTheFirstGrantThoughItsFenceOnceRose) {
 }
 
 TEST_F(Owners, AHolderThatStopsPassesOnWhatIsDeclaredElsewhereWithNoForce) {
+  declare_same_datagrams();
   move(1);
   run(1s);
   nodes[0].is_stopping = true;

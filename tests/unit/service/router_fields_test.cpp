@@ -37,6 +37,7 @@ from = ["192.0.2.2", "2001:db8::2"]
 owner = 1
 sampling = 64
 timeout_ms = 3000
+same_datagrams = true
 [[exporter]]
 like = "edge"
 from = "192.0.2.3"
@@ -48,6 +49,7 @@ silent_after_ms = 9000
     return std::tuple(router.owner, router.measuring.sampling.most, router.measuring.is_border(3), router.silent_after);
   };
   EXPECT_EQ(fields("192.0.2.1"), std::tuple(0, 1000U, true, 1500ms));
+  EXPECT_TRUE(routers->named("10.0.0.3")->same_datagrams && !routers->named("192.0.2.1")->same_datagrams);
   EXPECT_EQ(fields("edge"), std::tuple(1, 64U, true, 3500ms));
   EXPECT_EQ(fields("10.0.0.3"), std::tuple(1, 64U, true, 9s));
   EXPECT_EQ(routers->find({address("2001:db8::2"), address("10.9.9.9")}), routers->named("edge"));

@@ -77,7 +77,7 @@ struct Packet {
   bool is_reported = false;
   /// It came to the holder. One that the holder missed shows only as a gap in its numbers.
   bool is_owed = false;
-  /// It was lost on a path, or kept by a replica that was killed, or a restore has taken it.
+  /// It was kept by a replica that was killed, or a restore has taken it.
   bool is_excused = false;
   /// What became of it at each replica.
   std::string story;
@@ -358,8 +358,6 @@ class World {
       const ingest::Sender sender = router.declared.senders.front();
       if (const std::optional<Duration> more = roughness(id)) {
         nodes[id].path.emplace(now + nodes[id].delay + *more, Datagram{sender, mark, packet, input});
-      } else {
-        packets.back().is_excused = true;
       }
     }
   }

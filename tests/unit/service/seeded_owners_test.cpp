@@ -22,6 +22,7 @@ class SeededWorld : World {
     for (std::size_t nth = 0; nth < routers.size(); ++nth) {
       draw_habits(nth);
     }
+    apply();
     if (has_faults && one_in(2)) {
       note("paths are rough");
       roughness = [this](std::uint16_t) {
@@ -64,6 +65,7 @@ class SeededWorld : World {
     Router& router = routers[nth];
     router.numbers_apart = has_faults_ && one_in(3);
     router.declared.standby = has_faults_ && one_in(2) ? std::optional<std::uint16_t>(2) : std::nullopt;
+    router.declared.same_datagrams = !has_faults_ || (!router.numbers_apart && one_in(2));
     router.restamps = one_in(3);
     router.tick_ms = one_in(3) ? 1000 : 1;
     router.period = one_in(4) ? 100 : 1;
@@ -71,9 +73,6 @@ class SeededWorld : World {
     router.next_hop = one_in(2) ? std::optional((nth + 1) % routers.size()) : std::nullopt;
     // Some uptimes are about to wrap.
     router.reboot(now, one_in(2) ? 1ms * (UINT32_MAX - below(60'000)) : 1ms * below(1'000'000'000));
-    for (Router::Card& card : router.cards) {
-      std::ranges::generate(card.numbers, [&] { return router.numbers_apart ? 1000 * below(3) : 0; });
-    }
     note(fmt::format("router {}: apart {}, tick {}, period {}, {} cards", nth, router.numbers_apart, router.tick_ms,
                      router.period, router.cards.size()));
   }
