@@ -1,6 +1,6 @@
 # 4441. A clean stop loses records that waited for a template, though the next owner had read them
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -19,15 +19,15 @@ Nothing should be lost. All records of that template from those 3 s are in no to
 
 ## Fix
 
-Under [declared owners](../declared-owners.md), records that wait keep their datagram's ticket. The old owner counts those from before its cut whenever their template comes, and the new owner counts the rest.
+Under [declared owners](../declared-owners.md), records that wait keep their datagram's ticket. The old owner counts those from before its cut whenever their template comes, and the new owner counts the rest. In 0.10.0 an owner that stopped first lost them, with only a line in its log: 68 of 120 packets counted.
 
-An owner that ends before the template has come loses them, and logs that. Their weight cannot be known without the template, and the replica that could read them was not keeping them. That falls under the assumption about an owner's death.
+Now a replica that stops reading enters a *bequest* in the table of owners: how many sets still wait, and a name for each, made of its datagram's mark and its template's id. A standby or heir keeps the router's latest datagrams undecoded. The holder counts the named sets that it finds among them, or lets them wait for its own template, and reports the number of the rest. Their packets cannot be known.
+
+The names are not in the cut, since the old owner reads on after that, and may yet get the template. Only the replica that held the router when the bequest was written goes by them, so no two count a set.
+Passing the standby's template to the owner was not built, since nothing shows that it is the one that the records had. Nor was storing the records in the owner's folder, since an old folder would count them again.
+
+An owner that dies still loses them, which is among the assumptions.
 
 ## Test
 
-`test_records_that_waited_for_a_template_count_once_across_a_move`, in tests/cluster/test_owners.py, judges the total.
-
-## Checked by another model
-
-The argument holds for an owner that dies. It does not cover the steps above, a clean stop with a standby that has the template, since the standby could keep those records and count them.
-In tests/open/cases/routers/stop_loses_waiting_records.py, 68 of 120 packets counted. The owner exited with 0, and only a line in its log told of the loss, with no number. A fix must have the cut name the datagrams that still wait.
+tests/cluster/test_unread_records.py judges the totals and the reports, and fails on 0.10.0. `Owners.SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereItsOwn` checks who gets the names.

@@ -36,6 +36,7 @@ class DecodingSource : public ExporterSource {
     decoder.counter.set_own(is_counted_here(router.name));
     return decoder;
   }
+  [[nodiscard]] auto decoders() { return std::views::values(decoders_); }
 
  private:
   [[nodiscard]] auto counted() const {
@@ -52,12 +53,17 @@ class DecodingSource : public ExporterSource {
   }
 
   void redeclare() final {
-    std::erase_if(decoders_, [this](const auto& one) {
-      const Router* const next = options().routers->named(one.first);
-      return next == nullptr || next->protocol() != one.second.router.protocol();
-    });
-    for (auto& [name, decoder] : decoders_) {
-      decoder.redeclare(*options().routers->named(name));
+    for (auto old = std::exchange(decoders_, {}); !old.empty();) {
+      auto one = old.extract(old.begin());
+      const Router& was = one.mapped().router;
+      // One that is renamed keeps its templates, and the records that wait for one.
+      const Router* next = options().routers->find(was.senders.front());
+      next = next != nullptr ? next : options().routers->named(was.name);
+      if (next != nullptr && next->protocol() == was.protocol()) {
+        one.key() = next->name;
+        one.mapped().redeclare(*next);
+        decoders_.insert(std::move(one));
+      }
     }
   }
 

@@ -143,11 +143,21 @@ void ExporterGate::force(Time asked) {
 
 void ExporterGate::give_up() { decide(holds_counts() ? Fate::kLeftOut : Fate::kOthers); }
 
+std::uint64_t ExporterGate::end_search(Time now) {
+  if (estate.inherited.sets == 0 || now < estate.sought_until) {
+    return 0;
+  }
+  estate.inherited.names.clear();
+  standing_.lost = now;
+  return standing_.lost_sets = std::exchange(estate.inherited.sets, 0);
+}
+
 bool ExporterGate::holds_counts() const { return (is_counted_here() || standing_.is_declared) && kept_.counts_since(); }
 
 void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_t self, bool is_contested, Time now) {
   std::vector<ExporterGate> gates;
   std::vector<bool> is_taken(gates_.size());
+  self_ = self;
   is_contested_ = is_contested;
   for (const Router& router : routers->all()) {
     // Of two routers that become one, the gate that counts is carried over.
@@ -196,6 +206,7 @@ Ticket ExporterGates::hear(const Sender& sender, const Arrived& datagram) {
   ticket.is_timed = !ticket.kept || !doubted_ || datagram.time >= *doubted_ + kPatience;
   // Only another listener could still be counting it.
   ticket.proves = ticket.proves || !is_contested_;
+  ticket.may_inherit = gate.state() != State::kHolder && (gate.standing().is_declared || router->standby == self_);
   return ticket;
 }
 
@@ -219,7 +230,10 @@ void ExporterGates::note_running(Time now) {
     swept_ = now;
     std::erase_if(strangers_, [now](const auto& stranger) { return now - stranger.second.heard > kStrangerShown; });
     std::size_t kept = 0;
-    std::ranges::for_each(gates_, [&kept](const ExporterGate& gate) { kept += gate.kept().size(); });
+    for (ExporterGate& gate : gates_) {
+      kept += gate.kept().size();
+      lost_sets += gate.end_search(now);
+    }
     is_crowded_ = kept > kMostKept;
   }
 }
@@ -236,6 +250,11 @@ KeptDatagrams::Decided ExporterGates::take_decided() {
 bool ExporterGates::is_counted_here(std::string_view router) const {
   const Router* const found = routers_ ? routers_->named(router) : nullptr;
   return !routers_ || (found != nullptr && gates_[place_of(*found)].is_counted_here());
+}
+
+Estate* ExporterGates::estate_of(std::string_view router) {
+  const Router* const found = routers_ ? routers_->named(router) : nullptr;
+  return found == nullptr ? nullptr : &gates_[place_of(*found)].estate;
 }
 
 bool ExporterGates::hold_counts() const { return std::ranges::any_of(gates_, &ExporterGate::holds_counts); }

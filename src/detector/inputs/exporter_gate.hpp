@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "detector/inputs/bequest.hpp"
 #include "detector/inputs/handover.hpp"
 #include "detector/inputs/kept_datagrams.hpp"
 #include "detector/inputs/router.hpp"
@@ -57,6 +58,9 @@ class ExporterGate {
     std::optional<Time> heard;
     /// When the witnesses last said who holds it.
     Time confirmed;
+    /// The sets of its latest bequest that it did not find, and when it gave them up.
+    std::uint64_t lost_sets = 0;
+    Time lost;
   };
 
   explicit ExporterGate(Time now) : standing_{.expected = now}, since_(now) {}
@@ -77,6 +81,8 @@ class ExporterGate {
   void force(Time asked);
   /// Leaves out what is kept, as the gate or the replica ends.
   void give_up();
+  /// Gives how many inherited sets it has now given up.
+  std::uint64_t end_search(Time now);
   KeptDatagrams::Decided take_decided() { return std::exchange(decided_, {}); }
 
   [[nodiscard]] const Standing& standing() const { return standing_; }
@@ -91,6 +97,7 @@ class ExporterGate {
 
   /// For the caller of hold(): the Unix times at which the cuts that it has given were made.
   std::set<Time> cuts_had;
+  Estate estate;
 
  private:
   Fate judge(const Arrived& datagram);
@@ -143,21 +150,25 @@ class ExporterGates {
   [[nodiscard]] const std::shared_ptr<const Routers>& routers() const { return routers_; }
   [[nodiscard]] const std::map<Sender, Stranger>& strangers() const { return strangers_; }
   [[nodiscard]] bool is_counted_here(std::string_view router) const;
+  /// Null for one that is not declared.
+  [[nodiscard]] Estate* estate_of(std::string_view router);
   [[nodiscard]] bool hold_counts() const;
   /// Some of those may be in no replica's rates.
   [[nodiscard]] bool hold_signals(Time now) const;
-  [[nodiscard]] bool records_wait() const;
   /// No traffic waits, at them or in front of them.
   [[nodiscard]] bool have_counted_all() const { return !hold_counts() && !records_wait(); }
 
   /// The witnesses should be asked at once. Whoever does that clears it.
   bool has_question = false;
+  /// Of all bequests. Whoever counts them clears it.
+  std::uint64_t lost_sets = 0;
 
  private:
   [[nodiscard]] std::size_t place_of(const Router& router) const {
     return static_cast<std::size_t>(&router - routers_->all().data());
   }
   void ask(Time now);
+  [[nodiscard]] bool records_wait() const;
 
   std::shared_ptr<const Routers> routers_;
   /// In the order of the routers.
@@ -165,6 +176,7 @@ class ExporterGates {
   /// Of the gates that are gone.
   KeptDatagrams::Decided decided_;
   std::map<Sender, Stranger> strangers_;
+  std::uint16_t self_ = 0;
   bool is_contested_ = false;
   bool is_crowded_ = false;
   /// While this is recent and unanswered, nothing enters the rates.

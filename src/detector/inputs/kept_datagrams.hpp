@@ -41,6 +41,9 @@ struct Kept {
 
 /// What becomes of one datagram's samples. It holds for records that can be read only later, too.
 struct Ticket {
+  /// Empty until it is decided.
+  [[nodiscard]] std::optional<Fate> present_fate() const { return kept ? kept->self().fate : fate; }
+
   /// Unless it is kept.
   Fate fate = Fate::kCounted;
   std::shared_ptr<Kept> kept;
@@ -48,6 +51,8 @@ struct Ticket {
   bool signals = true;
   bool is_timed = true;
   bool proves = true;
+  /// This replica may be the next to hold the router.
+  bool may_inherit = false;
 };
 
 class KeptDatagrams {

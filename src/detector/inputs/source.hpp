@@ -81,6 +81,8 @@ class Source {
   [[nodiscard]] virtual Time due() const { return Time::max(); }
   /// Checks settings that take long to ask for. Another thread may pull meanwhile.
   virtual void tend() {}
+  /// After its last pull.
+  virtual void close(Tally& /*tally*/) {}
   /// True once a file has been read to its end.
   [[nodiscard]] virtual bool finished() const { return false; }
   /// True once an interface has been deleted or renamed. Only a new source can read one that takes its name.

@@ -91,7 +91,7 @@ void Tally::count(const Packet& packet, std::uint32_t rate, bool proves) {
 
 void Tally::count_at(const Ticket& ticket, const Dating& dating, const Packet& packet, std::uint32_t rate,
                      bool proves) {
-  const std::optional<Fate> fate = ticket.kept ? ticket.kept->self().fate : ticket.fate;
+  const std::optional<Fate> fate = ticket.present_fate();
   const bool is_counted = fate == Fate::kCounted;
   const bool signals = ticket.signals && (is_counted || !fate);
   const bool is_timed = signals && ticket.is_timed;
@@ -110,6 +110,7 @@ void Tally::count_at(const Ticket& ticket, const Dating& dating, const Packet& p
 }
 
 void Tally::take_decided() {
+  counters_.without_template += std::exchange(gates_.lost_sets, 0);
   for (const auto& [fate, count] : gates_.take_decided()) {
     settle(fate, count);
   }

@@ -180,21 +180,24 @@ bool ExporterOwners::stop(Duration limit) {
   // Their last calls end when the replica stops.
   std::ranges::for_each(threads_, [](std::jthread& thread) { thread.request_stop(); });
   std::uint64_t packets = 0;
-  bool records_wait = false;
+  std::uint64_t sets = 0;
   inputs_->with_tally([&](ingest::Tally& tally) {
-    records_wait = tally.gates().records_wait();
     const std::uint64_t before = tally.counters().left_out_packets;
-    tally.gates().each([](const ingest::Router&, ExporterGate& gate) { gate.give_up(); });
+    tally.gates().each([&sets](const ingest::Router&, ExporterGate& gate) {
+      gate.give_up();
+      sets += gate.estate.unread.size() + (gate.estate.leaving ? gate.estate.leaving->sets : 0);
+    });
     tally.take_decided();
     packets = tally.counters().left_out_packets - before;
   });
   if (packets > 0) {
     log({Role::kReplica, id_}, fmt::format("leaving out {} packets that no replica is known to have counted", packets));
   }
-  if (records_wait) {
-    log({Role::kReplica, id_}, "leaving out flow records that still wait for their template");
+  if (sets > 0) {
+    log({Role::kReplica, id_},
+        fmt::format("leaving out up to {} sets of flow records that wait for their template", sets));
   }
-  return !holds_counts;
+  return !holds_counts && sets == 0;
 }
 
 void ExporterOwners::with_gates(const std::function<void(ExporterGates&, RevisionId, Time)>& work) {

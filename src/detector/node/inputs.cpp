@@ -378,6 +378,9 @@ void Inputs::stop() {
     thread_.join();
     store_templates();
     const std::scoped_lock lock(mutex_);
+    for (const auto& source : sources_ | std::views::filter(is_open)) {
+      source->close(*tally_);
+    }
     note_added_until(Time::max());
     is_reading_ = false;
     publish();
@@ -399,6 +402,7 @@ void Inputs::replace(std::size_t place, std::unique_ptr<ingest::Source> source) 
   turned_.wait(lock, [this] { return !is_closing_; });
   if (tally_ && source) {
     source->pull(Clock::now(), *tally_);
+    source->close(*tally_);
   }
 }
 

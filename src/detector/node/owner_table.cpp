@@ -56,8 +56,14 @@ Json json_of(const ingest::Sender& sender, const Holding& holding, bool has_room
   if (holding.cut) {
     json["cut"] = json_of(*holding.cut, has_room);
   }
+  if (holding.will) {
+    const auto& [heir, bequest] = *holding.will;
+    json["will"] = {heir, in_us(bequest.made), bequest.sets, has_room ? Json(bequest.names) : Json::array()};
+  }
   return json;
 }
+
+Will will_in(const Json& json) { return {json.at(0), {time_in(json.at(1)), json.at(2), json.at(3)}}; }
 
 }  // namespace
 
@@ -77,9 +83,12 @@ OwnerTable OwnerTable::decode(const Cell& cell) try {
   for (const Json& one : json.at("routers")) {
     const auto agent = one.contains("agent") ? std::optional(address_in(one["agent"])) : std::nullopt;
     table.holdings[{address_in(one.at("from")), agent}] = {
-        one.at("holder"), one.contains("heir") ? std::optional(one["heir"].get<std::uint16_t>()) : std::nullopt,
-        one.value("lent", false), one.value("forced", false),
-        one.contains("cut") ? std::optional(cut_in(one["cut"])) : std::nullopt};
+        one.at("holder"),
+        one.contains("heir") ? std::optional(one["heir"].get<std::uint16_t>()) : std::nullopt,
+        one.value("lent", false),
+        one.value("forced", false),
+        one.contains("cut") ? std::optional(cut_in(one["cut"])) : std::nullopt,
+        one.contains("will") ? std::optional(will_in(one["will"])) : std::nullopt};
   }
   return table;
 } catch (const Json::exception& error) {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "detector/config/revision.hpp"
+#include "detector/inputs/bequest.hpp"
 #include "detector/inputs/handover.hpp"
 #include "protocol/control/register.hpp"
 
@@ -17,6 +18,13 @@ inline constexpr std::string_view kOwnersCell = "routers/owners";
 
 /// By replica: how often routers have been forced from it.
 using Forcings = std::map<std::uint16_t, std::uint64_t>;
+
+struct Will {
+  /// The holder when it was written.
+  std::uint16_t heir = 0;
+  ingest::Bequest bequest;
+  friend bool operator==(const Will&, const Will&) = default;
+};
 
 struct Holding {
   /// Only this replica counts the sender.
@@ -29,6 +37,8 @@ struct Holding {
   bool is_forced = false;
   /// The last holder's, for as long as datagrams from before it may be on their way. Its times are Unix times.
   std::optional<ingest::Cut> cut;
+  /// Until a holder has taken it.
+  std::optional<Will> will;
   friend bool operator==(const Holding&, const Holding&) = default;
 };
 

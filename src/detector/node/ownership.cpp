@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "detector/node/bequests.hpp"
 #include "protocol/base/invariant.hpp"
 
 namespace tallycast::service {
@@ -54,7 +55,7 @@ void add_cut(std::optional<Cut>& all, const Cut& one) {
 
 void force(OwnerTable& table, Holding& holding, std::uint16_t heir) {
   ++table.forcings[holding.holder];
-  holding = {.holder = heir, .is_lent = holding.is_lent, .is_forced = true};
+  holding = {.holder = heir, .is_lent = holding.is_lent, .is_forced = true, .will = holding.will};
 }
 
 /// The replica that is to hold it.
@@ -78,6 +79,7 @@ bool Ownership::step(Time now) {
         plan(table, gates, time);
         table.revision = table == before ? table.revision : revision;
       }
+      plan_bequests(id_, table, gates);
     });
     return table == before ? std::nullopt : std::optional(table.encode(cell));
   };
@@ -99,7 +101,11 @@ bool Ownership::step(Time now) {
     basis_.reset();
     gates.each([&](const Router& router, ExporterGate& gate) {
       follow(router, gate, revision >= table_.revision, {now, time});
+      rest_ = make_bequest(gate.estate, time + host_->unix_offset()) ? Duration{} : rest_;
     });
+    if (!is_stopping_) {
+      inherit_bequests(id_, table_, gates, time);
+    }
     gates.note_answer(now);
     const auto is_overdue = [time](Time since) { return time - since > kHolderAnswers - ingest::kGrantLasts; };
     rivals_.note_table(table_.revision,
@@ -123,6 +129,7 @@ bool Ownership::owes_routers(ExporterGates& gates) const {
   bool owes = false;
   gates.each([&](const Router& router, const ExporterGate& gate) {
     const bool is_to_stay = router.owner == id_ && gate.standing().is_declared;
+    owes = owes || !gate.estate.unread.empty() || gate.estate.leaving;
     owes = owes || gate.state() == State::kLeaving || (gate.state() == State::kHolder && !is_to_stay);
   });
   return owes;
@@ -149,6 +156,7 @@ void Ownership::enter_routers(OwnerTable& table, const ingest::Routers& routers)
       std::map<std::uint16_t, Holding> by_holder;
       each_overlapping(table.holdings, sender, [&](const auto& old) { by_holder[old.second.holder] = old.second; });
       Holding& holding = entered[sender] = usual.value_or(Holding{.holder = router.owner});
+      holding.will.reset();
       // Several holders of what is now one sender could not agree on a cut.
       for (const Holding& old : std::views::values(by_holder)) {
         holding = old;
@@ -219,7 +227,10 @@ void Ownership::plan_as_holder(Holding& holding, std::uint16_t wanted, const Exp
       holding.cut = shifted({.since = fenced_->second + ingest::kGrantLasts, .made = now}, host_->unix_offset());
     }
   } else if (gate.state() == State::kLeaving && wanted != id_ && (holding.heir || is_stopping_)) {
-    holding = {.holder = wanted, .is_lent = holding.is_lent, .cut = shifted(gate.cut(), host_->unix_offset())};
+    holding = {.holder = wanted,
+               .is_lent = holding.is_lent,
+               .cut = shifted(gate.cut(), host_->unix_offset()),
+               .will = holding.will};
   }
 }
 

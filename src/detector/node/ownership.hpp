@@ -58,7 +58,7 @@ class Ownership {
   [[nodiscard]] Duration rest() const { return rest_; }
   /// As of the last step that was answered.
   [[nodiscard]] const OwnerTable& table() const { return table_; }
-  /// Whether a stop should wait to pass some routers on.
+  /// Whether a stop should wait to pass some routers on, or records that it could not read.
   [[nodiscard]] bool owes_routers(ingest::ExporterGates& gates) const;
 
  private:

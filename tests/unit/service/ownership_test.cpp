@@ -476,6 +476,33 @@ TEST_F(Owners, ATrueOwnerThatStartsWithNoWitnessesFlagsWhateverMovedBefore) {
   expect_each_signalled_once(10s);
 }
 
+TEST_F(Owners, SetsThatAnOwnerCouldNotReadAreLeftToOneReplicaAndOnlyIfTheyWereItsOwn) {
+  const auto estate = [this](std::uint16_t id) -> ingest::Estate& { return *nodes[id].gates.estate_of("0"); };
+  router().sends_to = {0, 1, 2};
+  router().declared.standby = 1;
+  apply();
+  run(1s);
+  nodes[0].stop(5s);
+  run(5s - kStep);
+  estate(0).unread = {{{}, 7}, {{}, 7}, {{}}, {{.fate = Fate::kOthers}, 8}, {{.fate = Fate::kLeftOut}, 9}};
+  nodes[1].ways[0].state = Way::kDown;
+  run(1s);
+  EXPECT_FALSE(nodes[0].ownership);
+  // The standby reads them, and cannot say so.
+  nodes[1].ways[0].state = Way::kDelaysSwaps;
+  run(600ms);
+  EXPECT_EQ(estate(1).inherited.sets, 4U);
+  EXPECT_THAT(estate(1).inherited.names, testing::ElementsAre(7, 7));
+  nodes[1].kill();
+  nodes[0].start();
+  for (int step = 0; step < 400; ++step) {
+    run(kStep);
+    ASSERT_THAT(estate(0).inherited.names, testing::IsEmpty());
+  }
+  EXPECT_EQ(nodes[0].gates.lost_sets, 4U);
+  EXPECT_FALSE(nodes[0].ownership->table().holdings.begin()->second.will);
+}
+
 TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {
   for (const std::uint32_t last_of_old : {0U, 5U}) {
     ingest::KeptDatagrams kept;
@@ -502,10 +529,11 @@ TEST(KeptDatagrams, PastTheirLimitAPileCountsWholeOrIsLeftOutWhole) {
 
 TEST(OwnerTable, ComesBackWholeAndRefusesDamageAndLaterFormats) {
   const ingest::Cut cut{Time(1s), Time(2s), {{7, {{7, 8, 9, 10}, Time(3s)}}}};
-  const OwnerTable table{{1, 2},
-                         {{{Address::ipv4(1)}, {.holder = 3, .heir = 0, .cut = cut}},
-                          {{Address::ipv6(1, 2), Address::ipv4(0)}, {.is_lent = true, .is_forced = true}}},
-                         {{3, 4}}};
+  const OwnerTable table{
+      {1, 2},
+      {{{Address::ipv4(1)}, {.holder = 3, .heir = 0, .cut = cut, .will = Will{3, {Time(4s), 5, {6, 6, UINT64_MAX}}}}},
+       {{Address::ipv6(1, 2), Address::ipv4(0)}, {.is_lent = true, .is_forced = true}}},
+      {{3, 4}}};
   Cell cell{.history = ClusterId{5}};
   cell.value = table.encode(cell);
   EXPECT_EQ(OwnerTable::decode(cell), table);

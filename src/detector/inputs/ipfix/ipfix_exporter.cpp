@@ -7,6 +7,7 @@
 #include <chrono>
 #include <ranges>
 
+#include "detector/inputs/datagram_mark.hpp"
 #include "detector/inputs/sflow.hpp"
 #include "tallycast/rates.hpp"
 
@@ -24,6 +25,15 @@ constexpr Duration kCopiesApart = std::chrono::seconds(10);
 /// An age is rounded up by up to this part of it, so that records share their intervals.
 constexpr std::uint64_t kAgeRounding = 32;
 
+/// A name is compared between processes, so it needs a hash with no seed.
+constexpr std::uint64_t kNameFactor = 0x9E37'79B9'7F4A'7C15;
+
+/// It leaves out the clock, which a router may read anew for each collector.
+std::uint64_t name_of_datagram(Bytes bytes) {
+  const DatagramMark mark = read_header(ExportProtocol::kIpfixOrNetflow, bytes).value_or(DatagramHeader{}).mark;
+  return (mark.stream * kNameFactor) + ((std::uint64_t{mark.number} << 32U) | mark.print);
+}
+
 Duration rounded_up(Duration age) {
   const auto exact = static_cast<std::uint64_t>(age.count());
   return Duration(exact | (std::bit_floor((exact / kAgeRounding) | 1U) - 1));
@@ -38,7 +48,8 @@ FlowExporter::FlowExporter(const Router& router, RouterCounter& counter, FlowMem
       unwrapper_(&unwrapper),
       decoder_(counter.declared(), memory.for_templates, memory.sessions),
       domain_quota_(kMostDomains - 1, memory.domains),
-      waiting_quota_(kMostWaitingBytes, memory.for_waiting) {}
+      waiting_quota_(kMostWaitingBytes, memory.for_waiting),
+      spare_quota_(kMostWaitingBytes, memory.for_spares) {}
 
 FlowExporter::Domain& FlowExporter::domain_of(const FlowHeader& header, Time now) {
   const std::pair name(header.version, header.domain);
@@ -105,8 +116,13 @@ void FlowExporter::count(const FlowMessage& message, const Delivery& delivery, T
       late_.note(now);
     }
     sift(flows.records, now, tally);
+    const bool needs_name = delivery.ticket.may_inherit || !flows.unread.empty();
+    const std::uint64_t name = needs_name ? name_of_datagram(delivery.bytes) : 0;
+    if (delivery.ticket.may_inherit && header.version != kNetflow5) {
+      keep_spare(message, {.origin = flows.origin, .came = delivery.arrival, .name = name});
+    }
     count_or_keep(
-        flows, {.origin = flows.origin, .came = delivery.arrival, .ticket = delivery.ticket},
+        flows, {.origin = flows.origin, .came = delivery.arrival, .ticket = delivery.ticket, .name = name},
         [&](const FlowRecord& record) { return date(record, sent, domain, now); }, now, tally);
   }
   domain.previous_ms = clock_ms;
@@ -222,6 +238,57 @@ std::size_t FlowExporter::Waiting::bytes() const {
   return sum;
 }
 
+std::uint64_t FlowExporter::Waiting::name_of(std::uint16_t template_id) const {
+  return (name * kNameFactor) + template_id;
+}
+
+void FlowExporter::keep_spare(const FlowMessage& message, Waiting spare) {
+  for (const FlowSet& set : message.sets) {
+    if (!set.definition) {
+      spare.sets.emplace_back(set.template_id, std::vector(set.records.begin(), set.records.end()));
+    }
+  }
+  while (!spare_quota_.take(spare.bytes())) {
+    if (spares_.empty()) {
+      return;
+    }
+    drop_spare();
+  }
+  spares_.push_back(std::move(spare));
+}
+
+void FlowExporter::drop_spare() {
+  spare_quota_.give(spares_.front().bytes());
+  spares_.pop_front();
+}
+
+// The holder's grant covered these, so their own tickets here, which left them to it, do not matter.
+void FlowExporter::inherit(Bequest& bequest, Time now, Tally& tally) {
+  for (; !spares_.empty(); drop_spare()) {
+    Waiting found = spares_.front();
+    std::erase_if(found.sets, [&](const auto& set) { return !bequest.names.extract(found.name_of(set.first)); });
+    bequest.sets -= std::min<std::uint64_t>(bequest.sets, found.sets.size());
+    found.ticket = {.signals = false};
+    retry(std::move(found), now, tally);
+  }
+}
+
+void FlowExporter::close(Tally& tally) {
+  Estate* const estate = tally.gates().estate_of(router_->name);
+  for (; estate != nullptr && !waiting_.empty(); waiting_.pop_front()) {
+    const Waiting& waiting = waiting_.front();
+    waiting_quota_.give(waiting.bytes());
+    for (const std::uint16_t template_id : std::views::keys(waiting.sets)) {
+      // Another address of the router may have brought the same records, which have then counted.
+      const auto name = router_->senders.size() == 1 ? std::optional(waiting.name_of(template_id)) : std::nullopt;
+      estate->unread.push_back({waiting.ticket, name});
+    }
+    if (!waiting.records.empty()) {
+      estate->unread.push_back({waiting.ticket});
+    }
+  }
+}
+
 void FlowExporter::give_up(const Waiting& waiting, Tally& tally) const {
   if (counter_->is_own()) {
     tally.counters().without_template += waiting.sets.size();
@@ -255,6 +322,13 @@ void FlowExporter::sweep(Time now, Tally& tally) {
   if (address_ && (now >= next_memo_ || decoder_.revision() != tried_.first)) {
     next_memo_ = now + kMemoEvery;
     tally.memos()[*address_] = declared().fixed_templates ? decoder_.memos() : std::vector<FlowMemo>();
+  }
+  if (Estate* const estate = tally.gates().estate_of(router_->name);
+      estate != nullptr && !estate->inherited.names.empty()) {
+    inherit(estate->inherited, now, tally);
+  }
+  while (!spares_.empty() && now - spares_.front().came > kLongestWait) {
+    drop_spare();
   }
   // Nothing more is stated for a life that has ended.
   const auto is_hopeless = [now](const Waiting& waiting) {

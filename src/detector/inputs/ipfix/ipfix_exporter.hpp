@@ -26,6 +26,7 @@ struct FlowMemory {
   /// The bytes that are left to them.
   std::size_t for_templates = std::size_t{64} << 20U;
   std::size_t for_waiting = std::size_t{64} << 20U;
+  std::size_t for_spares = std::size_t{64} << 20U;
   /// How many more of these they may have, beyond one each.
   std::size_t domains = std::size_t{1} << 17U;
   std::size_t sessions = std::size_t{1} << 17U;
@@ -43,6 +44,8 @@ class FlowExporter {
   void count(const FlowMessage& message, const Delivery& delivery, Time now, Tally& tally);
   /// Counts the records that need wait no longer, and gives up on what is overdue.
   void sweep(Time now, Tally& tally);
+  /// No more datagrams will come, so what still waits goes to the router's estate.
+  void close(Tally& tally);
 
   /// `name` begins each sentence.
   void add_troubles(const std::string& name, Time now, std::vector<Trouble>& troubles) const;
@@ -68,7 +71,11 @@ class FlowExporter {
     std::vector<FlowRecord> records;
     Time came;
     Ticket ticket;
+    /// Of its datagram.
+    std::uint64_t name = 0;
 
+    /// As in UnreadSet.
+    [[nodiscard]] std::uint64_t name_of(std::uint16_t template_id) const;
     [[nodiscard]] std::size_t bytes() const;
   };
 
@@ -85,6 +92,10 @@ class FlowExporter {
   /// True if another address of the router has brought the very same record.
   bool has_come(const FlowRecord& record, Time came, Tally& tally) const;
   Dating date(const FlowRecord& record, const ExporterClock::Timing& sent, const Domain& domain, Time now);
+  void keep_spare(const FlowMessage& message, Waiting spare);
+  void drop_spare();
+  /// Counts the spare sets that the bequest names, and takes them out of it.
+  void inherit(Bequest& bequest, Time now, Tally& tally);
   void retry(Waiting waiting, Time now, Tally& tally);
   void give_up(const Waiting& waiting, Tally& tally) const;
 
@@ -113,6 +124,9 @@ class FlowExporter {
   /// Oldest first.
   std::deque<Waiting> waiting_;
   Quota waiting_quota_;
+  /// The latest datagrams, oldest first, in case their holder cannot read them and leaves them to this replica.
+  std::deque<Waiting> spares_;
+  Quota spare_quota_;
   /// All that waits has been tried at this revision of the decoder, and under these declared rates.
   std::pair<std::uint64_t, Sampling> tried_;
 

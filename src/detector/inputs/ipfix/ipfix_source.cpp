@@ -58,6 +58,12 @@ class IpfixSource final : public DecodingSource<FlowRouter> {
  public:
   explicit IpfixSource(const ExporterOptions& options) : DecodingSource(kFlowProtocol, options) {}
 
+  void close(Tally& tally) override {
+    for (FlowRouter& one : decoders()) {
+      std::ranges::for_each(std::views::values(one.addresses), [&](FlowExporter& address) { address.close(tally); });
+    }
+  }
+
  private:
   bool take(const Delivery& delivery, Time now, Tally& tally) override {
     std::optional<FlowMessage> message = parse_ipfix(delivery.bytes);

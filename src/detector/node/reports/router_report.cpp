@@ -19,6 +19,7 @@ using State = ingest::ExporterGate::State;
 constexpr std::size_t kMostTroubles = 10;
 /// A planned move has ended by then.
 constexpr Duration kMoveTakes = 4s;
+constexpr Duration kLossShown = 30s;
 
 Json or_null(const auto& value) { return value ? Json(*value) : Json(); }
 
@@ -37,6 +38,12 @@ class RouterReport {
     if (gate.heard) {
       Json& json = report_->exporters.emplace_back(json_of(router.senders.front()));
       json.update({{"name", router.name}, {"owner", or_null(holder)}, {"declared_owner", router.owner}});
+    }
+    if (gate.lost_sets != 0 && now_ - gate.lost < kLossShown) {
+      note(
+          fmt::format("Up to {} sets of flow records of the exporter {} are in no total, since they still lacked their "
+                      "template or rate when its owner stopped. Have it repeat those more often.",
+                      gate.lost_sets, router.name));
     }
     const bool is_silent = now_ - gate.heard.value_or(gate.expected) > router.silent_after;
     if (!router.measuring.has_border()) {
