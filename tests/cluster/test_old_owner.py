@@ -42,8 +42,9 @@ def test_it_neither_doubles_nor_flags_while_the_witnesses_are_away(site: Site, t
 
 
 def play_a_near_flood_and_a_true_one(site: Site, router: Router) -> None:  # noqa: F811
-    site.replicas[1].start()
-    eventually(lambda: not site.replicas[1].refuses())
+    old = site.replicas[1]
+    old.start()
+    eventually(lambda: old.log.read_text().count("started on") == 2)
     router.play(HOST, 0.7, 4000)
     router.play(LAST, 3, 2000)
 
@@ -59,14 +60,13 @@ def test_one_that_missed_the_move_and_reaches_only_switches_raises_no_false_flag
         site.await_owner(2, at=(2,))
     for witness in site.cluster.witnesses:
         witness.pause()
-    ports = ", ".join(str(urlsplit(node.url).port) for node in site.cluster.nodes if node is not old)
+    ports = ", ".join(str(urlsplit(node.url).port) for node in site.cluster.nodes)
     rule = f"type filter hook input priority 0; tcp dport {{ {ports} }} drop;"
     subprocess.run([need("nft"), f"table ip cut {{ chain in {{ {rule} }}; }}"], check=True)
     play_a_near_flood_and_a_true_one(site, router)
-    said = site.problems(1)
     subprocess.run(["nft", "delete table ip cut"], check=True)
     assert eventually(flagged, site.replicas[0]) == {LAST_NET}
-    assert "another replica may have taken it over" in said
+    assert "another replica may have taken it over" in old.log.read_text()
 
 
 def test_nor_does_one_that_starts_with_no_witnesses_while_its_standby_counts(site: Site) -> None:  # noqa: F811

@@ -33,6 +33,8 @@ struct Estate {
   std::vector<UnreadSet> unread;
   /// Until the witnesses have it.
   std::optional<Bequest> leaving;
+  /// To whom it first tried to leave that. The try may have taken effect, so no other may get the names.
+  std::optional<std::uint16_t> heir;
   /// The last that it got, less the sets that it has found.
   Bequest inherited;
   /// What is left of that is then lost.

@@ -175,7 +175,8 @@ void ExporterGates::declare(std::shared_ptr<const Routers> routers, std::uint16_
     }
     gates.push_back(old ? std::move(gates_[*old]) : ExporterGate(now));
     // A loan lasts until the witnesses say otherwise.
-    const bool is_lent_here = router.standby == self && gates.back().standing().is_declared;
+    const bool is_lent_here =
+        router.standby == self && old && routers_->all()[*old].standby == self && gates.back().standing().is_declared;
     gates.back().declare(router.owner == self || is_lent_here, now);
   }
   for (std::size_t place = 0; place < gates_.size(); ++place) {

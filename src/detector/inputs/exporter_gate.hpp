@@ -44,15 +44,18 @@ class ExporterGate {
       return state == State::kHolder || state == State::kForcing || (state == State::kUnknown && is_declared);
     }
     /// A holder that is no longer declared, or has a rival, may have lost it, unless it has just heard that it has not.
-    [[nodiscard]] bool signals(Time time) const {
+    [[nodiscard]] bool is_to_signal(Time time) const {
       return is_counted_here() && ((is_declared && !is_rivalled) || time < confirmed + kGrantLasts);
     }
+    [[nodiscard]] bool signals(Time time) const { return is_to_signal(time) && time >= rivals_know; }
 
     State state = State::kUnknown;
     /// This replica is the declared owner, or a standby to which that has lent it.
     bool is_declared = false;
     /// By the fast lane's word, another replica may be signalling it.
     bool is_rivalled = false;
+    /// If it is declared elsewhere: when its owner will have heard that this replica signals it.
+    Time rivals_know;
     /// When it began to wait for the router.
     Time expected;
     std::optional<Time> heard;
@@ -69,6 +72,7 @@ class ExporterGate {
   Ticket hear(const Arrived& datagram, bool is_crowded);
   void declare(bool is_here, Time now);
   void set_rivalled(bool is_rivalled) { standing_.is_rivalled = is_rivalled; }
+  void set_rivals_know(Time time) { standing_.rivals_know = time; }
 
   /// The witnesses named this replica as the holder when it asked. `cut` is the previous holder's, given once.
   void hold(const Router& router, const std::optional<Cut>& cut, Time asked);

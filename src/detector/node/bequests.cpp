@@ -19,7 +19,7 @@ constexpr Duration kSearchTakes = std::chrono::seconds(1);
 }  // namespace
 
 void plan_bequests(std::uint16_t id, OwnerTable& table, ingest::ExporterGates& gates) {
-  gates.each([&](const Router& router, const ExporterGate& gate) {
+  gates.each([&](const Router& router, ExporterGate& gate) {
     const auto holding = table.holdings.find(router.senders.front());
     if (holding == table.holdings.end()) {
       return;
@@ -31,7 +31,8 @@ void plan_bequests(std::uint16_t id, OwnerTable& table, ingest::ExporterGates& g
     if (!gate.estate.leaving || (will && will->bequest.made == gate.estate.leaving->made)) {
       return;
     }
-    Will next{holding->second.holder, *gate.estate.leaving};
+    gate.estate.heir = gate.estate.heir.value_or(holding->second.holder);
+    Will next{gate.estate.heir.value_or(id), *gate.estate.leaving};
     next.bequest.sets += will ? will->bequest.sets : 0;
     std::size_t names = next.bequest.names.size();
     for (const Holding& other : std::views::values(table.holdings)) {
@@ -53,6 +54,7 @@ bool make_bequest(ingest::Estate& estate, Time unix_now) {
       bequest.names.insert(*name);
     }
   }
+  estate.heir.reset();
   estate.leaving = bequest.sets != 0 ? std::optional(std::move(bequest)) : std::nullopt;
   return estate.leaving.has_value();
 }

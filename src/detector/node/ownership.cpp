@@ -108,8 +108,9 @@ bool Ownership::step(Time now) {
     }
     gates.note_answer(now);
     const auto is_overdue = [time](Time since) { return time - since > kHolderAnswers - ingest::kGrantLasts; };
-    rivals_.note_table(table_.revision,
-                       is_forcing_ || std::ranges::any_of(std::views::values(heir_since_), is_overdue));
+    if (is_forcing_ || std::ranges::any_of(std::views::values(heir_since_), is_overdue)) {
+      rivals_.note_forcing();
+    }
   });
   if (!is_forcing_) {
     fenced_.reset();

@@ -8,9 +8,12 @@ namespace tallycast::service {
 namespace {
 
 using namespace std::chrono_literals;
+using State = ingest::ExporterGate::State;
 
-/// A replica that has just started has met a switch by then, and has seen a rise if there are any.
+/// A replica meets a switch within this time, and a rise reaches all others.
 constexpr Duration kFirstNews = 500ms;
+/// Its owner has then stopped signalling, even what comes here by a slower path.
+constexpr Duration kStandInWaits = ingest::kPathsDiffer;
 /// It outlasts a change of switches. A forcing is told for longer before its first signal.
 constexpr Duration kNewsLasts = 2s;
 
@@ -21,11 +24,6 @@ std::uint64_t rank_of(RevisionId revision) {
 }
 
 }  // namespace
-
-void Rivals::note_table(RevisionId revision, bool will_force) {
-  table_revision_ = revision;
-  will_force_ = will_force_ || will_force;
-}
 
 void Rivals::hear(const Rumour& heard, Time now) {
   // The first that it hears may be long past.
@@ -46,20 +44,22 @@ Rumour Rivals::turn(const std::optional<Rumour>& heard, ingest::ExporterGates& g
   }
   Rumour told = heard_.value_or(Rumour{});
   const bool is_behind = now >= *deaf_at_ || told.revision > rank_of(own);
-  RevisionId claimed = table_revision_;
+  const bool stood_still = now - std::exchange(turned_, now) > kNewsLasts - kFirstNews;
   bool stands_in = false;
   gates.each([&](const ingest::Router& router, ingest::ExporterGate& gate) {
     const ingest::ExporterGate::Standing& standing = gate.standing();
-    const bool is_unknown = standing.state == ingest::ExporterGate::State::kUnknown;
+    const bool is_unknown = standing.state == State::kUnknown;
     // It takes longer to force a holder away, so witnesses that fail during another's forcing silence nobody.
     const bool may_be_forced = forced_at_ > standing.confirmed + ingest::kGrantLasts;
     gate.set_rivalled(is_behind || (is_unknown ? now < stand_in_until_ : may_be_forced));
-    if (standing.heard && standing.signals(now)) {
-      claimed = is_unknown ? std::max(claimed, own) : claimed;
-      stands_in = stands_in || router.owner != id_;
-    }
+    // An heir tells early, so that a loan leaves no gap.
+    const bool tells = router.owner != id_ && (standing.is_to_signal(now) || standing.state == State::kHeir);
+    const Time known =
+        tells ? std::min(stood_still ? Time::max() : standing.rivals_know, now + kStandInWaits) : Time::max();
+    gate.set_rivals_know(router.owner == id_ ? Time{} : known);
+    stands_in = stands_in || tells;
   });
-  told.merge({rank_of(claimed)});
+  told.merge({rank_of(own)});
   told.stand_ins += heard && stands_in ? 1 : 0;
   told.forcings += heard && std::exchange(will_force_, false) ? 1 : 0;
   return told;

@@ -133,6 +133,7 @@ class Node final : public Ownership::Host {
       stops_.reset();
       told_ = {};
       gates.declare(routers_, id_, true, *now_);
+      gates.note_running(*now_);
     }
   }
 

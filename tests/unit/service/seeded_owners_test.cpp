@@ -46,7 +46,7 @@ class SeededWorld : World {
     finish();
     for (const Packet& packet : packets) {
       const bool may_lack = packet.sent <= mended && (packet.is_reported || packet.is_excused || !packet.is_owed);
-      if (packet.counted > 1 || (packet.counted == 0 && !may_lack) || (packet.signalled > 1 && !has_faults_)) {
+      if (packet.counted > 1 || (packet.counted == 0 && !may_lack) || packet.signalled > 1) {
         return fmt::format("{}The packet of {} counts {} times, and is signalled {} times.{}", log_,
                            packet.sent.time_since_epoch() / 1ms, packet.counted, packet.signalled, packet.story);
       }

@@ -54,12 +54,17 @@ class RouterReport {
              fmt::format("The exporter {} {}. Check it, and the path from it. If it now sends to another replica, make "
                          "that its owner. If it is only quiet, raise its silent_after_ms.",
                          router.name, gate.heard ? "has stopped sending" : "has sent nothing here"));
-    } else if (gate.is_counted_here() && !gate.signals(now_)) {
+    } else if (gate.is_counted_here() && !gate.is_to_signal(now_)) {
       weaken(
           "exporter_moving",
           fmt::format("The exporter {} raises no alert here, since {}, and two witnesses do not answer.", router.name,
                       gate.is_declared ? "another replica may have taken it over"
                                        : fmt::format("replica {} is to count it", router.owner)));
+    } else if (gate.is_counted_here() && !gate.signals(now_)) {
+      weaken(
+          "exporter_moving",
+          fmt::format("The exporter {} raises no alert here until replica {} can have heard that this one counts it.",
+                      router.name, router.owner));
     } else if (gate.state == State::kForcing) {
       note(
           fmt::format("The exporter {} is being taken from a replica that does not answer. It raises alerts, but "
