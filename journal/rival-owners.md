@@ -32,6 +32,7 @@ None of these was built.
 - The first number was the revision that last changed the table of owners, so that other changes would silence nobody. `SeededOwners` then found a move that was taken back before the new owner had asked. That leaves no trace in the table, and the replica that has only the first revision flags the router too.
 - A stand-in that woke from a pause signalled before its owner had heard of it. It now tells for 2 s first. Half a second was too little where its path from the router was the slower.
 - A replica that was made the standby of its own router, and had no witnesses, took that for a loan.
+- A replica that was still forcing went on signalling until it was forced away in turn, and one that was paused just after its start signalled before it had looked for rivals. Each showed in one of 3,000 seeds.
 - Any rise of the forcings since a replica's last reading silenced it. When the witnesses failed during a forcing, that silenced every owner, and the forcing one too.
 - The link takes a switch to answer from its start, so its first rumour was its own.
 

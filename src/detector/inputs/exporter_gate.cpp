@@ -204,7 +204,7 @@ Ticket ExporterGates::hear(const Sender& sender, const Arrived& datagram) {
   }
   ExporterGate& gate = gates_[place_of(*router)];
   Ticket ticket = gate.hear(datagram, is_crowded_);
-  ticket.is_timed = !ticket.kept || !doubted_ || datagram.time >= *doubted_ + kPatience;
+  ticket.is_timed = !ticket.kept || !doubted_ || (knows_rivals && datagram.time >= *doubted_ + kPatience);
   // Only another listener could still be counting it.
   ticket.proves = ticket.proves || !is_contested_;
   ticket.may_inherit = gate.state() != State::kHolder && (gate.standing().is_declared || router->standby == self_);

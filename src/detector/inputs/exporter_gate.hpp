@@ -164,6 +164,8 @@ class ExporterGates {
 
   /// The witnesses should be asked at once. Whoever does that clears it.
   bool has_question = false;
+  /// The gates have been marked for rivals at least once. Until then, doubt does not end by itself.
+  bool knows_rivals = false;
   /// Of all bequests. Whoever counts them clears it.
   std::uint64_t lost_sets = 0;
 

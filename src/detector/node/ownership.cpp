@@ -260,7 +260,9 @@ void Ownership::follow(const Router& router, ExporterGate& gate, bool is_current
     gate.yield(step.from);
     rest_ = is_declared && gate.standing().heard ? std::min(rest_, kRestInMove) : rest_;
   } else if (std::ranges::any_of(own, [](const Entry* entry) { return entry->second.is_forced; })) {
-    gate.force(step.from);
+    // It cannot pass the router on yet, so an heir will force it away in turn.
+    const bool has_heir = std::ranges::any_of(own, [](const Entry* entry) { return entry->second.heir.has_value(); });
+    gate.force(has_heir ? gate.standing().confirmed : step.from);
     is_forcing_ = true;
     rest_ = std::min(rest_, kRestInMove);
   } else {

@@ -59,6 +59,7 @@ Rumour Rivals::turn(const std::optional<Rumour>& heard, ingest::ExporterGates& g
     gate.set_rivals_know(router.owner == id_ ? Time{} : known);
     stands_in = stands_in || tells;
   });
+  gates.knows_rivals = true;
   told.merge({rank_of(own)});
   told.stand_ins += heard && stands_in ? 1 : 0;
   told.forcings += heard && std::exchange(will_force_, false) ? 1 : 0;

@@ -118,11 +118,11 @@ void FastLink::on_welcome(const Frame& frame, Time now) {
     note_loss(*source, welcome, was_known, now);
     source->heard = now;
     rumour_.merge(welcome.rumour);
-    rumoured_at_ = welcome.epoch != Epoch{} ? now : rumoured_at_;
     if (welcome.epoch == Epoch{}) {
       note_relayed(welcome.unheard, now);
       return;
     }
+    rumoured_at_ = now;
     source->missing = welcome.unheard;
     is_recalled_ = (std::exchange(source->recalls, welcome.recalls) != welcome.recalls && was_known &&
                     source - sources.begin() < std::ssize(cores_.front().switches)) ||
