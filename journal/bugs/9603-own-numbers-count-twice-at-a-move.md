@@ -22,5 +22,5 @@ So by default a router that turns loses 2 s. One that sends the same datagrams t
 
 ## Test
 
-`Owners.OneWhoseOwnNumbersHappenToGoOnFromTheCutCountsOnce` tries 60 offsets between the two replicas' numbers, and judges every packet. `SeededOwners` no longer starts such numbers apart, and no longer excuses a packet that was lost on the way to another replica than its holder.
+`Owners.OneWhoseOwnNumbersHappenToGoOnFromTheCutCountsOnce` tries 60 offsets between the two replicas' numbers, for a router that sends in batches, and judges every packet. It fails if the numbers are trusted. Its first form had no batches, and passed either way. `SeededOwners` no longer starts such numbers apart, and no longer excuses a packet that was lost on the way to another replica than its holder.
 It still excuses one that never came to the holder. Only the holder counts, and such a packet shows as a gap in its numbers.

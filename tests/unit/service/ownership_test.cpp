@@ -224,13 +224,15 @@ TEST_F(Owners, ARouterThatSendsOtherNumbersToEachLosesTwoSecondsAndThatIsReporte
 
 TEST_F(Owners, OneWhoseOwnNumbersHappenToGoOnFromTheCutCountsOnce) {
   router().numbers_apart = true;
+  // The new owner's first datagram and the old one's last are then of one batch.
+  router().period = 100;
   for (std::uint32_t ahead = 0; ahead < 60; ++ahead) {
     const std::uint16_t old = router().declared.owner;
     move(1 - old);
     run(1s);
     router().cards[0].numbers.at(1 - old) = router().cards[0].numbers.at(old) + ahead;
     router().sends_to = {0, 1};
-    run(5s);
+    run(9s);
     router().sends_to = {router().declared.owner};
   }
   EXPECT_LE(expect_once_or_reported(), 60 * 2s);
