@@ -1,6 +1,6 @@
 # 6982. Floods are missed while each aggregator is cut from another pair of switches
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,10 @@ A switch counts as good while it hears any one aggregator. So the replicas stay 
 
 ## Fix
 
-None has been built. Bug 6721 says why a switch does not count each aggregator that it misses. A switch could instead name the aggregators that it hears, and replicas could choose switches that have one in common. That changes the wire format.
+An aggregator's Hello says whether it hears all switches. A switch is good if it hears such an aggregator, or all aggregators. Otherwise it gives the place of the first aggregator that it hears, and replicas take the switches that give the least. So they all gather where one aggregator hears them, even if no switch hears two.
+
+Naming every aggregator in the Welcome was not needed. It would also have had replicas greet all switches whenever one aggregator was dead. Now they do so only while an aggregator and a switch are both away, and take rates from no more switches than before.
 
 ## Test
 
-`KnownIssues.AFloodIsFlaggedWhileEachAggregatorIsCutFromAnotherPairOfSwitches` in tests/sim/other_paths_test.cpp is expected to fail. With only the first cut, the flood is flagged.
+`OtherPaths.AFloodIsFlaggedWhileEachAggregatorIsCutFromAnotherPairOfSwitches`, with six switches and with four. It was an expected failure.

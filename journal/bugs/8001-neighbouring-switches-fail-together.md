@@ -1,6 +1,6 @@
 # 8001. Floods are missed when two neighbouring switches fail together
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,8 @@ Replica r signals through switches r and r + 1, and looks further only after 150
 
 ## Fix
 
-None yet. A replica should choose its two switches in different sites, and nodes do not yet know their sites.
+A replica's two switches are in different sites, so one lost site delays nothing. When both die all the same, it sends its last 300 ms of signals through the next ones, and asks for the past rises. So those floods are late and not missed, even where no sites are named. See [regional ways](../regional-ways.md).
 
 ## Test
 
-The project has none.
+`RegionalWaysRules.ASiteOfTwoNeighbouringSwitchesMayDieAndNoFlagIsLate` and `WithNoSitesFloodsAreLateAndNotMissedWhenTwoNeighboursDie`.

@@ -60,6 +60,9 @@ class ThreeRegions : public Simulation {
       std::ranges::for_each(nodes(region, role), [this](NodeId node) { hosts.kill(node); });
     }
   }
+  void start(RegionId region, Role role) {
+    std::ranges::for_each(nodes(region, role), [this](NodeId node) { hosts.start(node); });
+  }
 
   /// Evenly through those replicas. Any flag is false if its strength is at most 0.9.
   Key attack(const std::vector<NodeId>& ingresses, double strength, Duration length, std::optional<Key> key = {}) {
@@ -79,10 +82,16 @@ class ThreeRegions : public Simulation {
   }
   /// The weakest flood that is promised a flag, which needs all of the region's replicas.
   Key attack(RegionId region) { return attack(nodes(region, Role::kReplica), 1.15, 30ms); }
+  [[nodiscard]] bool has_flagged(Key key, RegionId region) const {
+    return std::ranges::all_of(nodes(region, Role::kReplica),
+                               [&](NodeId node) { return hosts.replica(node).has_flagged(key); });
+  }
+  void require_flagged(Key key, RegionId region) const {
+    insist(has_flagged(key, region), fmt::format("region {} has not flagged key {} in time", region, raw(key)));
+  }
   void require_flags(Key key, RegionId region, Duration within) {
-    const auto has_flagged = [&](NodeId node) { return hosts.replica(node).has_flagged(key); };
-    insist(run_until([&] { return std::ranges::all_of(nodes(region, Role::kReplica), has_flagged); }, within),
-           fmt::format("region {} has not flagged key {} in time", region, raw(key)));
+    run_until([&] { return has_flagged(key, region); }, within);
+    require_flagged(key, region);
   }
   /// The same as light takes from any replica of one to any of the other, and the rest of P8's 50 ms.
   [[nodiscard]] Duration prompt(RegionId from, RegionId to) const {
@@ -212,11 +221,41 @@ TEST_P(RegionalWaysRules, AReplicaTurnsToAnotherRegionWithin150Milliseconds) {
     for (int round = 0; round < 5; ++round) {
       sim.kill(kHome, {lost});
       insist(sim.count(signals() & from({kOutpost}) & sim.crossing(), 150ms) > 0, "it has not turned to another");
-      std::ranges::for_each(sim.nodes(kHome, lost), [&sim](NodeId node) { sim.hosts.start(node); });
+      sim.start(kHome, lost);
       sim.run_for(timers::kRecovered + 423ms);
       insist(sim.count(signals() & from({kOutpost}) & sim.crossing(), 200ms) == 0, "it has not returned", "P10");
     }
   }
+}
+
+TEST_P(RegionalWaysRules, ACoreThatRestartsBeforeItIsMissedLosesNoFlood) {
+  for (const Role lost : {Role::kSwitch, Role::kAggregator}) {
+    ThreeRegions sim;
+    for (int round = 0; round < 4; ++round) {
+      sim.kill(kHome, {lost});
+      const Key key = sim.attack(kHome);
+      sim.run_for(45ms);
+      sim.start(kHome, lost);
+      sim.require_flags(key, kHome, 300ms);
+      sim.run_for(timers::kRecovered + 237ms);
+    }
+  }
+}
+
+TEST_P(RegionalWaysRules, ASwitchWhoseOtherFramesComeIsNotLeftForOneLostAnswer) {
+  ThreeRegions sim;
+  Packet list;
+  sim.count(
+      reports() & from({kS0, kS1}) & to({kOutpost}) & [&list](const Packet& one) { return !(list = one).owner; }, 1s);
+  std::size_t abroad = 0;
+  const Time deaf_until = sim.world.now() + timers::kFastBeat;
+  sim.world.fabric.drop(of_kind({Kind::kFastWelcome}) & to({kOutpost}) &
+                        [&](const Packet&) { return sim.world.now() < deaf_until; });
+  for (int tick = 0; tick < 50; ++tick) {
+    sim.world.fabric.send(list);
+    abroad += sim.count(of_kind({Kind::kFastHello}) & from({kOutpost}) & sim.crossing(), 10ms);
+  }
+  insist(abroad == 0, "it has turned to another region", "P10");
 }
 
 TEST_P(RegionalWaysRules, TheNextRegionStandsInIfTheNearestIsLostToo) {
@@ -232,13 +271,17 @@ TEST_P(RegionalWaysRules, NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAn
   sim.run_for(500ms);
   sim.kill(kHome, {Role::kSwitch, Role::kAggregator});
   sim.run_for(1s);
-  for (const Role role : {Role::kSwitch, Role::kAggregator}) {
-    std::ranges::for_each(sim.nodes(kHome, role), [&sim](NodeId node) { sim.hosts.start(node); });
+  // A new switch takes its meter to be on the way.
+  sim.start(kHome, Role::kSwitch);
+  for (int flood = 0; flood < 60; ++flood, sim.run_for(35ms)) {
+    if (flood == 16) {
+      sim.start(kHome, Role::kAggregator);
+    }
+    const RegionId from = flood % 4 == 3 ? kFar : kHome;
+    sim.world.scheduler.after(sim.prompt(from, kNear) + 43ms,
+                              [&sim, key = sim.attack(from)] { sim.require_flagged(key, kHome); });
   }
-  for (int flood = 0; flood < 20; ++flood) {
-    const RegionId from = flood % 2 == 0 ? kHome : kFar;
-    sim.require_flags(sim.attack(from), kHome, sim.prompt(from, kNear) + 43ms);
-  }
+  sim.run_for(300ms);
 }
 
 TEST_P(RegionalWaysRules, EachSideOfACutFlagsWhatEntersItAndSaysWhatItLacks) {
@@ -379,7 +422,8 @@ TEST_P(RegionalWaysRules, EveryPairOfSitesGetsEveryList) {
   sim.hosts.kill(kA1);
   std::map<NodeId, std::set<std::uint64_t>> lists;
   sim.fabric.drop(of_kind({Kind::kRatesLater}) & [&lists](const Packet& one) {
-    return !lists[role_of(one.to) == Role::kReplica ? one.to : kA0].insert(Frame(one.bytes).tag()).second && false;
+    lists[role_of(one.to) == Role::kReplica ? one.to : kA0].insert(Frame(one.bytes).tag());
+    return false;
   });
   sim.run_for(2s);
   for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {

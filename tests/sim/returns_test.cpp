@@ -59,6 +59,35 @@ TEST_P(NewWays, EveryFloodIsFlaggedWhileALeafReturns) {
   }
 }
 
+// As on virtual machines that lose their cores to neighbours.
+TEST_P(NewWays, NoFloodIsMissedWhileLeavesReturnAmongPausesAndLoss) {
+  Plan plan = small_plan(8);
+  plan.seed = GetParam();
+  plan.cluster.switches.resize(6);
+  plan.cluster.leaves.resize(2);
+  Watched sim(with_sums(busy(std::move(plan), 5), 3));
+  sim.service.trust_all(kNever);
+  sim.fabric.weather.loss = 0.001;
+  Dice& dice = sim.world.dice;
+  const std::vector<NodeId> leaves = sim.hosts.nodes(Role::kLeaf);
+  const std::span lost = std::span(leaves).first(1 + (GetParam() % 2));
+  std::ranges::for_each(lost, [&sim](NodeId leaf) { sim.hosts.kill(leaf); });
+  sim.run_for(dice.between(2s, 4s));
+  std::ranges::for_each(lost, [&sim](NodeId leaf) { sim.hosts.start(leaf); });
+  const std::vector<NodeId> nodes = sim.hosts.nodes();
+  for (std::uint32_t key = 0; key < kFloodKeys; ++key) {
+    sim.flood(Key{key}, 2, 100ms, 8);
+    const NodeId paused = nodes[dice.below(nodes.size())];
+    sim.hosts.process(paused).pause(true);
+    sim.run_for(dice.between(0ms, 200ms));
+    sim.hosts.process(paused).pause(false);
+  }
+  sim.run_for(1s);
+  for (const NodeId replica : sim.hosts.nodes(Role::kReplica)) {
+    EXPECT_GE(sim.hosts.replica(replica).flags().alerts(), kFloodKeys);
+  }
+}
+
 // Expected to fail: bugs 4001 and 4017 in journal/bugs.
 TEST(KnownIssues, NoFlagComesLateThroughOppositeQueuesThatStandFromTheStart) {
   std::string breach;

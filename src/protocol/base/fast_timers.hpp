@@ -23,8 +23,8 @@ inline constexpr Duration kDoubtfulBeat = kFastBeat / 4;
 /// another region within 150 ms.
 inline constexpr Duration kMeterBeat = kFastBeat / 4;
 inline constexpr Duration kMeterSilence = 5 * kMeterBeat;
-/// A switch is overdue this long after its last answer, which leaves the next 30 ms more than the round trip before.
-inline constexpr Duration kOverdue = kFastBeat + 30ms;
+/// A switch is overdue when its answer has taken this much longer than the last, and nothing else has come for as long.
+inline constexpr Duration kOverdue = 30ms;
 /// A way that takes over gets the signals of this time before the old ones were found dead.
 inline constexpr Duration kSentAgain = 300ms;
 /// A replica goes on using another region until its own has worked for this long, and has heard from all the others.

@@ -91,6 +91,7 @@ void Ticker::publish(Time now) {
 }
 
 void Ticker::receive(NodeId from, Bytes datagram, Time now) {
+  lane_.on_any_frame(from, now);
   if (replica_ == nullptr || Frame::is_for_fast_lane(datagram)) {
     lane_.receive(from, datagram, now);
   } else {

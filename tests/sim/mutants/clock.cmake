@@ -1,7 +1,7 @@
 # The common clock.
 mutant(nodes_tell_no_time TheTimeOutlivesAllSwitches P8 fast/lane/relay.cpp "clock_.hear(hello.run, hello.time, now);" "")
 mutant(no_new_keeper TheTimeMakesNoStepAsSwitchesDieAndRestart P8 fast/signal/common_clock.cpp "> lapse || is_stranded" "> 1h")
-mutant(no_news_beat AClusterThatStartsAfreshHasATimeBeforeItsSecondBeat P8 fast/lane/link.cpp "now + timers::kNewsBeat" "kNever")
+mutant(no_news_beat AClusterThatStartsAfreshHasATimeBeforeItsSecondBeat P8 fast/lane/node_time.cpp "now + timers::kNewsBeat" "kNever")
 mutant(one_era AClusterThatStartsAfreshHasANewEra P8 fast/signal/common_clock.cpp "(random >> 32U)" "(0)")
 mutant(hosts_ignored ALopsidedPathNeedsOnlySynchronisedHosts P8 fast/signal/peer_clock.cpp "is_allowed && is_needed" "false")
 mutant(hosts_believed AHostsClockThatTheRoundTripRulesOutIsIgnored P8 fast/signal/peer_clock.cpp "is_allowed && " "")
@@ -15,14 +15,14 @@ mutant(jumps_to_a_bound AQueueMovesNoClockWhenTheSwitchesRestartBehindIt P8 fast
 mutant(any_era ARecordingRaisesNothingAfterTheWholeClusterHasRestarted P8 fast/lane/lane.cpp
        "!signal_.clock.end.local(arrival.common)" "false")
 mutant(waits_are_path AReplicaThatStartsWhileItsSwitchIsShortOfCpuRaisesNoFlag P8 fast/signal/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
-mutant(keeper_takes_any_time ASwitchThatReturnsBehindAQueueLeavesNoDeafReplicaBehind P8 fast/lane/link.cpp "time.term == 0 ||" "true ||")
+mutant(keeper_takes_any_time ASwitchThatReturnsBehindAQueueLeavesNoDeafReplicaBehind P8 fast/lane/node_time.cpp "time.term == 0 ||" "true ||")
 mutant(keepers_agree AReplicaThatFollowsAnotherKeeperRaisesNoFlagAndIsReported P8 fast/meter/reception.cpp " + parted" " + (0 * parted)")
 mutant(errors_not_allowed_for AStepThatNoErrorForetoldRaisesNoFlag P8 fast/meter/sector.cpp "std::max(piece.misdated, harmless)" "harmless")
-mutant(steps_unsaid AStepThatNoErrorForetoldRaisesNoFlag P8 fast/lane/link.cpp "step > foretold" "false")
+mutant(steps_unsaid AStepThatNoErrorForetoldRaisesNoFlag P8 fast/lane/node_time.cpp "step > foretold" "false")
 mutant(old_keepers_trusted AReplicaThatIsLateToFollowANewKeeperRaisesNoFlag P8 fast/meter/reception.cpp
        "own_time_.keeper ? step_between_keepers_" "own_time_.keeper ? Duration{}")
 mutant(starved_keeper_believed ASwitchThatReturnsShortOfCpuRaisesNoFlag P8 fast/signal/peer_clock.cpp "? welcome.held : 0s" "? 0s : 0s")
-edit(starved_keeper_believed fast/lane/link.cpp "time.term == 0 ||" "true ||")
+edit(starved_keeper_believed fast/lane/node_time.cpp "time.term == 0 ||" "true ||")
 edit(starved_keeper_believed fast/meter/sector.cpp "std::max(piece.misdated, harmless)" "harmless")
 mutant(paths_found_by_beats WhenOneNodeFindsThatTheKeeperStoodStillTheOthersSoonDo P8 fast/lane/relay.cpp "hello.stepped &&" "false &&")
-mutant(withheld_for_a_beat SoIsOneThatReturnsInPlaceOfADeadKeeper P8 fast/lane/link.cpp "was_withheld &&" "false &&")
+mutant(withheld_for_a_beat SoIsOneThatReturnsInPlaceOfADeadKeeper P8 fast/lane/node_time.cpp "was_withheld &&" "false &&")

@@ -20,7 +20,7 @@ mutant(pages_trickle_on ALeafGathersPagesThatAQueueHasTakenApart P10 fabric/swit
 mutant(trouble_keeps_awake AReplicaThatCannotCatchUpStillSleepsThroughMostOfEachTick P10 nodes/ticker.cpp "!wake_ups_.allow(now)" "false")
 mutant(pause_is_a_queue OnlyALastingQueueOnTheWayToAllSwitchesCostsAReplicaItsRealTime P10 fast/lane/link.cpp "asked > queued_since_"
        "asked >= queued_since_")
-mutant(long_paths_always_probed ALongPathIsProbedOnlyWhileItMayBeAQueue P10 fast/lane/link.cpp "< kQueueLasts" "< 9 * kQueueLasts")
+mutant(long_paths_always_probed ALongPathIsProbedOnlyWhileItMayBeAQueue P10 fast/lane/node_time.cpp "< kQueueLasts" "< 9 * kQueueLasts")
 mutant(never_wary ALeafLeavesOneThatKeepsPausingOnceAndThenOnlyIfItDies P10 fabric/link/leaf_choice.cpp "now + kWariness" "now - kWariness")
 mutant(gives_way_on_a_full_host AReplicaWhoseTicksWaitForACoreKeepsRealTimeBehindAQueue P10 nodes/ticker.cpp
        "!gives_way() && now" "false && now")

@@ -1,14 +1,14 @@
-mutant(no_other_core AReplicaTurnsToAnotherRegionWithin150Milliseconds P8 fast/lane/link.cpp
+mutant(no_other_core AReplicaTurnsToAnotherRegionWithin150Milliseconds P8 fast/lane/ways.cpp
        "nth + 1 < cores_.size()" "false")
 mutant(lost_meter_told_by_beats AReplicaTurnsToAnotherRegionWithin150Milliseconds P8 fast/lane/relay.cpp
        "welcome_all(context_->self, now);" "")
-mutant(signals_not_sent_again FloodsThatALostCoreTookWithItAreLateAndNotMissed P8 fast/lane/link.cpp
+mutant(signals_not_sent_again FloodsThatALostCoreTookWithItAreLateAndNotMissed P8 fast/lane/ways.cpp
        "stranded_at_ - timers::kSentAgain" "now")
 mutant(no_past_rises FloodsThatALostCoreTookWithItAreLateAndNotMissed P8 fast/lane/lane.cpp "past_rises_.ask(now);" "")
-mutant(returns_at_once NoFloodIsMissedAndNoCrowdCountsTwiceWhileACoreIsLostAndReturns P8 fast/lane/link.cpp
-       "> timers::kRecovered" "> Duration{}")
 mutant(far_paths_are_even AClockThatIsNotSynchronisedIsNamedAndRaisesNoFalseFlag P8 fast/signal/common_clock.cpp
        "has_regions_ ? std::exchange" "false ? std::exchange")
-mutant(any_host_is_right AHostsClockThatBothSwitchesContradictIsNotBelieved P8 fast/lane/link.cpp
+mutant(any_host_is_right AHostsClockThatBothSwitchesContradictIsNotBelieved P8 fast/lane/node_time.cpp
        "verdicts[0] >= 2" "false")
 mutant(lateness_is_loss AReplicaThatWasLateInfersNoLoss P10 fast/lane/link.cpp "promised < now - timers::kFastDoze" "false")
+mutant(quick_restart_unnoticed ACoreThatRestartsBeforeItIsMissedLosesNoFlood P8 fast/lane/link.cpp
+       "source->lapsed = now;" "")

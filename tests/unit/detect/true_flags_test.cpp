@@ -342,6 +342,25 @@ TEST(SureRate, IntervalsAreHeldAgainstTheWindowOfEachRuleThatHasALimit) {
   }
 }
 
+TEST(SureRate, LongIntervalsAreReportedOnlyWhileTheyComeAndForSecondsAfter) {
+  Rules rules = rules_with({kLimit});
+  rules.within = 55ms;
+  Rig rig({.rules = rules});
+  const auto reports = [&rig](Duration interval, Duration length) {
+    // It lies across the edge of a bin, as a sample's does that reaches back to the datagram before.
+    run(rig, length, [interval](Tick& tick) {
+      report(tick, 0.1, interval);
+      tick.passed.back() = {tick.end - 4ms - interval, tick.end - 4ms};
+    });
+    return rig.weaknesses().contains("long_intervals");
+  };
+  EXPECT_FALSE(reports(5ms, 3s));
+  EXPECT_TRUE(reports(6ms, 20s));
+  EXPECT_FALSE(reports(2ms, 2s));
+  EXPECT_TRUE(reports(500ms, 10ms) || reports(2ms, 400ms));
+  EXPECT_FALSE(reports(2ms, 2s));
+}
+
 TEST(SureRate, ItAllowsForWhereLongWindowsBegin) {
   NodeStatus status;
   add_coarseness(status, RuleTable(rules_with({kLimit}), 2s), {.interval = 120ms}, "");

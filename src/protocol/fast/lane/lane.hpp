@@ -32,6 +32,7 @@ class FastLane final : public Machine {
   [[nodiscard]] Ways ways(Time now) const { return link_.ways(now); }
   [[nodiscard]] CommonTime common(Time now) const { return link_.common(now); }
   std::optional<Rumour> exchange(const Rumour& own, Time now) { return link_.exchange(own, now); }
+  void on_any_frame(NodeId from, Time now) { link_.on_any_frame(from, now); }
   bool greet_early(Time now) { return link_.greet_early(now); }
 
   void receive(NodeId from, Bytes datagram, Time now) override;

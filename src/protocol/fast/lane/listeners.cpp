@@ -34,7 +34,10 @@ void Listeners::on_hello(NodeId from, const FastHello& hello, Time now) {
   }
   Listener& listener = listeners_[index_of(from)];
   const bool was_missing = is_missing(listener, now);
-  listener = {(hello.feeds & kIsDeaf) != 0 ? started_ : now, (hello.feeds & kHearsAll) != 0};
+  // However quickly a meter has restarted, signals were lost, and the replicas must hear of it.
+  const bool has_restarted = role_ == Role::kAggregator && listener.run.value_or(hello.run) != hello.run;
+  listener = {(hello.feeds & kIsDeaf) != 0 || has_restarted ? started_ : now, (hello.feeds & kHearsAll) != 0,
+              hello.run};
   if (role_ == Role::kAggregator || was_missing != is_missing(listener, now)) {
     recount_due_ = now;
   }

@@ -1,6 +1,7 @@
 // Whether the signals that go through a switch get to the meters.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/fast/lane/cores.hpp"
@@ -31,6 +32,7 @@ class Listeners {
     /// When it last asked for signals, and heard this switch.
     Time heard;
     bool hears_all = true;
+    std::optional<std::uint64_t> run;
   };
 
   [[nodiscard]] bool is_missing(const Listener& listener, Time now) const { return now - listener.heard >= silence_; }
