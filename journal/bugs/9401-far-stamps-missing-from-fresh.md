@@ -1,6 +1,6 @@
 # 9401. A fresh answer lacks updates that a far switch has stamped
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -16,8 +16,11 @@ P4 also promises stamped updates on a healthy network, which took for granted th
 
 ## Fix
 
-None yet. Either such a reader must call its answers stale, or that clause must count from when the update could have come. With one witness in each region, no answer is fresh, so it does not show. The judge was left as strict as the promise.
+An update that was stamped within the *horizon*, the longest round trip to a region that has replicas, may still be on its way. So a proof counts one as lacking since then. The horizon is the greater of what the cluster file declares and what the node measures.
+It is a whole round trip, because nothing shows that a path's two directions are alike. A taker of updates is thus stale once a region is over 20 ms away by round trip, and a taker of sums at about 100 ms.
+
+Going by the latest stamp from each far switch would have been tighter, but a switch that stamps nothing would then have kept every answer stale.
 
 ## Test
 
-`tests/open/cases/maps/far_stamps_missing_from_fresh.py`. The test that found it now has three regions, since it is about delays and cuts.
+`NoAnswerIsFreshThatLacksWhatAFarSwitchHasStamped` and `ANearRegionLeavesAnswersFresh` in `tests/sim/region_rules_test.cpp`, and the mutant `far_stamps_forgotten`. The finder's scenario, on real processes, gave no false fresh answer.

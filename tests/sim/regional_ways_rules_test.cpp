@@ -163,7 +163,8 @@ TEST_P(RegionalWaysRules, AReplicaDealsOnlyWithItsOwnRegionAndIsNotLossyForItsDi
   sim.attack(sim.hosts.nodes(Role::kReplica), 4, 1s);
   const Match repeats = of_kind({Kind::kRatesAgain}) & to({kOutpost});
   insist(sim.count(((of_replicas | reports()) & sim.crossing()) | repeats, 2s) == 0, "needless datagrams", "P10");
-  EXPECT_LE(sim.count(of_kind({Kind::kFastHello}) & from({kOutpost}), 1s), 22U);
+  // A replica that dozes greets its two switches up to a tick early.
+  EXPECT_LE(sim.count(of_kind({Kind::kFastHello}) & from({kOutpost}), 1s), 24U);
   EXPECT_LE(sim.hosts.process(kOutpost).status().metric("clock_error_us"), 200U);
 }
 

@@ -86,6 +86,8 @@ inline constexpr Duration kProgressInterval = 2500us;
 inline constexpr Duration kUnreadProgress = 25ms;
 /// A digest waits at most this long for its block's latest updates to be saved, so that most ticks need only one.
 inline constexpr Duration kDigestHold = 7ms;
+/// A witness that is alone in its region speaks for a block no more often, so that three send as much as one speaker.
+inline constexpr Duration kLoneDigests = 30ms;
 /// While a publisher may be waiting, a digest is repeated after this long, in case it was lost.
 inline constexpr Duration kDigestRepeat = 25ms;
 /// A queue that has not emptied for this long is standing, and no burst. It is longer than a switch's batch.

@@ -184,6 +184,10 @@ void Cluster::validate() const {
         throw Error(
             fmt::format("the {} at {} names leaf {}, which does not exist", name_of(role), node.address, *node.leaf));
       }
+      if (node.leaf && leaves[*node.leaf].region != node.region) {
+        throw Error(fmt::format("the {} at {} names leaf {}, which is in another region", name_of(role), node.address,
+                                *node.leaf));
+      }
       if (role == Role::kLeaf && node.leaf && leaves[*node.leaf].leaf) {
         throw Error(fmt::format("the leaf at {} names leaf {}, which itself names one; there are at most two tiers",
                                 node.address, *node.leaf));

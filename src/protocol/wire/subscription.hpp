@@ -71,6 +71,11 @@ class Subscription {
     return part;
   }
 
+  /// Its groups' frames that other regions' switches have stamped are wanted too. A node asks one switch for those.
+  void add_imports() { imports_ = true; }
+  /// Takes that wish out, and returns whether it had it.
+  bool split_off_imports() { return std::exchange(imports_, false); }
+
   [[nodiscard]] bool takes(std::uint16_t group) const {
     return group >= kTopicGroups ? has(own_, group - kTopicGroups) : all_data_ || has(data_, group);
   }
@@ -81,7 +86,7 @@ class Subscription {
   [[nodiscard]] bool valid() const { return data_.size() <= kTopicGroups / 8 && own_.size() <= kOwnTopicCount / 8; }
 
   friend auto operator<=>(const Subscription&, const Subscription&) = default;
-  static void fields(auto& io, auto& m) { io(m.all_data_, m.data_, m.own_); }
+  static void fields(auto& io, auto& m) { io(m.all_data_, m.imports_, m.data_, m.own_); }
 
  private:
   static bool has(const Buffer& bits, std::size_t nth) {
@@ -97,6 +102,7 @@ class Subscription {
   }
 
   bool all_data_ = false;
+  bool imports_ = false;
   /// One bit for each group, without trailing zero bytes.
   Buffer data_;
   Buffer own_;

@@ -35,7 +35,7 @@ mutant(old_multicasts_heard APublisherThatLivedAndDiedDuringAPauseIsSilent P4 ex
 mutant(held_welcome_believed FramesThatWereHeldUpAreNoSignOfLife P4 fabric/link/switch_clock.cpp "now - asked < kPromptAnswer"
        "true")
 mutant(holes_ignored AnOldHoleMakesAnswersStaleUntilItsPublisherIsGone P4 exact/replica/subscriber.cpp
-       "std::min(proof_.proven(), proof_.oldest_lacking())" "proof_.proven()")
+       "std::min(proof_.proven(), proof_.oldest_lacking(now))" "proof_.proven()")
 
 # Calls.
 mutant(calls_mixed RandomCallsKeepTheirOrderUnderLossAndAnOutage P2 exact/replica/pending_tick.cpp

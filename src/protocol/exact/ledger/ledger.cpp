@@ -139,10 +139,12 @@ void Ledger::forget_word(const Stream& stream) {
 }
 
 void Ledger::set_holding(const Stream& stream, bool holding, Time now) {
+  has_ended_holding_ = false;
   if ((holding || now < any_holding_until_) && !streams.is_overtaken(stream)) {
     // The word that ends the holding must show a life of its own. It may be older than the one that began it.
     if (!holding && now < holding_until_[stream.publisher]) {
       forget_word(stream);
+      has_ended_holding_ = true;
     }
     holding_until_[stream.publisher] = holding ? now + timers::kSilent : kLongAgo;
     any_holding_until_ = std::max(any_holding_until_, holding_until_[stream.publisher]);

@@ -88,6 +88,8 @@ class Ledger {
   void forget_word(const Stream& stream);
   /// The publishers whose last update said that they hold counts back, unless they have been silent since.
   [[nodiscard]] std::vector<std::uint16_t> holding(Time now) const;
+  /// Whether the update that is being applied has taken its publisher off that list.
+  [[nodiscard]] bool has_ended_holding() const { return has_ended_holding_; }
 
   /// Makes them if the variable is new to this node. Not with an outlet.
   Totals& totals_of(std::uint32_t variable);
@@ -142,6 +144,7 @@ class Ledger {
   std::vector<Time> holding_until_;
   std::map<std::size_t, Time> glimpsed_;
   Time any_holding_until_ = kLongAgo;
+  bool has_ended_holding_ = false;
 };
 
 }  // namespace tallycast

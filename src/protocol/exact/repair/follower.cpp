@@ -231,7 +231,7 @@ void Follower::on_vector(NodeId from, const PeerVector& vector, Time now) {
 }
 
 void Follower::offer(NodeId to, std::vector<Stream*> streams, Time now, std::size_t most) {
-  const Time still_since = now - timers::kInFlight - (2 * link_->timeout());
+  const Time still_since = now - timers::kInFlight - (2 * (link_->timeout() + link_->distance(to)));
   std::erase_if(streams, [&](const Stream* stream) { return stream->advanced_at >= still_since; });
   if (streams.size() > most) {
     std::ranges::rotate(streams, streams.begin() + static_cast<std::ptrdiff_t>(context_->random() % streams.size()));

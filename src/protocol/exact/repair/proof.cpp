@@ -46,12 +46,11 @@ void Proof::on_applied(Stream& stream, const Update& update, Time now) {
   const bool was_silent = now - ledger_->heard(publisher) > timers::kSilent;
   // An update that waits behind a hole is not applied, so only now does it keep its publisher from being silent.
   ledger_->hear(publisher, std::min(stream.clock.local(end_of(update.header)), date_of(stream, update, now)));
-  if (was_holding_[publisher] && !update.header.holding()) {
+  if (ledger_->has_ended_holding()) {
     drained_[publisher] = place;
   } else if (was_silent) {
     returned_[publisher] = place;
   }
-  was_holding_[publisher] = update.header.holding();
 }
 
 void Proof::note_waiting(const Place& place, const Stamp& stamp, Time now) {
@@ -177,8 +176,9 @@ bool Proof::is_dead_end(const Stream& stream) const {
   return stream.repair.since < lacked_at && first_due(stream, stream.early | std::views::reverse) < lacked_at;
 }
 
-Time Proof::oldest_lacking() const {
+Time Proof::oldest_lacking(Time now) const {
   Time oldest = waiting_.empty() ? kNever : waiting_.front().stamped;
+  oldest = std::min(oldest, now - link_->horizon());
   for (const Stream* const stream : ledger_->lagging) {
     oldest = is_dead_end(*stream) ? oldest : std::min(oldest, first_due(*stream, stream->early));
   }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <deque>
 #include <map>
 #include <optional>
@@ -40,8 +39,9 @@ class Proof {
 
   /// Everything saved before this is in the totals. kLongAgo if nothing is proved.
   [[nodiscard]] Time proven() const { return proven_; }
-  /// When the oldest update was stamped that is known here and is not in the totals. kNever if there is none.
-  [[nodiscard]] Time oldest_lacking() const;
+  /// When the oldest update was stamped that is not in the totals, and is known here or may be on its way from another
+  /// region. At the latest it is `now`.
+  [[nodiscard]] Time oldest_lacking(Time now) const;
   /// Two witnesses still have the hole in this stream, and its life has ended or long sent nothing.
   [[nodiscard]] bool is_dead_end(const Stream& stream) const;
   /// Only the lists of the publishers whose counts the totals lack.
@@ -88,7 +88,6 @@ class Proof {
   std::map<std::uint16_t, Place> returned_;
   std::map<std::uint16_t, Place> drained_;
   std::map<std::uint16_t, Undated> undated_;
-  std::bitset<kMaxReplicas> was_holding_;
 };
 
 }  // namespace tallycast

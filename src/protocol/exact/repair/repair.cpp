@@ -44,6 +44,10 @@ void Repairer::on_gap(Topic topic, const RangeRequest& gap, Time now) {
   if (std::exchange(gap_seen_, now) != now) {
     gap_peer_ = is_among_neighbours() ? peers_->neighbour() : peers_->any();
   }
+  // A far peer would have to search far back for the stamps, and the next tick names the updates.
+  if (link_->distance(gap_peer_) > Duration{}) {
+    return;
+  }
   ++context_->metrics.repair_requests_sent;
   gap_tag_ = context_->send(gap_peer_, gap, topic).tag();
   if (!is_among_neighbours()) {
@@ -186,7 +190,9 @@ Time Repairer::due(const Stream& stream) const {
     return stream.repair.due;
   }
   // The answer to a request by sequence may be on its way, and a second request would double the repair.
-  const Time earliest = stream.repair.since + timers::kReordering;
+  // Between regions, a vector may take a quicker way than the updates that it names. Those then keep coming.
+  const bool may_be_coming = !stream.has_early && context_->places.regions() > 1;
+  const Time earliest = stream.repair.since + (may_be_coming ? timers::kInFlight : timers::kReordering);
   return std::clamp(gap_answered_by_, earliest, earliest + link_->timeout());
 }
 
@@ -297,7 +303,8 @@ NodeId Repairer::whom_to_ask(const Stream& stream, NodeId peer) const {
   if (attempts % 4 == 2 && stream.publisher < context_->cluster.replicas.size()) {
     return node_id(Role::kReplica, stream.publisher);
   }
-  return peers_->witness(attempts / 2);
+  // Between regions, a witness has just asked the nearest.
+  return peers_->witness((attempts / 2) + (link_->distance(peer) > Duration{} ? 1 : 0));
 }
 
 void Repairer::ask(Stream& stream, Round& round, Time now) {

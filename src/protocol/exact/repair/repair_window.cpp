@@ -86,7 +86,7 @@ std::optional<RepairWindow::Request> RepairWindow::on_gone(NodeId from, Time now
 
 std::optional<RepairWindow::Request> RepairWindow::on_answered(const Answered& answer, Time now) {
   if (const auto late = std::ranges::find(untimed_, answer.tag, &Request::tag); late != untimed_.end()) {
-    sample(now - late->sent, now);
+    sample(*late, now);
     untimed_.erase(late);
     return std::nullopt;
   }
@@ -94,7 +94,7 @@ std::optional<RepairWindow::Request> RepairWindow::on_answered(const Answered& a
   if (found == open_.end()) {
     return std::nullopt;
   }
-  sample(now - found->sent, now);
+  sample(*found, now);
   return close(found, answer.sent, now);
 }
 
@@ -125,7 +125,14 @@ RepairWindow::Request RepairWindow::close(const std::deque<Request>::iterator& f
   return request;
 }
 
-void RepairWindow::sample(Duration round_trip, Time now) {
+/// A replica in another region lies some way beyond its switches.
+Time RepairWindow::overdue_at(const Request& request, Duration timeout) const {
+  const Duration distance = link_->distance(request.to);
+  return std::max(request.heard, request.sent + distance + (distance / 4)) + timeout;
+}
+
+void RepairWindow::sample(const Request& request, Time now) {
+  const Duration round_trip = std::max(now - request.sent - link_->distance(request.to), Duration{});
   if (recent_.size() == kSamples) {
     recent_.pop_front();
   }
@@ -167,7 +174,9 @@ std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue
   if (open_.empty()) {
     return ended;
   }
-  const auto overdue = [until = now - timeout() - queue](const Request& request) { return request.heard <= until; };
+  const auto overdue = [&, wait = timeout() + queue](const Request& request) {
+    return overdue_at(request, wait) <= now;
+  };
   std::ranges::copy_if(open_, std::back_inserter(ended), overdue);
   std::erase_if(open_, overdue);
   for (const Request& request : ended) {
@@ -180,7 +189,12 @@ std::vector<RepairWindow::Request> RepairWindow::expire(Time now, Duration queue
 }
 
 Time RepairWindow::due(Duration queue) const {
-  return open_.empty() ? kNever : std::ranges::min(open_, {}, &Request::heard).heard + timeout() + queue;
+  const Duration wait = open_.empty() ? Duration{} : timeout() + queue;
+  Time first = kNever;
+  for (const Request& request : open_) {
+    first = std::min(first, overdue_at(request, wait));
+  }
+  return first;
 }
 
 }  // namespace tallycast

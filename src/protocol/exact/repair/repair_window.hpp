@@ -10,7 +10,8 @@
 namespace tallycast {
 
 /// The requests that await their answers. Fewer updates may be asked for when answers queue or are
-/// lost, and the timeout follows the time that recent answers took.
+/// lost, and the timeout follows the time that recent answers took. The distance to a peer in another region comes on
+/// top, and is left out of those times.
 class RepairWindow {
  public:
   struct Request {
@@ -54,7 +55,8 @@ class RepairWindow {
 
   Request close(const std::deque<Request>::iterator& found, std::uint64_t sent, Time now);
   void await_end(const Request& request);
-  void sample(Duration round_trip, Time now);
+  void sample(const Request& request, Time now);
+  [[nodiscard]] Time overdue_at(const Request& request, Duration timeout) const;
   void grow(std::uint64_t arrived);
   void shrink(const Request& request, bool queued, Time now);
 

@@ -176,12 +176,20 @@ NodeId SnapshotClient::choose_server() {
   if (const std::optional<NodeId> neighbour = peers_->snapshot_neighbour(); attempts_ == 1 && neighbour) {
     return *neighbour;
   }
-  return role_of(context_->self) == Role::kWitness || attempts_ % 2 == 1 ? peers_->witness() : peers_->any();
+  if (role_of(context_->self) != Role::kWitness && attempts_ % 2 == 0) {
+    return peers_->any();
+  }
+  const unsigned turn = role_of(context_->self) == Role::kWitness ? attempts_ - 1 : attempts_ / 2;
+  return context_->places.regions() > 1 ? peers_->witness(turn) : peers_->witness();
+}
+
+Duration SnapshotClient::timeout_of(const Transfer& transfer) const {
+  return path_().timeout + context_->places.round_trip(context_->self, transfer.server);
 }
 
 /// The servers may all be farther than the switch, so each attempt waits longer. So does a transfer with much to lose.
 bool SnapshotClient::has_stalled(const Transfer& transfer, Time now) const {
-  const Duration timeout = pace_.timeout(std::max(path_().timeout, path_().last_round_trip));
+  const Duration timeout = pace_.timeout(std::max(timeout_of(transfer), path_().last_round_trip));
   if (transfer.image == 0) {
     const Duration extra = std::min(kBetweenImages * (attempts_ - 1), timers::kLongestTimeout);
     return now - transfer.heard.value_or(transfer.began) > (kTimeoutsForImage * timeout) + extra;
@@ -204,7 +212,7 @@ Time SnapshotClient::ask_for_image(const Transfer& transfer, Time now) {
 }
 
 Time SnapshotClient::ask_for_pages(Transfer& transfer, Time now) {
-  const Duration timeout = path_().timeout;
+  const Duration timeout = timeout_of(transfer);
   transfer.pull.expire(timeout, now);
   const auto has = [&](std::uint32_t page) -> bool { return transfer.have[page]; };
   if (const SnapshotRequest request{transfer.image, transfer.pull.next(has, timeout, now)}; !request.runs.empty()) {

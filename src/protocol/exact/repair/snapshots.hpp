@@ -111,6 +111,7 @@ class SnapshotClient {
   };
 
   NodeId choose_server();
+  [[nodiscard]] Duration timeout_of(const Transfer& transfer) const;
   [[nodiscard]] bool has_stalled(const Transfer& transfer, Time now) const;
   void hear(Transfer& transfer, Time now);
   Time ask_for_image(const Transfer& transfer, Time now);

@@ -69,7 +69,7 @@ Credit::Credit(Context& context)
       limit_(kNoLimit),
       calm_(kCalm) {}
 
-std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usual_saving) {
+std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usual_saving, Duration journey) {
   const double ticks = in_ticks(span, *context_);
   const double memory = 1 + in_ticks(kRemembered + (2 * usual_saving), *context_);
   const double stretch = std::clamp(ticks, 1.0, kMostStretch);
@@ -80,11 +80,19 @@ std::size_t Credit::begin_tick(Duration span, std::size_t unsaved, Duration usua
     const double growth = ((kGrowth * limit_) + kStepFrames) * std::max(calm * calm, kCautious);
     limit_ = std::min(limit_ + (growth * stretch / std::max(in_ticks(kSampleTime, *context_), 1.0)), kNoLimit);
   }
-  frames_ = std::min(idle_ + (kHeadroom * earned_ / memory), limit_);
-  saved_in_tick_ = earned_ / memory;
+  // A long mean alone would take seconds to follow a rise, and a short one would fall with each wait for a repair.
+  const double short_memory = memory - in_ticks(2 * journey, *context_);
+  saved_in_tick_ = std::max(earned_ / memory, lately_ / short_memory);
+  frames_ = std::min(idle_ + (kHeadroom * saved_in_tick_), limit_);
   left_ = std::clamp(left_, -std::max(frames_, 1.0) * kMostStretch, 0.0) + (frames_ * stretch);
-  const double free = floor_ + earned_ - static_cast<double>(unsaved);
-  earned_ *= std::max(1 - (ticks / memory), 0.0);
+  // What is on its way between regions fills no socket.
+  const double free =
+      floor_ + (idle_ * in_ticks(journey, *context_)) + (saved_in_tick_ * memory) - static_cast<double>(unsaved);
+  // A region that is cut off would take many round trips to earn its pace again.
+  const bool is_cut_off = journey > Duration{} && unsaved > 0 && unrewarded_ > 2 * timers::kHeartbeat;
+  unrewarded_ += span;
+  earned_ *= is_cut_off ? 1 : std::max(1 - (ticks / memory), 0.0);
+  lately_ *= std::max(1 - (ticks / short_memory), 0.0);
   context_->metrics.window_frames = static_cast<std::uint64_t>(std::ceil(frames_));
   return static_cast<std::size_t>(std::ceil(std::max(std::min(left_, free), 0.0)));
 }

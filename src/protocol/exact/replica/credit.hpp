@@ -23,9 +23,13 @@ class Credit {
   explicit Credit(Context& context);
 
   /// Returns how many new frames a tick that covers `span` may send, while `unsaved` updates are out. Saving takes
-  /// `usual_saving` in good times.
-  std::size_t begin_tick(Duration span, std::size_t unsaved, Duration usual_saving);
-  void on_saved() { ++earned_; }
+  /// `usual_saving` in good times, of which the `journey` is spent between regions.
+  std::size_t begin_tick(Duration span, std::size_t unsaved, Duration usual_saving, Duration journey = {});
+  void on_saved() {
+    ++earned_;
+    ++lately_;
+    unrewarded_ = {};
+  }
   /// How many updates have lately been saved in such a time.
   [[nodiscard]] double saved_in(Duration span) const;
   /// A resend does not wait for a tick, and so may borrow from the next.
@@ -71,6 +75,10 @@ class Credit {
   double idle_;
   /// The updates that were saved, each counting less as it ages.
   double earned_ = 0;
+  /// The same over a time that does not grow with the distance.
+  double lately_ = 0;
+  /// For how long nothing has been saved.
+  Duration unrewarded_{};
   double saved_in_tick_ = 0;
   /// The frames for each tick, which may be less than one, and what is left of this tick's, or owed.
   double frames_;

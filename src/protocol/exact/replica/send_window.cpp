@@ -8,8 +8,9 @@
 namespace tallycast {
 namespace {
 
-/// Sent or not.
+/// Sent or not. As much again may be on its way for each such step of a journey.
 constexpr std::size_t kMostUnsavedBytes = std::size_t{2} << 20U;
+constexpr Duration kJourneyStep = std::chrono::milliseconds(100);
 /// No shard's witnesses take more than a gigabyte a second.
 constexpr Duration kByteOfFastestStream = std::chrono::nanoseconds(1);
 constexpr std::size_t kMostSpareFrames = 64;
@@ -71,9 +72,13 @@ bool SendWindow::unheard(Time now) const {
          now - std::max(heard_at_, oldest->made) > std::max(timers::kReceiptsOverdue, 2 * patience_in_silence());
 }
 
+std::size_t SendWindow::most_bytes() const {
+  return kMostUnsavedBytes + (kMostUnsavedBytes * journey() / kJourneyStep);
+}
+
 bool SendWindow::accepting(Time now) const {
   const State present = state(now);
-  return has_sent_all() && bytes_ < kMostUnsavedBytes &&
+  return has_sent_all() && bytes_ < most_bytes() &&
          (present == State::kOpen || (present == State::kShut && !unheard(now)));
 }
 
@@ -88,9 +93,9 @@ std::size_t SendWindow::begin_tick(Duration span, Time now) {
   if (is_stalled_by_loss(now)) {
     credit_.on_stalled_by_loss();
   }
-  const std::size_t frames = credit_.begin_tick(span, updates_.size(), usual_saving());
+  const std::size_t frames = credit_.begin_tick(span, updates_.size(), usual_saving(), journey());
   const bool is_open = state(now) == State::kOpen && has_sent_all();
-  const std::size_t free = is_open ? kMostUnsavedBytes - std::min(bytes_, kMostUnsavedBytes) : 0;
+  const std::size_t free = is_open ? most_bytes() - std::min(bytes_, most_bytes()) : 0;
   return std::min(frames, free / kMaxDatagram);
 }
 
@@ -119,7 +124,7 @@ Duration SendWindow::patience_in_silence() const {
   if (!relies_on_digests()) {
     return patience();
   }
-  return std::max({link_->timeout(), telling_.timeout(), 2 * timers::kDigestHold});
+  return std::max({link_->timeout() + second_word(), telling_.timeout(), 2 * timers::kDigestHold});
 }
 
 /// On a path that reorders, a digest may leave between two updates of one tick.
@@ -172,6 +177,12 @@ bool SendWindow::on_stamped(const Outgoing& update, Time now) {
   strikes_ = update.stamp.epoch == link_->latest(link_->current()).epoch ? 0 : strikes_;
   // A resend goes through another switch if there is one, so the epoch usually tells which sending has this stamp.
   const bool is_first = update.resends == 0 || link_->latest(update.through).epoch != update.stamp.epoch;
+  // Several probes leave during one journey, so there only the stamp's time tells.
+  if (update.resends > 0 && journey() > Duration{} && link_->knows(update.stamp.epoch)) {
+    answered_until_ =
+        std::max(answered_until_, std::min(update.sent, now - link_->since(update.stamp, now) - link_->timeout()));
+    recovery_due_ = now;
+  }
   const Time sent = is_first ? update.first_sent : update.sent;
   recovery_due_ = is_first ? recovery_due_ : now;
   answered_until_ = std::max(answered_until_, is_first ? sent : std::min(sent, stamped.value_or(kLongAgo)));
@@ -231,12 +242,38 @@ void SendWindow::acknowledge(Time now) {
 }
 
 Time SendWindow::poll(Time now) {
+  if (journey() > Duration{}) {
+    watch_switch(now);
+  }
   if (now >= recovery_due_) {
     recover_stamps(now);
   }
   const Time next = std::min(watch_saving(now), probe(now));
   send_new(now);
   return std::min(next, recovery_due_);
+}
+
+/// A probe would take a whole journey to find that the switch has died, but a Hello finds it at once. The switch took
+/// with it both updates and the digests of earlier ones, and sending all those again is quicker than asking which.
+void SendWindow::watch_switch(Time now) {
+  const auto end = updates_.begin() + static_cast<std::ptrdiff_t>(sent_);
+  if (const NodeId left = std::exchange(watched_, link_->current()); left != watched_ && link_->is_lost(left)) {
+    credit_.on_silence(now);
+    for (auto update = updates_.begin(); update != end; ++update) {
+      if (!update->is_stamped() && update->through == left) {
+        send_again(*update, watched_, now);
+      }
+    }
+  }
+  const Duration gap = timers::kLoneDigests + timers::kDigestHold;
+  if (now - told_at_ < gap || doubted_at_ > told_at_) {
+    return;
+  }
+  const auto oldest = std::ranges::find_if_not(updates_.begin(), end, &Outgoing::is_stamped);
+  if (oldest != end && now - oldest->sent > telling_.timeout()) {
+    doubted_at_ = now;
+    link_->doubt_switches(now);
+  }
 }
 
 /// Finding another way for digests takes a few round trips and a repeat, so it begins before any probe is due.
@@ -258,7 +295,7 @@ std::size_t SendWindow::sendable() const {
   const Cluster& cluster = context_->cluster;
   const std::size_t room = early_room(cluster.tuning.witness_retain_bytes);
   const std::size_t share = room / cluster.replicas.size();
-  const double earned = credit_.saved_in(kByteOfFastestStream * room);
+  const double earned = credit_.saved_in((kByteOfFastestStream * room) + (2 * journey()));
   std::size_t end = sent_;
   for (std::size_t bytes = sent_bytes_; end < updates_.size(); ++end) {
     bytes += updates_[end].frame.size() + kEarlyOverhead;
@@ -307,15 +344,24 @@ bool SendWindow::resend(Outgoing& update, Time now) {
   if (!update.is_stamped() && strikes_ == 0 && update.through == link_->current()) {
     credit_.on_dropped(now);
   }
-  update.through = link_->after(update.through, now);
+  send_again(update, link_->after(update.through, now), now);
+  return true;
+}
+
+void SendWindow::send_again(Outgoing& update, NodeId through, Time now) {
+  update.through = through;
   update.sent = now;
   ++update.resends;
   transmit(update, now);
   ++context_->metrics.updates_resent;
-  return true;
 }
 
 void SendWindow::strike(Time now) {
+  // No stamp can answer the last one sooner.
+  if (now - struck_at_ < second_word()) {
+    return;
+  }
+  struck_at_ = now;
   if (++strikes_ >= 2) {
     strikes_ = 0;
     link_->move(now);
@@ -376,7 +422,9 @@ Time SendWindow::probe(Time now) {
   const auto unstamped = std::ranges::find_if_not(updates_.begin(), sent_end, &Outgoing::is_stamped);
   const bool for_stamp = unstamped != sent_end && !is_overtaken(*unstamped, now);
   const Duration first_wait = for_stamp ? patience_in_silence() : timers::kDigestRepeat + patience() + usual_saving();
-  const Duration wait = std::clamp(timers::kHeartbeat, first_wait, first_wait * std::max(probes_, 2U) / 2);
+  // A region that was cut off must not wait a journey more to find that it no longer is.
+  const Duration least_wait = probes_ > 0 && journey() > timers::kHeartbeat ? timers::kHeartbeat : first_wait;
+  const Duration wait = std::clamp(timers::kHeartbeat, least_wait, least_wait * std::max(probes_, 2U) / 2);
   const Time answered = std::max({told_at_, returned_at_, reassured_at_});
   const Time due =
       std::max(std::max(for_stamp ? std::max(unstamped->sent, answered) : updates_.front().sent, probed_at_) + wait,

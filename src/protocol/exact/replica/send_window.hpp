@@ -86,8 +86,18 @@ class SendWindow {
   [[nodiscard]] Mark id_at(std::size_t index) const { return {{index_of(context_->self), life_, saved_ + 1 + index}}; }
   /// From a sending to its acknowledgment, in good times.
   [[nodiscard]] Duration usual_saving() const { return std::min(saving_.least(), timers::kSlowestSaving); }
+  /// The part of that which is spent between regions.
+  [[nodiscard]] Duration journey() const { return context_->places.regions() > 1 ? usual_saving() : Duration{}; }
+  /// By then a second witness should have told a stamp, which makes up for a loss on the way to the first or back.
+  [[nodiscard]] Duration second_word() const {
+    return journey() + std::min(journey(), timers::kLoneDigests + timers::kDigestHold);
+  }
+  /// The most that may be unsaved, sent or not.
+  [[nodiscard]] std::size_t most_bytes() const;
   /// The wait for a stamp once a later update has its own, and while none has.
-  [[nodiscard]] Duration patience() const { return std::max(link_->timeout(), timers::kLeastResendWait); }
+  [[nodiscard]] Duration patience() const {
+    return std::max(link_->timeout(), timers::kLeastResendWait) + second_word();
+  }
   [[nodiscard]] Duration patience_in_silence() const;
   [[nodiscard]] bool relies_on_digests() const { return returned_at_ <= told_at_ + telling_.timeout(); }
   [[nodiscard]] bool is_overtaken(const Outgoing& update, Time now) const;
@@ -100,8 +110,10 @@ class SendWindow {
   void acknowledge(Time now);
   void transmit(Outgoing& update, Time now);
   bool resend(Outgoing& update, Time now);
+  void send_again(Outgoing& update, NodeId through, Time now);
   void recover_stamps(Time now);
   Time watch_saving(Time now);
+  void watch_switch(Time now);
   void ask_listener(std::size_t index, Time now);
   Time probe(Time now);
   void strike(Time now);
@@ -149,6 +161,10 @@ class SendWindow {
   std::uint64_t doubted_for_ = 0;
   /// Times that something was overdue since a stamp of the current switch last came.
   unsigned strikes_ = 0;
+  Time struck_at_ = kLongAgo;
+  /// The current switch at the last poll, and when it was last doubted for bringing no stamps.
+  NodeId watched_ = link_->current();
+  Time doubted_at_ = kLongAgo;
 };
 
 }  // namespace tallycast

@@ -159,7 +159,7 @@ Freshness Subscriber::freshness(Time now) const {
   Freshness freshness = proof_.missing(now);
   if (caught_up_ && proof_.proven() != kLongAgo) {
     const Tuning& tuning = context_->cluster.tuning;
-    freshness.age = now - std::min(proof_.proven(), proof_.oldest_lacking());
+    freshness.age = now - std::min(proof_.proven(), proof_.oldest_lacking(now));
     freshness.fresh = *freshness.age <= tuning.freshness_bound && has_enough_publishers(context_->cluster, freshness);
   }
   return freshness;

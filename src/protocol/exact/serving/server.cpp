@@ -78,7 +78,7 @@ Feed::Situation Server::situation(const Proof& proof, Time now) const {
   // While stamped updates wait to be saved, or no switch shows that none is on its way, answers are stale.
   const Stamp latest = link_->latest(link_->current());
   const Time stamped =
-      std::min(proof.oldest_lacking(), link_->earliest(latest.epoch, latest.time_us).value_or(kLongAgo));
+      std::min(proof.oldest_lacking(now), link_->earliest(latest.epoch, latest.time_us).value_or(kLongAgo));
   const Time just_stale = proof.proven() - context_->cluster.tuning.freshness_bound;
   situation.current = std::clamp(stamped + sums::kSavingAllowed, just_stale, proof.proven());
   for (std::size_t index = 0; index < context_->cluster.switches.size(); ++index) {

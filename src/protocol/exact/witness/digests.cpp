@@ -46,10 +46,17 @@ Digests::Digests(Context& context, const SwitchLink& link, const Detours& detour
       streams_(&streams),
       lives_(&lives),
       self_(index_of(context.self)) {
+  bool is_first = true;
+  for (std::size_t other = 0; other < kWitnesses; ++other) {
+    if (other != self_ && context.places.same_region(context.self, node_id(Role::kWitness, other))) {
+      is_alone_ = false;
+      is_first = is_first && self_ < other;
+    }
+  }
   for (std::uint16_t publisher = 0; publisher < kMaxReplicas; ++publisher) {
     Block& block = blocks_[digest_block_of(publisher)];
     block.topic = context.cluster.tuning.registers >= kRegistersForBlocks ? digest_topic_of(publisher) : kDigestTopic;
-    block.voice = self_ == 0 ? Voice::kSpeaking : Voice::kListening;
+    block.voice = is_first ? Voice::kSpeaking : Voice::kListening;
   }
 }
 
@@ -108,6 +115,9 @@ void Digests::on_update(const Update& update, Time now) {
 }
 
 void Digests::on_digest(NodeId through, const Frame& frame, const BlockDigest& digest, Time now) {
+  if (!context_->places.same_region(context_->self, frame.sender())) {
+    return;
+  }
   const std::size_t speaker = index_of(frame.sender());
   Block* block = nullptr;
   bool is_behind = false;
@@ -147,7 +157,7 @@ void Digests::on_page(NodeId through, Time now) {
 }
 
 bool Digests::rides(const Block& block, Time now) const {
-  return now - trains_.last < kTrainOverdue && trains_.last - trains_.first > sums::kBurstInterval / 2 &&
+  return !is_alone_ && now - trains_.last < kTrainOverdue && trains_.last - trains_.first > sums::kBurstInterval / 2 &&
          detours_->around(trains_.through, block.topic, now).empty();
 }
 
@@ -175,7 +185,9 @@ Time Digests::review(Member& member, const Tally<std::uint64_t>& disks, Time now
     member.owed_since = is_told(member.owed) ? kNever : now;
   }
   std::vector<Seen>& stamps = member.stamps;
-  if (stamps.size() > DigestRow::kMaxStamps) {
+  if (is_alone_) {
+    std::erase_if(stamps, [](const Seen& seen) { return seen.is_told; });
+  } else if (stamps.size() > DigestRow::kMaxStamps) {
     const auto is_old = [now](const Seen& seen) { return seen.is_told && now - seen.at > kRetold; };
     stamps.erase(std::remove_if(stamps.begin() + DigestRow::kMaxStamps, stamps.end(), is_old), stamps.end());
   }
@@ -223,7 +235,8 @@ Time Digests::review(Block& block, Time now) {
   if (const Time wanted = std::min(owed_since, repeat_due); wanted != kNever && rides(block, now)) {
     return sums::next_beat(wanted + kBeforeTrain) - kBeforeTrain;
   }
-  return has_saved && !expects_more ? now : std::min(overdue, repeat_due);
+  const Time due = has_saved && !expects_more ? now : std::min(overdue, repeat_due);
+  return is_alone_ ? std::max(due, block.sent + timers::kLoneDigests) : due;
 }
 
 /// While a block has a digest in each tick, detours take every other one, so that they add none.

@@ -12,9 +12,12 @@
 
 namespace tallycast {
 
-/// Nothing is agreed. Every witness hears all digests, and speaks for a block once it has known something for too long
-/// that none has told. It listens again when a witness before it is no further behind. No promise rests on this, since
-/// a publisher counts disks and not speakers.
+/// Nothing is agreed. A witness hears the digests of the others in its region, and speaks for a block once it has known
+/// something for too long that none has told. It listens again when a witness before it is no further behind. No
+/// promise rests on this, since a publisher counts disks and not speakers.
+///
+/// Between regions, a takeover would cost a round trip, and so would a speaker's word of another's disk. So a witness
+/// that is alone in its region always speaks, at a third of the pace, and tells each stamp once.
 class Digests {
  public:
   /// All five must outlive it.
@@ -102,6 +105,7 @@ class Digests {
   const Streams* streams_;
   const KnownLives* lives_;
   std::size_t self_;
+  bool is_alone_ = true;
   std::array<Block, kDigestBlocks> blocks_;
   std::vector<Member> members_{kMaxReplicas};
   /// Those whose word `Member::told` has.

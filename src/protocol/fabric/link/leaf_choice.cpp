@@ -27,14 +27,17 @@ Time wary_after_return(Time left, Time now) { return now - left < kFalseAlarm ? 
 
 NodeId home_leaf(const Cluster& cluster, NodeId node) {
   const NodeSpec& spec = cluster.nodes(role_of(node)).at(index_of(node));
-  return node_id(Role::kLeaf, spec.leaf.value_or(index_of(node) % cluster.leaves.size()));
+  const std::vector<NodeId> usable = spec.leaf ? std::vector<NodeId>{} : usable_leaves(cluster, node);
+  return usable.empty() ? node_id(Role::kLeaf, spec.leaf.value_or(0)) : usable[index_of(node) % usable.size()];
 }
 
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node) {
   const bool is_second_tier = role_of(node) == Role::kLeaf && cluster.leaves[index_of(node)].leaf;
+  const std::string& region = cluster.nodes(role_of(node)).at(index_of(node)).region;
   std::vector<NodeId> usable;
   for (std::size_t index = 0; index < cluster.leaves.size(); ++index) {
-    if (role_of(node) == Role::kReplica || (is_second_tier && !cluster.leaves[index].leaf)) {
+    if (const NodeSpec& leaf = cluster.leaves[index];
+        leaf.region == region && (role_of(node) == Role::kReplica || (is_second_tier && !leaf.leaf))) {
       usable.push_back(node_id(Role::kLeaf, index));
     }
   }

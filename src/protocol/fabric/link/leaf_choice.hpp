@@ -16,7 +16,8 @@ static_assert(kMaxSwitches <= 16);
 
 /// The leaf that a replica, or a leaf of the second tier, prefers. Only if there are leaves.
 NodeId home_leaf(const Cluster& cluster, NodeId node);
-/// The leaves that a node may take its frames from. None if it takes them from the switches.
+/// The leaves that a node may take its frames from, which are all in its region. None if it takes them from the
+/// switches.
 std::vector<NodeId> usable_leaves(const Cluster& cluster, NodeId node);
 
 /// A node uses its home leaf unless that is lost, or lacks a switch that another leaf brings. It keeps in touch with

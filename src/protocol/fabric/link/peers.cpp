@@ -14,7 +14,7 @@ bool share_host(const Cluster& cluster, NodeId one, NodeId other) {
 
 Peers::Peers(Context& context, std::optional<NodeId> left_out) : context_(&context) {
   const Cluster& cluster = context.cluster;
-  const bool has_leaf = role_of(context.self) == Role::kReplica && !cluster.leaves.empty();
+  const bool has_leaf = role_of(context.self) == Role::kReplica && !usable_leaves(cluster, context.self).empty();
   for (const Role role : {Role::kWitness, Role::kReplica}) {
     const std::vector<NodeSpec>& nodes = cluster.nodes(role);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -26,12 +26,20 @@ Peers::Peers(Context& context, std::optional<NodeId> left_out) : context_(&conte
       all_.push_back(node);
       witnesses_ += role == Role::kWitness ? 1 : 0;
       beside_witness_ = beside_witness_ || (role == Role::kWitness && share_host(cluster, node, context.self));
-      if (has_leaf && role == Role::kReplica && home_leaf(cluster, node) == home_leaf(cluster, context.self)) {
+      if (has_leaf && role == Role::kReplica && context.places.same_region(node, context.self) &&
+          home_leaf(cluster, node) == home_leaf(cluster, context.self)) {
         neighbours_.push_back(node);
         rank_ += node < context.self || !cluster.replicas[index_of(context.self)].serves_peers ? 1 : 0;
       }
     }
   }
+  const auto distance = [&context](NodeId node) { return context.places.round_trip(context.self, node); };
+  for (std::size_t step = 0; step < witnesses_; ++step) {
+    in_turn_.push_back(all_[(raw(context.self) + step) % witnesses_]);
+  }
+  std::ranges::stable_sort(in_turn_, {}, distance);
+  const Duration least = distance(std::ranges::min(all_, {}, distance));
+  std::ranges::copy_if(all_, std::back_inserter(nearest_), [&](NodeId node) { return distance(node) == least; });
 }
 
 bool Peers::takes_all_sums(NodeId node) const {

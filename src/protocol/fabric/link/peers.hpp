@@ -12,13 +12,14 @@ namespace tallycast {
 /// Whether two nodes have the same IP address.
 bool share_host(const Cluster& cluster, NodeId one, NodeId other);
 
-/// Picks at random, so that no node becomes a hot spot.
+/// Picks at random among the nearest, so that no node becomes a hot spot.
 class Peers {
  public:
   explicit Peers(Context& context, std::optional<NodeId> left_out = {});
 
-  /// Any witness, or any other replica that takes every update.
-  [[nodiscard]] NodeId any() const { return all_[context_->random() % all_.size()]; }
+  /// A witness, or another replica that takes every update, of the nearest region that has either.
+  [[nodiscard]] NodeId any() const { return nearest_[context_->random() % nearest_.size()]; }
+  /// In whichever region.
   [[nodiscard]] NodeId witness() const { return all_[context_->random() % witnesses_]; }
   /// One of those replicas, or a witness if there is none.
   [[nodiscard]] NodeId replica() const {
@@ -29,8 +30,8 @@ class Peers {
   [[nodiscard]] std::vector<NodeId> last_resorts() const;
   [[nodiscard]] bool lists_topics(NodeId node) const;
   [[nodiscard]] bool takes_all_sums(NodeId node) const;
-  /// Each in turn as `nth` rises, from a start that differs between nodes.
-  [[nodiscard]] NodeId witness(unsigned nth) const { return all_[(raw(context_->self) + nth) % witnesses_]; }
+  /// Each in turn as `nth` rises, nearest first. Among equals, the start differs between nodes.
+  [[nodiscard]] NodeId witness(unsigned nth) const { return in_turn_[nth % witnesses_]; }
 
   /// A replica's neighbours are the other peers with its home leaf. They tend to lose the same frames.
   [[nodiscard]] bool has_neighbours() const { return !neighbours_.empty(); }
@@ -48,6 +49,8 @@ class Peers {
   /// Witnesses first.
   std::vector<NodeId> all_;
   std::size_t witnesses_ = 0;
+  std::vector<NodeId> in_turn_;
+  std::vector<NodeId> nearest_;
   std::vector<NodeId> neighbours_;
   std::size_t rank_ = 0;
   bool beside_witness_ = false;

@@ -11,7 +11,7 @@ void RoundTrip::sample(Time sent, Time now) {
   Duration sample = now - sent;
   last_ = std::min(sample, timers::kLongestTimeout);
   if (!mean_) {
-    mean_ = std::min(sample, timers::kMostFirstRoundTrip);
+    mean_ = std::min(sample, declared_ + timers::kMostFirstRoundTrip);
     return;
   }
   // One pause of either side says little about the next round trip, however many answers it held up.
@@ -48,7 +48,7 @@ void RoundTrip::sample(Time sent, Time now) {
 
 Duration RoundTrip::timeout() const {
   const Duration margin = std::max(4 * deviation_, batch_ + timers::kLeastTimeoutMargin);
-  return std::min(mean_.value_or(timers::kAssumedRoundTrip) + margin, timers::kLongestRoundTrip);
+  return std::min(mean_.value_or(declared_ + timers::kAssumedRoundTrip) + margin, timers::kLongestRoundTrip);
 }
 
 }  // namespace tallycast

@@ -9,8 +9,8 @@ namespace tallycast {
 
 class RoundTrip {
  public:
-  /// An answer may wait at its switch for as long as `batch`.
-  explicit RoundTrip(Duration batch) : batch_(batch) {}
+  /// An answer may wait at its switch for as long as `batch`. The cluster file says that it travels for `declared`.
+  explicit RoundTrip(Duration batch, Duration declared = {}) : batch_(batch), declared_(declared) {}
 
   void sample(Time sent, Time now);
   [[nodiscard]] Duration timeout() const;
@@ -19,6 +19,7 @@ class RoundTrip {
 
  private:
   Duration batch_;
+  Duration declared_;
   std::optional<Duration> mean_;
   Duration deviation_{};
   Duration last_{};

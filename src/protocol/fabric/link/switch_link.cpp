@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
+#include <span>
 #include <utility>
 
 #include "protocol/fabric/link/probe.hpp"
@@ -25,15 +27,28 @@ std::size_t place_in_deal(const Context& context) {
   return spread ? context.id_of(context.self) : 0;
 }
 
-/// One cycle through all switches. Nodes with the same home enter the rest at different places, so that a dead switch's
-/// load is shared by all the others.
-std::vector<std::size_t> make_successors(std::size_t switches, std::size_t place) {
-  const std::size_t home = place % switches;
-  std::vector<std::size_t> successors(switches, home);
-  std::size_t last = home;
-  for (std::size_t step = 0; step + 1 < switches; ++step) {
-    const std::size_t next = (home + 1 + (((place / switches) + step) % (switches - 1))) % switches;
-    successors[std::exchange(last, next)] = next;
+std::vector<std::uint16_t> order_of_switches(const Context& context) {
+  return context.places.order_from(context.places.region_of(context.self), Role::kSwitch, place_in_deal(context));
+}
+
+/// How many switches the nearest region has that has any.
+std::size_t nearest_switches(const Context& context) {
+  const Places& places = context.places;
+  return places.nodes_in(places.region_of(node_id(Role::kSwitch, order_of_switches(context).front())), Role::kSwitch)
+      .size();
+}
+
+/// One cycle through all switches, nearest first. Nodes with the same home enter the rest of its region at different
+/// places, so that a dead switch's load is shared by all the others.
+std::vector<std::size_t> make_successors(const Context& context) {
+  std::vector<std::uint16_t> order = order_of_switches(context);
+  if (const std::span rest = std::span(order).subspan(1, nearest_switches(context) - 1); !rest.empty()) {
+    const std::size_t entry = place_in_deal(context) / (rest.size() + 1) % rest.size();
+    std::ranges::rotate(rest, rest.begin() + static_cast<std::ptrdiff_t>(entry));
+  }
+  std::vector<std::size_t> successors(order.size());
+  for (std::size_t step = 0; step < order.size(); ++step) {
+    successors[order[step]] = order[(step + 1) % order.size()];
   }
   return successors;
 }
@@ -43,14 +58,10 @@ unsigned spare_thinning(const Context& context) {
   const Cluster& cluster = context.cluster;
   const bool has_spares = role_of(context.self) == Role::kReplica && cluster.leaves.size() > 1 &&
                           cluster.replicas[index_of(context.self)].takes == Takes::kSums;
-  return has_spares && cluster.switches.size() > 3 ? static_cast<unsigned>(cluster.switches.size()) - 2 : 1;
+  return has_spares && nearest_switches(context) > 3 ? static_cast<unsigned>(nearest_switches(context)) - 2 : 1;
 }
 
 }  // namespace
-
-NodeId home_switch(const Context& context) {
-  return node_id(Role::kSwitch, place_in_deal(context) % context.cluster.switches.size());
-}
 
 Duration batch_interval(const Cluster& cluster) {
   if (cluster.tuning.switch_batch > Duration{}) {
@@ -71,11 +82,11 @@ SwitchLink::SwitchLink(Context& context, Interest interest, const Buffer& groups
     : context_(&context),
       run_(context.random()),
       base_(subscription_for(context, interest, groups)),
-      batch_(batch_interval(context.cluster)),
-      round_trip_(batch_),
-      home_(index_of(home_switch(context))),
+      reach_(context, batch_interval(context.cluster)),
+      greets_all_(base_.takes_data()),
+      home_(order_of_switches(context).front()),
       current_(home_),
-      successors_(make_successors(context.cluster.switches.size(), place_in_deal(context))),
+      successors_(make_successors(context)),
       spare_thinning_(spare_thinning(context)) {
   for (std::size_t index = 0; index < context.cluster.switches.size(); ++index) {
     switches_.push_back({.contact{context, run_, node_id(Role::kSwitch, index)}, .clock = SwitchClock()});
@@ -106,9 +117,37 @@ void SwitchLink::send_subscription() {
   if (leaf_) {
     leaf_->subscribe(subscription);
   }
-  for (Switch& known : switches_) {
-    known.contact.subscribe(direct);
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    const bool is_witness = role_of(context_->self) == Role::kWitness;
+    Subscription wanted = is_witness || reach_.includes(index) ? direct : Subscription{};
+    if (index == current_ && !is_witness && !leaf_ && context_->places.regions() > 1) {
+      wanted.add_imports();
+    }
+    switches_[index].contact.subscribe(wanted);
   }
+}
+
+void SwitchLink::use(std::size_t index) {
+  if (std::exchange(current_, index) != index && context_->places.regions() > 1) {
+    send_subscription();
+  }
+}
+
+SwitchSet SwitchLink::within_reach() const {
+  SwitchSet within = 0;
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    within |= reach_.includes(index) ? bit_of(index) : 0;
+  }
+  return within;
+}
+
+void SwitchLink::follow_reach(SwitchSet before, Time now) {
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if ((before & bit_of(index)) != 0 && !greets(index)) {
+      switches_[index].contact.leave(now);
+    }
+  }
+  send_subscription();
 }
 
 std::optional<std::size_t> SwitchLink::find(Epoch epoch) const {
@@ -135,7 +174,10 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
   }
   const std::optional<std::size_t> index = find(frame.stamp().epoch);
   if (!index) {
-    ask_for_epochs(now);
+    // A node that greets only some switches gets the stamps of others all the time.
+    if (greets_all_ || context_->places.regions() == 1) {
+      ask_for_epochs(now);
+    }
     return std::nullopt;
   }
   Switch& source = switches_[*index];
@@ -145,12 +187,14 @@ std::optional<RangeRequest> SwitchLink::observe(NodeId from, const Frame& frame,
 
 /// Some switch has restarted. If one has been down, the spare ones that answer need not be asked as well.
 void SwitchLink::ask_for_epochs(Time now) {
-  const bool any_down =
-      std::ranges::any_of(switches_, [&](const Switch& known) { return !known.contact.is_up(timeout(), now); });
+  bool any_down = false;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    if (!any_down || !is_spare(index) || !answers(index, now)) {
+    any_down = any_down || !answers(index, now);
+  }
+  for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (!any_down || thinning_of(index) == 1 || !answers(index, now)) {
       // The answer to the last Hello may be on its way.
-      if (Contact& contact = switches_[index].contact; now - contact.asked() > timeout()) {
+      if (Contact& contact = switches_[index].contact; now - contact.asked() > timeout_of(index)) {
         contact.ask_again(now);
       }
     }
@@ -190,7 +234,8 @@ void SwitchLink::doubt_switches(Time now) {
   doubted_at_ = now;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     const Duration quiet = now - switches_[index].heard_at;
-    if (!is_spare(index) && quiet >= longest_gap() && (quiet < timers::kUnanswered || index == current_ || leaf_)) {
+    if (reach_.includes(index) && !is_spare(index) && quiet >= longest_gap() &&
+        (quiet < timers::kUnanswered || index == current_ || leaf_)) {
       switches_[index].contact.expect_by(now);
     }
   }
@@ -210,9 +255,11 @@ void SwitchLink::on_welcome(NodeId from, const Welcome& welcome, Time now) {
 void SwitchLink::on_leaf_welcome(NodeId from, const Welcome& welcome, Time now) {
   LeafChoice& choice = leaf_ ? *leaf_ : *bypassed_;
   const NodeId source = choice.source();
-  choice.on_welcome(from, welcome, outlook(now), now);
+  Welcome of_reach = welcome;
+  of_reach.unheard &= within_reach();
+  choice.on_welcome(from, of_reach, outlook(now), now);
   late_ = choice.source() == source ? late_ : 0;
-  if (from == choice.source() && choice.is_up(timeout(), now) && choice.unheard() != all_of(switches_.size())) {
+  if (from == choice.source() && choice.is_up(timeout(), now) && choice.unheard() != within_reach()) {
     unfed_since_ = kNever;
     if (bypassed_) {
       swap_tiers();
@@ -241,7 +288,10 @@ void SwitchLink::on_switch_welcome(std::size_t index, const Welcome& welcome, Ti
   }
   source.clock.sample(sent, welcome.time_us, now);
   source.round_trips.observe(now - sent, now);
-  sample_round_trip(sent, now);
+  reach_.sample(index, sent, now);
+  if (!reach_.includes(index)) {
+    return;
+  }
   const Duration gap = sent - std::exchange(any_answered_, std::max(any_answered_, sent));
   if (leaf_) {
     unfed_since_ = gap > timers::kUnanswered + timeout() ? now : std::min(unfed_since_, now);
@@ -256,12 +306,17 @@ void SwitchLink::on_switch_welcome(std::size_t index, const Welcome& welcome, Ti
       source.contact.expect_by(now + timers::kUnreadProgress + timers::kSuspectedAfter);
     }
   }
-  const bool home_is_back = index == home_ && sent > moved_at_ && now - source.running_since > timers::kUnanswered;
+  const bool is_known_to_all = now - source.running_since > timers::kUnanswered;
+  const bool home_is_back = index == home_ && sent > moved_at_ && is_known_to_all;
   // Hellos may leave together every time, so that the current switch's answer always seems to be on its way.
   const Contact& in_use = switches_[current_].contact;
   const bool had_time = in_use.asked() + timeout() < now || answered_before > in_use.answered() + timers::kUnanswered;
   if ((home_is_back || (!answers(current_, now) && had_time)) && !leaf_cannot_hear(index)) {
-    current_ = index;
+    use(index);
+  }
+  if (const SwitchSet before = within_reach(); is_known_to_all && !leaf_cannot_hear(index) && reach_.narrow(index)) {
+    current_ = reach_.includes(current_) ? current_ : index;
+    follow_reach(before, now);
   }
 }
 
@@ -275,29 +330,35 @@ Duration SwitchLink::since(const Stamp& stamp, Time now) const {
   return index ? switches_[*index].clock.since(stamp.time_us, now) : Duration{};
 }
 
-Duration SwitchLink::timeout() const { return context_->backlogged ? timers::kLongestTimeout : round_trip_.timeout(); }
+Duration SwitchLink::timeout_of(std::size_t index) const {
+  return context_->backlogged ? timers::kLongestTimeout : reach_.round_trip(index).timeout();
+}
 
 Duration SwitchLink::backoff(unsigned times) const {
   return std::clamp(timers::kMostBackoff, timeout(), timeout() * times);
 }
 
-bool SwitchLink::answers(std::size_t index, Time now) const { return switches_[index].contact.is_up(timeout(), now); }
+bool SwitchLink::answers(std::size_t index, Time now) const {
+  return switches_[index].contact.is_up(timeout_of(index), now);
+}
 
 bool SwitchLink::leaf_cannot_hear(std::size_t index) const { return leaf_ && (leaf_->unheard() & bit_of(index)) != 0; }
 
-bool SwitchLink::usable(std::size_t index, Time now) const { return answers(index, now) && !leaf_cannot_hear(index); }
+bool SwitchLink::usable(std::size_t index, Time now) const {
+  return reach_.includes(index) && answers(index, now) && !leaf_cannot_hear(index);
+}
 
 SwitchSet SwitchLink::unheard(Time now) const {
   if (leaf_) {
     return leaf_->is_up(timeout(), now) ? leaf_->unheard() : all_of(switches_.size());
   }
-  return silent(now);
+  return silent(now) == within_reach() ? all_of(switches_.size()) : silent(now);
 }
 
 SwitchSet SwitchLink::silent(Time now) const {
   SwitchSet silent = 0;
   for (std::size_t index = 0; index < switches_.size(); ++index) {
-    silent |= answers(index, now) ? 0 : bit_of(index);
+    silent |= reach_.includes(index) && !answers(index, now) ? bit_of(index) : 0;
   }
   return silent;
 }
@@ -306,7 +367,8 @@ LeafChoice::Outlook SwitchLink::outlook(Time now) const {
   LeafChoice::Outlook outlook{.timeout = timeout()};
   for (std::size_t index = 0; leaf_ && index < switches_.size(); ++index) {
     const Switch& known = switches_[index];
-    if (!answers(index, now) || known.contact.round_trip() - timers::kLateFrames > known.round_trips.least()) {
+    if (!reach_.includes(index) || !answers(index, now) ||
+        known.contact.round_trip() - timers::kLateFrames > known.round_trips.least()) {
       continue;
     }
     outlook.prompt |= bit_of(index);
@@ -319,7 +381,16 @@ LeafChoice::Outlook SwitchLink::outlook(Time now) const {
 }
 
 bool SwitchLink::is_spare(std::size_t index) const {
-  return leaf_ && spare_thinning_ > 1 && index != home_ && index != current_ && index != successors_[current_];
+  return leaf_ && spare_thinning_ > 1 && reach_.is_nearest(index) && index != home_ && index != current_ &&
+         index != successors_[current_];
+}
+
+/// At a replica, all the switches beyond its reach together get as many Hellos as one that is in use.
+unsigned SwitchLink::thinning_of(std::size_t index) const {
+  if (!reach_.includes(index) && role_of(context_->self) == Role::kReplica) {
+    return static_cast<unsigned>(switches_.size()) - static_cast<unsigned>(std::popcount(within_reach()));
+  }
+  return is_spare(index) ? spare_thinning_ : 1;
 }
 
 NodeId SwitchLink::after(NodeId last, Time now) const {
@@ -334,13 +405,14 @@ NodeId SwitchLink::after(NodeId last, Time now) const {
 void SwitchLink::move(Time now) {
   const std::size_t next = index_of(after(current(), now));
   context_->metrics.switch_moves += next != current_ ? 1 : 0;
-  current_ = next;
+  use(next);
   moved_at_ = now;
 }
 
 bool SwitchLink::suspects() const {
-  return (leaf_ && leaf_->is_suspected()) || std::ranges::any_of(switches_, [](const Switch& known) {
-           return known.contact.state() == Contact::State::kSuspected;
+  return (leaf_ && leaf_->is_suspected()) || std::ranges::any_of(switches_, [this](const Switch& known) {
+           return known.contact.state() == Contact::State::kSuspected &&
+                  reach_.includes(index_of(known.contact.node()));
          });
 }
 
@@ -352,12 +424,19 @@ Time SwitchLink::poll(Time now) {
     next = leaf_->poll(outlook(now), now);
     late_ = leaf_->source() == source ? late_ : 0;
   }
+  if (const SwitchSet before = within_reach(); reach_.widen(answers(current_, now) || silent(now) != before, now)) {
+    follow_reach(before, now);
+  }
   const bool suspects_any =
-      role_of(context_->self) == Role::kLeaf &&
-      std::ranges::any_of(switches_, [now](const Switch& known) { return known.contact.is_overdue(now); });
+      role_of(context_->self) == Role::kLeaf && std::ranges::any_of(switches_, [&](const Switch& known) {
+        return known.contact.is_overdue(now) && greets(index_of(known.contact.node()));
+      });
   for (std::size_t index = 0; index < switches_.size(); ++index) {
+    if (!greets(index)) {
+      continue;
+    }
     Contact& contact = switches_[index].contact;
-    contact.set_thinning(is_spare(index) ? spare_thinning_ : 1);
+    contact.set_thinning(thinning_of(index));
     // Only a switch's own answer tells a leaf's lost link from a dead switch.
     if (leaf_ && !is_spare(index) && (leaf_->lacks() & bit_of(index)) != 0 && contact.asked() < leaf_->lacks_since()) {
       contact.ask();
@@ -366,11 +445,14 @@ Time SwitchLink::poll(Time now) {
     if (suspects_any) {
       contact.expect_by(now);
     }
-    next = std::min(next, contact.poll(timeout(), now));
+    next = std::min(next, contact.poll(timeout_of(index), now));
   }
-  if (switches_[current_].contact.state() == Contact::State::kLost || leaf_cannot_hear(current_)) {
+  const std::size_t polled = current_;
+  if (is_lost(current()) || leaf_cannot_hear(current_)) {
     move(now);
   }
+  // The new switch must be asked for the imports.
+  next = current_ != polled && context_->places.regions() > 1 ? now : next;
   return std::min(next, role_of(context_->self) != Role::kWitness ? poll_detour(now) : kNever);
 }
 
@@ -403,7 +485,10 @@ Time SwitchLink::poll_detour(Time now) {
   }
   const Topic topic = is_light() ? Topic{} : kProgressTopic;
   for (std::size_t witness = 0; witness < kWitnesses; ++witness) {
-    context_->send(node_id(Role::kWitness, witness), detour, topic);
+    // The others' receipts come as imports, which follow the current switch.
+    if (const NodeId node = node_id(Role::kWitness, witness); context_->places.same_region(node, current())) {
+      context_->send(node, detour, topic);
+    }
   }
   detour_ = detour;
   detour_asked_at_ = now;
@@ -417,7 +502,8 @@ void SwitchLink::add_problems(std::vector<std::string>& problems, Time now) cons
   }
   for (std::size_t index = 0; index < switches_.size(); ++index) {
     // A short queue on the way can make a switch count as lost, and is nothing for an operator to check.
-    if (!answers(index, now) && now - switches_[index].contact.answered() >= timers::kUnanswered) {
+    const bool is_needed = reach_.includes(index) || role_of(context_->self) == Role::kWitness;
+    if (is_needed && !answers(index, now) && now - switches_[index].contact.answered() >= timers::kUnanswered) {
       problems.push_back(
           fmt::format("Switch {} does not answer. Check that it runs, that UDP reaches {}, and that its cluster file "
                       "has this node and the same variables.",

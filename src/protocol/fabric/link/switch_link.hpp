@@ -8,7 +8,7 @@
 #include "protocol/base/timers.hpp"
 #include "protocol/fabric/link/interest.hpp"
 #include "protocol/fabric/link/leaf_choice.hpp"
-#include "protocol/fabric/link/round_trip.hpp"
+#include "protocol/fabric/link/reach.hpp"
 #include "protocol/fabric/link/sequence_gaps.hpp"
 #include "protocol/fabric/link/switch_clock.hpp"
 #include "protocol/machine/context.hpp"
@@ -16,12 +16,12 @@
 
 namespace tallycast {
 
-/// The switch that a node sends through while nothing has failed.
-NodeId home_switch(const Context& context);
-
 /// How long a switch gathers frames before it sends them. Each batch costs a send and a wake-up for every port.
 Duration batch_interval(const Cluster& cluster);
 
+/// A node uses only the switches within its Reach. It takes from each what that one stamps, and from the current one
+/// what other regions' switches stamp. A witness takes from all switches instead, so that an update crosses to it once.
+/// A replica that takes updates also greets the others, seldom, for the clocks by which it dates their stamps.
 class SwitchLink {
  public:
   /// `groups` is for Interest::kSomeTopics. Replicas subscribe at a leaf if the cluster has any, and leaves of the
@@ -56,8 +56,12 @@ class SwitchLink {
   /// The switch to send through.
   [[nodiscard]] NodeId current() const { return node_id(Role::kSwitch, current_); }
   [[nodiscard]] bool answers(std::size_t index, Time now) const;
-  /// The switch answers, and its frames come here.
+  /// The switch is within reach and answers, and its frames come here.
   [[nodiscard]] bool usable(std::size_t index, Time now) const;
+  /// It has left two Hellos in a row unanswered.
+  [[nodiscard]] bool is_lost(NodeId of_switch) const {
+    return switches_[index_of(of_switch)].contact.state() == Contact::State::kLost;
+  }
   /// Where to resend what went through `last`. Losses come in bursts, so the switches that answer take turns.
   [[nodiscard]] NodeId after(NodeId last, Time now) const;
   /// Leaves the current switch for another that answers, until the preferred one answers again.
@@ -66,10 +70,14 @@ class SwitchLink {
   /// switch whose frames have stopped.
   void doubt_switches(Time now);
 
-  void sample_round_trip(Time sent, Time now) { round_trip_.sample(sent, now); }
-  [[nodiscard]] Duration last_round_trip() const { return round_trip_.last(); }
-  /// How long to wait for an answer that takes one round trip.
-  [[nodiscard]] Duration timeout() const;
+  void sample_round_trip(Time sent, Time now) { reach_.sample(current_, sent, now); }
+  [[nodiscard]] Duration last_round_trip() const { return reach_.round_trip(current_).last(); }
+  /// How long to wait for an answer that takes one round trip to the current switch.
+  [[nodiscard]] Duration timeout() const { return timeout_of(current_); }
+  /// What to add to that for a node of another region. It is zero for one of this node's own.
+  [[nodiscard]] Duration distance(NodeId node) const { return reach_.distance(node); }
+  /// An update that was stamped longer ago than this has had the time to come here, from whichever region.
+  [[nodiscard]] Duration horizon() const { return reach_.horizon(); }
   /// `times` the timeout, but not so long that a healed network waits for it.
   [[nodiscard]] Duration backoff(unsigned times) const;
 
@@ -104,6 +112,13 @@ class SwitchLink {
 
   /// The index of the switch that has this epoch now.
   [[nodiscard]] std::optional<std::size_t> find(Epoch epoch) const;
+  [[nodiscard]] Duration timeout_of(std::size_t index) const;
+  [[nodiscard]] bool greets(std::size_t index) const { return greets_all_ || reach_.includes(index); }
+  [[nodiscard]] SwitchSet within_reach() const;
+  /// That switch gets one Hello in this many.
+  [[nodiscard]] unsigned thinning_of(std::size_t index) const;
+  void use(std::size_t index);
+  void follow_reach(SwitchSet before, Time now);
   void send_subscription();
   void on_leaf_welcome(NodeId from, const Welcome& welcome, Time now);
   /// Turns from the leaves to the switches, or back.
@@ -117,7 +132,7 @@ class SwitchLink {
   [[nodiscard]] Duration longest_gap() const;
   /// A replica that gets no Progress, and only the digests of its own block.
   [[nodiscard]] bool is_light() const;
-  /// Those that do not answer.
+  /// Those within reach that do not answer.
   [[nodiscard]] SwitchSet silent(Time now) const;
   [[nodiscard]] bool leaf_cannot_hear(std::size_t index) const;
   [[nodiscard]] LeafChoice::Outlook outlook(Time now) const;
@@ -130,9 +145,10 @@ class SwitchLink {
   /// What its interest implies, and what was last asked for beside that.
   Subscription base_;
   Subscription extra_;
-  Duration batch_;
-  RoundTrip round_trip_;
+  Reach reach_;
+  bool greets_all_;
   std::vector<Switch> switches_;
+  /// The switch that it sends through while nothing has failed.
   std::size_t home_;
   std::size_t current_;
   /// For each switch, the one that this node tries next.

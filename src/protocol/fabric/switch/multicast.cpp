@@ -58,22 +58,26 @@ void Multicast::regroup() {
   }
   // Node ids put the witnesses before the replicas, which all wait for them.
   std::map<Audience, std::vector<NodeId>> ports;
-  wanted_ = {};
+  wanted_ = wanted_below_ = {};
   context_->metrics.subscribers = 0;
   for (std::size_t node = 0; node < ports_.size(); ++node) {
     Subscription rest = ports_[node].subscription;
     if (rest.empty()) {
       continue;
     }
-    wanted_.add(rest);
-    ++context_->metrics.subscribers;
     const auto port = static_cast<NodeId>(node);
+    const bool is_below = role_of(port) == Role::kReplica || role_of(port) == Role::kLeaf;
+    const bool takes_imports = rest.split_off_imports() && is_below;
+    wanted_.add(rest);
+    wanted_below_.add(is_below ? rest : Subscription{});
+    ++context_->metrics.subscribers;
     const auto join = [&](TrafficClass traffic_class, const Subscription& part) {
       const bool can_wait = traffic_class == TrafficClass::kBulk ? role_of(context_->self) == Role::kLeaf
                                                                  : !part.takes_data() && part.takes(kDigestTopic);
       const bool gathers = role_of(port) == Role::kReplica && can_wait;
       if (!part.empty()) {
-        ports[{traffic_class, gathers, ports_[node].trunk_bytes, is_far(*context_, port), part}].push_back(port);
+        ports[{traffic_class, gathers, ports_[node].trunk_bytes, is_far(*context_, port), takes_imports, part}]
+            .push_back(port);
       }
     };
     join(TrafficClass::kBulk, rest.split_off(kFirstOwnTopic, kEndOfRollupTopics));
@@ -115,7 +119,7 @@ Time Multicast::send(std::span<const Departure> batch, Time now) {
   bool pages_leave = false;
   for (auto& [audience, members] : audiences_) {
     for (const Departure& departure : batch) {
-      if (!audience.subscription.takes(departure.group)) {
+      if (!audience.subscription.takes(departure.group) || (departure.is_imported && !audience.takes_imports)) {
         continue;
       }
       if (audience.gathers) {

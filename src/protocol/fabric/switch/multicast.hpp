@@ -16,6 +16,8 @@ namespace tallycast {
 struct Departure {
   Bytes frame;
   std::uint16_t group = 0;
+  /// Only for the ports that have asked for imports, and so never for another switch.
+  bool is_imported = false;
 };
 
 class Multicast {
@@ -30,6 +32,11 @@ class Multicast {
   [[nodiscard]] const Subscription& wanted() {
     regroup();
     return wanted_;
+  }
+  /// The part of that which replicas and leaves want. Witnesses and switches go to each frame's source themselves.
+  [[nodiscard]] const Subscription& wanted_below() {
+    regroup();
+    return wanted_below_;
   }
   /// Returns when it must be called again, even with no frames, to send what it has let gather.
   Time send(std::span<const Departure> batch, Time now);
@@ -55,6 +62,7 @@ class Multicast {
     bool gathers = false;
     std::size_t trunk_bytes = 0;
     bool is_far = false;
+    bool takes_imports = false;
     Subscription subscription;
     friend auto operator<=>(const Audience&, const Audience&) = default;
   };
@@ -78,6 +86,7 @@ class Multicast {
   /// In the order of sending.
   std::map<Audience, Members> audiences_;
   Subscription wanted_;
+  Subscription wanted_below_;
   bool changed_ = false;
   Time expiry_due_ = kLongAgo;
   std::vector<Bytes> chosen_;

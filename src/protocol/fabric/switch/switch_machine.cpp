@@ -44,6 +44,7 @@ SwitchMachine::SwitchMachine(Context& context, Time now)
     relay_.emplace(context, multicast_, upstream_.emplace(context, Interest::kRelay, Buffer{}));
   } else {
     slots_.emplace(context);
+    imports_.emplace(context);
   }
 }
 
@@ -55,7 +56,12 @@ bool SwitchMachine::may_multicast(NodeId from, const Frame& frame) const {
   if (upstream_) {
     return sender && role_of(from) == (upstream_->uses_leaf() ? Role::kLeaf : Role::kSwitch);
   }
-  return frame.sender() == from && role_of(from) == sender;
+  return is_import(from, frame) ? sender.has_value() : frame.sender() == from && role_of(from) == sender;
+}
+
+/// A page that a replica has fetched counts as one too, since its whole region may have lost it.
+bool SwitchMachine::is_import(NodeId from, const Frame& frame) const {
+  return imports_ && (imports_->is_source(from) || (role_of(from) == Role::kReplica && frame.kind() == Kind::kRollup));
 }
 
 void SwitchMachine::receive(NodeId from, Bytes datagram, Time now) {
@@ -86,8 +92,9 @@ void SwitchMachine::enqueue(NodeId from, const Frame& frame) {
   } else if (arrived_.size() > kMostBatchBytes) {
     ++context_->metrics.dropped_egress;
   } else {
-    arrivals_.push_back(
-        {from, static_cast<std::uint32_t>(arrived_.size()), static_cast<std::uint32_t>(frame.bytes().size())});
+    (is_import(from, frame) ? imported_ : arrivals_)
+        .push_back(
+            {from, static_cast<std::uint32_t>(arrived_.size()), static_cast<std::uint32_t>(frame.bytes().size())});
     Writer(arrived_).append(frame.bytes());
   }
 }
@@ -107,6 +114,8 @@ void SwitchMachine::control(NodeId from, Bytes datagram, Time now) {
     paths_.on_frame(*frame, now);
   } else if (frame && upstream_) {
     upstream_->observe(from, *frame, now);
+  } else if (frame && imports_ && frame->kind() == Kind::kWelcome) {
+    context_->with<Welcome>(*frame, [&](const Welcome& welcome) { imports_->on_welcome(from, welcome, now); });
   }
 }
 
@@ -178,10 +187,15 @@ void SwitchMachine::send_echoes() {
 Time SwitchMachine::send_batch(Slots& slots, Time now) {
   stamp_batch(slots, now);
   serve_misses(slots, now);
+  for (const Arrival& import : imported_) {
+    const Bytes frame = Bytes(arrived_).subspan(import.at, import.size);
+    departures_.push_back({frame, group_of(context_->layout, Frame(frame).topic()), true});
+  }
   const Time next = multicast_.send(departures_, now);
   send_echoes();
   arrived_.clear();
   arrivals_.clear();
+  imported_.clear();
   departures_.clear();
   returns_.clear();
   return next;
@@ -197,6 +211,8 @@ Time SwitchMachine::poll(Time now) {
   multicast_.expire(now);
   if (upstream_) {
     upstream_->subscribe(multicast_.wanted());
+  } else if (imports_) {
+    next = std::min(next, imports_->poll(multicast_.wanted_below(), now));
   }
   return std::min(upstream_ ? upstream_->poll(now) : kNever, next);
 }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/fabric/switch/imports.hpp"
 #include "protocol/fabric/switch/path_sizes.hpp"
 #include "protocol/fabric/switch/relay.hpp"
 #include "protocol/fabric/switch/slots.hpp"
@@ -35,6 +36,7 @@ class SwitchMachine final : public Machine {
 
   static Return make_echo(NodeId to, Bytes frame);
   [[nodiscard]] bool may_multicast(NodeId from, const Frame& frame) const;
+  [[nodiscard]] bool is_import(NodeId from, const Frame& frame) const;
   void enqueue(NodeId from, const Frame& frame);
   void control(NodeId from, Bytes datagram, Time now);
   /// False if the topic has no register.
@@ -50,13 +52,16 @@ class SwitchMachine final : public Machine {
   Time started_;
   Multicast multicast_;
   PathSizes paths_{*context_, Kind::kProbe};
-  /// A switch has the first, and a leaf the other two.
+  /// A switch has the first two, and a leaf the other two.
   std::optional<Slots> slots_;
+  std::optional<Imports> imports_;
   std::optional<SwitchLink> upstream_;
   std::optional<Relay> relay_;
 
   Buffer arrived_;
+  /// The frames that are to be stamped, and those that keep their stamps.
   std::vector<Arrival> arrivals_;
+  std::vector<Arrival> imported_;
   std::vector<Departure> departures_;
   std::vector<Return> returns_;
   std::vector<Arrival> misses_;

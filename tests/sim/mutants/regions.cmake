@@ -1,0 +1,10 @@
+# The exact lane between regions.
+mutant(far_stamps_forgotten NoAnswerIsFreshThatLacksWhatAFarSwitchHasStamped P4 exact/repair/proof.cpp "now - link_->horizon()"
+       "now")
+mutant(lone_witnesses_unpaced DistanceAndALittleLossAreNoTrouble P10 exact/witness/digests.cpp
+       "block.sent + timers::kLoneDigests" "block.sent")
+mutant(far_peers_hurried DistanceAndALittleLossAreNoTrouble P10 exact/repair/repair_window.cpp
+       "request.sent + distance + (distance / 4)" "request.sent")
+mutant(dead_switch_probed ASwitchsDeathCostsLessThanAnotherJourney P10 exact/replica/send_window.cpp "watch_switch(now);" "")
+mutant(never_home_again ARegionThatLosesItsCoreTurnsToTheNearestAndReturns P10 fabric/link/switch_link.cpp
+       "reach_.narrow(index)" "false")
