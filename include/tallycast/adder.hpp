@@ -118,7 +118,8 @@ class Adder {
   void put(std::size_t position, Key key, Counts counts) noexcept {
     const std::size_t wide_at = wide_adds_ & mask_;
     queue_[position & mask_] = PackedAdds::pack(key, counts, wide_at);
-    wide_[wide_at] = counts;
+    // Copied whole, they too would pass through the stack.
+    wide_[wide_at] = {counts.bytes, counts.packets};
     wide_adds_ = wide_at - PackedAdds::if_wide(counts);
   }
   bool push_slowly(Key key, Counts counts) noexcept;

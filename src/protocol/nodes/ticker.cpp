@@ -47,7 +47,27 @@ TargetSignaller& Ticker::targets(Time now) {
   return *owned_targets_;
 }
 
+void Ticker::add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes) {
+  while (replica_ != nullptr && adds.size() > signaller_.counts(variable).room(kMostAdds)) {
+    const std::size_t room = signaller_.counts(variable).room(kMostAdds);
+    signaller_.add_packed(variable, {adds.words.first(room), adds.wide}, passed, lanes);
+    adds.words = adds.words.subspan(room);
+    thin(variable);
+  }
+  signaller_.add_packed(variable, adds, passed, lanes);
+}
+
+void Ticker::thin(std::uint32_t variable) {
+  signaller_.thin(variable, [this, variable](std::span<const Entry> light) { replica_->hold(variable, light); });
+}
+
 void Ticker::end_tick(Time now) {
+  // Only the signal has any use for a sort of counts that will be held back.
+  for (std::uint32_t variable = 0; replica_ != nullptr && variable < replica_->variables(); ++variable) {
+    if (signaller_.counts(variable).room(kMostOfLightTick) == 0 && replica_->holds_back(variable)) {
+      thin(variable);
+    }
+  }
   Ways ways = lane_.ways(now);
   ways.count = is_silent_ ? 0 : ways.count;
   signaller_.end_tick(ways, now);

@@ -36,6 +36,9 @@ class Ticker final : public Machine {
     virtual ~Host() = default;
   };
 
+  /// A variable's adds are thinned whenever a tick has this many, so that is all the room that a spray needs.
+  static constexpr std::size_t kMostAdds = 100'000;
+
   /// The context must be of the fast_view(). It and the host must outlive the ticker.
   Ticker(Context& context, Host& host, Time now);
 
@@ -50,6 +53,9 @@ class Ticker final : public Machine {
   [[nodiscard]] FastLane& lane() { return lane_; }
   /// Whether the thread should do without real time, since it may be starving what carries its traffic.
   [[nodiscard]] bool gives_way() const { return lane_.is_behind_queue() && !keeps_real_time_; }
+  /// As Signaller::add_packed, but however many light adds come, they take neither memory nor a sort: they join the
+  /// counts that the replica of own() holds back. 
+  void add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes);
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
   /// The first call makes it, and ticks then signal its targets too. For any thread, but one at a time.
@@ -71,6 +77,7 @@ class Ticker final : public Machine {
   [[nodiscard]] Time due_after(Time now) const;
   /// Of the tick that is due.
   void note_wait(Time now);
+  void thin(std::uint32_t variable);
   void publish(Time now);
   void poll_replica(Time now);
 

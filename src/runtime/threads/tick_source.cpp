@@ -16,10 +16,8 @@ constexpr std::size_t kMostEnded = std::size_t{1} << 16U;
 constexpr std::size_t kMostDatedCalls = std::size_t{1} << 13U;
 constexpr std::size_t kMostDatedEntries = std::size_t{1} << 20U;
 constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
-/// Ten million packets a second, at 80 bytes of memory each.
-constexpr std::size_t kAddsOfSpray = 100'000;
-/// Past this in one tick, a hook's adds go to the slower table, which has one place for each key. Otherwise a late
-/// tick would take memory for all of its backlog, and so make the next one later still.
+/// While a tick has this many adds left to sort, a hook's go to the slower table, which has one place for each key.
+/// Otherwise a late tick would take memory for all of its backlog, and so make the next one later still.
 constexpr std::size_t kMostHookedAdds = std::size_t{1} << 19U;
 constexpr std::size_t kTicksQueued = 8;
 
@@ -38,7 +36,7 @@ std::unique_ptr<Adder> make_ended(std::uint32_t keys) {
 TickSource::TickSource(std::span<const VariableSpec> variables, FastThread& fast, Loop& first, const Audience& audience)
     : fast_(&fast), ticker_(&fast.make_ticker(*this)), first_(&first), audience_(&audience), dated_(kMostDatedCalls) {
   for (const VariableSpec& variable : variables) {
-    ticker_->signaller().make_room(variable_count_, std::min<std::size_t>(variable.keys, kAddsOfSpray));
+    ticker_->signaller().make_room(variable_count_, std::min<std::size_t>(variable.keys, Ticker::kMostAdds));
     grow(variable_count_, variable.keys);
   }
 }
@@ -66,8 +64,8 @@ void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::fun
 
 Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue, Lanes lanes) {
   // A late tick brings more than the queue holds. The slower table would make the next tick later still.
-  const auto collect_if_hooked = [this] {
-    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id() && adds_in_tick_ < kMostHookedAdds) {
+  const auto collect_if_hooked = [this, variable] {
+    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id() && ticker_->signaller().counts(variable).size() < kMostHookedAdds) {
       std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
     }
   };
@@ -179,8 +177,7 @@ void TickSource::collect(Source& source) {
   Time now = source.collected;
   const auto take = [&](PackedAdds adds, std::optional<Period> passed) {
     now = passed && passed->to <= now ? now : Clock::now();
-    adds_in_tick_ += adds.size();
-    ticker_->signaller().add_packed(source.variable, adds, until(now, passed.value_or(Period{last, now})),
+    ticker_->add(source.variable, adds, until(now, passed.value_or(Period{last, now})),
                                     source.lanes);
   };
   // A copy of it would be allocated.
@@ -237,7 +234,6 @@ void TickSource::signal_tick() {
   for (Source& source : sources_) {
     collect(source);
   }
-  adds_in_tick_ = 0;
   dated_.run();
   for (std::uint32_t index = 0; index < variable_count_; ++index) {
     Variable& variable = variables_[index];

@@ -135,7 +135,6 @@ class TickSource final : private Ticker::Host {
   std::vector<Hook> hooks_;
   /// Nothing says since when the counts of a hook's first call have gathered, so those get no time.
   Time hooked_at_;
-  std::size_t adds_in_tick_ = 0;
   bool stopped_ = false;
 };
 

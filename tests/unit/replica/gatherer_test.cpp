@@ -96,14 +96,13 @@ TEST(AddWords, SumPackedAddsWhereverAWideOrRepeatedOneFalls) {
       expected[key].second = is_lone ? std::min(tag, AddWords::kWide) : AddWords::kWide;
       total += counts;
     }
-    words.add(PackedAdds{packed, wide}, tag);
+    ASSERT_EQ(words.add(PackedAdds{packed, wide}, tag), total);
     const std::span<const Entry> sums = words.sum();
     ASSERT_EQ(sums.size(), expected.size());
     for (std::size_t nth = 0; const auto& [own_key, own] : expected) {
       ASSERT_EQ(sums[nth], (Entry{own_key, own.first}));
       ASSERT_EQ(words.lone_tag(nth++), own.second);
     }
-    ASSERT_EQ(words.total(), total);
   }
 }
 

@@ -11,7 +11,10 @@ namespace {
 
 /// Overload is the worst time for page faults, so up to this many keys have their memory from the start.
 constexpr std::uint32_t kMostKeysTouched = 1U << 22U;
-constexpr std::size_t kLookAhead = 24;
+/// A spray's keys come in no order, and 24 made each add take twice as long.
+constexpr std::size_t kLookAhead = 128;
+/// A table that empties at every tick would otherwise allocate at each.
+constexpr std::size_t kMostWideKept = 4096;
 
 }  // namespace
 
@@ -24,21 +27,30 @@ void HeldCounts::grow(std::uint32_t keys) {
 }
 
 void HeldCounts::add(std::span<const Entry> entries) {
+  // The compiler would read the members again after each store.
+  std::uint32_t* const cells = cells_.all().data();
+  std::uint64_t* const lines = lines_.data();
   std::size_t size = size_;
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    __builtin_prefetch(&cells_[raw(entries[std::min(index + kLookAhead, entries.size() - 1)].key)], 1);
-    const auto& [key, counts] = entries[index];
-    std::uint32_t& cell = cells_[raw(key)];
-    const std::uint32_t packed = small::pack(counts.bytes, counts.packets);
+  const auto fetch = [cells](const Entry& entry) { __builtin_prefetch(cells + raw(entry.key), 1); };
+  const auto add_one = [&](const Entry& entry) {
+    const std::uint32_t line = raw(entry.key) / kKeysPerLine;
+    std::uint32_t& cell = cells[raw(entry.key)];
+    const std::uint32_t packed = small::pack(entry.counts.bytes, entry.counts.packets);
     size += static_cast<std::size_t>(cell == 0) & static_cast<std::size_t>(packed != 0);
     if (((cell | packed | (cell + packed)) & small::kCarries) != 0) [[unlikely]] {
-      add_wide(cell, counts);
+      add_wide(cell, entry.counts);
     } else {
       cell += packed;
     }
-    const std::uint32_t line = raw(key) / kKeysPerLine;
-    lines_[line / 64] |= std::uint64_t{1} << (line % 64);
+    lines[line / 64] |= std::uint64_t{1} << (line % 64);
+  };
+  const std::size_t ahead = std::min(kLookAhead, entries.size());
+  std::ranges::for_each(entries.first(ahead), fetch);
+  for (std::size_t index = ahead; index < entries.size(); ++index) {
+    fetch(entries[index]);
+    add_one(entries[index - ahead]);
   }
+  std::ranges::for_each(entries.last(ahead), add_one);
   size_ = size;
 }
 
@@ -105,7 +117,7 @@ void HeldCounts::take(std::size_t most, bool may_wrap, std::vector<Entry>& out) 
   }
   size_ -= out.size() - before;
   cursor_ = size_ == 0 ? 0 : cursor_;
-  if (size_ == 0 && !wide_.empty()) {
+  if (size_ == 0 && wide_.size() > kMostWideKept) {
     wide_ = std::deque<Counts>();
     first_free_ = 0;
   }

@@ -66,6 +66,7 @@ class PendingTick {
   [[nodiscard]] bool empty() const;
   /// How many keys have counts that are held back.
   [[nodiscard]] std::size_t held() const;
+  [[nodiscard]] bool holds_back(std::uint32_t variable) const { return variables_[variable].held.size() > 0; }
   [[nodiscard]] bool has_calls() const { return !calls_.empty(); }
   /// A topic for a heartbeat. While counts are held back, it is one that all who miss them get.
   [[nodiscard]] Piece heartbeat(Time begin) const;

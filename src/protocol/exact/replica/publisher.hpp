@@ -73,6 +73,7 @@ class Publisher {
   /// Whether the next tick will be published, and can be acknowledged.
   [[nodiscard]] bool accepting(Time now) const { return window_ && !registration_ && window_->accepting(now); }
   [[nodiscard]] bool holds_nothing() const { return pending_.empty(); }
+  [[nodiscard]] bool holds_back(std::uint32_t variable) const { return pending_.holds_back(variable); }
   /// The keys that are held back and the updates that are unsaved, together.
   [[nodiscard]] std::size_t backlog() const { return pending_.held() + (window_ ? window_->updates().size() : 0); }
   /// Whether all that has been added is saved. Calls that an earlier life left open end when this one first publishes.

@@ -140,8 +140,11 @@ void ShardedReplica::deal(Give give, std::uint32_t variable, std::span<const Ent
   }
   for (const Entry& entry : entries) {
     const std::uint8_t own = map().shard_of(variable, entry.key);
-    const Entry local{map().local_key(own, variable, entry.key), entry.counts};
-    (shard(own).publisher().*give)(variable, {&local, 1});
+    shards_[own].dealt.push_back({map().local_key(own, variable, entry.key), entry.counts});
+  }
+  for (Shard& own : shards_) {
+    (own.machine.publisher().*give)(variable, own.dealt);
+    own.dealt.clear();
   }
 }
 

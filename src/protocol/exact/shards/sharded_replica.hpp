@@ -75,6 +75,10 @@ class ShardedReplica final : public Multiplexer {
   [[nodiscard]] bool accepts(std::uint8_t shard) const { return shards_[shard].is_accepting; }
   /// Whether the next tick has only its own counts to publish.
   [[nodiscard]] bool holds_nothing() { return calls_.size() == 0 && all_publishers(&Publisher::holds_nothing); }
+  /// In any shard.
+  [[nodiscard]] bool holds_back(std::uint32_t variable) {
+    return !all_publishers([variable](const Publisher& publisher) { return !publisher.holds_back(variable); });
+  }
   /// Whether all that has been added is saved.
   [[nodiscard]] bool drained() { return calls_.size() == 0 && all_publishers(&Publisher::drained); }
   /// As Publisher::backlog, in all shards.
@@ -100,6 +104,8 @@ class ShardedReplica final : public Multiplexer {
     /// For publish(): the Publisher's word at the last poll, and the number that it will give the next call.
     std::atomic<bool> is_accepting{false};
     std::uint64_t next_call = 0;
+    /// For deal().
+    std::vector<Entry> dealt;
     Board board;
     ReplicaMachine machine;
   };

@@ -30,15 +30,19 @@ using Word = AddWords::Word;
 
 /// Converts kAtOnce at a time, for as long as there are so many and all fit. Returns how many that was.
 TALLYCAST_CLONES std::size_t copy_narrow(std::span<const PackedAdds::Word> adds, std::uint32_t tag, Word* __restrict to,
-                                         Word& any) {
+                                         Word& any, Counts& total) {
   static_assert(AddWords::kBytesAt == PackedAdds::kBytesAt && AddWords::kTagAt < PackedAdds::kKeyAt);
   Word keys = 0;
   std::size_t at = 0;
   for (; at + kAtOnce <= adds.size(); at += kAtOnce) {
     Word bits = 0;
+    Word bytes = 0;
+    Word packets = 0;
     for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
       const Word add = adds[at + nth];
       bits |= add;
+      bytes += (add & UINT32_MAX) >> AddWords::kBytesAt;
+      packets += add % (Word{1} << AddWords::kBytesAt);
       to[at + nth] =
           (add >> PackedAdds::kKeyAt << AddWords::kKeyAt) | (Word{tag} << AddWords::kTagAt) | (add & UINT32_MAX);
     }
@@ -46,15 +50,43 @@ TALLYCAST_CLONES std::size_t copy_narrow(std::span<const PackedAdds::Word> adds,
       break;
     }
     keys |= bits;
+    total += {bytes, packets};
   }
   any |= keys >> PackedAdds::kKeyAt << AddWords::kKeyAt;
+  return at;
+}
+
+[[gnu::always_inline]] inline void open_at_once(const Word* words, Entry* __restrict entries) {
+  for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
+    const auto [bytes, packets] = AddWords::narrow_counts(words[nth]);
+    // The key's padding is written too, since vectors leave no gaps.
+    auto* const to = reinterpret_cast<std::uint8_t*>(entries + nth);
+    store<8>(to + offsetof(Entry, key), words[nth] >> AddWords::kKeyAt);
+    store<8>(to + offsetof(Entry, counts.bytes), bytes);
+    store<8>(to + offsetof(Entry, counts.packets), packets);
+  }
+}
+
+/// Opens kAtOnce at a time, for as long as there are so many and all are narrow. Returns how many that was.
+TALLYCAST_CLONES std::size_t open_narrow(std::span<const Word> words, Entry* __restrict entries) {
+  std::size_t at = 0;
+  for (; at + kAtOnce <= words.size(); at += kAtOnce) {
+    Word unfit = 0;
+    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
+      unfit |= AddWords::tag_of(words[at + nth]) == AddWords::kWide ? Word{1} : 0;
+    }
+    if (unfit != 0) {
+      break;
+    }
+    open_at_once(&words[at], entries + at);
+  }
   return at;
 }
 
 /// Makes sums of sorted words kAtOnce at a time, for as long as each is narrow and the next has another key. Returns
 /// how many that was.
 TALLYCAST_CLONES std::size_t open_lone(std::span<const Word> words, Entry* __restrict sums,
-                                       AddWords::Tag* __restrict tags, Counts& total) {
+                                       AddWords::Tag* __restrict tags) {
   std::size_t at = 0;
   for (; at + kAtOnce < words.size(); at += kAtOnce) {
     const Word* const from = &words[at];
@@ -66,22 +98,10 @@ TALLYCAST_CLONES std::size_t open_lone(std::span<const Word> words, Entry* __res
     if (unfit != 0) {
       break;
     }
-    std::uint64_t all_bytes = 0;
-    std::uint64_t all_packets = 0;
-    for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
-      const auto [bytes, packets] = AddWords::narrow_counts(from[nth]);
-      // The key's padding is written too, since vectors leave no gaps.
-      auto* const to = reinterpret_cast<std::uint8_t*>(sums + at + nth);
-      store<8>(to + offsetof(Entry, key), from[nth] >> AddWords::kKeyAt);
-      store<8>(to + offsetof(Entry, counts.bytes), bytes);
-      store<8>(to + offsetof(Entry, counts.packets), packets);
-      all_bytes += bytes;
-      all_packets += packets;
-    }
+    open_at_once(from, sums + at);
     for (std::size_t nth = 0; nth < kAtOnce; ++nth) {
       tags[at + nth] = static_cast<AddWords::Tag>(AddWords::tag_of(from[nth]));
     }
-    total += {all_bytes, all_packets};
   }
   return at;
 }
@@ -143,31 +163,59 @@ AddWords::Word AddWords::word_of(const Entry& entry, std::uint32_t tag) {
   return word | (Word{raw(entry.key)} << kKeyAt);
 }
 
-void AddWords::add(std::span<const Entry> entries, std::uint32_t tag) {
+Counts AddWords::add(std::span<const Entry> entries, std::uint32_t tag) {
   Word* to = with_room(words_, size_ + entries.size()) + size_;
   Word any = any_;
+  Counts total;
   for (const Entry& entry : entries) {
     any |= * to++ = word_of(entry, tag);
+    total += entry.counts;
   }
   any_ = any;
   size_ += entries.size();
+  return total;
 }
 
-void AddWords::add(PackedAdds adds, std::uint32_t tag) {
+Counts AddWords::add(PackedAdds adds, std::uint32_t tag) {
   Word* const to = with_room(words_, size_ + adds.size()) + size_;
+  Counts total;
   for (std::size_t at = 0; at < adds.size();) {
-    at += tag < kWide ? copy_narrow(adds.words.subspan(at), tag, to + at, any_) : 0;
+    at += tag < kWide ? copy_narrow(adds.words.subspan(at), tag, to + at, any_, total) : 0;
     for (const std::size_t end = std::min(at + kAtOnce, adds.size()); at < end; ++at) {
-      any_ |= to[at] = word_of(adds[at], tag);
+      const Entry entry = adds[at];
+      any_ |= to[at] = word_of(entry, tag);
+      total += entry.counts;
     }
   }
   size_ += adds.size();
+  return total;
 }
 
 AddWords::Word AddWords::put_aside(Add add) {
   TALLYCAST_ASSERT(wide_.size() >> kTagAt == 0);
   wide_.push_back(add);
   return (Word{kWide} << kTagAt) | (wide_.size() - 1);
+}
+
+void AddWords::open(std::span<const Word> words, Entry* entries) const {
+  for (std::size_t at = 0; at < words.size();) {
+    at += open_narrow(words.subspan(at), entries + at);
+    for (const std::size_t end = std::min(at + kAtOnce, words.size()); at < end; ++at) {
+      entries[at] = {key_of(words[at]), open(words[at]).counts};
+    }
+  }
+}
+
+void AddWords::shorten(std::size_t size) {
+  size_ = size;
+  std::size_t wide = 0;
+  for (Word& word : std::span(words_).first(size_)) {
+    if (tag_of(word) == kWide) {
+      wide_[wide] = open(word);
+      word = (word >> kTagAt << kTagAt) | wide++;
+    }
+  }
+  wide_.resize(wide);
 }
 
 void AddWords::sort() {
@@ -185,11 +233,10 @@ std::span<const Entry> AddWords::sum() {
   sort();
   std::size_t count = 0;
   Counts so_far;
-  Counts total;
   Key last_key{UINT32_MAX};
   for (std::span<const Word> rest = all(); !rest.empty();) {
     const std::size_t lone =
-        last_key != key_of(rest.front()) ? open_lone(rest, sums + count, lone_tags + count, total) : 0;
+        last_key != key_of(rest.front()) ? open_lone(rest, sums + count, lone_tags + count) : 0;
     count += lone;
     const std::span next = rest.subspan(lone, std::min(kAtOnce, rest.size() - lone));
     rest = rest.subspan(lone + next.size());
@@ -198,14 +245,12 @@ std::span<const Entry> AddWords::sum() {
       const Counts counts = open(word).counts;
       const std::uint64_t is_new = std::exchange(last_key, key_of(word)) != key_of(word) ? 1 : 0;
       count += is_new;
-      total += counts;
       so_far = {(so_far.bytes & (is_new - 1)) + counts.bytes, (so_far.packets & (is_new - 1)) + counts.packets};
       sums[count - 1] = {last_key, so_far};
       lone_tags[count - 1] = static_cast<Tag>(tag_of(word) | (is_new - 1));
     }
   }
   sum_count_ = count;
-  total_ = total;
   return {sums, count};
 }
 

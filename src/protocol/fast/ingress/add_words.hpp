@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "tallycast/adder.hpp"
@@ -36,9 +37,23 @@ class AddWords {
     __builtin_prefetch(sums_.data());
     __builtin_prefetch(lone_tags_.data());
   }
-  /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small.
-  void add(std::span<const Entry> entries, std::uint32_t tag = 0);
-  void add(PackedAdds adds, std::uint32_t tag);
+  /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small. Returns their total.
+  Counts add(std::span<const Entry> entries, std::uint32_t tag = 0);
+  Counts add(PackedAdds adds, std::uint32_t tag);
+  /// Before sum(): removes the adds whose keys `keeps` refuses, and shows them to `take` first.
+  void thin(auto keeps, const auto& take) {
+    const std::span words = std::span(words_).first(size_);
+    std::size_t kept = 0;
+    for (Word& word : words) {
+      if (keeps(key_of(word))) [[unlikely]] {
+        std::swap(word, words[kept++]);
+      }
+    }
+    take(std::span<const Word>(words.subspan(kept)));
+    shorten(kept);
+  }
+  /// Writes the entry of each word.
+  void open(std::span<const Word> words, Entry* entries) const;
   /// Adds `step` to each key from `first` on.
   void raise_keys(Key first, std::uint32_t step) {
     for (Word& word : std::span(words_).first(size_)) {
@@ -46,7 +61,7 @@ class AddWords {
       any_ |= word;
     }
   }
-  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t size() const { return size_; }
   void clear() {
     size_ = 0;
     any_ = 0;
@@ -56,8 +71,6 @@ class AddWords {
   /// One entry for each key, in key order. They stay valid until the next call.
   std::span<const Entry> sum();
   [[nodiscard]] std::span<const Word> all() const { return {words_.data(), size_}; }
-  /// After sum(): of all keys together.
-  [[nodiscard]] Counts total() const { return total_; }
   /// After sum(): the tag of the add that made its nth entry, if that was one narrow word. Otherwise kWide.
   [[nodiscard]] std::uint32_t lone_tag(std::size_t nth) const { return static_cast<std::uint32_t>(lone_tags_[nth]); }
   /// After sum(): those that went into its nth entry.
@@ -79,6 +92,8 @@ class AddWords {
  private:
   Word word_of(const Entry& entry, std::uint32_t tag);
   Word put_aside(Add add);
+  /// The first `size` must be in the order in which they were added.
+  void shorten(std::size_t size);
   void sort();
 
   /// These three only grow. The sums' memory is also the sort's second array.
@@ -88,7 +103,6 @@ class AddWords {
   std::vector<Add> wide_;
   std::size_t size_ = 0;
   std::size_t sum_count_ = 0;
-  Counts total_;
   /// Every bit that any word has.
   Word any_ = 0;
 };

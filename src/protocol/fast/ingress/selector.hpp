@@ -41,6 +41,8 @@ class Selector {
       }
     }
   }
+  /// The largest is the 0th.
+  static std::int32_t nth_largest(std::span<const std::int32_t> weights, std::size_t nth);
 
  private:
   /// They are in the order of the weights.
@@ -54,8 +56,6 @@ class Selector {
     std::memcpy(static_cast<void*>(&one), second.data(), sizeof(Item));
     std::memcpy(static_cast<void*>(&other), first.data(), sizeof(Item));
   }
-  /// The largest is the 0th.
-  static std::int32_t nth_largest(std::span<const std::int32_t> weights, std::size_t nth);
 
   std::vector<std::int32_t> weights_;
 };

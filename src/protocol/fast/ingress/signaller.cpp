@@ -161,6 +161,14 @@ void Signaller::add_packed(std::uint32_t variable, PackedAdds adds, Period passe
   own.counts.add(adds, passed, lanes, own.limits.sums());
 }
 
+void Signaller::thin(std::uint32_t variable, const TickCounts::Spill& spill) {
+  set_budget();
+  const std::size_t in_frame = room_for_slices(context_->cluster.tuning) / DatedCounts::kBytes;
+  // Twice the light entries that can go, since light keys that share a bucket outweigh some of those.
+  const Sieve::Terms wanted{heavy_, 2 * terms(1).most_light, kMostSignalFrames * in_frame};
+  variables_[variable].counts.thin(sieve_, variables_[variable].limits, wanted, spill);
+}
+
 void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {
   limits.grow(variables_[variable].counts.keys());
   std::swap(variables_[variable].next_limits, limits);
@@ -304,7 +312,7 @@ void Signaller::encode(Variable& variable, std::span<const Entry> entries, std::
       selector_.put_largest_first(rest, std::min(count, rest.size()));
     }
     lay_out(rest, std::min(count, rest.size()), names, laid_out_, signal_.slices);
-    next = is_ordered ? std::max(unwanted, rest.empty() ? 0 : rest.front().weight) : next;
+    next = is_ordered ? variable.counts.most_lacking(std::max(unwanted, rest.empty() ? 0 : rest.front().weight)) : next;
     const Rate cut_rate = limits.general() * (next / seconds);
     signal_.cut_share = Single::of(next / seconds);
     signal_.cut_bits = Single::of(cut_rate.bits_per_s);

@@ -34,6 +34,7 @@ class Signaller {
     variables_[variable].counts.make_room(adds);
     choice_.make_room(adds);
     selector_.make_room(adds);
+    sieve_.make_room(adds);
   }
   /// Each thing that a tick touches is cold. Asked for together, they take little longer than one.
   void anticipate() const;
@@ -41,6 +42,9 @@ class Signaller {
   /// which must end by the tick's end.
   void add(std::uint32_t variable, std::span<const Entry> entries, Period passed, Lanes lanes = Lanes::kBoth);
   void add_packed(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes = Lanes::kBoth);
+  [[nodiscard]] const TickCounts& counts(std::uint32_t variable) const { return variables_[variable].counts; }
+  /// As in TickCounts. The signal's cut covers what is taken out.
+  void thin(std::uint32_t variable, const TickCounts::Spill& spill);
   /// They hold from the next tick on. The limits before them come back, to be freed on another thread.
   void swap_limits(std::uint32_t variable, KeyLimits& limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets, std::uint32_t largest_sample = 0);
@@ -139,6 +143,7 @@ class Signaller {
   Signal signal_;
   Choice choice_;
   Selector selector_;
+  Sieve sieve_;
   std::vector<Record> records_;
   Buffer laid_out_;
   std::array<Buffer, kMostSignalFrames> frames_;

@@ -11,6 +11,8 @@ namespace {
 
 /// A long interval is widened by up to this part of it, so that those of one tick share few slices.
 constexpr std::uint64_t kWidenedPart = 32;
+/// The held counts wait for memory at the start of each batch.
+constexpr std::size_t kSpilledAtOnce = 2048;
 static_assert(kMaxKeys + kMostSums <= 1U << AddWords::kKeyBits);
 static_assert(kMaxInterval / kBin * (kWidenedPart + 2) / kWidenedPart <= UINT16_MAX);
 
@@ -41,7 +43,7 @@ void TickCounts::add(Adds adds, Period passed, Lanes lanes, const SumGroups& gro
   if (runs_.empty() || runs_.back().passed != passed || runs_.back().lanes != lanes) {
     runs_.push_back({passed, lanes});
   }
-  adds_.add(adds, static_cast<std::uint32_t>(runs_.size() - 1));
+  runs_.back().total += adds_.add(adds, static_cast<std::uint32_t>(runs_.size() - 1));
   if (groups.size() > 0) {
     add_to_sums(adds, groups);
   }
@@ -66,6 +68,27 @@ void TickCounts::add_to_sums(const auto& adds, const SumGroups& groups) {
               static_cast<std::uint32_t>(runs_.size() - 1));
   }
   touched_sums_.clear();
+}
+
+void TickCounts::thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms& terms, const Spill& spill) {
+  const Sieve::Verdict verdict = sieve.weigh(adds_, limits, terms);
+  thinned_before_ += std::exchange(thinned_last_, verdict.level);
+  const bool all_are_exact = limits.sums().size() == 0 && !has_fast_only();
+  const auto take = [&](std::span<const AddWords::Word> light) {
+    std::array<Entry, kSpilledAtOnce> entries;
+    for (std::size_t at = 0; at < light.size(); at += entries.size()) {
+      const std::span words = light.subspan(at, std::min(entries.size(), light.size() - at));
+      adds_.open(words, entries.data());
+      std::size_t count = all_are_exact ? words.size() : 0;
+      for (std::size_t nth = count; nth < words.size(); ++nth) {
+        entries[count] = entries[nth];
+        count += is_exact(words[nth]) ? 1 : 0;
+      }
+      spill(std::span(entries).first(count));
+    }
+  };
+  adds_.thin([verdict](Key key) { return verdict.keeps(key); }, take);
+  kept_ = adds_.size();
 }
 
 std::span<const Entry> TickCounts::finish(const BinGrid& grid) {
@@ -115,28 +138,17 @@ std::span<const Entry> TickCounts::of_keys() const {
 }
 
 std::pair<Counts, LastingTotals> TickCounts::totals() const {
-  const auto is_brief = [](const Run& run) { return run.bins.count > 0 && kBin * run.bins.count < kLastingInterval; };
   Counts brief;
-  if (std::ranges::all_of(runs_, is_brief)) {
-    brief = adds_.total();
-    for (const Entry& sum : summed_.subspan(of_keys().size())) {
-      brief = {brief.bytes - sum.counts.bytes, brief.packets - sum.counts.packets};
-    }
-    return {brief, {}};
-  }
   double bytes = 0;
   double packets = 0;
   double in_bin = 0;
-  for (const AddWords::Word word : adds_.all()) {
-    const Key key = AddWords::key_of(word);
-    const auto [counts, tag] = adds_.open(word);
-    if (const Run& run = runs_[tag]; raw(key) < keys_ && is_brief(run)) {
-      brief += counts;
-    } else if (raw(key) < keys_ && run.bins.count > 0) {
-      bytes += static_cast<double>(counts.bytes);
-      packets += static_cast<double>(counts.packets);
-      in_bin += (static_cast<double>(counts.bytes) + static_cast<double>(counts.packets)) * kBin /
-                (run.passed.to - run.passed.from);
+  for (const auto& [passed, lanes, bins, total] : runs_) {
+    if (kBin * bins.count >= kLastingInterval) {
+      bytes += static_cast<double>(total.bytes);
+      packets += static_cast<double>(total.packets);
+      in_bin += (static_cast<double>(total.bytes) + static_cast<double>(total.packets)) * kBin / (passed.to - passed.from);
+    } else if (bins.count > 0) {
+      brief += total;
     }
   }
   return {brief == Counts{} ? Counts{.packets = 1} : brief,
@@ -146,11 +158,10 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
 
 std::span<const Entry> TickCounts::take() {
   std::span<const Entry> taken = of_keys();
-  if (std::ranges::count(runs_, Lanes::kFastOnly, &Run::lanes) > 0) {
+  if (has_fast_only()) {
     for (const AddWords::Word word : adds_.all()) {
-      const Key key = AddWords::key_of(word);
-      if (const auto [counts, run] = adds_.open(word); runs_[run].lanes == Lanes::kBoth && raw(key) < keys_) {
-        exact_.add(std::array{Entry{key, counts}});
+      if (is_exact(word)) {
+        exact_.add(std::array{Entry{AddWords::key_of(word), adds_.open(word).counts}});
       }
     }
     taken = exact_.sum();
@@ -159,6 +170,8 @@ std::span<const Entry> TickCounts::take() {
   adds_.clear();
   runs_.clear();
   summed_ = {};
+  kept_ = 0;
+  thinned_last_ = thinned_before_ = 0;
   return taken;
 }
 

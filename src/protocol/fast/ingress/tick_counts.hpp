@@ -1,13 +1,16 @@
 // The counts of one variable in one tick, and when they passed.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <functional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "protocol/base/fast_timers.hpp"
 #include "protocol/fast/ingress/add_words.hpp"
+#include "protocol/fast/ingress/sieve.hpp"
 #include "protocol/fast/signal/signal.hpp"
 #include "protocol/fast/signal/sum_groups.hpp"
 
@@ -58,6 +61,9 @@ class TickCounts {
     bool omits = false;
   };
 
+  /// Takes counts for the exact lane, in no order.
+  using Spill = std::function<void(std::span<const Entry>)>;
+
   explicit TickCounts(std::uint32_t keys) : keys_(keys) {}
 
   [[nodiscard]] std::uint32_t keys() const { return keys_; }
@@ -75,7 +81,16 @@ class TickCounts {
   /// `Adds` is PackedAdds, or a span of entries.
   template <typename Adds>
   void add(Adds adds, Period passed, Lanes lanes, const SumGroups& groups);
-  [[nodiscard]] bool empty() const { return adds_.empty(); }
+  [[nodiscard]] bool empty() const { return runs_.empty(); }
+  [[nodiscard]] std::size_t size() const { return adds_.size(); }
+  /// How many more adds it takes to have `adds`, and twice what thin() has kept, which makes another call worth while.
+  [[nodiscard]] std::size_t room(std::size_t adds) const {
+    return std::max({adds, 2 * kept_, adds_.size()}) - adds_.size();
+  }
+  /// Takes out the adds of the light keys, which then cost no sort, and can be in no signal.
+  void thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms& terms, const Spill& spill);
+  /// The most weight that any key lacks in a signal, if that leaves out no more than `cut` of what finish() gave.
+  [[nodiscard]] float most_lacking(float cut) const { return thinned_before_ + std::max(thinned_last_, cut); }
 
   /// Ends the adding. Returns one entry for each key and each sum, in key order.
   std::span<const Entry> finish(const BinGrid& grid);
@@ -101,9 +116,16 @@ class TickCounts {
     Lanes lanes = Lanes::kBoth;
     /// Those that hold all of the period. None if it is in no rate.
     Bins bins;
+    /// Of the variable's own keys, the light ones included.
+    Counts total;
   };
 
   void add_to_sums(const auto& adds, const SumGroups& groups);
+  [[nodiscard]] bool has_fast_only() const { return std::ranges::count(runs_, Lanes::kFastOnly, &Run::lanes) > 0; }
+  /// Whether the exact lane is to get it from here.
+  [[nodiscard]] bool is_exact(AddWords::Word word) const {
+    return raw(AddWords::key_of(word)) < keys_ && runs_[adds_.open(word).tag].lanes == Lanes::kBoth;
+  }
 
   std::uint32_t keys_;
   /// An add's tag is a position in `runs_`.
@@ -111,6 +133,11 @@ class TickCounts {
   std::vector<Run> runs_;
   std::span<const Entry> summed_;
   Dating dating_;
+  /// How many adds thin() last kept, the most that it took from any key then, and the same added up over its earlier
+  /// calls in this tick. A key that it kept last time may have lost those.
+  std::size_t kept_ = 0;
+  float thinned_last_ = 0;
+  float thinned_before_ = 0;
 
   /// Scratch space.
   std::vector<Counts> sums_;
