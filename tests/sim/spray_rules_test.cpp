@@ -49,5 +49,34 @@ TEST_P(SprayRules, ManySmallAddsToOneKeyAreAFloodAmongLargerAddsToMany) {
   sim.finish();
 }
 
+TEST_P(SprayRules, AReplicaWhoseTicksKeepEndingLateNamesItsOwnHostFirst) {
+  Watched sim(busy(sprayed_plan(2), 5));
+  sim.service.swamped = true;
+  const auto starve = [&sim](Duration length) {
+    sim.hosts.process(kR1).pause(true);
+    sim.run_for(length);
+    sim.hosts.process(kR1).pause(false);
+    sim.run_for(500us);
+  };
+  const auto overload_at = [&sim](NodeId replica) {
+    const std::vector<Weakness> all = sim.hosts.process(replica).status().weaknesses;
+    return !all.empty() && all.front().cause == "overloaded" ? std::optional(all.front()) : std::nullopt;
+  };
+  starve(60ms);
+  EXPECT_FALSE(overload_at(kR1)) << "one pause is no overload";
+  starve(60ms);
+  if (!overload_at(kR1)) {
+    throw Violation("P9", "a replica does not say that it is overloaded");
+  }
+  EXPECT_TRUE(overload_at(kR1).value().unseen) << "its floods are only late";
+  starve(800ms);
+  EXPECT_FALSE(overload_at(kR1).value().unseen);
+  for (const std::string& problem : sim.hosts.process(kR1).status().problems) {
+    EXPECT_FALSE(problem.starts_with("No switch") || problem.starts_with("Switch")) << problem;
+  }
+  EXPECT_FALSE(overload_at(kR0));
+  sim.await_full_detection();
+}
+
 }  // namespace
 }  // namespace tallycast::sim

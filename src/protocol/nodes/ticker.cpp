@@ -18,6 +18,23 @@ constexpr std::size_t kMostBeforeSignal = 8192;
 constexpr Duration kLongestWaitForCore = std::chrono::microseconds(2500);
 constexpr std::size_t kMostOfLightTick = 4096;
 
+/// It comes first, since it causes most other weaknesses.
+void add_overload(NodeStatus& status, Duration late) {
+  // The switches are silent to a replica that has not greeted them.
+  const bool is_deaf = late > timers::kMissedBeat && std::erase_if(status.weaknesses, [](const Weakness& one) {
+                                                       return one.cause == "no_switch";
+                                                     }) > 0;
+  std::erase_if(status.problems,
+                [=](const std::string& text) { return is_deaf && text.find("witch") != std::string::npos; });
+  status.weaken("overloaded",
+                "This replica's ticks end late, because its host has too little processor time for its counts. So "
+                "floods are flagged late or missed, and other nodes may seem late from here. Give it more cores, or "
+                "sample its inputs.",
+                is_deaf || late > timers::kTooOld ? std::nullopt : std::optional(Counts{}));
+  std::ranges::rotate(status.problems, status.problems.end() - 1);
+  std::ranges::rotate(status.weaknesses, status.weaknesses.end() - 1);
+}
+
 }  // namespace
 
 Ticker::Ticker(Context& context, Host& host, Time now)
@@ -53,15 +70,28 @@ void Ticker::add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes l
     signaller_.add_packed(variable, {adds.words.first(room), adds.wide}, passed, lanes);
     adds.words = adds.words.subspan(room);
     thin(variable);
+    host_->on_long_tick();
   }
   signaller_.add_packed(variable, adds, passed, lanes);
 }
 
 void Ticker::thin(std::uint32_t variable) {
+  has_thinned_ = true;
   signaller_.thin(variable, [this, variable](std::span<const Entry> light) { replica_->hold(variable, light); });
 }
 
+/// One tick that begins late is a pause, which the meters report.
+void Ticker::note_work(Time now) {
+  if (ending_due_ != kNever && now - ending_due_ > timers::kLateSignal &&
+      (last_was_late_ || now - began_ > timers::kFastBeat)) {
+    overload_.note(now - ending_due_, now);
+  }
+}
+
 void Ticker::end_tick(Time now) {
+  note_work(now);
+  const Time due = std::min(std::exchange(ending_due_, kNever), now);
+  last_was_late_ = now - due > timers::kLateSignal;
   // Only the signal has any use for a sort of counts that will be held back.
   for (std::uint32_t variable = 0; replica_ != nullptr && variable < replica_->variables(); ++variable) {
     if (signaller_.counts(variable).room(kMostOfLightTick) == 0 && replica_->holds_back(variable)) {
@@ -80,11 +110,11 @@ void Ticker::end_tick(Time now) {
   // A small step of the common time must not end the same tick again.
   due_ = due_after(now + (length_ / kLeastPartOfTick));
   if (replica_ != nullptr) {
-    publish(now);
+    publish(due, now);
   }
 }
 
-void Ticker::publish(Time now) {
+void Ticker::publish(Time due, Time now) {
   const std::uint32_t variables = replica_->variables();
   std::size_t entries = 0;
   for (std::uint32_t variable = 0; variable < variables; ++variable) {
@@ -93,10 +123,10 @@ void Ticker::publish(Time now) {
   if (entries > kMostBeforeSignal || !replica_->holds_nothing()) {
     host_->flush();
   }
-  const Time due = std::min(std::exchange(ending_due_, kNever), now);
+  const bool is_heavy = std::exchange(has_thinned_, false) || entries > kMostOfLightTick;
   replica_->note_added_until(host_->added_until(), now);
   if (host_->may_publish() && !replica_->superseded()) {
-    replica_->begin_tick(due, now, has_queued_ && entries > kMostOfLightTick);
+    replica_->begin_tick(due, now, has_queued_ && is_heavy);
     for (std::uint32_t variable = 0; variable < variables; ++variable) {
       replica_->lend(variable, signaller_.ended(variable));
     }
@@ -166,6 +196,7 @@ Time Ticker::poll(Time now) {
     host_->anticipate();
     signaller_.anticipate();
     note_wait(now);
+    began_ = now;
     ending_due_ = std::exchange(due_, kNever);
     host_->on_due(ending_due_, now);
   } else if (now >= bin_ends_) {
@@ -181,11 +212,13 @@ Time Ticker::poll(Time now) {
 NodeStatus Ticker::status(Time now) const {
   NodeStatus fast = lane_.status(now);
   signaller_.add_status(fast, now);
-  if (replica_ == nullptr) {
-    return fast;
+  NodeStatus status = replica_ != nullptr ? replica_->status(now) : fast;
+  if (replica_ != nullptr) {
+    add_fast_status(status, fast);
   }
-  NodeStatus status = replica_->status(now);
-  add_fast_status(status, fast);
+  if (const Duration late = overload_.worst(now); late > Duration{}) {
+    add_overload(status, late);
+  }
   return status;
 }
 

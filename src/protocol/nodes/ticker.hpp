@@ -7,6 +7,7 @@
 #include "protocol/fast/ingress/division.hpp"
 #include "protocol/fast/ingress/signaller.hpp"
 #include "protocol/fast/lane/lane.hpp"
+#include "protocol/fast/rates/trouble.hpp"
 #include "protocol/nodes/wake_ups.hpp"
 
 namespace tallycast {
@@ -28,6 +29,8 @@ class Ticker final : public Machine {
     virtual void collect_undated(Time /*now*/) {}
     /// What has been sent so far must leave now, and not with the rest of the turn.
     virtual void flush() {}
+    /// The tick has taken in very many counts, and more follow. The host may call note_work() and status().
+    virtual void on_long_tick() {}
     /// These three concern the replica of own(). While it may not publish, its counts are held back.
     [[nodiscard]] virtual bool may_publish() const { return true; }
     [[nodiscard]] virtual bool awaits_acknowledgment() const { return false; }
@@ -54,7 +57,7 @@ class Ticker final : public Machine {
   /// Whether the thread should do without real time, since it may be starving what carries its traffic.
   [[nodiscard]] bool gives_way() const { return lane_.is_behind_queue() && !keeps_real_time_; }
   /// As Signaller::add_packed, but however many light adds come, they take neither memory nor a sort: they join the
-  /// counts that the replica of own() holds back. 
+  /// counts that the replica of own() holds back.
   void add(std::uint32_t variable, PackedAdds adds, Period passed, Lanes lanes);
   /// Takes the tick's counts, and after end_tick gives those for the exact lane.
   [[nodiscard]] Signaller& signaller() { return signaller_; }
@@ -64,6 +67,8 @@ class Ticker final : public Machine {
   [[nodiscard]] Time end_of_bin(Time within, Time now) const;
   /// Sends the signal, and gives the counts to the replica of own().
   void end_tick(Time now);
+  /// The tick that is due is still being worked on.
+  void note_work(Time now);
   /// From now on no signal leaves, so the meters take this replica for silent, and not for one that sees no traffic.
   void fall_silent() { is_silent_ = true; }
 
@@ -78,7 +83,7 @@ class Ticker final : public Machine {
   /// Of the tick that is due.
   void note_wait(Time now);
   void thin(std::uint32_t variable);
-  void publish(Time now);
+  void publish(Time due, Time now);
   void poll_replica(Time now);
 
   Context* context_;
@@ -95,6 +100,10 @@ class Ticker final : public Machine {
   /// When the tick that awaits end_tick was due, and when the last one ended.
   Time ending_due_ = kNever;
   Time ended_at_ = kLongAgo;
+  /// When the work on the present tick began.
+  Time began_ = kNever;
+  bool last_was_late_ = false;
+  rates::Trouble overload_;
   FastLane lane_;
   Signaller signaller_;
   Duration length_;
@@ -105,6 +114,8 @@ class Ticker final : public Machine {
   bool is_silent_ = false;
   /// This tick had to wait for a core, though it runs in real time.
   bool has_queued_ = false;
+  /// It has had a spray's adds.
+  bool has_thinned_ = false;
   /// Ticks have lately waited for a core.
   bool keeps_real_time_ = false;
   Time keeps_real_time_until_ = kLongAgo;

@@ -68,6 +68,7 @@ std::atomic<std::uint64_t> from_real_time{0};
 std::atomic<std::uint64_t> to_real_time{0};
 
 thread_local bool has_joined = false;
+thread_local std::uint64_t allocated = 0;
 thread_local std::array<Shelf, kClasses> shelves;
 
 void* carve(Shelf& shelf, std::size_t size) {
@@ -121,6 +122,7 @@ bool Membership::holds() { return has_joined; }
 
 void* allocate(std::size_t bytes) {
   bytes = std::max(bytes, sizeof(Block));
+  allocated += has_joined ? 1 : 0;
   if (!has_joined || bytes > kLargestBlock) {
     if (!is_installed.load(std::memory_order_relaxed)) {
       is_installed = true;
@@ -160,6 +162,8 @@ void release(void* block) {
     free_with_those_left(block);
   }
 }
+
+std::uint64_t allocations() { return allocated; }
 
 Crossings crossings() { return {from_real_time, to_real_time}; }
 

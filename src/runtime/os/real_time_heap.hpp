@@ -39,5 +39,7 @@ struct Crossings {
   std::uint64_t to_real_time = 0;
 };
 [[nodiscard]] Crossings crossings();
+/// How many blocks the calling thread has allocated, if it has joined.
+[[nodiscard]] std::uint64_t allocations();
 
 }  // namespace tallycast::real_time_heap

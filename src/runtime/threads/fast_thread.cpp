@@ -228,6 +228,19 @@ bool FastThread::take(NodeId from, Bytes datagram, Time now) {
   return has_room;
 }
 
+/// Threads in real time never preempt their equals, so one long turn would take a core from all the others.
+void FastThread::interrupt_turn() {
+  const Time now = Clock::now();
+  if (own_thread_ != std::this_thread::get_id() || now - latest_ < context_.cluster.tuning.tick) {
+    return;
+  }
+  ticker_->note_work(now);
+  if (order_ == &update_status_) {
+    obey_order();
+  }
+  std::this_thread::yield();
+}
+
 bool FastThread::obey_order() {
   const std::function<void()>* const work = order_;
   if (work == nullptr) {
@@ -371,7 +384,7 @@ NodeStatus FastThread::status() {
     return make_status();
   }
   const std::scoped_lock alone(callers_);
-  give_order([this] { status_ = make_status(); });
+  give_order(update_status_);
   return status_;
 }
 

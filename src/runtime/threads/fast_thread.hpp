@@ -35,10 +35,12 @@ class FastThread final : private Network {
   void run(const std::function<void()>& work);
   /// Does `work` on the caller's thread while this one stands still. Take the first thread's lock before.
   void exclusively(const std::function<void()>& work);
-  /// These two are for the thread itself. The first sends what the machine has sent so far.
+  /// These three are for the thread itself. The first sends what the machine has sent so far.
   void flush() { context_.metrics.dropped_send += outbox_.flush(); }
   /// The task is dropped, and this returns false, while the first thread is far behind.
   bool leave_for_first(std::function<void()> task);
+  /// Once a turn has lasted for a tick, this answers a call of status(), and lets the host's other ticks go first.
+  void interrupt_turn();
 
   /// Use these two inside run(), except for set_open.
   [[nodiscard]] FastLane& lane() { return *lane_; }
@@ -121,6 +123,7 @@ class FastThread final : private Network {
   std::vector<SharedShortfall> shortfalls_;
   /// Callers get a copy. One that freed this thread's memory would hold the lock of its heap, maybe without a core.
   NodeStatus status_;
+  const std::function<void()> update_status_ = [this] { status_ = make_status(); };
 
   /// Held by the one caller of run() or exclusively() whose turn it is, and while the thread starts or ends.
   std::mutex callers_;

@@ -65,7 +65,8 @@ void TickSource::grow(std::uint32_t variable, std::uint32_t keys, const std::fun
 Adder& TickSource::make_adder(std::uint32_t variable, std::size_t queue, Lanes lanes) {
   // A late tick brings more than the queue holds. The slower table would make the next tick later still.
   const auto collect_if_hooked = [this, variable] {
-    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id() && ticker_->signaller().counts(variable).size() < kMostHookedAdds) {
+    if (hooked_on_.load(std::memory_order_relaxed) == std::this_thread::get_id() &&
+        ticker_->signaller().counts(variable).size() < kMostHookedAdds) {
       std::ranges::for_each(sources_, [this](Source& source) { collect(source); });
     }
   };
@@ -177,8 +178,7 @@ void TickSource::collect(Source& source) {
   Time now = source.collected;
   const auto take = [&](PackedAdds adds, std::optional<Period> passed) {
     now = passed && passed->to <= now ? now : Clock::now();
-    ticker_->add(source.variable, adds, until(now, passed.value_or(Period{last, now})),
-                                    source.lanes);
+    ticker_->add(source.variable, adds, until(now, passed.value_or(Period{last, now})), source.lanes);
   };
   // A copy of it would be allocated.
   source.adder->collect_packed(std::cref(take));

@@ -98,6 +98,7 @@ class TickSource final : private Ticker::Host {
   [[nodiscard]] bool has_undated() const override;
   void collect_undated(Time now) override;
   void flush() override { fast_->flush(); }
+  void on_long_tick() override { fast_->interrupt_turn(); }
   [[nodiscard]] bool may_publish() const override { return !is_suspended_ && !audience_->is_behind(); }
   [[nodiscard]] bool awaits_acknowledgment() const override { return audience_->is_awaited(); }
   [[nodiscard]] Time added_until() const override { return collected_until_; }

@@ -86,14 +86,35 @@ TEST_F(Thinning, EveryCountIsSavedOnceAndNoKeyLacksMoreThanIsAdmitted) {
 
 TEST_F(Thinning, LittleOfASprayIsLeftToSortHoweverLongItIsAndAFloodInItStaysWhole) {
   const std::vector<Entry> flood(100, {Key{7}, {64, 1}});
-  for (int round = 0; round < 8; ++round) {
-    add(spray(100'000, 64));
+  for (int round = 0; round < 30; ++round) {
+    counts.add<std::span<const Entry>>(spray(100'000, 64), {kNow, kNow}, Lanes::kBoth, limits.sums());
     add(flood);
-    thin();
+    counts.thin(sieve, limits, kTerms, [](std::span<const Entry>) {});
     ASSERT_LT(counts.size(), 10'000U);
   }
   EXPECT_EQ(finish().at(Key{7}), for_rates.at(Key{7}));
-  EXPECT_LT(counts.most_lacking(0), 8 * 64 * 10);
+  EXPECT_LT(counts.most_lacking(0), 30 * 64 * 10);
+}
+
+TEST_F(Thinning, WhatIsKeptKeepsItsTimeThoughATickHasHundredsOfMarks) {
+  for (std::uint32_t run = 0; run < 600; ++run) {
+    add(spray(100, 64), 1ms * run);
+    add(std::array{Entry{Key{kKeys - 600 + run}, {200'000, 100}}}, 1ms * run);
+    if (run % 200 == 150) {
+      thin();
+    }
+  }
+  std::size_t floods = 0;
+  for (std::size_t nth = 0; const auto& [key, sum] : finish()) {
+    const TickCounts::Bins lone = counts.bins_if_lone(nth);
+    const std::span by_bin = counts.split(nth++).by_bin;
+    if (const std::size_t bin = (raw(key) - (kKeys - 600)) / 5; sum.bytes >= 200'000) {
+      ASSERT_GE(by_bin[bin].bytes, 200'000);
+      ASSERT_TRUE(lone.count == 0 || lone.newest == bin);
+      ++floods;
+    }
+  }
+  EXPECT_EQ(floods, 600U);
 }
 
 TEST_F(Thinning, AKeyWithALowLimitOfItsOwnIsKept) {

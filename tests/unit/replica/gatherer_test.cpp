@@ -93,7 +93,7 @@ TEST(AddWords, SumPackedAddsWhereverAWideOrRepeatedOneFalls) {
       packed.push_back(PackedAdds::pack(key, counts, packed.size()));
       const bool is_lone = !expected.contains(key) && !is_wide;
       expected[key].first += counts;
-      expected[key].second = is_lone ? std::min(tag, AddWords::kWide) : AddWords::kWide;
+      expected[key].second = is_lone && tag < AddWords::kWide ? tag : AddWords::kNoTag;
       total += counts;
     }
     ASSERT_EQ(words.add(PackedAdds{packed, wide}, tag), total);

@@ -156,8 +156,9 @@ void AddWords::make_room(std::size_t adds) {
 
 AddWords::Word AddWords::word_of(const Entry& entry, std::uint32_t tag) {
   const auto [bytes, packets] = entry.counts;
-  Word word = (Word{tag} << kTagAt) | (bytes << kBytesAt) | packets;
-  if (((bytes >> (kTagAt - kBytesAt)) | (packets >> kBytesAt)) != 0 || tag >= kWide) [[unlikely]] {
+  const std::uint32_t own_tag = tag - first_tag_;
+  Word word = (Word{own_tag} << kTagAt) | (bytes << kBytesAt) | packets;
+  if (((bytes >> (kTagAt - kBytesAt)) | (packets >> kBytesAt)) != 0 || own_tag >= kWide) [[unlikely]] {
     word = put_aside({entry.counts, tag});
   }
   return word | (Word{raw(entry.key)} << kKeyAt);
@@ -180,7 +181,7 @@ Counts AddWords::add(PackedAdds adds, std::uint32_t tag) {
   Word* const to = with_room(words_, size_ + adds.size()) + size_;
   Counts total;
   for (std::size_t at = 0; at < adds.size();) {
-    at += tag < kWide ? copy_narrow(adds.words.subspan(at), tag, to + at, any_, total) : 0;
+    at += tag - first_tag_ < kWide ? copy_narrow(adds.words.subspan(at), tag - first_tag_, to + at, any_, total) : 0;
     for (const std::size_t end = std::min(at + kAtOnce, adds.size()); at < end; ++at) {
       const Entry entry = adds[at];
       any_ |= to[at] = word_of(entry, tag);
@@ -206,16 +207,17 @@ void AddWords::open(std::span<const Word> words, Entry* entries) const {
   }
 }
 
-void AddWords::shorten(std::size_t size) {
+/// A long tick has more tags than a word has room for, and all of its later adds would be wide.
+void AddWords::shorten(std::size_t size, std::uint32_t next_tag) {
   size_ = size;
-  std::size_t wide = 0;
+  const std::uint32_t before = std::exchange(first_tag_, next_tag > kWide / 2 ? next_tag : 0);
+  wide_.swap(spare_wide_);
+  wide_.clear();
   for (Word& word : std::span(words_).first(size_)) {
-    if (tag_of(word) == kWide) {
-      wide_[wide] = open(word);
-      word = (word >> kTagAt << kTagAt) | wide++;
-    }
+    const auto [counts, tag] = tag_of(word) == kWide ? spare_wide_[word % (Word{1} << kTagAt)]
+                                                     : Add{narrow_counts(word), before + tag_of(word)};
+    word = word_of({key_of(word), counts}, tag);
   }
-  wide_.resize(wide);
 }
 
 void AddWords::sort() {
@@ -235,8 +237,7 @@ std::span<const Entry> AddWords::sum() {
   Counts so_far;
   Key last_key{UINT32_MAX};
   for (std::span<const Word> rest = all(); !rest.empty();) {
-    const std::size_t lone =
-        last_key != key_of(rest.front()) ? open_lone(rest, sums + count, lone_tags + count) : 0;
+    const std::size_t lone = last_key != key_of(rest.front()) ? open_lone(rest, sums + count, lone_tags + count) : 0;
     count += lone;
     const std::span next = rest.subspan(lone, std::min(kAtOnce, rest.size() - lone));
     rest = rest.subspan(lone + next.size());

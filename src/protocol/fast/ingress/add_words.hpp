@@ -22,6 +22,7 @@ class AddWords {
   static constexpr unsigned kTagAt = 29;
   static constexpr unsigned kKeyAt = 64 - kKeyBits;
   static constexpr std::uint32_t kWide = (1U << (kKeyAt - kTagAt)) - 1;
+  static constexpr std::uint32_t kNoTag = UINT32_MAX;
   /// A store of a plain byte could change any member, for all that the compiler knows.
   enum class Tag : std::uint8_t {};
 
@@ -40,8 +41,9 @@ class AddWords {
   /// The keys must fit kKeyBits. The tag is the caller's, and costs least while it is small. Returns their total.
   Counts add(std::span<const Entry> entries, std::uint32_t tag = 0);
   Counts add(PackedAdds adds, std::uint32_t tag);
-  /// Before sum(): removes the adds whose keys `keeps` refuses, and shows them to `take` first.
-  void thin(auto keeps, const auto& take) {
+  /// Before sum(): removes the adds whose keys `keeps` refuses, and shows them to `take` first. Later adds will
+  /// have tags from `next_tag` on.
+  void thin(auto keeps, const auto& take, std::uint32_t next_tag) {
     const std::span words = std::span(words_).first(size_);
     std::size_t kept = 0;
     for (Word& word : words) {
@@ -50,7 +52,7 @@ class AddWords {
       }
     }
     take(std::span<const Word>(words.subspan(kept)));
-    shorten(kept);
+    shorten(kept, next_tag);
   }
   /// Writes the entry of each word.
   void open(std::span<const Word> words, Entry* entries) const;
@@ -65,14 +67,18 @@ class AddWords {
   void clear() {
     size_ = 0;
     any_ = 0;
+    first_tag_ = 0;
     wide_.clear();
   }
 
   /// One entry for each key, in key order. They stay valid until the next call.
   std::span<const Entry> sum();
   [[nodiscard]] std::span<const Word> all() const { return {words_.data(), size_}; }
-  /// After sum(): the tag of the add that made its nth entry, if that was one narrow word. Otherwise kWide.
-  [[nodiscard]] std::uint32_t lone_tag(std::size_t nth) const { return static_cast<std::uint32_t>(lone_tags_[nth]); }
+  /// After sum(): the tag of the add that made its nth entry, if that was one narrow word. Otherwise kNoTag.
+  [[nodiscard]] std::uint32_t lone_tag(std::size_t nth) const {
+    const auto tag = static_cast<std::uint32_t>(lone_tags_[nth]);
+    return tag == kWide ? kNoTag : first_tag_ + tag;
+  }
   /// After sum(): those that went into its nth entry.
   [[nodiscard]] std::span<const Word> of_sum(std::size_t nth) const;
 
@@ -86,14 +92,13 @@ class AddWords {
     if (tag == kWide) [[unlikely]] {
       return wide_[word % (Word{1} << kTagAt)];
     }
-    return {narrow_counts(word), tag};
+    return {narrow_counts(word), first_tag_ + tag};
   }
 
  private:
   Word word_of(const Entry& entry, std::uint32_t tag);
   Word put_aside(Add add);
-  /// The first `size` must be in the order in which they were added.
-  void shorten(std::size_t size);
+  void shorten(std::size_t size, std::uint32_t next_tag);
   void sort();
 
   /// These three only grow. The sums' memory is also the sort's second array.
@@ -101,6 +106,9 @@ class AddWords {
   std::vector<Entry> sums_;
   std::vector<Tag> lone_tags_;
   std::vector<Add> wide_;
+  std::vector<Add> spare_wide_;
+  /// A word has its tag less this.
+  std::uint32_t first_tag_ = 0;
   std::size_t size_ = 0;
   std::size_t sum_count_ = 0;
   /// Every bit that any word has.

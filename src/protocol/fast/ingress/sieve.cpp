@@ -21,7 +21,7 @@ constexpr std::size_t kWeighedAtOnce = 256;
 
 std::size_t buckets_for(std::size_t adds) { return std::clamp(std::bit_ceil(adds), kSampled, kMostBuckets); }
 
-TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, unsigned shift, float* buckets) {
+TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, Sieve::Hash bucket_of, float* buckets) {
   std::array<Entry, kWeighedAtOnce> entries;
   std::array<float, kWeighedAtOnce> weights;
   for (std::size_t at = 0; at < adds.size(); at += kWeighedAtOnce) {
@@ -30,7 +30,7 @@ TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, unsi
     limits.weigh(std::span(entries).first(words.size()), weights.data());
 #pragma GCC unroll 4
     for (std::size_t nth = 0; nth < words.size(); ++nth) {
-      buckets[Sieve::bucket_of(entries[nth].key, shift)] += weights[nth];
+      buckets[bucket_of(entries[nth].key)] += weights[nth];
     }
   }
 }
@@ -46,14 +46,14 @@ Sieve::Verdict Sieve::weigh(const AddWords& adds, const KeyLimits& limits, const
   make_room(adds.size());
   const std::span buckets = std::span(buckets_).first(buckets_for(adds.size()));
   std::ranges::fill(buckets, 0);
-  const unsigned shift = 32 - std::countr_zero(buckets.size());
-  add_up(adds, limits, shift, buckets.data());
-  return {buckets.data(), shift, choose_level(buckets, terms)};
+  const Hash hash{static_cast<std::uint32_t>(salts_()), 32U - std::countr_zero(buckets.size())};
+  add_up(adds, limits, hash, buckets.data());
+  return {buckets.data(), hash, choose_level(buckets, terms)};
 }
 
 float Sieve::choose_level(std::span<const float> buckets, const Terms& terms) {
   const std::size_t parts = buckets.size() / kSampled;
-  const std::span part = buckets.subspan(samples_taken_++ % parts * kSampled, kSampled);
+  const std::span part = buckets.first(kSampled);
   std::memcpy(sample_.data(), part.data(), part.size_bytes());
   const auto heavy =
       static_cast<std::size_t>(std::ranges::count_if(part, [&terms](float weight) { return weight > terms.heavy; }));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <random>
 #include <span>
 #include <vector>
 
@@ -20,18 +21,22 @@ class Sieve {
     std::size_t most_light = 0;
     std::size_t most = 0;
   };
+  struct Hash {
+    /// The factor spreads a range of keys evenly, whatever its stride.
+    std::uint32_t operator()(Key key) const { return ((raw(key) ^ salt) * 0x9E37'79B1U) >> shift; }
+
+    std::uint32_t salt = 0;
+    unsigned shift = 0;
+  };
   /// It is valid until the next call of weigh().
   struct Verdict {
-    [[nodiscard]] bool keeps(Key key) const { return buckets[bucket_of(key, shift)] > level; }
+    [[nodiscard]] bool keeps(Key key) const { return buckets[bucket_of(key)] > level; }
 
     const float* buckets = nullptr;
-    unsigned shift = 0;
+    Hash bucket_of;
     /// No key weighs more, unless it is kept.
     float level = 0;
   };
-
-  /// The factor spreads a range of keys evenly, whatever its stride.
-  static std::uint32_t bucket_of(Key key, unsigned shift) { return (raw(key) * 0x9E37'79B1U) >> shift; }
 
   void make_room(std::size_t adds);
   Verdict weigh(const AddWords& adds, const KeyLimits& limits, const Terms& terms);
@@ -42,7 +47,8 @@ class Sieve {
   std::vector<float> buckets_;
   /// The bits of some of those, which are in the order of their weights.
   std::vector<std::int32_t> sample_;
-  std::size_t samples_taken_ = 0;
+  /// Light keys that were kept together must part at the next call, or their buckets would only ever grow.
+  std::minstd_rand salts_;
 };
 
 }  // namespace tallycast

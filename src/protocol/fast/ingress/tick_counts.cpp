@@ -87,7 +87,7 @@ void TickCounts::thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms&
       spill(std::span(entries).first(count));
     }
   };
-  adds_.thin([verdict](Key key) { return verdict.keeps(key); }, take);
+  adds_.thin([verdict](Key key) { return verdict.keeps(key); }, take, static_cast<std::uint32_t>(runs_.size() - 1));
   kept_ = adds_.size();
 }
 
@@ -146,7 +146,8 @@ std::pair<Counts, LastingTotals> TickCounts::totals() const {
     if (kBin * bins.count >= kLastingInterval) {
       bytes += static_cast<double>(total.bytes);
       packets += static_cast<double>(total.packets);
-      in_bin += (static_cast<double>(total.bytes) + static_cast<double>(total.packets)) * kBin / (passed.to - passed.from);
+      in_bin +=
+          (static_cast<double>(total.bytes) + static_cast<double>(total.packets)) * kBin / (passed.to - passed.from);
     } else if (bins.count > 0) {
       brief += total;
     }

@@ -97,7 +97,7 @@ class TickCounts {
   /// The bins of the nth of those, if it is one small add, and otherwise none. It is far cheaper than split().
   [[nodiscard]] Bins bins_if_lone(std::size_t nth) const {
     const std::uint32_t run = adds_.lone_tag(nth);
-    return run == AddWords::kWide ? Bins{} : runs_[run].bins;
+    return run == AddWords::kNoTag ? Bins{} : runs_[run].bins;
   }
   /// What the nth had. It is valid until the next call.
   Split split(std::size_t nth);
