@@ -204,6 +204,12 @@ TEST_P(TargetRules, AScanHidesNoFloodAndIsReportedOnlyIfItCould) {
   sim.await_full_detection();
 }
 
+TEST_P(TargetRules, AScanOfTenMillionHostsASecondHidesNoFlood) {
+  Hosted sim(2);
+  sim.scan = 100'000;
+  sim.require_flags(1, 2);
+}
+
 TEST_P(TargetRules, TheRateThatIsCalledSureBesideThousandsOfBusyHostsIsFlagged) {
   Hosted sim(16);
   sim.world.plan.targets.traffic = [usual = sim.world.plan.targets.traffic](auto replica, Period period,

@@ -20,17 +20,18 @@ constexpr std::size_t kMostOfLightTick = 4096;
 
 /// It comes first, since it causes most other weaknesses.
 void add_overload(NodeStatus& status, Duration late) {
+  bool is_blind = late > timers::kTooOld;
   // The switches are silent to a replica that has not greeted them.
-  const bool is_deaf = late > timers::kMissedBeat && std::erase_if(status.weaknesses, [](const Weakness& one) {
-                                                       return one.cause == "no_switch";
-                                                     }) > 0;
-  std::erase_if(status.problems,
-                [=](const std::string& text) { return is_deaf && text.find("witch") != std::string::npos; });
+  if (late > timers::kMissedBeat) {
+    is_blind |= std::erase_if(status.weaknesses, [](const Weakness& one) { return one.cause == "no_switch"; }) > 0;
+    std::erase_if(status.problems,
+                  [](const std::string& text) { return text.starts_with("No switch") || text.starts_with("Switch"); });
+  }
   status.weaken("overloaded",
                 "This replica's ticks end late, because its host has too little processor time for its counts. So "
                 "floods are flagged late or missed, and other nodes may seem late from here. Give it more cores, or "
                 "sample its inputs.",
-                is_deaf || late > timers::kTooOld ? std::nullopt : std::optional(Counts{}));
+                is_blind ? std::nullopt : std::optional(Counts{}));
   std::ranges::rotate(status.problems, status.problems.end() - 1);
   std::ranges::rotate(status.weaknesses, status.weaknesses.end() - 1);
 }

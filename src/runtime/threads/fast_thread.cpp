@@ -99,7 +99,8 @@ void FastThread::take_turns(const std::stop_token& stop) {
       wakening.is_roused = true;
     }
     const Time now = take_input(wakening, due);
-    due = machine_->poll(latest_ = now);
+    dates_.on_poll(now);
+    due = machine_->poll(now);
     ++context_.metrics.turns;
     flush();
     real_time.pause(ticker_ != nullptr && ticker_->gives_way());
@@ -186,9 +187,9 @@ bool FastThread::deliver(const Delivery& delivery, Time not_before, Time now) {
     return false;
   }
   const NodeId from = *delivery.from;
-  // The wait is measured on the wall clock, which may step. No proof rests on when a frame that can wait came.
-  const Time arrived = std::max(not_before, now - delivery.waited);
-  const Time came = std::max(latest_, arrived);
+  const auto give = [&](Bytes datagram) {
+    machine_->receive(from, datagram, dates_.date(datagram, delivery.waited, not_before, now));
+  };
   context_.waited = delivery.waited;
   Bytes passed;
   bool can_wait = true;
@@ -200,20 +201,14 @@ bool FastThread::deliver(const Delivery& delivery, Time not_before, Time now) {
     }
     ++context_.metrics.datagrams_received;
     context_.metrics.bytes_received += datagram.size() + kNetworkOverhead;
-    if (Frame::is_for_fast_lane(datagram)) {
-      // A flag is not dated back, but a round trip ends when its answer came, even if that was before the last turn.
-      // Otherwise a wait for a core would pass for a queue on the path.
-      machine_->receive(from, datagram, Frame(datagram).kind() == Kind::kFastWelcome ? arrived : now);
-    } else {
-      machine_->receive(from, datagram, latest_ = came);
-    }
+    give(datagram);
   });
   if (passed.empty()) {
     return false;
   }
   if (publishes_ && can_wait) {
     // It does not read the page, but learns that the switch works.
-    machine_->receive(from, passed, latest_ = came);
+    give(passed);
   }
   if (!passed_.push(delivery, now)) {
     ++context_.metrics.dropped_egress;
@@ -231,7 +226,7 @@ bool FastThread::take(NodeId from, Bytes datagram, Time now) {
 /// Threads in real time never preempt their equals, so one long turn would take a core from all the others.
 void FastThread::interrupt_turn() {
   const Time now = Clock::now();
-  if (own_thread_ != std::this_thread::get_id() || now - latest_ < context_.cluster.tuning.tick) {
+  if (own_thread_ != std::this_thread::get_id() || now - dates_.latest() < context_.cluster.tuning.tick) {
     return;
   }
   ticker_->note_work(now);

@@ -107,8 +107,7 @@ class FastThread final : private Network {
   bool unfinished_ = false;
   /// What can wait does not wake it.
   bool is_dozing_ = false;
-  /// When it last polled the machine, or the latest time since then that it has given a frame of the exact lane.
-  Time latest_ = kLongAgo;
+  ArrivalDates dates_;
   /// All that waits in each queue has come since.
   std::array<Time, kQueues> emptied_{};
   /// Null at an aggregator.

@@ -86,6 +86,22 @@ TEST(TargetLabels, ComeBackWholeOrNotAtAll) {
   EXPECT_FALSE(read_label(read));
 }
 
+TEST(TargetAdders, AScanThatFillsTheQueueLeavesRoomForAFlood) {
+  TargetAdder adder;
+  for (std::uint32_t nth = 0; nth < 2 * TargetAdder::kQueue; ++nth) {
+    adder.add(host(2 + nth), {60, 1});
+  }
+  for (std::uint32_t nth = 0; nth < 1000; ++nth, adder.flush()) {
+    adder.add(host(1), {60, 1});
+    adder.add(host(2 + nth), {60, 1});
+  }
+  std::uint64_t packets = 0;
+  adder.look(adder.waiting(),
+             [&](const RateTarget& target, Counts counts) { packets += target == host(1) ? counts.packets : 0; });
+  EXPECT_GT(packets, 980U);
+  EXPECT_TRUE(adder.take_overflow());
+}
+
 TEST(TargetAdders, CountsFromAfterATicksEndWaitForTheNext) {
   TargetAdder adder;
   for (const Time time : {kNow - 1ms, kNow + 8ms, kNow + 1h}) {

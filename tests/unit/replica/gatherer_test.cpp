@@ -65,7 +65,7 @@ TEST(AddWords, KeepEachAddAndItsTagOnBothSidesOfEveryWidth) {
         sum += counts;
       }
       ASSERT_EQ(kept, added.at(sums[nth].key));
-      if (words.lone_tag(nth) != AddWords::kWide) {
+      if (words.lone_tag(nth) != AddWords::kNoTag) {
         ASSERT_EQ(kept, (std::multiset<Add>{{sum.bytes, sum.packets, words.lone_tag(nth)}}));
       }
       ASSERT_EQ(sum, sums[nth].counts);

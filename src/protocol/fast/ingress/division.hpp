@@ -1,6 +1,7 @@
 // Which of the two threads of a replica or an aggregator handles each datagram. Nothing in one need be valid.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -52,6 +53,29 @@ inline bool is_for_fast_thread(Bytes datagram, bool publishes) {
   return Frame::is_for_fast_lane(datagram) ||
          (publishes && datagram.size() >= kHeaderBytes && !is_for_keeper(Frame(datagram).kind()));
 }
+
+/// Dates what the fast thread receives. The kernel stamps a datagram by the wall clock, which may step.
+class ArrivalDates {
+ public:
+  void on_poll(Time now) { latest_ = now; }
+  /// When the machine was last polled, or the latest date since then of a frame of the exact lane.
+  [[nodiscard]] Time latest() const { return latest_; }
+
+  /// For a datagram that has `waited` by its stamp, in a queue that was empty at `not_before`.
+  Time date(Bytes datagram, Duration waited, Time not_before, Time now) {
+    const Time arrived = std::max(not_before, now - waited);
+    if (!Frame::is_for_fast_lane(datagram)) {
+      // No proof rests on when a frame that can wait came.
+      return latest_ = std::max(latest_, arrived);
+    }
+    // A flag is not dated back, but a round trip ends when its answer came, even if that was before the last turn.
+    // Otherwise a wait for a core would pass for a queue on the path.
+    return Frame(datagram).kind() == Kind::kFastWelcome ? arrived : now;
+  }
+
+ private:
+  Time latest_ = kLongAgo;
+};
 
 /// A rollup is of use only once its head has come, which is sent last. So no other page wakes a thread that dozes.
 inline bool is_page_before_head(Bytes datagram) {

@@ -21,7 +21,7 @@ constexpr std::size_t kWeighedAtOnce = 256;
 
 std::size_t buckets_for(std::size_t adds) { return std::clamp(std::bit_ceil(adds), kSampled, kMostBuckets); }
 
-TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, Sieve::Hash bucket_of, float* buckets) {
+TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, Sieve::Buckets buckets) {
   std::array<Entry, kWeighedAtOnce> entries;
   std::array<float, kWeighedAtOnce> weights;
   for (std::size_t at = 0; at < adds.size(); at += kWeighedAtOnce) {
@@ -30,7 +30,7 @@ TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, Siev
     limits.weigh(std::span(entries).first(words.size()), weights.data());
 #pragma GCC unroll 4
     for (std::size_t nth = 0; nth < words.size(); ++nth) {
-      buckets[bucket_of(entries[nth].key)] += weights[nth];
+      buckets.of(entries[nth].key) += weights[nth];
     }
   }
 }
@@ -42,25 +42,30 @@ void Sieve::make_room(std::size_t adds) {
   sample_.resize(kSampled);
 }
 
-Sieve::Verdict Sieve::weigh(const AddWords& adds, const KeyLimits& limits, const Terms& terms) {
-  make_room(adds.size());
-  const std::span buckets = std::span(buckets_).first(buckets_for(adds.size()));
-  std::ranges::fill(buckets, 0);
-  const Hash hash{static_cast<std::uint32_t>(salts_()), 32U - std::countr_zero(buckets.size())};
-  add_up(adds, limits, hash, buckets.data());
-  return {buckets.data(), hash, choose_level(buckets, terms)};
+Sieve::Buckets Sieve::begin(std::size_t adds) {
+  make_room(adds);
+  const std::span weights = std::span(buckets_).first(buckets_for(adds));
+  std::ranges::fill(weights, 0);
+  return {weights, static_cast<std::uint32_t>(salts_()), 32U - std::countr_zero(weights.size())};
 }
 
-float Sieve::choose_level(std::span<const float> buckets, const Terms& terms) {
-  const std::size_t parts = buckets.size() / kSampled;
-  const std::span part = buckets.first(kSampled);
+Sieve::Buckets Sieve::weigh(const AddWords& adds, const KeyLimits& limits, const Terms& terms) {
+  Buckets buckets = begin(adds.size());
+  add_up(adds, limits, buckets);
+  set_level(buckets, terms);
+  return buckets;
+}
+
+void Sieve::set_level(Buckets& buckets, const Terms& terms) {
+  const std::size_t parts = buckets.weights.size() / kSampled;
+  const std::span part = buckets.weights.first(kSampled);
   std::memcpy(sample_.data(), part.data(), part.size_bytes());
   const auto heavy =
       static_cast<std::size_t>(std::ranges::count_if(part, [&terms](float weight) { return weight > terms.heavy; }));
   const std::size_t kept = std::min({heavy + (terms.most_light / parts), terms.most / parts, kSampled - 1});
   const auto level = std::bit_cast<float>(Selector::nth_largest(sample_, kept));
   // The floods of a carpet may all weigh the same, and must not then all be left out.
-  return level > terms.heavy ? std::nextafter(level, 0.0F) : level;
+  buckets.level = level > terms.heavy ? std::nextafter(level, 0.0F) : level;
 }
 
 }  // namespace tallycast

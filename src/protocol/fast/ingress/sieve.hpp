@@ -21,29 +21,27 @@ class Sieve {
     std::size_t most_light = 0;
     std::size_t most = 0;
   };
-  struct Hash {
+  /// They are valid until the next call of begin().
+  struct Buckets {
     /// The factor spreads a range of keys evenly, whatever its stride.
-    std::uint32_t operator()(Key key) const { return ((raw(key) ^ salt) * 0x9E37'79B1U) >> shift; }
+    [[nodiscard]] float& of(Key key) const { return weights[((raw(key) ^ salt) * 0x9E37'79B1U) >> shift]; }
+    [[nodiscard]] bool keeps(Key key) const { return of(key) > level; }
 
+    std::span<float> weights;
     std::uint32_t salt = 0;
     unsigned shift = 0;
-  };
-  /// It is valid until the next call of weigh().
-  struct Verdict {
-    [[nodiscard]] bool keeps(Key key) const { return buckets[bucket_of(key)] > level; }
-
-    const float* buckets = nullptr;
-    Hash bucket_of;
     /// No key weighs more, unless it is kept.
     float level = 0;
   };
 
   void make_room(std::size_t adds);
-  Verdict weigh(const AddWords& adds, const KeyLimits& limits, const Terms& terms);
+  /// Add the weights of so many adds to these, and then call set_level().
+  Buckets begin(std::size_t adds);
+  void set_level(Buckets& buckets, const Terms& terms);
+  /// Does all three.
+  Buckets weigh(const AddWords& adds, const KeyLimits& limits, const Terms& terms);
 
  private:
-  float choose_level(std::span<const float> buckets, const Terms& terms);
-
   std::vector<float> buckets_;
   /// The bits of some of those, which are in the order of their weights.
   std::vector<std::int32_t> sample_;

@@ -161,12 +161,15 @@ void Signaller::add_packed(std::uint32_t variable, PackedAdds adds, Period passe
   own.counts.add(adds, passed, lanes, own.limits.sums());
 }
 
-void Signaller::thin(std::uint32_t variable, const TickCounts::Spill& spill) {
+Sieve::Terms Signaller::sieve_terms() {
   set_budget();
   const std::size_t in_frame = room_for_slices(context_->cluster.tuning) / DatedCounts::kBytes;
   // Twice the light entries that can go, since light keys that share a bucket outweigh some of those.
-  const Sieve::Terms wanted{heavy_, 2 * terms(1).most_light, kMostSignalFrames * in_frame};
-  variables_[variable].counts.thin(sieve_, variables_[variable].limits, wanted, spill);
+  return {heavy_, 2 * terms(1).most_light, kMostSignalFrames * in_frame};
+}
+
+void Signaller::thin(std::uint32_t variable, const TickCounts::Spill& spill) {
+  variables_[variable].counts.thin(sieve_, variables_[variable].limits, sieve_terms(), spill);
 }
 
 void Signaller::swap_limits(std::uint32_t variable, KeyLimits& limits) {

@@ -45,6 +45,15 @@ class Signaller {
   [[nodiscard]] const TickCounts& counts(std::uint32_t variable) const { return variables_[variable].counts; }
   /// As in TickCounts. The signal's cut covers what is taken out.
   void thin(std::uint32_t variable, const TickCounts::Spill& spill);
+  /// The same for adds that the caller has yet to make. `weigh` must put all of them into the buckets, and the caller
+  /// then makes only those that are kept.
+  Sieve::Buckets sift(std::uint32_t variable, std::size_t adds, const auto& weigh) {
+    Sieve::Buckets buckets = sieve_.begin(adds);
+    weigh(buckets);
+    sieve_.set_level(buckets, sieve_terms());
+    ready_to_add(variable).counts.note_thinned(buckets.level);
+    return buckets;
+  }
   /// They hold from the next tick on. The limits before them come back, to be freed on another thread.
   void swap_limits(std::uint32_t variable, KeyLimits& limits);
   void note_sampled(std::uint32_t variable, std::uint32_t packets, std::uint32_t largest_sample = 0);
@@ -103,6 +112,7 @@ class Signaller {
   /// Appends the frames of one variable.
   void encode(Variable& variable, std::span<const Entry> entries, std::size_t most_frames);
   [[nodiscard]] Choice::Terms terms(std::size_t most_frames) const;
+  Sieve::Terms sieve_terms();
   /// Fills `records_` for the chosen entries, and returns the most slices that they can need.
   std::size_t make_records(Variable& variable, std::span<const Entry> entries, std::span<const Choice::Ranked> chosen);
   /// Appends the records of one key in one slice, whose bins are given newest first.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <utility>
 
 #include "protocol/base/pages.hpp"
 #include "protocol/fast/signal/target.hpp"
@@ -10,7 +11,7 @@
 namespace tallycast {
 
 /// For one thread at each end, with no lock, allocation or system call. Its queue bounds what a scan can cost a tick.
-/// Counts that do not fit are dropped, and the collector is told.
+/// Counts that do not fit are dropped, and the collector is told. Those of a flood are the last to be.
 class TargetAdder {
  public:
   static constexpr std::size_t kQueue = kMostLentKeys / 2;
@@ -32,11 +33,14 @@ class TargetAdder {
     }
   }
   void add(const RateTarget& target, Counts counts) {
-    std::size_t& recent = recent_[hash_of(target, 0) % recent_.size()];
-    if (Add& earlier = queue_[recent % kQueue]; recent - flushed_ < next_ - flushed_ && earlier.target == target) {
+    const std::uint64_t hash = hash_of(target, 0);
+    Recent& recent = recent_[hash % recent_.size()];
+    const bool is_repeated = std::exchange(recent.hash, hash) == hash;
+    if (Add& earlier = queue_[recent.at % kQueue];
+        is_repeated && recent.at - flushed_ < next_ - flushed_ && earlier.target == target) {
       earlier.counts += counts;
-    } else if (has_room()) {
-      recent = next_;
+    } else if (has_room(is_repeated || counts.packets > mark_.sampling ? 2 : kKeptForFloods)) {
+      recent.at = next_;
       queue_[next_++ % kQueue] = {target, counts};
     }
   }
@@ -46,6 +50,15 @@ class TargetAdder {
 
   /// The rest are for the collector.
   [[nodiscard]] std::size_t waiting() const { return head_.load(std::memory_order_acquire) - tail_; }
+  /// Calls `see(target, counts)` for the adds that collect() would be given, and perhaps later ones.
+  void look(std::size_t most, const auto& see) const {
+    const std::size_t first = tail_;
+    for (std::size_t at = first; at != first + most; ++at) {
+      if (const auto& [target, counts] = queue_[at % kQueue]; target) {
+        see(target, counts);
+      }
+    }
+  }
   /// Calls `begin(mark)` before each run of calls of `take(target, counts)`, for at most `most` adds. Those that passed
   /// after `now` wait for the next call, since a stall here must not squeeze them into too short a time.
   void collect(std::size_t most, Time now, const auto& begin, const auto& take) {
@@ -77,6 +90,14 @@ class TargetAdder {
   /// The inputs round the end of an interval up by this much.
   static constexpr Duration kRoundedUp = std::chrono::microseconds(250);
 
+  /// The last of the queue's room is for targets that come again at once, or with several packets.
+  static constexpr std::size_t kKeptForFloods = kQueue / 8;
+
+  struct Recent {
+    std::uint64_t hash = 0;
+    /// Where it was last queued.
+    std::size_t at = 0;
+  };
   /// With no target it is a mark, whose times take the place of the address.
   struct Add {
     RateTarget target;
@@ -84,10 +105,10 @@ class TargetAdder {
   };
 
   /// Also queues the mark, if that is new.
-  bool has_room() {
-    if (end_ - next_ < 2) [[unlikely]] {
+  bool has_room(std::size_t least) {
+    if (end_ - next_ < least) [[unlikely]] {
       end_ = tail_.load(std::memory_order_acquire) + kQueue;
-      if (end_ - next_ < 2) {
+      if (end_ - next_ < least) {
         overflowed_.store(true, std::memory_order_relaxed);
         return false;
       }
@@ -108,8 +129,8 @@ class TargetAdder {
   std::size_t end_ = 0;
   Mark mark_;
   bool mark_waits_ = false;
-  /// By the hash of a target, where it was last added. So a flood takes little of the queue.
-  std::array<std::size_t, 256> recent_{};
+  /// By the hash of a target. So a flood takes little of the queue.
+  std::array<Recent, 256> recent_{};
   std::atomic<std::size_t> head_{0};
   std::atomic<bool> overflowed_{false};
 

@@ -29,6 +29,8 @@ class TargetSignaller {
   };
 
   void collect(Time now);
+  /// Weighs the targets of a scan, and fills `hashes_`.
+  Sieve::Buckets sift(std::size_t adds);
   /// The place of the target among the tick's. The first `slots` of the index are in use.
   std::uint32_t lend(const RateTarget& target, std::size_t slots);
 
@@ -39,6 +41,8 @@ class TargetSignaller {
   TickTargets tick_;
   /// By hash, a place plus 1, or zero.
   std::vector<std::uint32_t> index_;
+  /// Of each add of a scan.
+  std::vector<Key> hashes_;
   /// Those that share a mark.
   std::vector<Entry> entries_;
   Signaller signaller_;

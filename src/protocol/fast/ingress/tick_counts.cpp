@@ -71,8 +71,8 @@ void TickCounts::add_to_sums(const auto& adds, const SumGroups& groups) {
 }
 
 void TickCounts::thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms& terms, const Spill& spill) {
-  const Sieve::Verdict verdict = sieve.weigh(adds_, limits, terms);
-  thinned_before_ += std::exchange(thinned_last_, verdict.level);
+  const Sieve::Buckets buckets = sieve.weigh(adds_, limits, terms);
+  note_thinned(buckets.level);
   const bool all_are_exact = limits.sums().size() == 0 && !has_fast_only();
   const auto take = [&](std::span<const AddWords::Word> light) {
     std::array<Entry, kSpilledAtOnce> entries;
@@ -87,7 +87,7 @@ void TickCounts::thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms&
       spill(std::span(entries).first(count));
     }
   };
-  adds_.thin([verdict](Key key) { return verdict.keeps(key); }, take, static_cast<std::uint32_t>(runs_.size() - 1));
+  adds_.thin([buckets](Key key) { return buckets.keeps(key); }, take, static_cast<std::uint32_t>(runs_.size() - 1));
   kept_ = adds_.size();
 }
 

@@ -81,7 +81,7 @@ class TickCounts {
   /// `Adds` is PackedAdds, or a span of entries.
   template <typename Adds>
   void add(Adds adds, Period passed, Lanes lanes, const SumGroups& groups);
-  [[nodiscard]] bool empty() const { return runs_.empty(); }
+  [[nodiscard]] bool empty() const { return runs_.empty() && thinned_last_ == 0; }
   [[nodiscard]] std::size_t size() const { return adds_.size(); }
   /// How many more adds it takes to have `adds`, and twice what thin() has kept, which makes another call worth while.
   [[nodiscard]] std::size_t room(std::size_t adds) const {
@@ -89,6 +89,8 @@ class TickCounts {
   }
   /// Takes out the adds of the light keys, which then cost no sort, and can be in no signal.
   void thin(Sieve& sieve, const KeyLimits& limits, const Sieve::Terms& terms, const Spill& spill);
+  /// For a caller that thins the adds itself: it has left out up to this weight of any key.
+  void note_thinned(float level) { thinned_before_ += std::exchange(thinned_last_, level); }
   /// The most weight that any key lacks in a signal, if that leaves out no more than `cut` of what finish() gave.
   [[nodiscard]] float most_lacking(float cut) const { return thinned_before_ + std::max(thinned_last_, cut); }
 
