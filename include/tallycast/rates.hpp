@@ -187,6 +187,9 @@ struct RatePeak {
   RateTarget target;
   /// If this is set, the windows that may have been over `limit` all began before it, and it is before `last_over`.
   std::optional<Time> calm_from;
+  /// The regions that carry it, a bit each, in the order in which Cluster::paths first names them. Set like
+  /// `ingresses`.
+  std::uint64_t regions = 0;
 };
 
 /// Some replicas, of which only the first few are named.
@@ -228,6 +231,9 @@ struct SignalHealth {
   SomeReplicas untimed;
   /// Those of the silent that would not show a flood now. The others only report that they have lost some traffic.
   SomeReplicas blind;
+  /// As in RatePeak: the regions of which nothing is heard, and those whose meters have other limits than this one.
+  std::uint64_t lacked = 0;
+  std::uint64_t differing = 0;
 };
 
 /// Says that a list is complete. Only this proves a rate low: a subject that no report mentions may have any rate.
@@ -252,6 +258,8 @@ struct RateCoverage {
   std::uint32_t largest_sample = 0;
   /// The meter may lack traffic from before then. Over the network, it is at most 35 minutes ago.
   Time running_since;
+  /// The longest path from another region. Traffic from there takes this much longer without being late.
+  Duration reach{};
 };
 
 struct KeyRate {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "detector/alerts/region_names.hpp"
 #include "protocol/fast/signal/target.hpp"
 
 namespace tallycast::detect {
@@ -27,6 +28,8 @@ constexpr Duration kPromisedWindow = 20ms;
 /// These two share the margin between that flood and the limit.
 constexpr double kHarmlessShortfall = 0.1;
 constexpr double kHarmlessLoss = 0.03;
+/// On a map, the regions' own cuts may take this much of what loss leaves of its part.
+constexpr double kHarmlessRegionalCuts = 0.02;
 /// One window may lose this many times the mean.
 constexpr double kLossOfWorstWindow = 2;
 constexpr double kBlindingLoss = 0.5;
@@ -43,8 +46,21 @@ std::optional<Counts> gap(const RateLimit& metered, std::uint64_t digest, const 
 }
 
 std::string describe(const SomeReplicas& some, const Outlook::Namer& name) {
-  const std::string named = name ? name(some.named) : fmt::format("replica {}", fmt::join(some.named, ", "));
+  if (some.named.empty()) {
+    return fmt::format("{} of the ingresses", some.count);
+  }
+  const std::string named =
+      name.replicas ? name.replicas(some.named) : fmt::format("replica {}", fmt::join(some.named, ", "));
   return some.count > some.named.size() ? fmt::format("{} ingresses, among them {}", some.count, named) : named;
+}
+
+std::string describe(std::uint64_t regions, const Outlook::Namer& name) {
+  return fmt::format("{}", fmt::join(names_of_regions(regions, name.regions), ", "));
+}
+
+double harmless_shortfall(const RateCoverage& coverage) {
+  const double most = coverage.reach > Duration{} ? kHarmlessRegionalCuts : 0;
+  return kHarmlessShortfall + std::clamp(kHarmlessLoss - coverage.health.loss, 0.0, most);
 }
 
 /// Of losses and cuts it has only the harmless part, since the rest is reported.
@@ -52,7 +68,7 @@ Coarseness coarseness_of(const RateCoverage& coverage) {
   const SignalHealth& health = coverage.health;
   return {coverage.sampling, coverage.largest_sample,
           health.coarse.count > 0 ? health.interval + (2 * health.clock_error) : Duration{}, health.delay,
-          (1 + std::min(coverage.shortfall, kHarmlessShortfall)) /
+          (1 + std::min(coverage.shortfall, harmless_shortfall(coverage))) /
               (1 - (kLossOfWorstWindow * std::min(health.loss, kHarmlessLoss)))};
 }
 
@@ -63,9 +79,16 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
     status.weaken(
         "silent_ingress",
         fmt::format("Some or all counts are not heard in time from {}, so floods that enter there may be missed. "
-                    "If it runs, its own status says why.",
-                    describe(health.silent, name)),
+                    "If it runs, its own status says why.{}",
+                    describe(health.silent, name),
+                    health.lacked != 0 ? " Nothing at all is heard from " + describe(health.lacked, name) + "." : ""),
         Counts{});
+  }
+  if (health.differing != 0) {
+    status.weaken("other_rules",
+                  fmt::format("The meters that hear {} have other limits, windows or groups than this region's, so "
+                              "floods that enter there may be missed. Give all nodes the same rules file, and reload.",
+                              describe(health.differing, name)));
   }
   if (health.untimed.count > 0 && !rules.strictest().empty()) {
     status.weaken(
@@ -114,7 +137,7 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
             ? std::optional(excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / (1 - health.loss))))
             : std::nullopt);
   }
-  if (coverage.shortfall > kHarmlessShortfall) {
+  if (coverage.shortfall > harmless_shortfall(coverage)) {
     status.weaken("cuts",
                   "The limits are so low that signals leave out entries which matter, so floods near the limit may not "
                   "be flagged. Larger floods still are.",
@@ -132,6 +155,7 @@ void Outlook::note(const RateReport& report, const Judgment& judgment, const Rul
   const RateCoverage& coverage = *report.coverage;
   sources_.resize(std::max<std::size_t>(sources_.size(), report.source + 1));
   std::optional<Source>& source = sources_[report.source];
+  reach_ = coverage.reach;
   const Source before = source.value_or(Source{});
   // A list whose two beginnings coincide is of a meter that has started anew, and says nothing of the one before.
   const bool follows_gap =
@@ -177,7 +201,7 @@ void Outlook::extend_cover(const RateCoverage& coverage, Time now) {
 
 void Outlook::note_new_alert(const RateReport& report, Time now) {
   if (report.coverage ||
-      std::ranges::all_of(report.peaks, [now](const RatePeak& peak) { return now - peak.at > kLate; })) {
+      std::ranges::all_of(report.peaks, [&](const RatePeak& peak) { return now - peak.at > kLate + reach_; })) {
     rise_missed_ = now;
   }
 }

@@ -16,8 +16,12 @@ namespace tallycast::detect {
 
 class Outlook {
  public:
-  /// Lists some replicas for a sentence.
-  using Namer = std::function<std::string(const std::vector<std::uint16_t>&)>;
+  struct Namer {
+    /// Lists some replicas for a sentence.
+    std::function<std::string(const std::vector<std::uint16_t>&)> replicas;
+    /// In the order of RatePeak::regions.
+    std::vector<std::string> regions;
+  };
 
   /// Reports are expected from `started` on.
   explicit Outlook(Time started) : started_(started) {}
@@ -26,7 +30,8 @@ class Outlook {
   /// The report has started an alert. If it is a list or a late repeat, the rise itself was missed.
   void note_new_alert(const RateReport& report, Time now);
   /// One good source is enough, so it describes the best of those that have run throughout.
-  /// Without a namer, replicas go by their ids. `expected` is what the node knows of counts that no meter has had yet.
+  /// Without a namer, replicas and regions go by number. `expected` is what the node knows of counts that no meter has
+  /// had yet.
   void add_weaknesses(NodeStatus& status, const RuleTable& rules, const Namer& name, Time now,
                       const Coarseness& expected = {}) const;
   [[nodiscard]] bool has_lists(const RuleTable& rules, Time now) const { return best(rules, now) != nullptr; }
@@ -65,6 +70,8 @@ class Outlook {
   std::optional<Time> covered_to_;
   /// Each value that metered_since() has had lately.
   std::vector<Time> beginnings_;
+  /// As in the latest list.
+  Duration reach_{};
   std::optional<Time> hole_;
   std::optional<Time> rise_missed_;
   std::vector<std::optional<Source>> sources_;

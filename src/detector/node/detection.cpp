@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "detector/actor/alert_json.hpp"
+#include "detector/alerts/region_names.hpp"
 #include "detector/alerts/rule_table.hpp"
 #include "detector/config/node_name.hpp"
 #include "detector/node/apply/apply_api.hpp"
@@ -37,6 +38,7 @@ Json to_json(const detect::Rate& rate) {
 
 Detection::Detection(Configuration first, const Roster& roster, Host host)
     : roster_(&roster),
+      regions_(detect::names_of_regions(roster.get()->cluster)),
       host_(std::move(host)),
       attacks_(host_.peers, [this] { return configuration(); }),
       detector_(host_.make_detector({.window = first.rules.window,
@@ -84,7 +86,7 @@ void Detection::add_to(NodeReport& report, const detect::Coarseness& of_inputs) 
   Rate limit;
   detector_->hold([&] {
     limit = detector_->rules()->general().rate;
-    add_detector(report, *detector_, name, of_inputs);
+    add_detector(report, *detector_, {name, regions_}, of_inputs);
     report.floods = floods_.list(*current->table, Clock::now());
   });
   report.loaded = {current->table->changes(), current->table->changes_digest(), current->rules.digest};

@@ -58,6 +58,7 @@ class Detection {
   [[nodiscard]] Response peaks(const Request& request) const;
 
   const Roster* roster_;
+  std::vector<std::string> regions_;
   Host host_;
   Time started_ = Clock::now();
   AttacksApi attacks_;

@@ -17,12 +17,13 @@ mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/alerts/
 edit(backlog_is_metered fast/meter/reception.cpp "age + error <= timers::kTooOld &&" "")
 mutant(any_queue_is_path AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/signal/peer_clock.cpp "kLongestPath = 300ms" "kLongestPath = 1h")
 mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/lane/lane.cpp "peak.at - common.error" "peak.at")
-mutant(signals_trust_clock AStandingQueueFromANewNodeRaisesNoLateFlag P8 fast/meter/reception.cpp "age, arrival.common.error" "age")
+mutant(signals_trust_clock AStandingQueueFromANewNodeRaisesNoLateFlag P8 fast/meter/reception.cpp "age, arrival.common.error))" "age))")
 mutant(gap_proves_calm AGapInItsSignalsDoesNotEndTheAlertOfAFloodThatGoesOn P8 fast/meter/reception.cpp
        "std::max(ingress.latest_end, now - timers::kTooOld), now}" "now}")
-mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 fast/meter/reception.cpp "current_to == kNever ?" "current_to == kNever || [&] { double lost = 0; for (auto& one : ingresses_) { lost += one.lost; } return lost > 0.5; }() ?")
+mutant(loss_proves_nothing AlertsEndThoughSignalsAreLost P8 fast/meter/reception.cpp "  review_loss(reviews, now);"
+       "double lost = 0; for (auto& one : ingresses_) { lost += one.lost; } if (lost > 0.5) { reviews[0].current_to.reset(); } review_loss(reviews, now);")
 mutant(silence_holds_alerts ASilentIngressIsReportedAndKeepsNoAlertAlive P8 fast/meter/reception.cpp
-       "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { current_to = std::min(current_to, ingress.latest_end);")
+       "heard > timers::kFastSilence) {" "heard > timers::kFastSilence) { review.current_to = std::min(review.current_to.value_or(kNever), ingress.latest_end);")
 mutant(silence_unreported ASilentIngressIsReportedAndKeepsNoAlertAlive P9 fast/meter/reception.cpp "!cluster_->replicas[index].retired &&" "false &&")
 mutant(loss_unreported LossIsReported P9 fast/meter/reception.cpp "ingress.lost += lost;" "")
 edit(loss_unreported fast/meter/reception.cpp "recent_.lost += lost;" "")

@@ -50,7 +50,7 @@ void Flags::on_alert(const detect::Alert& alert) {
       })) {
     throw Violation("P8", "{} flags key {} more than a second after its traffic", name_of(node_), raw(key));
   }
-  flagged_.insert(key);
+  flagged_.try_emplace(key, world_->now());
   active_.insert(key);
 }
 

@@ -1,6 +1,7 @@
 // The alerts of one node's detector, checked against the floods that there have been.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "detector/alerts/detector.hpp"
@@ -16,6 +17,8 @@ class Flags {
   /// past.
   detect::DetectorOptions options(Time started);
   [[nodiscard]] bool has_flagged(Key key) const { return flagged_.contains(key); }
+  /// kNever if there has been none.
+  [[nodiscard]] Time first_flag(Key key) const { return has_flagged(key) ? flagged_.at(key) : kNever; }
   [[nodiscard]] bool has_flagged_sum() const { return has_flagged_sum_; }
   /// How many alerts have started.
   [[nodiscard]] std::size_t alerts() const { return alerts_; }
@@ -26,7 +29,7 @@ class Flags {
 
   const World* world_;
   NodeId node_;
-  std::set<Key> flagged_;
+  std::map<Key, Time> flagged_;
   std::set<Key> active_;
   bool has_flagged_sum_ = false;
   std::size_t alerts_ = 0;

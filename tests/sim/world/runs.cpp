@@ -4,6 +4,7 @@
 #include "sim/world/chaos.hpp"
 #include "sim/world/distance.hpp"
 #include "sim/world/lost_site.hpp"
+#include "sim/world/map_flags.hpp"
 #include "sim/world/old_folders.hpp"
 #include "sim/world/overload.hpp"
 
@@ -205,6 +206,9 @@ Trial draw_trial(std::uint64_t seed) {
   if (dice.chance(0.04)) {
     return Trial::kLostSite;
   }
+  if (dice.chance(0.01)) {
+    return Trial::kMap;
+  }
   return sums ? Trial::kSums : Trial::kFaults;
 }
 
@@ -295,6 +299,9 @@ void Report::add(const Report& other) {
   for (const auto& [name, value] : other.counts) {
     counts[name] += value;
   }
+  for (const auto& [name, value] : other.peaks) {
+    peaks[name] = std::max(peaks[name], value);
+  }
 }
 
 void Report::add(const std::vector<Metric>& metrics) {
@@ -311,6 +318,9 @@ Report run_seed(std::uint64_t seed, Choices choices, Telling telling) {
     const Setback setback = draw_setback(seed);
     Simulation simulation(plan_for(setback, seed), telling);
     return report_on(simulation, [&] { DistanceRun(simulation, setback).run(); });
+  }
+  if (trial == Trial::kMap) {
+    return run_scenario(draw_map_scenario(seed), telling);
   }
   const auto chosen = [&choices](Plan plan) { return choices.grows ? with_growth(std::move(plan)) : plan; };
   if (trial == Trial::kOldFolders) {
@@ -355,7 +365,8 @@ Report run_scenario(const bench::Scenario& scenario, Telling telling) {
   for (const NodeId node : scenario.regions.empty() ? std::vector<NodeId>{} : simulation.hosts.nodes()) {
     simulation.world.host_clocks.of(node) = {true, bench::clock_offset_of(scenario, {role_of(node), index_of(node)})};
   }
-  return report_on(simulation, [&] {
+  std::optional<MapFlags> map_flags;
+  Report report = report_on(simulation, [&] {
     // Farther sites owe exact totals and flags, but no fresh answers.
     const Duration hop = bench::longest_hop(scenario);
     const bool near = hop <= 3ms;
@@ -365,25 +376,44 @@ Report run_scenario(const bench::Scenario& scenario, Telling telling) {
     simulation.service.extra_delay = std::max<Duration>((hops * hop) - (2 * kPromisedDistance), 0ms);
     simulation.world.fabric.weather = scenario.network;
     const auto lay_map = [&](Time start) {
-      simulation.world.fabric.map = [&world = simulation.world, atlas = bench::Atlas(scenario),
+      simulation.world.fabric.map = [&world = simulation.world, atlas = bench::Atlas(scenario), &map_flags,
                                      start](const Packet& it) {
+        if (map_flags) {
+          map_flags->count(it);
+        }
         return atlas.way({role_of(it.from), index_of(it.from)}, {role_of(it.to), index_of(it.to)}, world.now() - start);
       };
     };
     lay_map(simulation.world.now() + 24h);
+    // A first start takes several round trips.
+    simulation.run_for(scenario.regions.empty() ? 0ms : 16 * hop);
     simulation.await_recovery(near);
     simulation.run_for(kSettling);
     lay_map(simulation.world.now());
     simulation.service.trust_all(simulation.world.now());
+    if (!scenario.regions.empty()) {
+      map_flags.emplace(simulation, scenario, faults);
+    }
     for (bench::Attack attack : bench::plan_attacks(scenario, traffic)) {
+      if (map_flags) {
+        map_flags->attack(attack);
+        continue;
+      }
       attack.begin += simulation.world.now().time_since_epoch();
       attack.end += simulation.world.now().time_since_epoch();
       simulation.service.attack(attack);
     }
     schedule_faults(simulation, faults);
     simulation.run_for(scenario.length);
+    if (map_flags) {
+      map_flags->finish();
+    }
     simulation.await_convergence(std::ranges::all_of(faults, [](const bench::Fault& fault) { return !!fault.end; }));
   });
+  if (map_flags) {
+    map_flags->add_to(report);
+  }
+  return report;
 }
 
 }  // namespace tallycast::sim

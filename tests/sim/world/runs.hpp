@@ -15,6 +15,8 @@ struct Report {
   std::uint64_t trace = 0;
   /// What the run did, by name: its own figures, and the nodes' counters added up.
   std::map<std::string, std::uint64_t, std::less<>> counts;
+  /// Its figures that do not add up. Of several runs it has the highest.
+  std::map<std::string, std::uint64_t, std::less<>> peaks;
 
   /// Adds another run's trace and counts.
   void add(const Report& other);
@@ -39,6 +41,8 @@ enum class Trial : std::uint8_t {
   kOldFolders,
   /// Two witnesses outlive the third, and restart while it is away or on its way back.
   kLostSite,
+  /// Several regions, which are cut off or lose their cores.
+  kMap,
 };
 
 /// What a seed is not left to pick.

@@ -19,7 +19,7 @@ rates::Reception::Review review_after(Duration waited, const std::vector<Entry>&
     signal_of({arrival.publisher, kStart, end, arrival.now, entries}, 1, 1,
               [&](const Signal& signal) { reception.receive(signal, arrival, {kLimit}); });
   }
-  return reception.review(end + 45ms);
+  return reception.review(end + 45ms).front();
 }
 
 TEST(Reception, TheMetersOwnPauseIsLatenessButNoSkew) {
@@ -47,7 +47,7 @@ TEST(Reception, TheHeadOfALostTickIsLatenessButNoSkew) {
   hear(1, 1, {});
   hear(0, 6, {});
   hear(1, 6, {{{.number = 2}, {{first_bin, record}}}});
-  const rates::Reception::Review review = reception.review(kStart + 60ms);
+  const rates::Reception::Review review = reception.review(kStart + 60ms).front();
   EXPECT_EQ(review.health.delay, 40ms);
   EXPECT_EQ(review.skew, 0ms);
 }

@@ -132,6 +132,7 @@ class Signaller {
 
   Context* context_;
   std::uint32_t run_;
+  std::uint32_t region_ = digest_of_region(context_->places.name_of(context_->places.region_of(context_->self)));
   std::vector<Variable> variables_;
   const TickTargets* targets_ = nullptr;
   /// The weight of this replica's even share of a limit in one tick.

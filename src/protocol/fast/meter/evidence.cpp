@@ -78,11 +78,12 @@ void Evidence::Sum::add(const Sum& other) {
   squares.add(other.squares, 1);
   intervals.add(other.intervals, 1);
   longest = std::max(longest, other.longest);
+  end_bin = std::max(end_bin, other.end_bin);
 }
 
-void Evidence::add(const Sum& sum, std::int64_t end_bin) {
-  end_bin_ = std::max(end_bin_, end_bin);
-  kept_bins_ = std::max(kept_bins_, kIntervalsKept * (end_bin - sum.first_bin));
+void Evidence::add(const Sum& sum) {
+  end_bin_ = std::max(end_bin_, sum.end_bin);
+  kept_bins_ = std::max(kept_bins_, kIntervalsKept * (sum.end_bin - sum.first_bin));
   const auto place = std::ranges::lower_bound(sums_, sum.first_bin, {}, &Sum::first_bin);
   if (place != sums_.end() && place->first_bin == sum.first_bin) {
     place->add(sum);
@@ -113,13 +114,22 @@ void Evidence::merge() {
 Estimate Evidence::estimate(float strength, std::int64_t first_bin) const {
   Best bits{.strength = strength};
   Best packets = bits;
-  Sum span;
-  for (const Sum& sum : sums_ | std::views::reverse) {
-    span.add(sum);
-    const std::int64_t bins = std::max<std::int64_t>(end_bin_ - std::max(sum.first_bin, first_bin), 1);
-    const Rate mean = rate_of(span.amount, kBin * ((bins + window_bins_ - 1) / window_bins_ * window_bins_));
-    bits.weigh(mean.bits_per_s, span, &Amount::bytes);
-    packets.weigh(mean.packets_per_s, span, &Amount::packets);
+  const auto weigh_spans_to = [&](std::int64_t end_bin) {
+    Sum span;
+    for (const Sum& sum : sums_ | std::views::reverse) {
+      if (sum.end_bin > end_bin) {
+        continue;
+      }
+      span.add(sum);
+      const std::int64_t bins = std::max<std::int64_t>(end_bin - std::max(sum.first_bin, first_bin), 1);
+      const Rate mean = rate_of(span.amount, kBin * ((bins + window_bins_ - 1) / window_bins_ * window_bins_));
+      bits.weigh(mean.bits_per_s, span, &Amount::bytes);
+      packets.weigh(mean.packets_per_s, span, &Amount::packets);
+    }
+  };
+  weigh_spans_to(end_bin_);
+  if (far_end_ < end_bin_) {
+    weigh_spans_to(far_end_);
   }
   return {{bits.mean, packets.mean},
           {bits.proven, packets.proven},
@@ -145,7 +155,7 @@ Rate LargestSample::proven(Amount amount, Duration window) const {
 }
 
 void Proof::add(DatedCounts record, const Slice& slice, std::uint32_t sampling, std::uint32_t largest_sample,
-                std::uint16_t ingress) {
+                std::uint16_t ingress, bool is_far) {
   const Amount amount = Amount::of(record);
   Amount variance;
   if (sampling > 1) {
@@ -160,14 +170,17 @@ void Proof::add(DatedCounts record, const Slice& slice, std::uint32_t sampling, 
   }
   const auto add_share = [&](float share, std::uint64_t last_bin) {
     const auto end_bin = static_cast<std::int64_t>(last_bin + 1);
-    Evidence::Sum sum{.first_bin = end_bin - std::max<std::int64_t>(slice.interval_bins, 1)};
+    Evidence::Sum sum{.first_bin = end_bin - std::max<std::int64_t>(slice.interval_bins, 1), .end_bin = end_bin};
     sum.amount.add(amount, share);
     sum.variance.add(variance, share);
     sum.squares = {sum.amount.bytes * sum.amount.bytes, sum.amount.packets * sum.amount.packets};
     sum.longest = slice.interval_bins > 0 && ingress == slowest_.ingress ? slowest_.bins : slice.interval_bins;
     sum.intervals.add(amount, sum.longest);
-    all_.add(sum, end_bin);
-    fresh_.add(sum, end_bin);
+    all_.add(sum);
+    fresh_.add(sum);
+    if (is_far) {
+      all_.set_far_end(end_bin);
+    }
   };
   if (slice.interval_bins > 0) {
     add_share(1, slice.last_bin());

@@ -52,14 +52,17 @@ class Evidence {
     /// Each amount times the bins of its interval, and the most bins.
     Amount intervals;
     float longest = 0;
+    /// Its traffic had all passed when this began.
+    std::int64_t end_bin = 0;
 
     void add(const Sum& other);
   };
 
   explicit Evidence(Duration window) : window_bins_(in_whole_bins(window) / kBin) {}
 
-  /// Its traffic had all passed when `end_bin` began.
-  void add(const Sum& sum, std::int64_t end_bin);
+  void add(const Sum& sum);
+  /// Spans may also end here. Those that run to the present lack all that a far region has had since.
+  void set_far_end(std::int64_t end_bin) { far_end_ = end_bin; }
   /// For each counter, the span that proves the most. No span begins before `first_bin`, even if its traffic may have.
   [[nodiscard]] Estimate estimate(float strength, std::int64_t first_bin = INT64_MIN) const;
   [[nodiscard]] std::int64_t end_bin() const { return end_bin_; }
@@ -75,6 +78,7 @@ class Evidence {
   std::int64_t window_bins_;
   std::int64_t kept_bins_ = kWindowsKept * window_bins_;
   std::int64_t end_bin_ = 0;
+  std::int64_t far_end_ = INT64_MAX;
   /// Oldest first.
   std::vector<Sum> sums_;
   std::size_t made_ = 0;
@@ -103,9 +107,9 @@ class Proof {
  public:
   explicit Proof(Duration window) : all_(window), fresh_(window) {}
 
-  /// For one of the slice's records. The next two are as in TickLabel.
+  /// For one of the slice's records. The next two are as in TickLabel. A far ingress is of another region.
   void add(DatedCounts record, const Slice& slice, std::uint32_t sampling, std::uint32_t largest_sample,
-           std::uint16_t ingress);
+           std::uint16_t ingress, bool is_far = false);
   /// Lowers a peak to what the evidence proves. A flood that was proved may go on if it is within `unseen` of its
   /// limit. `by_window` is what is proved of the peak without it.
   void weigh(RatePeak& peak, float unseen, Time now, const Rate& by_window = {});

@@ -15,7 +15,7 @@ namespace tallycast::rates {
 /// kError, and all that are no worse count for four fifths.
 class GeneralError {
  public:
-  static constexpr Duration kError = std::chrono::milliseconds(4);
+  static constexpr Duration kError = kGeneralClockError;
 
   /// In each round, with the errors of the ingresses that are heard.
   void review(std::span<const Duration> errors, Time now) {

@@ -58,11 +58,22 @@ TALLYCAST_AVX512 std::size_t compress_own(const std::uint8_t* records, std::size
 
 void Intake::add(const Piece& piece, std::uint16_t ingress) {
   const Bytes records = piece.slice.records;
-  const std::size_t begin = size();
+  const std::size_t begin = this->records();
   Run& run = runs_.emplace_back(Run{piece, begin, begin + piece.slice.size(), ingress});
   run.piece.slice.records = run.piece.slice.labels = {};
   records_.resize(std::max(records_.size(), ((run.end + kAtOnce) * kBytes) + kFetchedAhead));
   std::ranges::copy(records, &records_[begin * kBytes]);
+}
+
+void Intake::add(const Piece& piece, std::span<const RegionalSum> sums) {
+  imports_.push_back({piece, sums_.size(), sums_.size() + sums.size()});
+  sums_.insert(sums_.end(), sums.begin(), sums.end());
+}
+
+void Intake::clear() {
+  runs_.clear();
+  sums_.clear();
+  imports_.clear();
 }
 
 std::size_t Intake::pick(const Run& run, Division division, std::uint32_t nth, std::uint8_t* out) const {

@@ -41,24 +41,41 @@ class Intake {
     std::uint16_t ingress = 0;
   };
 
+  /// Another meter's sums, and the piece that their records make.
+  struct Import {
+    Piece piece;
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+
   /// pick() may write so many records past those that it counts.
   static constexpr std::size_t kSlack = 8;
 
   explicit Intake(Instructions instructions = best_instructions()) : instructions_(instructions) {}
 
   void add(const Piece& piece, std::uint16_t ingress);
-  void clear() { runs_.clear(); }
-  [[nodiscard]] std::size_t size() const { return runs_.empty() ? 0 : runs_.back().end; }
+  void add(const Piece& piece, std::span<const RegionalSum> sums);
+  void clear();
+  /// In records. A sum is as much work as one for each bin.
+  [[nodiscard]] std::size_t size() const { return records() + (kBinsInSlice * sums_.size()); }
   [[nodiscard]] std::span<const Run> runs() const { return runs_; }
+  [[nodiscard]] std::span<const Import> imports() const { return imports_; }
+  [[nodiscard]] std::span<const RegionalSum> sums_of(const Import& import) const {
+    return std::span(sums_).first(import.end).subspan(import.begin);
+  }
 
   /// Writes those of a run's records that the `nth` sector has to `out`, and counts them.
   std::size_t pick(const Run& run, Division division, std::uint32_t nth, std::uint8_t* out) const;
 
  private:
+  [[nodiscard]] std::size_t records() const { return runs_.empty() ? 0 : runs_.back().end; }
+
   Instructions instructions_;
   /// It only grows.
   Buffer records_;
   std::vector<Run> runs_;
+  std::vector<RegionalSum> sums_;
+  std::vector<Import> imports_;
 };
 
 }  // namespace tallycast::rates

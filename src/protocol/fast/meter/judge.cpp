@@ -22,6 +22,8 @@ constexpr std::size_t kMostWatched = 128;
 constexpr std::size_t kCrowd = 1024;
 constexpr std::size_t kRoundsOfCycle = 5;
 constexpr Duration kLongestRestingWindow = std::chrono::milliseconds(25);
+/// A flood is news in its first round, and for at least a whole one more.
+constexpr std::uint64_t kRoundsOfNews = 2;
 /// The share of the limit that a suspect must have in a round for its shares to replace earlier ones.
 constexpr float kTelling = 0.5F;
 /// Of shorter windows, some lose no signal within a hold time. A longer one may lose this much more than the mean.
@@ -89,7 +91,8 @@ bool Judge::add_evidence(Subject subject, const Profile& profile, DatedCounts re
   Inexact& inexact = found->second;
   const Slice& slice = piece.slice;
   const float share = profile.scale.share(Amount::of(record));
-  inexact.proof->add(record, slice, piece.sampling, piece.largest_sample, arrival.publisher);
+  inexact.proof->add(record, slice, piece.sampling, piece.largest_sample, arrival.publisher,
+                     map_->home_of(arrival.publisher) != map_->own());
   inexact.most += share;
   if (slice.interval_bins > 0) {
     inexact.coarse_until = std::max(inexact.coarse_until, coarse_until(slice, arrival.now));
@@ -120,6 +123,12 @@ bool Judge::add_evidence(Subject subject, const Profile& profile, DatedCounts re
 bool Judge::is_over(Subject subject) const {
   const auto found = listing_.subjects().find(subject);
   return found != listing_.subjects().end() && found->second.over_until > reviewed_to_;
+}
+
+bool Judge::is_old_flood(Subject subject) const {
+  const auto found = listing_.subjects().find(subject);
+  return found != listing_.subjects().end() && found->second.over_until > reviewed_to_ &&
+         rounds_ >= found->second.first_flood_round + kRoundsOfNews;
 }
 
 bool Judge::watch(Subject subject, bool was_over, const Suspect::Record& record) {
@@ -159,7 +168,7 @@ float Judge::doubtful_share(const Sight& sight) const {
     for (const auto& [replica, loss] : lossy_) {
       const auto found = std::ranges::find(carriers, replica, &IngressShare::replica);
       const double share = found != carriers.end() ? found->share : 0;
-      const float most = std::min(loss + kChanceInWindow, kMostLoss);
+      const float most = std::min(loss.value() + kChanceInWindow, kMostLoss);
       hidden += static_cast<float>(carriers.empty() ? 1 : share) * most / (1 - most);
     }
   }
@@ -268,6 +277,7 @@ bool Judge::list(RatePeak peak, bool may_rest, Time now) {
   }
   if (is_over && is_suspect && (!was_over || (!watches_all() && is_telling(suspect->second, limit.window)))) {
     listed.carriers = listed.peak.ingresses = peak.ingresses = suspect->second.top_ingresses();
+    listed.peak.regions |= peak.regions = suspect->second.regions(*map_);
   }
   if (const std::optional<Key> key = key_of(peak.subject);
       counts_as_over && key && prompt_ && listing_.subjects().size() > crowd_ && may_rest &&
@@ -282,6 +292,7 @@ bool Judge::list(RatePeak peak, bool may_rest, Time now) {
 }
 
 void Judge::note_flood(Listing::Listed& listed, Time until) {
+  listed.first_flood_round = listed.over_until > reviewed_to_ ? listed.first_flood_round : rounds_;
   listed.over_until = std::max(listed.over_until, until);
   floods_ += std::exchange(listed.flood_round, rounds_) != rounds_ ? 1 : 0;
 }
@@ -320,6 +331,7 @@ void Judge::end_round() {
     // In a crowd, a list has at most one of a subject's turns, and list() has noted that.
     if (Listing::Listed& listed = listing_.at(subject); watches_all() && !suspect.by_ingress.empty()) {
       Listing::add_ingresses(listed, suspect.top_ingresses(), suspect.level);
+      listed.peak.regions |= suspect.regions(*map_);
       if (listed.carriers.empty() || is_telling(suspect, window)) {
         listed.carriers = listed.peak.ingresses;
       }

@@ -37,6 +37,8 @@ class Judge {
   /// Forgets the evidence of subjects whose limit changes. The table must outlive its use.
   void set_table(const Table& table, const Table* old);
 
+  /// It must outlive the judge.
+  void set_map(const RegionMap& map) { map_ = &map; }
   /// The common time less this node's.
   void set_offset(Duration offset) { offset_ = offset; }
   /// The common clock has started anew.
@@ -72,6 +74,8 @@ class Judge {
   [[nodiscard]] bool remembers(Subject subject) const {
     return listing_.subjects().contains(subject) || suspects_.contains(subject) || inexact_.contains(subject);
   }
+  /// It has been over its limit for so long that the sums which showed that have gone to the other regions.
+  [[nodiscard]] bool is_old_flood(Subject subject) const;
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
  private:
@@ -110,6 +114,7 @@ class Judge {
   /// When the last round that has ended began.
   Time reviewed_to_ = kLongAgo;
   const Table* table_ = nullptr;
+  const RegionMap* map_ = nullptr;
   Duration offset_{};
   bool prompt_ = false;
   Listing listing_;

@@ -33,7 +33,8 @@ class Listing {
     /// It counts as over its limit until a round that began after this has ended. Every look needs it, so it is first.
     Time over_until = kLongAgo;
     std::uint64_t last_list = 0;
-    /// The judge's last round in which it counted as over its limit.
+    /// The judge's first and last rounds in which it counted as over its limit.
+    std::uint64_t first_flood_round = 0;
     std::uint64_t flood_round = UINT64_MAX;
     /// Its highest share of the limit since the last list, and since it was first listed.
     float share = 0;
@@ -46,7 +47,8 @@ class Listing {
     /// The traffic that RatePeak::ingresses describes, as a share of the limit.
     float described = 0;
     /// By the number of a page, modulo their count: that number, and how much of its cell is in RatePeak::passed.
-    std::array<std::pair<std::int64_t, Amount>, 4> counted{};
+    /// They span the longest paths between regions.
+    std::array<std::pair<std::int64_t, Amount>, 10> counted{};
   };
 
   /// Touches the memory for this many subjects now.

@@ -9,6 +9,7 @@
 
 #include "protocol/base/fast_timers.hpp"
 #include "protocol/base/handover.hpp"
+#include "protocol/fast/meter/exchange.hpp"
 #include "protocol/fast/meter/reporter.hpp"
 #include "protocol/fast/meter/sector.hpp"
 #include "protocol/fast/meter/survey.hpp"
@@ -45,13 +46,22 @@ class RateMeter::State final : public SignalSink {
  public:
   explicit State(RateMeterOptions options) : options_(std::move(options)) {}
 
+  void set_place(RegionId region, std::uint16_t /*aggregator*/, std::function<void(Bytes)> send_sums) override {
+    if (!reception_) {
+      region_ = region;
+      send_sums_ = std::move(send_sums);
+    }
+  }
+  [[nodiscard]] bool shares_sums() const override { return exchange_.has_value(); }
+  void set_naming(Naming& naming) override { naming_ = &naming; }
+
   void join(const Cluster& cluster) override {
     const bool has_lent_keys = options_.variable == kTargetStream;
     if ((options_.variable >= kMaxVariables && !has_lent_keys) || reception_) {
       throw Error(reception_ ? "a meter can run at only one node"
                              : fmt::format("the cluster has no variable {}", options_.variable));
     }
-    targets_.join(cluster);
+    targets_.join(cluster, region_, send_sums_);
     // It meters any key, and only takes its first memory by this number.
     std::uint32_t keys = has_lent_keys ? kMaxKeys : 1;
     if (options_.variable < cluster.variables.size()) {
@@ -65,14 +75,20 @@ class RateMeter::State final : public SignalSink {
     room.reserved = options_.reserved_tracks > 0 && !cluster.aggregators.empty() ? std::min(wanted / 32, keys) * 32 : 0;
     // A lent key must be judged before it can pass to another target.
     const Division division{cluster.aggregators.empty() || has_lent_keys ? 0 : Division::kMostBits};
+    const RegionMap& map = reception_.emplace(cluster, options_.variable, region_).map();
+    standings_.emplace(map);
+    if (send_sums_) {
+      exchange_.emplace(cluster, map, *standings_, *naming_, options_.variable, send_sums_);
+    }
     for (std::uint32_t nth = 0; nth < division.sectors(); ++nth) {
       Sector& sector = *sectors_.emplace_back(std::make_unique<Sector>(division, nth, keys, options_, room));
+      sector.judge().set_map(map);
       reporter_.add_listing(sector.judge().listing());
+      if (exchange_) {
+        sector.keep_tally();
+      }
     }
-    reception_.emplace(cluster, options_.variable);
-    if (options_.survey) {
-      survey_.emplace();
-    }
+    surveys_.resize(options_.survey ? (exchange_ ? map.size() : 1) : 0);
     reporter_.set_freshness_bound(cluster.tuning.freshness_bound);
     take_table(kLongAgo);
   }
@@ -90,16 +106,11 @@ class RateMeter::State final : public SignalSink {
       targets_.receive(signal, arrival);
       return;
     }
-    take_table(arrival.now);
-    if (arrival.common.basis == ClockBasis::kNone) {
+    if (!follow(arrival)) {
       return;
     }
-    const bool is_new_era = std::exchange(era_, arrival.common.era) != arrival.common.era;
-    if (offset_ - arrival.common.offset > kNewClock || is_new_era) [[unlikely]] {
-      work(0, arrival.now, std::mem_fn(&Sector::forget_traffic));
-      reception_->forget_times();
-    }
-    offset_ = arrival.common.offset;
+    Survey* const survey =
+        surveys_.empty() ? nullptr : &surveys_[exchange_ ? reception_->map().home_of(arrival.publisher) : 0];
     const std::span<const Piece> pieces = reception_->receive(signal, arrival, table_->general().limit.rate);
     const bool has_sums = signal.sums_digest == table_->members().digest();
     for (Piece piece : pieces) {
@@ -108,55 +119,127 @@ class RateMeter::State final : public SignalSink {
         reception_->note_misnamed(arrival);
         piece.slice.records = agreed;
       }
-      reporter_.note(piece);
-      entries_ += piece.slice.size();
-      if (survey_) {
-        survey_->add(piece.slice, arrival.now);
-      }
-      if (piece.slice.interval_bins > 0) {
-        coarse_until_ = std::max(coarse_until_, coarse_until(piece.slice, arrival.now));
+      note(piece, piece.slice.size(), arrival.now);
+      if (survey != nullptr) {
+        survey->add(piece.slice, arrival.now);
       }
       if (!table_->sums().empty()) {
         piece.slice.records = with_sums(piece.slice, has_sums);
       }
       intake_.add(piece, arrival.publisher);
     }
-    if (survey_ && !pieces.empty()) {
-      survey_->add_totals(signal, arrival.now);
+    if (survey != nullptr && !pieces.empty()) {
+      survey->add_totals(signal, arrival.now);
     }
-    if (sectors_.size() == 1 || intake_.size() >= kMostWaiting) {
-      drain(arrival.now);
+    drain_if_due(arrival.now);
+  }
+
+  void receive_sums(Bytes body, const SignalArrival& arrival) override {
+    targets_.receive_sums(body, arrival);
+    const SumsFrame* const frame = exchange_ && follow(arrival) ? exchange_->admit(body, arrival) : nullptr;
+    if (frame == nullptr) {
+      return;
     }
+    exchange_->read(*frame, arrival, [&](const SumsLabel& label, std::span<const RegionalSum> sums) {
+      if (const std::optional<Piece> piece = reception_->receive(label, arrival)) {
+        note(*piece, sums.size(), arrival.now);
+        intake_.add(*piece, sums);
+      }
+    });
+    drain_if_due(arrival.now);
   }
 
   Time poll(Time now) override {
     take_table(now);
     const auto round = !in_round_ && now >= next_round_ ? std::optional(begin_round(now)) : std::nullopt;
     const std::size_t reviews = sum_of_sectors(&Sector::unreviewed);
+    const std::optional<Exchange::Turn> turn = exchange_ ? exchange_->turn(now) : std::nullopt;
     work((kWorkOfReview * reviews) + (round ? kWorkOfListed * reporter_.listed() : 0), now, [&](Sector& sector) {
       if (round) {
         sector.begin_round(*round, now);
       }
       sector.review(kReviewsInTurn / sectors_.size(), now);
+      if (turn) {
+        sector.pick_sums(turn->most / sectors_.size(), turn->sweeps, now);
+      }
     });
+    const Time sums_due = exchange_ ? send_sums(turn, now) : kNever;
     if (in_round_ && sum_of_sectors(&Sector::unreviewed) == 0) {
       in_round_ = false;
       std::ranges::for_each(sectors_, [](const auto& sector) { sector->judge().end_round(); });
       reporter_.end_round(now);
     }
-    if (std::optional<RateSurvey> finished = survey_ ? survey_->turn(now) : std::nullopt) {
-      keep_busiest(finished->busiest);
+    if (std::optional<RateSurvey> finished = turn_surveys(now)) {
+      keep_leaders(finished->busiest);
       reporter_.report_survey(*std::move(finished), now);
     }
     stats.draft() = {entries_, reporter_.listed(), sum_of_sectors([](Sector& one) { return one.judge().dropped(); })};
     stats.publish();
-    return std::min(in_round_ ? now : next_round_, targets_.poll(now));
+    return std::min({in_round_ ? now : next_round_, sums_due, targets_.poll(now)});
   }
 
   Replacement<std::shared_ptr<const Table>> tables;
   Latest<RateMeterStats> stats;
 
  private:
+  /// Takes up the latest table and time. False if there is no common time.
+  bool follow(const SignalArrival& arrival) {
+    take_table(arrival.now);
+    if (arrival.common.basis == ClockBasis::kNone) {
+      return false;
+    }
+    const bool is_new_era = std::exchange(era_, arrival.common.era) != arrival.common.era;
+    if (offset_ - arrival.common.offset > kNewClock || is_new_era) [[unlikely]] {
+      work(0, arrival.now, std::mem_fn(&Sector::forget_traffic));
+      reception_->forget_times();
+    }
+    offset_ = arrival.common.offset;
+    if (exchange_) {
+      exchange_->set_time(arrival.common);
+    }
+    return true;
+  }
+
+  void note(const Piece& piece, std::size_t entries, Time now) {
+    reporter_.note(piece, entries);
+    entries_ += entries;
+    if (piece.slice.interval_bins > 0) {
+      coarse_until_ = std::max(coarse_until_, coarse_until(piece.slice, now));
+    }
+  }
+
+  /// Returns when more are due.
+  Time send_sums(const std::optional<Exchange::Turn>& turn, Time now) {
+    if (turn) {
+      outgoing_.clear();
+      for (const std::unique_ptr<Sector>& sector : sectors_) {
+        std::ranges::copy(sector->tally().outgoing(), std::back_inserter(outgoing_));
+      }
+      exchange_->send(*turn, outgoing_, now);
+    }
+    if (sum_of_sectors([](Sector& one) { return one.tally().due(); }) > 0) {
+      return exchange_->next_turn();
+    }
+    return sum_of_sectors([](Sector& one) { return one.tally().unswept(); }) > 0 ? exchange_->next_sweep() : kNever;
+  }
+
+  /// The world's, once a period has ended. All regions' periods end together.
+  std::optional<RateSurvey> turn_surveys(Time now) {
+    if (!exchange_) {
+      return surveys_.empty() ? std::nullopt : surveys_.front().turn(now);
+    }
+    bool has_ended = false;
+    for (RegionId region = 0; region < surveys_.size(); ++region) {
+      std::optional<RateSurvey> survey = surveys_[region].turn(now);
+      has_ended = survey.has_value();
+      if (survey && survey->all_keys != Rate{}) {
+        exchange_->send(region, *survey, now);
+        standings_->note(region, *std::move(survey), now);
+      }
+    }
+    return has_ended ? std::optional(standings_->survey(now)) : std::nullopt;
+  }
+
   /// A key keeps its sums for as long as its window stays.
   void take_table(Time now) {
     std::shared_ptr<const Table>* const offered = tables.take();
@@ -173,11 +256,14 @@ class RateMeter::State final : public SignalSink {
         sector->judge().listing().restart(now);
       }
       busiest_.clear();
-      if (survey_) {
-        survey_.emplace();
-      }
+      std::ranges::fill(surveys_, Survey{});
+      standings_->forget_surveys();
     }
     reporter_.set_table(*table_);
+    key_naming_.set_table(*table_, sum_keys_);
+    if (exchange_) {
+      exchange_->set_table(*table_);
+    }
     for (const std::unique_ptr<Sector>& sector : sectors_) {
       sector->set_table(*table_, offered->get(), sum_keys_);
     }
@@ -221,8 +307,10 @@ class RateMeter::State final : public SignalSink {
     intake_.clear();
     flush(now);
   }
-  void drain(Time now) {
-    work(0, now, [](const Sector&) {});
+  void drain_if_due(Time now) {
+    if (sectors_.size() == 1 || intake_.size() >= kMostWaiting) {
+      work(0, now, [](const Sector&) {});
+    }
   }
 
   void flush(Time now) {
@@ -238,17 +326,27 @@ class RateMeter::State final : public SignalSink {
   Sector::Round begin_round(Time now) {
     in_round_ = true;
     next_round_ = now + timers::kRound;
-    Reception::Review review = reception_->review(now);
-    lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), review.health.delay);
-    // A meter that falls behind finds all signals late alike, and needs the rest most.
+    const std::vector<Reception::Review> own = reception_->review(now, standings_->clock_errors());
+    Tally::Strain strain;
+    if (exchange_) {
+      std::ranges::for_each(sectors_, [&](const auto& sector) { strain.include(sector->tally().take_strain()); });
+      exchange_->send(own, strain, now);
+    }
+    Reception::Review review = standings_->of_world(own, now);
+    review.is_full = review.is_full || strain.is_full;
+    key_naming_.add_misnamed(review.health, now);
+    // On a map, signals that are sent again after a failover come with no warning.
+    const bool is_map = own.size() > 1;
+    lateness_ = std::max(lateness_ - (timers::kRound / kLatenessKept), is_map ? timers::kTooOld : review.health.delay);
+    // A meter that falls behind finds all signals late alike, and needs the rest most. No round fills a map's window.
     Sector::Round round{.lossy = std::exchange(review.lossy, {}),
-                        .prompt = review.skew <= timers::kLateSignal,
+                        .prompt = !is_map && review.skew <= timers::kLateSignal,
                         .lateness = lateness_,
                         .busiest = busiest_,
                         .is_coarse = now <= coarse_until_};
     round.unseen = reporter_.begin_round(std::move(review), now);
-    if (survey_ && lists_busiest()) {
-      std::ranges::copy(survey_->take_bursts(busiest_), std::back_inserter(round.busiest));
+    for (Survey& survey : lists_busiest() ? std::span(surveys_) : std::span<Survey>{}) {
+      std::ranges::copy(survey.take_bursts(busiest_), std::back_inserter(round.busiest));
     }
     if (!busiest_.empty()) {
       std::ranges::copy(sum_keys_.keys(), std::back_inserter(round.busiest));
@@ -266,7 +364,7 @@ class RateMeter::State final : public SignalSink {
 
   [[nodiscard]] bool lists_busiest() const { return options_.list_busiest || table_->general().limit.rate == Rate{}; }
 
-  void keep_busiest(std::vector<KeyRate> busy) {
+  void keep_leaders(std::vector<KeyRate> busy) {
     if (!lists_busiest()) {
       busy.clear();
     }
@@ -281,10 +379,16 @@ class RateMeter::State final : public SignalSink {
   std::shared_ptr<const Table> table_;
   SumKeys sum_keys_;
   Crew crew_;
-  /// These three are set when it joins a node.
-  std::vector<std::unique_ptr<Sector>> sectors_;
+  RegionId region_ = 0;
+  std::function<void(Bytes)> send_sums_;
+  KeyNaming key_naming_;
+  Naming* naming_ = &key_naming_;
+  /// These five are set when it joins a node. Only one that shares sums has an exchange, and a survey by region.
   std::optional<Reception> reception_;
-  std::optional<Survey> survey_;
+  std::optional<Standings> standings_;
+  std::vector<std::unique_ptr<Sector>> sectors_;
+  std::vector<Survey> surveys_;
+  std::optional<Exchange> exchange_;
   std::vector<Key> busiest_;
   /// The common time less this node's, as of the last signal.
   Duration offset_{};
@@ -297,6 +401,7 @@ class RateMeter::State final : public SignalSink {
   Buffer agreed_;
   Buffer summed_;
   std::vector<RatePeak> risen_;
+  std::vector<Tally::Outgoing> outgoing_;
   Intake intake_;
   std::uint64_t entries_ = 0;
   bool in_round_ = false;

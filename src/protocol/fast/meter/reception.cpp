@@ -42,6 +42,8 @@ Duration time_at_limit(double share, Duration span) {
 
 Time common_end(const Signal& signal) { return Time(microseconds(std::min(signal.clock.end.time_us, kLatestUs))); }
 
+Time common_begin(const Signal& signal) { return common_end(signal) - microseconds(signal.tick.span_us); }
+
 Time own_end(const Signal& signal, const SignalArrival& arrival) { return common_end(signal) - arrival.common.offset; }
 
 /// How long ago the slice's last bin ended.
@@ -50,12 +52,11 @@ Duration age_of(const Slice& slice, const SignalArrival& arrival) {
   return arrival.now + arrival.common.offset - Time(kBin * end_bin);
 }
 
-bool is_usable(Duration age, Duration error = {}) { return age + error <= timers::kTooOld && age >= -kMostAhead; }
-
 /// A meter that is short of time drops what has waited longest. All frames of a signal have the same patience, since
-/// most floods of a carpet are in the later ones.
-bool gives_way(const Signal& signal, const SignalArrival& arrival) {
-  return arrival.backlogged && arrival.now - own_end(signal, arrival) > 2 * timers::kLateSignal;
+/// most floods of a carpet are in the later ones. One from another region is old for its path, or for being sent again.
+bool gives_way(const Signal& signal, const SignalArrival& arrival, bool is_far) {
+  return arrival.backlogged &&
+         (is_far ? arrival.waited : arrival.now - own_end(signal, arrival)) > 2 * timers::kLateSignal;
 }
 
 void allow_for_error(Piece& piece, Duration error) {
@@ -71,6 +72,8 @@ void allow_for_error(Piece& piece, Duration error) {
 
 }  // namespace
 
+bool is_usable(Duration age, Duration error) { return age + error <= timers::kTooOld && age >= -kMostAhead; }
+
 void Reception::Cut::note(std::uint8_t rank, float share) {
   of_first = rank == 0 || ranks == 0 ? share : of_first;
   of_last = rank >= last ? share : of_last;
@@ -85,12 +88,18 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
   // Only its date tells a new run from a recording of an old one.
   const Duration age = arrival.now - own_end(signal, arrival);
   if (!is_usable(age) || signal.clock.basis == ClockBasis::kNone || signal.tick.frame >= kMostSignalFrames ||
-      gives_way(signal, arrival)) {
+      gives_way(signal, arrival, map_.home_of(arrival.publisher) != map_.own())) {
     return {};
   }
   const std::uint64_t number = signal.tick.number;
-  if (((signal.run != ingress.run || number > ingress.newest) && !advance(ingress, signal, arrival)) ||
-      number < ingress.first) {
+  if ((signal.run != ingress.run || number > ingress.newest) && !advance(ingress, signal, arrival)) {
+    return {};
+  }
+  // A replica that turns to this meter sends its last signals all at once, and they may overtake each other.
+  if (number + kTicksKept > ingress.newest && common_begin(signal) >= ingress.earlier_from) {
+    ingress.first = std::min(ingress.first, number);
+  }
+  if (number < ingress.first) {
     return {};
   }
   const bool is_own = signal.variable == variable_;
@@ -124,7 +133,39 @@ std::span<const Piece> Reception::receive(const Signal& signal, const SignalArri
     piece.end = arrival.now - std::max({age, age_of(piece.slice, arrival), Duration{}});
   }
   note_clock(ingress, signal, arrival);
+  note_region(signal, arrival);
   return pieces_;
+}
+
+std::optional<Piece> Reception::receive(const SumsLabel& label, const SignalArrival& arrival) {
+  const Heading& heading = label.heading;
+  Piece piece{.slice = {.first_bin = heading.first_bin, .interval_bins = heading.interval_bins},
+              .sampling = heading.sampling,
+              .largest_sample = heading.largest_sample,
+              .is_sum = !label.is_whole,
+              .heading = heading};
+  const Duration age = age_of(piece.slice, arrival);
+  const Duration error = microseconds(label.error_us);
+  if (!is_usable(age, arrival.common.error + error)) {
+    return std::nullopt;
+  }
+  piece.end = arrival.now - std::max(age, Duration{});
+  worst_clock_error_ = std::max(worst_clock_error_, error);
+  allow_for_clock(piece, heading.clock_class == ClockClass::kUnsure ? std::min(error, kGeneralClockError) : error);
+  // That is for each record of a signal to prove.
+  piece.misdated = label.is_whole ? Duration{} : piece.misdated;
+  return piece;
+}
+
+void Reception::note_region(const Signal& signal, const SignalArrival& arrival) {
+  const RegionId home = map_.home_of(arrival.publisher);
+  std::array<Time, kClockClasses>& seen = classes_seen_[home];
+  for (Piece& piece : map_.size() > 1 ? std::span(pieces_) : std::span<Piece>{}) {
+    seen.at(raw(piece.heading.clock_class)) = arrival.now;
+    const auto classes = std::ranges::count_if(seen, [&](Time at) { return arrival.now - at <= timers::kTooOld; });
+    piece.heading.region = signal.region;
+    piece.region_share = map_.share_of(home) / static_cast<float>(classes);
+  }
 }
 
 void Reception::note_dating(Ingress& ingress, const Signal& signal, Time now) {
@@ -175,23 +216,28 @@ void Reception::note_clock(Ingress& ingress, const Signal& signal, const SignalA
   const Duration error = std::max(own, ingress.clock_error);
   ingress.clock_error = signal.tick.number == ingress.newest ? own : ingress.clock_error;
   worst_clock_error_ = std::max(worst_clock_error_, error);
-  if (error > kMostClockError && !pieces_.empty()) {
-    ingress.misdated.note(worst_clock_error_, arrival.now);
-    std::ranges::for_each(pieces_, [this](Piece& piece) { allow_for_error(piece, worst_clock_error_); });
-  }
   for (Piece& piece : pieces_) {
-    if (piece.slice.interval_bins == 0 && general_error_.cover(piece.end, error, worst_clock_error_)) {
-      piece.misdated = GeneralError::kError;
-      piece.is_general = true;
-      ingress.misdated.note(piece.misdated, arrival.now);
+    // A head's class is its own, and its signal may have a surer clock by now.
+    const Duration least = piece.heading.clock_class == ClockClass::kLost ? kGeneralClockError : kMostClockError;
+    piece.error_us = static_cast<std::uint32_t>(std::max(error, least + 1us) / 1us);
+    if (const Duration misdated = allow_for_clock(piece, error); misdated > Duration{}) {
+      ingress.misdated.note(misdated, arrival.now);
     }
   }
+}
+
+Duration Reception::allow_for_clock(Piece& piece, Duration error) {
+  const Duration worst = error > kMostClockError ? worst_clock_error_ : Duration{};
+  allow_for_error(piece, worst);
+  piece.is_general = piece.slice.interval_bins == 0 && general_error_.cover(piece.end, error, worst_clock_error_);
+  piece.misdated = piece.is_general ? GeneralError::kError : piece.misdated;
+  return std::max(worst, piece.misdated);
 }
 
 /// No time of one ingress counts twice, whether its clock steps back or two runs of it go on side by side.
 bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArrival& arrival) {
   const std::uint64_t number = signal.tick.number;
-  const Time begin = common_end(signal) - microseconds(signal.tick.span_us);
+  const Time begin = common_begin(signal);
   const bool overlaps = begin < ingress.counted_to - kMostOverlap;
   // What passed at the beginning of a very long tick is too old to be in its signal.
   if (overlaps || microseconds(signal.tick.span_us) > kLongestSeen) {
@@ -208,6 +254,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
     ingress.run = signal.run;
     // The heads that it repeats may be of another run's time, or of another era.
     ingress.first = number;
+    ingress.earlier_from = ingress.counted_to;
     ingress.newest = ingress.newest_heard = number - 1;
     ingress.ticks = {};
   }
@@ -216,6 +263,7 @@ bool Reception::advance(Ingress& ingress, const Signal& signal, const SignalArri
   }
   ingress.newest = number;
   ingress.first = std::max(ingress.first, overlaps ? number + 1 : number - std::min(number, kTicksKept - 1));
+  ingress.earlier_from = overlaps ? kNever : ingress.earlier_from;
   ingress.counted_to = overlaps ? ingress.counted_to : std::max(ingress.counted_to, common_end(signal));
   ingress.latest_end = own_end(signal, arrival);
   ingress.worst_cut = std::max(ingress.worst_cut, std::exchange(ingress.cut, {}).share());
@@ -253,7 +301,14 @@ void Reception::take(Ingress& ingress, Frames Tick::* seen, const TickLabel& lab
   for (const Slice& slice : is_new ? slices : std::span<const Slice>{}) {
     const Duration age = age_of(slice, arrival);
     if (is_usable(age, arrival.common.error)) {
-      pieces_.push_back({.slice = slice, .sampling = label.sampling, .largest_sample = label.largest_sample});
+      pieces_.push_back({.slice = slice,
+                         .sampling = label.sampling,
+                         .largest_sample = label.largest_sample,
+                         .heading = {.first_bin = slice.first_bin,
+                                     .interval_bins = slice.interval_bins,
+                                     .sampling = std::max(label.sampling, 1U),
+                                     .largest_sample = label.sampling > 1 ? label.largest_sample : std::uint16_t{0},
+                                     .clock_class = std::min(label.clock_class, ClockClass::kLost)}});
     } else if (slice.size() > 0) {
       ingress.unseen.note(std::chrono::abs(age), arrival.now);
     }
@@ -269,6 +324,7 @@ void Reception::note_delay(Ingress& ingress, const Signal& signal, const SignalA
   // The heads of lost ticks are late, but are no skew. A meter that drops frames would wake every key for them.
   ingress.delay = delay - arrival.waited;
   std::ranges::for_each(std::span(pieces_).first(repeated), include);
+  delay -= map_[map_.home_of(arrival.publisher)].path;
   if (delay > timers::kLateSignal || span > kLateTick) {
     ingress.late.note(std::max(delay, kBin), arrival.now);
   }
@@ -308,19 +364,19 @@ void Reception::add_troubles(const Ingress& ingress, std::uint16_t index, Signal
   }
 }
 
-Reception::Review Reception::review(Time now) {
+std::vector<Reception::Review> Reception::review(Time now, std::span<const Duration> other_errors) {
+  map_.follow();
   began_ = began_.value_or(now);
   const Duration paused = now - std::exchange(reviewed_, now).value_or(now);
   ingresses_.resize(std::max(ingresses_.size(), cluster_->replicas.size()));
-  Review review;
-  SignalHealth& health = review.health;
-  Time current_to = kNever;
-  worst_clock_error_ = {};
-  clock_errors_.clear();
+  std::vector<Review> reviews(map_.size());
+  clock_errors_.assign(other_errors.begin(), other_errors.end());
   std::optional<std::pair<Duration, Duration>> delays;
   const auto replicas = static_cast<std::uint16_t>(cluster_->replicas.size());
   for (std::uint16_t index = 0; index < replicas; ++index) {
     Ingress& ingress = ingresses_[index];
+    Review& review = reviews[map_.home_of(index)];
+    SignalHealth& health = review.health;
     if (paused > kLongestSeen) {
       ingress.gap.note(paused, now);
     }
@@ -335,20 +391,21 @@ Reception::Review Reception::review(Time now) {
     review.shortfall += cut;
     const auto [least, most] = delays.value_or(std::pair(ingress.delay, ingress.delay));
     delays = {std::min(least, ingress.delay), std::max(most, ingress.delay)};
-    review.skew = delays->second - delays->first;
+    reviews.front().skew = delays->second - delays->first;
     // While its tick is overdue, nothing says that a flood through it has ended.
-    current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
+    const Time current_to = review.current_to.value_or(kNever);
+    review.current_to = std::min({current_to, std::max(ingress.latest_end, now - timers::kTooOld), now});
     add_troubles(ingress, index, health, now);
-    worst_clock_error_ = std::max(worst_clock_error_, clock_errors_.emplace_back(ingress.clock_error));
+    ++review.by_clock.at(raw(class_of(clock_errors_.emplace_back(ingress.clock_error))));
     if (const Duration error = std::max(ingress.clock_error, ingress.misdated.worst(now)); error > kMostClockError) {
       health.unsure.add(index);
       health.clock_error = std::max(health.clock_error, error);
     }
   }
+  worst_clock_error_ = clock_errors_.empty() ? Duration{} : std::ranges::max(clock_errors_);
   general_error_.review(clock_errors_, now);
-  review.current_to = current_to == kNever ? std::nullopt : std::optional(current_to);
-  review_loss(review, now);
-  return review;
+  review_loss(reviews, now);
+  return reviews;
 }
 
 /// The mean of a second hides one tick that all ingresses have lost, though that takes half of a window.
@@ -364,7 +421,7 @@ double Reception::review_burst(Time now) {
   return 1.0 * burst_.worst(now) / (burst_.worst(now) + RateLimit{}.window);
 }
 
-void Reception::review_loss(Review& review, Time now) {
+void Reception::review_loss(std::span<Review> reviews, Time now) {
   double expected = 0;
   double lost = 0;
   for (const Ingress& ingress : ingresses_) {
@@ -373,14 +430,17 @@ void Reception::review_loss(Review& review, Time now) {
   }
   const double burst = review_burst(now);
   const double mean = mean_loss_ = expected >= 1 ? std::clamp(lost / expected, 0.0, 1.0) : 0;
-  review.health.loss = std::max(mean, burst);
-  review.mean_loss = static_cast<float>(mean);
+  for (Review& review : reviews) {
+    review.health.loss = std::max(mean, burst);
+    review.mean_loss = static_cast<float>(mean);
+  }
   for (std::uint16_t index = 0; Ingress & ingress : ingresses_) {
     const double usual =
         std::max(lost - ingress.lost, 0.0) * ingress.expected / std::max(expected - ingress.expected, 1.0);
     if (is_beyond_chance(ingress.lost, usual)) {
       const double loss = ingress.lost / ingress.expected;
-      review.lossy.push_back({index, static_cast<float>(loss)});
+      Review& review = reviews[map_.home_of(index)];
+      review.lossy.push_back({index, Single::of(loss)});
       review.health.lossy.add(index);
       review.health.loss = std::max(review.health.loss, loss);
     }

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "protocol/fast/meter/general_error.hpp"
+#include "protocol/fast/meter/region_map.hpp"
+#include "protocol/fast/meter/regional_sums.hpp"
 #include "protocol/fast/rates/trouble.hpp"
 #include "protocol/fast/signal/signal.hpp"
 #include "protocol/fast/signal/signal_sink.hpp"
@@ -28,17 +30,21 @@ struct Piece {
   Duration misdated{};
   /// That is the GeneralError, by which the traffic of all ingresses is thinned.
   bool is_general = false;
+  /// Each record may be of many ingresses, so none is over the limit by itself.
+  bool is_sum = false;
+  /// These three are for a Tally: the slice's dates as its signal has them, the error of its clock, and the part of a
+  /// limit that the heading's cut follows.
+  Heading heading;
+  std::uint32_t error_us = 0;
+  float region_share = 0;
 };
 
-/// One that loses far more of its signals than the others do.
-struct LossyIngress {
-  std::uint16_t replica = 0;
-  float loss = 0;
-};
+/// Whether what ended so long ago may enter the rates.
+bool is_usable(Duration age, Duration error = {});
 
 class Reception {
  public:
-  /// What a round of the meter can rely on.
+  /// What a round of the meter can rely on, of one region or of the world.
   struct Review {
     /// Every ingress that is not silent has been heard up to here. Empty if none is heard.
     std::optional<Time> current_to;
@@ -48,20 +54,33 @@ class Reception {
     /// The share of all ticks that were lost.
     float mean_loss = 0;
     std::vector<LossyIngress> lossy;
-    /// By how much the traffic of one ingress was later to arrive than another's.
+    /// By how much the traffic of one ingress was later to arrive than another's. The first region's speaks for all.
     Duration skew{};
+    /// How many ingresses are heard, by the class of their clocks.
+    std::array<std::uint16_t, kClockClasses> by_clock{};
+    /// Another meter has had no room for some counts, whatever their size.
+    bool is_full = false;
+    /// As in RateCoverage.
+    Duration reach{};
+
+    [[nodiscard]] std::size_t heard() const { return std::size_t{by_clock[0]} + by_clock[1] + by_clock[2]; }
   };
 
-  /// The cluster must outlive it.
-  Reception(const Cluster& cluster, std::uint32_t variable) : cluster_(&cluster), variable_(variable) {}
+  /// The cluster must outlive it. The meter is in that region.
+  Reception(const Cluster& cluster, std::uint32_t variable, RegionId region = 0)
+      : cluster_(&cluster), variable_(variable), map_(cluster, region) {}
+
+  [[nodiscard]] const RegionMap& map() const { return map_; }
 
   /// The slices of the variable in this signal that are new and not too old, valid until the next call.
   /// `limit` is the meter's general one.
   std::span<const Piece> receive(const Signal& signal, const SignalArrival& arrival, const Rate& limit);
   /// The signal that was just received names a key otherwise than this node does.
   void note_misnamed(const SignalArrival& arrival) { ingresses_[arrival.publisher].misnamed.note(kBin, arrival.now); }
-  /// Covers the time since the last call.
-  Review review(Time now);
+  /// The piece that another meter's sums make, with no records. Empty if they are too old.
+  std::optional<Piece> receive(const SumsLabel& label, const SignalArrival& arrival);
+  /// By region. They cover the time since the last call. The errors are those of the clocks that other meters hear.
+  std::vector<Review> review(Time now, std::span<const Duration> other_errors = {});
   /// The common clock has started anew.
   void forget_times();
 
@@ -99,6 +118,8 @@ class Reception {
     /// The latest end of a tick that counted: on the common clock, and on this node's.
     Time counted_to = kLongAgo;
     Time latest_end = kLongAgo;
+    /// No tick before `first` counts unless it began after this, on the common clock.
+    Time earlier_from = kLongAgo;
     Duration clock_error{};
     /// When it last followed the same keeper as this node, or else was first heard.
     Time agreed = kNever;
@@ -133,18 +154,24 @@ class Reception {
   void hear(Ingress& ingress, std::uint64_t number, Time now);
   void take(Ingress& ingress, Frames Tick::* seen, const TickLabel& label, std::span<const Slice> slices,
             const SignalArrival& arrival);
-  void review_loss(Review& review, Time now);
+  void review_loss(std::span<Review> reviews, Time now);
   /// The share of a flood that a recent burst of loss may have hidden, if the rest of it is just at its limit.
   double review_burst(Time now);
   /// If the ingress follows another keeper than this node, the step that any node has lately made between two.
   Duration keepers_apart(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
-  /// Gives the pieces their Piece::misdated, or widens their intervals by it.
   void note_clock(Ingress& ingress, const Signal& signal, const SignalArrival& arrival);
+  /// Gives the piece its Piece::misdated, or widens its interval by it. Returns that, if it is not harmless.
+  Duration allow_for_clock(Piece& piece, Duration error);
+  /// Gives the pieces what a Tally needs.
+  void note_region(const Signal& signal, const SignalArrival& arrival);
   /// The first `repeated` pieces are heads of earlier ticks.
   void note_delay(Ingress& ingress, const Signal& signal, const SignalArrival& arrival, std::size_t repeated) const;
 
   const Cluster* cluster_;
   std::uint32_t variable_;
+  RegionMap map_;
+  /// By region: when a signal last had each class of clock.
+  std::vector<std::array<Time, kClockClasses>> classes_seen_{map_.size(), {kLongAgo, kLongAgo, kLongAgo}};
   std::vector<Ingress> ingresses_;
   std::vector<Piece> pieces_;
   /// Of all ingresses, since the last review.

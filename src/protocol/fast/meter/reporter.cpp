@@ -89,7 +89,8 @@ float Reporter::begin_round(Reception::Review review, Time now) {
     listings_.front()->restart(now);
   }
   review_ = std::move(review);
-  listings_.front()->note({.shortfall = review_.shortfall,
+  listings_.front()->note({.floor = static_cast<float>(review_.is_full ? kNoFloor : kRateFloor),
+                           .shortfall = review_.shortfall,
                            .sampling = now < sampling_stands_ ? sampling_ : 1,
                            .largest_sample = largest_sample_});
   return review_.shortfall + std::min(review_.mean_loss, kMostLossAllowedFor);
@@ -107,6 +108,7 @@ void Reporter::end_round(Time now) {
   if (report.coverage) {
     report.coverage->current_to = review_.current_to;
     report.coverage->health = review_.health;
+    report.coverage->reach = review_.reach;
   }
   send(report, now);
 }

@@ -20,10 +20,10 @@ class Reporter {
   /// The table must outlive its use.
   void set_table(const Table& table);
   void set_freshness_bound(Duration bound) { freshness_bound_ = bound; }
-  /// Notes how new a piece is, and how it was sampled.
-  void note(const Piece& piece) {
+  /// Notes how new a piece of so many entries is, and how it was sampled.
+  void note(const Piece& piece, std::size_t entries) {
     newest_ = std::max(newest_, piece.end);
-    if (piece.sampling > 1 && piece.slice.size() > 0) [[unlikely]] {
+    if (piece.sampling > 1 && entries > 0) [[unlikely]] {
       note_samples(piece);
     }
   }

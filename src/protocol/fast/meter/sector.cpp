@@ -49,6 +49,9 @@ void Sector::set_table(const Table& table, const Table* old, const SumKeys& sum_
   table_ = &table;
   sum_keys_ = &sum_keys;
   judge_.set_table(table, old);
+  if (tally_) {
+    tally_->set_table(table, sum_keys);
+  }
   std::vector<std::unique_ptr<Lane>> lanes = std::exchange(lanes_, {});
   for (const Duration window : table.windows()) {
     const auto kept = std::ranges::find_if(lanes, [&](auto& lane) { return lane && lane->cells.window() == window; });
@@ -65,6 +68,27 @@ void Sector::set_offset(Duration offset) {
 void Sector::forget_traffic() {
   std::ranges::for_each(lanes_, [](auto& lane) { lane->cells.forget_before(kNever, kNever); });
   judge_.forget_evidence();
+  if (tally_) {
+    tally_->forget();
+  }
+}
+
+void Sector::gather(const Intake& intake, const Intake::Run& run) {
+  const std::size_t most = (run.end - run.begin + Intake::kSlack) * DatedCounts::kBytes;
+  const std::size_t used = ingresses_.size() * DatedCounts::kBytes;
+  batch_.resize(std::max(batch_.size(), used + (kBinsInSlice * most)));
+  std::span own = std::span(batch_).subspan(used);
+  if (tally_) {
+    untallied_.resize(std::max(untallied_.size(), most));
+    Piece piece = run.piece;
+    piece.slice.records = {untallied_.data(),
+                           intake.pick(run, division_, nth_, untallied_.data()) * DatedCounts::kBytes};
+    own = own.first(tally_->hear(piece, run.ingress, own.data()) * DatedCounts::kBytes);
+  } else {
+    own = own.first(intake.pick(run, division_, nth_, own.data()) * DatedCounts::kBytes);
+  }
+  own = run.piece.slice.interval_bins > 0 ? own : judge_.resting().keep_awake(own);
+  ingresses_.resize(ingresses_.size() + (own.size() / DatedCounts::kBytes), run.ingress);
 }
 
 /// Pieces that are dated alike go together, since a share of one frame is too short to hide its cache misses.
@@ -72,16 +96,21 @@ void Sector::take(const Intake& intake, Time now) {
   const std::span<const Intake::Run> runs = intake.runs();
   for (std::size_t nth = 0; nth < runs.size(); ++nth) {
     const Intake::Run& run = runs[nth];
-    batch_.resize(
-        std::max(batch_.size(), (ingresses_.size() + run.end - run.begin + Intake::kSlack) * DatedCounts::kBytes));
-    std::span own = std::span(batch_).subspan(ingresses_.size() * DatedCounts::kBytes);
-    own = own.first(intake.pick(run, division_, nth_, own.data()) * DatedCounts::kBytes);
-    own = run.piece.slice.interval_bins > 0 ? own : judge_.resting().keep_awake(own);
-    ingresses_.resize(ingresses_.size() + (own.size() / DatedCounts::kBytes), run.ingress);
+    gather(intake, run);
     if (ingresses_.size() >= kLeastBatch || nth + 1 == runs.size() ||
         dating_of(runs[nth + 1].piece) != dating_of(run.piece)) {
       add_batch(run.piece, now);
     }
+  }
+  for (const Intake::Import& import : intake.imports()) {
+    batch_.clear();
+    for (const RegionalSum& sum : intake.sums_of(import)) {
+      if (division_.sector_of(sum.key) == nth_) {
+        tally_->learn(import.piece.heading, sum, batch_);
+        ingresses_.resize(batch_.size() / DatedCounts::kBytes, sum.ingress);
+      }
+    }
+    add_batch(import.piece, now);
   }
 }
 
@@ -112,7 +141,8 @@ void Sector::route(Piece piece, Ingresses ingresses, Time now) {
     Lane& lane = *lanes_[profile->window];
     const Duration window = lane.cells.window();
     if (const float weight = lane.weight;
-        weight < 1 && profile->scale.share(Amount::of(record)) * std::ranges::max(record.shares()) * window <= kBin) {
+        weight < 1 && (piece.is_sum ||
+                       profile->scale.share(Amount::of(record)) * std::ranges::max(record.shares()) * window <= kBin)) {
       if (weight == 0) {
         continue;
       }
@@ -142,11 +172,18 @@ void Sector::begin_round(const Round& round, Time now) {
       judge_.listing().note({.floor = kNoFloor});
     }
   }
+  if (tally_) {
+    tally_->show(round.busiest);
+  }
   for (const Key key : round.busiest) {
     if (division_.sector_of(key) == nth_) {
       list_at_any_rate(key, round.is_coarse, now);
     }
   }
+}
+
+void Sector::pick_sums(std::size_t most, bool sweeps, Time now) {
+  tally_->pick(most, sweeps, [this](Key key) { return judge_.is_old_flood(identify(key).first); }, now);
 }
 
 void Sector::review_all(Time now) {

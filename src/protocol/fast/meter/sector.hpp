@@ -9,6 +9,7 @@
 #include "protocol/fast/meter/intake.hpp"
 #include "protocol/fast/meter/judge.hpp"
 #include "protocol/fast/meter/sum_keys.hpp"
+#include "protocol/fast/meter/tally.hpp"
 
 namespace tallycast::rates {
 
@@ -32,6 +33,10 @@ class alignas(64) Sector {
   /// It is the `nth` of the division. The options and the room are the whole meter's.
   Sector(Division division, std::uint32_t nth, std::uint32_t keys, const RateMeterOptions& options, Cells::Room room);
 
+  /// For a meter that shares sums with others. Call it before the rest.
+  void keep_tally() { tally_ = std::make_unique<Tally>(division_.bits); }
+  [[nodiscard]] Tally& tally() { return *tally_; }
+
   /// Call review_all() before. A key keeps its sums for as long as its window stays. The table and the keys
   /// must outlive their use.
   void set_table(const Table& table, const Table* old, const SumKeys& sum_keys);
@@ -46,6 +51,9 @@ class alignas(64) Sector {
   void review(std::size_t most, Time now);
   void review_all(Time now);
   [[nodiscard]] std::size_t unreviewed() const { return unreviewed_.size(); }
+
+  /// As Tally::pick.
+  void pick_sums(std::size_t most, bool sweeps, Time now);
 
   [[nodiscard]] Judge& judge() { return judge_; }
 
@@ -80,6 +88,8 @@ class alignas(64) Sector {
 
   /// Of the key of a cell. The profile is null for a key that is nobody's.
   [[nodiscard]] std::pair<Subject, const Profile*> identify(Key key) const;
+  /// Appends those of a run's records that the cells lack to the batch.
+  void gather(const Intake& intake, const Intake::Run& run);
   void add_batch(Piece piece, Time now);
   void route(Piece piece, Ingresses ingresses, Time now);
   void add(Lane& lane, Piece piece, std::span<const Scale> scales, Ingresses ingresses, Time now);
@@ -97,9 +107,12 @@ class alignas(64) Sector {
   const Table* table_ = nullptr;
   const SumKeys* sum_keys_ = nullptr;
   Duration offset_{};
-  /// Records that are dated alike and have yet to be added, and the ingress of each. The first only grows.
+  /// Records that are dated alike and have yet to be added, and the ingress of each.
   Buffer batch_;
   std::vector<std::uint16_t> ingresses_;
+  std::unique_ptr<Tally> tally_;
+  /// Its records of the run in hand, before the tally has seen them.
+  Buffer untallied_;
   /// In the order of Table::windows.
   std::vector<std::unique_ptr<Lane>> lanes_;
   Gate gate_;

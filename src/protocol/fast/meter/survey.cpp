@@ -42,6 +42,20 @@ TALLYCAST_CLONES std::size_t skip_small(const Slice& slice, std::size_t first, A
 
 }  // namespace
 
+void keep_busiest(std::vector<KeyRate>& keys, std::size_t most) {
+  const auto by = [](double Rate::* figure) {
+    return [figure](const KeyRate& a, const KeyRate& b) {
+      return a.rate.*figure != b.rate.*figure ? a.rate.*figure > b.rate.*figure : a.key < b.key;
+    };
+  };
+  const auto kept = keys.begin() + static_cast<std::ptrdiff_t>(std::min(keys.size(), most));
+  const auto leaders = keys.begin() + static_cast<std::ptrdiff_t>(std::min(keys.size(), kLeaders));
+  std::ranges::partial_sort(keys, leaders, by(&Rate::packets_per_s));
+  std::partial_sort(leaders, kept, keys.end(), by(&Rate::bits_per_s));
+  keys.erase(kept, keys.end());
+  std::ranges::sort(keys, by(&Rate::bits_per_s));
+}
+
 void Survey::add_totals(const Signal& signal, Time now) {
   total_ += signal.totals;
   if (const auto& [bytes, packets, bins] = signal.lasting; bins > 0) {
@@ -132,18 +146,10 @@ std::optional<RateSurvey> Survey::turn(Time now) {
   for (const auto& [key, amount] : amounts_) {
     busiest.push_back({key, rate_of(amount, span)});
   }
-  const auto kept = busiest.begin() + static_cast<std::ptrdiff_t>(std::min(busiest.size(), kBusiestKeys));
-  const auto by = [](double Rate::* figure) {
-    return [figure](const KeyRate& a, const KeyRate& b) {
-      return a.rate.*figure != b.rate.*figure ? a.rate.*figure > b.rate.*figure : a.key < b.key;
-    };
-  };
-  const auto leaders = busiest.begin() + static_cast<std::ptrdiff_t>(std::min(busiest.size(), kLeaders));
-  std::ranges::partial_sort(busiest, leaders, by(&Rate::packets_per_s));
-  rival_.packets = busiest.empty() ? 0 : static_cast<float>(busiest.front().rate.packets_per_s * kMomentS);
-  std::partial_sort(leaders, kept, busiest.end(), by(&Rate::bits_per_s));
-  std::sort(busiest.begin(), kept, by(&Rate::bits_per_s));
-  rival_.bytes = busiest.empty() ? 0 : static_cast<float>(busiest.front().rate.bits_per_s / 8 * kMomentS);
+  keep_busiest(busiest, kBusiestKeys);
+  Rate most;
+  std::ranges::for_each(busiest, [&most](const KeyRate& busy) { most = highest(most, busy.rate); });
+  rival_ = {static_cast<float>(most.bits_per_s / 8 * kMomentS), static_cast<float>(most.packets_per_s * kMomentS)};
   const Amount total{static_cast<float>(total_.bytes), static_cast<float>(total_.packets)};
   step_ = {std::max(total.bytes / kSamplesWanted, 1.0F), std::max(total.packets / kSamplesWanted, 1.0F)};
   amounts_.erase(amounts_.begin(), amounts_.end());
@@ -151,7 +157,7 @@ std::optional<RateSurvey> Survey::turn(Time now) {
   taken_ = 0;
   began_ = now;
   all.add(total, 1);
-  return RateSurvey{rate_of(all, span), {busiest.begin(), kept}};
+  return RateSurvey{rate_of(all, span), {busiest.begin(), busiest.end()}};
 }
 
 }  // namespace tallycast::rates

@@ -16,11 +16,12 @@ namespace tallycast::rates {
 /// So many of the busiest keys by each counter are always among a survey's.
 inline constexpr std::size_t kLeaders = 16;
 
+/// Leaves the `most` with the highest rates, by bits and highest first. The leaders by packets are among them.
+void keep_busiest(std::vector<KeyRate>& keys, std::size_t most);
+
 /// Samples records by their size, and keeps the sample at a useful size.
 class Survey {
  public:
-  /// Keys from `keys` on are left out.
-
   void add_totals(const Signal& signal, Time now);
   void add(const Slice& slice, Time now);
   /// The figures of a period, once it has ended.

@@ -1,5 +1,6 @@
 #include "protocol/fast/meter/suspects.hpp"
 
+#include <array>
 #include <functional>
 #include <numeric>
 
@@ -7,6 +8,8 @@ namespace tallycast::rates {
 namespace {
 
 constexpr std::size_t kIngressesShown = 5;
+/// A region with less of the traffic than this is no way in.
+constexpr float kLeastOfRegion = 0.02F;
 /// As a share of the limit.
 constexpr float kFaded = 1.0F / 64;
 /// Entries that are further apart than this are not of one flood.
@@ -55,6 +58,22 @@ std::vector<IngressShare> Suspect::top_ingresses() const {
     }
   }
   return top;
+}
+
+std::uint64_t Suspect::regions(const RegionMap& map) const {
+  if (map.size() == 1) {
+    return 0;
+  }
+  std::array<float, kMaxRegions> by_region{};
+  for (std::size_t replica = 0; replica < by_ingress.size(); ++replica) {
+    by_region.at(map.home_of(replica)) += by_ingress[replica];
+  }
+  const float least = kLeastOfRegion * std::accumulate(by_region.begin(), by_region.end(), 0.0F);
+  std::uint64_t bits = 0;
+  for (std::size_t region = 0; region < map.size(); ++region) {
+    bits |= static_cast<std::uint64_t>(by_region.at(region) > least) << region;
+  }
+  return bits;
 }
 
 }  // namespace tallycast::rates

@@ -10,6 +10,7 @@
 
 #include "protocol/base/fast_timers.hpp"
 #include "protocol/fast/meter/evidence.hpp"
+#include "protocol/fast/meter/region_map.hpp"
 
 namespace tallycast::rates {
 
@@ -75,6 +76,8 @@ struct Suspect {
   /// How many entries of equal size the recent traffic amounts to.
   [[nodiscard]] std::uint8_t comparable_entries() const;
   [[nodiscard]] std::vector<IngressShare> top_ingresses() const;
+  /// For RatePeak::regions. With one region it is zero.
+  [[nodiscard]] std::uint64_t regions(const RegionMap& map) const;
 };
 
 /// Until when more counts like those of this coarse slice are expected.

@@ -1,6 +1,8 @@
 #include "protocol/fast/meter/target_meter.hpp"
 
 #include "protocol/fast/ingress/lent_keys.hpp"
+#include "protocol/fast/meter/region_map.hpp"
+#include "protocol/fast/meter/regional_sums.hpp"
 #include "protocol/fast/rates/table.hpp"
 #include "protocol/fast/rates/trouble.hpp"
 #include "protocol/wire/sha256.hpp"
@@ -10,10 +12,15 @@ namespace {
 
 /// So each loan is looked at within 1.6 s.
 constexpr std::size_t kReclaimedInRound = kMostLentKeys / 32;
+/// Another meter's sum has been found heavy already. So its bucket hides this many times less than it would of a
+/// signal.
+constexpr float kTimesOfSum = 64;
+
+static_assert(kLongestTargetLabel <= rates::Naming::kLongestLabel);
 
 }  // namespace
 
-class TargetMeter::Run {
+class TargetMeter::Run final : public rates::Naming {
  public:
   explicit Run(const RateMeterOptions& outer)
       : outer_(&outer),
@@ -24,10 +31,16 @@ class TargetMeter::Run {
                               .reserved_tracks = outer.reserved_tracks,
                               .on_report = std::bind_front(&Run::report, this)}) {}
 
-  void follow(const Plan& plan, const Cluster& cluster) {
+  void follow(const Plan& plan, const Place& place) {
+    const Cluster& cluster = *place.cluster;
     meter_.sink().set_table(plan.by_block);
     if (std::exchange(table_, plan.table.get()) == nullptr) {
+      meter_.sink().set_place(place.region, 0, place.send_sums);
+      meter_.sink().set_naming(*this);
       meter_.sink().join(cluster);
+      if (place.send_sums) {
+        map_.emplace(cluster, place.region);
+      }
       constexpr std::string_view kPurpose = "buckets of targets";
       keys_.set_seed(
           load<8>(sha256({std::as_bytes(std::span(kPurpose)), std::as_bytes(std::span(cluster.key))}).data()));
@@ -40,6 +53,8 @@ class TargetMeter::Run {
       disagreements_[arrival.publisher].note(kBin, arrival.now);
     }
     signal_ = signal;
+    // Each region's buckets hide their own part, and those add up.
+    times_ = map_ ? 1 / map_->share_of(map_->home_of(arrival.publisher)) : 1;
     std::size_t used = 0;
     const auto translate = [&](Slice& slice) {
       records_.resize(std::max(records_.size(), used + 1));
@@ -50,6 +65,37 @@ class TargetMeter::Run {
     meter_.sink().receive(signal_, arrival);
   }
 
+  void receive_sums(Bytes body, const SignalArrival& arrival) { meter_.sink().receive_sums(body, arrival); }
+
+  bool write(Key key, Writer& out) const override {
+    const LentKeys::Loan* const loan = keys_.find(key);
+    if (loan != nullptr) {
+      write_label(out, loan->target);
+    }
+    return loan != nullptr;
+  }
+
+  bool read(Reader& in, rates::RegionalSum& sum, Time now) override {
+    const RateTarget target = read_label(in);
+    if (!target) {
+      in.take(in.rest().size() + 1);
+    }
+    sum.read(in);
+    rates::Amount amount;
+    amount.add(sum_of(sum.bins), kTimesOfSum);
+    const TargetTable::Row* const row = table_->find(target.limit);
+    sum.key = row != nullptr ? keys_.admit(target, keys_.bucket_of(target), *row, amount, now) : LentKeys::kNone;
+    return sum.key != LentKeys::kNone;
+  }
+
+  [[nodiscard]] std::uint64_t digest() const override { return table_->digest(); }
+
+  /// Each meter's lists allow for what buckets hide while keys are plenty.
+  [[nodiscard]] double hidden(Time now) const override {
+    const Time since = now - timers::kRound;
+    return last_refusal_ >= since ? kNoFloor : LentKeys::kHidden * (scarcity_since(since) - 1);
+  }
+
   Time poll(Time now) {
     last_scarce_[keys_.scarcity()] = now;
     last_refusal_ = keys_.take_refusal() ? now : last_refusal_;
@@ -57,6 +103,9 @@ class TargetMeter::Run {
     // While the meter has reviews to make, it has yet to list some of what it remembers.
     if (now >= next_reclaim_ && next > now) {
       next_reclaim_ = now + timers::kRound / 2;
+      if (map_) {
+        map_->follow();
+      }
       keys_.reclaim(kReclaimedInRound, now, [this](Key key) { return meter_.sink().remembers(key); });
     }
     return next;
@@ -101,9 +150,9 @@ class TargetMeter::Run {
     const TargetTable::Row* row = nullptr;
     for (const Candidate& one : candidates) {
       row = std::exchange(limit, one.target.limit) == one.target.limit ? row : table_->find(limit);
-      const Key key = row == nullptr
-                          ? LentKeys::kNone
-                          : keys_.admit(one.target, one.bucket, *row, rates::Amount::of(DatedCounts(one.counts)), now);
+      rates::Amount amount;
+      amount.add(rates::Amount::of(DatedCounts(one.counts)), times_);
+      const Key key = row == nullptr ? LentKeys::kNone : keys_.admit(one.target, one.bucket, *row, amount, now);
       if (key != LentKeys::kNone) {
         store<DatedCounts::kBytes>(std::exchange(end, end + DatedCounts::kBytes), one.counts + raw(key));
       }
@@ -150,12 +199,16 @@ class TargetMeter::Run {
     }
   }
 
+  [[nodiscard]] std::uint32_t scarcity_since(Time since) const {
+    const auto worst = std::ranges::find_if(last_scarce_, [since](const auto& it) { return it.second >= since; });
+    return worst != last_scarce_.end() ? worst->first : 1;
+  }
+
   void complete(RateCoverage& coverage, Time now) const {
     coverage.first = kFirstTarget;
     coverage.last = kLastTarget;
     const Time since = std::min(coverage.since, now - timers::kLatenessShown);
-    const auto worst = std::ranges::find_if(last_scarce_, [since](const auto& it) { return it.second >= since; });
-    coverage.shortfall += LentKeys::kHidden * worst->first;
+    coverage.shortfall += LentKeys::kHidden * scarcity_since(since);
     coverage.floor = last_refusal_ > since ? kNoFloor : coverage.floor;
     for (std::uint16_t ingress = 0; const rates::Trouble& disagreement : disagreements_) {
       if (disagreement.worst(now) > Duration{}) {
@@ -167,6 +220,10 @@ class TargetMeter::Run {
 
   const RateMeterOptions* outer_;
   const TargetTable* table_ = nullptr;
+  /// Only if it shares sums.
+  std::optional<rates::RegionMap> map_;
+  /// What the counts of the signal in hand are multiplied by, for their buckets.
+  float times_ = 1;
   LentKeys keys_;
   Time next_reclaim_ = kLongAgo;
   /// When keys last had each scarcity, and when there were last none.
@@ -200,7 +257,7 @@ TargetMeter::Run* TargetMeter::current() {
     std::swap(plan_, *offer);
     followed_ = 0;
     if (plan_.run) {
-      plan_.run->follow(plan_, *cluster_);
+      plan_.run->follow(plan_, place_);
     }
   }
   return plan_.run.get();
@@ -209,6 +266,12 @@ TargetMeter::Run* TargetMeter::current() {
 void TargetMeter::receive(const Signal& signal, const SignalArrival& arrival) {
   if (Run* const run = current()) {
     run->receive(signal, arrival);
+  }
+}
+
+void TargetMeter::receive_sums(Bytes body, const SignalArrival& arrival) {
+  if (Run* const run = current()) {
+    run->receive_sums(body, arrival);
   }
 }
 

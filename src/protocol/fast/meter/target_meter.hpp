@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "protocol/base/handover.hpp"
@@ -22,13 +23,21 @@ class TargetMeter {
   /// For any thread: how many targets have a key.
   [[nodiscard]] std::size_t followed() const { return followed_; }
 
-  /// These three are as in SignalSink. The signals are those of kTargetStream.
-  void join(const Cluster& cluster) { cluster_ = &cluster; }
+  /// These four are as in SignalSink. The signals are those of kTargetStream.
+  void join(const Cluster& cluster, std::uint8_t region, std::function<void(Bytes)> send_sums) {
+    place_ = {&cluster, region, std::move(send_sums)};
+  }
   void receive(const Signal& signal, const SignalArrival& arrival);
+  void receive_sums(Bytes body, const SignalArrival& arrival);
   Time poll(Time now);
 
  private:
   class Run;
+  struct Place {
+    const Cluster* cluster = nullptr;
+    std::uint8_t region = 0;
+    std::function<void(Bytes)> send_sums;
+  };
   struct Plan {
     std::shared_ptr<const TargetTable> table;
     std::shared_ptr<const rates::Table> by_block;
@@ -40,7 +49,7 @@ class TargetMeter {
   Run* current();
 
   const RateMeterOptions* options_;
-  const Cluster* cluster_ = nullptr;
+  Place place_;
   Plan offered_;
   Replacement<Plan> offers_;
   Plan plan_;

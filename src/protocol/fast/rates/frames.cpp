@@ -183,6 +183,10 @@ void health_fields(auto& io, auto& health) {
   io.span(health.interval);
   io.span(health.longest_gap);
   io.span(health.clock_error);
+  if (io.present((health.lacked | health.differing) != 0)) {
+    io.whole(health.lacked);
+    io.whole(health.differing);
+  }
 }
 
 /// All but the peaks, which fill the rest of a part.
@@ -201,6 +205,7 @@ void head_fields(auto& io, auto& report) {
     io.time(coverage.running_since);
     optional_field(io, coverage.current_to, [&](auto& time) { io.time(time); });
     io.single(coverage.shortfall);
+    io.span(coverage.reach);
     io.whole(coverage.sampling);
     if (coverage.sampling > 1) {
       io.whole(coverage.largest_sample);

@@ -50,6 +50,7 @@ Table::Table(const RateQuery& query, unsigned block_bits)
     std::vector<Key>& keys = keys_of_sums_.emplace_back(group.keys);
     std::ranges::sort(keys);
     keys.erase(std::ranges::unique(keys).begin(), keys.end());
+    sums_.back().members = static_cast<std::uint32_t>(load<4>(sha256({std::as_bytes(std::span(keys))}).data()));
   }
 }
 

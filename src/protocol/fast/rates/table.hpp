@@ -21,8 +21,9 @@ struct Profile {
   std::uint32_t window = 0;
   /// A position in RateQuery::each, or for a sum in RateQuery::sums.
   std::optional<std::uint32_t> group;
-  /// Only for a sum.
+  /// Only for a sum: it, and a digest of its keys.
   Subject subject{};
+  std::uint32_t members = 0;
 };
 
 class Table {

@@ -6,6 +6,7 @@
 #include <bit>
 #include <chrono>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "protocol/fast/signal/common_clock.hpp"
@@ -17,6 +18,8 @@ namespace tallycast {
 inline constexpr Duration kBin = std::chrono::milliseconds(5);
 /// Two clocks that each err by more than this can make 0.9 of the limit read as all of it.
 inline constexpr Duration kMostClockError = std::chrono::milliseconds(1);
+/// Where most clocks are unsure, a meter takes all to be wrong by this much.
+inline constexpr Duration kGeneralClockError = std::chrono::milliseconds(4);
 /// A tick of 10 ms touches this many.
 inline constexpr std::size_t kBinsInSlice = 3;
 
@@ -113,6 +116,24 @@ struct Slice {
   static void fields(auto& io, auto& m) { io(U48(m.first_bin), m.records, m.interval_bins, m.labels); }
 };
 
+/// A clock errs by at most kMostClockError, by at most kGeneralClockError, or by more.
+enum class ClockClass : std::uint8_t { kSure, kUnsure, kLost };
+inline constexpr std::size_t kClockClasses = 3;
+
+constexpr ClockClass class_of(Duration error) {
+  return static_cast<ClockClass>(static_cast<int>(error > kMostClockError) +
+                                 static_cast<int>(error > kGeneralClockError));
+}
+
+/// Nodes whose files differ may number the regions differently, so a frame names one by this. It is FNV-1a.
+constexpr std::uint32_t digest_of_region(std::string_view name) {
+  std::uint32_t digest = 0x811C'9DC5;
+  for (const char letter : name) {
+    digest = (digest ^ static_cast<std::uint8_t>(letter)) * 0x0100'0193;
+  }
+  return digest;
+}
+
 /// Says which tick some records are of.
 struct TickLabel {
   /// Counts the ticks that this run has signalled.
@@ -125,12 +146,16 @@ struct TickLabel {
   std::uint8_t frame = 0;
   /// No sampled packet has more bytes than this, unless it has at most 1,500.
   std::uint16_t largest_sample = 0;
-  static void fields(auto& io, auto& m) { io(U48(m.number), m.span_us, m.sampling, m.frame, m.largest_sample); }
+  /// Of the clock that dated it.
+  ClockClass clock_class = ClockClass::kSure;
+  static void fields(auto& io, auto& m) {
+    io(U48(m.number), m.span_us, m.sampling, m.frame, m.largest_sample, m.clock_class);
+  }
 };
 
 /// The few largest records of a tick. They stand apart, so that they count once whichever copy comes.
 struct TickHead {
-  static constexpr std::size_t kFixedBytes = 25;
+  static constexpr std::size_t kFixedBytes = 26;
   /// Each record has at least this share of its key's whole limit. Smaller ones are of floods that come through so many
   /// ingresses that one lost tick costs next to nothing.
   static constexpr float kLeastShare = 0.02F;
@@ -194,6 +219,8 @@ struct Signal {
   /// In the frame of rank 0: this tick's, and those of the ticks before it.
   std::vector<TickHead> heads;
   std::vector<Slice> slices;
+  /// The sender's own. Its traffic counts under that, whichever meter hears it.
+  std::uint32_t region = 0;
 
   [[nodiscard]] Duration interval() const { return std::chrono::microseconds(interval_us % kLapsed); }
   [[nodiscard]] bool omits() const { return (interval_us & kOmits) != 0; }
@@ -202,7 +229,7 @@ struct Signal {
 
   static void fields(auto& io, auto& m) {
     io(m.run, m.tick, m.clock, m.variables, m.interval_us, m.variable, m.rank, m.cut_share, m.cut_bits, m.cut_packets,
-       m.sums_digest, m.totals.bytes, m.totals.packets, m.lasting, m.heads, m.slices);
+       m.sums_digest, m.totals.bytes, m.totals.packets, m.lasting, m.heads, m.slices, m.region);
   }
 };
 

@@ -7,6 +7,9 @@
 namespace tallycast {
 
 class TargetMeter;
+namespace rates {
+class Naming;
+}
 
 /// How a signal reached this node.
 struct SignalArrival {
@@ -28,13 +31,11 @@ class SignalSink {
 
   /// Call before join(). `send_sums` takes a body for all other aggregators, and is for poll() to call. It is empty
   /// except at an aggregator of a cluster with regions.
-  virtual void set_place(std::uint8_t /*region*/, std::uint16_t /*aggregator*/,
-                         std::function<void(Bytes body)> /*send_sums*/) {
-  }  // NOLINT(performance-unnecessary-value-param)
+  virtual void set_place(std::uint8_t region, std::uint16_t aggregator, std::function<void(Bytes body)> send_sums) = 0;
   /// If so, and it has `send_sums`, it is given only the signals that come through its own region's switches.
-  [[nodiscard]] virtual bool shares_sums() const { return false; }
+  [[nodiscard]] virtual bool shares_sums() const = 0;
   /// The arrival's publisher is the aggregator that sent it. A body may be repeated, reordered or a recording.
-  virtual void receive_sums(Bytes /*body*/, const SignalArrival& /*arrival*/) {}
+  virtual void receive_sums(Bytes body, const SignalArrival& arrival) = 0;
   /// Call once, before the others. It takes the memory. The cluster must outlive the sink's last use.
   /// Throws Error if the cluster lacks the meter's variable.
   virtual void join(const Cluster& cluster) = 0;
@@ -47,8 +48,9 @@ class SignalSink {
   virtual Time poll(Time now) = 0;
   /// The part of it that measures targets.
   [[nodiscard]] virtual TargetMeter& targets() = 0;
-  /// These two are for that part, about its own meter: the limits by blocks of keys, and whether anything but cells is
-  /// kept of a key.
+  /// These three are for that part, about its own meter: what other meters call its keys, the limits by blocks of keys,
+  /// and whether anything but cells is kept of a key. The first is called before join(), and must outlive the sink.
+  virtual void set_naming(rates::Naming& naming) = 0;
   virtual void set_table(std::shared_ptr<const rates::Table> table) = 0;
   [[nodiscard]] virtual bool remembers(Key key) const = 0;
   virtual ~SignalSink() = default;

@@ -1,0 +1,302 @@
+#include "protocol/fast/meter/tally.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallycast::rates {
+namespace {
+
+constexpr float kBinSeconds = std::chrono::duration<float>(kBin).count();
+/// Of what the region's share of the limit brings in a bin. A flood's sums are then at most 1 ms of the limit behind.
+constexpr float kUrgentPart = 0.2F;
+/// A sum that crossed at once does so again at this many sweeps, which outlasts a burst of loss.
+constexpr std::uint32_t kSweepsAfterUrgent = 2;
+/// A sum counts whole while its other counts are under one part to this many.
+constexpr float kWholeParts = 16;
+/// Of the limit in one bin. Rounding that costs less than this gets no record of its own.
+constexpr float kNegligible = 1.0F / 256;
+/// The sums of a flood that the other regions know of wait 16 times as long as others of their size.
+constexpr float kFavourOfNews = 256;
+/// As in the Signaller.
+constexpr int kMostRecordsOfSum = 1024;
+/// A page keeps its memory unless it has had this many times too much.
+constexpr std::size_t kSpareRows = 8;
+
+bool is_empty(Amount amount) { return amount.bytes + amount.packets <= 0; }
+
+Amount most_of(Amount one, Amount other) {
+  return {std::max(one.bytes, other.bytes), std::max(one.packets, other.packets)};
+}
+
+Amount beyond(Amount amount, Amount counted) {
+  return most_of({amount.bytes - counted.bytes, amount.packets - counted.packets}, {});
+}
+
+DatedCounts in_one_bin(Key key, Amount amount, std::size_t bin) {
+  return {key, amount.bytes, amount.packets, bin == 0 ? DatedCounts::kParts : 0, bin <= 1 ? DatedCounts::kParts : 0};
+}
+
+}  // namespace
+
+void Tally::Page::reset(std::uint64_t next) {
+  if (rows.capacity() > kSpareRows * (rows.size() + 128)) {
+    *this = {};
+  }
+  number = next;
+  sheets.clear();
+  rows.clear();
+  sheet_of.erase(sheet_of.begin(), sheet_of.end());
+  row_of.erase(row_of.begin(), row_of.end());
+}
+
+void Tally::set_table(const Table& table, const SumKeys& sum_keys) {
+  table_ = &table;
+  sum_keys_ = &sum_keys;
+  std::ranges::transform(table.windows(), seconds_.begin(),
+                         [](Duration window) { return std::chrono::duration<float>(window).count(); });
+}
+
+void Tally::show(std::span<const Key> keys) {
+  shown_.erase(shown_.begin(), shown_.end());
+  shown_.insert(keys.begin(), keys.end());
+}
+
+void Tally::forget() {
+  std::ranges::for_each(pages_, [](Page& page) { page.reset(0); });
+  due_.clear();
+  unswept_.clear();
+}
+
+Scale Tally::weight_of(Key key) const {
+  const Profile* const profile = raw(key) < kMaxKeys ? &table_->profile(key) : sum_keys_->find(key);
+  if (profile == nullptr) {
+    return {};
+  }
+  const float seconds = seconds_.at(profile->window);
+  return {profile->scale.per_byte * seconds, profile->scale.per_packet * seconds};
+}
+
+Tally::Place Tally::open(const Heading& heading) {
+  const std::uint64_t number = heading.first_bin / kBinsInSlice;
+  Page& page = pages_.at(number % kPagesKept);
+  if (page.number < number) {
+    page.reset(number);
+  }
+  if (page.number > number || (page.sheets.size() == UINT16_MAX && !page.sheet_of.contains(heading))) {
+    strain_.is_full = true;
+    return {};
+  }
+  const auto [found, is_new] = page.sheet_of.try_emplace(heading, page.sheets.size());
+  if (is_new) {
+    page.sheets.push_back({heading});
+  }
+  return {&page, found->second};
+}
+
+Tally::Place Tally::open_for(const Piece& piece, std::uint64_t first_bin) {
+  Heading heading = piece.heading;
+  heading.first_bin = first_bin;
+  const Place place = open(heading);
+  if (place.page != nullptr) {
+    Sheet& sheet = place.page->sheets[place.sheet];
+    sheet.error_us = std::max(sheet.error_us, heading.clock_class == ClockClass::kSure ? 0 : piece.error_us);
+    // A key may be under any number of other headings, and a cut in each would have no bound.
+    const bool is_plain = heading.interval_bins == 0 && heading.sampling <= 1;
+    sheet.heavy = is_plain ? kCutPart * piece.region_share * kBinSeconds : 0;
+    sheet.urgent = kUrgentPart * piece.region_share * kBinSeconds;
+  }
+  return place;
+}
+
+Tally::Row* Tally::row_of(Place place, Key key, std::size_t most_rows) {
+  Page& page = *place.page;
+  if (page.rows.size() >= most_rows || page.sheets[place.sheet].is_closed) [[unlikely]] {
+    const auto found = page.row_of.find(place.name_of(key));
+    strain_.is_full = strain_.is_full || found == page.row_of.end();
+    return found != page.row_of.end() ? &page.rows[found->second] : nullptr;
+  }
+  const auto [found, is_new] = page.row_of.try_emplace(place.name_of(key), page.rows.size());
+  if (is_new) {
+    page.rows.push_back({.key = raw(key), .is_heavy = shown_.contains(key) ? 1U : 0U, .sheet = place.sheet});
+  }
+  return &page.rows[found->second];
+}
+
+Tally::Row* Tally::find(const Waiting& waiting) {
+  Page& page = pages_.at(waiting.page % kPagesKept);
+  return page.number == waiting.page ? &page.rows[waiting.row] : nullptr;
+}
+
+bool Tally::add(Place place, Key key, BinSums& bins, Scale weight, bool is_whole, std::uint16_t ingress) {
+  const Amount all = sum_of(bins);
+  if (is_empty(all)) {
+    return true;
+  }
+  if (place.page == nullptr) [[unlikely]] {
+    bins = {};
+    return false;
+  }
+  Sheet& sheet = place.page->sheets[place.sheet];
+  Row* const row = row_of(place, key, most_rows_);
+  if (row == nullptr) [[unlikely]] {
+    sheet.is_closed = true;
+    return true;
+  }
+  bool is_news = true;
+  float fullest = 0;
+  for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
+    Amount& heard = row->heard[bin];
+    const Amount ahead = beyond(row->told[bin], heard);
+    heard.add(bins[bin], 1);
+    fullest = std::max(fullest, weight.share(heard));
+    if (row->is_told != 0 && !is_empty(ahead) && !is_empty(bins[bin])) [[unlikely]] {
+      bins[bin] = beyond(bins[bin], ahead);
+      is_news = false;
+    }
+  }
+  const float gain = weight.share(all);
+  row->growth += gain;
+  row->wholeness += is_whole ? gain : -kWholeParts * gain;
+  // The golden ratio, whose multiples fill the range more evenly than chance would.
+  draw_ += 0x9E37'79B9U;
+  row->ingress = static_cast<float>(draw_) * 0x1p-32F * row->growth <= gain ? ingress : row->ingress;
+  if (row->is_heavy != 0 || fullest > sheet.heavy) {
+    const Waiting waiting{place.page->number, static_cast<std::uint32_t>(row - place.page->rows.data())};
+    row->is_heavy = 1;
+    if (row->sweeps == 0) {
+      row->sweeps = 1;
+      unswept_.push_back(waiting);
+    }
+    if (row->is_due == 0 && row->growth > sheet.urgent) {
+      row->is_due = 1;
+      row->sweeps = kSweepsAfterUrgent;
+      due_.push_back(waiting);
+    }
+  }
+  return is_news;
+}
+
+std::size_t Tally::hear(const Piece& piece, std::uint16_t ingress, std::uint8_t* out) {
+  const Slice& slice = piece.slice;
+  if (slice.size() == 0) {
+    return 0;
+  }
+  const bool has_interval = piece.heading.interval_bins > 0;
+  const std::size_t skipped = has_interval ? 0 : piece.heading.first_bin % kBinsInSlice;
+  const Place early = open_for(piece, piece.heading.first_bin - skipped);
+  const Place late = skipped == 0 ? early : open_for(piece, piece.heading.first_bin - skipped + kBinsInSlice);
+  for (std::size_t index = 0; early.page != nullptr && late.page != nullptr && index < slice.size(); ++index) {
+    early.page->row_of.prefetch(early.name_of(slice[index].key()));
+    late.page->row_of.prefetch(late.name_of(slice[index].key()));
+  }
+  std::size_t count = 0;
+  const auto put = [&](DatedCounts record) {
+    store<DatedCounts::kBytes>(out + (count++ * DatedCounts::kBytes), record.word());
+  };
+  for (std::size_t index = 0; index < slice.size(); ++index) {
+    const DatedCounts record = slice[index];
+    const Amount amount = Amount::of(record);
+    const std::array shares = has_interval ? std::array<float, kBinsInSlice>{1} : record.shares();
+    const Scale weight = weight_of(record.key());
+    const bool is_whole = weight.share(amount) * std::ranges::max(shares) > kBinSeconds;
+    std::array<BinSums, 2> parts{};
+    const auto part_of = [&](std::size_t bin) -> Amount& {
+      return parts[(skipped + bin) / kBinsInSlice][(skipped + bin) % kBinsInSlice];
+    };
+    for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
+      part_of(bin).add(amount, shares[bin]);
+    }
+    const bool is_early_news = add(early, record.key(), parts[0], weight, is_whole, ingress);
+    if (add(late, record.key(), parts[1], weight, is_whole, ingress) && is_early_news) [[likely]] {
+      put(record);
+      continue;
+    }
+    for (std::size_t bin = 0; bin < kBinsInSlice; ++bin) {
+      if (!is_empty(part_of(bin))) {
+        put(in_one_bin(record.key(), part_of(bin), bin));
+      }
+    }
+  }
+  return count;
+}
+
+void Tally::learn(const Heading& heading, const RegionalSum& sum, Buffer& out) {
+  const Place place = open(heading);
+  Row* const row = place.page != nullptr ? row_of(place, sum.key, 2 * most_rows_) : nullptr;
+  if (row == nullptr) {
+    return;
+  }
+  const Scale weight = weight_of(sum.key);
+  for (std::size_t bin = 0; bin < (heading.interval_bins > 0 ? 1 : kBinsInSlice); ++bin) {
+    const Amount whole = sum.bins[bin];
+    Amount counted = most_of(row->heard[bin], row->told[bin]);
+    for (int nth = 0; nth < kMostRecordsOfSum; ++nth) {
+      const Amount gain = beyond(whole, counted);
+      // What rounding has left behind is no new entry.
+      const bool is_news = nth == 0 && (gain.bytes > whole.bytes / 256 || gain.packets > whole.packets / 64);
+      const DatedCounts record = in_one_bin(sum.key, gain, bin);
+      if (is_empty(Amount::of(record)) || (!is_news && weight.share(gain) <= kNegligible * kBinSeconds)) {
+        break;
+      }
+      Writer{out}(record.word());
+      counted.add(Amount::of(record), 1);
+      row->told[bin] = counted;
+      row->is_told = 1;
+    }
+  }
+}
+
+void Tally::sweep() {
+  std::erase_if(unswept_, [this](const Waiting& waiting) {
+    Row* const row = find(waiting);
+    if (row != nullptr && row->is_due == 0) {
+      row->is_due = 1;
+      due_.push_back(waiting);
+    }
+    return row == nullptr || --row->sweeps == 0;
+  });
+}
+
+/// A sum's rank rises as it waits. Its growth then goes in fewer steps, so far more sums fit before any is given up.
+void Tally::rank(std::size_t most, absl::FunctionRef<bool(Key)> is_known, Time now) {
+  for (Waiting& waiting : due_) {
+    const Row& row = *find(waiting);
+    if (waiting.favour == 0) {
+      waiting.favour = is_known(Key{row.key}) ? 1 : kFavourOfNews;
+    }
+    const float waited = std::chrono::duration<float>(now - waiting.since).count() + kBinSeconds;
+    waiting.rank = waiting.favour * weight_of(Key{row.key}).share(sum_of(row.heard)) * row.growth * waited * waited;
+  }
+  std::ranges::nth_element(due_, due_.end() - static_cast<std::ptrdiff_t>(most), {}, &Waiting::rank);
+}
+
+void Tally::pick(std::size_t most, bool sweeps, absl::FunctionRef<bool(Key)> is_known, Time now) {
+  if (sweeps) {
+    sweep();
+  }
+  std::erase_if(due_, [&](Waiting& waiting) {
+    Row* const row = find(waiting);
+    waiting.since = std::min(waiting.since, now);
+    const bool is_given_up = row != nullptr && now - waiting.since > (row->growth > 0 ? kLongestWait : kBin);
+    if (is_given_up) {
+      row->is_due = 0;
+      strain_.cut = std::max(strain_.cut, row->growth / kBinSeconds);
+    }
+    return row == nullptr || is_given_up;
+  });
+  if (due_.size() > most) {
+    rank(most, is_known, now);
+  }
+  const auto picked = due_.end() - static_cast<std::ptrdiff_t>(std::min(most, due_.size()));
+  outgoing_.clear();
+  for (const Waiting& waiting : std::span(picked, due_.end())) {
+    Row& row = *find(waiting);
+    const Sheet& sheet = pages_.at(waiting.page % kPagesKept).sheets[row.sheet];
+    outgoing_.push_back({{sheet.heading, sheet.error_us, row.wholeness > 0}, {Key{row.key}, row.ingress, row.heard}});
+    row.growth = 0;
+    row.is_due = 0;
+  }
+  due_.erase(picked, due_.end());
+}
+
+}  // namespace tallycast::rates
