@@ -17,15 +17,15 @@ constexpr std::size_t kMostBuckets = std::size_t{1} << 16U;
 /// Any level is right, and one that is a little off only keeps more or fewer of the light keys. So this many buckets
 /// stand for all.
 constexpr std::size_t kSampled = 4096;
-constexpr std::size_t kWeighedAtOnce = 256;
+constexpr std::size_t kOpenedAtOnce = 256;
 
 std::size_t buckets_for(std::size_t adds) { return std::clamp(std::bit_ceil(adds), kSampled, kMostBuckets); }
 
 TALLYCAST_CLONES void add_up(const AddWords& adds, const KeyLimits& limits, Sieve::Buckets buckets) {
-  std::array<Entry, kWeighedAtOnce> entries;
-  std::array<float, kWeighedAtOnce> weights;
-  for (std::size_t at = 0; at < adds.size(); at += kWeighedAtOnce) {
-    const std::span words = adds.all().subspan(at, std::min(kWeighedAtOnce, adds.size() - at));
+  std::array<Entry, kOpenedAtOnce> entries;
+  std::array<float, kOpenedAtOnce> weights;
+  for (std::size_t at = 0; at < adds.size(); at += kOpenedAtOnce) {
+    const std::span words = adds.all().subspan(at, std::min(kOpenedAtOnce, adds.size() - at));
     adds.open(words, entries.data());
     limits.weigh(std::span(entries).first(words.size()), weights.data());
 #pragma GCC unroll 4
