@@ -165,8 +165,8 @@ struct RatePeak {
   Subject subject{};
   /// The meter's limit for it.
   RateLimit limit;
-  /// For each counter, in its fullest window or longer span since the last list. A lower bound, unless the counts are
-  /// estimates from samples.
+  /// For each counter, in its fullest window or longer span since its last RatePeak in a list. A lower bound, unless
+  /// the counts are estimates from samples.
   Rate rate;
   /// A lower bound in any case: `rate`, less what sampling noise could explain.
   Rate proven;
@@ -180,7 +180,7 @@ struct RatePeak {
   std::vector<IngressShare> ingresses;
   /// The longest interval of the counts that proved it over the limit. Those of the present may come that much later.
   Duration interval{};
-  /// In a list, if `last_over` is set: counts that the meter has taken since its last list. They are a lower bound.
+  /// In a list, if `last_over` is set: counts that the meter has taken since its last RatePeak, at the least.
   DatedSum passed;
   /// The meter's name for the key.
   std::uint32_t name = 0;
@@ -190,6 +190,16 @@ struct RatePeak {
   /// The regions that carry it, a bit each, in the order in which Cluster::paths first names them. Set like
   /// `ingresses`.
   std::uint64_t regions = 0;
+};
+
+/// A key on a long list that waits for its turn to be a RatePeak again. Its rate may be of any size.
+struct BriefPeak {
+  Key key{};
+  /// It has risen through its limit, and still counts as over.
+  bool is_flood = false;
+  /// As in RatePeak, or else Time::min(). The second is never after the first.
+  Time last_over = Time::min();
+  Time calm_from = Time::min();
 };
 
 /// Some replicas, of which only the first few are named.
@@ -293,6 +303,8 @@ struct RateReport {
   /// Set in a list.
   std::optional<RateCoverage> coverage;
   std::optional<RateSurvey> survey;
+  /// The rest of a list of over 1,024 subjects, sorted by key. These are on the list too.
+  std::vector<BriefPeak> brief;
 };
 
 using RateCallback = std::function<void(const RateReport&, Time now)>;
@@ -300,7 +312,7 @@ using RateCallback = std::function<void(const RateReport&, Time now)>;
 struct RateMeterOptions {
   /// Signals of other variables are ignored.
   std::uint32_t variable = 0;
-  /// The time between lists, in steps of 50 ms. Lists of thousands come less often, but at least every 800 ms.
+  /// The time between lists, in steps of 50 ms. Very long lists come less often, but at least every 800 ms.
   Duration list_every = std::chrono::milliseconds(200);
   /// Report a RateSurvey each second.
   bool survey = false;

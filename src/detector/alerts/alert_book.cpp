@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "protocol/base/invariant.hpp"
 #include "protocol/base/prefetch.hpp"
 #include "protocol/fast/rates/amount.hpp"
 #include "protocol/fast/signal/target.hpp"
@@ -13,8 +14,6 @@ namespace {
 
 /// When the book is full, one alert in this many gives way, so that the search for the smallest is rare.
 constexpr std::size_t kEndedPart = 8;
-/// Two lists are placed on this node's clock separately, so one may seem to begin this long after the other ended.
-constexpr Duration kJoint = std::chrono::milliseconds(5);
 
 /// A meter looks at what passes a quarter of the limit, so it loses no flood while the cuts hide less than this.
 constexpr double kMostHidden = 0.6;
@@ -27,22 +26,12 @@ constexpr Duration kListsApart = std::chrono::milliseconds(300);
 /// A flood that took longer than this to prove is not expected to be proved again.
 constexpr Duration kSlowestProof = std::chrono::seconds(10);
 
-/// Of this many alerts, so many of the first bytes are fetched together.
-constexpr std::size_t kMostFetched = 64;
+/// So many of an alert's first bytes are fetched while those before it are looked at.
+constexpr int kFetchedAhead = 16;
 constexpr std::size_t kBytesFetched = 3 * kCacheLine;
-
-constexpr std::size_t kSparse = 64;
 
 /// Whether a rate that passes neither figure of `level` cannot pass `limit`.
 bool is_within(const Rate& level, const Rate& limit) { return !lacks_figure(level, limit) && !exceeds(level, limit); }
-
-double size_of(const Alert& alert) { return share_of(alert.peak, alert.limit); }
-
-std::shared_ptr<const Alert::OfTarget> describe_target(const RatePeak& peak, const TargetRule* rule) {
-  return rule == nullptr ? nullptr
-                         : std::make_shared<const Alert::OfTarget>(
-                               Alert::OfTarget{peak.target, peak.subject, rule->proof_id != 0, rule->match});
-}
 
 }  // namespace
 
@@ -51,105 +40,148 @@ AlertBook::Calm& AlertBook::Active::calm_of(std::uint16_t source) {
   return found != calm.end() ? *found : calm.emplace_back(Calm{source});
 }
 
-void AlertBook::anticipate(const RateCoverage& coverage) const {
-  auto active = active_.lower_bound(coverage.first);
-  for (std::size_t nth = 0; nth < kMostFetched && active != active_.end() && active->first <= coverage.last;
-       ++nth, ++active) {
-    prefetch_all(std::as_bytes(std::span(active->second.get(), 1)).first(kBytesFetched));
+Alert AlertBook::Active::copy() const {
+  Alert whole = alert;
+  whole.metered.last_over = last_over;
+  whole.metered.interval = interval;
+  return whole;
+}
+
+Alert AlertBook::copy(std::uint64_t id) const {
+  const auto found = by_id_.find(id);
+  return found != by_id_.end() ? found->second->copy() : Alert{};
+}
+
+void AlertBook::show(const Alert& alert) const {
+  if (on_shown_) {
+    on_shown_(alert);
   }
 }
 
-Judgment AlertBook::judge(const RateReport& report, const RuleTable& rules, Time now) {
-  if (report.coverage) {
-    anticipate(*report.coverage);
-  }
-  Judgment judgment;
-  const bool takes_proofs = on_proof_ && takes_proofs_;
-  for (const RatePeak& peak : report.peaks) {
-    const TargetRule* const of_target = peak.target ? rules.target_rule(peak.target.limit) : nullptr;
-    if (of_target == nullptr || of_target->proof_id != peak.target.limit) {
-      take_peak(peak, report, rules, now, judgment);
-    } else if (takes_proofs) {
-      take_proof(peak, *of_target, rules);
+bool AlertBook::enter(const RateReport& report, std::span<const std::uint64_t> ids, const RuleTable& rules, Time now) {
+  found_.assign(report.peaks.size(), nullptr);
+  for (std::size_t nth = 0; nth < report.peaks.size(); ++nth) {
+    const RatePeak& peak = report.peaks[nth];
+    if (const std::uint64_t id = ids[nth]; id != 0 && id != Judgment::kCopy) {
+      start(id, peak, report, rules, now);
+    } else if (const auto found = id == 0 ? active_.find(peak.subject) : active_.end(); found != active_.end()) {
+      prefetch_all(std::span(found_[nth] = found->second.get(), 1));
     }
   }
-  if (!report.coverage) {
-    return judgment;
-  }
-  const RateCoverage& coverage = *report.coverage;
-  auto listed = report.peaks.begin();
-  for (auto active = active_.lower_bound(coverage.first); active != active_.end() && active->first <= coverage.last;) {
-    listed =
-        std::find_if(listed, report.peaks.end(), [&](const RatePeak& peak) { return peak.subject >= active->first; });
-    const bool is_listed = listed != report.peaks.end() && listed->subject == active->first;
-    const bool is_calm =
-        prove_calm(active->first, *active->second, is_listed ? &*listed : nullptr, report, coverage, rules);
-    active = is_calm ? end(active, coverage.current_to.value_or(now), now) : std::next(active);
-  }
-  if (coverage.last == kLastSubject) {
-    absl::erase_if(just_ended_, [now](const auto& ended) { return now - ended.second > kOldPeak; });
-    // A carpet leaves a large table behind, which each list would go through.
-    if (just_ended_.capacity() > kSparse * (just_ended_.size() + 1)) {
-      just_ended_.rehash(0);
+  for (std::size_t nth = 0; nth < report.peaks.size(); ++nth) {
+    const RatePeak& peak = report.peaks[nth];
+    if (found_[nth] != nullptr && rules.name_of(peak.subject) == peak.name) {
+      update(*found_[nth], peak, report, rules);
+    } else if (const TargetRule* const rule = rules.proved_rule(peak.target); rule != nullptr && takes_proofs()) {
+      take_proof(peak, *rule, rules);
     }
   }
-  bar_ = active_.size() <= max_alerts_ / 2 ? 1 : bar_;
-  return judgment;
+  const bool has_all = !report.coverage || take_list(report, *report.coverage, rules, now) || bar_ > 1;
+  if (active_.size() - ending_ > max_alerts_) {
+    end_smallest(now);
+  } else if (bar_ > 1 && active_.size() - ending_ <= max_alerts_ / 2) {
+    bar_ = 1;
+  }
+  return has_all;
 }
 
-// An aggregator that was paused reports floods that the others have reported, and that may have ended since.
-bool AlertBook::is_news(const RatePeak& peak, Time now) const {
-  const auto ended = just_ended_.find(peak.subject);
-  return (clock_ ? clock_() : now) - peak.at <= kOldPeak && (ended == just_ended_.end() || peak.at > ended->second);
+void AlertBook::start(std::uint64_t id, const RatePeak& peak, const RateReport& report, const RuleTable& rules,
+                      Time now) {
+  const auto [place, is_new] = active_.emplace(peak.subject, std::make_unique<Active>());
+  TALLYCAST_ASSERT(is_new && id == started_ + 1);
+  Active& active = *place->second;
+  by_id_.emplace_hint(by_id_.end(), started_ = id, &active);
+  active.last_over = active.calm_from = peak.at;
+  active.metered = peak.limit.rate;
+  active.interval = peak.interval;
+  active.began = peak.at - peak.limit.window - peak.interval;
+  describe(active.alert, id, peak, report, rules, now);
+  take_sum(active, peak, report);
+  show(active.alert);
 }
 
-bool AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport& report) {
+bool AlertBook::take_list(const RateReport& report, const RateCoverage& coverage, const RuleTable& rules, Time now) {
+  const bool of_targets = coverage.first >= kFirstTarget && rules.of_targets() != nullptr;
+  const bool has_own_rules = (of_targets ? *rules.of_targets() : rules).is_metered_by(report.limit, report.digest);
+  auto peak = report.peaks.begin();
+  auto brief = report.brief.begin();
+  auto unflagged = std::ranges::count_if(report.brief, &BriefPeak::is_flood);
+  const auto is_covered = [&](const auto& one) { return one != active_.end() && one->first <= coverage.last; };
+  int fetched = 0;
+  for (auto next = active_.lower_bound(coverage.first), ahead = next; is_covered(next); ++next, --fetched) {
+    for (; fetched < kFetchedAhead && is_covered(ahead); ++ahead, ++fetched) {
+      prefetch_all(std::as_bytes(std::span(ahead->second.get(), 1)).first(kBytesFetched));
+    }
+    const Subject subject = next->first;
+    Active& active = *next->second;
+    const Rule& rule = rules.rule(subject, subject >= kFirstTarget ? active.alert.target() : RateTarget{});
+    peak = std::find_if(peak, report.peaks.end(), [&](const RatePeak& one) { return one.subject >= subject; });
+    brief = std::find_if(brief, report.brief.end(), [&](auto& one) { return subject_of(one.key) >= subject; });
+    std::optional<Word> listed;
+    if (peak != report.peaks.end() && peak->subject == subject) {
+      listed = {rates::calm_from(*peak).value_or(Time::min()), &peak->rate};
+    } else if (brief != report.brief.end() && subject_of(brief->key) == subject) {
+      listed = {brief->calm_from};
+      unflagged -= brief->is_flood ? 1 : 0;
+      choose_counter(active.counter, report.source, brief->last_over);
+      if (active.metered == rule.limit) {
+        active.last_over = std::max(active.last_over, brief->last_over);
+        active.calm_from = std::max(active.calm_from, brief->calm_from);
+      }
+    }
+    const Rate& metered = !listed && has_own_rules ? rule.limit : active.metered;
+    if (prove_calm(active, rule, metered, listed, report.source, coverage, rules.window(rule))) {
+      end(active, News::Kind::kCalm, coverage.current_to.value_or(now));
+    }
+  }
+  return unflagged == 0 || !has_own_rules;
+}
+
+// A source that hears only some ingresses goes on listing sums, but they lack the flood.
+void AlertBook::choose_counter(Counter& counter, std::uint16_t source, Time last_over) {
+  if (source == counter.source && last_over > counter.last_over) {
+    counter.last_over = last_over;
+    counter.doubted.reset();
+  } else if (source != counter.source && last_over > counter.last_over + kListsApart) {
+    counter.doubted = counter.doubted.value_or(last_over);
+    if (last_over > *counter.doubted + kListsApart) {
+      counter = {source, last_over, {}, counter.made, counter.counted_to, counter.counted_to};
+    }
+  }
+}
+
+void AlertBook::take_sum(Active& active, const RatePeak& peak, const RateReport& report) {
   Counter& counter = active.counter;
   const DatedSum& sum = peak.passed;
-  const auto take_over = [&] {
-    counter = {report.source, counter.made, counter.counted_to, counter.counted_to, peak.last_over.value_or(Time{})};
-  };
-  // A source that hears only some ingresses goes on listing sums, but they lack the flood.
-  if (report.source == counter.source && peak.last_over > counter.last_over) {
-    counter.last_over = *peak.last_over;
-    counter.doubted.reset();
-  } else if (report.source != counter.source && peak.last_over > counter.last_over + kListsApart) {
-    counter.doubted = counter.doubted.value_or(*peak.last_over);
-    if (peak.last_over > *counter.doubted + kListsApart) {
-      take_over();
-    }
-  }
+  choose_counter(counter, report.source, peak.last_over.value_or(Time::min()));
   // The network may repeat a list.
   if (sum.empty() || !report.coverage || report.coverage->made <= counter.made + kJoint) {
-    return false;
+    return;
   }
   if (report.source != counter.source && report.coverage->made > counter.made + kSumsLast &&
       sum.from >= counter.counted_to) {
-    take_over();
+    counter = {report.source, peak.last_over.value_or(Time{}), {}, {}, counter.counted_to, counter.counted_to};
   }
   if (report.source != counter.source || sum.from < counter.took_over) {
-    return false;
+    return;
   }
   counter.made = report.coverage->made;
   counter.counted_to = std::max(counter.counted_to, sum.to);
-  auto& [recent, count, last_over, interval] = active.alert.metered;
+  std::vector<DatedSum>& recent = active.alert.metered.recent;
   recent.erase(recent.begin(),
                std::ranges::find_if(recent, [&](const DatedSum& it) { return it.to > sum.to - kSumsLast; }));
   recent.push_back(sum);
-  ++count;
+  ++active.alert.metered.count;
   // A lull between two floods is no part of either.
   const bool is_of_flood = active.last_over + active.interval >= sum.from;
   active.unshared_s += is_of_flood ? share_of({sum.bits, sum.packets}, active.alert.limit) : 0;
-  return true;
 }
 
-bool AlertBook::take_shares(Active& active, const RatePeak& peak) {
-  if (peak.ingresses.empty() || active.unshared_s == 0) {
-    return false;
+void AlertBook::take_shares(Active& active, const RatePeak& peak) {
+  if (!peak.ingresses.empty() && active.unshared_s != 0) {
+    active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
+    active.alert.ingresses = active.carried.shares();
   }
-  active.carried.add(peak.ingresses, std::exchange(active.unshared_s, 0));
-  active.alert.ingresses = active.carried.shares();
-  return true;
 }
 
 void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const RuleTable& rules) {
@@ -186,151 +218,114 @@ void AlertBook::take_proof(const RatePeak& peak, const TargetRule& rule, const R
   Alert::OfTarget proved = *active.alert.of_target;
   proved.proof = proof;
   active.alert.of_target = std::make_shared<const Alert::OfTarget>(std::move(proved));
-  on_proof_(active.alert);
+  news_.push_back({News::Kind::kProof, active.copy()});
 }
 
-void AlertBook::update(Active& active, const RatePeak& peak, const RateReport& report, const Rule& rule, bool is_over) {
+void AlertBook::update(Active& active, const RatePeak& peak, const RateReport& report, const RuleTable& rules) {
+  const Rule& rule = rules.rule(peak.subject, peak.target);
+  const bool is_flood = is_over(peak, rule, rules);
   active.metered = peak.limit.rate;
   active.interval = std::max(active.interval, peak.interval);
   if (peak.last_over && peak.limit.rate == rule.limit) {
     active.last_over = std::max(active.last_over, *peak.last_over);
     active.calm_from = std::max(active.calm_from, peak.calm_from.value_or(active.last_over));
-  } else if (is_over) {
+  } else if (is_flood) {
     active.calm_from = std::max(active.calm_from, peak.at);
   }
-  active.last_over = std::max(active.last_over, is_over ? peak.at : Time::min());
-  active.alert.metered.last_over = active.last_over;
-  active.alert.metered.interval = active.interval;
-  const bool has_sum = take_sum(active, peak, report);
-  const bool has_shares = take_shares(active, peak);
-  if (const Rate top = highest(active.alert.peak, is_over ? peak.rate : Rate{});
-      has_sum || has_shares || top != active.alert.peak) {
+  active.last_over = std::max(active.last_over, is_flood ? peak.at : Time::min());
+  take_sum(active, peak, report);
+  take_shares(active, peak);
+  if (const Rate top = highest(active.alert.peak, is_flood ? peak.rate : Rate{}); top != active.alert.peak) {
     active.alert.peak = top;
-    changes_.push_back(active.alert);
+    show(active.alert);
   }
 }
 
-void AlertBook::take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now,
-                          Judgment& judgment) {
-  if (rules.name_of(peak.subject) != peak.name) {
-    return;
-  }
-  const Rule& rule = rules.rule(peak.subject, peak.target);
-  // A rate over a shorter window may be a burst that this rule's window would average away.
-  const bool is_over = exceeds(peak.proven, rule.limit) && peak.limit.window >= rules.window(rule) &&
-                       peak.samples >= rules.min_samples();
-  if (const auto found = active_.find(peak.subject); found != active_.end()) {
-    update(*found->second, peak, report, rule, is_over);
-  } else if (is_over && holds_back_ && holds_back_(peak, now)) {
-    return;
-  } else if (is_over && is_news(peak, now) && (bar_ == 1 || share_of(peak.rate, rule.limit) > bar_)) {
-    if (active_.size() >= max_alerts_) {
-      end_smallest(now);
-    }
-    Active& active = *active_.emplace(peak.subject, std::make_unique<Active>()).first->second;
-    active.last_over = active.calm_from = peak.at;
-    active.metered = peak.limit.rate;
-    active.interval = peak.interval;
-    active.began = peak.at - peak.limit.window - peak.interval;
-    const MeteredSums metered{.last_over = peak.at, .interval = peak.interval};
-    const Alert& alert = active.alert = {.id = ++started_,
-                                         .key = key_of(peak.subject),
-                                         .rule = rule.name,
-                                         .limit = rule.limit,
-                                         .rate = peak.rate,
-                                         .peak = peak.rate,
-                                         .started = now,
-                                         .fresh = report.fresh,
-                                         .age = report.age,
-                                         .ingresses = peak.ingresses,
-                                         .name = peak.name,
-                                         .metered = metered,
-                                         .of_target = describe_target(peak, rules.target_rule(peak.target.limit))};
-    take_sum(active, peak, report);
-    if (on_alert_) {
-      on_alert_(alert);
-    }
-    changes_.push_back(alert);
-    judgment.started_alert = true;
-  } else if (bar_ == 1 && !just_ended_.contains(peak.subject)) {
-    judgment.too_old = judgment.too_old || is_over;
-    judgment.unflagged = std::max(judgment.unflagged, peak.last_over);
-  }
-}
-
-bool AlertBook::prove_calm(Subject subject, Active& active, const RatePeak* listed, const RateReport& report,
-                           const RateCoverage& coverage, const RuleTable& rules) {
-  const Rule& rule = rules.rule(subject, subject >= kFirstTarget ? active.alert.target() : RateTarget{});
-  const RuleTable& compared = subject >= kFirstTarget ? *rules.of_targets() : rules;
-  const Rate& metered =
-      listed == nullptr && compared.is_metered_by(report.limit, report.digest) ? rule.limit : active.metered;
-  Calm& calm = active.calm_of(report.source);
+bool AlertBook::prove_calm(Active& active, const Rule& rule, const Rate& metered, const std::optional<Word>& listed,
+                           std::uint16_t source, const RateCoverage& coverage, Duration window) {
+  Calm& calm = active.calm_of(source);
   // A list says nothing of rates under its floor, unless they may be over the meter's own limit. No alert can start
   // there either, so one that a lower rule has raised ends there too.
   // So does a flood that has fallen from well above the floor of a full list to under it.
-  const bool lists_all = coverage.floor < std::max(1.01 * kRateFloor, share_of(active.alert.peak, metered) / 2) &&
-                         coverage.shortfall < kMostHidden;
+  const bool lists_all =
+      (coverage.floor < 1.01 * kRateFloor || coverage.floor < share_of(active.alert.peak, metered) / 2) &&
+      coverage.shortfall < kMostHidden;
   if (coverage.made <= calm.to ||
       !(lists_all || is_within(metered * (coverage.floor + coverage.shortfall), rule.limit))) {
     return false;
   }
   const auto joined = [&calm](Time begin) { return begin - kJoint <= calm.to ? std::min(calm.from, begin) : begin; };
   Time from = coverage.made;
-  if (listed == nullptr || is_within(metered, rule.limit)) {
-    from = std::max(joined(coverage.since),
-                    listed != nullptr ? rates::calm_from(*listed).value_or(Time::min()) : Time::min());
+  if (!listed || is_within(metered, rule.limit)) {
+    from = std::max(joined(coverage.since), listed ? listed->calm_from : Time::min());
   }
   // A rule may differ from the meter's, and then only the peak tells.
-  if (listed != nullptr && metered != rule.limit &&
-      share_of(listed->rate, rule.limit) + share_of(metered * coverage.shortfall, rule.limit) <= 1) {
+  if (listed && listed->rate != nullptr && metered != rule.limit &&
+      share_of(*listed->rate, rule.limit) + share_of(metered * coverage.shortfall, rule.limit) <= 1) {
     from = std::min(from, joined(coverage.peaks_since));
   }
-  calm = {report.source, from, coverage.made};
+  calm = {source, from, coverage.made};
   // Windows that overlap the last one over the limit may be over it too, and are not looked at unless traffic comes.
   // Nor does a list speak for a window that began before it.
-  const Time needed = std::max(calm.from, active.calm_from) + rules.window(rule) + rule.hold + active.interval;
-  return coverage.current_to >= needed;
+  return coverage.current_to >= std::max(calm.from, active.calm_from) + window + rule.hold + active.interval;
 }
 
-AlertBook::Book::iterator AlertBook::end(Book::iterator active, Time calm_to, Time now) {
-  active->second->alert.last_over = active->second->last_over;
-  changes_.emplace_back(std::move(active->second->alert)).ended = now;
-  just_ended_[active->first] = calm_to;
-  const auto next = active_.erase(active);
-  if (on_alert_) {
-    on_alert_(changes_.back());
+void AlertBook::end(Active& active, News::Kind why, Time calm_to) {
+  const bool was_ending = std::exchange(active.is_ending, true);
+  ending_ += was_ending ? 0 : 1;
+  // News of calm may be refused.
+  if (!was_ending || why != News::Kind::kCalm) {
+    news_.push_back({why, active.copy(), calm_to});
   }
-  return next;
+}
+
+void AlertBook::enter(const Ending& ending) {
+  Active& active = *by_id_.at(ending.id);
+  ending_ -= std::exchange(active.is_ending, false) ? 1 : 0;
+  if (!ending.has_ended) {
+    // The report that said so may have been dropped.
+    active.calm_from = ending.at > active.last_over ? ending.at : active.calm_from;
+    active.last_over = std::max(active.last_over, ending.at);
+    return;
+  }
+  if (ended_.size() == kEndedAlertsKept) {
+    ended_.pop_front();
+  }
+  Alert& alert = ended_.emplace_back(std::move(active.alert));
+  alert.last_over = alert.metered.last_over = active.last_over;
+  alert.metered.interval = active.interval;
+  alert.ended = ending.at;
+  by_id_.erase(ending.id);
+  active_.erase(alert.subject());
+  show(alert);
 }
 
 void AlertBook::end_smallest(Time now) {
-  std::vector<std::pair<double, Subject>> smallest;
+  std::vector<std::pair<double, std::uint64_t>> smallest;
   smallest.reserve(active_.size());
-  for (const auto& [subject, active] : active_) {
-    smallest.emplace_back(size_of(active->alert), subject);
+  for (const auto& [id, active] : by_id_) {
+    if (!active->is_ending) {
+      smallest.emplace_back(share_of(active->alert.peak, active->alert.limit), id);
+    }
   }
   std::ranges::sort(smallest);
-  smallest.resize((smallest.size() + kEndedPart - 1) / kEndedPart);
-  for (const auto& [size, subject] : smallest) {
-    bar_ = std::max(bar_, size);
-    end(active_.find(subject), now, now);
+  smallest.resize(smallest.size() - max_alerts_ + (max_alerts_ / kEndedPart));
+  bar_ = std::max(bar_.load(), smallest.back().first);
+  for (const auto& [size, id] : smallest) {
+    end(*by_id_.at(id), News::Kind::kGivenUp, now);
   }
 }
 
 void AlertBook::follow(const RuleTable& rules, Time now) {
-  for (auto active = active_.begin(); active != active_.end();) {
-    const Alert& alert = active->second->alert;
-    const bool is_gone = alert.of_target ? rules.target_rule(alert.target().limit) == nullptr
-                                         : rules.name_of(active->first) != alert.name;
-    active = is_gone ? end(active, now, now) : std::next(active);
-  }
-  for (const auto& [subject, owned] : active_) {
-    Active& active = *owned;
-    const Rule& rule = rules.rule(subject, active.alert.target());
-    if (rule.limit != Rate{} && (rule.limit != active.alert.limit || rule.name != active.alert.rule)) {
-      active.alert.rule = rule.name;
-      active.alert.limit = rule.limit;
-      changes_.push_back(active.alert);
+  for (const auto& [subject, active] : active_) {
+    Alert& alert = active->alert;
+    const Rule& rule = rules.rule(subject, alert.target());
+    if (alert.of_target ? rules.target_rule(alert.target().limit) == nullptr : rules.name_of(subject) != alert.name) {
+      end(*active, News::Kind::kGivenUp, now);
+    } else if (rule.limit != Rate{} && (rule.limit != alert.limit || rule.name != alert.rule)) {
+      alert.rule = rule.name;
+      alert.limit = rule.limit;
+      show(alert);
     }
   }
 }

@@ -1,59 +1,60 @@
-// Starts, updates and ends alerts, by reports of rates and this node's own rules.
+// Follows the alerts that have started, and finds when they should end.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
-#include "detector/alerts/alert.hpp"
-#include "detector/alerts/rule_table.hpp"
+#include "detector/alerts/flags.hpp"
 
 namespace tallycast::detect {
 
-/// A peak from longer ago than this starts no alert. A meter takes no tick longer than 300 ms, so nothing is flagged a
-/// second after its traffic.
-inline constexpr Duration kOldPeak = std::chrono::milliseconds(650);
+inline constexpr std::size_t kEndedAlertsKept = 1000;
 
-/// What became of the floods in one report.
-struct Judgment {
-  bool started_alert = false;
-  /// One was proved, and came too late for an alert.
-  bool too_old = false;
-  /// The last time at which a subject that has no alert may have been over its limit.
-  std::optional<Time> unflagged;
-};
-
+/// It takes each report after the Flags have, maybe much later, and no flag waits for it.
 class AlertBook {
  public:
-  AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_alert,
-            std::function<void(const Alert&)> on_proof = {}, std::function<Time()> clock = {},
-            std::function<bool(const RatePeak&, Time)> holds_back = {})
-      : max_alerts_(max_alerts),
-        on_alert_(std::move(on_alert)),
-        on_proof_(std::move(on_proof)),
-        clock_(std::move(clock)),
-        holds_back_(std::move(holds_back)) {}
+  /// The first two are as in DetectorOptions.
+  AlertBook(std::size_t max_alerts, std::function<void(const Alert&)> on_shown, bool may_prove)
+      : max_alerts_(max_alerts), on_shown_(std::move(on_shown)), may_prove_(may_prove) {}
 
-  Judgment judge(const RateReport& report, const RuleTable& rules, Time now);
+  /// Takes a report, with its Judgment::ids and the rules that gave those. False if a brief peak shows a flood that
+  /// should have an alert, and has none.
+  bool enter(const RateReport& report, std::span<const std::uint64_t> ids, const RuleTable& rules, Time now);
+  void enter(const Ending& ending);
   /// Active alerts go on under these rules, unless their keys now have other names, or their targets no limit.
   void follow(const RuleTable& rules, Time now);
-  /// For any thread.
-  void set_takes_proofs(bool takes) { takes_proofs_ = takes; }
+  /// For Flags::tell. The caller empties it.
+  [[nodiscard]] std::vector<News>& news() { return news_; }
 
-  /// Each alert as it was when it started, changed or ended. The caller empties it.
-  [[nodiscard]] std::vector<Alert>& changes() { return changes_; }
-  [[nodiscard]] std::uint64_t started() const { return started_; }
+  /// These three are for any thread.
+  [[nodiscard]] bool takes_proofs() const { return may_prove_ && takes_proofs_; }
+  void set_takes_proofs(bool takes) { takes_proofs_ = takes; }
   /// The share of its limit that a flood must pass to get an alert. Above 1 only while the book is nearly full.
   [[nodiscard]] double bar() const { return bar_; }
+
+  [[nodiscard]] std::uint64_t started() const { return started_; }
+  [[nodiscard]] std::size_t size() const { return active_.size(); }
+  /// Goes through the active alerts, oldest first, while `use` returns true. They lack what only copy() fills in.
+  void for_each(const auto& use) const {
+    for (auto next = by_id_.begin(); next != by_id_.end() && use(std::as_const(next->second->alert));) {
+      ++next;
+    }
+  }
+  /// Of the active alert with this id, or an empty one.
+  [[nodiscard]] Alert copy(std::uint64_t id) const;
+  /// The last kEndedAlertsKept, in the order that they ended.
+  [[nodiscard]] const std::deque<Alert>& ended() const { return ended_; }
 
  private:
   /// A time throughout which one source saw no rate over the limit.
@@ -65,18 +66,19 @@ class AlertBook {
   /// Every source counts the same traffic, so an alert takes its sums from one at a time.
   struct Counter {
     std::uint16_t source = 0;
+    /// When it last saw the rate over the limit, and since when only others have.
+    Time last_over;
+    std::optional<Time> doubted;
     /// When its last list with a sum was made.
     Time made;
     /// Its sums ended by the first of these times, and those of the source before it by the second.
     Time counted_to;
     Time took_over;
-    /// When it last saw the rate over the limit, and since when only others have.
-    Time last_over;
-    std::optional<Time> doubted;
   };
   /// What every list needs of it comes first.
   struct Active {
     Calm& calm_of(std::uint16_t source);
+    [[nodiscard]] Alert copy() const;
 
     Time last_over;
     /// As rates::calm_from.
@@ -85,6 +87,8 @@ class AlertBook {
     Rate metered;
     /// The longest interval of the counts that were over the limit. Those of the present may come that much later.
     Duration interval{};
+    /// The Flags have yet to answer the news of its end.
+    bool is_ending = false;
     /// By source. One source's word never fills a gap in another's, which may have seen what the first had not yet.
     absl::InlinedVector<Calm, 3> calm;
     Counter counter;
@@ -95,35 +99,43 @@ class AlertBook {
     Time began;
     Alert alert;
   };
-  /// A report finds every alert cold, so a search must not touch them.
-  using Book = absl::btree_map<Subject, std::unique_ptr<Active>>;
+  /// What a list says of a subject that is on it.
+  struct Word {
+    Time calm_from;
+    /// Null in a brief peak.
+    const Rate* rate = nullptr;
+  };
 
-  void anticipate(const RateCoverage& coverage) const;
-  void take_peak(const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now, Judgment& judgment);
-  void update(Active& active, const RatePeak& peak, const RateReport& report, const Rule& rule, bool is_over);
+  void start(std::uint64_t id, const RatePeak& peak, const RateReport& report, const RuleTable& rules, Time now);
+  void update(Active& active, const RatePeak& peak, const RateReport& report, const RuleTable& rules);
   void take_proof(const RatePeak& peak, const TargetRule& rule, const RuleTable& rules);
-  /// These two are true if the alert has changed.
-  static bool take_shares(Active& active, const RatePeak& peak);
-  static bool take_sum(Active& active, const RatePeak& peak, const RateReport& report);
-  [[nodiscard]] bool is_news(const RatePeak& peak, Time now) const;
-  /// `listed` is null if the list lacks the subject. True if the alert's hold time is now proved calm.
-  static bool prove_calm(Subject subject, Active& active, const RatePeak* listed, const RateReport& report,
-                         const RateCoverage& coverage, const RuleTable& rules);
-  Book::iterator end(Book::iterator active, Time calm_to, Time now);
+  static void take_shares(Active& active, const RatePeak& peak);
+  static void choose_counter(Counter& counter, std::uint16_t source, Time last_over);
+  static void take_sum(Active& active, const RatePeak& peak, const RateReport& report);
+  /// Goes through the alerts that a part of a list covers. Returns what enter() does.
+  bool take_list(const RateReport& report, const RateCoverage& coverage, const RuleTable& rules, Time now);
+  /// `listed` is empty if the list lacks the subject. True if the alert's hold time is now proved calm.
+  static bool prove_calm(Active& active, const Rule& rule, const Rate& metered, const std::optional<Word>& listed,
+                         std::uint16_t source, const RateCoverage& coverage, Duration window);
+  void end(Active& active, News::Kind why, Time calm_to);
   void end_smallest(Time now);
+  void show(const Alert& alert) const;
 
   std::size_t max_alerts_;
-  std::function<void(const Alert&)> on_alert_;
-  std::function<void(const Alert&)> on_proof_;
-  std::function<Time()> clock_;
-  std::function<bool(const RatePeak&, Time)> holds_back_;
+  std::function<void(const Alert&)> on_shown_;
+  bool may_prove_;
   std::atomic<bool> takes_proofs_ = true;
-  Book active_;
-  /// For each alert that has just ended, the time up to which it was proved calm.
-  absl::flat_hash_map<Subject, Time> just_ended_;
-  std::vector<Alert> changes_;
+  std::atomic<double> bar_ = 1;
+  /// A report finds every alert cold, so a search must not touch them.
+  absl::btree_map<Subject, std::unique_ptr<Active>> active_;
+  absl::btree_map<std::uint64_t, Active*> by_id_;
+  /// How many of them are ending.
+  std::size_t ending_ = 0;
+  std::deque<Alert> ended_;
+  std::vector<News> news_;
   std::uint64_t started_ = 0;
-  double bar_ = 1;
+  /// For each peak of the report in hand. It is kept for the sake of its memory.
+  std::vector<Active*> found_;
 };
 
 }  // namespace tallycast::detect

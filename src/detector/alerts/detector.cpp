@@ -17,8 +17,13 @@ namespace {
 constexpr Duration kLocalListEvery = std::chrono::milliseconds(50);
 /// An aggregator takes so many times the reserved tracks, since growing its list would delay a carpet's flags by 10 ms.
 constexpr std::size_t kTimesReserved = 6;
-/// Past this, a view that is held misses the reports, and says that rates are being lost.
-constexpr std::size_t kMostUnshown = 1024;
+/// With more alerts or waiting peaks than this, the book is left to the keeper. With fewer, a wake-up would cost more.
+constexpr std::size_t kFew = 128;
+/// Past this many waiting peaks, which take 8 MiB, the book gets only the starts of alerts. It takes the rest for lost.
+constexpr std::size_t kMostWaiting = 32'768;
+/// In the memory of one peak.
+constexpr std::size_t kBriefInPeak = 8;
+constexpr std::size_t kPeaksInHead = 4;
 constexpr Duration kSurveyKept = std::chrono::seconds(3);
 constexpr Duration kMisnamingShown = std::chrono::milliseconds(1500);
 
@@ -31,10 +36,11 @@ bool is_misnamed(const Alert& alert, const RuleTable& table) {
 
 Detector::Detector(DetectorOptions options)
     : variable_(options.variable),
-      on_shown_(std::move(options.on_shown)),
       table_(std::make_shared<const RuleTable>(std::move(options.rules), options.window)),
-      book_(options.max_alerts, std::move(options.on_alert), std::move(options.on_proof), std::move(options.clock),
-            std::move(options.holds_back)),
+      flags_({options.max_alerts, options.reserved_tracks, std::move(options.on_alert), options.on_proof,
+              std::move(options.clock), std::move(options.holds_back)}),
+      book_(options.max_alerts, std::move(options.on_shown), options.on_proof != nullptr),
+      book_table_(table_),
       view_{table_, Outlook(options.started)} {
   if (!options.meters) {
     return;
@@ -59,6 +65,7 @@ Detector::Detector(DetectorOptions options)
 }
 
 void Detector::attach(Replica& replica) {
+  set_keeper(std::bind_front(&Keeper::wake, &keeper_.emplace([this] { catch_up(); })));
   if (meter_) {
     replica.observe(*meter_);
   } else {
@@ -79,41 +86,112 @@ void Detector::on_rates(const RateReport& report, Time now) {
     return;
   }
   if (std::shared_ptr<const RuleTable>* const next = next_table_.take()) {
-    table_.swap(*next);
-    book_.follow(*table_, now);
+    follow(*next, now);
   }
-  const Judgment judgment = book_.judge(report, *table_, now);
-  const std::unique_lock held(mutex_, std::try_to_lock);
-  if (!held) {
-    if (unshown_.size() < kMostUnshown) {
-      unshown_.push_back({report, now, judgment});
-    }
+  const Judgment& judgment = flags_.judge(report, *table_, book_.bar(), now);
+  const bool is_for_keeper = wake_keeper_ && (flags_.size() > kFew || waiting_ > kFew || !report.brief.empty());
+  std::unique_lock held(mutex_, std::defer_lock);
+  if (!is_for_keeper && held.try_lock()) {
+    backlog_.run();
+    enter(report, judgment, now);
+    tell_news(now);
+    backlog_.run();
     return;
   }
-  catch_up();
-  show(report, now, judgment);
+  leave(report, judgment, now);
+  tell_news(now);
+  if (is_for_keeper && backlog_.size() > 0) {
+    // A ban waits for the proofs among the reports on targets.
+    wake_keeper_(waiting_ > kMostWaiting / 4 || (report.variable == kTargetStream && book_.takes_proofs()));
+  }
 }
 
-void Detector::catch_up() {
+void Detector::follow(std::shared_ptr<const RuleTable>& table, Time now) {
+  table_.swap(table);
+  backlog_.leave([this, now, rules = table_]() mutable {
+    book_table_ = std::move(rules);
+    book_.follow(*book_table_, now);
+    pass_news();
+  });
+  // Until its alert has ended, a key that has passed to another prefix cannot be flagged for that one.
+  if (const std::unique_lock held(mutex_, std::try_to_lock); held) {
+    backlog_.run();
+    tell_news(now);
+  }
+}
+
+void Detector::leave(const RateReport& report, const Judgment& judgment, Time now) {
+  const bool has_room = waiting_ < kMostWaiting;
+  const auto is_kept = [has_room](std::uint64_t id) { return id != Judgment::kCopy && (has_room || id != 0); };
+  const auto count = static_cast<std::size_t>(std::ranges::count_if(judgment.ids, is_kept));
+  if (count == 0 && !(has_room && (report.coverage || report.survey))) {
+    return;
+  }
+  RateReport kept{report.source, report.variable, report.limit, report.digest, report.fresh, report.age};
+  Judgment of_kept{{}, judgment.started_alert, judgment.missed, judgment.unflagged};
+  kept.peaks.reserve(count);
+  of_kept.ids.reserve(count);
+  for (std::size_t nth = 0; nth < report.peaks.size(); ++nth) {
+    if (is_kept(judgment.ids[nth])) {
+      kept.peaks.push_back(report.peaks[nth]);
+      of_kept.ids.push_back(judgment.ids[nth]);
+    }
+  }
+  if (has_room) {
+    kept.coverage = report.coverage;
+    kept.survey = report.survey;
+    kept.brief = report.brief;
+  }
+  const std::size_t size = kPeaksInHead + count + (kept.brief.size() / kBriefInPeak);
+  waiting_ += size;
+  backlog_.leave([this, now, size, kept = std::move(kept), of_kept = std::move(of_kept)] {
+    enter(kept, of_kept, now);
+    waiting_ -= size;
+  });
+}
+
+void Detector::tell_news(Time now) {
+  latest_ = now;
+  news_.run();
+  if (!endings_.empty()) {
+    backlog_.leave([this, endings = std::exchange(endings_, {})] {
+      std::ranges::for_each(endings, [this](const Ending& ending) { book_.enter(ending); });
+    });
+  }
+}
+
+void Detector::enter(const RateReport& report, const Judgment& judgment, Time now) {
+  const bool lacks_flood = !book_.enter(report, judgment.ids, *book_table_, now);
+  pass_news();
+  show(report, now, {{}, judgment.started_alert, judgment.missed || lacks_flood, judgment.unflagged});
+}
+
+void Detector::pass_news() {
+  if (book_.news().empty()) {
+    return;
+  }
+  news_.leave([this, all = std::exchange(book_.news(), {})]() mutable {
+    for (News& news : all) {
+      if (const std::optional<Ending> ending = flags_.tell(news, latest_)) {
+        endings_.push_back(*ending);
+      }
+    }
+  });
+}
+
+Detector::Held::Held(const Detector& detector) : lock_(detector.mutex_), depth_(&detector.depth_) {
+  if (++*depth_ == 1 && detector.keeper_) {
+    detector.backlog_.run();
+  }
+}
+
+void Detector::catch_up() const {
   const std::scoped_lock held(mutex_);
-  for (const Unshown& earlier : std::exchange(unshown_, {})) {
-    show(earlier.report, earlier.now, earlier.judgment);
-  }
-  for (Alert& alert : book_.changes()) {
-    if (on_shown_) {
-      on_shown_(alert);
-    }
-    if (!is_misnamed(alert, *view_.table)) {
-      view_.alerts.note(std::move(alert));
-    }
-  }
-  book_.changes().clear();
-  view_.started = book_.started();
-  view_.bar = book_.bar();
+  backlog_.run();
 }
 
 void Detector::show_targets(const RateReport& report, Time now, const Judgment& judgment) {
-  const RuleTable* const rules = table_->of_targets();
+  const RuleTable* const rules = book_table_->of_targets();
   if (rules == nullptr) {
     view_.of_targets.reset();
     return;
@@ -138,7 +216,7 @@ void Detector::show(const RateReport& report, Time now, const Judgment& judgment
   if (report.variable == kTargetStream) {
     return;
   }
-  if (judgment.started_alert && table_->is_metered_by(report.limit, report.digest)) {
+  if (judgment.started_alert && book_table_->is_metered_by(report.limit, report.digest)) {
     view_.outlook.note_new_alert(report, now);
   }
   for (const RatePeak& peak : report.peaks) {
@@ -148,11 +226,11 @@ void Detector::show(const RateReport& report, Time now, const Judgment& judgment
       view_.peaks.record(peak);
     }
   }
-  view_.outlook.note(report, judgment, *table_, now);
+  view_.outlook.note(report, judgment, *book_table_, now);
   // On a starved host, no other thread may get to look before a weakness has passed.
   if (report.coverage && report.coverage->first == Subject{}) {
     NodeStatus status{.ready = true};
-    view_.outlook.add_weaknesses(status, *table_, {}, now);
+    view_.outlook.add_weaknesses(status, *book_table_, {}, now);
     view_.lapses.note(status, now);
   }
   // A meter that hears no signals would show a network with no traffic.
@@ -176,45 +254,55 @@ void Detector::set_rules(Rules rules, std::optional<Duration> window) {
   view_.peaks.forget([&](Subject subject) {
     return key_of(subject) ? table->name_of(subject) != before->name_of(subject) : !table->plan().group_of(subject);
   });
-  std::erase_if(view_.alerts.active, [&](const auto& entry) { return is_misnamed(entry.second, *table); });
-  std::erase_if(view_.alerts.ended, [&](const Alert& alert) { return is_misnamed(alert, *table); });
+  std::erase_if(retired_, [](const auto& earlier) { return earlier.use_count() == 1; });
+  retired_.push_back(before);
   std::erase_if(view_.survey.busiest, [&](const KeyRate& one) { return table->names().of(one.key) != one.name; });
 }
 
 std::vector<Alert> Detector::active_alerts(std::size_t most) const {
-  const std::scoped_lock held(mutex_);
-  std::vector<Alert> alerts(std::min(most, view_.alerts.active.size()));
-  std::ranges::copy_n(std::views::values(view_.alerts.active).begin(), std::ssize(alerts), alerts.begin());
+  const Held held(*this);
+  std::vector<Alert> alerts;
+  book_.for_each([&](const Alert& alert) {
+    if (alerts.size() < most && !is_misnamed(alert, *view_.table)) {
+      alerts.push_back(book_.copy(alert.id));
+    }
+    return alerts.size() < most;
+  });
   return alerts;
 }
 
 std::vector<Alert> Detector::largest_alerts(std::size_t most) const {
-  const std::scoped_lock held(mutex_);
+  const Held held(*this);
   std::vector<std::pair<double, std::uint64_t>> ranked;
-  ranked.reserve(view_.alerts.active.size());
-  for (const auto& [id, alert] : view_.alerts.active) {
-    ranked.emplace_back(-share_of(alert.peak, alert.limit), id);
-  }
+  ranked.reserve(book_.size());
+  book_.for_each([&](const Alert& alert) {
+    if (!is_misnamed(alert, *view_.table)) {
+      ranked.emplace_back(-share_of(alert.peak, alert.limit), alert.id);
+    }
+    return true;
+  });
   std::vector<Alert> alerts(std::min(most, ranked.size()));
   std::ranges::nth_element(ranked, ranked.begin() + std::ssize(alerts));
   ranked.resize(alerts.size());
-  std::ranges::transform(ranked, alerts.begin(), [this](const auto& it) { return view_.alerts.active.at(it.second); });
+  std::ranges::transform(ranked, alerts.begin(), [this](const auto& it) { return book_.copy(it.second); });
   std::ranges::sort(alerts, {}, &Alert::id);
   return alerts;
 }
 
 MeteredSums Detector::metered(std::uint64_t alert) const {
-  const std::scoped_lock held(mutex_);
-  const auto found = view_.alerts.active.find(alert);
-  return found != view_.alerts.active.end() ? found->second.metered : MeteredSums{};
+  return hold([&] { return book_.copy(alert).metered; });
 }
 
 std::vector<Alert> Detector::ended_alerts() const {
-  return hold([this] { return std::vector(view_.alerts.ended.begin(), view_.alerts.ended.end()); });
+  const Held held(*this);
+  std::vector<Alert> alerts;
+  std::ranges::remove_copy_if(book_.ended(), std::back_inserter(alerts),
+                              [this](const Alert& alert) { return is_misnamed(alert, *view_.table); });
+  return alerts;
 }
 
 std::vector<KeyRate> Detector::busiest(std::size_t count, Time now) const {
-  const std::scoped_lock held(mutex_);
+  const Held held(*this);
   const std::span keys = std::span(view_.survey.busiest).first(std::min(count, view_.survey.busiest.size()));
   return now < view_.survey_expires ? std::vector(keys.begin(), keys.end()) : std::vector<KeyRate>{};
 }
@@ -232,12 +320,12 @@ std::vector<RecordedPeak> Detector::peaks(Time now) const {
 }
 
 DetectorStats Detector::stats() const {
-  const std::scoped_lock held(mutex_);
-  return {meter_ ? meter_->stats() : RateMeterStats{}, view_.started, view_.alerts.active.size()};
+  const Held held(*this);
+  return {meter_ ? meter_->stats() : RateMeterStats{}, book_.started(), book_.size()};
 }
 
 void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& name, const Coarseness& of_inputs) const {
-  const std::scoped_lock held(mutex_);
+  const Held held(*this);
   const DetectorStats counts = stats();
   const Coarseness coarseness = view_.outlook.coarseness(now);
   const std::uint32_t sampling = coarseness.sampling;
@@ -268,16 +356,16 @@ void Detector::add_status(NodeStatus& status, Time now, const Outlook::Namer& na
                   "A meter has other prefixes than this node for some busy keys, so those are not flagged here. This "
                   "ends once both have read the witnesses' list; restart any that the witnesses refuse.");
   }
-  if (view_.bar > 1) {
+  if (book_.bar() > 1) {
     status.weaken("too_many_alerts",
                   "There are as many alerts as can be kept, so only the larger floods get one. Raise the limits if "
                   "this is ordinary traffic.",
-                  excess(*view_.table, view_.bar));
+                  excess(*view_.table, book_.bar()));
   }
 }
 
 std::vector<Lapse> Detector::lapses(const NodeStatus& status, Time now) {
-  const std::scoped_lock held(mutex_);
+  const Held held(*this);
   view_.lapses.note(status, now);
   return view_.lapses.list(now);
 }

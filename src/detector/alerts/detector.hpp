@@ -1,6 +1,7 @@
 // Flags keys whose network-wide rate passes a limit.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -13,11 +14,13 @@
 
 #include "detector/alerts/alert.hpp"
 #include "detector/alerts/alert_book.hpp"
-#include "detector/alerts/alert_view.hpp"
+#include "detector/alerts/flags.hpp"
+#include "detector/alerts/keeper.hpp"
 #include "detector/alerts/lapses.hpp"
 #include "detector/alerts/outlook.hpp"
 #include "detector/alerts/peak_book.hpp"
 #include "detector/alerts/rule_table.hpp"
+#include "protocol/base/handoff.hpp"
 #include "protocol/base/handover.hpp"
 #include "tallycast/aggregator.hpp"
 #include "tallycast/rates.hpp"
@@ -52,7 +55,7 @@ struct DetectorOptions {
   /// Called at the instant that an alert starts, and again when it ends, as Replica::listen describes.
   /// It must be short, and must not throw, or call the node.
   std::function<void(const Alert&)> on_alert;
-  /// Called a little later with each alert that has started, changed or ended, and never during Detector::hold.
+  /// Called a little later with each alert that has started, grown or ended, and never during Detector::hold.
   std::function<void(const Alert&)> on_shown;
   /// At an aggregator: gets each of the meter's reports, for Aggregator::send_rates.
   RateCallback on_report;
@@ -73,7 +76,8 @@ struct DetectorStats : RateMeterStats {
 };
 
 /// Judges reports of rates by its own rules. They come from a meter of its own, or from the aggregators.
-/// One thread gives it reports, and never waits. Any thread may call the other methods, which use a view of its state.
+/// One thread gives it reports, and never waits. That one raises the flags. It also keeps the book of alerts while they
+/// are few, and otherwise leaves that to a keeper. Any thread may call the other methods, which read the book.
 class Detector final {
  public:
   /// Throws Error for a bad window or rule.
@@ -85,19 +89,22 @@ class Detector final {
   ~Detector() = default;
 
   /// Call one of these before the node starts. The detector must live until it has stopped.
+  /// This one starts a thread as the keeper.
   void attach(Replica& replica);
   /// Every replica waits for an aggregator's meter, so its own alerts are kept on its first thread.
   void attach(Aggregator& aggregator);
-  /// Keeps the view as it is, over several calls. It holds up no flag.
+  /// Keeps the book as it is, over several calls. It holds up no flag.
   auto hold(const auto& work) const {
-    const std::scoped_lock held(mutex_);
+    const Held held(*this);
     return work();
   }
   /// For those that drive it without a node. Null unless it meters.
   [[nodiscard]] RateMeter* meter() { return meter_ ? &*meter_ : nullptr; }
   void on_rates(const RateReport& report, Time now);
-  /// Makes the view agree with the calls of `on_alert` so far. No report may be given meanwhile.
-  void catch_up();
+  /// Call it before the first report. `wake` then has a keeper call catch_up(), and must not wait.
+  void set_keeper(std::function<void(bool is_urgent)> wake) { wake_keeper_ = std::move(wake); }
+  /// Makes the book agree with the calls of `on_alert` so far.
+  void catch_up() const;
   /// Whether `on_proof` is called. Proofs are half of the reports on hosts, and only an actor needs them.
   void set_takes_proofs(bool takes) { book_.set_takes_proofs(takes); }
 
@@ -138,43 +145,68 @@ class Detector final {
   std::vector<Lapse> lapses(const NodeStatus& status, Time now);
 
  private:
+  /// A reader's lock. Where there is a keeper, a reader does not wait for that one's next turn.
+  class Held {
+   public:
+    explicit Held(const Detector& detector);
+    Held(const Held&) = delete;
+    Held& operator=(const Held&) = delete;
+    ~Held() { --*depth_; }
+
+   private:
+    std::scoped_lock<std::recursive_mutex> lock_;
+    unsigned* depth_;
+  };
   struct View {
+    /// The newest, which the book may have yet to follow.
     std::shared_ptr<const RuleTable> table;
     Outlook outlook;
     Lapses lapses;
-    AlertView alerts;
     PeakBook peaks;
     RateSurvey survey;
     Time survey_expires = Time::min();
     /// Until then it says that a meter has another name for some key.
     Time misnamed_until = Time::min();
-    std::uint64_t started = 0;
-    double bar = 1;
     /// From the first report under rules that have targets.
     std::optional<Outlook> of_targets;
   };
-  /// A report that the view has yet to take.
-  struct Unshown {
-    RateReport report;
-    Time now;
-    Judgment judgment;
-  };
 
+  /// These three are for the thread that gives reports.
+  void follow(std::shared_ptr<const RuleTable>& table, Time now);
+  void leave(const RateReport& report, const Judgment& judgment, Time now);
+  void tell_news(Time now);
+  /// The others need the lock.
+  void enter(const RateReport& report, const Judgment& judgment, Time now);
+  void pass_news();
   void show(const RateReport& report, Time now, const Judgment& judgment);
   void show_targets(const RateReport& report, Time now, const Judgment& judgment);
 
   std::uint32_t variable_;
-  std::function<void(const Alert&)> on_shown_;
   /// Gets the reports of its own meter.
   RateCallback take_own_ = std::bind_front(&Detector::on_rates, this);
-  /// These three belong to the thread that gives reports.
+  std::function<void(bool)> wake_keeper_;
+  /// These four belong to the thread that gives reports.
   std::shared_ptr<const RuleTable> table_;
-  AlertBook book_;
-  std::vector<Unshown> unshown_;
+  Flags flags_;
+  Time latest_;
+  std::vector<Ending> endings_;
   Replacement<std::shared_ptr<const RuleTable>> next_table_;
-  /// That thread only tries this lock. While another has it, what the view lacks is kept for the next report.
+  /// What that thread has left for whoever next keeps the book, and about how many peaks that holds.
+  mutable Handoff backlog_;
+  std::atomic<std::size_t> waiting_ = 0;
+  /// The other way.
+  Handoff news_;
+  /// That thread only tries this lock.
   mutable std::recursive_mutex mutex_;
+  /// How many times the reader that has it has taken it.
+  mutable unsigned depth_ = 0;
+  AlertBook book_;
+  std::shared_ptr<const RuleTable> book_table_;
+  /// Earlier rules, so that the thread that gives reports never has to free them.
+  std::vector<std::shared_ptr<const RuleTable>> retired_;
   View view_;
+  /// It must end before all that it keeps, and after the meter, which wakes it.
+  std::optional<Keeper> keeper_;
   std::optional<RateMeter> meter_;
   /// A part of that.
   TargetMeter* targets_ = nullptr;

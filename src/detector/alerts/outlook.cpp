@@ -148,7 +148,7 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
 }  // namespace
 
 void Outlook::note(const RateReport& report, const Judgment& judgment, const RuleTable& rules, Time now) {
-  hole_ = judgment.too_old ? now : hole_;
+  hole_ = judgment.missed ? now : hole_;
   if (!report.coverage) {
     return;
   }

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "detector/alerts/alert_book.hpp"
+#include "detector/alerts/flags.hpp"
 #include "detector/alerts/rule_table.hpp"
 #include "detector/alerts/sure_rate.hpp"
 #include "tallycast/node.hpp"

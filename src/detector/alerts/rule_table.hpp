@@ -28,6 +28,11 @@ class RuleTable {
   [[nodiscard]] const Rule& rule(Subject subject, const RateTarget& target = {}) const;
   /// By either of its ids. Null if there is none.
   [[nodiscard]] const TargetRule* target_rule(std::uint32_t id) const;
+  /// The rule whose bans the target's rate proves, if it is measured only for that.
+  [[nodiscard]] const TargetRule* proved_rule(const RateTarget& target) const {
+    const TargetRule* const own = target ? target_rule(target.limit) : nullptr;
+    return own != nullptr && own->proof_id == target.limit ? own : nullptr;
+  }
   [[nodiscard]] std::vector<TargetLimit> target_limits() const;
   /// What the reports on targets are compared with. Null if there are no such rules.
   [[nodiscard]] const RuleTable* of_targets() const { return of_targets_.get(); }

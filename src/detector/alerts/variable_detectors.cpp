@@ -16,7 +16,7 @@ void VariableDetectors::follow(Host& host, const FileRules& all, DetectorOptions
       continue;
     }
     options.variable = variable;
-    options.clock = Clock::now;
+    options.clock = roughly_now;
     options.rules = rules;
     options.on_alert = listeners_ ? listeners_(variable) : nullptr;
     auto made = std::make_unique<Detector>(options);

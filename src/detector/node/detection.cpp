@@ -46,7 +46,7 @@ Detection::Detection(Configuration first, const Roster& roster, Host host)
                                      .survey = true,
                                      .reserved_tracks = kReservedTracks,
                                      .on_shown = [this](const detect::Alert& alert) { floods_.note(alert); },
-                                     .clock = Clock::now,
+                                     .clock = detect::roughly_now,
                                      .holds_back =
                                          [this](const RatePeak& peak, Time now) {
                                            return transition_.is_recent(now) && transition_.holds_back(peak, now);

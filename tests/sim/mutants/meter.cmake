@@ -11,9 +11,9 @@ mutant(gap_keeps_sure_rate NoRateIsCalledSureAfterAGapThatHidAFlood P9 ../detect
 mutant(short_stop_unreported AStopOf25MsDuringAFloodIsReported P9 fast/meter/reception.cpp "kLateTick = 25ms" "kLateTick = 1s")
 mutant(blind_start_unreported ANodeThatStartsWithNoWitnessSaysThatItIsBlind P9 fast/lane/lane.cpp
        "status.weaknesses.push_back({\"not_ready\"});" "")
-mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/alerts/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+mutant(old_rates_flag RatesThatWereHeldUpRaiseNoLateFlag P8 ../detector/alerts/flags.cpp "is_flood && is_news(peak, now)" "is_flood")
 edit(old_rates_flag fast/lane/lane.cpp "now - *dated > timers::kTooOld" "false")
-mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/alerts/alert_book.cpp "is_over && is_news(peak, now)" "is_over")
+mutant(backlog_is_metered AMeterNeverWorksThroughABacklog P8 ../detector/alerts/flags.cpp "is_flood && is_news(peak, now)" "is_flood")
 edit(backlog_is_metered fast/meter/reception.cpp "age + error <= timers::kTooOld &&" "")
 mutant(any_queue_is_path AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/signal/peer_clock.cpp "kLongestPath = 300ms" "kLongestPath = 1h")
 mutant(rates_trust_clock AStandingQueueToANewNodeRaisesNoLateFlag P8 fast/lane/lane.cpp "peak.at - common.error" "peak.at")

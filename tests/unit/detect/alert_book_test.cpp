@@ -1,9 +1,8 @@
 // What an alert adds up from the lists of several meters.
-#include "detector/alerts/alert_book.hpp"
-
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "detector/alerts/detector.hpp"
 #include "protocol/fast/signal/target.hpp"
 
 namespace tallycast::detect {
@@ -34,15 +33,14 @@ class MeteredAlert : public testing::Test {
           .passed = {now - kBetweenLists, now, 0, per_s * std::chrono::duration<double>(kBetweenLists).count()}};
       for (const std::uint16_t source : sources) {
         const Time made = now + 30ms * source;
-        book.judge({.source = source, .peaks = {peak}, .coverage = RateCoverage{.made = made}}, rules, made);
+        detector.on_rates({.source = source, .peaks = {peak}, .coverage = RateCoverage{.made = made}}, made);
       }
     }
   }
 
-  const Alert& alert() { return book.changes().back(); }
+  Alert alert() { return detector.active_alerts().at(0); }
 
-  RuleTable rules{{.fallback = {.limit = kPacketLimit.rate}}, kPacketLimit.window};
-  AlertBook book{16, nullptr};
+  Detector detector{{.rules = {.fallback = {.limit = kPacketLimit.rate}}, .meters = false}};
   Time now = kZero;
 };
 
@@ -98,12 +96,12 @@ struct ListedHost {
     RatePeak peak{.limit = {kHostLimit, window}, .rate = rate, .proven = rate, .at = at, .last_over = at, .samples = 1};
     peak.target = {.high = 1, .limit = id, .length = 64, .is_ipv6 = true};
     peak.subject = subject_of(peak.target);
-    book.judge({.peaks = {peak}}, rules, at);
+    detector.on_rates({.peaks = {peak}}, at);
   }
 
-  RuleTable rules{of_hosts(), 20ms};
   std::optional<HostProof> proof;
-  AlertBook book{16, nullptr, [this](const Alert& alert) { proof = alert.proof(); }};
+  Detector detector{
+      {.rules = of_hosts(), .meters = false, .on_proof = [this](const Alert& alert) { proof = alert.proof(); }}};
 };
 
 // After 27 s at 0.98 times its limit, the host gets 50 times the limit for 20 ms, and 1.05 times for 3 s. Those two are
@@ -121,20 +119,19 @@ TEST(AlertBook, AFullListEndsTheAlertOfAFloodThatItWouldStillShow) {
     Rules general;
     general.fallback.limit = kPacketLimit.rate;
     general.fallback.hold = 200ms;
-    const RuleTable rules{general, kPacketLimit.window};
-    AlertBook book(16, nullptr);
+    Detector detector({.rules = general, .meters = false});
     const Rate rate = kPacketLimit.rate * 8;
     const RatePeak peak{
         .subject = subject_of(Key{7}), .limit = kPacketLimit, .rate = rate, .proven = rate, .at = kZero, .samples = 1};
-    book.judge({.peaks = {peak}}, rules, kZero);
+    detector.on_rates({.peaks = {peak}}, kZero);
     for (Time now = kZero + kBetweenLists; now < kZero + 10s; now += kBetweenLists) {
       RateCoverage coverage{.made = now};
       coverage.since = now - kBetweenLists;
       coverage.current_to = now;
       coverage.floor = floor;
-      book.judge({.coverage = coverage}, rules, now);
+      detector.on_rates({.coverage = coverage}, now);
     }
-    return !book.changes().at(book.changes().size() - 1).active();
+    return detector.ended_alerts().size() == 1;
   };
   EXPECT_TRUE(ends_under(kRateFloor));
   EXPECT_TRUE(ends_under(2));

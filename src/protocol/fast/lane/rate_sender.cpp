@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "protocol/fast/rates/frames.hpp"
@@ -19,19 +20,21 @@ constexpr std::uint64_t kNameLastsUs = 250'000;
 
 double size_of(const RatePeak& peak) { return share_of(peak.proven, peak.limit.rate); }
 
-/// Those that will be repeated come first, largest first. The others go by subject, as a replica's alerts lie. Each
-/// meter begins those at another place, so that a replica gets all of a carpet before it has to read any copies.
+/// Those that will be repeated come first, largest first. The others go by their times and subjects, which packs them.
+/// Each meter begins those at another place, so that a replica gets all of a carpet before it has to read any copies.
 void put_in_order(std::vector<RatePeak>& peaks, std::ptrdiff_t meter, std::ptrdiff_t meters) {
   struct Ranked {
     double size;
-    Subject subject;
+    std::tuple<std::optional<Time>, Time, Subject> place;
     RatePeak* peak;
   };
   std::vector<Ranked> ranked(peaks.size());
-  std::ranges::transform(peaks, ranked.begin(), [](RatePeak& one) { return Ranked{size_of(one), one.subject, &one}; });
+  std::ranges::transform(peaks, ranked.begin(), [](RatePeak& one) {
+    return Ranked{size_of(one), {one.last_over, one.at, one.subject}, &one};
+  });
   const auto others = ranked.begin() + std::min<std::ptrdiff_t>(std::ssize(ranked), kMostRepeated);
   std::ranges::partial_sort(ranked, others, std::greater<>(), &Ranked::size);
-  std::ranges::sort(others, ranked.end(), {}, &Ranked::subject);
+  std::ranges::sort(others, ranked.end(), {}, &Ranked::place);
   std::rotate(others, others + ((ranked.end() - others) * meter / std::max(meters, meter + 1)), ranked.end());
   std::vector<RatePeak> ordered;
   ordered.reserve(peaks.size());

@@ -66,7 +66,7 @@ class RateSender {
   std::map<std::uint32_t, Rises> rises_;
   /// A lone flood goes at once, and in a storm the pause lets floods share frames.
   Queue news_{.burst = 32, .pause = std::chrono::microseconds(500)};
-  Queue lists_{.burst = 8, .pause = std::chrono::milliseconds(2)};
+  Queue lists_{.burst = 16, .pause = std::chrono::milliseconds(2)};
   Time repeat_due_ = kNever;
   std::size_t lists_made_ = 0;
 };

@@ -6,6 +6,15 @@
 #include "protocol/fast/meter/suspects.hpp"
 
 namespace tallycast::rates {
+namespace {
+
+/// In a long list, a key is given in full in one of this many.
+constexpr std::uint64_t kListsOfTurns = 4;
+/// Up to so many go out of turn, because they are new or have grown by this factor.
+constexpr std::size_t kMostNews = 64;
+constexpr float kGrowth = 1.125F;
+
+}  // namespace
 
 void Strain::include(const Strain& other) {
   floor = std::max(floor, other.floor);
@@ -28,7 +37,7 @@ void Listing::add(Listed& listed, const RatePeak& peak, unsigned min_samples) co
   const auto share = static_cast<float>(share_of(peak.proven, peak.limit.rate));
   if (peak.limit != listed.peak.limit || peak.subject != listed.peak.subject) {
     listed.peak = peak;
-    listed.share = listed.level = 0;
+    listed.share = listed.level = listed.told = 0;
   }
   if (peak.samples >= min_samples && listed.peak.samples < min_samples) {
     listed.peak.proven = {};
@@ -68,13 +77,27 @@ void Listing::add_ingresses(Listed& listed, const std::vector<IngressShare>& ing
   }
 }
 
-void Listing::close(std::span<Listing* const> sectors, Time made, RateReport& report) {
+void Listing::put_news_first(const Entries& all, std::uint64_t list) {
+  std::vector<std::pair<float, std::size_t>> news;
+  for (std::size_t nth = 0; nth < all.size(); ++nth) {
+    if (const Listed& listed = *all[nth].second; listed.level > kGrowth * listed.told) {
+      // Of a carpet that is new, a list can hold little. What has come since goes before it.
+      news.emplace_back(listed.turn == 0 ? kGrowth * listed.level : listed.level, nth);
+    }
+  }
+  const auto last = news.begin() + static_cast<std::ptrdiff_t>(std::min(news.size(), kMostNews));
+  std::ranges::nth_element(news, last, std::greater<>());
+  std::for_each(news.begin(), last, [&](const auto& one) { all[one.second].second->turn = list; });
+}
+
+void Listing::close(std::span<Listing* const> sectors, Time made, bool take_turns, RateReport& report) {
   RateCoverage coverage{
       .floor = 0, .since = kLongAgo, .made = made, .peaks_since = kLongAgo, .running_since = kLongAgo};
-  std::vector<std::pair<Subject, Listed*>> all;
+  Entries all;
   for (Listing* const sector : sectors) {
     absl::erase_if(sector->listed_, [sector, made](const auto& entry) {
-      return sector->lists_ - entry.second.last_list >= kListsKept && made > entry.second.kept_until;
+      const Listed& listed = entry.second;
+      return sector->lists_ - listed.last_list >= kListsKept && made > listed.kept_until && listed.peak.rate == Rate{};
     });
     for (auto& [subject, listed] : sector->listed_) {
       all.emplace_back(subject, &listed);
@@ -82,16 +105,37 @@ void Listing::close(std::span<Listing* const> sectors, Time made, RateReport& re
     sector->end_span(coverage);
   }
   std::ranges::sort(all, {}, &std::pair<Subject, Listed*>::first);
-  report.peaks.reserve(all.size());
-  for (const auto& [subject, listed] : all) {
-    RatePeak& peak = report.peaks.emplace_back(std::move(listed->peak));
-    peak.passed = peak.last_over ? peak.passed : DatedSum{};
-    listed->peak = {.subject = subject,
-                    .limit = peak.limit,
-                    .at = peak.at,
-                    .last_over = peak.last_over,
-                    .calm_from = peak.calm_from};
+  const bool is_long = take_turns && all.size() > kLongList;
+  const std::uint64_t list = sectors.front()->lists_;
+  // Meters close their lists at different moments, so they give a key its turns apart.
+  const auto salt = static_cast<std::uint64_t>(made.time_since_epoch() / std::chrono::microseconds(1));
+  if (is_long) {
+    put_news_first(all, list);
+    report.brief.reserve(all.size());
+  }
+  report.peaks.reserve(is_long ? kMostNews + (all.size() / kListsOfTurns) : all.size());
+  for (std::size_t nth = 0; const auto& [subject, listed] : all) {
+    RatePeak& peak = listed->peak;
+    listed->turn = listed->turn != 0 ? listed->turn : list + ((salt + nth++) % kListsOfTurns);
+    if (const std::optional<Key> key = key_of(subject);
+        is_long && key && (list < listed->turn || peak.rate == Rate{})) {
+      report.brief.push_back({*key, listed->over_until > made, peak.last_over.value_or(Time::min()),
+                              calm_from(peak).value_or(Time::min())});
+      // Its peak takes the date of any later window over the limit, so that it can still start an alert.
+      listed->share = std::min(listed->share, 1.0F);
+      continue;
+    }
+    RatePeak& given = report.peaks.emplace_back(std::move(peak));
+    given.passed = given.last_over ? given.passed : DatedSum{};
+    peak = {.subject = subject,
+            .limit = given.limit,
+            .at = given.at,
+            .last_over = given.last_over,
+            .calm_from = given.calm_from};
     listed->share = listed->described = 0;
+    listed->told = listed->level;
+    // Those that were given together in a short list must not all have their turns together in a long one.
+    listed->turn = is_long ? list + kListsOfTurns : 0;
   }
   report.coverage = std::move(coverage);
 }

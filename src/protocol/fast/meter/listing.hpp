@@ -39,6 +39,9 @@ class Listing {
     /// Its highest share of the limit since the last list, and since it was first listed.
     float share = 0;
     float level = 0;
+    /// Its level when a list last gave it in full, and the list from which its next turn is due, if it has one yet.
+    float told = 0;
+    std::uint64_t turn = 0;
     /// A window after it was last busy. Until then that traffic is in the latest window.
     Time kept_until = kLongAgo;
     RatePeak peak;
@@ -50,6 +53,9 @@ class Listing {
     /// They span the longest paths between regions.
     std::array<std::pair<std::int64_t, Amount>, 10> counted{};
   };
+
+  /// Every replica reads every list of every meter, so one with more subjects than this is rarer, and in part brief.
+  static constexpr std::size_t kLongList = 1024;
 
   /// Touches the memory for this many subjects now.
   explicit Listing(std::size_t reserved);
@@ -66,8 +72,8 @@ class Listing {
   void restart(Time complete_from) { complete_from_ = std::max(complete_from_, complete_from); }
 
   /// Fills in the report's peaks and coverage from all sectors, and starts the next list. All warm cells were reviewed
-  /// at `made` or later.
-  static void close(std::span<Listing* const> sectors, Time made, RateReport& report);
+  /// at `made` or later. If they may `take_turns`, most keys of a long list are brief.
+  static void close(std::span<Listing* const> sectors, Time made, bool take_turns, RateReport& report);
 
  private:
   static constexpr std::size_t kListsKept = 5;
@@ -78,6 +84,10 @@ class Listing {
     Strain strain;
   };
 
+  using Entries = std::vector<std::pair<Subject, Listed*>>;
+
+  /// Gives the largest of the new and the grown their turn in the list with this number.
+  static void put_news_first(const Entries& all, std::uint64_t list);
   /// Narrows the coverage to what holds for this one too, and starts the next span.
   void end_span(RateCoverage& coverage);
 

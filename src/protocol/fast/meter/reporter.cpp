@@ -17,8 +17,8 @@ constexpr float kMostLossAllowedFor = 0.3F;
 constexpr int kGapsOfSamples = 20;
 constexpr Duration kLongestGapOfSamples = 10s;
 /// Keeps long lists to about 6 Mbit/s.
-constexpr Duration kListTimeOfSubject = 50us;
-/// A target takes nearly three times the bytes of a key, and the replicas do more with each.
+constexpr Duration kListTimeOfSubject = 20us;
+/// Bans rest on the lists of targets, so those take no turns, and the whole list is rarer.
 constexpr Duration kListTimeOfTarget = 400us;
 constexpr Duration kRarestList = 750ms;
 
@@ -97,14 +97,16 @@ float Reporter::begin_round(Reception::Review review, Time now) {
 }
 
 void Reporter::end_round(Time now) {
-  const Duration for_one = options_->variable == kTargetStream ? kListTimeOfTarget : kListTimeOfSubject;
-  const Duration for_size = std::min(for_one * static_cast<std::int64_t>(listed()), kRarestList);
+  const bool is_of_keys = options_->variable != kTargetStream;
+  const Duration for_one = is_of_keys ? kListTimeOfSubject : kListTimeOfTarget;
+  const Duration if_long = listed() > Listing::kLongList ? 2 * options_->list_every : Duration{};
+  const Duration for_size = std::min(std::max(for_one * static_cast<std::int64_t>(listed()), if_long), kRarestList);
   if (round_began_ - last_list_ < std::max(options_->list_every, for_size)) {
     return;
   }
   last_list_ = round_began_;
   RateReport report = blank_report(now);
-  Listing::close(listings_, round_began_, report);
+  Listing::close(listings_, round_began_, is_of_keys, report);
   if (report.coverage) {
     report.coverage->current_to = review_.current_to;
     report.coverage->health = review_.health;

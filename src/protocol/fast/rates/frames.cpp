@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <tuple>
 #include <type_traits>
 #include <utility>
 
@@ -17,14 +18,24 @@ using std::chrono::microseconds;
 
 constexpr std::size_t kMostPartBytes = kLeastMaxBody - RatesFrame::kFixedBytes;
 constexpr std::size_t kMostIngresses = 5;
-constexpr std::size_t kLeastPeakBytes = 25;
+constexpr std::size_t kUsualRiseBytes = 11;
+constexpr std::size_t kUsualListedBytes = 18;
+constexpr std::size_t kUsualBriefBytes = 4;
 /// In a key of a survey: its name follows.
 constexpr std::uint32_t kNamed = 1U << 31U;
+
+/// The peaks of a carpet differ little, so each of these fields is sent as a step from the last in its part.
+struct Steps {
+  std::uint64_t subject = 0;
+  std::uint64_t at = 0;
+  std::uint64_t last_over = 0;
+};
+using Step = std::uint64_t Steps::*;
 
 /// The two directions of each kind of field. The layout below is written once for both.
 class Out {
  public:
-  Out(Buffer& out, Time made) : write_(out), made_(made) {}
+  Out(Buffer& out, Time made) : out_(&out), write_(out), made_(made) {}
 
   void whole(const auto& value) { write_(value); }
   void subject(Subject value) { write_(U48(value)); }
@@ -42,22 +53,44 @@ class Out {
     write_(static_cast<std::uint32_t>(std::clamp<std::int64_t>(value / microseconds(1), 0, UINT32_MAX)));
   }
   /// A list may be complete only from some time after it was made.
-  void time(Time value) {
-    write_(
-        static_cast<std::int32_t>(std::clamp<std::int64_t>((made_ - value) / microseconds(1), INT32_MIN, INT32_MAX)));
-  }
+  void time(Time value) { write_(age_of(value)); }
+  void time(Time value, Step last) { step(age_of(value), last); }
+  void next_subject(Subject value) { step(raw(value), &Steps::subject); }
+  /// Up to eight of these share a byte, which stands where the first does.
   bool present(bool is_there) {
-    write_(is_there);
+    if (flags_used_ % 8 == 0) {
+      flags_at_ = out_->size();
+      out_->push_back(0);
+    }
+    (*out_)[flags_at_] |= static_cast<unsigned>(is_there) << (flags_used_++ % 8);
     return is_there;
   }
+  void new_flags() { flags_used_ = 0; }
   auto list(const auto& items, std::size_t most) {
     write_(static_cast<std::uint8_t>(std::min(items.size(), most)));
     return std::span(items).first(std::min(items.size(), most));
   }
 
  private:
+  [[nodiscard]] std::int32_t age_of(Time value) const {
+    return static_cast<std::int32_t>(std::clamp<std::int64_t>((made_ - value) / microseconds(1), INT32_MIN, INT32_MAX));
+  }
+  /// Seven bits a byte, lowest first, with the sign in the lowest of all.
+  void step(std::uint64_t value, Step last) {
+    const std::uint64_t difference = value - std::exchange(steps_.*last, value);
+    std::uint64_t rest = (difference << 1U) ^ (0 - (difference >> 63U));
+    for (; rest >= 128; rest /= 128) {
+      out_->push_back(128 + (rest % 128));
+    }
+    out_->push_back(rest);
+  }
+
+  Buffer* out_;
   Writer write_;
   Time made_;
+  Steps steps_;
+  std::size_t flags_at_ = 0;
+  unsigned flags_used_ = 0;
 };
 
 class In {
@@ -85,7 +118,16 @@ class In {
   }
   void span(Duration& value) { value = microseconds(take<std::uint32_t>()); }
   void time(Time& value) { value = made_ - microseconds(take<std::int32_t>()); }
-  bool present(bool /*is_there*/) { return take<std::uint8_t>() != 0; }
+  void time(Time& value, Step last) { value = made_ - microseconds(static_cast<std::int32_t>(step(last))); }
+  void next_subject(Subject& value) {
+    value = Subject{step(&Steps::subject)};
+    ok_ = ok_ && value <= kLastTarget;
+  }
+  bool present(bool /*is_there*/) {
+    flags_ = flags_used_++ % 8 == 0 ? take<std::uint8_t>() : flags_ / 2;
+    return flags_ % 2 != 0;
+  }
+  void new_flags() { flags_used_ = 0; }
   auto list(auto& items, std::size_t most) {
     const std::size_t size = take<std::uint8_t>();
     ok_ = ok_ && size <= most;
@@ -103,6 +145,14 @@ class In {
     read_(value);
     return value;
   }
+  std::uint64_t step(Step last) {
+    std::uint64_t coded = 0;
+    for (unsigned shift = 0, byte = 128; byte >= 128 && shift < 64; shift += 7) {
+      byte = take<std::uint8_t>();
+      coded |= std::uint64_t{byte % 128} << shift;
+    }
+    return steps_.*last += (coded >> 1U) ^ (0 - (coded % 2));
+  }
   double checked(double value) {
     ok_ = ok_ && std::isfinite(value) && value >= 0;
     return value;
@@ -110,6 +160,9 @@ class In {
 
   Reader read_;
   Time made_;
+  Steps steps_;
+  unsigned flags_ = 0;
+  unsigned flags_used_ = 0;
   bool ok_ = true;
 };
 
@@ -122,7 +175,7 @@ void optional_field(auto& io, auto& field, const auto& fields) {
   }
 }
 
-/// Takes one byte when it is the same as `usual`.
+/// Takes one bit when it is the same as `usual`.
 void usual_field(auto& io, auto& field, const auto& usual, const auto& fields) {
   if (io.present(field != usual)) {
     fields(io, field);
@@ -142,20 +195,37 @@ constexpr auto kLimitFields = [](auto& io, auto& limit) {
   io.window(limit.window);
 };
 
+void brief_fields(auto& io, auto& brief) {
+  constexpr bool kReads = !std::is_const_v<std::remove_reference_t<decltype(brief)>>;
+  Subject subject = subject_of(brief.key);
+  io.next_subject(subject);
+  const bool is_flood = io.present(brief.is_flood);
+  if (io.present(brief.last_over != Time::min())) {
+    io.time(brief.last_over, &Steps::last_over);
+  }
+  usual_field(io, brief.calm_from, brief.last_over, [](auto& same, auto& time) { same.time(time); });
+  if constexpr (kReads) {
+    brief.key = static_cast<Key>(raw(subject));
+    brief.is_flood = is_flood;
+  }
+}
+
 void peak_fields(auto& io, auto& peak, const RateLimit& general) {
-  io.subject(peak.subject);
+  io.next_subject(peak.subject);
   if (peak.subject >= kFirstTarget) {
     io.target(peak.target);
   }
   usual_field(io, peak.limit, general, kLimitFields);
-  kRateFields(io, peak.rate);
+  usual_field(io, peak.rate, Rate{}, kRateFields);
   usual_field(io, peak.proven, peak.rate, kRateFields);
-  io.time(peak.at);
-  optional_field(io, peak.last_over, [&](auto& time) { io.time(time); });
+  io.time(peak.at, &Steps::at);
+  optional_field(io, peak.last_over, [&](auto& time) { io.time(time, &Steps::last_over); });
   io.whole(peak.samples);
-  for (auto& ingress : io.list(peak.ingresses, kMostIngresses)) {
-    io.whole(ingress.replica);
-    io.share(ingress.share);
+  if (io.present(!peak.ingresses.empty())) {
+    for (auto& ingress : io.list(peak.ingresses, kMostIngresses)) {
+      io.whole(ingress.replica);
+      io.share(ingress.share);
+    }
   }
   if (io.present(peak.interval != Duration{} || peak.name != 0 || peak.calm_from)) {
     io.span(peak.interval);
@@ -168,6 +238,23 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
     io.single(peak.passed.bits);
     io.single(peak.passed.packets);
   }
+}
+
+/// Whether two peaks differ only in what rise_fields() has.
+bool is_like(const RatePeak& peak, const RatePeak& last) {
+  const auto is_bare = [](const RatePeak& one) {
+    return !one.target && one.proven == one.rate && one.ingresses.empty() && one.passed.empty();
+  };
+  const auto rest_of = [](const RatePeak& one) {
+    return std::tie(one.at, one.last_over, one.limit, one.samples, one.interval, one.name, one.calm_from);
+  };
+  return is_bare(peak) && is_bare(last) && rest_of(peak) == rest_of(last);
+}
+
+/// Every replica reads each rise of a carpet from every meter before it has flagged them all, so these are short.
+void rise_fields(auto& io, auto& peak) {
+  io.next_subject(peak.subject);
+  kRateFields(io, peak.rate);
 }
 
 void health_fields(auto& io, auto& health) {
@@ -243,27 +330,38 @@ std::vector<Buffer> encode(const RateReport& report, Time made) {
   }
   head.coverage = report.coverage;
   const std::size_t room = kMostPartBytes - encode_head(head).size();
-  Buffer peaks;
-  const auto finish_part = [&](std::size_t size, Subject last) {
+  std::span peaks(report.peaks);
+  std::span brief(report.brief);
+  Buffer items;
+  for (bool goes_on = report.coverage || !peaks.empty(); goes_on; items.clear()) {
+    Out out(items, made);
+    std::size_t size = 0;
+    Subject next{};
+    const RatePeak* last = nullptr;
+    while ((goes_on = !peaks.empty() || !brief.empty())) {
+      const bool is_brief = peaks.empty() || (!brief.empty() && subject_of(brief.front().key) < peaks.front().subject);
+      next = is_brief ? subject_of(brief.front().key) : peaks.front().subject;
+      out.new_flags();
+      if (!out.present(is_brief || (last != nullptr && is_like(peaks.front(), *last)))) {
+        peak_fields(out, peaks.front(), report.limit);
+      } else {
+        out.present(is_brief) ? brief_fields(out, brief.front()) : rise_fields(out, peaks.front());
+      }
+      if (items.size() > room && size > 0) {
+        break;
+      }
+      size = items.size();
+      last = is_brief ? last : &peaks.front();
+      brief = brief.subspan(is_brief ? 1 : 0);
+      peaks = peaks.subspan(is_brief ? 0 : 1);
+    }
+    if (head.coverage && report.coverage) {
+      head.coverage->last = goes_on ? Subject{raw(next) - 1} : report.coverage->last;
+    }
+    Writer(parts.emplace_back(encode_head(head))).append(std::span(items).first(size));
     if (head.coverage) {
-      head.coverage->last = last;
+      head.coverage->first = next;
     }
-    Writer(parts.emplace_back(encode_head(head))).append(std::span(peaks).first(size));
-    peaks.erase(peaks.begin(), peaks.begin() + static_cast<std::ptrdiff_t>(size));
-    if (head.coverage) {
-      head.coverage->first = Subject{raw(last) + 1};
-    }
-  };
-  for (const RatePeak& peak : report.peaks) {
-    const std::size_t before = peaks.size();
-    Out out(peaks, made);
-    peak_fields(out, peak, report.limit);
-    if (peaks.size() > room) {
-      finish_part(before, Subject{raw(peak.subject) - 1});
-    }
-  }
-  if (report.coverage || !peaks.empty()) {
-    finish_part(peaks.size(), report.coverage ? report.coverage->last : kLastSubject);
   }
   return parts;
 }
@@ -272,11 +370,25 @@ std::optional<RateReport> decode(Bytes part, Time made) {
   RateReport report;
   In in(part, made);
   head_fields(in, report);
-  report.peaks.reserve(in.left() / kLeastPeakBytes);
+  report.peaks.reserve(in.left() / (report.coverage ? kUsualListedBytes : kUsualRiseBytes));
   while (in.ok() && in.left() > 0) {
-    peak_fields(in, report.peaks.emplace_back(), report.limit);
+    in.new_flags();
+    if (!in.present(false)) {
+      peak_fields(in, report.peaks.emplace_back(), report.limit);
+    } else if (in.present(false)) {
+      report.brief.reserve(report.brief.empty() ? 1 + (in.left() / kUsualBriefBytes) : 0);
+      brief_fields(in, report.brief.emplace_back());
+    } else if (report.peaks.empty()) {
+      return std::nullopt;
+    } else {
+      RatePeak& peak = report.peaks.emplace_back(report.peaks.back());
+      rise_fields(in, peak);
+      peak.proven = peak.rate;
+    }
   }
-  const bool is_sorted = !report.coverage || std::ranges::is_sorted(report.peaks, {}, &RatePeak::subject);
+  const bool is_sorted = report.coverage ? std::ranges::is_sorted(report.peaks, {}, &RatePeak::subject) &&
+                                               std::ranges::is_sorted(report.brief, {}, &BriefPeak::key)
+                                         : report.brief.empty();
   return in.ok() && is_sorted ? std::optional(std::move(report)) : std::nullopt;
 }
 
