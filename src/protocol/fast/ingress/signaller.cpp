@@ -247,7 +247,9 @@ void Signaller::end_tick(const Ways& ways, Time now) {
       if (frame_count_ < kMostSignalFrames && (variable.limits.has_any() || spare_frames-- > 0)) {
         signal_.variable = index;
         // Each variable that is still to come is left a frame.
-        encode(variable, entries, std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1));
+        const std::size_t frames = std::max(most_frames, frame_count_ + busy) - frame_count_ - (busy - 1);
+        // With no limit, huge counts are no flood, and their frames could crowd out those of one.
+        encode(variable, entries, variable.limits.has_any() ? frames : std::min(frames, kOrderedFrames));
       }
       --busy;
     }
