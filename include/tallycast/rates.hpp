@@ -225,6 +225,9 @@ struct SignalHealth {
   /// The traffic of these went unseen for long enough to delay a flag, or with gaps. `delay` is the longest such time.
   SomeReplicas late;
   Duration delay{};
+  /// By how much a tick was late at its ingress, and how long a signal waited at the meter, if either was over 15 ms.
+  Duration tick_delay{};
+  Duration backlog{};
   /// The longest time of which nothing has come from one of them.
   Duration longest_gap{};
   /// The clocks of these may be wrong by over 1 ms, and `clock_error` is the most.

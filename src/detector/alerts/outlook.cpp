@@ -34,6 +34,9 @@ constexpr double kHarmlessRegionalCuts = 0.02;
 constexpr double kLossOfWorstWindow = 2;
 constexpr double kBlindingLoss = 0.5;
 
+constexpr std::string_view kCheckWay =
+    "Check the links from the ingresses to the meters, and the load of the switches.";
+
 /// How far a meter's general limit is above this node's, if the meter measures all that this node's rules need.
 std::optional<Counts> gap(const RateLimit& metered, std::uint64_t digest, const RuleTable& rules) {
   const RateLimit own = rules.general();
@@ -61,6 +64,19 @@ std::string describe(std::uint64_t regions, const Outlook::Namer& name) {
 double harmless_shortfall(const RateCoverage& coverage) {
   const double most = coverage.reach > Duration{} ? kHarmlessRegionalCuts : 0;
   return kHarmlessShortfall + std::clamp(kHarmlessLoss - coverage.health.loss, 0.0, most);
+}
+
+/// Where the meter has seen signals wait for a core, or else what else may be the cause.
+std::string_view cause_or(const SignalHealth& health, std::string_view otherwise) {
+  if (health.tick_delay > Duration{} && health.backlog > Duration{}) {
+    return "Ticks are late at ingresses, and signals wait at the meters, so the hosts of both are short of processor "
+           "time.";
+  }
+  if (health.tick_delay > Duration{}) {
+    return "Ticks are late at ingresses, so their hosts are short of processor time.";
+  }
+  return health.backlog > Duration{} ? "Signals wait at the meters, so their hosts are short of processor time."
+                                     : otherwise;
 }
 
 /// Of losses and cuts it has only the harmless part, since the rest is reported.
@@ -107,14 +123,12 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
   }
   if (health.longest_gap > Duration{}) {
     status.weaken("late_signals",
-                  fmt::format("The signals of {} have gaps, in which a short flood of any size may be missed. Check "
-                              "their links, and the load of the switches and the meters.",
-                              describe(health.late, name)));
+                  fmt::format("The signals of {} have gaps, in which a short flood of any size may be missed. {}",
+                              describe(health.late, name), cause_or(health, kCheckWay)));
   } else if (health.late.count > 0 && health.delay + health.interval + kPromisedFlag > rules.rules().within) {
     status.weaken("late_signals",
-                  fmt::format("The signals of {} come late, so floods that enter there are flagged late. Check their "
-                              "links, their hosts' load, and that of the switches and the meters.",
-                              describe(health.late, name)),
+                  fmt::format("The signals of {} come late, so floods that enter there are flagged late. {}",
+                              describe(health.late, name), cause_or(health, kCheckWay)),
                   Counts{});
   }
   if (health.unsure.count > 0) {
@@ -127,20 +141,19 @@ void add_health(NodeStatus& status, const RateCoverage& coverage, const RuleTabl
                   excess(rules, sure * windows * kPromisedWindow / kShortestFlood * health.clock_error / 1ms));
   }
   if (health.loss > kHarmlessLoss) {
-    status.weaken(
-        "lost_signals",
-        fmt::format(
-            "Signals are being lost{}, so floods near the limit may not be flagged. Check the links, and the load "
-            "of the switches and the meters.",
-            health.lossy.count > 0 ? ", above all those of " + describe(health.lossy, name) : ""),
-        health.loss < kBlindingLoss
-            ? std::optional(excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / (1 - health.loss))))
-            : std::nullopt);
+    status.weaken("lost_signals",
+                  fmt::format("Signals are being lost{}, so floods near the limit may not be flagged. {}",
+                              health.lossy.count > 0 ? ", above all those of " + describe(health.lossy, name) : "",
+                              cause_or({.backlog = health.backlog}, kCheckWay)),
+                  health.loss < kBlindingLoss
+                      ? std::optional(excess(rules, 1 + (sure * kLossOfWorstWindow * health.loss / (1 - health.loss))))
+                      : std::nullopt);
   }
   if (coverage.shortfall > harmless_shortfall(coverage)) {
     status.weaken("cuts",
-                  "The limits are so low that signals leave out entries which matter, so floods near the limit may not "
-                  "be flagged. Larger floods still are.",
+                  fmt::format("Signals leave out entries which matter, so floods near the limit may not be flagged. "
+                              "Larger floods still are. {}",
+                              cause_or({.tick_delay = health.tick_delay}, "The limits are too low for this traffic.")),
                   excess(rules, 1 + coverage.shortfall));
   }
 }
@@ -265,7 +278,7 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
     } else {
       status.weaken("no_rates",
                     "No rates arrive here, so no flood is flagged. Check that a switch runs, and an aggregator if the "
-                    "cluster has them.");
+                    "cluster has them, and that their hosts and this one have processor time to spare.");
     }
     return;
   }
@@ -275,15 +288,17 @@ void Outlook::add_weaknesses(NodeStatus& status, const RuleTable& rules, const N
                   "flagged late or not at all. Give all nodes the same rules file, and reload.",
                   gap(source->limit, source->digest, rules));
   }
+  const SignalHealth& health = source->coverage.health;
   if (hole_ >= now - kPatience) {
     status.weaken("late_rates",
-                  "Rates have been lost, so a flood of any size may be missed here. Check that the aggregators keep "
-                  "running, this replica's link, and "
-                  "the load of the switches.");
+                  fmt::format("Rates have been lost, so a flood of any size may be missed here. {}",
+                              cause_or(health,
+                                       "Check this replica's link and its host's load, that the aggregators "
+                                       "keep running, and the load of the switches.")));
   } else if (std::max(source->late, rise_missed_) >= now - kPatience) {
     status.weaken("late_rates",
-                  "Rates come late, so floods are flagged late here. Check this replica's link and "
-                  "its host's load.",
+                  fmt::format("Rates come late, so floods are flagged late here. {}",
+                              cause_or(health, "Check this replica's link and its host's load.")),
                   Counts{});
   }
   add_health(status, source->coverage, rules, name);

@@ -1,4 +1,5 @@
 // Thousands of floods at once: what they cost a replica, and that nothing is lost for it.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
@@ -11,7 +12,10 @@
 namespace tallycast::detect {
 namespace {
 
+using testing::AllOf;
+using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 constexpr std::uint32_t kCarpetKeys = 2000;
 constexpr Network kTwoIngresses{.ingresses = 2};
@@ -234,6 +238,30 @@ TEST(Carpet, ThatMovesAndPulsesOverALossyLinkIsFlaggedHoweverLateTheBookIs) {
   }
   EXPECT_THAT(flagged(rigs[1]), IsEmpty());
   EXPECT_THAT(rigs[1].detector.active_alerts(), IsEmpty());
+}
+
+TEST(Carpet, TheStatusSaysWhereSignalsHaveWaited) {
+  const auto problems_of = [](Duration span, Duration on_the_way, Duration at_meter) {
+    Rig rig;
+    Time now = kStart;
+    for (std::uint64_t number = 1; rig.elapsed < 1s; rig.elapsed += span) {
+      const Time begin = kStart + rig.elapsed;
+      now = begin + span + on_the_way + at_meter;
+      const Tick tick{0, begin, begin + span, now, {{kVictim, {1000, 1}}}, {.share = 0.2F}};
+      signal_of(tick, 1, number++, [&](const Signal& signal) {
+        rig.meter.receive(signal, {.now = now, .common = rig.common, .waited = at_meter});
+      });
+      rig.meter.poll(now);
+    }
+    NodeStatus status{.ready = true};
+    rig.detector.add_status(status, now);
+    EXPECT_EQ(status.weaknesses.size(), 2U);
+    return fmt::format("{}", fmt::join(status.problems, " "));
+  };
+  EXPECT_THAT(problems_of(60ms, 0ms, 0ms),
+              AllOf(HasSubstr("late at ingresses"), Not(HasSubstr("switches")), Not(HasSubstr("too low"))));
+  EXPECT_THAT(problems_of(10ms, 0ms, 50ms), AllOf(HasSubstr("wait at the meters"), Not(HasSubstr("switches"))));
+  EXPECT_THAT(problems_of(10ms, 50ms, 0ms), AllOf(HasSubstr("switches"), Not(HasSubstr("processor"))));
 }
 
 TEST(Carpet, TheKeeperDoesTheWorkThatItIsWokenForAndEndsAtOnce) {

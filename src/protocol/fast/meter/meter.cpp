@@ -89,7 +89,7 @@ class RateMeter::State final : public SignalSink {
       }
     }
     surveys_.resize(options_.survey ? (exchange_ ? map.size() : 1) : 0);
-    reporter_.set_freshness_bound(cluster.tuning.freshness_bound);
+    reporter_.set_tuning(cluster.tuning);
     take_table(kLongAgo);
   }
 
@@ -106,6 +106,7 @@ class RateMeter::State final : public SignalSink {
       targets_.receive(signal, arrival);
       return;
     }
+    reporter_.note_waits(signal, arrival);
     if (!follow(arrival)) {
       return;
     }

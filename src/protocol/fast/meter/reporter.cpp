@@ -21,6 +21,8 @@ constexpr Duration kListTimeOfSubject = 20us;
 /// Bans rest on the lists of targets, so those take no turns, and the whole list is rarer.
 constexpr Duration kListTimeOfTarget = 400us;
 constexpr Duration kRarestList = 750ms;
+/// It is half of what a flag can spare.
+constexpr Duration kLongWait = timers::kLateSignal / 2;
 
 }  // namespace
 
@@ -37,6 +39,15 @@ std::size_t Reporter::listed() const {
     count += listing->subjects().size();
   }
   return count;
+}
+
+void Reporter::note_waits(const Signal& signal, const SignalArrival& arrival) {
+  if (const Duration delay = std::chrono::microseconds(signal.tick.span_us) - tick_; delay > kLongWait) {
+    tick_delay_.note(delay, arrival.now);
+  }
+  if (arrival.waited > kLongWait) {
+    backlog_.note(arrival.waited, arrival.now);
+  }
 }
 
 void Reporter::note_samples(const Piece& piece) {
@@ -110,6 +121,8 @@ void Reporter::end_round(Time now) {
   if (report.coverage) {
     report.coverage->current_to = review_.current_to;
     report.coverage->health = review_.health;
+    report.coverage->health.tick_delay = tick_delay_.worst(now);
+    report.coverage->health.backlog = backlog_.worst(now);
     report.coverage->reach = review_.reach;
   }
   send(report, now);

@@ -19,7 +19,12 @@ class Reporter {
 
   /// The table must outlive its use.
   void set_table(const Table& table);
-  void set_freshness_bound(Duration bound) { freshness_bound_ = bound; }
+  void set_tuning(const Tuning& tuning) {
+    freshness_bound_ = tuning.freshness_bound;
+    tick_ = tuning.tick;
+  }
+  /// Notes where the signal has waited for a core.
+  void note_waits(const Signal& signal, const SignalArrival& arrival);
   /// Notes how new a piece of so many entries is, and how it was sampled.
   void note(const Piece& piece, std::size_t entries) {
     newest_ = std::max(newest_, piece.end);
@@ -47,6 +52,10 @@ class Reporter {
   const KeyNames* names_ = nullptr;
   RateReport blank_;
   Duration freshness_bound_{};
+  Duration tick_{};
+  /// As in SignalHealth.
+  Trouble tick_delay_;
+  Trouble backlog_;
   Time newest_ = kLongAgo;
   /// The most packets that a sample has stood for lately, when such a one last came, and until when that is stated.
   std::uint32_t sampling_ = 1;

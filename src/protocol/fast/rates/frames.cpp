@@ -268,6 +268,9 @@ void health_fields(auto& io, auto& health) {
   }
   io.span(health.delay);
   io.span(health.interval);
+  for (auto* const wait : {&health.tick_delay, &health.backlog}) {
+    usual_field(io, *wait, Duration{}, [](auto& same, auto& span) { same.span(span); });
+  }
   io.span(health.longest_gap);
   io.span(health.clock_error);
   if (io.present((health.lacked | health.differing) != 0)) {
