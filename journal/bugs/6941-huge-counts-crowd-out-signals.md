@@ -1,6 +1,6 @@
 # 6941. Huge counts of another variable crowd out the signals of a flood
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -20,8 +20,8 @@ No traffic has such counts, but a program that counts something else could.
 
 ## Fix
 
-None was tried. A variable with no limit should get no more than its two ordered frames. That changes what nodes send, and what the rates of such a variable show, so it was left out of this release.
+A variable with no limit gets no more than its two ordered frames. Its rates then lack whatever such counts do not fit, which the cut states.
 
 ## Test
 
-`KnownIssues.HugeCountsOfAnotherVariableHideNoFlood` in `tests/sim/open_seeds_test.cpp` is expected to fail. All 64 flags are late or missing beside counts of 2^50, and none beside counts of 2^27.
+`Crowding.HugeCountsOfAnotherVariableHideNoFlood` in `tests/sim/crowding_test.cpp`. Before the fix, all 64 flags were late or missing beside counts of 2^50.

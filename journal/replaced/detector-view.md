@@ -1,5 +1,7 @@
 # Reading the detector without stopping it
 
+Release 0.11.0 replaced the second copy of each alert with [flags and a book](../carpets.md). The fast thread still only tries the lock.
+
 The monitor stopped both lanes twice in every 100 ms to read the detector, and so did every call for alerts. A reader that lost its core meanwhile held up every flag.
 
 | Option | Verdict |
