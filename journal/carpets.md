@@ -34,7 +34,6 @@ The figures are a replica's milliseconds for one whole carpet, for rates and ale
 | 0.10.0 | 39 | about 47 | 9.8 |
 | The book on its own thread, woken for each report. Turns of one list in six, with every new key and every end given at once. | 7 | about 46 | 6.0 |
 | That thread waits 250 ms. Turns of one in eight, with 64 out of turn. | 6 | about 28 | 5.8 |
-TABLE_ROW
 
 **The second row was my wrong guess.** A quarter of the peaks were left, and the cost had only moved. Each peak found its alert cold, on another core, after a wake-up of its own. Waiting until every meter has sent a list lets the three share their cache misses.
 

@@ -290,6 +290,7 @@ TEST(Frames, TheFullAndTheBriefPeaksOfALongListComeBackAsTheyWent) {
     } else {
       list.peaks.push_back({subject_of(Key{key}), list.limit, rate, key % 7 == 0 ? Rate{1} : rate, at, at, 1});
       list.peaks.back().name = key % 11 == 0 ? key : 0;
+      list.peaks.back().regions = key % 13 == 0 ? 5 : 0;
     }
   }
   auto peak = list.peaks.begin();
@@ -301,7 +302,7 @@ TEST(Frames, TheFullAndTheBriefPeaksOfALongListComeBackAsTheyWent) {
     EXPECT_EQ(std::exchange(next, Subject{raw(last) + 1}), first);
     for (const RatePeak& one : part.peaks) {
       const auto fields = [](auto& it) {
-        return std::tie(it.subject, it.rate, it.proven, it.at, it.last_over, it.name);
+        return std::tie(it.subject, it.rate, it.proven, it.at, it.last_over, it.name, it.regions);
       };
       ASSERT_TRUE(fields(one) == fields(*peak++) && one.subject >= first && one.subject <= last);
     }

@@ -221,7 +221,8 @@ void peak_fields(auto& io, auto& peak, const RateLimit& general) {
   io.time(peak.at, &Steps::at);
   optional_field(io, peak.last_over, [&](auto& time) { io.time(time, &Steps::last_over); });
   io.whole(peak.samples);
-  if (io.present(!peak.ingresses.empty())) {
+  if (io.present(!peak.ingresses.empty() || peak.regions != 0)) {
+    usual_field(io, peak.regions, 0U, [](auto& same, auto& regions) { same.whole(regions); });
     for (auto& ingress : io.list(peak.ingresses, kMostIngresses)) {
       io.whole(ingress.replica);
       io.share(ingress.share);
@@ -246,7 +247,7 @@ bool is_like(const RatePeak& peak, const RatePeak& last) {
     return !one.target && one.proven == one.rate && one.ingresses.empty() && one.passed.empty();
   };
   const auto rest_of = [](const RatePeak& one) {
-    return std::tie(one.at, one.last_over, one.limit, one.samples, one.interval, one.name, one.calm_from);
+    return std::tie(one.at, one.last_over, one.limit, one.samples, one.interval, one.name, one.calm_from, one.regions);
   };
   return is_bare(peak) && is_bare(last) && rest_of(peak) == rest_of(last);
 }
