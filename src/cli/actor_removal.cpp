@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kActorAnswers = std::chrono::seconds(5);
 
 /// Files that differ too much from the running ones are refused for that, elsewhere.
-service::Settings running_settings(const service::Settings& files, const service::Revision& before) try {
+service::Settings settings_under(const service::Settings& files, const service::Revision& before) try {
   return files.with(std::make_shared<const service::Revision>(service::RevisionId{.number = 1}, before.cluster(), ""));
 } catch (const Error&) {
   return files;
@@ -37,7 +37,7 @@ ActorRemoval::ActorRemoval(const service::Settings& files, const service::Revisi
   if (before.rules().empty()) {
     return;
   }
-  const service::Settings old = running_settings(files, before);
+  const service::Settings old = settings_under(files, before);
   cluster_ = old.cluster;
   std::vector<std::uint16_t> actors = actors_of(old, before.rules());
   for (const std::string& name : down) {

@@ -11,7 +11,7 @@
 namespace tallycast::cli {
 namespace {
 
-class Places {
+class TakenPorts {
  public:
   /// A host is known only by its nodes' address, so one that has several passes for several.
   void take_port(const NodeSpec& node, std::string_view protocol, const std::string& address, const std::string& user) {
@@ -55,7 +55,7 @@ class Places {
 }  // namespace
 
 void refuse_clashes(const service::Settings& settings) {
-  Places places;
+  TakenPorts places;
   for (const service::NodeName name : service::names_of(settings.cluster)) {
     const NodeSpec& node = name.in(settings.cluster);
     places.take_port(node, "UDP", node.address, name.to_string());
