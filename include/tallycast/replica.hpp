@@ -179,8 +179,8 @@ class Variable {
 };
 
 struct ReplicaOptions {
-  /// The topics to subscribe to, among those of Cluster::variables. Absent: all, and those of variables that are added
-  /// later. Empty: the replica only publishes, and keeps no totals.
+  /// The topics to subscribe to. Variable::topic_of gives that of an added variable. Absent: all, and those of
+  /// variables that are added later. Empty: the replica only publishes, and keeps no totals.
   std::optional<std::vector<Topic>> topics;
   /// For an application that has yet to learn what its keys mean. What adders bring for a shard is held back, as in an
   /// outage, until Replica::release. Signals leave as usual.

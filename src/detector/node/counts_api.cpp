@@ -223,7 +223,9 @@ Response CountsApi::totals_by_key(std::string_view name, const Request& request)
   const Variable variable = variable_with(*replica_, name, asked.keys);
   for (const Key key : asked.keys) {
     if (!variable.subscribed(key)) {
-      throw HttpError(http_status::kNotFound, fmt::format("this replica does not subscribe to key {}", raw(key)));
+      throw HttpError(http_status::kNotFound,
+                      fmt::format("this replica does not subscribe to key {}, which is in topic {}", raw(key),
+                                  raw(variable.topic_of(key))));
     }
   }
   const std::optional<std::string_view> after = single_value(request, "after");

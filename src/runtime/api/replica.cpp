@@ -50,7 +50,8 @@ void require_subscribed(const Variable& variable, std::span<const Key> keys) {
   for (const Key key : keys) {
     require_in_range(variable, key);
     if (!variable.subscribed(key)) {
-      throw Error(fmt::format("this replica does not subscribe to the topic of key {}", raw(key)));
+      throw Error(fmt::format("this replica does not subscribe to the topic of key {}, which is {}", raw(key),
+                              raw(variable.topic_of(key))));
     }
   }
 }

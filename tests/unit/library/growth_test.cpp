@@ -105,6 +105,23 @@ TEST_P(Growth, RivalsGetPlacesOfTheirOwn) {
   EXPECT_TRUE(comes_to(*replicas[1], "second", 0, {}));
 }
 
+TEST_P(Growth, AReplicaCanListTheTopicOfAnAddedVariable) {
+  const auto writer = join(0);
+  ASSERT_TRUE(writer->declare({"unwanted", 8}, kPatience) && writer->declare({"errors", kGrown}, kPatience));
+  put(*writer, "errors", kGrown - 1);
+  const Topic added = writer->variable("errors").topic_of(Key{0});
+  Counts total = kOne;
+  for (const std::vector<Topic>& topics : {std::vector{Topic{0}, added}, std::vector{added}}) {
+    const auto reader = join(1, {.topics = topics});
+    ASSERT_TRUE(reader->refresh_variables(kPatience));
+    EXPECT_FALSE(reader->variable("unwanted").subscribed(Key{0}));
+    EXPECT_TRUE(comes_to(*reader, "errors", kGrown - 1, total));
+    put(*writer, "unwanted", 0);
+    put(*writer, "errors", kGrown - 1);
+    EXPECT_TRUE(comes_to(*reader, "errors", kGrown - 1, total += kOne));
+  }
+}
+
 TEST_P(Growth, WhatCannotBeDoneIsRefusedWhenItIsAskedFor) {
   const auto replica = join(0, {.topics = {{Topic{3}}}});
   for (const VariableSpec& bad : {VariableSpec{"", 1},

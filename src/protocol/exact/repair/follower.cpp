@@ -19,11 +19,13 @@ constexpr Duration kRoomKept = 4 * timers::kLongestRoundTrip;
 constexpr Duration kSummedGap = std::chrono::milliseconds(1);
 
 Scope scope_of(const Ledger& ledger) {
+  const Layout& layout = ledger.layout();
   Scope scope;
-  for (Topic topic{}; ledger.partial() && raw(topic) < ledger.layout().topics(); topic = Topic{raw(topic) + 1}) {
-    if (ledger.subscribed(topic)) {
-      const KeyRange keys = ledger.layout().reach_of(topic);
-      scope.add({ledger.layout().variable_of(topic), keys.begin, keys.end});
+  for (Topic topic{}; ledger.partial() && raw(topic) < layout.all_topics(); topic = Topic{raw(topic) + 1}) {
+    const std::uint32_t variable = layout.variable_of(topic);
+    if (ledger.subscribed(topic) && (!layout.is_catch_all(topic) || layout.is_added(variable))) {
+      const KeyRange keys = layout.reach_of(topic);
+      scope.add({variable, keys.begin, keys.end});
     }
   }
   return scope;

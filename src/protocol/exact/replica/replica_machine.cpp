@@ -1,7 +1,5 @@
 #include "protocol/exact/replica/replica_machine.hpp"
 
-#include <fmt/format.h>
-
 #include "protocol/exact/repair/intake.hpp"
 #include "protocol/exact/sums/timing.hpp"
 #include "protocol/wire/identity.hpp"
@@ -17,13 +15,8 @@ bool takes_sums(const Context& context) {
   return context.cluster.replicas.at(index_of(context.self)).takes == Takes::kSums;
 }
 
-/// The topics whose updates the replica takes. Throws Error for one that does not exist.
+/// The topics whose updates the replica takes.
 Topics updates_of(const Context& context, const Topics& topics) {
-  for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
-    if (raw(topic) >= context.layout.topics()) {
-      throw Error(fmt::format("there is no topic {}: the cluster has {}", raw(topic), context.layout.topics()));
-    }
-  }
   return takes_sums(context) ? std::vector<Topic>{} : topics;
 }
 

@@ -24,6 +24,9 @@ std::vector<bool> segments_of(const Topics& topics, const Layout& layout, const 
   std::vector<bool> taken(segments.all().size(), !topics);
   for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
     const std::uint32_t variable = layout.variable_of(topic);
+    if (layout.is_added(variable)) {
+      continue;
+    }
     const KeyRange keys = layout.keys_of(topic);
     for (std::size_t segment = segments.index_of(variable, Key{keys.begin});
          segment <= segments.index_of(variable, Key{keys.end - 1}); ++segment) {
@@ -62,6 +65,9 @@ SumsTaker::SumsTaker(Context& context, const PublisherNews& publisher, Observer&
       witnesses_(kWitnesses) {
   if (!topics || !topics->empty()) {
     totals_.emplace(segments_, segments_of(topics, context.layout, segments_));
+    for (const Topic topic : topics.value_or(std::vector<Topic>{})) {
+      totals_->added[context.layout.variable_of(topic)] = context.layout.is_catch_all(topic);
+    }
     intake_.emplace(context, segments_, *totals_, PageSources(context, publisher.shared_leaf),
                     std::bind_front(&SumsTaker::on_adopted, this));
     peers_.emplace(context, publisher.path, segments_, *totals_, [this](Time now) {

@@ -42,10 +42,13 @@ ShardMap::ShardMap(const Cluster& cluster) : whole_(cluster.variables) {
 }
 
 std::optional<Topic> ShardMap::local_topic(std::uint8_t shard, Topic topic) const {
-  if (raw(topic) >= whole_.topics()) {
+  const std::uint32_t variable = whole_.variable_of(topic);
+  if (whole_.is_catch_all(topic) && (!whole_.is_added(variable) || variable >= kMaxVariables)) {
     throw Error(fmt::format("there is no topic {}: the cluster has {}", raw(topic), whole_.topics()));
   }
-  const std::uint32_t variable = whole_.variable_of(topic);
+  if (whole_.is_added(variable)) {
+    return shard == 0 ? std::optional(parts_[0].catch_all(variable)) : std::nullopt;
+  }
   const Key first{whole_.keys_of(topic).begin};
   if (shard_of(variable, first) != shard) {
     return std::nullopt;

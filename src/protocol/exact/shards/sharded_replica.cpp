@@ -31,8 +31,9 @@ Topics topics_in(const ShardMap& map, std::uint8_t shard, const Topics& topics) 
       own.push_back(*local);
     }
   }
-  const bool has_all = std::set(own.begin(), own.end()).size() == count_topics(map, shard);
-  return has_all && !own.empty() ? std::nullopt : Topics(std::move(own));
+  std::set founded(own.begin(), own.end());
+  std::erase_if(founded, [&](Topic topic) { return map.part(shard).is_catch_all(topic); });
+  return founded.size() == count_topics(map, shard) && !founded.empty() ? std::nullopt : Topics(std::move(own));
 }
 
 ShardedReplica::Shard::Shard(ShardedReplica& whole, Context& context, const Topics& topics, Time now)

@@ -47,6 +47,11 @@ Scope scope_of(const Layout& layout, const Segments& segments, const RolledTotal
       scope.add({segment.variable, segment.first_key, segments.holds(segment.variable, Key{end}) ? end : reach});
     }
   }
+  for (std::uint32_t variable = 0; variable < kMaxVariables; ++variable) {
+    if (totals.added[variable]) {
+      scope.add({variable, 0, layout.reach_of(layout.catch_all(variable)).end});
+    }
+  }
   return totals.takes_all() ? Scope{} : scope;
 }
 

@@ -36,10 +36,10 @@ RolledTotals::RolledTotals(Segments& segments, std::vector<bool> taken)
 
 void RolledTotals::make_room(std::uint32_t variable, Key key) {
   while (!segments_->holds(variable, key)) [[unlikely]] {
-    const bool is_new = variable >= segments_->sizes().size();
+    const std::size_t next = segments_->sizes().size();
     const Segments::Gap gap = segments_->grow_toward(variable, key);
     totals_.insert(gap.offset, gap.keys, takes_all() ? Touch::kNow : Touch::kLater);
-    gap.open(taken_, is_new ? takes_all() : takes(gap.segment - 1));
+    gap.open(taken_, variable >= next ? takes_all() || added[next] : takes(gap.segment - 1));
     gap.open(unfolded_, end());
     for (Adopted& adopted : adopted_) {
       gap.open(adopted.first_page, adopted.first_page[gap.segment]);

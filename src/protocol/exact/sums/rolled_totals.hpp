@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <span>
@@ -44,6 +45,9 @@ class RolledTotals {
   std::span<const Counts> read(std::size_t segment);
   /// Folds the segments whose turn has come. Call at least once in sums::kNap.
   void work(Time now);
+
+  /// The added variables that it takes, even if it does not take all. Set these before it has any totals.
+  std::bitset<kMaxVariables> added;
 
  private:
   struct Adopted {
