@@ -1,6 +1,6 @@
 # 4107. One count to a large variable aborts the witnesses, and again at every start
 
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -22,14 +22,16 @@ A refusal of either step. The witnesses abort with `std::bad_alloc`, and fail ag
 A growth is [refused unless the nodes have the memory for it](../followed-variables.md#memory). Each replica also states its room whenever it reads the register, which it does twice a second. The witnesses remember that while they run,
 and so refuse a growth for a replica in another program, or one that is down.
 
-A witness that is down is still not asked, and neither is a replica that has not run since the witnesses started. Such a node aborts at each start until it gets more memory, while the others go on saving.
-To the running nodes, an absent one with enough memory looks the same, and the manual lets a growth go ahead with two witnesses. No node can hold totals that do not fit, so the most that is left to gain is a clean exit in place of the abort.
-That was not built. Totals grow in the merge, in snapshots and in rollups, on several threads, and each would need a way to stop.
+A witness that is down is still not asked, and neither is a replica that has not run since the witnesses started. To the running nodes, an absent one with enough memory looks the same, and no node can hold totals that do not fit.
+Such a node used to abort, and took a program that embeds the library with it. Now a turn that finds no memory stops the node for good. Its status says `failed` and names the cause, it gives no totals, and the program exits with 1.
+A replica stops as if a later run had taken over, so nothing reads its half-changed totals. The catch is around the turn, and not at each place where totals grow, so it also covers snapshots and rollups.
+
+Under a control group's limit no allocation fails, and the kernel ends the process. That is outside the product's reach.
 
 ## Test
 
 `Growth.KeysForWhichTheWitnessesLackTheMemoryAreRefused` in `tests/unit/library/growth_test.cpp`, and the test after it. `tests/cluster/test_added_variables_slow.py` limits one real witness, and one replica.
-tests/open/cases/saving/growth_kills_absent_witness.py shows what is left.
+Its `test_a_node_that_was_down_while_a_variable_outgrew_its_memory_stops_and_says_so` covers both roles, with updates and with sums.
 
 ## Cost
 

@@ -52,6 +52,24 @@ def test_growth_is_refused_if_one_node_lacks_the_memory(up, role):
     assert put(cluster.replicas[0], "big", 59_999) == 200
 
 
+@pytest.mark.parametrize("options", [(), ("--aggregators", 1)], ids=["updates", "sums"])
+@pytest.mark.parametrize("role", ["witnesses", "replicas"])
+def test_a_node_that_was_down_while_a_variable_outgrew_its_memory_stops_and_says_so(up, role, options):
+    cluster = up(*options, replicas=2)
+    small = getattr(cluster, role)[-1]
+    small.stop()
+    cluster.run("variables", "add", "big", "--keys", 30_000_000)
+    assert put(cluster.replicas[0], "big", 29_999_999) == 200
+    for _ in range(2):
+        limited = [need("prlimit"), f"--data={1 << 29}", "--core=0", *small.argv]
+        ended = subprocess.run(limited, capture_output=True, text=True, timeout=120, check=False)
+        assert (ended.returncode, "has run out of memory" in ended.stderr) == (1, True), ended.stderr
+    small.start()
+    assert put(cluster.replicas[0], "big", 29_999_999) == 200
+    eventually(small.ready)
+    eventually(lambda: packets(cluster.replicas[-1], "big", 29_999_999) == 6)
+
+
 def test_a_variable_is_added_while_the_first_witness_is_cut_off(own_network, up):  # noqa: F811
     cluster = up(replicas=1)
     port = cluster.witnesses[0].url.rpartition(":")[2]

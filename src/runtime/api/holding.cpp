@@ -63,7 +63,7 @@ std::optional<Holder> holder_in(Driver& driver, std::uint8_t shard) {
   Loop::Work& work = driver.exact_lane();
   const Time now = Clock::now();
   const auto context = std::ranges::find(work.contexts(), shard, &Context::shard);
-  if (context == work.contexts().end() || context->is_outlived()) {
+  if (context == work.contexts().end() || context->is_outlived() || driver.lacks_memory()) {
     return std::nullopt;
   }
   if (auto* const witness = dynamic_cast<WitnessMachine*>(&work.machine());

@@ -230,6 +230,11 @@ NodeStatus Driver::status() {
     }
     add_fast_status(status, other);
   }
+  if (lacks_memory_) {
+    status.ready = false;
+    status.failed = true;
+    status.problems = {kNoMemory};
+  }
   if (catalog_) {
     catalog_->file().report(status.problems);
   }

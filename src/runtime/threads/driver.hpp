@@ -16,6 +16,11 @@
 
 namespace tallycast {
 
+inline constexpr const char* kNoMemory =
+    "This node has run out of memory and has stopped. A variable may have grown while it was down. Give it more "
+    "memory, "
+    "and start it again.";
+
 /// A subclass owns the first thread's machine, and must call halt() before it destroys it.
 class Driver : protected Loop::Work {
  public:
@@ -53,6 +58,9 @@ class Driver : protected Loop::Work {
   /// Null unless it is a replica or an aggregator.
   [[nodiscard]] CatalogCopy* catalog() const { return catalog_.get(); }
 
+  /// Under the lock: the node has stopped for good, and its totals must not be used.
+  [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
+
   /// That of the node's first shard, which also has the counts that belong to no shard.
   [[nodiscard]] const Context& context() const { return contexts_.front(); }
 
@@ -63,6 +71,7 @@ class Driver : protected Loop::Work {
   [[nodiscard]] const NodeSpec& spec() const;
   [[nodiscard]] Loop& loop() { return *loop_; }
   void before_poll() override;
+  void on_no_memory() override { lacks_memory_ = true; }
   /// Under the lock: does what take_variables() waits for.
   void grow_as_asked();
   /// Under the lock: the variable, which is one that the node has or the next, now has so many keys.
@@ -82,10 +91,11 @@ class Driver : protected Loop::Work {
   std::map<std::uint8_t, RegisterClient> registers_;
   std::optional<FastThread> fast_;
   std::unique_ptr<CatalogCopy> catalog_;
-  /// These three are under the lock.
+  /// These four are under the lock.
   std::vector<VariableSpec> variables_;
   std::vector<std::packaged_task<void()>> growths_;
   bool is_running_ = false;
+  bool lacks_memory_ = false;
   /// Tells meters whether the driver still exists.
   std::shared_ptr<Driver*> self_ = std::make_shared<Driver*>(this);
 };

@@ -105,7 +105,8 @@ void Loop::run(const std::stop_token& stop) {
       take_pages(held);
     }
     inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-    const Time due = take_turn();
+    Time due = kLongAgo;
+    has_memory_for([&] { due = take_turn(); });
     inside_.store({}, std::memory_order_relaxed);
     flush();
     is_dozing_.store(machine_->dozes(), std::memory_order_relaxed);
@@ -175,7 +176,7 @@ void Loop::take_pages(std::unique_lock<std::mutex>& held) {
   for (const Time end = Clock::now() + kMostGivingWay;
        fast_->passed().size() > 0 && !work_->is_frozen() && Clock::now() < end;) {
     inside_.store(std::this_thread::get_id(), std::memory_order_relaxed);
-    take_passed(1);
+    has_memory_for([this] { take_passed(1); });
     inside_.store({}, std::memory_order_relaxed);
     if (const unsigned admitted = admitted_; admitted != queued_) {
       held.unlock();

@@ -37,6 +37,8 @@ class Loop : public Network {
     virtual void on_stranger(NodeId /*node*/, const sockaddr_in& /*address*/, Time /*now*/) {}
     /// Between a turn's input and its poll.
     virtual void before_poll() = 0;
+    /// A turn has found no memory, and has left the machine half changed. Nobody has had the lock since.
+    virtual void on_no_memory() = 0;
     virtual ~Work() = default;
   };
 
@@ -101,6 +103,14 @@ class Loop : public Network {
   bool receive();
   bool receive(Queue queue, Time& limit);
   void end_receiving(bool unfinished);
+  /// Under the lock. Returns false if `work` ran out of memory, once the Work has been told.
+  bool has_memory_for(const auto& work) try {
+    work();
+    return true;
+  } catch (const std::bad_alloc&) {
+    work_->on_no_memory();
+    return false;
+  }
 
  private:
   void acquire(std::unique_lock<std::mutex>& held) const;

@@ -351,6 +351,15 @@ void ReplicaDriver::before_poll() {
   }
 }
 
+/// As when a later run has taken over, its machines then take no input, give no totals and end every call.
+void ReplicaDriver::on_no_memory() {
+  Driver::on_no_memory();
+  with_replica([this] {
+    replica_.tell_publishers(&Publisher::stop);
+    replica_.poll(Clock::now());
+  });
+}
+
 void ReplicaDriver::on_tick(Time /*due*/, Time /*now*/) { collect(); }
 
 void ReplicaDriver::on_turn(Time now) {

@@ -53,6 +53,7 @@ class ReplicaDriver final : public Driver, private Audience {
   Machine& machine() override { return fast().publishes() ? static_cast<Machine&>(totals_) : replica_; }
   bool is_frozen() override { return is_frozen_; }
   void before_poll() override;
+  void on_no_memory() override;
   void grow(std::uint32_t variable, std::uint32_t keys) override;
   void on_tick(Time due, Time now) override;
   void on_turn(Time now) override;

@@ -57,7 +57,8 @@ void SumsThread::send(NodeId to, Bytes datagram) { outbox_.add(to, datagram); }
 
 void SumsThread::multicast(Fanout /*fanout*/) { throw std::logic_error("only a switch copies frames"); }
 
-void SumsThread::run(const std::stop_token& stop) {
+/// It ends while it is `working_`, so the first thread leaves its machine alone.
+void SumsThread::run(const std::stop_token& stop) try {
   RealTimeTurns turns;
   std::vector<Feed> feeds;
   for (Time due = kLongAgo; !stop.stop_requested();) {
@@ -90,6 +91,8 @@ void SumsThread::run(const std::stop_token& stop) {
     context_.metrics.dropped_send += outbox_.flush();
     turns.end_turn();
   }
+} catch (const std::bad_alloc&) {
+  lacks_memory_ = true;
 }
 
 }  // namespace tallycast

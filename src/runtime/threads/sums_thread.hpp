@@ -1,6 +1,7 @@
 // Drives a witness's second machine.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -27,6 +28,8 @@ class SumsThread final : public FeedSink, private Network {
   [[nodiscard]] std::size_t backlog() const override;
   [[nodiscard]] bool is_cutting() const override;
   std::optional<Feed::Image> take_image() override;
+  /// The thread has ended for that reason.
+  [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
 
  private:
   void send(NodeId to, Bytes datagram) override;
@@ -48,6 +51,7 @@ class SumsThread final : public FeedSink, private Network {
   bool working_ = false;
   /// As they were when the thread began to work.
   Metrics metrics_;
+  std::atomic<bool> lacks_memory_{false};
   std::jthread thread_;
 };
 

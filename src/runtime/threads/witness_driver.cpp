@@ -21,7 +21,7 @@ std::optional<sockaddr_in> http_beside(const NodeSpec& node) try {
 
 }  // namespace
 
-WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
+WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id) try
     : Driver(cluster, Role::kWitness, id),
       disk_(spec().data_dir, [this] { wake(); }),
       sums_(WitnessMachine::serves_sums(cluster) ? std::make_unique<SumsThread>(context(), socket()) : nullptr),
@@ -33,6 +33,8 @@ WitnessDriver::WitnessDriver(const Cluster& cluster, std::uint16_t id)
       }
     });
   }
+} catch (const std::bad_alloc&) {
+  throw Error(kNoMemory);
 }
 
 void WitnessDriver::on_stranger(NodeId node, const sockaddr_in& address, Time now) {
@@ -44,6 +46,9 @@ void WitnessDriver::on_stranger(NodeId node, const sockaddr_in& address, Time no
 
 void WitnessDriver::before_poll() {
   Driver::before_poll();
+  if (sums_ && sums_->lacks_memory()) {
+    throw std::bad_alloc();
+  }
   const std::optional<std::size_t> silent = machine_.silent_witness();
   if (std::exchange(probed_, silent) != silent) {
     probes_.clear();

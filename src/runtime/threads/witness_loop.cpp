@@ -42,10 +42,17 @@ void WitnessLoop::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     auto held = lock();
     const Time began = Clock::now();
-    const bool is_unfinished = receive();
-    work().before_poll();
-    const Time now = Clock::now();
-    const Time due = machine.poll(now);
+    bool is_unfinished = false;
+    Time now;
+    Time due;
+    const auto turn = [&] {
+      is_unfinished = receive();
+      work().before_poll();
+      due = machine.poll(now = Clock::now());
+    };
+    if (!has_memory_for(turn)) {
+      return;
+    }
     ++metrics().turns;
     flush();
     const bool rests = load.is_heavy(metrics().updates_applied, now) && !is_unfinished && due > now + kAtLeisure;
